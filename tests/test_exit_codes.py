@@ -159,6 +159,17 @@ def test_a_signal_that_is_too_late_for_one_file_stops_the_shell_before_the_next(
     assert not (tmp_path / "next/_delta_log").exists()
 
 
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGINT])
+def test_a_signal_stops_the_shell_while_it_waits_for_input_after_a_file(cluster, tmp_path, number):
+    (tmp_path / "first.sql").write_text(append_to("t"))
+    command = [REWEAVE, "sql", "--coordinator", cluster.address, "first.sql"]
+    pipes = {"stdin": subprocess.PIPE, "stderr": subprocess.PIPE}
+    with subprocess.Popen(command, cwd=tmp_path, env=environment(), **pipes) as shell:
+        assert any(b"succeeded" in line for line in shell.stderr)
+        shell.send_signal(number)
+        assert shell.wait(60) == 75
+
+
 def test_a_new_id_is_advised_only_if_the_old_one_committed_nothing(cluster, tmp_path):
     script = append_to(tmp_path / "t")
     done, failed = cluster.run(script), cluster.run("SELECT nothing", code=2)

@@ -1,5 +1,6 @@
 """An id commits once, and a cancel holds, whatever the job log has lost or forgotten. The table is the witness."""
 
+import contextlib
 import errno
 import json
 import os
@@ -9,6 +10,7 @@ import threading
 import time
 
 import deltalake
+import psutil
 import pyarrow.parquet as pq
 import pytest
 from faults import FailingCalls
@@ -233,6 +235,64 @@ def test_an_id_is_not_called_failed_or_run_again_while_its_own_commit_is_damaged
     file.write_text(text)
     run_local(tmp_path, append(table), id="monday")
     assert who_is_in(table) == ["job", "other", "other"]
+
+
+def test_an_id_that_has_committed_is_not_called_failed_if_its_lookup_takes_too_much_memory(tmp_path, table):
+    """On a loaded machine a lookup may end before it is seen to overrun. Another id is in no doubt."""
+    run_local(tmp_path, append(table), id="monday")
+    (table / f"_delta_log/{2:020}.json").write_text(json.dumps({"commitInfo": {}}).ljust(300 << 20))
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--planning-memory", "16MiB"]) as cluster:
+        assert cluster.run(append(table), id="monday", code=None).code in (0, 75)
+        assert cluster.run(append(table), id="tuesday", code=None).code != 75
+    (table / f"_delta_log/{2:020}.json").unlink()
+
+
+@pytest.mark.parametrize("has_failed_here", [False, True])
+def test_an_id_that_has_committed_is_not_called_failed_while_its_lookups_are_killed(tmp_path, s3, has_failed_here):
+    append_as_another_program(s3.bucket("out") / "t")
+    script, is_killing = append("s3://out/t").replace("'job' AS who", f"* FROM '{tmp_path}/in.csv'"), threading.Event()
+
+    def kill_planners(*_):
+        for planner in psutil.Process(cluster.coordinator.process.pid).children() if is_killing.is_set() else []:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                planner.kill()
+
+    with proxy_before(s3, kill_planners) as env, Cluster(tmp_path / "a", 0, env=env) as cluster:
+        if has_failed_here:
+            cluster.run(script, id="monday", code=1)
+        (tmp_path / "in.csv").write_text("who\njob\n")
+        with Cluster(tmp_path / "b", 1, env=s3.env) as other:
+            other.run(script, id="monday")
+        is_killing.set()
+        job = cluster.submit(script, id="monday")
+        job.wait(75)
+        is_killing.clear()
+        wait_for(lambda: cluster.run(script, id="monday", code=None).code == 0, "the commit to be found")
+
+
+def test_an_id_that_has_committed_is_not_called_failed_by_a_run_that_cannot_start_its_cluster(tmp_path, table):
+    run_local(tmp_path, append(table), id="monday")
+    env = FailingCalls(tmp_path, fail="open */reweave-*/users", error=errno.ENOSPC).env
+    assert "No space" in run_local(tmp_path, append(table), id="monday", env=env, code=75).stderr
+
+
+@pytest.mark.parametrize("stage", ["input", "commit"])
+def test_a_run_that_fails_does_not_deny_the_commit_of_another_while_the_log_cannot_be_read(tmp_path, table, stage):
+    (tmp_path / "in.csv").write_text("who\njob\n")
+    script = append(table).replace("'job' AS who", f"* FROM '{tmp_path}/in.csv'")
+    # The library would spend the time of the last look on a backtrace.
+    with Cluster(tmp_path / "a", 0, env={"RUST_BACKTRACE": "0"}) as a, Cluster(tmp_path / "b", 1) as b:
+        late = a.submit(script, id="monday")
+        wait_for_state(a, late, "queued")
+        b.run(script, id="monday")
+        (damaged := table / f"_delta_log/{2:020}.json").write_text('{"damag')
+        if stage == "input":
+            (tmp_path / "in.csv").unlink()
+        a.add_worker()
+        late.wait(75)
+        damaged.unlink()
+        a.run(script, id="monday")
+    assert who_is_in(table) == ["job", "other"]
 
 
 def test_an_id_needs_no_more_of_its_commit_than_a_checkpoint_keeps(tmp_path, table):
@@ -523,6 +583,21 @@ def test_a_cancel_is_not_confirmed_while_an_older_state_could_run_the_job(tmp_pa
     assert who_is_in(table) == ["job"] * is_rolled_back + ["other"]
 
 
+def test_a_cancel_that_is_not_final_is_never_listed_as_one(tmp_path, s3):
+    is_down, states = threading.Event(), []
+    s3.bucket("out")
+    with (
+        proxy_before(s3, lambda *_: 503 if is_down.is_set() else None) as env,
+        Cluster(tmp_path, workers=0, env=env) as cluster,
+    ):
+        job = cluster.submit(append("s3://out/t"))
+        wait_for_state(cluster, job, "queued")
+        is_down.set()
+        job.client.signal(signal.SIGTERM)
+        wait_for(lambda: states.append(cluster.records("jobs")[0]["state"]) or "unknown" in states, "the cancel")
+    assert "cancelled" not in states
+
+
 @pytest.mark.xfail(reason="only the state and the table's folder can know that a job has ended", strict=True)
 def test_an_older_state_does_not_run_a_job_that_failed_while_its_table_was_out_of_reach(tmp_path, table):
     with Cluster(tmp_path, workers=0) as cluster:
@@ -539,6 +614,27 @@ def test_an_older_state_does_not_run_a_job_that_failed_while_its_table_was_out_o
         worker.start()
         wait_for_state(cluster, job, "failed", "succeeded")
     assert who_is_in(table) == ["other"]
+
+
+@pytest.mark.xfail(reason="a marker that no job log names looks like that of another cluster's live job", strict=True)
+def test_a_coordinator_that_dies_before_it_has_logged_a_job_leaves_no_marker(tmp_path, s3):
+    table, reached, go_on = s3.bucket("out") / "t", threading.Event(), threading.Event()
+
+    def hold(method, path, _):
+        if method == "PUT" and "/.reweave-" in path and not reached.is_set():
+            reached.set()
+            go_on.wait(120)
+
+    with proxy_before(s3, hold) as env, Cluster(tmp_path, 1, env=s3.env, coordinator_env=env) as cluster:
+        job = cluster.submit(append("s3://out/t"))
+        assert reached.wait(120)
+        cluster.coordinator.process.pause()
+        go_on.set()
+        (first,) = wait_for(lambda: list(table.glob(".reweave-" + "?" * 32)), "the marker")
+        cluster.coordinator.process.kill()
+        cluster.coordinator.start()
+        job.wait()
+    assert not first.exists()
 
 
 @pytest.mark.long

@@ -12,7 +12,8 @@ would have done as well, but would stay for ever, and cannot be written to a ful
 has welcomed it.
 
 If the table's storage is down, the marker cannot be removed, and a state that is rolled back loses that duty too. So a cancelled job is
-shown as `unknown` until its marker is gone, and `reweave cancel` and `run` exit with 75 meanwhile.
+shown as `unknown` until its marker is gone, and `reweave cancel` and `run` exit with 75 meanwhile. At first the list of jobs still called
+it `cancelled` for three seconds. The list now waits for those, as a status does (`test_a_cancel_that_is_not_final_is_never_listed_as_one`).
 
 **What is left.** A job that *fails* while its marker is out of reach, and any end while the table is not mounted or denies access. No place
 that survives has then been written, so the successor sees just what it would after a plain crash, and must resume the job. The only cure is
@@ -21,7 +22,9 @@ it would never end.
 
 **Cost.** Seven small requests for each `COPY` on a cluster. A job fails if its marker is deleted, unless its table was made anew and its
 coordinator has not changed. The job log's format is 8. A coordinator that stops between making a marker and logging its job leaves an
-empty file. Nobody else may remove it, since it looks like that of another cluster's live job.
+empty file. Nobody else may remove it, since it looks like that of another cluster's live job
+(`test_a_coordinator_that_dies_before_it_has_logged_a_job_leaves_no_marker`, which is expected to fail). A name that the client's next
+try would use again is no cure: a late write of the first coordinator could then bring back the marker of a commit that was confirmed.
 
 **Tests.** `test_a_cancel_is_not_confirmed_while_an_older_state_could_run_the_job`,
 `test_an_older_state_does_not_run_a_job_that_was_cancelled_since`, `test_an_older_state_does_not_run_a_job_that_has_failed_since`

@@ -99,7 +99,14 @@ async fn run_script(arguments: Arguments) -> Result<()> {
     if let Some(client) = target.remote(patience)? {
         return run_on(&client).await;
     }
-    let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await?;
+    let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await.map_err(|error| {
+        // No table has been asked about earlier runs of the id.
+        if exit_code(&error) == 1 && submission.may_have_committed() {
+            let refusal = format!("cannot start a cluster on this machine: {error:#}; {advice}");
+            return Problem::new(ProblemKind::Unavailable, refusal).into();
+        }
+        error
+    })?;
     // No new workers will come. The job is cancelled, and not just left, so that a commit that has begun can finish.
     let give_up = async {
         cluster.all_workers_exited().await;
@@ -196,6 +203,10 @@ async fn wait(
                 Err(_) if !status.was_cancelled_unprepared() && status.resumed == 0 => {}
                 answer => status = answer?,
             }
+        }
+        let may_be_outdone = status.state == JobState::Failed && status.id_was_in_doubt && is_in_doubt;
+        if may_be_outdone && !std::mem::replace(&mut has_asked_table, true) {
+            status = client.submit(&again).await?;
         }
         if status.state.has_ended() {
             return Ok(status);

@@ -28,6 +28,8 @@ const ORPHAN_WAIT: Duration = Duration::from_secs(10);
 const ERROR_PATIENCE: Duration = Duration::from_secs(10);
 /// How long clients wait through an outage for a job that may have committed. The job itself goes on waiting.
 pub const OUTAGE_PATIENCE: Duration = Duration::from_secs(90);
+/// A table that was without the job's commit when the job began may hold up the news of its failure for this long.
+pub const LAST_LOOK: Duration = Duration::from_secs(5);
 /// A job gives up once other writers have won every race for this long, and through this many readings of the table.
 const RACE_PATIENCE: Duration = Duration::from_secs(30);
 const RACE_READINGS: u32 = 4;
@@ -143,6 +145,13 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
             Err(error) => delays.wait_out(error, has_intent, pending.may_have_landed).await,
         };
         match obstacle {
+            Some(obstacle) if !pending.may_have_landed && delays.errors.is_some() => {
+                // A table that could not be read has not said that no other run of this id has committed.
+                let look = timeout(LAST_LOOK, without_panics(find_commit(active, job, &destination))).await;
+                let verdict = look.ok().and_then(Result::ok).flatten();
+                let table = show_location(&destination.location);
+                break verdict.map_or(Outcome::failure(obstacle), |verdict| outcome_of(verdict, table));
+            }
             Some(obstacle) if !pending.may_have_landed => break Outcome::failure(obstacle),
             obstacle => failure = failure.or(obstacle),
         }
@@ -271,16 +280,24 @@ async fn may_have_moved_on(active: &Active, job: &Job, target: &Destination) -> 
 ///
 /// A log that has lost its end looks whole, so the table is asked even about a job that has no intent.
 pub async fn settle(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {
-    let (is_damaged, has_intent, identity, target) = {
+    let (is_damaged, has_intent, target) = {
         let progress = job.borrow();
-        (progress.is_damaged, progress.has_intent, progress.request().identity(), progress.target())
+        (progress.is_damaged, progress.has_intent, progress.target())
     };
     if is_damaged {
         return Some(abort(active, id, job, DAMAGED).await);
     }
-    let table = &target.filter(|_| !has_intent)?.location;
-    let verdict = through_outages(job, || tables::find_commit(table, &identity, &active.process.stores)).await;
-    Some(outcome_of(verdict?, show_location(table)))
+    let target = target.filter(|_| !has_intent)?;
+    let verdict = through_outages(job, || find_commit(active, job, &target)).await;
+    Some(outcome_of(verdict?, show_location(&target.location)))
+}
+
+/// Also notes whether the table may have a commit of this id that it cannot confirm, for the clients of a job that then fails.
+async fn find_commit(active: &Active, job: &Job, target: &Destination) -> tables::Result<Option<Verdict>> {
+    let identity = job.borrow().request().identity();
+    let found = tables::find_commit(&target.location, &identity, &active.process.stores).await;
+    job.send_modify(|it| it.status.id_was_in_doubt = matches!(found, Err(tables::Error::InDoubt(_))));
+    found
 }
 
 /// Repeats a look at the table while its storage is down. Any other error finds nothing: the commit looks again, and says what

@@ -13,7 +13,7 @@ use futures::{FutureExt, StreamExt};
 use reweave_planner::Settings;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission};
 use reweave_scheduler::{JobId, StageId};
-use reweave_tables::{Destination, Verdict, WrittenFile};
+use reweave_tables::{Destination, WrittenFile};
 use serde::de::DeserializeOwned;
 use tokio::sync::{Mutex, OwnedSemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
@@ -24,15 +24,13 @@ use crate::planning::{Asker, Planner, PlannerError, PreparedScript, Question, Re
 use crate::record::{Outcome, PlannedStage, Record, Script};
 use crate::state::{CoordinatorState, LastStage};
 use crate::submission::{failed, read_options};
-use crate::{commit, time_left};
+use crate::{commit, lookups, time_left};
 
 /// How long a job that was submitted with `needs_waiter` may run while no client waits for it.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 /// Errors of storage fail a job that is being prepared only once they are this many, over this long, as they do a task.
 const STORAGE_ERRORS: u32 = 8;
 const STORAGE_PATIENCE: Duration = Duration::from_secs(60);
-/// A table that was without the job's commit when the job began may hold up the news of its failure for this long.
-const LAST_LOOK: Duration = Duration::from_secs(5);
 /// How long the news of a job's end waits for its marker to be removed. The removal goes on afterwards, and until it
 /// is done a cancelled job is shown as `unknown`.
 const MARKER_WAIT: Duration = Duration::from_secs(3);
@@ -121,7 +119,7 @@ impl Driver {
             };
             if let Err(problem) = computed {
                 // Another run of this id may have committed since the table was first asked.
-                let look = timeout(LAST_LOOK, commit::settle(&self.active, self.id, &self.job)).await;
+                let look = timeout(commit::LAST_LOOK, commit::settle(&self.active, self.id, &self.job)).await;
                 return look.ok().flatten().ok_or(problem);
             }
             Ok(match &script.destination {
@@ -168,14 +166,14 @@ impl Driver {
             return Ok(None);
         }
         let job = self.job.borrow().request().identity();
-        let question = Question::FindCommit(submission.clone(), job);
+        let ask = |question| async move { Ok(self.ask(question, submission, Duration::MAX).await?.0) };
         let change_state = |from, to| {
             self.job.send_modify(|it| it.status.state = if it.status.state == from { to } else { it.status.state });
         };
         let asking = async {
             let mut pause = commit::Backoff::default();
             loop {
-                match self.ask::<Option<(String, Verdict)>>(question.clone(), submission, Duration::MAX).await {
+                match lookups::find_commit(submission, &job, ask).await {
                     Err(Problem { kind: ProblemKind::Forbidden, message }) => {
                         self.job.send_modify(|it| it.status.waiting_for = Some(format!("the storage: {message}")));
                         change_state(JobState::Preparing, JobState::Unknown);
@@ -199,7 +197,7 @@ impl Driver {
             never = letting_go => never,
         };
         change_state(JobState::Unknown, JobState::Preparing);
-        Ok(answer?.0.map(|(table, verdict)| commit::outcome_of(verdict, table)))
+        Ok(answer?.map(|(table, verdict)| commit::outcome_of(verdict, table)))
     }
 
     /// Asks a planner process, and asks again while the storage fails.

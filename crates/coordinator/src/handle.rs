@@ -17,7 +17,6 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
-use crate::driver;
 use crate::event::Event;
 use crate::history::{DamagedRows, Forgotten};
 use crate::holder::Holder;
@@ -27,6 +26,7 @@ use crate::planning::{Asker, Question};
 use crate::process::Process;
 use crate::record::{JobRequest, Outcome};
 use crate::submission::{read_options, script_hash};
+use crate::{driver, lookups};
 
 /// How many ended jobs a listing shows of those that were given an id, and how many of the others.
 const LISTED_JOBS: usize = 200;
@@ -230,14 +230,15 @@ impl Coordinator {
         }
         let (coordinator, user) = (self.clone(), user.clone());
         let had_table = known.had_table && known.script_hash == request.script_hash;
-        let question = Question::FindCommit(submission.clone(), JobIdentity { had_table, ..request.identity() });
-        let key = (request.name.clone(), request.identity().fingerprint, submission.nonce);
+        let (submission, job) = (submission.clone(), JobIdentity { had_table, ..request.identity() });
+        let key = (job.id.clone(), job.fingerprint, submission.nonce);
         let lookup = self.process.lookups.share(key, async move {
             // An outage is told at once, and is not waited out while the client is kept.
             let (outages, mut outage) = tokio::sync::mpsc::unbounded_channel();
             let waiting_for = |server: Option<String>| drop(server.map(|server| outages.send(server)));
+            let ask = |question| coordinator.ask(question, &user, waiting_for);
             tokio::select! {
-                answer = coordinator.ask(question, &user, waiting_for) => answer,
+                answer = lookups::find_commit(&submission, &job, ask) => answer,
                 Some(server) = outage.recv() => Err(Problem::new(ProblemKind::Unavailable, format!("waiting for {server}"))),
             }
         });
@@ -332,11 +333,15 @@ impl Coordinator {
     pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
         let active = self.active()?;
         let lacks_workers = active.decide(|state| state.is_waiting_for_workers());
-        let summary = |job: &Job| {
-            let progress = job.borrow();
-            with_reason_to_wait(without_pending_cancel(&progress, progress.status.summary()), lacks_workers)
+        let summary = |progress: &JobProgress| {
+            let is_cancelled_copy = progress.status.state == JobState::Cancelled && progress.target().is_some();
+            (progress.may_tell_end || !is_cancelled_copy).then(|| {
+                with_reason_to_wait(without_pending_cancel(progress, progress.status.summary()), lacks_workers)
+            })
         };
-        let mut jobs: Vec<_> = active.ledger.lock().jobs.values().map(summary).collect();
+        let live: Vec<_> = active.ledger.lock().jobs.values().cloned().collect();
+        let summaries = futures::future::join_all(live.iter().map(|job| wait_for(job, summary)));
+        let mut jobs = active.term_ended.run_until_cancelled(summaries).await.ok_or_else(standby)?;
         // The two kinds are counted apart, or a few minutes of queries would push last night's job off the list.
         jobs.extend(active.history.newest(LISTED_JOBS, api::is_generated_id).await);
         jobs.extend(active.history.newest(LISTED_JOBS, |id| !api::is_generated_id(id)).await);

@@ -6,10 +6,11 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use reweave_protocol::api::{Problem, ProblemKind};
-use reweave_tables::Verdict;
+use reweave_protocol::api::{Problem, ProblemKind, Submission};
+use reweave_tables::{JobIdentity, Verdict};
 use tokio::time::{Instant, timeout};
 
+use crate::planning::Question;
 use crate::submission::failed;
 
 /// An answer that came between two requests is kept for the second, but not until it may be stale.
@@ -23,6 +24,29 @@ type Key = (String, i64, u64);
 /// A table, and what it has on record of a job.
 type Answer = Result<Option<(String, Verdict)>, Problem>;
 type Lookup = Shared<BoxFuture<'static, (Answer, Instant)>>;
+
+/// What the script's table has on record of the job. It fails as `Forbidden` while the table may have its commit, and cannot say.
+///
+/// A planner process that overruns or is killed has said nothing of the table, so another then searches the log.
+pub async fn find_commit<F: Future<Output = Answer>>(
+    submission: &Submission,
+    job: &JobIdentity,
+    ask: impl Fn(Question) -> F,
+) -> Answer {
+    let problem = match ask(Question::FindCommit(submission.clone(), job.clone())).await {
+        Err(problem) if matches!(problem.kind, ProblemKind::BadRequest | ProblemKind::Failed) => problem,
+        answer => return answer,
+    };
+    match ask(Question::SearchLog(submission.clone(), job.clone())).await {
+        // A script that cannot even be parsed within the limits has never run.
+        Ok(_) | Err(Problem { kind: ProblemKind::BadRequest, .. }) => Err(problem),
+        Err(outage) if outage.kind == ProblemKind::Unavailable => Err(outage),
+        Err(_) => {
+            let doubt = format!("its table may have a commit of job {}, but could not be asked: {problem}", job.id);
+            Err(Problem::new(ProblemKind::Forbidden, doubt))
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Lookups(Mutex<HashMap<Key, Lookup>>);

@@ -136,6 +136,8 @@ pub struct JobStatus {
     pub bad_script: bool,
     /// Whether the error is that its table has the commit of another job with this id.
     pub id_was_taken: bool,
+    /// Whether its table, when last asked, may have had a commit of another run of this id, but could not confirm it.
+    pub id_was_in_doubt: bool,
     /// Whether it is a `COPY` to a table that existed when it was prepared.
     pub had_table: bool,
     /// What a `COPY` committed.

@@ -129,12 +129,30 @@ pub async fn find_commit(
     job: &reweave_tables::JobIdentity,
     stores: &Stores,
 ) -> Result<Option<(String, reweave_tables::Verdict)>> {
-    let script = Script::parse(Source::fill(script, parameters)?)?;
-    let query = script.query()?;
-    let Some(output) = query.output.as_ref().filter(|_| query.explain.is_none()) else { return Ok(None) };
-    let table = parse_location(&scope::locate(&output.location, folder))?;
+    let Some(output) = output_of(script, parameters, folder)? else { return Ok(None) };
+    let table = parse_location(&output)?;
     let verdict = limits::lifted_for(reweave_tables::find_commit(&table, job, stores)).await?;
     Ok(verdict.map(|verdict| (reweave_storage::show_location(&table), verdict)))
+}
+
+/// Whether the log of the table that the script commits to may name the job. The log is searched, and not replayed.
+pub async fn may_have_committed(
+    script: &str,
+    parameters: &BTreeMap<String, String>,
+    folder: Option<&Path>,
+    job: &reweave_tables::JobIdentity,
+    stores: &Stores,
+) -> Result<bool> {
+    let Some(output) = output_of(script, parameters, folder)? else { return Ok(false) };
+    let table = parse_location(&output)?;
+    Ok(limits::lifted_for(reweave_tables::may_have_committed(&table, job, stores)).await?)
+}
+
+fn output_of(script: &str, parameters: &BTreeMap<String, String>, folder: Option<&Path>) -> Result<Option<String>> {
+    let script = Script::parse(Source::fill(script, parameters)?)?;
+    let query = script.query()?;
+    let output = query.output.as_ref().filter(|_| query.explain.is_none());
+    Ok(output.map(|output| scope::locate(&output.location, folder)))
 }
 
 /// The script's query as it was written, with no types coerced and no rule applied. Tests judge the optimizer by it.

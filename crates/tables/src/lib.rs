@@ -47,7 +47,7 @@ pub use error::{Error, Result, is_inaccessible, is_transient};
 pub use file::{File, FilePart, Format};
 pub use output::{
     CommitCheck, ConditionKind, Destination, FoundCommit, JobIdentity, PendingCommit, Verdict, WriteOptions,
-    WrittenFile, find_commit, write,
+    WrittenFile, find_commit, may_have_committed, write,
 };
 pub use read::{Reading, read};
 pub use sample::ValueRange;

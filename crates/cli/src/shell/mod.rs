@@ -38,6 +38,8 @@ End each statement with a semicolon.
 /// How many rows of a table are printed on a terminal.
 const MAX_ROWS_SHOWN: usize = 100;
 const PATIENCE: Duration = Duration::from_secs(30);
+/// After a signal, standard input has this long to show that it holds no further statement.
+const LAST_INPUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -67,14 +69,21 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
         let (declarations, known_names) = Default::default();
         let mut session =
             Session { client, settings, format, declarations, known_names, commits: &commits, was_interrupted: false };
+        let is_interactive = command.is_none() && std::io::stdin().is_terminal() && std::io::stdout().is_terminal();
+        if is_interactive && texts.is_empty() {
+            return session.interact().await;
+        }
+        // Once there has been a listener, a signal that finds none is lost. So this one lasts until the end.
+        let mut interrupts = Interrupts::listen()?;
         for text in &texts {
-            session.run_all(text).await?;
+            session.run_all(text, &mut interrupts).await?;
         }
-        match command {
-            Some(text) => session.run_all(&text).await,
-            None if std::io::stdin().is_terminal() && std::io::stdout().is_terminal() => session.interact().await,
-            None => session.run_all(&std::io::read_to_string(std::io::stdin())?).await,
-        }
+        let text = match command {
+            Some(text) => text,
+            None if is_interactive => return session.interact().await,
+            None => read_input(&mut interrupts).await?,
+        };
+        session.run_all(&text, &mut interrupts).await
     };
     let outcome = match target.remote(PATIENCE)? {
         Some(client) => converse(&client).await,
@@ -96,6 +105,17 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
             Problem::new(ProblemKind::Unavailable, format!("{error:#}\n{note} if you run it again")).into()
         }
     })
+}
+
+async fn read_input(interrupts: &mut Interrupts) -> Result<String> {
+    let reading = tokio::task::spawn_blocking(|| std::io::read_to_string(std::io::stdin()));
+    let was_interrupted = interrupts.has_come;
+    tokio::select! {
+        biased;
+        () = interrupts.next() => bail!("interrupted"),
+        text = reading => Ok(text??),
+        () = tokio::time::sleep(LAST_INPUT), if was_interrupted => bail!("interrupted"),
+    }
 }
 
 /// No new workers will come. Jobs are cancelled, and not just left, so that a commit that has begun can finish.
@@ -135,7 +155,8 @@ impl Session<'_> {
         while let Some(text) = editor.read(is_whole, async |text| self.names(text).await).await? {
             self.was_interrupted = false;
             let outcome = match text.trim().trim_end_matches(';').split_whitespace().collect::<Vec<_>>()[..] {
-                _ if !is_meta(&text) => self.run_all(&text).await,
+                // The listener is new, so that a Ctrl-C that was meant for earlier text cannot cancel this.
+                _ if !is_meta(&text) => self.run_all(&text, &mut Interrupts::listen()?).await,
                 [".quit" | ".exit" | "\\q" | "quit" | "exit"] => break,
                 [".format", name] => Format::from_str(name, true).map(|it| self.format = it).map_err(usage),
                 _ => print_lines(vec![HELP.to_owned()]),
@@ -148,13 +169,11 @@ impl Session<'_> {
     }
 
     /// Stops at the first statement that fails. The last one needs no semicolon.
-    async fn run_all(&mut self, text: &str) -> Result<()> {
+    async fn run_all(&mut self, text: &str, interrupts: &mut Interrupts) -> Result<()> {
         let (statements, last) = reweave_sql::split(text.trim_start_matches('\u{feff}'));
-        // The listener is new, so that a Ctrl-C that was meant for earlier text cannot cancel this.
-        let mut interrupts = Interrupts::listen()?;
         for statement in statements.into_iter().chain([last]).filter(|statement| !statement.is_empty()) {
             ensure!(!self.was_interrupted, "interrupted");
-            self.run(statement, &mut interrupts).await?;
+            self.run(statement, interrupts).await?;
             self.was_interrupted = interrupts.has_come;
         }
         Ok(())

@@ -138,6 +138,13 @@ impl Server {
                     error => rejected_for_now(error),
                 })?)
             }
+            Question::SearchLog(Submission { script, parameters, folder, .. }, job) => {
+                match reweave_sql::may_have_committed(&script, &parameters, folder.as_deref(), &job, stores).await {
+                    Ok(true) => return Err(Problem::new(ProblemKind::Forbidden, "its log may name the job")),
+                    Err(error) if error.is_transient() => return Err(rejected_for_now(error)),
+                    _ => json(None::<()>),
+                }
+            }
             Question::Explain(submission, cluster) => {
                 let settings = Settings { options: read_options(&submission)?.1, ..cluster };
                 let prepared = prepare(&submission).await.map_err(rejected)?;

@@ -32,6 +32,9 @@ pub enum Question {
     },
     /// The answer is the table that the script commits to and its verdict on the job, if it has one.
     FindCommit(Submission, JobIdentity),
+    /// It is refused as `Forbidden` if the log of that table may name the job. Otherwise the answer is that of a table
+    /// without a verdict.
+    SearchLog(Submission, JobIdentity),
     Explain(Submission, Settings),
     Describe(String),
     /// A script, and its values as an Arrow IPC stream.

@@ -29,7 +29,7 @@ use url::Url;
 pub use commit::{CommitCheck, PendingCommit};
 pub use condition::ConditionKind;
 pub use options::WriteOptions;
-pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit};
+pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit, may_have_committed};
 pub use write::write;
 
 use crate::delta::{LOG_FOLDER, Log, PinnedVersion};

@@ -76,7 +76,8 @@ pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Res
         };
         let verdict = job.verdict(&log, &newest).await?;
         if let Some(Verdict::Committed(found)) = verdict {
-            job.confirm(&log, found).await?;
+            let doubt = |error: Error| if error.is_transient() { error } else { Error::InDoubt(error.to_string()) };
+            job.confirm(&log, found).await.map_err(doubt)?;
         }
         Ok(verdict)
     };
@@ -94,6 +95,11 @@ pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Res
         }
         verdict => verdict,
     }
+}
+
+/// For when [`find_commit`] has not lived to answer. It replays nothing, and so takes little memory.
+pub async fn may_have_committed(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<bool> {
+    job.may_be_named_in(&Log::open(table, Access::Write, stores)?).await
 }
 
 impl JobIdentity {

@@ -1,0 +1,16 @@
+# An id that had committed exited with 1 or 2 when its table was never heard
+
+**Showed** in three ways. The planner process that looked for the id's commit ran out of memory, or was killed four times. A run without a cluster
+could not start its own, as on a full disk. Or a run failed after another run of its id had committed, while the table's log could not be read.
+
+**Cause.** Each reported the failure of this run as the outcome of the id, although the table had given no answer.
+
+**Fix.** After a lookup has failed, a new process searches the log without replaying it. If that may name the id, or the search is killed too, the job is
+`unknown`, and asks again. A run with `--job-id` that cannot start its cluster exits with 75. A job that fails notes whether its table was in doubt at the last look,
+and its client then asks as any repeat of the id does.
+
+**Cost.** A `COPY` with `--job-id` whose lookup fails is parsed twice, and its log is searched twice. A status has the new field `id_was_in_doubt`. A
+run whose table's log is damaged while it runs may exit with 75, and no longer with 1.
+
+**Tests.** In `tests/test_once.py`, from `test_an_id_that_has_committed_is_not_called_failed_if_its_lookup_takes_too_much_memory` to
+`test_a_run_that_fails_does_not_deny_the_commit_of_another_while_the_log_cannot_be_read`.

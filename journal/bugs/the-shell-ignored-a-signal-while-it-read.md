@@ -1,0 +1,11 @@
+# `reweave sql FILE` ignored SIGTERM and Ctrl-C while it waited for standard input
+
+**Showed** with a pipe that stayed open. The shell went on waiting, and would have run whatever came later.
+
+**Cause.** Each file had a listener of its own. A signal's handler outlives its listener, so a signal that came while there was none was lost.
+
+**Fix.** One listener lasts for all files and standard input, which is read beside it.
+
+**Cost.** A shell that is stopped as it waits for input exits with 1, or with 75 after a commit, and no longer by the signal.
+
+**Test.** `test_a_signal_stops_the_shell_while_it_waits_for_input_after_a_file` in `tests/test_exit_codes.py`.
