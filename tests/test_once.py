@@ -882,6 +882,39 @@ def test_a_copy_that_was_live_when_the_job_log_was_damaged_ends_without_another_
         assert len(list(table.glob("_delta_log/*.json"))) == len(rows)
 
 
+@pytest.mark.xfail(reason="until the history has the job, only its records in the job log tell of it", strict=True)
+def test_a_cancelled_id_stays_cancelled_although_both_copies_of_its_first_record_are_lost(tmp_path, table):
+    no_history = FailingCalls(tmp_path, fail="open */state/jobs/*", error=errno.ENOSPC)
+    with Cluster(tmp_path, workers=0, coordinator_env=no_history.env) as cluster:
+        job = cluster.submit(append(table))
+        wait_for_state(cluster, job, "queued")
+        cluster.command("cancel", job.id)
+        job.wait(1)
+        cluster.coordinator.process.kill()
+        for file in cluster.state.glob("log*/0*"):
+            if job.id.encode() in file.read_bytes():
+                file.write_bytes(b"garbage")
+        no_history.heal()
+        cluster.coordinator.start()
+        cluster.add_worker()
+        cluster.run(append(table), id=job.id, code=None)
+    assert who_is_in(table) == ["other"]
+
+
+@pytest.mark.xfail(reason="neither the job log nor the abort holds the cause until the job has ended", strict=True)
+def test_a_job_that_was_aborted_just_before_a_crash_still_says_why(tmp_path, table):
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_intent")) as cluster:
+        job = cluster.submit(f"COPY (SELECT * FROM '{table}') TO '{table}' STORED AS DELTA")
+        cluster.coordinator.process.wait()
+        # The first coordinator seems to have begun its try, so only a commit can abort the job.
+        (marker,) = table.glob(".reweave-*")
+        marker.with_suffix(".tried").touch()
+        append_as_another_program(table)
+        cluster.coordinator.start(crash_at("after_commit")).process.wait()
+        cluster.coordinator.start()
+        assert "conflicts with the rows" in job.wait(1).stderr
+
+
 # Names on disk
 
 
