@@ -20,7 +20,8 @@ that struck that very worker, and each seed draws from at most five of the ninet
 Twice the check was wrong, not the scheduler. In 51 seeds a task failed while the coordinator was down, so that its
 second run looked unprovoked; the oracle now excuses exactly the tasks that really failed, where before it excused all
 tasks once storage had erred. In one seed a lone worker, ten times too slow, was still making progress at the deadline
-of an hour; a seed with a slow worker now has an hour plus ten times its work.
+of an hour; a seed with a slow worker now has an hour plus ten times its work. Much later it was wrong a third time: it took an
+attempt that had hung on its disk for 30 s to need no input, although guarantee 4 has lost input redone then. It now excuses exactly those attempts.
 
 **Planted bugs.** `tools/simulator/plant-bugs.py` plants each in a copy of the scheduler. Just after 0c7e3fb:
 

@@ -10,7 +10,8 @@ more since. Without such a past no fix is possible: a slow link between two work
 **Still open.** Sound workers are blamed in 7 of 90,000 simulated clusters with a sick worker, mostly where only two are in use. We tried blaming
 the end that had less lately moved data quickly. That mended two of the seven, and was dropped: a worker's reads from its own disk count too, so between
 two real workers it would be chance, and would often redo a source's outputs where moving the reader costs nothing. Only a measurement against a third
-party could tell the ends apart, and none is left but the coordinator, whose link need not be the slow one.
+party could tell the ends apart, and none is left but the coordinator, whose link need not be the slow one. In one of those clusters four workers were in use,
+and the peers' usual rate had sunk to that of the slow link (`a_sound_worker_of_four_is_not_blamed_for_the_slow_link_of_another`).
 
 **Cost.** None known.
 

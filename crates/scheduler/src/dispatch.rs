@@ -106,7 +106,10 @@ impl Dispatcher {
                 // Small jobs may keep the express lane full for ever.
                 homes::steal(state, job, thief, |home| !self.lane.has(home));
             }
-            let Some(&homeless) = state.jobs[&job].queue.at_home(None).first() else { return false };
+            // Tasks that lack an input stay queued at their homes, and may be waiting for the very backup behind them.
+            let queue = &state.jobs[&job].queue;
+            let backup = || queue.first_backup().filter(|_| state.missing_input(head.task).is_some());
+            let Some(homeless) = queue.at_home(None).first().copied().or_else(backup) else { return false };
             next = homeless;
         }
         let missing_input = state.missing_input(next.task);

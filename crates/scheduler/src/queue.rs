@@ -53,6 +53,11 @@ impl Queue {
         self.all.first().copied()
     }
 
+    pub fn first_backup(&self) -> Option<QueuedTask> {
+        let (size, task) = (Reverse(Some(u32::MAX)), TaskId { job: 0, stage: 0, index: 0 });
+        self.all.range(QueuedTask { urgency: Urgency::Backup, size, task }..).next().copied()
+    }
+
     /// The tasks of ordinary urgency that are kept for this worker, or with `None` those that have no home.
     pub fn at_home(&self, home: Option<WorkerId>) -> &BTreeSet<QueuedTask> {
         self.by_home.get(&home).unwrap_or(const { &BTreeSet::new() })

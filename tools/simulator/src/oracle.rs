@@ -16,6 +16,8 @@ use crate::{Outcome, Setup};
 pub const SLACK_MS: Millis = 3_000;
 /// For how long guarantee 5 has a stall waited out.
 const LONGEST_STALL_MS: Millis = 25_000;
+/// For how long guarantee 5 counts on an attempt that makes no progress.
+const HOLDUP_MS: Millis = 30_000;
 /// How much a readmitted worker computes before its probation is over.
 const PROBATION_MS: Millis = 10_000;
 /// Only a verdict with these words puts a worker's outputs out of reach.
@@ -39,6 +41,8 @@ pub struct Oracle<'a> {
     /// The workers that have rightly been excluded, and may still be on probation.
     offenders: BTreeMap<WorkerId, Probation>,
     slow_attempts: BTreeSet<AttemptId>,
+    /// The attempts that have hung on a disk for so long that guarantee 4 has lost input redone for another.
+    hung_attempts: BTreeSet<AttemptId>,
     /// For each sick worker, the peers that it has had trouble with.
     troubled_peers: BTreeMap<WorkerId, BTreeSet<WorkerId>>,
     /// Each (reader, source) whose fetch was ever overdue.
@@ -101,6 +105,7 @@ impl<'a> Oracle<'a> {
             unreliable: BTreeSet::new(),
             offenders: BTreeMap::new(),
             slow_attempts: BTreeSet::new(),
+            hung_attempts: BTreeSet::new(),
             troubled_peers: BTreeMap::new(),
             waits: BTreeSet::new(),
             absence_ms: BTreeMap::new(),
@@ -125,6 +130,11 @@ impl<'a> Oracle<'a> {
 
     pub fn excuse_slow_attempt(&mut self, attempt: AttemptId) {
         self.slow_attempts.insert(attempt);
+    }
+
+    pub fn note_hang(&mut self, attempt: AttemptId, ms: Millis) {
+        // The scheduler charges for the time from one heartbeat to the next in advance.
+        self.hung_attempts.extend((ms + 2 * HEARTBEAT_MS >= HOLDUP_MS).then_some(attempt));
     }
 
     pub fn note_unreliable(&mut self, worker: WorkerId) {
@@ -364,12 +374,15 @@ impl<'a> Oracle<'a> {
                 for input in shape.dependencies.iter().filter(|input| input.stage == id.stage) {
                     has_readers = true;
                     let reader = TaskId { job: id.job, stage, index };
-                    let has_its_input = |&(worker, started): &(WorkerId, bool)| {
-                        started && !doubted.attempts.contains(&worker) && !self.unreliable.contains(&worker)
+                    let has_its_input = |(&number, &(worker, started)): (&u32, &(WorkerId, bool))| {
+                        started
+                            && !doubted.attempts.contains(&worker)
+                            && !self.unreliable.contains(&worker)
+                            && !self.hung_attempts.contains(&AttemptId { task: reader, number })
                     };
                     if input.producers.contains(&id.index)
                         && !self.is_at_hand(reader, doubted)
-                        && !self.task(reader).attempts.values().any(has_its_input)
+                        && !self.task(reader).attempts.iter().any(has_its_input)
                         && self.is_needed(reader, doubted)
                     {
                         return true;

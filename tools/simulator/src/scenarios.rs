@@ -51,6 +51,18 @@ w1 waits for w2, w2 waits for w1, wait 600s",
     assert!(transcript.contains("so what it holds is redone where needed"), "{transcript}");
 }
 
+/// Every slot but one is free. The readers that do not fit on their homes stay in the queue, ahead of the speculative attempt.
+#[test]
+fn a_slow_rerun_gets_a_speculative_attempt_while_its_readers_are_queued_at_their_homes() {
+    let transcript = play(
+        "= A rerun crawls, and forty readers wait for it
+given 4 workers, stage map 10 buckets 40, finish all of map, stage out 40 reads map durable
+given w1 finds map/0 bad on w1, start map/0#2
+wait 6s",
+    );
+    assert!(transcript.contains("launch map/0#3"), "{transcript}");
+}
+
 fn play(script: &str) -> String {
     let (mut player, mut transcript) = (Player::default(), String::new());
     for line in script.lines().filter(|line| !line.starts_with(' ')) {

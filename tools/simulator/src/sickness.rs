@@ -97,9 +97,12 @@ impl World<'_> {
         }
         let (now, sickness, one_in) = (self.now, self.sickness(id), self.core_one_in(id));
         let bytes_per_ms = sickness.map_or(self.setup.bytes_per_ms, Sickness::bytes_per_ms);
-        let worker = self.worker(id);
+        let worker = &mut self.workers[id as usize];
         let computing = worker.attempts.values().filter(|attempt| attempt.started_at.is_some()).count() as u64;
         let stalled_ms = worker.condition.hung_since.filter(|_| sickness.is_some()).map_or(0, |since| now - since);
+        for (&attempt, started_at) in worker.attempts.iter().filter_map(|(id, it)| Some((id, it.started_at?))) {
+            self.oracle.note_hang(attempt, stalled_ms.min(now.saturating_sub(started_at)));
+        }
         let has_hung_mount = worker.defect == Some(Defect::HungMount);
         let is_idle = |(_, attempt): &(_, &Attempt)| attempt.started_at.is_some() && (stalled_ms > 0 || has_hung_mount);
         let idle_attempts = worker.attempts.iter().filter(is_idle).map(|(&attempt, _)| attempt).collect();

@@ -61,6 +61,12 @@ fn a_wait_for_input_does_not_shorten_a_later_stall() {
     run(&seeds::setup(2_000_011_307)).unwrap();
 }
 
+/// An attempt has hung on its disk for 30 s when its worker, the last one, is readmitted. By guarantee 4 its input is redone.
+#[test]
+fn lost_input_is_redone_for_an_attempt_that_hangs_on_its_disk() {
+    run(&seeds::setup(2_000_503_128)).unwrap();
+}
+
 /// A job of one stage on a new cluster, whose first `broken` workers lack the mount and say so at once.
 fn group_without_a_mount(workers: u32, broken: u32, tasks: usize) -> Setup {
     let task = |index| {
@@ -175,6 +181,13 @@ fn a_sound_source_is_not_blamed_for_a_sick_reader() {
 #[should_panic(expected = "reran the output of a sound worker")]
 fn the_sound_one_of_the_last_two_workers_is_not_blamed_for_their_slow_link() {
     run(&seeds::setup(1_102_196)).unwrap();
+}
+
+/// A known issue, so this is expected to fail. The peers' usual rate has sunk to that of the slow link, so its worker does not stand out.
+#[test]
+#[should_panic(expected = "reran the output of a sound worker")]
+fn a_sound_worker_of_four_is_not_blamed_for_the_slow_link_of_another() {
+    run(&seeds::setup(1_178_279)).unwrap();
 }
 
 /// A slow worker is excluded twice, and then stalls for 4 s.
