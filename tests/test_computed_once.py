@@ -163,6 +163,27 @@ def test_a_with_query_that_uses_the_outer_row_is_not_drawn_twice(cluster):
     assert "is read twice" in cluster.run(f"SELECT {value} FROM range(9) t(i)", code=2).stderr
 
 
+def test_a_with_query_that_uses_the_outer_row_has_the_same_sums_at_each_use(cluster, sales):
+    shops = SHOPS.replace("GROUP BY", "WHERE day = wanted GROUP BY")
+    found = "SELECT count_if(customers > 0) FROM shops WHERE total IN (SELECT total FROM shops)"
+    query = f"SELECT (WITH shops AS ({shops}) {found}) FROM range(5) t(wanted)"
+    assert answer(cluster, sales + query) == [(500,)] * 5
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT ({} SELECT (SELECT max(j) FROM top) - (SELECT min(j) FROM top) + 1) FROM {}",
+        "SELECT ({} SELECT a.j - b.j + 1 FROM (SELECT j FROM top LIMIT 1) a, (SELECT j FROM top OFFSET 2) b) FROM {}",
+        "SELECT n FROM {1}, LATERAL ({0} SELECT count(*) FROM top a, top b WHERE a.j < b.j) x(n)",
+    ],
+    ids=["subqueries", "order", "lateral"],
+)
+def test_the_top_rows_for_an_outer_row_may_be_used_twice(cluster, query):
+    top = "WITH top AS (SELECT j FROM range(9) s(j) WHERE j < i ORDER BY j DESC LIMIT 3)"
+    assert answer(cluster, query.format(top, "range(3, 7) t(i)")) == [(3,)] * 4
+
+
 def test_two_subqueries_may_have_the_same_top_rows_written_out(cluster):
     top = "(SELECT j FROM range(9) s(j) WHERE j < i ORDER BY j DESC LIMIT 2) last_two"
     query = f"SELECT (SELECT min(j) FROM {top}), (SELECT max(j) FROM {top}) FROM (VALUES (5)) t(i)"

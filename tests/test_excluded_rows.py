@@ -331,3 +331,11 @@ def test_a_subquery_that_no_row_needs_does_not_fail_the_job(cluster, tmp_path):
 )
 def test_no_subquery_fails_the_job_for_rows_that_do_not_need_it(cluster, tmp_path, query):
     assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(3,)]
+
+
+@pytest.mark.xfail(reason="a range join needs the inequality as its own condition", strict=True)
+@cases("between", ["", "LEFT JOIN (VALUES (5)) named (m) ON m = n"], ids=["plain", "below_a_left_join"])
+def test_an_inequality_of_a_cross_join_does_not_fail_on_rows_that_a_later_join_excludes(cluster, tmp_path, between):
+    query = f"""SELECT raw.id FROM (VALUES (5), (50)) high (n) CROSS JOIN raw {between}
+                JOIN (VALUES (1), (3)) good (id) ON raw.id = good.id WHERE amount::INT < n"""
+    assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(1,)]

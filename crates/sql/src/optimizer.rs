@@ -33,7 +33,6 @@ use Pass::*;
 
 /// These see the query as it was written, without the casts that coercion adds.
 const BEFORE_COERCION: &[Pass] = &[
-    Operators(fixes::copied_ctes::refuse_correlated),
     Expressions(fixes::duplicate_names::settle_name),
     Operators(subqueries::unnest::apply_to_rows),
     Operators(dialect::subquery_order::hand_to_calls),
@@ -131,7 +130,7 @@ const TIDY: &[Step] = &[
 
 /// Coerces types, after which they are final.
 pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    let plan = apply(BEFORE_COERCION, plan, state)?;
+    let plan = apply(BEFORE_COERCION, subqueries::correlated_ctes::mark(plan)?, state)?;
     let plan = dialect::coercion::coerce(ResolveGroupingFunction::new().analyze(plan, state.config_options())?)?;
     let plan = apply(BETWEEN_COERCIONS, plan, state)?;
     subqueries::refuse_leftovers(&plan)?;

@@ -9,13 +9,12 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::Schema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, DataFusionError, Result, plan_err};
+use datafusion::common::{Column, DFSchema, DataFusionError, Result};
 use datafusion::datasource::empty::EmptyTable;
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{conjunction, disjunction, find_out_reference_exprs};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
-use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
 use crate::plans::{columns_of, find_node, fresh_column, is_materialized, may_vary, project_as};
@@ -99,36 +98,9 @@ pub fn varying_and_used_twice(plan: &LogicalPlan) -> Result<Option<LogicalPlan>>
     Ok(None)
 }
 
-/// A WITH query that uses the outer row becomes a part of a join at each use, so it cannot be computed once.
-pub fn refuse_correlated(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
-    if matches!(node, LogicalPlan::Subquery(_))
-        && let outer = outer_columns(&node)?
-        && !outer.is_empty()
-    {
-        let mut seen = HashSet::new();
-        node.apply_with_subqueries(|part| {
-            if let LogicalPlan::SubqueryAlias(named) = part
-                && !seen.insert(part.clone())
-                && may_vary(part)?
-                && let used = outer_columns(part)?
-                && !used.is_empty()
-                && used.is_subset(&outer)
-            {
-                return plan_err!(
-                    "{} uses the outer row and is read twice, but has random(), LIMIT, row_number(), a sum of doubles \
-                     or the like; move it out of the subquery, and join it",
-                    named.alias
-                );
-            }
-            Ok(TreeNodeRecursion::Continue)
-        })?;
-    }
-    Ok(Transformed::no(node))
-}
-
 /// The columns that the plan takes from a query around it. What its own subqueries and LATERALs take from it is not
 /// among them.
-fn outer_columns(plan: &LogicalPlan) -> Result<HashSet<Column>> {
+pub fn outer_columns(plan: &LogicalPlan) -> Result<HashSet<Column>> {
     let (mut columns, inputs) = (HashSet::new(), plan.inputs());
     plan.apply_subqueries(|subquery| {
         columns.extend(outer_columns(subquery)?);

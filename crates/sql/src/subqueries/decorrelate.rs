@@ -133,7 +133,7 @@ pub fn replace_outer(expr: Expr, outer: &[Column], replacements: &[Column]) -> R
 }
 
 /// Whether it ends with an ORDER BY that a LIMIT above would have to know of.
-fn is_sorted(plan: &LogicalPlan) -> bool {
+pub fn is_sorted(plan: &LogicalPlan) -> bool {
     match plan {
         LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::SubqueryAlias(_) => {
             is_sorted(plan.inputs()[0])

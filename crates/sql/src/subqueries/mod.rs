@@ -15,6 +15,7 @@
 //! A value that does not depend on the outer row stays a subquery. The stage planner runs it first.
 
 mod alike_rows;
+pub mod correlated_ctes;
 mod decorrelate;
 pub mod guards;
 pub mod unnest;
@@ -42,7 +43,7 @@ use reweave_functions::OF_ONE_ROW;
 use crate::plans::{columns_of, filtered, find_node, fresh_column, may_vary, project_as};
 use crate::rules::failures::{may_fail_for_a_row, or_null};
 
-/// The alias that marks the rows of an IN, if a second look at them might find others.
+/// The alias that marks the rows of an IN or of a correlated WITH query, if a second look at them might find others.
 const VARYING_ITEMS: &str = "__items";
 
 /// Rows that are read twice for one subquery, and might not be the same then. They must be computed once.
@@ -134,6 +135,7 @@ fn lateral_join(join: &Join, subquery: &LogicalPlan, config: &dyn OptimizerConfi
     }
     let (added, subquery) = &tell_apart(OuterQuery { rows: &join.left, subquery, config })?;
     let left = with_columns((*join.left).clone(), added)?;
+    let subquery = &correlated_ctes::share(OuterQuery { rows: &left, subquery, config })?;
     let right = OuterQuery { rows: &left, subquery, config }.decorrelate(subquery)?;
     let right = right.project_as(columns_of(subquery.schema()).collect(), join.right.schema())?;
     // An aggregate without GROUP BY has a row for each outer row. A left join says that none is dropped.
@@ -295,7 +297,7 @@ impl<'a> Joins<'a> {
             true => self.rows.clone(),
             false => with_columns(std::mem::take(&mut self.outer), &added)?,
         };
-        Ok(subquery)
+        correlated_ctes::share(OuterQuery { rows: &self.outer, subquery: &subquery, config: self.config })
     }
 
     /// If `part` is a subquery, joins it and returns an expression over the joined columns.
