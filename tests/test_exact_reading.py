@@ -6,6 +6,7 @@ import math
 from datetime import date, datetime, time
 from decimal import Decimal
 
+import deltalake
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -175,6 +176,13 @@ def test_a_value_that_ends_badly_makes_no_rows_of_its_lines(error, tmp_path, end
     assert "spans lines" in error("SELECT a FROM 't.csv'", **SKIP)
 
 
+@pytest.mark.parametrize("last, ids", [('r,"!', ["p", "x"]), ('r,"whole"', ["p", "r", "x"])])
+def test_cut_lines_are_skipped_although_they_could_be_a_value_that_ends_badly(rows, tmp_path, last, ids):
+    """The first file is, byte for byte, the one that the test above expects in vain to be refused."""
+    write(tmp_path / "t.csv", f'a,b\nx,y\nz,"one\np,q\n{last}\n')
+    assert rows("SELECT a FROM 't.csv' ORDER BY a", **SKIP) == [(id,) for id in ids]
+
+
 def test_a_table_without_values_of_several_lines_may_have_any_lines_cut(rows, tmp_path):
     write(tmp_path / "t.csv", 'a,b\nx,y\nz,"one\np,q\n"two\n')
     table = declared("", "CSV", "t.csv", "OPTIONS ('newlines_in_values' 'false')")
@@ -316,14 +324,17 @@ def test_a_column_without_values_may_be_stored_as_any_type(rows, tmp_path, store
     assert rows(table + "SELECT * FROM t WHERE day IS NULL") == [(None, None, [], None)]
 
 
-NOT_PLANNED_BY_US = pytest.mark.xfail(reason="DataFusion types this operator before anything can cast it", strict=True)
-
-
-@pytest.mark.parametrize("test", ["<", "<>", pytest.param("IS DISTINCT FROM", marks=NOT_PLANNED_BY_US)])
+@pytest.mark.parametrize("test", ["<", "<>", "IS DISTINCT FROM"])
 def test_a_stored_time_of_day_is_compared_with_a_constant_anywhere(rows, tmp_path, test):
     write_parquet(tmp_path / "t.parquet", us=[time(9), time(10)], ms=pa.array([time(10)] * 2, pa.time32("ms")))
     query = f"SELECT us {test} TIME '10:00' AS a, us {test} ms AS b FROM 't.parquet' WHERE NOT (ms {test} TIME '10:00')"
     assert rows(query + " ORDER BY us") == [(True, True), (False, False)]
+
+
+@pytest.mark.parametrize("test", ["IS NOT DISTINCT FROM", "<=>"])
+def test_null_times_of_day_are_alike_whatever_their_units(rows, tmp_path, test):
+    write_parquet(tmp_path / "t.parquet", us=[time(9), None, None], ms=pa.array([time(9), time(9), None], "time32[ms]"))
+    assert rows(f"SELECT us {test} ms AS same FROM 't.parquet' ORDER BY us, ms") == [(True,), (False,), (True,)]
 
 
 # Each is a day's name, and the count of days from 1970 that the Julian calendar gives it.
@@ -362,6 +373,19 @@ def test_the_julian_dates_of_spark_keep_their_names(rows, tmp_path, notes, int96
     assert rows("SELECT day, s, at::DATE AS d FROM 't.parquet' ORDER BY day") == expected
     for condition in ("day = '0001-01-01'", "at = '1582-10-04 23:00:00'"):
         assert rows(f"SELECT count(*) FROM 't.parquet' WHERE {condition}") == [(1,)]
+
+
+@pytest.mark.parametrize("day", [date(1, 1, 1), date(1000, 3, 1), date(1582, 10, 4)], ids=str)
+def test_julian_bounds_in_a_delta_log_hide_no_row(rows, tmp_path, day):
+    """A conversion copies each file's bounds from its footer."""
+    write_as_spark(tmp_path / "all.parquet", {"version": "2.4.8"})
+    table = pq.read_table(tmp_path / "all.parquet").select(["day", "at"])
+    (tmp_path / "t").mkdir()
+    for row in range(len(table)):
+        pq.write_table(table.slice(row, 1), tmp_path / f"t/{row}.parquet")
+    deltalake.convert_to_deltalake(tmp_path / "t")
+    for condition in (f"day = '{day}'", f"at = '{day} 23:00:00'"):
+        assert rows(f"SELECT day FROM 't/' WHERE {condition}") == [(day,)]
 
 
 def test_the_dates_of_a_later_spark_are_gregorian(rows, tmp_path):

@@ -167,6 +167,16 @@ def test_a_streams_log_that_cannot_be_trusted_fails_the_job(cluster, tmp_path, b
     assert problem in cluster.run(f"SELECT n FROM '{tmp_path}/t/'", code=FAILED).stderr
 
 
+@pytest.mark.parametrize("leftovers", [[], [".0.crc"]], ids=["new", "emptied"])
+def test_a_streams_log_without_a_batch_fails_the_job(cluster, tmp_path, leftovers):
+    """The file may be of a first batch that has failed, or of a stream that is long over."""
+    write(tmp_path / "t/part-1.csv", "n\n1\n")
+    (tmp_path / "t/_spark_metadata").mkdir()
+    for name in leftovers:
+        write(tmp_path / "t/_spark_metadata" / name, "crc")
+    assert "it has no batch" in cluster.run(f"SELECT n FROM '{tmp_path}/t/'", code=FAILED).stderr
+
+
 def test_an_empty_folder_is_pointed_out(cluster, tmp_path):
     """It may be a disk that is not mounted."""
     result = cluster.query(f"CREATE EXTERNAL TABLE t (n INT) STORED AS CSV LOCATION '{tmp_path}'; SELECT n FROM t")
@@ -216,6 +226,14 @@ def bucket_of(objects):
             yield keys | {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{server.server_port}", "AWS_ALLOW_HTTP": "true"}
         finally:
             server.shutdown()
+
+
+def test_the_marker_of_a_streams_log_counts_as_a_log(tmp_path):
+    objects = {"new/_spark_metadata/": b"", "new/a.csv": b"n\n1\n", "old/_spark_metadata/": b"", "old/a.csv": b"n\n2\n"}
+    objects["old/_spark_metadata/0"] = b'v1\n{"path": "s3a://bucket/old/a.csv"}'
+    with bucket_of(objects) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
+        assert "it has no batch" in cluster.run("SELECT n FROM 's3://bucket/new/'", code=FAILED).stderr
+        assert values(cluster.query("SELECT n FROM 's3://bucket/old/'")) == [2]
 
 
 def test_the_marker_of_a_folder_is_no_file(tmp_path):

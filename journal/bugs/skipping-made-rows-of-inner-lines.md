@@ -15,8 +15,17 @@ line counts as cut only if the next quote can only begin a value. A file that st
 A third attack found that a last line such as `"!`, or one with quotes that were not doubled, `so,"hi" she said"`, still passed. Now the
 next quote must begin a value that ends well on its line, or one that is cut in the same column as the first.
 
-Those two forms are left, because the same bytes are also a file with one or two cut lines, which `skip` must leave out alone.
-To refuse them would fail any file with a cut line and a later quoted value, or with the same fault twice. And a quote after a space opens no value at all, as the guide says.
+Those two forms are left, because no reader can be right about them. These two files are damaged in different ways:
+
+| | As it was written | The damage | What `skip` must give |
+|---|---|---|---|
+| Four records | `x,y⏎z,"one more"⏎p,q⏎r,"! again"⏎` | The second and the last are cut short | `x` and `p` |
+| Two records | `x,y⏎z,"one⏎p,q⏎r,"⏎` | A `!` follows the closing quote | `x` alone |
+
+Both are then `x,y⏎z,"one⏎p,q⏎r,"!⏎`, and a reader has only those bytes. The other form has such a pair too: `r,"whole"` is a sound record after
+a cut one, or the end of a value whose last quotes were not doubled. So any answer is wrong for one file. A refusal breaks the promise that
+`skip` leaves out bad lines, and for the far commoner file: any that has a cut line and a later quoted value, or the same fault twice.
+Only the script can know, and `newlines_in_values` is how it says so. And a quote after a space opens no value at all, as the guide says.
 
 **Cost.** With `newlines_in_values`, a quote that is never closed costs the rest of its file, and so usually fails the job by
 `max_malformed`. Without it, a cut line fails the job if the next quote in the file may be its end, as an inch mark may. So do

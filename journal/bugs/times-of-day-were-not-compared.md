@@ -5,8 +5,9 @@
 **Cause.** A `TIME` has nanoseconds, and most files' have microseconds. Our coercion brings them together, but in those places DataFusion asks
 for the comparison's type before that has run.
 
-**Fix.** The SQL planner casts both to nanoseconds. It is not asked about `IS DISTINCT FROM`, which is a known issue.
+**Fix.** The SQL planner casts both to nanoseconds. DataFusion does not ask it about `IS [NOT] DISTINCT FROM`, so that is first made
+a binary operator in the syntax tree.
 
 **Cost.** None.
 
-**Tests.** `test_a_stored_time_of_day_is_compared_with_a_constant_anywhere` in `tests/test_exact_reading.py`.
+**Tests.** `test_a_stored_time_of_day_is_compared_with_a_constant_anywhere` and the one after it, in `tests/test_exact_reading.py`.

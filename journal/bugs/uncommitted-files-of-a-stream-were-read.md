@@ -7,7 +7,10 @@
 **Fix.** [That log is read](../../crates/tables/src/stream_log.rs) when a listing meets it. Other files in its folder are left out, with a note.
 The job fails instead if the log has a gap, or if it also names a file that is gone, as after another program has merged the files.
 
+At first a log without a batch was overlooked if it was an empty folder, and left out every file if it held a stray checksum. It is a new stream's, or
+one that somebody has emptied, and the right answers differ. So it fails the job too. On a disk an empty log is looked for only directly in the location.
+
 **Cost.** Planning reads the log from its last compact file on. Files that another writer has put in such a folder are left out too, as in Spark.
 
-**Tests.** `test_files_that_a_stream_has_not_committed_are_left_out` and `test_a_streams_log_that_cannot_be_trusted_fails_the_job` in
+**Tests.** `test_files_that_a_stream_has_not_committed_are_left_out` and the two after it, and `test_the_marker_of_a_streams_log_counts_as_a_log`, in
 `tests/test_listings.py`.

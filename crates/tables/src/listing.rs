@@ -174,7 +174,7 @@ async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Opt
     if !patterns.is_empty() && chosen.is_empty() {
         return Ok(None);
     }
-    let notices = drop_uncommitted(&mut chosen, &found, &store, location).await?;
+    let notices = drop_uncommitted(&mut chosen, &found, &folder, &store, location).await?;
     let listed = |ObjectMeta { location: path, size, e_tag, .. }: &ObjectMeta| {
         Listed::new(File::new(url_of(location, path), *size, e_tag.clone()), path, location_depth)
     };

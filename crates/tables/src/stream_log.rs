@@ -22,17 +22,24 @@ struct Entry {
     path: String,
 }
 
-/// Drops those of the `chosen` files that a log among the `found` ones lacks, and returns notes that say so.
+/// Drops those of the `chosen` files that a log among those `found` under `root` lacks, and returns notes that say so.
 pub(crate) async fn drop_uncommitted(
     chosen: &mut Vec<&ObjectMeta>,
     found: &[ObjectMeta],
+    root: &Path,
     store: &dyn ObjectStore,
     location: &Url,
 ) -> Result<Vec<String>> {
     let mut logs = BTreeMap::<&str, Vec<&Path>>::new();
+    // Until its first commit a log is an empty folder, which a disk does not list, and for which a bucket has a marker.
+    let own_log = root.clone().join(LOG_FOLDER);
+    let is_on_disk = !location.has_host() && std::path::Path::new(&format!("/{own_log}")).is_dir();
+    let markers = found.iter().filter(|file| file.size == 0 && location.has_host()).map(|file| &file.location);
+    for log in markers.chain(is_on_disk.then_some(&own_log)) {
+        logs.extend(folder_of_log(log.as_ref()).map(|folder| (folder, Vec::new())));
+    }
     for path in found.iter().map(|file| &file.location) {
-        let folder = path.as_ref().rsplit_once('/').and_then(|(folder, _)| folder.strip_suffix(LOG_FOLDER));
-        if let Some(folder) = folder.filter(|folder| folder.is_empty() || folder.ends_with('/')) {
+        if let Some(folder) = path.as_ref().rsplit_once('/').and_then(|(log, _)| folder_of_log(log)) {
             logs.entry(folder).or_default().push(path);
         }
     }
@@ -45,7 +52,7 @@ pub(crate) async fn drop_uncommitted(
         {
             continue;
         }
-        let log_url = url_of(location, &log[0].parent().expect("it is in the log's folder"));
+        let log_url = url_of(location, &Path::parse(format!("{folder}{LOG_FOLDER}")).expect("it was listed"));
         let committed = committed_names(&log, store, &log_url).await?;
         let is_kept = |file: &&ObjectMeta| !is_inside(file) || committed.contains(name_of(file));
         let Some(example) = chosen.iter().find(|file| !is_kept(file)) else { continue };
@@ -65,10 +72,19 @@ pub(crate) async fn drop_uncommitted(
     Ok(notices)
 }
 
+/// The folder that a stream writes, with its last slash, if this is the path of a log.
+fn folder_of_log(log: &str) -> Option<&str> {
+    log.strip_suffix(LOG_FOLDER).filter(|folder| folder.is_empty() || folder.ends_with('/'))
+}
+
 /// The log has whole paths, but as the writer saw them. A file's own name has a UUID, and is enough.
 async fn committed_names(log: &[&Path], store: &dyn ObjectStore, url: &Url) -> Result<HashSet<String>> {
     let batch_of = |path: &Path| path.filename()?.trim_end_matches(".compact").parse::<u64>().ok();
     let batches = log.iter().filter_map(|&path| Some((batch_of(path)?, path))).sorted().collect_vec();
+    if batches.is_empty() {
+        let remedy = "if the stream is new, try again; if its log has been emptied, delete that folder too";
+        return Err(Error::about(url, format!("it has no batch, so which files count is unknown: {remedy}")));
+    }
     // A compact file holds all the batches up to its own.
     let compact = batches.iter().rposition(|(_, path)| path.extension().is_some());
     let mut names = HashSet::new();

@@ -19,7 +19,7 @@ use itertools::Itertools;
 pub use random_labels::Labels;
 pub use sight::{FieldOrOuterColumn, Level, Table, gather_name};
 
-use crate::dialect::{json, spark, spellings};
+use crate::dialect::{json, spark, spellings, typing};
 use crate::fixes::{
     group_by_keys, ignored_arguments, ignored_clauses, named_windows, operator_precedence, order_by_names,
     recursive_clauses, unique_keys,
@@ -48,6 +48,7 @@ pub fn rewrite(statement: &mut Statement, declared: &dyn Declared, labels: &Labe
     };
     sql.visit(&mut AfterNames).break_value().map_or(Ok(()), Err)?;
     each_expression(sql, spellings::row_as_struct);
+    each_expression(sql, typing::distinct_from_as_operator);
     labels.attach(sql);
     Ok(columns)
 }

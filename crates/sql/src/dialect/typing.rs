@@ -10,17 +10,20 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::planner::{
     ExprPlanner, PlannerResult, RawAggregateExpr, RawBinaryExpr, RawWindowExpr, TypePlanner,
 };
-use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, cast, lit};
+use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr, cast, lit};
 use datafusion::sql::sqlparser::ast::{self, BinaryOperator, ExactNumberInfo, TimezoneInfo};
 use reweave_functions::intervals::{INTERVAL, SCALE_INTERVAL};
 use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, ROOM_FOR_HALF};
 use reweave_functions::strict::concat_lists;
 use reweave_functions::times::{DATE_OR_TIME, TIMESTAMP, UTC};
 
+use crate::syntax::take;
+
 /// A double holds every number of this many digits.
 pub const DOUBLE_DIGITS: i8 = 15;
 /// Beyond this many places, a product would have little room before its point.
 const MOST_PLACES_OF_PRODUCT: i8 = 22;
+const IS_DISTINCT_FROM: &str = "IS DISTINCT FROM";
 
 #[derive(Debug)]
 pub struct Typing;
@@ -44,7 +47,12 @@ impl ExprPlanner for Typing {
         use BinaryOperator::{Divide, Minus, Modulo, Multiply, Plus, StringConcat};
         let operation = with_typed_constant(operation, schema);
         if !matches!(operation.op, Plus | Minus | Multiply | Divide | Modulo | StringConcat) {
-            return Ok(PlannerResult::Original(with_times_of_one_unit(operation, schema)));
+            return Ok(match with_times_of_one_unit(operation, schema) {
+                RawBinaryExpr { op, left, right } if is_distinct_from(&op) => {
+                    PlannerResult::Planned(binary_expr(left, Operator::IsDistinctFrom, right))
+                }
+                other => PlannerResult::Original(other),
+            });
         }
         let (Ok(left_type), Ok(right_type)) = (operation.left.get_type(schema), operation.right.get_type(schema))
         else {
@@ -138,14 +146,28 @@ fn may_be_decimal(value: &Expr, data_type: &DataType) -> bool {
 /// A `TIME` has nanoseconds, and most files' have microseconds. DataFusion would refuse to compare them before coercion
 /// is reached, wherever it asks for the result's type, as in a select list or under `NOT`.
 fn with_times_of_one_unit(operation: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
-    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Spaceship};
     let time_type =
         |value: &Expr| value.get_type(schema).ok().filter(|it| matches!(it, DataType::Time32(_) | DataType::Time64(_)));
     let RawBinaryExpr { op, left, right } = operation;
-    let differ = matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq)
+    let differ = (matches!(op, Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship) || is_distinct_from(&op))
         && time_type(&right).is_some_and(|one| time_type(&left).is_some_and(|other| one != other));
     let finest = |time| if differ { cast(time, DataType::Time64(TimeUnit::Nanosecond)) } else { time };
     RawBinaryExpr { op, left: finest(left), right: finest(right) }
+}
+
+/// Makes a binary operator of `IS [NOT] DISTINCT FROM`, since DataFusion shows only their operands to a planner.
+pub fn distinct_from_as_operator(expr: &mut ast::Expr) {
+    let (left, op, right) = match expr {
+        ast::Expr::IsDistinctFrom(left, right) => (left, BinaryOperator::Custom(IS_DISTINCT_FROM.into()), right),
+        ast::Expr::IsNotDistinctFrom(left, right) => (left, BinaryOperator::Spaceship, right),
+        _ => return,
+    };
+    *expr = ast::Expr::BinaryOp { left: take(left).into(), op, right: take(right).into() };
+}
+
+fn is_distinct_from(operator: &BinaryOperator) -> bool {
+    matches!(operator, BinaryOperator::Custom(name) if name == IS_DISTINCT_FROM)
 }
 
 /// The first argument of `date_add`, if it is text that may have a time of day.

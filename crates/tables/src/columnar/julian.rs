@@ -15,7 +15,7 @@ use parquet::file::metadata::FileMetaData;
 use parquet::schema::types::ColumnDescriptor;
 
 /// These count days from 1970: 15 October 1582, the Julian 1 March of the year 0, and 1 January 1900.
-const FIRST_GREGORIAN_DAY: i64 = -141_427;
+pub(crate) const FIRST_GREGORIAN_DAY: i64 = -141_427;
 const FIRST_JULIAN_CENTURY: i64 = -719_470;
 const FIRST_DAY_OF_AGREED_ZONES: i64 = -25_567;
 const JULIAN_CENTURY_DAYS: i64 = 36_525;

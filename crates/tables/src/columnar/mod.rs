@@ -33,6 +33,7 @@ use crate::scan::{DecodedStream, Sections};
 use crate::types::{find, merge, unknown_field};
 use crate::{Error, File, FilePart, Result, Scan, ValueRange};
 use footer::{Footer, Tail};
+pub(crate) use julian::FIRST_GREGORIAN_DAY;
 use pages::FetchedFile;
 pub(crate) use prefilter::Prefilter;
 use projection::Projection;

@@ -8,10 +8,12 @@ use std::io::Cursor;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray};
-use arrow::datatypes::{DataType, Field, Schema, TimestampMicrosecondType};
+use arrow::compute::cast;
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimestampMicrosecondType};
 use arrow::json::ReaderBuilder;
 use itertools::Itertools;
 
+use crate::columnar::FIRST_GREGORIAN_DAY;
 use crate::pruning::{ColumnStatistics, Pruner};
 use crate::types::has_infinite_time;
 
@@ -20,6 +22,7 @@ const CUT_TEXT_BYTES: usize = 32;
 /// Until early 1972 some zones were off UTC by odd seconds, which Spark has left out of the offsets in its bounds.
 const ODD_OFFSETS_END: i64 = 1_000_000 * 86_400 * 365 * 3;
 const MINUTE: i64 = 60_000_000;
+const DAY: i64 = 24 * 60 * MINUTE;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct FileStatistics {
@@ -60,7 +63,8 @@ impl FileStatistics {
     pub fn min(&self, column: &str) -> Option<ArrayRef> {
         let bounds = self.bounds("minValues", column)?;
         match bounds.data_type() {
-            DataType::Timestamp(..) => moved(&bounds, 0, -MINUTE),
+            DataType::Date32 => replace_julian(&bounds, 1, None),
+            DataType::Timestamp(..) => replace_julian(&moved(&bounds, 0, -MINUTE)?, DAY, None),
             _ => Some(bounds),
         }
     }
@@ -76,7 +80,8 @@ impl FileStatistics {
             DataType::Utf8 => {
                 Arc::new(StringArray::from_iter(bounds.as_string::<i32>().iter().map(|it| it.map(raised))))
             }
-            DataType::Timestamp(..) => moved(&bounds, 999, MINUTE)?,
+            DataType::Date32 => replace_julian(&bounds, 1, Some(FIRST_GREGORIAN_DAY))?,
+            DataType::Timestamp(..) => replace_julian(&moved(&bounds, 999, MINUTE)?, DAY, Some(FIRST_GREGORIAN_DAY))?,
             _ => bounds,
         })
     }
@@ -92,4 +97,12 @@ fn moved(bounds: &ArrayRef, by: i64, if_early: i64) -> Option<ArrayRef> {
     let moved = |time: i64| time.saturating_add(if time < ODD_OFFSETS_END { if_early } else { by });
     let times = bounds.as_primitive_opt::<TimestampMicrosecondType>()?.unary::<_, TimestampMicrosecondType>(moved);
     Some(Arc::new(times.with_data_type(bounds.data_type().clone())))
+}
+
+/// Replaces the bounds that are before October 1582 with the day `instead`. A writer may have copied them from the footer
+/// of a file in the Julian calendar, whose values are read as other days. `day` is a day in the bounds' unit.
+fn replace_julian(bounds: &ArrayRef, day: i64, instead: Option<i64>) -> Option<ArrayRef> {
+    let replaced = |count| if count < FIRST_GREGORIAN_DAY * day { instead.map(|it| it * day) } else { Some(count) };
+    let counts = cast(bounds, &DataType::Int64).ok()?;
+    cast(&counts.as_primitive::<Int64Type>().unary_opt::<_, Int64Type>(replaced), bounds.data_type()).ok()
 }
