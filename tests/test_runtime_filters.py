@@ -8,6 +8,8 @@ from random import Random
 
 import pytest
 from answers import Tables, fuzz
+from faults.sickness import SickFiles
+from harness import Cluster, wait_for
 
 SEEDS = range(*map(int, os.environ.get("FUZZ_SEEDS", "0:20").split(":")))
 TASK_BYTES = 2000
@@ -184,12 +186,19 @@ def test_keys_are_not_listed_for_a_column_that_every_row_group_spans(cluster, tm
         assert any("list the keys" in stage["title"] for stage in stages) == is_listed
 
 
-def test_the_small_tables_of_a_star_are_read_at_once(cluster, visits):
+def test_the_small_tables_of_a_star_are_read_at_once(cluster, visits, tmp_path):
     query = """SELECT count(*) FROM stored s, days a, days b
         WHERE s.day = a.day AND s.id = b.month AND a.kind < 20 AND b.kind > 30"""
-    events = visits.check(cluster, query, task_bytes=20_000, broadcast_limit=20_000).events
-    kinds = [event["event"] for event in events.of("stage_planned", "task_finished")]
-    assert kinds[:2] == ["stage_planned"] * 2
+    options = {"task_bytes": 20_000, "broadcast_limit": 20_000}
+    visits.check(cluster, query, **options)
+    # No task can finish here, so the second stage is planned only if it does not wait for the first.
+    with Cluster(tmp_path, workers=0) as stuck:
+        sickness = SickFiles(tmp_path, "read", visits.folder.resolve() / "*")
+        sickness.start(stuck.add_worker(start=False))
+        job = stuck.submit(visits.declarations + query, options=options)
+        wait_for(sickness.struck, "a read to hang")
+        wait_for(lambda: len(stuck.events(job).of("stage_planned")) >= 2, "two stages to be planned")
+        assert not stuck.events(job).of("task_finished")
 
 
 @pytest.mark.parametrize(("total", "is_filtered"), [("sum(id)", True), ("sum(id / 8::DOUBLE)", False)])
