@@ -5,10 +5,14 @@ named the forbidden table's column. Writes could be led out in the same way.
 
 **Cause.** A path was checked, and then opened by its name.
 
-**Fix.** The kernel is asked where the opened file really is, and that is checked too. A put opens its folder, checks that, and writes through
-the open folder (`storage/src/folder.rs`). Listings and deletions still go by name. So such a race may show a name in an error, or make an
-empty folder, and can delete only a file that has the name of one of the job's own.
+**Fix.** The kernel is asked where the opened file really is, and that is checked too. A put, a listing, a deletion and the making of a folder
+hold their folder open, check that, and work through it (`Allowed::hold` in `storage/src/location.rs`).
 
-**Cost.** One more check for each request, where prefixes are set. Without `/proc` there is only the first check.
+**What failed.** The first fix left listings and deletions to go by name, so the race could still show a name or a size, delete a file, or make a
+folder outside. It also opened a put's folder for reading, and so waited for ever if that was a pipe.
 
-**Tests.** `a_link_that_changes_after_its_check_does_not_lead_out` in `crates/storage/src/tests.rs`.
+**Cost.** One more check for each request, where prefixes are set. A listing now fails at any link that leads out, even to an empty folder.
+Without `/proc` there is only the first check.
+
+**Tests.** `a_link_that_changes_after_its_check_does_not_lead_out`, `a_link_that_changes_lets_nothing_outside_be_listed_deleted_or_made` and
+`a_put_below_a_pipe_does_not_wait_for_its_writer` in `crates/storage/src/tests.rs`.

@@ -9,12 +9,13 @@ use std::fs::{self, File, Metadata, ReadDir};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, GetResultPayload, ListResult, ObjectMeta, Result};
 
-use crate::location::on_disk;
+use crate::location::{Allowed, Held, on_disk};
 
 pub const NOT_A_FILE: &str = "it is no regular file, but a pipe, a device, or a link that is broken or circular";
 const FILES_AT_ONCE: usize = 1024;
@@ -27,7 +28,14 @@ struct DiskError {
 }
 
 pub(crate) fn failure(path: impl Into<PathBuf>, source: io::Error) -> Error {
-    Error::Generic { store: "Storage", source: Box::new(DiskError { path: path.into(), source }) }
+    match source.downcast() {
+        Ok(refusal) => forbidden(refusal),
+        Err(source) => Error::Generic { store: "Storage", source: Box::new(DiskError { path: path.into(), source }) },
+    }
+}
+
+pub(crate) fn forbidden(refusal: crate::Error) -> Error {
+    Error::Generic { store: "Storage", source: refusal.into() }
 }
 
 /// Whether a file system may stop giving this error by itself, as one on a network does when its server is back, or a
@@ -69,15 +77,17 @@ fn describe(location: Path, metadata: &Metadata) -> ObjectMeta {
     ObjectMeta { location, last_modified, size: if e_tag.is_some() { metadata.len() } else { 0 }, e_tag, version: None }
 }
 
-/// What has this name, if anything. A link stands for its target, or for itself if that cannot be reached.
-fn look_at(path: &std::path::Path) -> Result<Option<Metadata>> {
-    let own = match fs::symlink_metadata(path) {
+/// What is at `place`, which is a name for `location`. A link stands for its target, or for itself if that cannot be reached.
+fn look_at(place: &std::path::Path, location: &Path, allowed: &Allowed) -> Result<Option<Metadata>> {
+    let own = match fs::symlink_metadata(place) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-        own => own.map_err(|error| failure(path, error))?,
+        own => own.map_err(|error| failure(on_disk(location), error))?,
     };
-    match own.is_symlink().then(|| fs::metadata(path)) {
+    match own.is_symlink().then(|| allowed.hold(place, "", location).and_then(|held| fs::metadata(&held.name))) {
         Some(Ok(target)) => Ok(Some(target)),
-        Some(Err(error)) if may_pass(&error) => Err(failure(path, error)),
+        Some(Err(error)) if may_pass(&error) || error.get_ref().is_some_and(|it| it.is::<crate::Error>()) => {
+            Err(failure(on_disk(location), error))
+        }
         Some(Err(_)) | None => Ok(Some(own)),
     }
 }
@@ -86,7 +96,8 @@ pub(crate) fn get(location: Path, options: &GetOptions) -> Result<GetResult> {
     let path = on_disk(&location);
     let missing = || Error::NotFound { path: path.display().to_string(), source: "no such file".into() };
     // Opening a pipe would wait for its writer.
-    if !look_at(&path)?.filter(|found| !found.is_dir()).ok_or_else(missing)?.is_file() {
+    if !look_at(&path, &location, &Allowed::Everything)?.filter(|found| !found.is_dir()).ok_or_else(missing)?.is_file()
+    {
         return Err(failure(&path, io::Error::other(NOT_A_FILE)));
     }
     let file = match File::open(&path) {
@@ -103,20 +114,21 @@ pub(crate) fn get(location: Path, options: &GetOptions) -> Result<GetResult> {
 /// All that is in and below a folder. Links are followed.
 pub(crate) struct Walk {
     /// It is taken when the walk begins.
-    root: Option<PathBuf>,
+    root: Option<Path>,
+    allowed: Arc<Allowed>,
     /// Files up to this name are left out, without a look at them.
     after: Option<Path>,
     /// Whether these are the files of a script's input, rather than of a log or an output that others tidy meanwhile.
     is_input: bool,
     /// The folders from the root to the current one, each with its device and inode.
-    open: Vec<(PathBuf, ReadDir, (u64, u64))>,
+    open: Vec<(PathBuf, ReadDir, Held, (u64, u64))>,
     /// If it is there, the folders in the root are put here and not entered.
     folders: Option<Vec<Path>>,
 }
 
 impl Walk {
-    pub fn new(root: &Path, after: Option<&Path>, is_input: bool) -> Walk {
-        Walk { root: Some(on_disk(root)), after: after.cloned(), is_input, open: Vec::new(), folders: None }
+    pub fn new(root: &Path, after: Option<&Path>, is_input: bool, allowed: Arc<Allowed>) -> Walk {
+        Walk { root: Some(root.clone()), allowed, after: after.cloned(), is_input, open: Vec::new(), folders: None }
     }
 
     pub fn into_stream(self) -> BoxStream<'static, Result<ObjectMeta>> {
@@ -136,47 +148,53 @@ impl Walk {
 
     fn take(&mut self, count: usize) -> Result<Vec<ObjectMeta>> {
         if let Some(root) = self.root.take() {
-            self.begin(root)?;
+            self.begin(&root)?;
         }
         let mut files = Vec::new();
         while files.len() < count
-            && let Some((folder, entries, _)) = self.open.last_mut()
+            && let Some((folder, entries, held, _)) = self.open.last_mut()
         {
             match entries.next().transpose().map_err(|error| failure(&*folder, error))? {
-                Some(entry) => files.extend(self.visit(&entry)?),
+                Some(entry) => {
+                    let path = folder.join(entry.file_name());
+                    let place = held.name.join(entry.file_name());
+                    files.extend(self.visit(&entry, path, &place)?);
+                }
                 None => drop(self.open.pop()),
             }
         }
         Ok(files)
     }
 
-    fn begin(&mut self, root: PathBuf) -> Result<()> {
+    fn begin(&mut self, location: &Path) -> Result<()> {
+        let root = on_disk(location);
         // As in a bucket, there is nothing below a file.
         if root.parent().is_some_and(|parent| fs::metadata(parent).is_ok_and(|parent| !parent.is_dir())) {
             return Ok(());
         }
-        match look_at(&root)? {
-            Some(found) if found.is_dir() => self.enter(root, &found),
+        match look_at(&root, location, &self.allowed)? {
+            Some(found) if found.is_dir() => self.enter(&root, location, &found),
             Some(found) if found.is_symlink() => Err(failure(root, io::Error::other(NOT_A_FILE))),
             _ => Ok(()),
         }
     }
 
-    fn visit(&mut self, entry: &fs::DirEntry) -> Result<Option<ObjectMeta>> {
-        let path = entry.path();
+    fn visit(&mut self, entry: &fs::DirEntry, path: PathBuf, place: &std::path::Path) -> Result<Option<ObjectMeta>> {
         let name = path.to_str().ok_or_else(|| failure(&path, io::Error::other("its name is not valid UTF-8")))?;
         let location = Path::parse(name)?;
         let is_passed = self.after.as_ref().is_some_and(|after| location <= *after);
         if is_passed && entry.file_type().is_ok_and(|kind| kind.is_file()) {
             return Ok(None);
         }
-        let Some(mut found) = look_at(&path)? else { return self.vanished(path).map(|()| None) };
+        let Some(mut found) = look_at(place, &location, &self.allowed)? else {
+            return self.vanished(path).map(|()| None);
+        };
         if found.is_dir() && self.open.iter().any(|(.., id)| *id == (found.dev(), found.ino())) {
-            found = fs::symlink_metadata(&path).map_err(|error| failure(&path, error))?;
+            found = fs::symlink_metadata(place).map_err(|error| failure(&path, error))?;
         } else if found.is_dir() {
             match &mut self.folders {
                 Some(folders) => folders.push(location),
-                None => self.enter(path, &found)?,
+                None => self.enter(place, &location, &found)?,
             }
             return Ok(None);
         }
@@ -184,9 +202,10 @@ impl Walk {
         Ok((!is_passed && !is_upload).then(|| describe(location, &found)))
     }
 
-    fn enter(&mut self, path: PathBuf, folder: &Metadata) -> Result<()> {
-        match fs::read_dir(&path) {
-            Ok(entries) => self.open.push((path, entries, (folder.dev(), folder.ino()))),
+    fn enter(&mut self, place: &std::path::Path, location: &Path, folder: &Metadata) -> Result<()> {
+        let path = on_disk(location);
+        match self.allowed.hold(place, "", location).and_then(|held| Ok((fs::read_dir(&held.name)?, held))) {
+            Ok((entries, held)) => self.open.push((path, entries, held, (folder.dev(), folder.ino()))),
             Err(error) if error.kind() == ErrorKind::NotFound => self.vanished(path)?,
             Err(error) => return Err(failure(path, error)),
         }

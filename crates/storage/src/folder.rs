@@ -2,7 +2,8 @@
 //!
 //! A put is on disk, name and all, before it returns, and nobody sees a file before it is whole. And every
 //! path is checked against the allowed prefixes, since a link anywhere below a location can lead out of them. What is
-//! opened is checked once more, since whoever may write in a folder can change a link in between.
+//! opened, listed, written in or deleted from is held and checked once more, since
+//! whoever may write in a folder can change a link in between.
 //!
 //! A put writes a temporary file and then links or renames it. [`sweep`] deletes those that killed writers leave.
 
@@ -23,11 +24,12 @@ use object_store::{
     PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 
-use crate::disk::{self, Walk};
-use crate::location::{Allowed, on_disk};
+use crate::disk::{self, Walk, forbidden};
+use crate::location::{Allowed, Held, on_disk};
 
 /// A temporary file of this age is deleted. If its writer was only paused, its put fails without any effect.
 const ABANDONED_AFTER: Duration = Duration::from_secs(3600);
+const DELETIONS_AT_ONCE: usize = 10;
 
 type Listing = BoxStream<'static, Result<ObjectMeta>>;
 
@@ -57,7 +59,7 @@ impl Folders {
     fn walk(&self, prefix: Option<&Path>, after: Option<&Path>) -> Result<Walk> {
         let root = prefix.cloned().unwrap_or_default();
         self.check(&root)?;
-        Ok(Walk::new(&root, after, self.is_input && root.filename() != Some("_delta_log")))
+        Ok(Walk::new(&root, after, self.is_input && root.filename() != Some("_delta_log"), self.allowed.clone()))
     }
 
     fn checked(&self, walk: Result<Walk>) -> Listing {
@@ -69,6 +71,18 @@ impl Folders {
             None => this.check(&file.location).map(|()| file),
         };
         files.map(move |file| file.and_then(&check)).boxed()
+    }
+
+    fn delete_confined(&self, path: Path) -> Result<Path> {
+        self.check(&path)?;
+        let (folder, name) = (on_disk(&path.parent().unwrap_or_default()), path.filename().unwrap_or_default());
+        match self.allowed.hold(&folder, name, &path).and_then(|held| fs::remove_file(held.name.join(name))) {
+            Ok(()) => Ok(path),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                Err(Error::NotFound { path: format!("/{path}"), source: error.into() })
+            }
+            Err(error) => Err(disk::failure(on_disk(&path), error)),
+        }
     }
 
     fn unsupported<T>(&self, operation: &str) -> Result<T> {
@@ -116,8 +130,15 @@ impl ObjectStore for Folders {
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        if let Allowed::Everything = *self.allowed {
+            return self.disk.delete_stream(paths);
+        }
         let this = self.clone();
-        self.disk.delete_stream(paths.map(move |path| path.and_then(|path| this.check(&path).map(|()| path))).boxed())
+        let delete = move |path: Result<Path>| {
+            let this = this.clone();
+            async move { tokio::task::spawn_blocking(move || this.delete_confined(path?)).await? }
+        };
+        paths.map(delete).buffered(DELETIONS_AT_ONCE).boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> Listing {
@@ -139,19 +160,15 @@ impl ObjectStore for Folders {
     }
 }
 
-fn forbidden(refusal: crate::Error) -> Error {
-    Error::Generic { store: "Storage", source: refusal.into() }
-}
-
 /// Returns false if the name was taken.
 fn put_durably(allowed: &Allowed, path: &Path, payload: &PutPayload, overwrite: bool) -> Result<bool> {
     let target = on_disk(path);
     let failure = |error| disk::failure(&target, error);
     let (folder, name) =
         target.parent().zip(target.file_name()).ok_or_else(|| failure(io::ErrorKind::IsADirectory.into()))?;
-    let opened = create_folder_durably(folder).and_then(|()| File::open(folder)).map_err(failure)?;
-    let fixed = allowed.check_opened(path, &opened).map_err(forbidden)?;
-    put_in(fixed.as_deref().unwrap_or(folder), name, payload, overwrite).map_err(failure)
+    let hold = |above: &std::path::Path| allowed.hold(above, target.strip_prefix(above).expect("it is above"), path);
+    let held = create_folder_durably(folder, &hold).and_then(|()| hold(folder)).map_err(failure)?;
+    put_in(&held.name, name, payload, overwrite).map_err(failure)
 }
 
 /// The temporary file's name holds the target's, so that whoever cleans up after a killed writer can tell whose it is.
@@ -183,8 +200,9 @@ fn is_temporary(name: &str) -> bool {
 /// Deletes the abandoned temporary files of a folder, but not of those below it. It follows no links, and ignores errors.
 ///
 /// A file must be old beside the folder's newest as well as by this machine's clock, which may be ahead of the disk's.
-pub(crate) fn sweep(folder: &std::path::Path) {
-    let entries = || fs::read_dir(folder).into_iter().flatten().flatten();
+pub(crate) fn sweep(allowed: &Allowed, path: &Path) {
+    let Ok(folder) = allowed.hold(&on_disk(path), "", path) else { return };
+    let entries = || fs::read_dir(&folder.name).into_iter().flatten().flatten();
     let written = |entry: &fs::DirEntry| entry.metadata().ok()?.modified().ok();
     let drafts: Vec<_> = entries().filter(|entry| entry.file_name().to_str().is_some_and(is_temporary)).collect();
     if drafts.is_empty() {
@@ -203,7 +221,10 @@ pub(crate) fn sweep(folder: &std::path::Path) {
 ///
 /// That a folder exists proves nothing, since its maker may have failed or died before the sync. So each process syncs
 /// each name itself, once.
-fn create_folder_durably(folder: &std::path::Path) -> io::Result<()> {
+fn create_folder_durably(
+    folder: &std::path::Path,
+    hold: &impl Fn(&std::path::Path) -> io::Result<Held>,
+) -> io::Result<()> {
     type Identity = (std::path::PathBuf, u64, Option<std::time::SystemTime>);
     static SYNCED: parking_lot::Mutex<BTreeSet<Identity>> = parking_lot::Mutex::new(BTreeSet::new());
     const MAX_REMEMBERED: usize = 10_000;
@@ -217,9 +238,10 @@ fn create_folder_durably(folder: &std::path::Path) -> io::Result<()> {
     // Nobody who writes here has made a mount point, or anything above it.
     let is_mount = found.as_ref().is_some_and(|found| fs::metadata(parent).is_ok_and(|it| it.dev() != found.dev()));
     if !is_mount {
-        create_folder_durably(parent)?;
+        create_folder_durably(parent, hold)?;
         if found.is_none() {
-            fs::create_dir(folder)
+            let held = hold(parent)?;
+            fs::create_dir(held.name.join(folder.file_name().unwrap_or_default()))
                 .or_else(|it| if it.kind() == io::ErrorKind::AlreadyExists { Ok(()) } else { Err(it) })?;
         }
         match File::open(parent).and_then(|parent| parent.sync_all()) {

@@ -105,14 +105,18 @@ impl Stores {
         Ok(Arc::new(Stores { readable: Arc::new(readable), writable: Arc::new(writable), buckets, runtime }))
     }
 
-    /// The store that holds `url`, and the path within it. It refuses every request outside the allowed prefixes.
-    pub fn open(&self, url: &Url, access: Access) -> Result<(Arc<dyn ObjectStore>, Path)> {
-        let path = location::path_of(url)?;
-        let allowed = match access {
+    fn allowed(&self, access: Access) -> Arc<Allowed> {
+        match access {
             Access::Read => self.readable.clone(),
             Access::Write => self.writable.clone(),
             Access::Internal => Arc::new(Allowed::Everything),
-        };
+        }
+    }
+
+    /// The store that holds `url`, and the path within it. It refuses every request outside the allowed prefixes.
+    pub fn open(&self, url: &Url, access: Access) -> Result<(Arc<dyn ObjectStore>, Path)> {
+        let path = location::path_of(url)?;
+        let allowed = self.allowed(access);
         allowed.check(location::bucket_of(url), &path)?;
         let store: Arc<dyn ObjectStore> = match url.host_str().zip(location::bucket_of(url)) {
             Some((name, bucket)) => {
@@ -125,9 +129,11 @@ impl Stores {
 
     /// Deletes what killed writers left half written in the folder at `url`. On S3 they leave nothing.
     pub async fn sweep(&self, url: &Url, access: Access) -> Result<()> {
-        let folder = location::on_disk(&self.open(url, access)?.1);
+        let (allowed, path) = (self.allowed(access), self.open(url, access)?.1);
         if !url.has_host() {
-            tokio::task::spawn_blocking(move || folder::sweep(&folder)).await.map_err(object_store::Error::from)?;
+            tokio::task::spawn_blocking(move || folder::sweep(&allowed, &path))
+                .await
+                .map_err(object_store::Error::from)?;
         }
         Ok(())
     }

@@ -3,7 +3,10 @@
 //! A location is a `file:` URL or a bucket's and nothing else, so a script cannot make the cluster call a server
 //! that the operator did not name. `..` is resolved when the text is parsed, and links when a prefix is checked.
 
+use std::fs::File;
+use std::io;
 use std::os::fd::AsRawFd;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 
 use object_store::path::Path;
@@ -125,18 +128,39 @@ pub(crate) enum Allowed {
     Under { prefixes: Vec<Url>, verb: &'static str },
 }
 
+/// A file or folder under a name that no link can lead elsewhere, if that matters and the system has one.
+pub(crate) struct Held {
+    pub name: PathBuf,
+    _opened: Option<File>,
+}
+
+fn name_of(opened: &File) -> PathBuf {
+    format!("/proc/self/fd/{}", opened.as_raw_fd()).into()
+}
+
 impl Allowed {
     pub fn check(&self, bucket: Option<&str>, path: &Path) -> Result<()> {
         self.check_where(bucket, path, || resolve_links(&on_disk(path)))
     }
 
-    /// Checks where a file or folder that was opened for `path` really is, since a link may have changed after `path` was
-    /// checked. Returns a name for it that no link can lead elsewhere, if that matters and the system has one.
-    pub fn check_opened(&self, path: &Path, opened: &std::fs::File) -> Result<Option<PathBuf>> {
-        let Allowed::Under { .. } = self else { return Ok(None) };
-        let name = PathBuf::from(format!("/proc/self/fd/{}", opened.as_raw_fd()));
-        let Ok(real) = name.read_link() else { return Ok(None) };
-        self.check_where(None, path, || Some(real)).map(|()| Some(name))
+    /// Checks where a file that was opened for `path` really is, since a link may have changed after `path` was checked.
+    pub fn check_opened(&self, path: &Path, opened: &File) -> Result<()> {
+        let Allowed::Under { .. } = self else { return Ok(()) };
+        name_of(opened).read_link().map_or(Ok(()), |real| self.check_where(None, path, || Some(real)))
+    }
+
+    /// Holds on to what `place` leads to now, if `below` is allowed there. A refusal names `path`, and is inside the error.
+    pub fn hold(&self, place: &std::path::Path, below: impl AsRef<std::path::Path>, path: &Path) -> io::Result<Held> {
+        // This opens nothing for reading, so it needs no permission, and does not wait for the writer of a pipe.
+        #[cfg(target_os = "linux")]
+        if let Allowed::Under { .. } = self {
+            let opened = File::options().read(true).custom_flags(libc::O_PATH).open(place)?;
+            if let Ok(real) = name_of(&opened).read_link() {
+                self.check_where(None, path, || Some(real.join(below))).map_err(io::Error::other)?;
+                return Ok(Held { name: name_of(&opened), _opened: Some(opened) });
+            }
+        }
+        Ok(Held { name: place.to_owned(), _opened: None })
     }
 
     fn check_where(&self, bucket: Option<&str>, path: &Path, real: impl FnOnce() -> Option<PathBuf>) -> Result<()> {

@@ -165,3 +165,68 @@ async fn a_link_that_changes_after_its_check_does_not_lead_out() {
     assert_eq!(store.get(&new).await.unwrap().bytes().await.unwrap(), "written");
     assert_eq!(std::fs::read_dir(at("closed")).unwrap().count(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_link_that_changes_lets_nothing_outside_be_listed_deleted_or_made() {
+    let folder = tempfile::tempdir().unwrap();
+    let at = |name: &str| folder.path().join(name);
+    for name in ["out/own", "closed"] {
+        std::fs::create_dir_all(at(name)).unwrap();
+    }
+    for (name, text) in [("out/own/file", ""), ("closed/file", "secret"), ("closed/secret", "secret")] {
+        std::fs::write(at(name), text).unwrap();
+    }
+    symlink(at("out/link/file"), at("out/own/alias")).unwrap();
+    let options = StorageOptions { allow_write: vec![at("out").display().to_string()], ..Default::default() };
+    let url = parse_location(&at("out/link").display().to_string()).unwrap();
+    let point_at = |target| symlink(at(target), at("next")).and_then(|()| std::fs::rename(at("next"), at("out/link")));
+    point_at("out/own").unwrap();
+    let (store, link) = Stores::new(&options).unwrap().open(&url, Access::Write).unwrap();
+    let runtime = tokio::runtime::Handle::current();
+    let uses = async {
+        for round in 0..1500 {
+            let listed = store.list(Some(&link)).try_collect::<Vec<_>>().await;
+            assert!(!format!("{listed:?}").contains("secret"), "{listed:?}");
+            assert!(listed.iter().flatten().all(|file| file.size == 0), "{listed:?}");
+            let _ = store.delete(&link.clone().join("secret")).await;
+            if round % 10 == 0 {
+                let _ = store.put(&link.clone().join("new").join("file"), "".into()).await;
+                let _ = std::fs::remove_dir_all(at("out/own/new"));
+            }
+        }
+    };
+    tokio::task::block_in_place(|| {
+        std::thread::scope(|scope| {
+            let using = scope.spawn(|| runtime.block_on(uses));
+            while !using.is_finished() {
+                point_at("closed").and_then(|()| point_at("out/own")).unwrap();
+            }
+        })
+    });
+    assert!(at("closed/secret").exists() && !at("closed/new").exists());
+
+    // A link that stays inside is followed.
+    assert_eq!(store.list(Some(&link)).try_collect::<Vec<_>>().await.unwrap().len(), 2);
+    let alias = link.join("alias");
+    store.delete(&alias).await.unwrap();
+    assert!(at("out/own/file").exists());
+    assert!(matches!(store.delete(&alias).await, Err(object_store::Error::NotFound { .. })));
+}
+
+#[test]
+fn a_put_below_a_pipe_does_not_wait_for_its_writer() {
+    let folder = tempfile::tempdir().unwrap();
+    let pipe = folder.path().join("pipe");
+    assert!(std::process::Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let url = parse_location(&pipe.join("file").display().to_string()).unwrap();
+    for allow_write in [vec![], vec![folder.path().display().to_string()]] {
+        let runtime = tokio::runtime::Runtime::new().unwrap();
+        let put = runtime.block_on(async {
+            let stores = Stores::new(&StorageOptions { allow_write, ..Default::default() }).unwrap();
+            let (store, path) = stores.open(&url, Access::Write).unwrap();
+            tokio::time::timeout(std::time::Duration::from_secs(60), store.put(&path, "".into())).await
+        });
+        runtime.shutdown_background();
+        assert!(put.unwrap().is_err());
+    }
+}
