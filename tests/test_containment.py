@@ -161,6 +161,56 @@ def test_the_file_lists_of_queued_jobs_do_not_add_up(tmp_path):
     shutil.rmtree(folder)
 
 
+def test_neither_low_priorities_nor_late_files_multiply_the_room_for_file_lists(tmp_path):
+    (folder := tmp_path / ("f" * 250)).mkdir()
+    for number in range(25_000):
+        (folder / f"{number}.csv").write_text("n\n1\n")
+    script = f"SELECT sum(n) AS n FROM '{folder}/'"
+
+    def queued_of(count):
+        jobs = json.loads(cluster.get("/api/jobs") or "[]")
+        assert not [job["error"] for job in jobs if job["state"] == "failed"]
+        queued = [job["id"] for job in jobs if job["state"] == "queued"]
+        return len(queued) + sum("lists of files" in (job.get("waiting_for") or "") for job in jobs) == count and queued
+
+    with Cluster(tmp_path, workers=0, coordinator_arguments=["--planning-memory", "16MiB"]) as cluster:
+        for priority in range(-10, 0):
+            cluster.submit(script, options={"priority": priority})
+        first = len(wait_for(lambda: queued_of(10), "each job to be queued or to wait"))
+        assert first < 10
+        cluster.submit(script)
+        queued = wait_for(lambda: queued_of(11), "the same again")
+        assert len(queued) == first + 1
+
+        for number in range(25_000, 80_000):
+            (folder / f"{number}.csv").write_text("n\n1\n")
+        for job in queued:
+            cluster.command("cancel", job)
+        assert len(wait_for(lambda: queued_of(10 - first), "the others to list again")) < min(first, 10 - first)
+    shutil.rmtree(folder)
+
+
+@pytest.mark.long
+def test_low_priorities_do_not_multiply_the_room_for_plans(tmp_path, much_memory):
+    """Each job stops growing at some 100 MiB, and then computes for hours. Each is more urgent than those before it."""
+    text = base64.b64encode(random.Random(1).randbytes(700_000)).decode()
+    step = f"SELECT n + least(1, ascii(n || '{text}')) FROM t WHERE n < 160"
+    script = f"""WITH RECURSIVE t AS (SELECT 1 AS n UNION ALL {step})
+                 SELECT levenshtein(repeat('a', 1000000 + max(n)), repeat('b', 1000000)) FROM t"""
+
+    def has_settled(job):
+        stages = json.loads(cluster.get(f"/api/jobs/{job.id}") or "{}").get("stages", [])
+        return not job.client.running or len(stages) > 162
+
+    with Cluster(tmp_path, workers=1, slots=4, memory="2GiB") as cluster:
+        for priority in range(-4, 0):
+            job = cluster.submit(script, options={"priority": priority})
+            wait_for(lambda job=job: has_settled(job), "the job's last round")
+        assert not job.client.running
+        assert "too large together" in job.wait(1).stderr
+    shutil.rmtree(cluster.state)
+
+
 def test_the_rounds_of_a_recursive_union_do_not_grow(cluster):
     script = (
         "WITH RECURSIVE t AS (SELECT 0 AS n UNION SELECT (n + 1) % 40 FROM t) SELECT count(*) AS n, sum(n) AS s FROM t"
@@ -492,6 +542,31 @@ def test_rows_that_nobody_reads_do_not_fill_the_coordinator(tmp_path, much_memor
             assert peak_mib(cluster.coordinator) < 1600
         assert len(cluster.query("SELECT repeat('x', 100000000 + value) FROM range(1)").rows) == 1
     shutil.rmtree(tmp_path)
+
+
+def test_events_that_nobody_reads_do_not_fill_the_coordinator(tmp_path, much_memory):
+    """A job of many tasks would be slow, so a small one's stored events are replaced by 40 MB of others."""
+    line = json.dumps({"time_ms": 1, "event": "job_failed", "job": "j", "error": "x" * 1000}) + "\n"
+
+    def ask(connection):
+        connection.request("GET", f"/api/jobs/{job.id}/events")
+        return connection.getresponse()
+
+    with Cluster(tmp_path, workers=1) as cluster:
+        job = cluster.query("SELECT 1")
+        wait_for((cluster.state / "jobs" / job.id).exists, "the job to be archived")
+        (cluster.state / "events" / job.id).write_bytes(pa.compress((line * 40_000).encode(), "zstd", asbytes=True))
+
+        def gives_them_all():
+            return cluster.event_lines(job, patience_s=60).count("\n") == 40_000
+
+        wait_for(gives_them_all, "the stored events to be given")
+        with contextlib.ExitStack() as stack, ThreadPoolExecutor(30) as askers:
+            connections = [http.client.HTTPConnection(cluster.address) for _ in range(30)]
+            for response in askers.map(ask, [stack.enter_context(contextlib.closing(it)) for it in connections]):
+                assert stack.enter_context(response).status in (200, 503)
+            assert peak_mib(cluster.coordinator) < 700
+        wait_for(gives_them_all, "the room to be given back")
 
 
 def test_the_list_of_jobs_holds_only_the_start_of_a_long_script(cluster):

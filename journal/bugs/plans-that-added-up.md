@@ -6,8 +6,9 @@ of `--state`, and one user may have four times as many.
 **Cause.** Each job's plans were limited to 160 MiB, and their sum was not.
 
 **Fix.** Jobs with over 16 MiB of plans share 384 MiB. Once that is spent, one that has more than an even share fails at its next
-stage. Jobs of a lower priority do not count against it.
+stage. Jobs of a lower priority do not count against one above 0. At first they counted against none, but anybody may
+spread jobs over priorities below 0, and so had the budget many times.
 
 **Cost.** A job with such large plans may fail beside others like it, and succeed alone.
 
-**Tests.** `test_the_plans_of_many_jobs_do_not_add_up` in `tests/test_containment.py`.
+**Tests.** `test_the_plans_of_many_jobs_do_not_add_up` and `test_low_priorities_do_not_multiply_the_room_for_plans` in `tests/test_containment.py`.

@@ -11,10 +11,11 @@ unanswered requests may hold 64 MiB. A job fails once its files would make a log
 only the first 16 KiB of a script.
 
 Rows on their way out added up too, since each reader that stalled kept its part in memory. Those of one user may now take 1 GiB.
+So did events, of which each download had its own copy. One user's may now take 64 MiB, or those of one larger job, and only two ended jobs' are read at a time.
 
 **Cost.** A worker that is silent for 5 s in the middle of a part sends it again. A user's request past the limit is refused, and
 `reweave` repeats it. A driver's result fails if its user has left 1 GiB unread, which is over a hundred ordinary results. A job may write about a million files, or fewer with many columns.
 
-**Tests.** `test_rows_that_nobody_reads_do_not_fill_the_coordinator`,
+**Tests.** `test_rows_that_nobody_reads_do_not_fill_the_coordinator`, `test_events_that_nobody_reads_do_not_fill_the_coordinator`,
 `test_requests_that_come_at_once_do_not_fill_the_coordinator`, `test_the_list_of_jobs_holds_only_the_start_of_a_long_script` and
 `test_a_job_that_writes_more_files_than_a_commit_can_list_fails_alone` in `tests/test_containment.py`.

@@ -236,19 +236,25 @@ impl Driver {
         let needs_marker = !self.active.process.options.throwaway;
         let question = Question::Prepare { submission: submission.clone(), needs_marker };
         let prepare = || self.ask::<PreparedScript>(question.clone(), &submission, STORAGE_PATIENCE);
-        let answer = prepare().await?;
-        let mut room = std::pin::pin!(self.active.process.file_lists.take(priority, answer.1.len()));
-        let (room, (PreparedScript { text, notices, destination }, prepared)) = match (&mut room).now_or_never() {
-            Some(room) => (room, answer),
-            None => {
-                drop(answer);
-                let awaited = "other jobs with long lists of files to finish".into();
-                self.job.send_modify(|progress| progress.status.waiting_for = Some(awaited));
-                let room = room.await;
-                self.job.send_modify(|progress| progress.status.waiting_for = None);
-                (room, prepare().await?)
+        let mut answer = prepare().await?;
+        let room = loop {
+            let bytes = answer.1.len();
+            let mut room = std::pin::pin!(self.active.process.file_lists.take(priority, bytes));
+            if let Some(room) = (&mut room).now_or_never() {
+                break room;
+            }
+            drop(answer);
+            let awaited = "other jobs with long lists of files to finish".into();
+            self.job.send_modify(|progress| progress.status.waiting_for = Some(awaited));
+            let room = room.await;
+            self.job.send_modify(|progress| progress.status.waiting_for = None);
+            answer = prepare().await?;
+            // Files may have been added meanwhile. Some are let pass, or a job over a growing table would never start.
+            if answer.1.len() <= bytes + bytes / 4 {
+                break room;
             }
         };
+        let (PreparedScript { text, notices, destination }, prepared) = answer;
         *self.room.lock() = room;
         let script = Arc::new(Script { text, options, notices, destination: destination.map(Arc::new), prepared });
         if let Some(destination) = &script.destination {
@@ -360,7 +366,8 @@ impl Driver {
         }
     }
 
-    /// Whether a new stage would take the job past its share of a budget that is spent. Less urgent jobs do not count.
+    /// Whether a new stage would take the job past its share of a budget that is spent. Less urgent jobs do not count against
+    /// one above the default priority. Below that they do, since anybody may move jobs among any number of priorities there.
     fn crowds_out_others(&self, planned: &PlannedStage) -> bool {
         let bytes_of = |job: &Job| job.borrow().stages.iter().map(|stage| stage.planned.plan.len()).sum::<usize>();
         let own = bytes_of(&self.job) + planned.plan.len();
@@ -372,7 +379,7 @@ impl Driver {
         let (priority, mut jobs) = (self.asker().priority(), self.active.ledger.lock().jobs.clone());
         jobs.retain(|id, job| {
             let status = &job.borrow().status;
-            *id != self.id && status.priority >= priority && !status.state.has_ended()
+            *id != self.id && status.priority.max(0) >= priority && !status.state.has_ended()
         });
         let others: Vec<_> = jobs.values().map(bytes_of).filter(|&bytes| bytes > LARGE_PLANS_BYTES).collect();
         own + others.iter().sum::<usize>() > SHARED_PLANS_BYTES && own > SHARED_PLANS_BYTES / (others.len() + 1)

@@ -114,6 +114,23 @@ pub enum EventKind {
     },
 }
 
+impl Event {
+    /// About what it takes in memory, together with its line of JSON.
+    pub(crate) fn weight(&self) -> usize {
+        let varying = match &self.kind {
+            EventKind::StagePlanned { tasks, partition_bytes, .. } => {
+                let reads: usize = tasks.iter().map(|task| task.reads.len()).sum();
+                (tasks.len() + reads) * size_of::<PlannedTask>() + size_of_val(&**partition_bytes)
+            }
+            EventKind::JobFailed { error: text, .. }
+            | EventKind::TaskStopped { cause: text, .. }
+            | EventKind::PartitionSplit { key: Some(text), .. } => text.len(),
+            _ => 0,
+        };
+        2 * (size_of::<Self>() + varying)
+    }
+}
+
 impl EventKind {
     /// How users are told of a decision, if they are. They know workers by name, and only attempts that have started.
     pub(crate) fn of(decision: &Record, report: Option<&Report>, name: impl Fn(WorkerId) -> Arc<str>) -> Option<Self> {

@@ -1,7 +1,8 @@
 //! Rations memory among prepared scripts, which list every input file and are kept until their jobs end.
 //!
 //! They are in the job log, so a queue of them that filled one coordinator would fill its successors too. Each priority has a
-//! budget of its own, so that no job waits for a less urgent one.
+//! budget of its own, so that no job waits for a less urgent one. But those below the default share one, since anybody may
+//! ask for any number of them.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -29,7 +30,7 @@ impl FileLists {
     pub async fn take(&self, priority: i32, bytes: usize) -> Option<OwnedSemaphorePermit> {
         let mib = Some(bytes >> 20).filter(|&mib| mib >= FREE_MIB)?.min(self.budget_mib as usize);
         let new_budget = || Arc::new(Semaphore::new(self.budget_mib as usize));
-        let budget = self.budgets.lock().entry(priority).or_insert_with(new_budget).clone();
+        let budget = self.budgets.lock().entry(priority.max(-1)).or_insert_with(new_budget).clone();
         // Tokio may otherwise make it wait although there is room, which a caller would take for a lack of it.
         tokio::task::unconstrained(budget.acquire_many_owned(mib as u32)).await.ok()
     }

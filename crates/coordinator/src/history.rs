@@ -151,12 +151,16 @@ pub struct Parts {
     pub parts: Vec<Rows>,
 }
 
+/// How many jobs' events are read back at a time. Their size is known only afterwards.
+const READINGS_AT_ONCE: usize = 2;
+
 pub struct History {
     state: Folder,
     rows: Folder,
     known: Mutex<HashMap<String, Entry>>,
     /// The lists of parts that were asked for last, the latest first.
     recent_parts: Mutex<VecDeque<(String, Arc<Parts>)>>,
+    readings: Arc<Semaphore>,
 }
 
 struct Entry {
@@ -169,7 +173,13 @@ impl History {
     pub async fn open(state: Folder, rows: Folder) -> Result<Self> {
         let names = state.list("jobs").await?.into_iter();
         let known = names.map(|(name, archived_ms)| (name, Entry { archived_ms, summary: None })).collect();
-        Ok(Self { state, rows, known: Mutex::new(known), recent_parts: Mutex::default() })
+        Ok(Self {
+            state,
+            rows,
+            known: Mutex::new(known),
+            recent_parts: Mutex::default(),
+            readings: Semaphore::new(READINGS_AT_ONCE).into(),
+        })
     }
 
     pub fn has(&self, name: &str) -> bool {
@@ -237,8 +247,11 @@ impl History {
     }
 
     pub async fn events(&self, name: &str) -> Result<Vec<Event>> {
+        let turn = self.readings.clone().acquire_owned().await?;
         let compressed = self.state.get("events", name).await?;
         tokio::task::spawn_blocking(move || {
+            // This goes on even if the client has hung up.
+            let _turn = turn;
             let lines = std::io::BufRead::lines(BufReader::new(zstd::Decoder::new(&compressed[..])?));
             lines.map(|line| Ok(serde_json::from_str(&line?)?)).collect()
         })

@@ -1,4 +1,5 @@
-//! Bounds the bodies of requests, and the rows of answers, that the coordinator holds at once. Each is bounded alone, but a crowd would add up.
+//! Bounds the bodies of requests, and the rows and events of answers, that the coordinator holds at once.
+//! Each is bounded alone, but a crowd would add up.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -22,11 +23,14 @@ const ROWS_SILENCE: Duration = Duration::from_secs(5);
 const USER_BYTES: usize = 64 << 20;
 /// How much of queries' rows may wait for one user to read them. A client asks for four parts at a time.
 const UNREAD_BYTES: usize = 4 * ROWS_BYTES;
+/// How much of jobs' events may wait for one user to read them.
+const EVENTS_BYTES: usize = 64 << 20;
 
 pub struct Intake {
     rows: Arc<Semaphore>,
     users: Mutex<HashMap<String, Arc<Semaphore>>>,
     readers: Mutex<HashMap<String, Arc<Semaphore>>>,
+    event_readers: Mutex<HashMap<String, Arc<Semaphore>>>,
 }
 
 /// Room in memory, which is given back when this is dropped.
@@ -34,12 +38,26 @@ pub type Held = Arc<Mutex<Option<OwnedSemaphorePermit>>>;
 
 impl Intake {
     pub fn new() -> Self {
-        Self { rows: Arc::new(Semaphore::new(ROWS_BYTES)), users: Mutex::default(), readers: Mutex::default() }
+        Self {
+            rows: Arc::new(Semaphore::new(ROWS_BYTES)),
+            users: Mutex::default(),
+            readers: Mutex::default(),
+            event_readers: Mutex::default(),
+        }
     }
 
     /// The budget for the rows that are on their way to this user.
     pub fn unread_rows(&self, user: &str) -> Arc<Semaphore> {
         self.readers.lock().entry(user.to_owned()).or_insert_with(|| Arc::new(Semaphore::new(UNREAD_BYTES))).clone()
+    }
+
+    /// Room for events that are on their way to this user. Those that are larger than the whole budget take all of it.
+    pub fn hold_events(&self, user: &str, bytes: usize) -> Result<OwnedSemaphorePermit, Problem> {
+        let new_budget = || Arc::new(Semaphore::new(EVENTS_BYTES));
+        let budget = self.event_readers.lock().entry(user.to_owned()).or_insert_with(new_budget).clone();
+        let reason = "too many events are on their way to you: read or close your other downloads";
+        let room = budget.try_acquire_many_owned(bytes.min(EVENTS_BYTES) as u32);
+        room.map_err(|_| Problem::new(ProblemKind::Unavailable, reason))
     }
 
     /// Reads a part of a query's rows once there is room. Every slot of the cluster may be sending one, and together they

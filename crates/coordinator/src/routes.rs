@@ -159,10 +159,12 @@ async fn set_priority(here: Here, user: Asker, Path((job, priority)): Path<(Stri
     shown(&here, &user, here.set_priority(&job, priority, &user).await)
 }
 
-async fn events(here: Here, job: Path<String>, query: Query<Parameters>) -> Answer<Response> {
+async fn events(here: Here, user: Asker, job: Path<String>, query: Query<Parameters>) -> Answer<Response> {
     let events = here.events(&job, query.skip).await?;
+    let room = here.process.intake.hold_events(&user.name, events.iter().map(event::Event::weight).sum())?;
     let chunks = (0..events.len()).step_by(EVENTS_PER_CHUNK).map(move |first| {
-        let mut lines = Vec::new();
+        // The room is kept for as long as the events are.
+        let (_room, mut lines) = (&room, Vec::new());
         event::write_lines(&events[first..events.len().min(first + EVENTS_PER_CHUNK)], &mut lines).map(|()| lines)
     });
     Ok(([(CONTENT_TYPE, "application/x-ndjson")], Body::from_stream(futures::stream::iter(chunks))).into_response())
