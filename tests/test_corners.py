@@ -125,6 +125,7 @@ def test_a_constant_and_a_column_give_what_duckdb_does(cluster, tmp_path, value,
         ("[1] || NULL IS NULL, NULL || [1] IS NULL, list_concat([1], NULL::INT[])", "true,true,[1]"),
         ("to_date('2027-01-04 23:30 -0500', '%F %R %z')", "2027-01-04"),
         ("array_to_string([X'61', X'62'], '-')", "a-b"),
+        ("list_concat([1], NULL), list_concat(NULL, [2], NULL)", "[1],[2]"),
     ],
 )
 def test_a_constant_means_what_is_written(answer, value, expected):
@@ -222,6 +223,7 @@ def test_a_declared_type_reads_text_as_a_cast_does(cluster, tmp_path):
         "range(CASE WHEN INTERVAL '48 hours' > INTERVAL '1 day' THEN 1 ELSE 2 END)",
         "range(2.6::BIGINT)",
         "range(length('abc'))",
+        "range(NULL::INT)",
     ],
 )
 def test_the_arguments_of_a_series_mean_what_they_do_elsewhere(cluster, tmp_path, series):
@@ -282,7 +284,50 @@ def test_durations_of_different_units_are_not_mixed(cluster, tmp_path, columns):
     assert values_of(cluster, f"{table} SELECT sum(id) FROM t") == {100}
 
 
-@pytest.mark.xfail(reason="Arrow knows of no summer time after 2099", strict=True)
-def test_summer_time_goes_on_for_a_time_that_is_moved_past_2099(answer):
-    july = "from_unixtime(1814659200, 'Europe/Paris')"
-    assert answer(f"SELECT hour({july} + (TIMESTAMP '2150-07-04' - TIMESTAMP '2027-07-04')), hour({july})") == ["2,2"]
+JULY = "from_unixtime(1814659200, 'Europe/Paris')"
+
+
+@cases(
+    ("query", "code"),
+    [
+        (f"SELECT hour({JULY} + id * (TIMESTAMP '2150-07-04' - TIMESTAMP '2027-07-04')) FROM t", 1),
+        (f"SELECT hour({JULY} - id * INTERVAL '-123 years') FROM t", 1),
+        (f"SELECT hour(date_trunc('quarter', {JULY} + id * INTERVAL '123 years 4 months')) FROM t WHERE id = 1", 1),
+        (f"SELECT hour(greatest({JULY}, until - INTERVAL '6 months')) FROM t", 1),
+        (f"SELECT hour(v) FROM (SELECT {JULY} AS v UNION ALL SELECT until - INTERVAL '6 months' FROM t)", 1),
+        (f"SELECT generate_series({JULY}, TIMESTAMP '2150-01-01', id * INTERVAL '1 year') FROM t", 1),
+        (f"FROM generate_series({JULY}, TIMESTAMP '2150-01-01', INTERVAL '1 year')", 2),
+        ("SELECT hour(from_unixtime(id * 5696179200, 'CET')) FROM t", 1),
+    ],
+)
+def test_a_time_that_is_moved_into_a_summer_past_2099_is_an_error(cluster, declaration, query, code):
+    assert "before 2100" in cluster.run(declaration + query, code=code).stderr
+
+
+def test_a_time_past_2099_is_given_where_its_offset_is_known(answer):
+    tokyo = "hour(from_unixtime(5696179200, 'Asia/Tokyo'))"
+    winter = f"hour({JULY} + INTERVAL '123 years 6 months')"
+    assert answer(f"SELECT {tokyo}, {winter}, {JULY} < until FROM t WHERE id = 2") == ["9,2,true"]
+
+
+@cases(
+    ("value", "use"),
+    [
+        ("[value, 2]", "len(v)"),
+        ("[value, 2]", "v @> [1]"),
+        ("[value, 2]", "len([1] || v || v)"),
+        ("MAP {1: 'a'}", "v[1]"),
+        ("value", "v || 1"),
+        ("value * INTERVAL '1 hour'", "epoch(v * 2)"),
+        ("DATE '2020-01-01'", "v + INTERVAL '3 hours'"),
+    ],
+)
+@cases("query", ["SELECT {use} AS r FROM ({rows})", "WITH w (v) AS ({rows} LIMIT 9) SELECT {use} AS r FROM w"])
+def test_a_union_that_starts_with_a_bare_null_has_the_type_of_the_rest(cluster, tmp_path, value, use, query):
+    rows = f"SELECT NULL AS v UNION ALL SELECT NULL UNION ALL SELECT {value} FROM range(3) s (value)"
+    Tables(tmp_path).check(cluster, query.format(use=use, rows=rows))
+
+
+@pytest.mark.xfail(reason="a difference in nanoseconds cannot hold more than 292 years", strict=True)
+def test_nanoseconds_can_be_taken_from_the_year_9999(answer):
+    assert answer("SELECT epoch(until - (SELECT max(ns) FROM t))::BIGINT FROM t") == ["0", "251603157600"]

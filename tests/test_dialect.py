@@ -251,7 +251,7 @@ def test_columns_that_a_join_shares(cluster, tables, query):
         "SELECT s SIMILAR TO '1%' FROM t",
         "SELECT quantile_cont(id, 0.25 ORDER BY -id) FROM t",
         "SELECT quantile_disc(id, 0.25 ORDER BY -id) FROM t",
-        "SELECT d + INTERVAL '3 hours' FROM (SELECT NULL AS d UNION ALL SELECT DATE '2020-01-01')",
+        "SELECT (SELECT NULL AS d UNION ALL SELECT DATE '2020-01-01' ORDER BY d LIMIT 1) + INTERVAL '3 hours'",
         "SELECT lag(id, 1, 1.5) OVER (ORDER BY id) FROM t",
         "SELECT id FROM t PREWHERE k = 1",
         "SELECT nullif(span, INTERVAL '2 days') FROM t",

@@ -108,6 +108,36 @@ def test_a_parameter_is_no_position_in_the_select_list(cursor, type):
     assert cursor.fetchall() == [(2, 2), (1, 2)]
 
 
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT value, -value FROM range(3) ORDER BY (?)",
+        "SELECT value, -value FROM range(3) ORDER BY abs(0), ((?)) DESC",
+        "SELECT DISTINCT ON (?) value, -value FROM range(3)",
+        "SELECT count(*), -value FROM range(3) GROUP BY (value, ?)",
+        "SELECT count(*), -value FROM range(3) GROUP BY ROLLUP (value, ?)",
+        "SELECT count(*), -value FROM range(3) GROUP BY GROUPING SETS ((value), (?))",
+    ],
+)
+def test_a_parameter_in_brackets_is_no_position_either(cursor, query):
+    with pytest.raises(adbc.ProgrammingError, match="cannot choose a column"):
+        cursor.execute(query, [2])
+
+
+def test_a_parameter_in_brackets_may_be_part_of_a_key(cursor):
+    cursor.execute("SELECT value FROM range(3) ORDER BY ($1) - value, ($1 + value), (abs($1)) LIMIT ($1)", [2])
+    assert cursor.fetchall() == [(2,), (1,)]
+
+
+@pytest.mark.parametrize("type", [pa.int64(), pa.int32()])
+@pytest.mark.parametrize("units", ["ROWS", "RANGE"])
+def test_a_parameter_may_be_the_offset_of_a_frame(cursor, units, type):
+    frame = f"ORDER BY value {units} BETWEEN ? PRECEDING AND ? FOLLOWING"
+    offsets = pa.table({"before": pa.array([2], type), "after": pa.array([0], type)})
+    cursor.execute(f"SELECT sum(value) OVER ({frame}) FROM range(5) ORDER BY value", offsets)
+    assert cursor.fetchall() == [(0,), (1,), (3,), (6,), (9,)]
+
+
 def test_a_parameter_may_count_the_days_of_an_interval(cursor):
     cursor.execute("SELECT DATE '2027-01-04' + INTERVAL ? DAY AS day", [3])
     assert cursor.fetchall() == [(datetime.date(2027, 1, 7),)]

@@ -105,6 +105,12 @@ def test_csv_tells_the_texts_in_a_list_apart(cluster):
     assert len(set(lines[1:])) == len(lists)
 
 
+def test_json_has_the_keys_of_any_map_as_text(cluster):
+    maps = "MAP {1: 'inf'::DOUBLE, 2: NULL} AS a, [MAP {DATE '2027-01-04': MAP {true: 1}}, NULL] AS b"
+    expected = {"a": {"1": "Infinity", "2": None}, "b": [{"2027-01-04": {"true": 1}}, None]}
+    assert json.loads(printed(cluster, f"SELECT {maps}", "json").stdout) == expected
+
+
 def test_json_has_nan_and_the_infinities_as_text(cluster):
     query = "SELECT 'inf'::DOUBLE AS a, ['-inf'::FLOAT, NULL, 0.1::FLOAT] AS b, {'c': 'NaN'::DOUBLE} AS c, 1e300 AS d"
     expected = {"a": "Infinity", "b": ["-Infinity", None, 0.1], "c": {"c": "NaN"}, "d": 1e300}

@@ -12,3 +12,7 @@
 
 **Found by attacking the fix.** `ORDER BY ?` with 2 sorted by the second column if the driver sent 64 bits, and not at all if it sent 32. An
 integer as a whole key of `ORDER BY` or `GROUP BY` is refused, as in DuckDB (`test_a_parameter_is_no_position_in_the_select_list`).
+
+**Found by a second attack.** It was still a position in brackets, in a grouping set and in `DISTINCT ON`, and is refused there too
+(`test_a_parameter_in_brackets_is_no_position_either`). `ROWS ? PRECEDING` was refused for the brackets that binding adds, which an offset
+no longer gets (`test_a_parameter_may_be_the_offset_of_a_frame`).

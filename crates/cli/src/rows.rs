@@ -11,7 +11,7 @@ use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, ma
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef, Int64Type, Schema, SchemaRef, TimeUnit, TimestampSecondType};
 use arrow::error::ArrowError;
-use arrow::json::writer::NullableEncoder;
+use arrow::json::writer::{NullableEncoder, make_encoder};
 use arrow::temporal_conversions::as_datetime_with_timezone;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use arrow::util::pretty::pretty_format_batches_with_options;
@@ -176,17 +176,46 @@ struct ExactJson;
 impl json::EncoderFactory for ExactJson {
     fn make_default_encoder<'a>(
         &self,
-        _: &'a FieldRef,
+        field: &'a FieldRef,
         array: &'a dyn Array,
-        _: &'a json::EncoderOptions,
+        options: &'a json::EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         if array.data_type().is_temporal() {
             check_can_be_written(array)?;
         } else if array.data_type().is_floating() {
             let floats = JsonFloats(ArrayFormatter::try_new(array, &AS_TEXT)?);
             return Ok(Some(NullableEncoder::new(Box::new(floats), array.nulls().cloned())));
+        } else if let Some(maps) = array.as_map_opt().filter(|maps| !maps.key_type().is_string()) {
+            check_can_be_written(maps.keys())?;
+            let keys = ArrayFormatter::try_new(maps.keys(), &AS_TEXT.with_quoted_strings(maps.key_type().is_nested()))?;
+            let maps =
+                JsonMaps { ends: maps.value_offsets(), keys, values: make_encoder(field, maps.values(), options)? };
+            return Ok(Some(NullableEncoder::new(Box::new(maps), array.nulls().cloned())));
         }
         Ok(None)
+    }
+}
+
+/// JSON's keys are text, so others are written as text. Arrow refuses them.
+struct JsonMaps<'a> {
+    ends: &'a [i32],
+    keys: ArrayFormatter<'a>,
+    values: NullableEncoder<'a>,
+}
+
+impl json::Encoder for JsonMaps<'_> {
+    fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
+        let entries = self.ends[row] as usize..self.ends[row + 1] as usize;
+        out.push(b'{');
+        for entry in entries.clone() {
+            out.extend((entry > entries.start).then_some(b','));
+            out.extend(format!("{}:", serde_json::Value::from(self.keys.value(entry).to_string())).bytes());
+            match self.values.is_null(entry) {
+                true => out.extend_from_slice(b"null"),
+                false => self.values.encode(entry, out),
+            }
+        }
+        out.push(b'}');
     }
 }
 

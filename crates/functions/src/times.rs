@@ -22,7 +22,7 @@ pub(crate) const ALL: [Simple; 7] =
 pub const TIMESTAMP: DataType = DataType::Timestamp(TimeUnit::Microsecond, None);
 pub const UTC: &str = "UTC";
 /// The start of 2100 in seconds, where the tables of summer time end.
-const END_OF_RULES: i64 = 4_102_444_800;
+pub const END_OF_RULES: i64 = 4_102_444_800;
 const MILLISECONDS: DataType = DataType::Timestamp(TimeUnit::Millisecond, None);
 
 pub(crate) fn is_time(given: &DataType) -> bool {
@@ -51,24 +51,34 @@ pub const NANOSECONDS: Simple = Simple {
     }),
 };
 
-/// Returns a timestamp, unless it is so far off that its year and its other parts would be NULL, or that Arrow would know of
-/// no summer time in its zone.
+/// Returns a timestamp or a list of them, unless one is so far off that its year and its other parts would be NULL, or that
+/// Arrow would give it the wrong offset.
 pub const IN_CALENDAR: Simple = Simple {
     name: "in_calendar",
     naming: Naming::Argument,
     result: as_first,
-    body: Arrays(|values, result| {
-        let (ticks, second) = (cast(&values[0], &DataType::Int64)?, (1_000_000_000 / tick_of(result)) as i64);
-        let ends = [min(ticks.as_primitive::<Int64Type>()), max(ticks.as_primitive::<Int64Type>())];
-        match ends.into_iter().flatten().find(|ticks| DateTime::from_timestamp(ticks / second, 0).is_none()) {
-            Some(ticks) => exec_err!("a timestamp of {} seconds is out of range; is the unit right?", ticks / second),
-            None if matches!(result, DataType::Timestamp(_, Some(zone)) if zone.contains('/'))
-                && ends[1].is_some_and(|ticks| ticks / second >= END_OF_RULES) =>
-            {
-                exec_err!("a time in a named zone must be before 2100; write to_timestamp(seconds) AT TIME ZONE 'zone'")
-            }
-            None => Ok(values[0].clone()),
+    body: Arrays(|values, _| {
+        let times = values[0].as_list_opt::<i32>().map_or(&values[0], |lists| lists.values());
+        let (ticks, second) = (cast(times, &DataType::Int64)?, (1_000_000_000 / tick_of(times.data_type())) as i64);
+        let ticks = ticks.as_primitive::<Int64Type>();
+        let mut ends = [min(ticks), max(ticks)].into_iter().flatten().map(|ticks| ticks / second);
+        if let Some(seconds) = ends.find(|&seconds| DateTime::from_timestamp(seconds, 0).is_none()) {
+            return exec_err!("a timestamp of {seconds} seconds is out of range; is the unit right?");
         }
+        if let DataType::Timestamp(_, Some(name)) = times.data_type()
+            && &**name != UTC
+        {
+            let zone: Tz = name.parse()?;
+            let offset = |time: NaiveDateTime| zone.offset_from_utc_datetime(&time).fix();
+            let late = ticks.iter().flatten().filter(|ticks| ticks / second >= END_OF_RULES);
+            let mut late = late.filter_map(|ticks| Some(DateTime::from_timestamp(ticks / second, 0)?.naive_utc()));
+            if late.any(|time| offset(time) != offset(within_rules(time))) {
+                return exec_err!(
+                    "the summer time of {name} is known only before 2100; write to_timestamp(seconds) AT TIME ZONE '{name}'"
+                );
+            }
+        }
+        Ok(values[0].clone())
     }),
 };
 

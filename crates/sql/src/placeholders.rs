@@ -72,7 +72,8 @@ fn describe_plan(plan: LogicalPlan, scope: &Scope) -> DataFusionResult<Descripti
 /// The script with a literal in place of each placeholder.
 pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
     let source = Source::new(script.to_owned());
-    let tokens = source.tokens()?;
+    let mut tokens = source.tokens()?;
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
     let mut lines: Vec<Vec<char>> = script.split('\n').map(|line| line.chars().collect()).collect();
     let mut length = script.len();
     // Most likely a `?` is inside quotes, so that the later ones would get the wrong values.
@@ -92,12 +93,17 @@ pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
         return Err(source.error_at(SourceSpan::from(key.span), message));
     }
     // Placeholders are replaced from the end, so that the positions of the earlier ones stay right.
-    for token in tokens.iter().rev() {
+    for (at, token) in tokens.iter().enumerate().rev() {
         let Token::Placeholder(name) = &token.token else { continue };
         let place = SourceSpan::from(token.span);
         let value = name[1..].parse::<usize>().ok().and_then(|number| values.get(number.checked_sub(1)?));
         let value = value.ok_or_else(|| source.error_at(place, format!("no value was given for {name}")))?;
-        let literal = literal(value).map_err(|error| source.error_at(place, error.message()))?;
+        let is_offset = tokens.get(at + 1).is_some_and(|it| is(&it.token, &[Keyword::PRECEDING, Keyword::FOLLOWING]));
+        // DataFusion takes only a bare number for the offset of a frame.
+        let literal = match is_offset && value.data_type().is_integer() {
+            true => format!(" {value} "),
+            false => literal(value).map_err(|error| source.error_at(place, error.message()))?,
+        };
         length += literal.len();
         check_length(length)?;
         let start = place.column - 1;
@@ -106,24 +112,44 @@ pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
     Ok(lines.into_iter().map(String::from_iter).collect::<Vec<_>>().join("\n"))
 }
 
-/// The tokens that are by themselves a key of ORDER BY or GROUP BY. A number that is written there is a position.
+fn is(token: &Token, keywords: &[Keyword]) -> bool {
+    matches!(token, Token::Word(it) if keywords.contains(&it.keyword))
+}
+
+/// The tokens that are by themselves a key of ORDER BY, GROUP BY or DISTINCT ON. A number that is written there is a
+/// position, also in brackets.
 fn whole_keys(tokens: &[TokenWithSpan]) -> Vec<&TokenWithSpan> {
-    use Keyword::{AND, BETWEEN, BY, GROUP, IN, IS, LIMIT, NOT, OR, ORDER, SELECT, VALUES};
-    let is = |token: &Token, keywords: &[Keyword]| matches!(token, Token::Word(it) if keywords.contains(&it.keyword));
-    let tokens: Vec<_> = tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_))).collect();
+    use Keyword::{
+        AND, BETWEEN, BY, CUBE, DISTINCT, GROUP, IN, IS, LIMIT, NOT, ON, OR, ORDER, ROLLUP, SELECT, SETS, VALUES,
+    };
+    // The keys inside each open bracket are kept apart, since it may turn out to be the start of a longer expression.
     let (mut keys, mut is_in_keys, mut outside) = (Vec::new(), false, Vec::new());
     for (at, pair) in tokens.windows(2).enumerate() {
         let (before, token) = (&pair[0].token, &pair[1].token);
+        let starts = is_in_keys && (matches!(before, Token::Comma | Token::LParen) || is(before, &[BY]));
         let ends = match tokens.get(at + 2).map(|it| &it.token) {
             Some(word @ Token::Word(_)) => !is(word, &[AND, BETWEEN, IN, IS, NOT, OR]),
             other => matches!(other, None | Some(Token::Comma | Token::RParen | Token::SemiColon | Token::EOF)),
         };
         match token {
-            Token::LParen | Token::LBracket => outside.push(std::mem::take(&mut is_in_keys)),
-            Token::RParen | Token::RBracket => is_in_keys = outside.pop().unwrap_or(false),
+            Token::LParen | Token::LBracket => {
+                let is_list = is_in_keys && is(before, &[CUBE, ROLLUP, SETS])
+                    || is(before, &[ON]) && at > 0 && is(&tokens[at - 1].token, &[DISTINCT]);
+                outside.push((is_in_keys, starts.then_some(keys.len())));
+                is_in_keys = *token == Token::LParen && (starts || is_list);
+            }
+            Token::RParen | Token::RBracket => {
+                let (was_in_keys, earlier) = outside.pop().unwrap_or_default();
+                keys.truncate(earlier.filter(|_| !ends).unwrap_or(usize::MAX));
+                is_in_keys = was_in_keys;
+            }
             _ if is(token, &[BY]) => is_in_keys = is(before, &[ORDER, GROUP]),
-            _ if is(token, &[SELECT, LIMIT, VALUES]) => is_in_keys = false,
-            _ if is_in_keys && ends && (*before == Token::Comma || is(before, &[BY])) => keys.push(pair[1]),
+            _ if is(token, &[SELECT, LIMIT, VALUES]) => {
+                // The keys of a subquery are positions whatever follows it.
+                outside.last_mut().into_iter().for_each(|(_, earlier)| *earlier = None);
+                is_in_keys = false
+            }
+            _ if starts && ends => keys.push(&pair[1]),
             _ => {}
         }
     }

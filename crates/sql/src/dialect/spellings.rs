@@ -349,6 +349,15 @@ fn in_call(call: &mut Function) -> Option<Expr> {
     {
         list.args.push(FunctionArg::Unnamed(fill("','", []).into()));
     }
+    // DataFusion passes over a NULL list, but takes a bare NULL for a number.
+    if let ("array_cat" | "array_concat" | "list_cat" | "list_concat", FunctionArguments::List(list)) =
+        (name.as_str(), &mut call.args)
+    {
+        let null = FunctionArg::Unnamed(Expr::value(Value::Null).into());
+        if list.args.iter().any(|argument| *argument != null) {
+            list.args.retain(|argument| *argument != null);
+        }
+    }
     let mut arguments = plain_arguments(&mut call.args);
     if let ("count_if", [test]) = (name.as_str(), &mut arguments[..]) {
         **test = fill("CASE WHEN $1 THEN 1 END", [&mut **test]);

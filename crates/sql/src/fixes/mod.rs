@@ -28,6 +28,7 @@ pub mod mixed_arguments;
 pub mod named_windows;
 pub mod nan_comparison;
 pub mod nested_sort_keys;
+pub mod null_first_branches;
 pub mod null_lists;
 pub mod null_safe_joins;
 pub mod numbers_as_dates;

@@ -8,7 +8,9 @@ use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use itertools::Itertools;
+use reweave_functions::times::END_OF_RULES;
 
+use crate::dialect::typing::has_own_zone;
 use crate::optimizer::optimize;
 use crate::rules::simplify::Simplifier;
 
@@ -20,10 +22,16 @@ pub fn evaluate(arguments: Vec<Expr>, state: &SessionState) -> Result<Vec<Expr>>
     });
     let typed = |value: ScalarValue| match (value.data_type(), &timestamp) {
         (DataType::Timestamp(..) | DataType::Date32, Some(timestamp)) => value.cast_to(timestamp),
+        (given, _) if given.is_integer() && value.is_null() => Ok(ScalarValue::Null),
         (given, _) if given.is_integer() => value.cast_to(&DataType::Int64),
         _ => Ok(value),
     };
-    values.into_iter().map(typed).map_ok(lit).collect()
+    let values: Vec<_> = values.into_iter().map(typed).try_collect()?;
+    let is_late = |it: &_| matches!(it, ScalarValue::TimestampNanosecond(Some(ticks), _) if ticks / 1_000_000_000 >= END_OF_RULES);
+    if timestamp.as_ref().is_some_and(has_own_zone) && values.iter().any(is_late) {
+        return plan_err!("summer time is known only before 2100; cast the bounds of this series to TIMESTAMP");
+    }
+    Ok(values.into_iter().map(lit).collect())
 }
 
 fn value_of(argument: Expr, state: &SessionState) -> Result<ScalarValue> {

@@ -15,6 +15,8 @@ use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
 use datafusion::sql::sqlparser::ast::{Expr, TableFactor, TableWithJoins, Value};
 use itertools::Itertools;
 
+use super::null_first_branches;
+
 /// This never reports a change, since the optimizer would then work out the schemas above it again.
 fn forget(mut node: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     let schema = match &mut node {
@@ -70,7 +72,7 @@ impl RelationPlanner for ForgetInBrackets {
     fn plan_relation(&self, table: TableFactor, context: &mut dyn RelationPlannerContext) -> Result<RelationPlanning> {
         Ok(match table {
             TableFactor::NestedJoin { table_with_joins: alone, alias } if alone.joins.is_empty() => {
-                let plan = forget(context.plan(alone.relation)?)?.data;
+                let plan = forget(null_first_branches::type_columns(context.plan(alone.relation)?)?.data)?.data;
                 RelationPlanning::Planned(PlannedRelation::new(plan, alias).into())
             }
             other => RelationPlanning::Original(other.into()),

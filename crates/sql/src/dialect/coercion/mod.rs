@@ -150,7 +150,7 @@ fn unify_columns(rows: &mut Values) -> Result<()> {
     Ok(())
 }
 
-fn with_types(schema: &DFSchema, types: &[DataType]) -> Result<DFSchemaRef> {
+pub fn with_types(schema: &DFSchema, types: &[DataType]) -> Result<DFSchemaRef> {
     let fields = schema.iter().zip(types).map(|((table, field), data_type)| {
         (table.cloned(), Arc::new((**field).clone().with_data_type(data_type.clone())))
     });
@@ -416,7 +416,13 @@ fn convert_arguments(function: &impl UDFCoercionExt, arguments: &mut [Expr], sch
 
 /// Some of DataFusion's functions give nanoseconds or unsigned integers, which mix badly with other values.
 fn with_usual_type(part: Expr, schema: &DFSchema) -> Result<Expr> {
-    let Expr::ScalarFunction(call) = &part else { return Ok(part) };
+    let call = match &part {
+        Expr::ScalarFunction(call) => call,
+        Expr::BinaryExpr(BinaryExpr { op: Operator::Plus | Operator::Minus, .. }) => {
+            return Ok(with_known_offset(part, schema));
+        }
+        _ => return Ok(part),
+    };
     Ok(match call.name() {
         "now" => {
             let to = in_microseconds(&part.get_type(schema)?);
@@ -433,8 +439,18 @@ fn with_usual_type(part: Expr, schema: &DFSchema) -> Result<Expr> {
             IN_CALENDAR.call([part])
         }
         "array_length" | "array_ndims" | "array_position" | "cardinality" => cast(part, DataType::Int64),
+        "date_bin" | "date_trunc" | "generate_series" | "range" => with_known_offset(part, schema),
         _ => part,
     })
+}
+
+/// Arrow knows of no summer time after 2099, so each step that makes a time in a named zone has its result checked.
+fn with_known_offset(time: Expr, schema: &DFSchema) -> Expr {
+    let is_zoned = time.get_type(schema).is_ok_and(|given| match given {
+        DataType::List(items) => has_own_zone(items.data_type()),
+        other => has_own_zone(&other),
+    });
+    if is_zoned { IN_CALENDAR.call([time]) } else { time }
 }
 
 fn compare(values: Vec<&mut Expr>, schema: &DFSchema) -> Result<()> {
@@ -492,7 +508,7 @@ fn convert(value: &mut Expr, to: &DataType, schema: &DFSchema) -> Result<()> {
             }
             // A constant that is compared with a FLOAT becomes one.
             constant @ Expr::Literal(..) if *to == DataType::Float32 => cast(constant, to.clone()),
-            other => checked(other, &from, to)?.cast_to(to, schema)?,
+            other => with_known_offset(checked(other, &from, to)?.cast_to(to, schema)?, schema),
         };
     }
     Ok(())
