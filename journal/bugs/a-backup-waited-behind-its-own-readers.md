@@ -8,6 +8,9 @@ home: then it stays until its home has room. So the readers of the slow rerun hi
 
 **Fix.** When the job's first task lacks an input, and none of its ordinary tasks can be launched, a free slot goes to its first speculative attempt.
 
-**Cost.** None known. The waits for several sick workers still add up, and either end of a cut may still have its work redone, as guarantee 5 says.
+**Still open.** The waits for several sick workers add up. And a sound worker that has trouble with every peer looks like one that is cut off, so
+it may be called `partitioned` (`the_only_worker_that_can_be_reached_is_not_called_partitioned`). Guarantee 5 allows both.
+
+**Cost.** None known.
 
 **Tests.** `a_slow_rerun_gets_a_speculative_attempt_while_its_readers_are_queued_at_their_homes`.

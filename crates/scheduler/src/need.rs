@@ -38,10 +38,12 @@ fn review(state: &mut State, id: TaskId) {
     state.reviews += 1;
     // A durable stage leaves its results in shared storage or the job log, where no loss of a worker touches them.
     let is_durable = state.stage(id).shape.durable;
-    let is_missing = match is_durable {
-        true => state.task(id).product.is_none(),
-        false => locate_output(state, id) == Reachability::Unreachable,
+    let output = match is_durable {
+        true if state.task(id).product.is_none() => Reachability::Unreachable,
+        true => Reachability::Reachable,
+        false => locate_output(state, id),
     };
+    let is_missing = output == Reachability::Unreachable;
     let must_run = is_missing && (is_durable || state.stage(id).needs(id.index));
     let attempts = state.attempts_of(id);
     let can_deliver = |it: &Attempt| !it.is_held_up && state.reachability(it.worker) != Reachability::Unreachable;
@@ -55,8 +57,9 @@ fn review(state: &mut State, id: TaskId) {
     let is_speculative = missing_input.is_none() && viable.iter().any(|attempt| attempt.is_slow);
     let wants_another = must_run && (!is_computing || is_speculative);
     for &attempt in &attempts {
-        // A running attempt may finish even if nobody needs its output now, since the next stage often will.
-        if is_missing && attempt.has_started() {
+        // A running attempt may finish even if nobody needs its output now, since the next stage often will. A new
+        // coordinator awaits every holder, even the one for whose silence the attempt was launched.
+        if output != Reachability::Reachable && attempt.has_started() {
             continue;
         }
         let is_blocked = missing_input.is_some() && !attempt.is_ready;

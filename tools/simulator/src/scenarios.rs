@@ -63,6 +63,16 @@ wait 6s",
     assert!(transcript.contains("launch map/0#3"), "{transcript}");
 }
 
+#[test]
+fn a_new_coordinator_keeps_a_rerun_until_the_holder_is_back() {
+    let script = "= The coordinator dies while the output of a silent worker is being redone
+given 2 workers, stage map 1, finish all of map, w1 goes dark, wait 4s, stage out 1 reads map durable, wait 26s, start map/0#2
+coordinator restarts, w2 reconnects, wait 1s";
+    let (without, with) = (play(&format!("{script}\nfinish map/0#2")), play(&format!("{script}\nw1 reconnects")));
+    assert!(without.contains("accept map/0#2"), "{without}");
+    assert!(with.contains("abort map/0#2"), "{with}");
+}
+
 fn play(script: &str) -> String {
     let (mut player, mut transcript) = (Player::default(), String::new());
     for line in script.lines().filter(|line| !line.starts_with(' ')) {

@@ -190,6 +190,15 @@ fn a_sound_worker_of_four_is_not_blamed_for_the_slow_link_of_another() {
     run(&seeds::setup(1_178_279)).unwrap();
 }
 
+/// A known issue, so this is expected to fail. The sound worker has trouble with every peer, and so looks like the one that is cut off.
+#[test]
+#[should_panic(expected = "the sound worker was excluded")]
+fn the_only_worker_that_can_be_reached_is_not_called_partitioned() {
+    let faults = (0..4).map(|id| (100, Fault::Break(id, Defect::Unreachable))).collect();
+    let outcome = run(&Setup { faults, ..Setup::calm(5, vec![fixed_nightly(20_000_000, 20, 10)]) }).unwrap();
+    assert!(!outcome.verdicts.contains_key(&4), "the sound worker was excluded");
+}
+
 /// A slow worker is excluded twice, and then stalls for 4 s.
 #[test]
 fn a_stall_on_probation_is_not_waited_out() {
