@@ -465,3 +465,141 @@ Most of [the guarantees](../docs/guarantees.md) became stronger. These did not:
 
 Guarantee 1 also says too much: it dropped its caveat on changed files, but a Delta table's file in a bucket can still be
 [overwritten unnoticed](../README.md#known-issues).
+
+## Since ea3462e
+
+Each change was judged by somebody who had not written it.
+
+### Commits and exit codes
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_a_vacuum_while_the_commit_is_on_its_way_does_not_break_the_table` lost its `xfail`, and has four cases | No. It showed an open bug | Stricter: it demands exit 1, the earlier rows, and that the id can run again. What is left of the bug has an `xfail` of its own |
+| `test_a_job_whose_table_is_deleted_for_good_ends` (`xfail`, exit 1) became `…_is_forgotten_as_an_ended_one_is` (exit 75) | Yes. A crash just after the commit leaves the same evidence, so exit 1 could be false | It demands another outcome, for both crashes, and still that the job does not stay for ever and that no table is made |
+| `test_an_older_state_does_not_run_a_job_that_was_cancelled_since[forgetful]` lost its `xfail` | No | Yes. Its body is unchanged |
+| `test_a_copy_that_was_live_when_the_job_log_was_damaged_ends_without_another_…` reads no table where none is expected | Yes. It demanded an empty table from a failed job | Stricter: it also counts the table's versions |
+| `test_whichever_slot_is_damaged_the_job_ends_rightly` expects no second version after a failure | Yes. It demanded a needless empty commit | Yes. It allows exactly one history for each exit code, as before |
+| `test_the_job_log_forgets_jobs_that_have_ended` lists only names that begin with `0` | Yes. It could take a temporary file for the first slot | Yes, for every slot of the log |
+| `test_a_constraint_that_spark_reads_otherwise_is_refused` has four more cases | No | Stricter |
+| The outside judge no longer excuses a failure while the output's folder is full | It was too lenient | Stricter |
+| `a_table_is_read_from_several_servers_through_faults` puts `_SUCCESS` in a bucket's empty folder | Its data relied on a missing folder being read as empty, which was a bug | Yes. Its faults and assertions are unchanged |
+| `test_an_older_state_does_not_run_a_job_that_was_cancelled_while_its_table_was_down` (`xfail`) became `test_a_cancel_is_not_confirmed_while_an_older_state_could_run_the_job` | In part. Its demand that no confirmed cancel be undone was right. Its demand that the cancel be confirmed during the outage cannot be met as well | Nearly. It demands 75 from `cancel` and `run`, and exact rows with and without the rollback. But it read the list of jobs only after the first three seconds, in which the job was still listed as `cancelled`. That was a bug, and `test_a_cancel_that_is_not_final_is_never_listed_as_one` now shows it |
+| `--crash-at after_commit` strikes right after the commit is written, and no longer after the reading that confirms it | No. The interface does not name this hook | Yes. The commit is in the table at the crash, as before, and no assertion changed. No hook now strikes between confirming a commit and logging the outcome. `test_a_commit_that_another_run_of_its_id_has_confirmed_is_not_undone` gives a successor much the same state: an intent, a commit and no marker |
+| `HeldCommit` takes the version to hold | No | Yes. The default is as before |
+
+### Workers and the simulator
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| A hung mount under a standby, and a new mount, are no longer expected to fail | Their bugs were mended | Stricter. The workloads and the 30 s are the same |
+| Four tests of the simulator are no longer expected to panic | Their bugs were mended | Stricter. The seeds are the same, and the oracle is unchanged |
+| `a_sound_source_is_not_blamed_for_a_sick_reader` passes, and another seed is expected to fail in its place | Only that seed's bug was mended | Yes. The new seed must fail with the same words. A few in 100,000 fresh seeds with a sick worker do so too |
+| The seeds with broken workers draw their kinds into a list | No | Yes. Those below 3,000,000,000 draw the same two, in the same order |
+| `nemesis.py` no longer excuses a job that fails on a full output folder | Yes | Stricter |
+| The audit's machines are built from the fault tests' network, disks and processes | No. It was a second copy | Yes. Disks keep their 512 MiB, the store its delay and its rates of faults, and workers their memory. A cut still drops both what is forwarded and what the client sends, and its packets are counted. One that overlaps another is now counted twice, which only shows that it struck |
+| Flipping a bit, filling a disk and damaging every file moved to `faults/disks.py` | No | Yes. They make the same random draws in the same order, so each seed does the same damage. A fill must still end in `ENOSPC` |
+| The loss after two hops looks for "second hop" in a title, not "relay" | No. The stage was renamed | Yes. It still demands a rerun in that stage, and would time out without one |
+| `REWEAVE_SNAPSHOT_SLOTS` became `REWEAVE_SNAPSHOT_ENTRIES` | No | Yes. The values are the same, and the test of the successor asserts that a snapshot exists |
+| The spot checks pause a coordinator with its children | Yes. A pause no longer reached the planner | Yes, for the same 9 s |
+| The audit of fairness starts its nodes with the harness | No | Yes. Commands, environment and limits are the same |
+| Huge pages must be off in the worker and in its child | It looked at one process | Stricter |
+
+### Containment
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_containment.py`: the nightly job runs again and again for 30 s among 23 hostile queries, not once among 8 | It was weak: the job could end before the scripts had done any harm | Stricter. Every run keeps the old checks, coordinators are confined to 1 GiB, and the hostile jobs' exit codes are checked |
+| `test_a_copy_waits_for_room_in_its_output_folder` is no longer expected to fail, and waits for `task_stopped` in place of `task_failed` | No, its bug was mended. A full folder now stops an attempt and spends no retry | Yes. It still waits for a write to meet the full disk, holds the disk full for 5 s more, and needs exit code 0 |
+| `test_the_job_log_forgets_jobs_that_have_ended` lists only the log's numbered files | Yes. It could catch a writer's temporary file, whose name sorts first, and then wait for that to stay | Yes. Every numbered file but the first must still go |
+| `test_a_function_is_remembered_and_may_call_the_catalogs` expects `4,4` in place of `5,4` | It had become so. A view now follows a function that is replaced, as in DuckDB, and the guide says so | Yes. It is still one exact answer |
+| `test_security.py`, `test_flight.py`, `test_results.py`, `test_memory.py`, `test_exit_codes.py` | | They only gained cases |
+
+### Names
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| A view over a replaced table is answered, and no longer refused | No, but views now follow the replacement, as in DuckDB | Stricter: it asks for the new table's value, and that a loop is refused |
+| `a_field_or_an_outer_column` looks for "unnested struct" in place of "Ambiguous" | No, the message changed | As strict: it must still be refused. Its query is now answered: see below |
+| `test_columns_without_aliases_are_matched_as_in_duckdb` lost its `xfail`, and its `NATURAL JOIN` over an unnested struct became a refusal | No | It was weaker, since a refusal stood for DuckDB's answer. That query is again compared with DuckDB, in `test_the_fields_of_an_unnested_struct_are_columns` |
+| `test_a_subquerys_column_does_not_hide_an_outer_table_of_its_name` lost its `xfail` | No | Stricter: its case is the first of four |
+| The test of `EXCLUDE` over a join lost its `xfail`, and joins on `a.k = o.k + 1` | No | Stricter: the two keys now differ, so dropping the wrong one shows |
+| The test of `ROLLUP (k, k)` lost its `xfail`, and has other keys | No | Stricter: it has five forms, and checks `grouping` |
+| The test of sorting by a `USING` key lost its `xfail`, and no longer accepts a refusal | No | Stricter: nine forms must match DuckDB's order |
+| `* EXCLUDE (u.k)` is no longer among the refusals in `queries.rs` | No, it is now answered | As strict: `u.x` must be refused, and the answer is compared with DuckDB's |
+| Four refusals of an unnested struct left `test_a_name_that_would_miss_what_it_is_meant_for_is_refused` | They asked for the refusal of valid SQL | Stricter: the join with an alias, the natural join, the union and the view are each compared with DuckDB |
+| `a_field_or_an_outer_column` unnests a struct that uses the outer row | The same | Stricter: the new form must be refused, and the old one must match DuckDB as `an_outer_namesake` |
+| `test_a_position_never_counts_an_unnested_struct_as_one_column` compares rows in place of a refusal | The same | Stricter: three keys must give DuckDB's order, and `fields_before_a_position` keeps the refusal where fields cannot be counted |
+| `datafusion_has_this_bug` in `unnested_structs.rs` expects `1` in place of an error | The same | Stricter: `1` is the field, the first column of that name, and DataFusion's wrong `2` is still asserted |
+
+### Types
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_a_delta_log_skips_files_by_keys_and_subqueries`: its times were moved from 1970 to 2020 | Yes. It asked that a file be skipped by a bound from 1970 that lay one second from the key. Such a bound may be up to a minute off, even if it ends in `Z`, since Java writes an offset of under a minute so. The engine lost only that minute, and only before 1973 | For times since 1973, yes: the queries and the limits on files are the same. But nothing tested early times any more, so `test_early_times_keep_only_the_files_within_a_minute` now pins the minute from both sides |
+| `percentiles_come_from_positions`: the median of -0.01 and -0.02 is -0.015, not -0.01 | Yes, it pinned a value that had been cut | Yes, it is exact |
+| `test_a_median_of_decimals_is_not_cut_to_their_scale` is no longer expected to fail | No, the bug was mended | Stricter: the same assertion must now hold |
+| `test_a_column_of_nanoseconds_can_share_a_result_with_the_year_9999` is no longer expected to fail | No, the bug was mended | Stricter: the same assertion must now hold |
+| `test_messages.py`: the date that a cast cannot read is `31/01/2012`, not `2012/01/31` | It had become so. A cast now reads the old form, as DuckDB's does, and `test_corners.py` checks the value | Yes: the same queries, exit code and advice |
+| `a_window_argument_that_is_read_once_must_be_constant` no longer has `lead(x, 1, k)` | It had become so, since a default may now be a column | Yes: the other four refusals stay, and `test_window_frames.py` compares such defaults with DuckDB's |
+
+### Rewrites
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_a_correlated_subquery_sees_a_negative_zero_in_a_struct` lost its `xfail` | No. Its bug was mended | Stricter: the same assertion must now hold, and cases for lists were added |
+| `test_a_key_does_not_fail_on_rows_that_need_no_partner` and `test_an_equality_with_a_cast_of_text_in_where_is_a_key_of_the_join` lost their `xfail` | No. Their bug was mended | Stricter: the assertions are unchanged. New cases check that a row which has a partner still fails |
+| `test_deeply_nested_calls_of_coalesce_are_quick_to_plan` lost its `xfail` | No. Its bug was mended | Stricter: the depth and the limit of 2 s are unchanged |
+| `test_a_row_that_is_not_excluded_still_fails_the_job` has a new list of ids | No | Yes: the three old cases stay, and five were added |
+| The Delta table of `test_parquet_indexes.py` has times of the present, not of 1970 | Yes, once bounds from before 1973 were widened by a minute: it counted the files read for times that are now rightly skipped less sharply | Yes: no assertion or limit changed. `test_a_bound_whose_offset_lacks_its_seconds_hides_no_row` covers the old times |
+| One `parametrize` in `test_join_plans.py` was wrapped | No | Yes: only its layout changed |
+| `test_a_subquery_that_no_row_needs_does_not_fail_the_job` lost its `xfail` | No. Its bug was mended | Stricter: the query and the assertion are unchanged. New cases check that a row which needs the subquery gets its value, or its failure |
+| `test_a_cross_join_below_an_outer_join_is_not_made_in_full` lost its `xfail` | No. Its bug was mended | Stricter: the query and the limit of 20,000 rows are unchanged |
+| `test_a_subquery_that_would_draw_again_to_look_for_nulls_is_refused` was removed | No, but it demanded a refusal that is no longer needed | Yes. One new test answers the same form, within bounds more than eight standard deviations wide on each side. Another would fail for about a quarter of 300 rows if a side were drawn twice |
+| `test_a_value_that_would_be_drawn_again_is_refused` and `test_a_row_that_is_not_excluded_still_fails_the_job` have new lists of ids | No | Yes: all old cases stay, and each gained two |
+
+### Stages and readers
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_a_bucket_without_the_file_or_the_folder_is_named` expects a failure where it expected a note | Yes. It accepted a short answer when one bucket's folder was missing | Stricter. All three locations must fail, and a folder with `_SUCCESS` must give the exact rows |
+| `a_table_is_read_from_several_servers_through_faults` puts `_SUCCESS` in the bucket that has no share | It relied on the same passing over of a missing folder | Yes. Its faults, sizes and assertions are unchanged |
+| The `delta` fixture of `test_parquet_indexes.py` moves its times out of 1970 | No. The system changed: bounds before 1973 are now widened by a minute, so a key at a file's edge keeps the neighbour too | Yes for later times, with the same counts of files. Skipping before 1973 is no longer counted, and its answers are checked by `test_a_bound_whose_offset_lacks_its_seconds_hides_no_row` |
+| `test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows` loses its `xfail` | No | Stricter, since it must now pass |
+| `test_ids_are_not_merged_because_their_column_is_inferred_as_doubles` gains a case | No | Stricter |
+| `a_window_repeats_a_wide_value_in_short_batches` wraps the default in `Some` | No | The same test |
+| `test_an_outer_join_below_an_inner_one` is formatted anew | No | The same test |
+| `test_a_value_that_ends_badly_makes_no_rows_of_its_lines`: the case `"!` loses its `xfail`, one more must pass, and `r,"!` is the new expected failure | No | Stricter. Two more cases must pass, and the new expected failure is a case that was not tested before |
+| `inodes_tell_files_apart_only_on_one_disk` becomes `versions_may_differ_in_their_inodes_alone` | Yes. It required that inodes be ignored on every device with the major number 0, tmpfs among them, where a swapped file then passed | Not by itself, since it tests only the comparison. `test_a_folder_that_is_swapped_for_its_twin_is_noticed` tests the stricter rule from outside. Which mounts are excused (`has_own_inodes`) was checked only by reading, since no test has such a mount |
+
+### The judges of the checks from outside
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `nemesis.py` no longer lets a job fail at once while its output's folder is full | Yes: it excused a breach of P66 | Stricter |
+| A job may fail for errors of storage only if they spanned a minute, and were the store's own or left no worker well | Yes: any job of over a minute that met one such fault was excused | Stricter |
+| A job may fail for deaths only if five different workers died while it ran, or all | Yes: it counted deaths from before the job, and one worker's several times | Stricter with the five workers of every campaign. With fewer it follows guarantee 7 |
+| A job that reads its table may fail beside a log cleaner only if a compaction ran too, and with the error for a change | No, but the engine now compares files where it used to give up | Stricter: a cleaner alone excuses nothing |
+| A worker's old harms excuse no exclusion after a takeover | Yes: a new coordinator cannot know of them | Stricter |
+| A `COPY` that an older `--state` held must not run anew, even if every worker restarted, unless the store erred | No, but markers now promise more | Stricter |
+| A version that aborts a job needs a fault of the store or of a coordinator; no marker outlives its job; a drain exits with 0 | They were not checked | New. A drain may also end by its SIGTERM, which is meant for a worker that has only just started, but is not limited to one |
+| `--secure`, `bad_keys`, and eight cases in `calm.py` | They were not checked | New |
+
+### The readers' own changes
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `nemesis.py` no longer takes a rerun to be running once it has been withdrawn because its output counts again | Yes. It called the next, needed rerun a twin | Yes. Only a task whose output is there is excused, and its next start must be needed |
+| `scenarios.py`: a stall bars a speculative attempt only of a task that began within 5 s of its end | Yes. A stall that had ended 8 s before the task began still barred it | Yes for every task that the stall could have touched. `real.py` has always had such a bound |
+| `spot_checks.py` asks for the swept job with its own script | Yes. Another script is refused, as guarantee 3 says | Yes. It demands the stored answer, and that the job did not run anew |
+| `test_the_small_tables_of_a_star_are_read_at_once` watches the planning on a worker whose reads hang | Yes. It raced the first task against the planning of the second stage | Yes. The answer is still checked, and a plan that waits for a task now never passes |
+| `test_what_would_be_answered_wrongly_is_refused` takes its date from a scalar subquery | It had become so, since the old query is now answered | Yes. The same refusal is demanded, and the old form is compared with DuckDB |
+| The expected failure of summer time past 2099 became a test of a refusal | No. It showed a wrong hour | It accepts an error where the old one wanted the hour, which is fair for so obscure a form. It must pass, in eight forms |
+| `one_sound_worker_among_hundreds_is_found`, and `IS DISTINCT FROM` of times of day, are no longer expected to fail | Their bugs were mended | Stricter |
+
+### Promises that are narrower than at ea3462e
+
+These are costs of fixes.
+
+- More forms of SQL are refused, and more differences from DuckDB are listed (P14).
+- A job may also fail for listing files in over 1 GiB, or for its share of 384 MiB of plans (P58).
+- Where workers have under a tenth of a core, it takes up to 27 s, and not 4, to be called `slow` (P52).

@@ -30,3 +30,20 @@ three more times, and pinning a Delta table asks for its files' ETags.
 | A port without tokens serves only its owner and root | Give `--users` to share a cluster |
 | CSV output tells NULL from empty text, and JSON has NaN as text | Check the programs that read them |
 | `now()` and `to_timestamp` give microseconds, and a selected `s.k` is named `k` | Check each `COPY` that writes such a column without an alias or a cast |
+
+### Since ea3462e
+
+| Change | What an upgrade needs |
+|---|---|
+| The job log has format 8. Pinned files have other versions and checksums, and stages' plans differ | Let the jobs end, start on a fresh `--state`, and upgrade all processes together |
+| Submissions and statuses have new fields | Upgrade the clients too |
+| A live `COPY` keeps a hidden marker in its table's folder, and its commit names it in `reweaveMarker`. That and the check after the commit take about seven more requests, and one for each file | Let coordinators create and delete files there |
+| Exit code 75 replaces 1 wherever a table cannot say that an id has not committed, and a cancel gives 75 until it is final | Ask again with the same id |
+| The columns of an unnested struct are named `k`, not `t.s.k`, also in what a `COPY` writes | Check each such `COPY` that appends |
+| A view follows a table or function that is replaced, and `\|\|` of lists treats NULL as DuckDB does | Check the scripts that rely on either |
+| Results have plain strings where they had views or dictionaries | Check programs that test for those types |
+| Spark's Julian dates are rebased, and files that `_spark_metadata` does not name are left out | Nothing. Such tables now read as in Spark |
+| The Kubernetes manifest gives a coordinator 16 GiB | Make room for it |
+
+Commits to tables whose logs are over 16 MiB now take turns. On more than 16 workers, a job that must fail may take two to ten minutes
+longer to do so. These later fixes have not been timed as a whole.
