@@ -595,6 +595,8 @@ Each change was judged by somebody who had not written it.
 | `test_what_would_be_answered_wrongly_is_refused` takes its date from a scalar subquery | It had become so, since the old query is now answered | Yes. The same refusal is demanded, and the old form is compared with DuckDB |
 | The expected failure of summer time past 2099 became a test of a refusal | No. It showed a wrong hour | It accepts an error where the old one wanted the hour, which is fair for so obscure a form. It must pass, in eight forms |
 | `one_sound_worker_among_hundreds_is_found`, and `IS DISTINCT FROM` of times of day, are no longer expected to fail | Their bugs were mended | Stricter |
+| The simulator's oracle lets an attempt that has hung on its disk for 30 s, less two heartbeats, need its input again | Yes. Guarantee 4 has lost input redone for such an attempt | Yes. Only those attempts are excused, by their ids |
+| `a_heavy_replay_waits_for_another_but_not_for_ever` reads through `Log::in_turn` | No, but a turn's length now depends on what was counted | Yes. Both old bounds on the wait stay, and it has more |
 
 ### Promises that are narrower than at ea3462e
 

@@ -7,6 +7,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [`overwrite_partitions` kept the partition -0.0 beside a new one of 0.0](a-partition-of-negative-zero-stayed.md)
 - [`replace_where` and constraints were planned by a bare DataFusion](conditions-bypassed-our-sql.md)
 - [`replace_where` refused a number in quotes](a-number-in-quotes-in-replace-where.md)
+- [`reweave sql FILE` ignored SIGTERM and Ctrl-C while it waited for standard input](the-shell-ignored-a-signal-while-it-read.md)
 - [`reweave sql` went on to its next file after a signal](a-late-signal-was-forgotten.md)
 - [`substr` with a negative start gave the whole text](substr-ignored-a-negative-start.md)
 - [`||` of lists and `regexp_like` passed over a NULL](null-arguments-were-passed-over.md)
@@ -61,6 +62,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A median of decimals was cut to their scale](a-median-of-decimals-was-cut.md)
 - [A name was read from the wrong table, or from the outer row](names-bound-to-the-wrong-table.md)
 - [A new certificate locked the workers out](a-new-certificate-locked-workers-out.md)
+- [A new coordinator withdrew a rerun, and then started it anew](a-new-coordinator-withdrew-a-rerun.md)
 - [A parameter's value could change the script round it](parameters-that-change-the-script.md)
 - [A Parquet column without values was refused for its type](a-column-of-nulls-was-refused.md)
 - [A query's rows filled --state, and its tasks never ended](rows-that-filled-the-state.md)
@@ -74,6 +76,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A secret under a name that we did not know was stored, and shown to other users](a-secret-under-another-name.md)
 - [A sort key missed an alias in quotes](a-sort-key-missed-a-quoted-alias.md)
 - [A sound source was blamed for a reader that had already proved slow](a-slow-link-was-forgotten.md)
+- [A speculative attempt waited behind the readers that needed it](a-backup-waited-behind-its-own-readers.md)
 - [A stored time of day could not be compared with a constant in a select list](times-of-day-were-not-compared.md)
 - [A subquery in a LEFT JOIN's ON, and three other valid forms, were refused](valid-queries-that-were-refused.md)
 - [A subquery without outer columns failed under a CASE that no row took](a-subquery-that-no-row-needed.md)
@@ -82,6 +85,8 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A subquery's order was lost in a join, a UNION ALL or an unnest](a-join-or-a-union-dropped-an-order.md)
 - [A table's name or its log led out of the allowed prefixes](ways-out-of-the-prefixes.md)
 - [A task could be held up for ever by a worker that no rule called sick](a-task-was-held-up-for-ever.md)
+- [A test raced a task against the planner](a-test-raced-a-task-against-planning.md)
+- [A UNION that began with a bare NULL had no type](a-union-that-began-with-null-had-no-type.md)
 - [A view kept a function that had been replaced](a-view-kept-what-was-replaced.md)
 - [A window frame was measured along another call's order](windows-that-shared-an-order.md)
 - [A WITH query with an `unnest` or a LATERAL was computed anew for each use](a-with-query-with-a-lateral-was-computed-twice.md)
@@ -94,9 +99,11 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [An estimate came after its job's end](an-estimate-came-after-the-end.md)
 - [An id could commit twice, since only the job log knew of its commit](once-rested-on-the-job-log.md)
 - [An id that had committed could still exit with 1](exit-1-for-an-id-that-had-committed.md)
+- [An id that had committed exited with 1 or 2 when its table was never heard](a-lookup-that-died-denied-a-commit.md)
 - [An id that had committed exited with 1 when its table was slow or its records were hard to read](a-failure-was-repeated-unchecked.md)
 - [An id that had committed exited with 1 when its table's log could not be read](a-damaged-log-denied-a-commit.md)
 - [An id that no cluster remembers is not refused for another table](an-id-for-another-table.md)
+- [An inequality across a cross join fails on rows that a later join excludes](an-inequality-of-a-cross-join-saw-excluded-rows.md)
 - [An input that was rewritten with the same size and time was read as the pinned one](rewritten-input-went-unnoticed.md)
 - [An old time in a named zone was printed as another instant](offsets-lost-their-seconds.md)
 - [An older `--state` ran a job that had been cancelled or had failed since](an-old-state-undid-a-cancel.md)
@@ -133,6 +140,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [Functions differed from their namesakes in other systems](functions-differed-from-every-other-system.md)
 - [Functions of texts, lists and numbers gave wrong values in corners](functions-gave-wrong-values-in-corners.md)
 - [Functions of times lost hours and years, and took numbers for times](functions-of-times-lost-hours-and-years.md)
+- [JSON output refused maps whose keys are not text](json-output-refused-maps.md)
 - [More everyday keys and clauses were refused](keys-and-clauses-that-were-refused.md)
 - [Most workers were excluded when all were short of CPU](overload-excluded-most-workers.md)
 - [Nanoseconds could not meet the year 9999](nanoseconds-beside-the-year-9999.md)
