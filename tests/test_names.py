@@ -685,6 +685,7 @@ def test_a_sort_key_without_quotes_means_an_alias_in_any_case(cluster, tables, q
     "query",
     [
         "SELECT id, unnest(l) AS item FROM t ORDER BY v DESC, item",
+        "SELECT id AS n, unnest(l) AS item FROM t ORDER BY id + item",
         "SELECT DISTINCT ON (k) id FROM t ORDER BY v DESC",
         "SELECT DISTINCT ON (k) -v AS v, id FROM t ORDER BY v LIMIT 3",
         "SELECT DISTINCT ON (k, user) id FROM (FROM t ORDER BY v) ORDER BY user, k",
@@ -711,6 +712,50 @@ def test_a_query_that_begins_with_from_may_have_other_clauses(cluster, tables, q
     tables.check(cluster, query)
 
 
+@cases(
+    "query",
+    an_alias="SELECT id AS from, k AS to FROM u",
+    an_alias_in_a_view="CREATE VIEW trips AS SELECT id AS from FROM u; FROM trips WHERE trips.from > 17",
+    a_field="FROM (SELECT {'union': 1} AS s) JOIN u ON s.union = 1 SELECT w",
+    after_a_type="SELECT substring('2027-06-04'::TIMESTAMP WITH TIME ZONE::VARCHAR(30) FROM 1 FOR 4)",
+)
+def test_no_select_is_implied_where_no_query_begins(cluster, tables, query):
+    tables.check(cluster, query)
+
+
+def test_a_list_of_columns_may_begin_with_one_named_from(cluster, tmp_path):
+    declaration = table(tmp_path, "trips (from INT, to INT)", ["from,to", "1,2"])
+    assert answer(cluster, declaration + "SELECT t.from FROM trips t (from, to)") == ["1"]
+
+
+@pytest.mark.xfail(reason="in an expression, the parser knows a subquery only by SELECT or WITH", strict=True)
+def test_a_subquery_for_a_value_may_have_from_before_select(cluster, tables):
+    tables.check(cluster, "SELECT (FROM u SELECT max(w))")
+
+
+@cases(
+    "query",
+    a_key_by_position="SELECT k % 2 AS k, count(*) FROM t GROUP BY 1 HAVING k > 0",
+    another_column="SELECT k AS v, count(*) FROM t GROUP BY k HAVING v > 1",
+    beside_an_aggregate="SELECT k + 1 AS k FROM t GROUP BY ALL HAVING k > 1 AND sum(k) < 12",
+    a_rollup="SELECT k % 2 AS k, count(*) FROM t GROUP BY ROLLUP (1) HAVING k IS NULL",
+    a_total="SELECT sum(v) AS v FROM t GROUP BY v % 5 HAVING v > 40",
+    the_input_is_a_key="SELECT k + 1 AS k FROM t GROUP BY k HAVING k > 2",
+    the_input_is_in_a_star="SELECT k + 1 AS k, * FROM (SELECT k FROM t) GROUP BY 2 HAVING k > 2",
+)
+def test_a_name_in_having_means_an_alias_unless_the_input_is_a_key(cluster, tables, query):
+    tables.check(cluster, query)
+
+
+def test_a_key_that_is_repeated_in_having_reads_the_input(cluster, tables):
+    query = "SELECT k + 1 AS {} FROM t GROUP BY k + 1 HAVING k + 1 > 2"
+    tables.check(cluster, query.format("k"), reference=query.format("n"))
+
+
+def test_group_by_all_takes_no_constant_from_a_star(cluster, tables):
+    tables.check(cluster, "SELECT * REPLACE (1 AS k), count(*) FROM (SELECT k FROM t WHERE id < 0) GROUP BY ALL")
+
+
 def test_group_by_all_does_not_depend_on_where_the_aggregate_or_a_star_stands(cluster, tables):
     tables.check(cluster, "SELECT 'none' FROM t WHERE id < 0 GROUP BY ALL ORDER BY count(*)")
     for items in ["*, count(*)", "k"]:
@@ -726,6 +771,8 @@ def test_order_by_all_sees_the_column_of_an_unnest(cluster, tables):
     "query, words",
     fields_of_an_outer_row=("FROM t, LATERAL (SELECT unnest(u))", "unnested struct"),
     fields_before_a_position=("SELECT unnest({'k': k, 'v': sum(v)}), k FROM t GROUP BY k ORDER BY 2", "unnested struct"),
+    fields_of_a_subquery=("FROM (SELECT unnest((SELECT {'a': r, 'b': r} FROM (SELECT random() AS r))))", "unnested struct"),
+    fields_of_fields=("SELECT unnest({'inner': u}, recursive := true) FROM t", "exactly one argument"),
     numbered_names=("FROM (SELECT t.k, o.k FROM t, u o) NATURAL JOIN (SELECT k, w AS k FROM u)", "in one sign"),
     nothing_shared=("FROM (SELECT v FROM t) NATURAL JOIN u", "share no column"),
     case_in_a_join=("""FROM (SELECT id AS "Id", k FROM t) NATURAL JOIN u""", "differ in case"),

@@ -16,3 +16,7 @@ Each `unnest` in a SELECT list has its input planned once more.
 
 **Tests.** `test_the_fields_of_an_unnested_struct_are_columns`, the one after it, and
 `test_a_position_never_counts_an_unnested_struct_as_one_column` in `tests/test_names.py`.
+
+**Later.** Writing out the fields dropped `recursive := true`, and copied a subquery for each field, so one that draws gave fields of
+different draws. Neither is written out now. The cases `fields_of_fields` and `fields_of_a_subquery` of
+`test_a_name_that_would_miss_what_it_is_meant_for_is_refused` show it.

@@ -335,37 +335,46 @@ fn without_materialized(tokens: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
 
 /// The parser takes a bare `FROM t` for a query, but lets no WHERE or GROUP BY follow. So `SELECT *` is put before it.
 fn with_implied_selects(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
-    use Keyword::{ALL, AS, BY, DISTINCT, EXCEPT, FROM, INTERSECT, NAME, SELECT, UNION, WITH};
-    let keyword = |token: &Token| if let Token::Word(word) = token { word.keyword } else { Keyword::NoKeyword };
+    use Keyword::{ALL, AS, BY, CREATE, DISTINCT, EXCEPT, FROM, INTERSECT, NAME, SELECT, TABLE, UNION, WITH};
     let (places, words): (Vec<usize>, Vec<&Token>) =
         tokens.iter().map(|it| &it.token).enumerate().filter(|(_, it)| !matches!(it, Token::Whitespace(_))).unzip();
+    // After a dot, any word is a name.
+    let keyword = |at: usize| match words.get(at) {
+        Some(Token::Word(word)) if at == 0 || *words[at - 1] != Token::Period => word.keyword,
+        _ => Keyword::NoKeyword,
+    };
     // The nearest of these keywords in the same brackets, going one way from a FROM.
-    let nearest = |words: &mut dyn Iterator<Item = &&Token>, opening: Token, closing: Token, wanted: &[Keyword]| {
-        let depths = words.scan(0_usize, |depth, &word| {
-            *depth = (*depth + usize::from(*word == opening)).checked_sub(usize::from(*word == closing))?;
-            Some((*depth, keyword(word)))
+    let nearest = |way: &mut dyn Iterator<Item = usize>, opening: Token, closing: Token, wanted: &[Keyword]| {
+        let depths = way.scan(0_usize, |depth, at| {
+            *depth = (*depth + usize::from(*words[at] == opening)).checked_sub(usize::from(*words[at] == closing))?;
+            Some((*depth, keyword(at)))
         });
         depths.filter(|(depth, _)| *depth == 0).map(|(_, word)| word).find(|word| wanted.contains(word))
     };
+    // The declaration of a table holds no query, and its first column may be named `from`.
+    if keyword(0) == CREATE && nearest(&mut (0..words.len()), Token::LParen, Token::RParen, &[TABLE, AS]) == Some(TABLE)
+    {
+        return tokens;
+    }
     let lacks_select = |at: usize| {
-        let back = |steps: usize| at.checked_sub(steps).map_or(&Token::EOF, |at| words[at]);
-        let starts_query = match (keyword(back(2)), keyword(back(1))) {
-            _ if at == 0 || *back(1) == Token::LParen => true,
-            _ if *back(2) == Token::Period => false,
-            _ if *back(1) == Token::RParen => {
-                let follows =
-                    |wanted| nearest(&mut words[..at].iter().rev(), Token::RParen, Token::LParen, wanted).is_some();
-                !follows(&[SELECT, FROM]) && follows(&[WITH])
+        let back = |steps: usize| at.checked_sub(steps).map_or(Keyword::NoKeyword, keyword);
+        let follows = |wanted| nearest(&mut (0..at).rev(), Token::RParen, Token::LParen, wanted).is_some();
+        let starts_query = match (back(2), back(1)) {
+            _ if at == 0 => true,
+            _ if *words[at - 1] == Token::LParen => {
+                matches!(words.get(at + 1), Some(Token::Word(_) | Token::SingleQuotedString(_) | Token::LParen))
             }
+            _ if *words[at - 1] == Token::RParen => !follows(&[SELECT, FROM]) && follows(&[WITH]) && follows(&[AS]),
+            (_, AS) => !follows(&[SELECT, FROM]) && follows(&[CREATE]),
             (AS, _) => false,
-            (_, AS | UNION | EXCEPT | INTERSECT) | (UNION | EXCEPT | INTERSECT, ALL | DISTINCT) => true,
-            (BY, NAME) => matches!(keyword(back(3)), UNION | ALL | DISTINCT),
+            (_, UNION | EXCEPT | INTERSECT) | (UNION | EXCEPT | INTERSECT, ALL | DISTINCT) => true,
+            (BY, NAME) => matches!(back(3), UNION | ALL | DISTINCT),
             _ => false,
         };
         let ends = [SELECT, UNION, EXCEPT, INTERSECT];
-        starts_query && nearest(&mut words[at..].iter(), Token::LParen, Token::RParen, &ends) != Some(SELECT)
+        starts_query && nearest(&mut (at..words.len()), Token::LParen, Token::RParen, &ends) != Some(SELECT)
     };
-    let starts = (0..words.len()).filter(|&at| keyword(words[at]) == FROM && lacks_select(at));
+    let starts = (0..words.len()).filter(|&at| keyword(at) == FROM && lacks_select(at));
     let (starts, select) = (starts.map(|at| places[at]).collect_vec(), tokens_of("SELECT *"));
     let implied = |place| if starts.binary_search(&place).is_ok() { select.clone() } else { Vec::new() };
     tokens.iter().enumerate().flat_map(|(place, token)| implied(place).into_iter().chain([token.clone()])).collect()

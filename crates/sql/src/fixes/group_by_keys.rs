@@ -16,7 +16,8 @@ use super::order_by_names;
 use super::using_joins::Sides;
 use crate::desugar::Level;
 use crate::syntax::{
-    Naming, Output, bare_name, each_own_expression, has_part, identifier, is_draw, name_of_call, number, position,
+    Naming, Output, bare_name, column_name, each_own_expression, has_part, has_subquery, identifier, is_draw,
+    name_of_call, number, position, unbracketed,
 };
 
 pub fn unpack_rows(group_by: &mut GroupByExpr) {
@@ -78,7 +79,7 @@ pub fn as_output(key: &mut Expr, is_in_set: bool, inputs: &Level, outputs: &[Out
 }
 
 /// Binds HAVING with `bind`. In `SELECT sum(v) AS v ... HAVING v > 1` the input's `v` would be an error, so the name means
-/// the total, as in DuckDB. Inside an aggregate it means the input's.
+/// the alias, as in DuckDB. Inside an aggregate or a key it means the input's.
 pub fn bind_having(
     select: &mut Select,
     outputs: &[Output],
@@ -87,33 +88,50 @@ pub fn bind_having(
 ) -> Result<()> {
     let Some(mut condition) = select.having.take() else { return Ok(()) };
     let mut keys = group_keys(select);
+    // A position may be that of a column of a `*`.
+    let by_position = keys.iter().filter_map(|key| outputs.get(position(key)?.wrapping_sub(1)));
+    keys.extend(by_position.map(|output| output.value.clone()).collect_vec());
     keys.retain_mut(|key| !has_part(key, is_aggregate));
-    let mut totals = HashMap::new();
+    // The two meanings of each such name. An ambiguous input has no value.
+    let mut meanings = HashMap::new();
     for output in outputs.iter().filter(|output| output.naming == Naming::Alias) {
         let mut value = order_by_names::as_value(output);
-        let is_hidden = inputs
-            .inputs
-            .get(&output.name)
-            .is_some_and(|input| !keys.iter_mut().any(|key| has_part(key, |part| Some(part) == input.as_ref())));
-        if is_hidden && has_part(&mut value, is_aggregate) && !has_part(&mut value, is_draw) {
-            totals.insert(output.name.clone(), value);
+        let is_shared = outputs.iter().any(|other| other.lost_alias.as_ref() == Some(&output.name));
+        if let Some(input) = inputs.inputs.get(&output.name)
+            && !has_part(&mut value, is_draw)
+            && (has_part(&mut value, is_aggregate) || input.is_some() && !is_shared && !has_subquery(&mut value))
+        {
+            meanings.insert(output.name.clone(), (input.clone(), value));
         }
     }
-    // A total is bound already, so a placeholder stands for it meanwhile.
-    let total_named = |part: &Expr| match part {
-        Expr::Value(value) if let Value::Placeholder(name) = &value.value => totals.get_key_value(name),
+    // Both are bound already, so a placeholder stands for them meanwhile.
+    let named = |part: &Expr| match part {
+        Expr::Value(value) if let Value::Placeholder(name) = &value.value => meanings.get_key_value(name),
         _ => None,
     };
     each_own_expression(&mut condition, |part| match bare_name(part) {
-        Some(name) if totals.contains_key(&name) => *part = Expr::value(Value::Placeholder(name)),
+        Some(name) if meanings.contains_key(&name) => *part = Expr::value(Value::Placeholder(name)),
         _ if is_aggregate(part) => each_own_expression(part, |inner| {
-            total_named(inner).into_iter().for_each(|(name, _)| *inner = Expr::Identifier(identifier(name)))
+            named(inner).into_iter().for_each(|(name, _)| *inner = Expr::Identifier(identifier(name)))
         }),
         _ => {}
     });
     bind(&mut condition, inputs)?;
+    if !meanings.is_empty() {
+        each_own_expression(&mut condition, |part| {
+            let mut of_input = part.clone();
+            each_own_expression(&mut of_input, |inner| {
+                if let Some((_, (Some(input), _))) = named(inner) {
+                    *inner = input.clone();
+                }
+            });
+            if keys.iter().any(|key| *unbracketed(key) == of_input) {
+                *part = of_input;
+            }
+        });
+    }
     each_own_expression(&mut condition, |part| {
-        total_named(part).into_iter().for_each(|(_, total)| *part = total.clone())
+        named(part).into_iter().for_each(|(_, (_, alias))| *part = alias.clone())
     });
     select.having = Some(condition);
     Ok(())
@@ -130,11 +148,15 @@ pub fn is_aggregate(part: &Expr) -> bool {
 pub fn spell_out_all(select: &mut Select, items: &[Item], sides: &Sides) {
     let GroupByExpr::All(_) = select.group_by else { return };
     let is_late = |part: &Expr| is_aggregate(part) || matches!(part, Expr::Function(call) if call.over.is_some());
+    // REPLACE may put a constant among the columns of a `*`.
+    let is_key = |value: &mut Expr| {
+        (has_part(value, |part| column_name(part).is_some()) || has_subquery(value)) && !has_part(value, is_late)
+    };
     let are_keys = items.iter().flat_map(|item| match &item.syntax {
         SelectItem::UnnamedExpr(expr) | SelectItem::ExprWithAlias { expr, .. } => {
             vec![item.varies && !has_part(&mut expr.clone(), is_late)]
         }
-        star => sides.outputs(star, None).iter_mut().map(|output| !has_part(&mut output.value, is_late)).collect(),
+        star => sides.outputs(star, None).iter_mut().map(|output| is_key(&mut output.value)).collect(),
     });
     let positions = are_keys.positions(|is_key| is_key).map(|index| number(index + 1));
     select.group_by = GroupByExpr::Expressions(positions.collect(), Vec::new());

@@ -166,7 +166,7 @@ pub fn move_keys(mut keys: Vec<&mut Expr>, items: &mut Vec<SelectItem>, outputs:
     // DataFusion cannot carry a column that is not selected through an `unnest`.
     let has_unnest = outputs.iter().any(|it| has_part(&mut it.value.clone(), |part| is_call_of(part, UNNEST)));
     let is_lost = |part: &Expr| {
-        let is_selected = || outputs.iter().any(|it| it.value == *part && it.naming == Naming::Column);
+        let is_selected = || outputs.iter().any(|it| it.value == *part);
         has_unnest && matches!(part, Expr::CompoundIdentifier(_)) && !is_selected()
     };
     if !keys.iter_mut().any(|key| has_part(key, |part| has_two_meanings(part) || is_lost(part)) || has_subquery(key)) {

@@ -11,12 +11,12 @@ use datafusion::logical_expr::ExprSchemable;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
 use datafusion::sql::sqlparser::ast::helpers::attached_token::AttachedToken;
 use datafusion::sql::sqlparser::ast::{
-    BinaryOperator, Cte, Expr, Query, Select, SelectItem, SetExpr, TableWithJoins, With,
+    BinaryOperator, Cte, Expr, FunctionArguments, Query, Select, SelectItem, SetExpr, TableWithJoins, With,
 };
 
 use crate::syntax::{
-    each_own_expression, has_part, is_call_of, is_draw, number, plain_arguments, query_of, select_from, take,
-    unbracketed,
+    each_own_expression, has_part, has_subquery, is_call_of, is_draw, number, plain_arguments, query_of, select_from,
+    take, unbracketed,
 };
 
 /// What the item unnests, if that may be a struct and may be copied for each field.
@@ -26,8 +26,10 @@ pub fn argument_of(item: &SelectItem) -> Option<Expr> {
         whole @ Expr::Function(call) if is_call_of(whole, &["unnest"]) => call.clone(),
         _ => return None,
     };
+    let is_alone = matches!(&call.args, FunctionArguments::List(list) if list.args.len() == 1);
     let [argument] = &mut plain_arguments(&mut call.args)[..] else { return None };
-    (!has_part(argument, is_draw)).then(|| take(argument))
+    // A subquery may draw too, in a view that it reads.
+    (is_alone && !has_part(argument, is_draw) && !has_subquery(argument)).then(|| take(argument))
 }
 
 /// A query whose one column has the type of `value`. All the names in these parts must be bound.
