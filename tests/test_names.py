@@ -728,9 +728,18 @@ def test_a_list_of_columns_may_begin_with_one_named_from(cluster, tmp_path):
     assert answer(cluster, declaration + "SELECT t.from FROM trips t (from, to)") == ["1"]
 
 
-@pytest.mark.xfail(reason="in an expression, the parser knows a subquery only by SELECT or WITH", strict=True)
-def test_a_subquery_for_a_value_may_have_from_before_select(cluster, tables):
-    tables.check(cluster, "SELECT (FROM u SELECT max(w))")
+@pytest.mark.xfail(reason="the parser or DataFusion's planner does not know the form", strict=True)
+@cases(
+    "query",
+    from_before_select="SELECT (FROM u SELECT max(w))",
+    trim_without_characters="SELECT trim(BOTH FROM user) FROM t",
+    a_rollup_among_sets="SELECT count(*) FROM t GROUP BY GROUPING SETS (user, ROLLUP (k))",
+    distinct_on_beside_unnest="SELECT DISTINCT ON (k) unnest(l) AS item FROM t ORDER BY item DESC",
+    an_item_in_a_computed_key="SELECT unnest(l) AS item FROM t ORDER BY item + v",
+    a_short_list_of_names="SELECT a FROM t, LATERAL (SELECT unnest(u)) fields (a)",
+)
+def test_rarer_forms_that_duckdb_takes_are_answered(cluster, tables, query):
+    tables.check(cluster, query)
 
 
 @cases(
