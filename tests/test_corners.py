@@ -331,3 +331,21 @@ def test_a_union_that_starts_with_a_bare_null_has_the_type_of_the_rest(cluster, 
 @pytest.mark.xfail(reason="a difference in nanoseconds cannot hold more than 292 years", strict=True)
 def test_nanoseconds_can_be_taken_from_the_year_9999(answer):
     assert answer("SELECT epoch(until - (SELECT max(ns) FROM t))::BIGINT FROM t") == ["0", "251603157600"]
+
+
+SPANS = "(SELECT TIMESTAMP '2020-01-02' - TIMESTAMP '2020-01-01' AS span)"
+
+
+@pytest.mark.xfail(reason="DataFusion has no implied cast between these types", strict=True)
+@cases(
+    "query",
+    [
+        "SELECT epoch(avg(i))::BIGINT FROM (VALUES (INTERVAL '1 day'), (INTERVAL '3 days')) t (i)",
+        f"SELECT span BETWEEN '1 hour' AND '2 days' FROM {SPANS}",
+        f"SELECT lag(span, 1, INTERVAL '1 day') OVER () = span FROM {SPANS}",
+        "SELECT count(*) FROM generate_series(TIMESTAMP '2300-01-01', TIMESTAMP '2300-01-03', INTERVAL '1 day')",
+        "SELECT MAP {1: 'a'}['1']",
+    ],
+)
+def test_rarer_mixes_of_types_are_answered(cluster, tmp_path, query):
+    Tables(tmp_path).check(cluster, query)

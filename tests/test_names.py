@@ -737,6 +737,8 @@ def test_a_list_of_columns_may_begin_with_one_named_from(cluster, tmp_path):
     distinct_on_beside_unnest="SELECT DISTINCT ON (k) unnest(l) AS item FROM t ORDER BY item DESC",
     an_item_in_a_computed_key="SELECT unnest(l) AS item FROM t ORDER BY item + v",
     a_short_list_of_names="SELECT a FROM t, LATERAL (SELECT unnest(u)) fields (a)",
+    a_quoted_alias_in_having='SELECT count(*) AS "N" FROM t HAVING n > 0',
+    a_series_through_a_star="SELECT range FROM (SELECT * FROM range(2))",
 )
 def test_rarer_forms_that_duckdb_takes_are_answered(cluster, tables, query):
     tables.check(cluster, query)

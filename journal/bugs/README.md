@@ -95,6 +95,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A worker whose disk hung was called slow, or readmitted, or not noticed](a-hung-disk-was-called-slow.md)
 - [A worker without the output's mount wrote to its own disk, and failed the job](a-worker-wrote-the-table-to-its-own-disk.md)
 - [An aggregate of a float that was also its key saw 0.0 for -0.0](a-key-lost-its-sign.md)
+- [An alias named `from` was refused](an-alias-named-from-was-refused.md)
 - [An average of integers or long decimals added doubles](averages-added-doubles.md)
 - [An estimate came after its job's end](an-estimate-came-after-the-end.md)
 - [An id could commit twice, since only the job log knew of its commit](once-rested-on-the-job-log.md)
@@ -140,6 +141,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [Functions differed from their namesakes in other systems](functions-differed-from-every-other-system.md)
 - [Functions of texts, lists and numbers gave wrong values in corners](functions-gave-wrong-values-in-corners.md)
 - [Functions of times lost hours and years, and took numbers for times](functions-of-times-lost-hours-and-years.md)
+- [HAVING missed the alias of a key](having-missed-the-alias-of-a-key.md)
 - [JSON output refused maps whose keys are not text](json-output-refused-maps.md)
 - [More everyday keys and clauses were refused](keys-and-clauses-that-were-refused.md)
 - [Most workers were excluded when all were short of CPU](overload-excluded-most-workers.md)
