@@ -451,6 +451,27 @@ def test_the_branches_of_a_set_operation_meet_in_one_type(cluster, shipments, qu
     shipments.check(cluster, query)
 
 
+CUTOFFS = "WITH c (written, cutoff) AS (VALUES ('9:30', TIME '09:30:00'), ('10:00:00.5', TIME '10:00:00.5'))"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT written FROM c EXCEPT SELECT cutoff FROM c",
+        "SELECT cutoff FROM c INTERSECT SELECT written FROM c",
+        "SELECT cutoff FROM c UNION SELECT written FROM c",
+        "SELECT cutoff, count(*) FROM c GROUP BY 1 UNION ALL SELECT 'Total', count(*) FROM c",
+        "SELECT cutoff FROM c UNION ALL SELECT '12'",
+    ],
+)
+def test_times_of_day_are_united_with_text_as_text(cluster, shipments, query):
+    shipments.check(cluster, f"{CUTOFFS} {query}")
+
+
+def test_a_time_in_quotes_is_united_with_times_as_one(answer):
+    assert answer(f"{CUTOFFS} SELECT min(x) FROM (SELECT cutoff AS x FROM c UNION ALL SELECT '8:00')") == ["08:00:00"]
+
+
 def test_a_factor_of_one_asks_for_a_double(cluster, shipments):
     query = """WITH RECURSIVE grown (years, amount) AS (
         SELECT 0, pieces * {} FROM s UNION ALL SELECT years + 1, amount * 1.05 FROM grown WHERE years < 3) FROM grown"""

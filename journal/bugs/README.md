@@ -250,6 +250,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [The undoing of a broken commit could take back one that had been confirmed](an-undo-took-back-a-confirmed-commit.md)
 - [The waits for several hung mounts added up](waits-for-hung-mounts-added-up.md)
 - [The waits for several sick workers added up](waits-for-sick-workers-added-up.md)
+- [Times of day were united with text as times](times-of-day-were-united-with-text-as-times.md)
 - [Two jobs that overlapped made one table inside the other](two-new-tables-were-nested.md)
 - [The shell changed pasted text, and ran it on after an error](the-shell-changed-pasted-text.md)
 - [Two kinds of path led to another table than was meant](a-path-led-to-another-table.md)

@@ -30,6 +30,7 @@ use crate::rules::simplify::Simplifier;
 const MOST_DIGITS: i8 = DECIMAL128_MAX_PRECISION as i8;
 /// The places that text gets beside an exact number. They leave room for any integer.
 const PLACES_OF_TEXT: i8 = 18;
+const TIME: DataType = DataType::Time64(TimeUnit::Nanosecond);
 
 #[derive(Clone, Copy, PartialEq)]
 pub enum Meeting {
@@ -38,7 +39,8 @@ pub enum Meeting {
     Chosen,
     /// The results of a CASE, which may be numbers and words.
     Branches,
-    /// A column of a set operation. As in DuckDB, it is text if one branch is, but for a date in quotes among dates.
+    /// A column of a set operation. As in DuckDB, it is text if one branch is, but for a date or a time in quotes
+    /// among its like.
     United,
 }
 
@@ -156,7 +158,7 @@ pub fn choose_types(operands: &mut [Operand], meeting: Meeting) -> Result<()> {
     } else if operands.iter().all(|it| is_time_of_day(it) || it.data_type.is_string() || it.data_type.is_null()) {
         // DataFusion would cut text to the unit of a coarse time.
         if operands.iter().any(is_time_of_day) {
-            operands.iter_mut().for_each(|it| it.data_type = DataType::Time64(TimeUnit::Nanosecond));
+            operands.iter_mut().for_each(|it| it.data_type = TIME);
         }
     } else if meeting == Meeting::Compared && operands.iter().any(|it| is_span(&it.data_type)) {
         operands.iter_mut().filter(|it| it.data_type.is_string()).for_each(|it| it.data_type = INTERVAL);
@@ -175,11 +177,19 @@ fn are_united_as_text(operands: &[Operand]) -> bool {
         let day = it.text().and_then(|text| text.split([' ', 'T']).next());
         day.is_some_and(|day| ScalarValue::try_from_string(day.into(), &DataType::Date32).is_ok())
     };
+    // Arrow would take a bare number for so many nanoseconds.
+    let is_written_time = |it: &&Operand| {
+        let time = it.text().filter(|text| text.contains(':'));
+        time.is_some_and(|time| ScalarValue::try_from_string(time.into(), &TIME).is_ok())
+    };
     let texts = operands.iter().filter(|it| it.data_type.is_string()).collect_vec();
     if operands.iter().all(Operand::may_be_timestamp) {
         return !texts.iter().all(is_written_day);
     }
-    !texts.is_empty() && operands.iter().any(|it| it.data_type.is_numeric() || it.data_type == DataType::Boolean)
+    if operands.iter().any(|it| it.data_type.is_numeric() || it.data_type == DataType::Boolean) {
+        return !texts.is_empty();
+    }
+    operands.iter().any(is_time_of_day) && !texts.iter().all(is_written_time)
 }
 
 /// The same, for values of which only the types are known.
