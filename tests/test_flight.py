@@ -140,6 +140,12 @@ def test_a_parameter_may_be_the_offset_of_a_frame(cursor, units, type):
     assert cursor.fetchall() == [(0,), (1,), (3,), (6,), (9,)]
 
 
+@pytest.mark.parametrize("word", ["FIRST", "next"])
+def test_a_parameter_may_count_the_rows_to_fetch(cursor, word):
+    cursor.execute(f"SELECT value FROM range(9) ORDER BY value OFFSET ? ROWS FETCH {word} ? ROWS ONLY", [3, 2])
+    assert cursor.fetchall() == [(3,), (4,)]
+
+
 def test_a_parameter_may_count_the_days_of_an_interval(cursor):
     cursor.execute("SELECT DATE '2027-01-04' + INTERVAL ? DAY AS day", [3])
     assert cursor.fetchall() == [(datetime.date(2027, 1, 7),)]

@@ -157,8 +157,9 @@ def test_a_bound_value_has_the_type_of_its_setter(driver, cluster, value, kind, 
     ]
 
 
-def test_a_page_of_rows_can_be_bound(driver, cluster):
-    query = f"SELECT n FROM {TIMES} ORDER BY n LIMIT ? OFFSET ?"
+@pytest.mark.parametrize("page", ["LIMIT ? OFFSET ?", "OFFSET ? ROWS FETCH FIRST ? ROWS ONLY"])
+def test_a_page_of_rows_can_be_bound(driver, cluster, page):
+    query = f"SELECT n FROM {TIMES} ORDER BY n {page}"
     assert rows(start(driver, cluster, "bind", query, *["java.lang.Integer", "1"] * 2)) == [("1",)]
 
 

@@ -3,6 +3,7 @@
 Each page is one cause: how it showed, why, the fix, what that cost, and the tests. [What the fixes cost](../what-the-fixes-cost.md)
 in all has a page of its own. The bugs that are still open are among [the known issues](../../README.md#known-issues).
 
+- [`FETCH FIRST ? ROWS` was refused](fetch-refused-a-parameter.md)
 - [`GROUP BY ALL` had two meanings](group-by-all-had-two-meanings.md)
 - [`overwrite_partitions` kept the partition -0.0 beside a new one of 0.0](a-partition-of-negative-zero-stayed.md)
 - [`replace_where` and constraints were planned by a bare DataFusion](conditions-bypassed-our-sql.md)

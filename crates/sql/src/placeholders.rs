@@ -299,8 +299,10 @@ pub fn bind(script: &str, values: &[Bound]) -> Result<String> {
         let Bound { value, may_be_rounded } =
             value.ok_or_else(|| source.error_at(place, format!("no value was given for {name}")))?;
         let is_offset = tokens.get(at + 1).is_some_and(|it| is(&it.token, &[Keyword::PRECEDING, Keyword::FOLLOWING]));
-        // DataFusion takes only a bare number for the offset of a frame.
-        let literal = match is_offset && value.data_type().is_integer() {
+        let is_fetched = at >= 2 && is(&tokens[at - 2].token, &[Keyword::FETCH]);
+        let is_fetched = is_fetched && is(&tokens[at - 1].token, &[Keyword::FIRST, Keyword::NEXT]);
+        // DataFusion takes only a bare number for the offset of a frame, or the count of a FETCH.
+        let literal = match (is_offset || is_fetched) && value.data_type().is_integer() {
             true => format!(" {value} "),
             false if *may_be_rounded => format!("(may_be_rounded({value}))"),
             false => literal(value).map_err(|error| source.error_at(place, error.message()))?,
