@@ -149,6 +149,16 @@ def test_an_alias_does_not_make_the_column_of_its_name_a_guess(driver, cluster):
         ("? - 7", "java.sql.Date", "2020-02-01", "2020-01-25"),
         ("n / ? = 1", "java.lang.Integer", "1", "true"),
         ("at::DATE - ?", "java.sql.Date", "2027-01-01", "1"),
+        ("at::DATE + ?", "java.lang.Integer", "1", "2027-01-03"),
+        ("coalesce(nullif(n, 1), ?)", "java.lang.Integer", "5", "5"),
+        ("coalesce(NULL::DATE, ?)", "java.sql.Date", "2027-01-01", "2027-01-01"),
+        ("at > ?", "java.sql.Date", "2027-01-01", "true"),
+        ("n::DECIMAL(10, 2) < ?", "java.lang.Integer", "2", "true"),
+        ("n::DECIMAL(10, 2) < ?", "java.math.BigDecimal", "1.5", "true"),
+        ("n + ?", "java.lang.Long", str(2**60 + 1), str(2**60 + 2)),
+        ("? > ALL (SELECT 1)", "java.lang.Long", str(2**60), "true"),
+        ("? IN (SELECT 1::INT)", "java.lang.Long", str(2**60), "false"),
+        (f"n + {2**60} > ?", "java.lang.Long", str(2**60), "true"),
     ],
 )
 def test_a_bound_value_has_the_type_of_its_setter(driver, cluster, value, kind, bound, expected):
@@ -217,7 +227,12 @@ def test_a_bound_double_stays_one_if_it_is_whole(driver, cluster):
 @pytest.mark.xfail(reason="the driver cuts the value before it sends it", strict=True)
 @pytest.mark.parametrize(
     ("test", "value"),
-    [("n <> ?", ["java.lang.Double", "1.5"]), ("at < ?", ["java.sql.Timestamp", "2027-01-02 01:00:00.0001"])],
+    [
+        ("n <> ?", ["java.lang.Double", "1.5"]),
+        ("NOT n = ?", ["java.lang.Double", "1.5"]),
+        ("n NOT IN (?, 7)", ["java.lang.Double", "1.5"]),
+        ("at < ?", ["java.sql.Timestamp", "2027-01-02 01:00:00.0001"]),
+    ],
 )
 def test_a_bound_value_keeps_its_fraction(driver, cluster, test, value):
     assert rows(start(driver, cluster, "bind", f"SELECT {test} FROM {TIMES} WHERE n = 1", *value)) == [("true",)]
