@@ -8,6 +8,9 @@
 | `INTERVAL 1 QUARTER` | Arrow knows no quarters | They are spelled as months |
 | `len` of a list of structs | The call was planned as that of a text, which such a list cannot become | It is planned for any list (`fixes/lists_as_text.rs`) |
 
+The first fix missed a value with a cast, such as `shipped_at::DATE`, since an argument is marked so that its name shows the cast, and a key is not.
+They are now compared without that mark.
+
 **Cost.** `substr` with a length that is no literal now walks the text letter by letter.
 
 **Open.** Such a `string_agg` is still refused for floats and in a `ROLLUP`, and such a CASE if it comes from a subquery. `%Z` in

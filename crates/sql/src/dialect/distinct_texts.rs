@@ -4,7 +4,7 @@
 //! So the values are gathered into a sorted list as they are, and become text afterwards. This must come before coercion.
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result};
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_nested::expr_fn::array_to_string;
@@ -13,6 +13,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast};
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
+use reweave_functions::Marker;
 
 use crate::plans::{columns_of, fresh_column, project_as};
 
@@ -43,7 +44,10 @@ fn as_list(call: &Expr, schema: &DFSchema) -> Option<(Expr, Expr)> {
     };
     let arguments = params.args.clone();
     let ([value, separator], [key]) = (&arguments[..], &params.order_by[..]) else { return None };
-    let is_such = func.name() == "string_agg" && params.distinct && key.expr == *value && !value.is_volatile();
+    // An argument that has a cast or brackets is marked for its name's sake, and a key is not.
+    let unmarked = |it: &Expr| Some(it.clone().transform_up(|part| Ok(Marker::SpelledOut.remove(part))).ok()?.data);
+    let is_such = func.name() == "string_agg" && params.distinct && !value.is_volatile();
+    let is_such = is_such && unmarked(&key.expr)? == unmarked(value)?;
     // Equal floats and equal intervals may have different texts.
     let has_one_text = |it: DataType| {
         it.is_integer()
