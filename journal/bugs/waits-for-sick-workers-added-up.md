@@ -35,12 +35,12 @@ A worker that has just been at one end of a lasting cut gets less patience for t
 
 **Found by** the outside check, with `most_sick`.
 
-## Still open: a cut that is called `slow` does not end early
+## A cut that was called `slow` did not end early
 
 **Showed.** Once, with `most_sick`. A worker's port was cut for 100 s. Just after that healed, the other four lost their disks or the store. The sound
 worker stayed excluded for 66 s more, and three jobs stood still.
 
-**Cause.** When nobody in use is fit, `readmit_those_due` in `stragglers.rs` ends only the exclusions whose symptom is a cut. If packets are dropped, a fetch
+**Cause.** When nobody in use is fit, `readmit_those_due` in `stragglers.rs` ended only the exclusions whose symptom was a cut. If packets are dropped, a fetch
 is overdue after half a second but fails only after 2 s, and half a second of delay excludes a worker on probation. So it is bypassed as `slow` before the
 cut is reported, and the verdict on a bypassed worker is never revised.
 
@@ -49,10 +49,9 @@ began to hang, which is when the rule fires. The sound one was passed over then,
 same by itself. Of five workers one is cut off for 50 s and again from 106 s, and the others hang from 130 s. In seven seeds of eight it is called `slow`, and a
 job takes over 100 s. In the eighth it is called `partitioned`, and the longest takes 35 s.
 
-**The fix to try.** End early every exclusion for a wait on a transfer: in that rule, replace `symptom.is_cut()` with
-`matches!(symptom, Symptom::Serving { .. } | Symptom::Fetching { .. })`. With that, the test below gets its worker back, the simulator's 58 other tests pass,
-and no job of those eight seeds takes over 39 s. It is not in the engine, since it has not been tried on real processes. It would also readmit a worker whose link
-really is slow during an outage of the store, and it would not help a sound worker that was excluded for computing slowly.
+**Fix.** Every exclusion for a wait on a transfer now ends early when nobody in use is fit. No job of those eight seeds then takes over 39 s. It does
+not help a sound worker that was excluded for computing slowly.
 
-**Test.** The simulator's `a_worker_that_was_cut_off_on_probation_is_readmitted_when_all_others_hang`, which is expected to fail. It first checks that
-the worker does return if the same cut is reported at once.
+**Cost.** During an outage of the store, a cluster of four or fewer also readmits a worker whose link really is slow, and has to exclude it again.
+
+**Test.** The simulator's `a_worker_that_was_cut_off_on_probation_is_readmitted_when_all_others_hang`.

@@ -722,11 +722,12 @@ impl Stragglers {
         let nobody_is_fit = self.last_fit_workers(state).is_some_and(|fit| fit.is_empty());
         for id in self.workers_where(|history| history.exclusion.is_some()) {
             let History { exclusion, offences, .. } = self.histories[&id];
-            // A first stall is forgiven as soon as it ends.
+            // A first stall is forgiven as soon as it ends. A cut that drops packets may have passed for a slow link, so any wait for a
+            // transfer is forgiven if nobody else gets on.
             let is_due = |(symptom, until): (Symptom, Millis)| {
                 state.now >= until
                     || (symptom == Symptom::Stuck && offences == 1)
-                    || (nobody_is_fit && symptom.is_cut())
+                    || (nobody_is_fit && matches!(symptom, Symptom::Serving { .. } | Symptom::Fetching { .. }))
             };
             if nobody_is_left || (exclusion.is_some_and(is_due) && self.stall_ms(state, id) == 0) {
                 self.readmit(state, health, id);

@@ -73,10 +73,8 @@ coordinator restarts, w2 reconnects, wait 1s";
     assert!(with.contains("abort map/0#2"), "{with}");
 }
 
-/// A known issue, so this is expected to fail. A worker on probation is excluded before a fetch from it has had time to fail, so
-/// it is called slow, and only an exclusion for a cut ends early.
+/// A worker on probation is excluded before a fetch from it has had time to fail, so it is called slow although it is cut off.
 #[test]
-#[should_panic(expected = "the sound worker stayed excluded")]
 fn a_worker_that_was_cut_off_on_probation_is_readmitted_when_all_others_hang() {
     let cut_twice = |second_cut: &str| {
         play(&format!(
