@@ -997,6 +997,33 @@ def test_an_empty_flag_is_no_truncated_file(rows, tmp_path, compression):
     assert rows(script) == [(1,)]
 
 
+@pytest.mark.parametrize("compression", ["gzip", "zstd"])
+@pytest.mark.parametrize(
+    "whole, empty", [("a.gz", "b.csv"), ("a.dat", "b.dat"), ("part-00", "part-01"), ("a.csv.1", "a.csv.2")]
+)
+def test_a_file_without_bytes_is_truncated_if_an_option_says_that_it_is_compressed(
+    cluster, rows, error, tmp_path, compression, whole, empty
+):
+    def table(location):
+        return declared("n INT", "CSV", location, f"PARTITIONED BY (day) OPTIONS ('compression' '{compression}')")
+
+    for name in [whole, "DONE", "export.done", "2027_READY"]:
+        write(tmp_path / "t/day=1" / name, "")
+    (tmp_path / "t/day=1" / whole).write_bytes(pa.compress(b"n\n1\n", compression, asbytes=True))
+    assert rows(table("t/") + "SELECT n FROM t") == [(1,)]
+    write(tmp_path / "t/day=2" / empty, "")
+    assert rows(table("t/") + "SELECT n FROM t WHERE day = 1") == [(1,)]
+    assert f"{empty}: the file is truncated" in error(table(f"t/day=2/{empty}") + "FROM t")
+    result = cluster.run(table("t/") + "FROM t", cwd=tmp_path, code=FAILED if compression == "gzip" else 0)
+    assert f"day=2/{empty}" in result.stderr
+
+
+@pytest.mark.xfail(reason="its name does not tell it from a flag", strict=True)
+def test_a_lone_file_without_bytes_is_truncated_whatever_its_name(error, tmp_path):
+    write(tmp_path / "t/export.dat", "")
+    assert "truncated" in error(declared("n INT", "CSV", more="OPTIONS ('compression' 'gzip')") + "FROM t")
+
+
 @pytest.mark.parametrize("name", ["a.csv.gz", "a.json.gz", "a.csv.zst", "a.json.zst"])
 def test_a_compressed_file_without_bytes_is_truncated(cluster, error, tmp_path, name):
     format = name.split(".")[1].upper()

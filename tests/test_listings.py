@@ -254,12 +254,19 @@ def test_a_compressed_object_without_bytes_is_not_taken_for_a_marker(tmp_path):
         assert values(cluster.query(script.format("zstd"))) == [1]
 
 
-@pytest.mark.xfail(reason="the listing knows a compressed object only by its name", strict=True)
 def test_an_object_without_bytes_is_truncated_if_an_option_says_that_it_is_compressed(tmp_path):
     objects = {"t/a.csv": gzip.compress(b"n\n1\n"), "t/b.csv": b""}
     script = "CREATE EXTERNAL TABLE t (n INT) STORED AS CSV LOCATION 's3://bucket/t/' OPTIONS ('compression' 'gzip')"
     with bucket_of(objects) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
         assert "b.csv: the file is truncated" in cluster.run(f"{script}; FROM t", code=FAILED).stderr
+
+
+def test_markers_and_flags_are_not_truncated_although_an_option_says_that_all_is_compressed(tmp_path):
+    objects = dict.fromkeys(["t.csv/", "t.csv/old.csv/", "t.csv/export.done", "t.csv/DONE", "t.csv/2027/"], b"")
+    objects |= dict.fromkeys(["t.csv/a.csv", "t.csv/0001"], gzip.compress(b"n\n1\n"))
+    table = "CREATE EXTERNAL TABLE t (n INT) STORED AS CSV LOCATION 's3://bucket/t.csv/' OPTIONS ('compression' 'gzip')"
+    with bucket_of(objects) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
+        assert values(cluster.query(f"{table}; FROM t")) == [1, 1]
 
 
 def test_the_marker_of_a_folder_is_no_file(tmp_path):

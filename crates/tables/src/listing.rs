@@ -66,9 +66,15 @@ pub(crate) fn expand(locations: &[String]) -> Result<Vec<Url>> {
 }
 
 /// Lists each file once, in the order of the locations and then of the names. It returns notes for the user too.
-pub(crate) async fn list(locations: &[Url], format: Format, stores: &Stores) -> Result<(Vec<Listed>, Vec<String>)> {
-    let mut listings =
-        stream::iter(0..locations.len()).map(|at| list_one(&locations[at], format, stores)).buffered(LISTINGS_AT_ONCE);
+/// If an option says that the files are compressed, one without bytes is listed only if it is named as data.
+pub(crate) async fn list(
+    locations: &[Url],
+    format: Format,
+    is_compressed: bool,
+    stores: &Stores,
+) -> Result<(Vec<Listed>, Vec<String>)> {
+    let listings = stream::iter(0..locations.len()).map(|at| list_one(&locations[at], format, is_compressed, stores));
+    let mut listings = listings.buffered(LISTINGS_AT_ONCE);
     // An empty folder may be a disk that is not mounted.
     let (mut files, mut empty, mut notices) = (Vec::new(), Vec::new(), Vec::new());
     for location in locations {
@@ -122,7 +128,12 @@ fn each_once(mut files: Vec<Listed>) -> Result<Vec<Listed>> {
 
 /// Returns `None` if the location does not exist. A `*` in it stands for any part of one name, and `**` for any
 /// number of folders.
-async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Option<(Vec<Listed>, Vec<String>)>> {
+async fn list_one(
+    location: &Url,
+    format: Format,
+    is_compressed: bool,
+    stores: &Stores,
+) -> Result<Option<(Vec<Listed>, Vec<String>)>> {
     let (store, whole) = stores.open(location, Access::Read)?;
     let folder: Path = whole.parts().take_while(|name| !name.as_ref().contains('*')).collect();
     let location_depth = folder.parts().count();
@@ -142,7 +153,7 @@ async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Opt
         is_below.then(|| file.location.parts().take_while(|name| name.as_ref() != LOG_FOLDER).collect::<Path>())
     };
     let tables: Vec<Path> = found.iter().filter_map(table_of).dedup().collect();
-    let mut chosen = Vec::new();
+    let mut matching = Vec::new();
     for (at, object) in found.iter().enumerate() {
         let path = &object.location;
         let names: Vec<&str> = path.as_ref().split('/').skip(location_depth).collect();
@@ -168,32 +179,69 @@ async fn list_one(location: &Url, format: Format, stores: &Stores) -> Result<Opt
         if !url.has_host() && !is_asked_for && path.filename().is_some_and(is_named_as_upload) {
             return Err(Error::about(&url, "its name is that of an unfinished upload: delete it, or rename it"));
         }
-        if !is_marker(&found[at..], &url, format, &store).await? {
-            chosen.push(object);
+        matching.push(at);
+    }
+    let with_bytes = matching.iter().map(|&at| &found[at]).filter(|object| is_compressed && object.size > 0);
+    let kinds: HashSet<String> = with_bytes.map(|object| kind_of(&object.location)).collect();
+    // The option also covers a flag such as `export.done`, which only its name tells from a file that was truncated.
+    let is_compressed_data = |path: &Path| {
+        let names_format = matches!(
+            (format, path.extension().unwrap_or_default().to_ascii_lowercase().as_str()),
+            (Format::Csv, "csv" | "tsv" | "tbl") | (Format::Json, "json" | "jsonl" | "ndjson")
+        );
+        has_compressed_ending(path)
+            || is_compressed && (*path == whole || names_format || kinds.contains(&kind_of(path)))
+    };
+    let mut chosen = Vec::new();
+    for at in matching {
+        let ObjectMeta { location: path, size, .. } = &found[at];
+        if *size > 0
+            || !is_marker(&found[at..], &url_of(location, path), format, is_compressed_data(path), &store).await?
+        {
+            chosen.push(&found[at]);
         }
     }
     if !patterns.is_empty() && chosen.is_empty() {
         return Ok(None);
     }
     let notices = drop_uncommitted(&mut chosen, &found, &folder, &store, location).await?;
+    chosen.retain(|object| object.size > 0 || !is_compressed || is_compressed_data(&object.location));
     let listed = |ObjectMeta { location: path, size, e_tag, .. }: &ObjectMeta| {
         Listed::new(File::new(url_of(location, path), *size, e_tag.clone()), path, location_depth)
     };
     Ok(Some((chosen.into_iter().map(listed).collect(), notices)))
 }
 
-/// Whether the first of these sorted objects only marks a folder. Some tools make an empty one whose key ends in a slash,
-/// and the store's client drops that slash.
-async fn is_marker(objects: &[ObjectMeta], url: &Url, format: Format, store: &dyn ObjectStore) -> Result<bool> {
-    let ObjectMeta { location: path, size, .. } = &objects[0];
-    if *size > 0 || path.extension().is_none() || !url.has_host() {
-        return Ok(*size == 0 && path.extension().is_none());
+/// What the names of one writer's files have in common: their ending, or else all but their digits.
+fn kind_of(path: &Path) -> String {
+    match path.extension().filter(|ending| ending.contains(char::is_alphabetic)) {
+        Some(ending) => format!(".{ending}"),
+        None => path.filename().unwrap_or_default().replace(|it: char| it.is_ascii_digit(), ""),
+    }
+}
+
+fn has_compressed_ending(path: &Path) -> bool {
+    path.extension().and_then(Compression::named).is_some_and(|compression| compression != Compression::Plain)
+}
+
+/// Whether the first of these sorted objects, which has no bytes, only marks a folder. Some tools make such an object
+/// with a key that ends in a slash, and the store's client drops that slash.
+async fn is_marker(
+    objects: &[ObjectMeta],
+    url: &Url,
+    format: Format,
+    is_compressed: bool,
+    store: &dyn ObjectStore,
+) -> Result<bool> {
+    let path = &objects[0].location;
+    let may_be_data = is_compressed || path.extension().is_some();
+    if !may_be_data || !url.has_host() {
+        return Ok(!may_be_data);
     }
     let inside = format!("{path}/");
     let next = objects.get(objects.partition_point(|object| object.location.as_ref() < inside.as_str()));
     // An empty file of plain text has no rows, so it does not matter which this is.
-    let compression = path.extension().and_then(Compression::named).unwrap_or(Compression::Plain);
-    let is_plain_text = format != Format::Parquet && compression == Compression::Plain;
+    let is_plain_text = format != Format::Parquet && !is_compressed;
     if is_plain_text || next.is_some_and(|next| next.location.as_ref().starts_with(&inside)) {
         return Ok(true);
     }

@@ -18,7 +18,7 @@ use crate::fetch::note_checksums;
 use crate::listing::{self, Listed};
 use crate::pruning::Pruner;
 use crate::text::InferredType;
-use crate::text_options::TextOptions;
+use crate::text_options::{Compression, TextOptions};
 use crate::types::{find, plain};
 use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, partitions, text};
 
@@ -49,7 +49,8 @@ impl Table {
         }
 
         let options = TextOptions::parse(format, &definition.options)?;
-        let (found, notices) = listing::list(&locations, format, stores).await?;
+        let is_compressed = options.compression.is_some_and(|compression| compression != Compression::Plain);
+        let (found, notices) = listing::list(&locations, format, is_compressed, stores).await?;
         let partition_names = partition_names(definition, &fields, &found);
         let listing = Listing { definition: definition.clone(), fields, partition_names, found };
         let mut table = match cache::recall(&listing) {

@@ -16,7 +16,7 @@ use reweave_storage::{Stores, show_location};
 
 use super::column::{Column, clock_and_zone, timestamp};
 use super::csv::{Csv, has_trailing_delimiters};
-use super::lines::{Lines, expected_compression};
+use super::lines::{Lines, compression_if_empty, expected_compression};
 use super::{Record, Rows, TextOptions};
 use crate::fetch::Source;
 use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
@@ -84,9 +84,8 @@ fn looks_compressed(file: &File, option: Option<Compression>) -> bool {
 
 /// A zstd file without bytes may be a failed download, but some encoders write just that for no rows. So it fails only a
 /// table that has nothing else, and is pointed out otherwise.
-fn check_empty_zstd(files: &[File]) -> Result<Option<String>> {
-    let mut empty =
-        files.iter().filter(|file| file.size == 0 && expected_compression(file, None) == Some(Compression::Zstd));
+fn check_empty_zstd(files: &[File], option: Option<Compression>) -> Result<Option<String>> {
+    let mut empty = files.iter().filter(|file| compression_if_empty(file, option) == Some(Compression::Zstd));
     let Some(first) = empty.next() else { return Ok(None) };
     if files.iter().all(|file| file.size == 0) {
         return Err(Error::about(&first.url, "the file is truncated: it has no bytes"));
@@ -124,7 +123,7 @@ pub(crate) async fn infer(
     if format == Format::Csv && options.has_header && !fields.is_empty() {
         options.header = heads.iter().find_map(|head| header_of(head, options)).unwrap_or_default();
     }
-    let mut notices = Vec::from_iter(check_empty_zstd(files)?);
+    let mut notices = Vec::from_iter(check_empty_zstd(files, options.compression)?);
     if fields.is_empty() {
         let guesses = match format {
             Format::Csv => Some(infer_csv(&heads, options, &mut notices)),

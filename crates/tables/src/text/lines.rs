@@ -23,6 +23,11 @@ pub(super) fn expected_compression(file: &File, option: Option<Compression>) -> 
     option.or_else(|| Compression::named(file.url.path().rsplit_once('.')?.1))
 }
 
+/// The compression of a file that has no bytes. As a file's first bytes would, its ending overrules the option.
+pub(super) fn compression_if_empty(file: &File, option: Option<Compression>) -> Option<Compression> {
+    (file.size == 0).then(|| expected_compression(file, None).filter(|&it| it != Compression::Plain).or(option))?
+}
+
 pub(super) struct Lines {
     source: Source,
     expected: Option<Compression>,

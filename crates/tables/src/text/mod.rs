@@ -33,7 +33,7 @@ use crate::skipped::{MAX_EXAMPLES, Piece, SkippedLines};
 use crate::text_options::{Compression, TextOptions};
 use crate::{Error, File, FilePart, Format, Layout, Result, Scan, partitions};
 use column::Column;
-use lines::{LONGEST_RECORD_BYTES, Lines, expected_compression};
+use lines::{LONGEST_RECORD_BYTES, Lines, compression_if_empty};
 
 const NOT_UTF8: &str = "not valid UTF-8 (`iconv -f latin1`, or `-f utf16`, converts a file)";
 /// A short line can stand for a null in each of thousands of columns, so a batch also ends at about this many values.
@@ -219,8 +219,8 @@ pub(crate) fn read(
     read_ahead: ReadAhead,
 ) -> Result<Sections> {
     let layout = &scan.layout;
-    // Even nothing takes 20 bytes in gzip. Only the ending counts, since the option also covers a flag such as `export.done`.
-    if part.file.size == 0 && expected_compression(&part.file, None) == Some(Compression::Gzip) {
+    // Even nothing takes 20 bytes in gzip.
+    if compression_if_empty(&part.file, layout.options.compression) == Some(Compression::Gzip) {
         return Err(Error::about(&part.file.url, "the file is truncated: it has no bytes"));
     }
     let (mut columns, mut places) = (Vec::new(), vec![None; layout.schema.fields().len()]);
