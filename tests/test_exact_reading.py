@@ -82,11 +82,34 @@ def test_a_parquet_column_without_values_has_no_say_in_the_type(rows, tmp_path, 
     assert rows("SELECT count(*) FROM 't/' WHERE note IS NULL AND at IS NULL") == [(count,)]
 
 
-@pytest.mark.xfail(reason="only its statistics tell that a column has no values", strict=True)
 def test_a_parquet_column_without_values_or_statistics_has_no_say_in_the_type(rows, tmp_path):
     write_parquet(tmp_path / "t/a.parquet", ref=[70012])
     pq.write_table(pa.table({"ref": pa.nulls(2, pa.float64())}), tmp_path / "t/b.parquet", write_statistics=False)
     assert rows("SELECT 'R-' || ref FROM 't/' WHERE ref > 0") == [("R-70012",)]
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{}, {"data_page_version": "2.0", "compression": "zstd"}, {"use_dictionary": False, "row_group_size": 900}],
+    ids=["plain", "version 2", "row groups"],
+)
+@pytest.mark.parametrize("guess", [pa.float64(), pa.bool_(), pa.string(), pa.decimal128(30, 2)], ids=str)
+def test_the_pages_tell_which_parquet_columns_have_no_values(rows, tmp_path, guess, options):
+    def write_day(name, kind, refs):
+        columns = {
+            "ref": pa.array(refs, kind),
+            "s": pa.array([{"n": 1, "ref": ref} for ref in refs], pa.struct([("n", pa.int64()), ("ref", kind)])),
+            "l": pa.array([[ref, None] for ref in refs], pa.list_(kind)),
+            "m": pa.array([[("k", ref)] for ref in refs], pa.map_(pa.string(), kind)),
+        }
+        pq.write_table(pa.table(columns), tmp_path / name, write_statistics=False, **options)
+
+    query = "SELECT concat(ref, s.ref, l[1], m['k']) FROM '*.parquet' WHERE ref > 0 ORDER BY 1"
+    write_day("a.parquet", guess, [None] * 30_000)
+    write_day("b.parquet", pa.int64(), [None, 7])
+    assert rows(query) == [("7777",)]
+    write_day("a.parquet", pa.float64(), [None] * 30_000 + [0.5])
+    assert rows(query) == [("0.5" * 4,), ("7.0" * 4,)]
 
 
 def test_a_part_of_a_parquet_column_without_values_has_no_say_in_the_type(rows, tmp_path):

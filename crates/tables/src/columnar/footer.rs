@@ -196,14 +196,14 @@ impl Footer {
         parquet_to_arrow_field_levels(&self.decoded_as, mask, Some(&self.decoded_fields))
     }
 
-    /// The fields, with the type Null wherever the statistics say that the file has no value.
-    pub fn fields_by_values(&self) -> Fields {
+    /// The fields, with the type Null wherever the file has no value: by its statistics, or in one of the `empty_leaves`.
+    pub fn fields_by_values(&self, empty_leaves: &BTreeSet<usize>) -> Fields {
         let is_empty = |chunk: &ColumnChunkMetaData| {
             chunk.statistics().and_then(Statistics::null_count_opt).unwrap_or(0) == chunk.num_values() as u64
         };
         let groups = self.metadata.row_groups();
-        let mut leaves =
-            (0..self.schema().num_columns()).map(|leaf| groups.iter().all(|group| is_empty(group.column(leaf))));
+        let mut leaves = (0..self.schema().num_columns())
+            .map(|leaf| empty_leaves.contains(&leaf) || groups.iter().all(|group| is_empty(group.column(leaf))));
         let mut by_values = |_: &DataType| (leaves.next() == Some(true)).then_some(DataType::Null);
         self.fields.iter().map(|field| with_leaf_types(field, &mut by_values)).collect()
     }

@@ -4,6 +4,7 @@
 //! are matched by name and cast to the table's types, and one that a file lacks is null.
 
 mod bounds;
+mod empty_columns;
 mod footer;
 mod julian;
 mod pages;
@@ -12,7 +13,7 @@ mod projection;
 mod row_group;
 mod skipping;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -215,6 +216,8 @@ fn rows_of(part: &FilePart, footer: &Footer) -> Vec<Rows> {
 struct Summary {
     fields: Fields,
     fields_by_values: Fields,
+    /// The columns that may hold only NULLs, although no statistics say so.
+    maybe_empty: Vec<usize>,
     arrow_bytes: Vec<f64>,
     rows: i64,
     largest_group: i64,
@@ -222,21 +225,50 @@ struct Summary {
     duration_units: Vec<(String, String)>,
 }
 
-async fn summarize(file: &File, mapping: Option<&ColumnMapping>, room: &Semaphore, stores: &Stores) -> Result<Summary> {
+/// It reads the pages of the sorted columns `to_read` too, as far as is needed to tell whether they have values.
+async fn summarize(
+    file: &File,
+    mapping: Option<&ColumnMapping>,
+    to_read: &[usize],
+    room: &Semaphore,
+    stores: &Stores,
+) -> Result<Summary> {
     let tail = Tail::request(Source::open(file, stores)?).await?;
     let _held = room.acquire_many(tail.parsed_bytes().min(FOOTERS_BYTES) as u32).await;
     let footer = Footer::read(&tail).await.and_then(|footer| footer.mapped_by(mapping));
     let footer = footer.map_err(|error| explain(file, error))?;
+    let (mut maybe_empty, mut empty_leaves) = (Vec::new(), BTreeSet::new());
+    for leaf in (0..footer.schema().num_columns()).filter(|&leaf| empty_columns::may_be_empty(&footer, leaf)) {
+        let root = footer.schema().get_column_root_idx(leaf);
+        maybe_empty.push(root);
+        if to_read.binary_search(&root).is_ok()
+            && empty_columns::is_empty(&footer, leaf, &tail).await.map_err(|error| explain(file, error))?
+        {
+            empty_leaves.insert(leaf);
+        }
+    }
     let groups = footer.metadata.row_groups().iter();
     Ok(Summary {
+        maybe_empty,
         arrow_bytes: footer.arrow_bytes(),
         rows: footer.metadata.file_metadata().num_rows(),
         largest_group: groups.map(RowGroupMetaData::compressed_size).max().unwrap_or(0),
         ranges: footer.integer_ranges(),
         duration_units: footer.duration_units().into_iter().flatten().map(|(_, unit)| unit).collect(),
-        fields_by_values: footer.fields_by_values(),
+        fields_by_values: footer.fields_by_values(&empty_leaves),
         fields: footer.fields,
     })
+}
+
+/// The names, in lower case, of the columns that the files give more than one type.
+fn disputed_columns(summaries: &[Summary]) -> HashSet<String> {
+    let fields = summaries.iter().flat_map(|summary| &summary.fields);
+    fields
+        .map(|field| (field.name().to_lowercase(), field.data_type()))
+        .unique()
+        .map(|(name, _)| name)
+        .duplicates()
+        .collect()
 }
 
 /// Merges the schemas of some files, unless `fields` are given. The cost of a scan is taken to be its Arrow bytes.
@@ -251,7 +283,22 @@ pub(crate) async fn infer(
     }
     let (is_inferred, room) = (fields.is_empty(), Semaphore::new(FOOTERS_BYTES));
     let sampled = sample(files, if is_inferred { FILES_FOR_SCHEMA } else { FILES_FOR_SIZES });
-    let summaries: Vec<_> = sampled.iter().map(|file| summarize(file, mapping, &room, stores)).collect();
+    let summary_of = async |file: &File, to_read: &[usize]| {
+        let summary = summarize(file, mapping, to_read, &room, stores).await?;
+        let is_too_wide = is_inferred && summary.fields.len() > MAX_COLUMNS;
+        if is_too_wide { Err(Error::about(&file.url, too_many_columns())) } else { Ok(summary) }
+    };
+    let summaries: Vec<_> = sampled.iter().map(|file| summary_of(file, &[])).collect();
+    let summaries: Vec<_> = stream::iter(summaries).buffered(FILES_FOR_SCHEMA).try_collect().await?;
+    // Pages cost more requests, so they are read only where they may decide a type.
+    let disputed = if is_inferred { disputed_columns(&summaries) } else { HashSet::new() };
+    let settle = async |file: &File, summary: Summary| {
+        let is_disputed =
+            |&root: &usize| summary.fields.get(root).is_some_and(|it| disputed.contains(&it.name().to_lowercase()));
+        let to_read = summary.maybe_empty.iter().copied().filter(is_disputed).collect_vec();
+        if to_read.is_empty() { Ok(summary) } else { summary_of(file, &to_read).await }
+    };
+    let summaries: Vec<_> = sampled.iter().zip(summaries).map(|(file, summary)| settle(file, summary)).collect();
     let mut summaries = stream::iter(summaries).buffered(FILES_FOR_SCHEMA);
     // For each field, its bytes and its rows in the files that have it.
     let mut found = vec![None; fields.len()];
@@ -260,7 +307,7 @@ pub(crate) async fn infer(
     for file in &sampled {
         let summary = summaries.next().await.expect("each file has one")?;
         if is_inferred {
-            if fields.len().max(summary.fields.len()) > MAX_COLUMNS {
+            if fields.len() > MAX_COLUMNS {
                 return Err(Error::about(&file.url, too_many_columns()));
             }
             merge(&mut fields, &summary.fields_by_values).map_err(|problem| Error::about(&file.url, problem))?;
