@@ -999,7 +999,21 @@ def test_one_odd_line_does_not_condemn_those_that_end_in_a_delimiter(rows, error
     assert rows(declared(SALES, "CSV", more=options) + query) == [(100,)]
     short = declared(SALES, "CSV", "short.tbl", options) + query
     assert f"short.tbl, line {51 + bool(header)}:" in error(short)
-    assert rows(short, **SKIP) == [(99,)]
+    assert rows(short, **SKIP) == [(98,)]
+
+
+@pytest.mark.parametrize("header", ["", "id|amount|note\n", "id|amount|note|\n"])
+@pytest.mark.parametrize("task_bytes", [100, "64MiB"])
+def test_a_delimiter_that_ends_a_line_does_not_pass_for_a_missing_field(rows, error, tmp_path, header, task_bytes):
+    write(tmp_path / "t/a.tbl", header + "1|2.5|x|\n1|2.5||\n1|2.5|x|\n1|2.5|x|\n1|2.5|x|\n2|7|\n" * 20)
+    write(tmp_path / "t/b.tbl", header + "3|2.5|\n" * 100)
+    options = f"'delimiter' '|', 'has_header' '{bool(header)}'"
+    query = "SELECT id, count(*) FROM t GROUP BY id ORDER BY id"
+    script = declared(SALES, "CSV", more=f"OPTIONS ({options})") + query
+    assert "a field is missing" in error(script, task_bytes=task_bytes)
+    assert rows(script, task_bytes=task_bytes, max_malformed=1, **SKIP) == [(1, 100), (3, 100)]
+    script = declared(SALES, "CSV", more=f"OPTIONS ({options}, 'truncated_rows' 'true')") + query
+    assert rows(script, task_bytes=task_bytes) == [(1, 100), (2, 20), (3, 100)]
 
 
 def test_a_header_may_look_like_a_row_if_the_script_says_that_there_is_one(rows, error, tmp_path):
@@ -1058,16 +1072,33 @@ def test_a_compressed_file_without_bytes_is_truncated(cluster, error, tmp_path, 
     assert name in cluster.run(script, cwd=tmp_path, code=FAILED if name.endswith(".gz") else 0).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="Such a line has just the table's width, and nothing in it is amiss")
+LIKE_A_SOUND_FILE = pytest.mark.xfail(strict=True, reason="A sound file can have just the same form")
+
+
 @pytest.mark.parametrize(
     "text",
     [
-        pytest.param("Ann,Leeds\nBo,York\n", id="no header over text"),
+        pytest.param("Ann,Leeds\nBo,York\n", id="no header over text", marks=LIKE_A_SOUND_FILE),
         pytest.param("name,city,\nAnn,Leeds,\nBo,York,\nHull,\n", id="a field too few before a trailing delimiter"),
-        pytest.param("Token expired, please log in again\n", id="a message for a header"),
-        pytest.param("name,city\n" + "Lee, Ann,\n" * 100 + "Bo,York\n", id="a comma too many in the first 100 rows"),
+        pytest.param("Token expired, please log in again\n", id="a message for a header", marks=LIKE_A_SOUND_FILE),
+        pytest.param(
+            "name,city\n" + "Lee, Ann,\n" * 100 + "Bo,York\n",
+            id="a comma too many in the first 100 rows",
+            marks=LIKE_A_SOUND_FILE,
+        ),
+        pytest.param(
+            "name,city\n" + ("Bo,York\n" + "Lee, Ann,\n" * 9) * 10,
+            id="a comma too many in most of the first 100 rows",
+            marks=LIKE_A_SOUND_FILE,
+        ),
     ],
 )
 def test_a_faulty_csv_line_of_the_right_width_is_refused(error, tmp_path, text):
     write(tmp_path / "t/a.csv", text)
     assert "a.csv, line" in error(declared("name VARCHAR, city VARCHAR", "CSV") + "FROM t")
+
+
+@LIKE_A_SOUND_FILE
+def test_a_first_row_does_not_pass_for_the_header_that_a_script_promises(error, tmp_path):
+    write(tmp_path / "t/a.csv", "1,5.5,first\n2,7.5,second\n")
+    assert "a.csv, line 1" in error(declared(SALES, "CSV", more="OPTIONS ('has_header' 'true')") + "FROM t")

@@ -11,8 +11,12 @@ has a zero byte, or fits the columns that are not text. Where the columns are in
 The first version also refused what pandas writes: `""` for an empty frame, and `,0,1` for columns without names. The former is now accepted,
 and so is the latter if the script sets `has_header` to true. A file that then lacks its header loses its first row.
 
-Two cases cannot be told from a renamed header: a first row where all columns are text, and a message in plain words that has
+**Still open.** Two cases cannot be told from a renamed header: a first row where all columns are text, and a message in plain words that has
 just the table's width. Comparing with the other files' headers does not help, since a folder may mix renamed headers with declared ones.
+**An attempt failed, and was undone.** It refused a header without any declared name where all columns are text, and one that looks like a row even if
+`has_header` is true. That caught all three faults. But it refused `Customer,Town` over the columns `name` and `city`, and pandas' `,0` with no option left
+to read it. The same bytes are a header in one file and a row in another, so no rule on them can refuse only the faulty one
+(`test_a_faulty_csv_line_of_the_right_width_is_refused`, `test_a_first_row_does_not_pass_for_the_header_that_a_script_promises`).
 
 **Cost.** A title line can no longer be skipped by calling it the header. Over a header of numbers, such as years, some column must be
 declared by its name there, or `has_header` set to true.

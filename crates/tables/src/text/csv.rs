@@ -72,7 +72,9 @@ impl Csv {
             let checked = self.check_is_header(columns).and_then(|()| self.check_header(columns));
             return checked.map_or_else(Record::Fatal, |()| Record::Ignored(length));
         }
-        if self.has_trailing_delimiters.is_none() && self.has_extra_delimiter(columns.len()) {
+        if self.has_trailing_delimiters.is_none()
+            && (self.has_extra_delimiter(columns.len()) || self.may_lack_field(columns.len()))
+        {
             return Record::NeedsFileStart;
         }
         match self.push(columns) {
@@ -191,8 +193,16 @@ impl Csv {
         matches!(&self.fields[..], [first @ .., (last, false)] if first.len() == width && last.is_empty())
     }
 
+    /// Whether the latest record has this many fields only if its last delimiter begins one, and does not end the line.
+    fn may_lack_field(&self, width: usize) -> bool {
+        width > 1 && !self.options.truncated_rows && self.has_extra_delimiter(width - 1)
+    }
+
     fn push(&self, columns: &mut [Column]) -> Result<(), String> {
         let (found, wanted) = (self.fields.len(), columns.len());
+        if self.has_trailing_delimiters == Some(true) && self.may_lack_field(wanted) {
+            return Err("a field is missing, since the lines of this file end in a delimiter".into());
+        }
         let is_whole = self.has_width(wanted, self.has_trailing_delimiters == Some(true));
         if !(is_whole || found < wanted && self.options.truncated_rows) {
             return Err(wrong_width(found, wanted));

@@ -276,6 +276,13 @@ impl Reader {
             }
             let has_stopped = self.rows.is_full || self.rows.needs_file_start;
             let block = if has_stopped { self.lines.rest() } else { self.lines.next().await? };
+            // This spares another read, since a file's first block is then just what `start_of_file` would return.
+            if self.rows.is_file_start
+                && self.part.pieces == 1
+                && (block.is_last || block.text.len() >= BYTES_FOR_LINE_ENDS)
+            {
+                self.rows.learn_from_start(block.text, &self.layout.options);
+            }
             let consumed = match self.rows.parse(block.text, block.is_last) {
                 Ok(consumed) => consumed,
                 Err((at, problem)) => {
