@@ -13,8 +13,13 @@ After the sample, a CSV time with an offset does not fit a column without a zone
 In JSON, a time with a zone is a `TIMESTAMP` in UTC, with a note. DuckDB infers that type too, and a query that is right
 there, `t AT TIME ZONE 'UTC' AT TIME ZONE 'Europe/Lisbon'`, would silently be wrong with another.
 
-**Still open.** Dates with the year last stay text. We did not try to learn their order from a day above 12 in the sample: a daily file would then
-be text until the 12th and dates from the 13th, and one file's order would be applied to another's.
+**Still open.** Dates with the year last stay text. **An attempt to infer `25/01/2027` as a `DATE` failed, and was undone.** It put the test's filter right, and
+broke sound jobs on the same file: `day = '25/01/2027'` and `substr(day, 7, 4)` were refused, and so was an append to a table that had been made of it. Worse,
+`to_date(day, '%m/%d/%Y')` of an American file with no day above 12 silently gave 3 February for 2 March, since the column was a date already.
+
+Asking for a day above 12 in the sample would spare only that last case. A daily file would then be text until the 12th and dates from the 13th, and one
+file's order would be applied to another's. Nor did we refuse to order such text. That needs a mark that follows the column through every step of a plan, and would
+refuse sound queries, such as one that sorts only to have a fixed order, or takes the `max` of a group's one date.
 
 Times of day stay text too, with the note if the sample has one without its leading zero. **An attempt to infer them as `TIME` failed, and was undone.**
 A Delta table has no such type, so `COPY (SELECT * FROM 'x.csv')` was refused for any file with such a column. And a duration such as `25:10` failed the
