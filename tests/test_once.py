@@ -538,20 +538,22 @@ def test_an_id_whose_table_is_outside_the_prefixes_gives_75_until_they_are_mende
     assert who_is_in(table) == ["job", "other"]
 
 
-@pytest.mark.xfail(reason="the cluster may not ask the table, and speaks of its own job alone", strict=True)
-@pytest.mark.parametrize("case", ["linked log", "cancel", "other script"])
+@pytest.mark.parametrize("case", ["linked log", "linked commit", "cancel", "status", "other script"])
 def test_no_answer_denies_the_commit_of_an_id_whose_table_may_not_be_read(tmp_path, case):
     allowed = tmp_path / "allowed"
     allowed.mkdir()
-    table = allowed / "t" if case == "linked log" else tmp_path / "t"
+    table = allowed / "t" if case.startswith("linked") else tmp_path / "t"
     run_local(tmp_path, append(table), id="monday")
     if case == "linked log":
         (table / "_delta_log").symlink_to((table / "_delta_log").rename(tmp_path / "log"))
+    if case == "linked commit":
+        [commit] = table.glob("_delta_log/*.json")
+        commit.symlink_to(commit.rename(tmp_path / "commit"))
     prefixes = ["--allow-read", allowed, "--allow-write", allowed]
     with Cluster(tmp_path / "a", workers=0, coordinator_arguments=prefixes) as cluster:
         cluster.run(append(table), id="monday", code=75)
-        if case == "cancel":
-            answer = cluster.command("cancel", "monday", check=False)
+        if case in ("cancel", "status"):
+            answer = cluster.command(case, "monday", check=False)
         else:
             answer = cluster.run(append(allowed / "other"), id="monday", code=None)
         assert "committed nothing" not in f"{answer.stdout} {answer.stderr}"

@@ -10,11 +10,12 @@ A table outside all prefixes cannot be asked, and looks the same whether or not 
 is a new id. Now the job fails, so that it holds no place, but its client gets 75 and the reason, as it does from a bucket that denies access. Once the prefixes are mended, the same id
 gives 0 if it has committed, and 1 if not. An id that `run` has made up has had no other run, and still gives 1.
 
-**What is left.** `cancel`, and the refusal of another script, still say that such a job committed nothing. And a table whose `_delta_log` alone is a link out of
-the prefixes is opened, so the refusal comes later and gives 1. No fix has been tried (`test_no_answer_denies_the_commit_of_an_id_whose_table_may_not_be_read`, which is expected to fail).
+`cancel`, `status` and the refusal of another script still said that such a job committed nothing. Now its error begins with "its table could not be asked", and
+they say so instead. A field for that would have changed the job log's format. And a table whose `_delta_log` or one of its files was a link out of the prefixes
+still gave 1, since a log that could not be listed was taken to lack the id. A refusal by the prefixes is no longer taken so.
 
 **Cost.** A mistyped or forbidden destination with a `--job-id` gives 75, which a scheduler tries again until somebody reads the error.
 
-**Tests.** `test_an_id_that_has_committed_is_not_called_failed_by_a_cluster_that_may_not_write_its_table` and the test after it, in `tests/test_once.py`.
+**Tests.** `test_an_id_that_has_committed_is_not_called_failed_by_a_cluster_that_may_not_write_its_table` and the two tests after it, in `tests/test_once.py`.
 
 **Found by** the tester of operations.

@@ -191,6 +191,9 @@ pub fn summary(status: &JobStatus) -> Vec<String> {
     let (elapsed, tasks) = (duration(elapsed_ms(status)), plural(tasks, "task"));
     lines.push(match status.state {
         JobState::Succeeded => format!("job {id} {state} in {elapsed}: {tasks}, {cpu} of CPU"),
+        JobState::Failed if status.could_not_ask_table() => {
+            format!("job {id} {state} after {elapsed}, without learning whether another run of that id has committed")
+        }
         JobState::Failed => format!("job {id} {state} after {elapsed}, and committed nothing"),
         JobState::Cancelled => format!("job {id} was {state} after {elapsed}, and committed nothing"),
         _ => format!("job {id} is {state}, {elapsed} after it was submitted"),

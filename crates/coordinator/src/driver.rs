@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use reweave_planner::Settings;
-use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission};
+use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission, TABLE_NOT_ASKED};
 use reweave_scheduler::{JobId, StageId};
 use reweave_tables::{Destination, WrittenFile};
 use serde::de::DeserializeOwned;
@@ -206,6 +206,9 @@ impl Driver {
                     Err(Problem { kind: ProblemKind::Forbidden, message }) => {
                         self.job.send_modify(|it| it.status.waiting_for = Some(format!("the storage: {message}")));
                         change_state(JobState::Preparing, JobState::Unknown);
+                    }
+                    Err(Problem { kind: ProblemKind::Busy, message }) => {
+                        return Err(failed(format!("{TABLE_NOT_ASKED}: {message}")));
                     }
                     answer => return answer,
                 }

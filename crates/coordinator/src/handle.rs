@@ -241,6 +241,9 @@ impl Coordinator {
             return Ok(JobStatus { is_repeat, ..status });
         };
         let advice = match status.state {
+            JobState::Failed if status.could_not_ask_table() => {
+                "Its table could not be asked whether that id has committed, so a job under another id may be a second one".into()
+            }
             JobState::Failed | JobState::Cancelled => "It committed nothing: use a new --job-id".into(),
             state => format!("Its state is {}, and a job under another id would be a second one", state.name()),
         };

@@ -20,6 +20,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 const LISTED_SCRIPT_BYTES: usize = 16 << 10;
+/// How the error of a job begins if its cluster may not ask its table about the id.
+pub const TABLE_NOT_ASKED: &str = "its table could not be asked";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -180,6 +182,11 @@ impl JobStatus {
         let reason =
             format!("the coordinator lost job {} while its rows were read: discard them, and run it again", self.id);
         Problem::new(ProblemKind::Unavailable, reason)
+    }
+
+    /// Whether the job has failed without learning if another run of its id has committed, so that nobody may deny that.
+    pub fn could_not_ask_table(&self) -> bool {
+        self.error.as_ref().is_some_and(|error| error.starts_with(TABLE_NOT_ASKED))
     }
 
     /// Fails if waiting for the job would not tell its outcome.

@@ -42,6 +42,11 @@ impl Error {
         matches!(self, Error::InDoubt(_)) || matches!(self, Error::Access(message) if denies(message))
     }
 
+    /// Whether the allowed prefixes exclude what was asked for, or the place that a link leads to.
+    pub(crate) fn is_outside_prefixes(&self) -> bool {
+        matches!(self, Error::Access(message) if message.contains("is outside the locations that this cluster"))
+    }
+
     pub fn is_bad_script(&self) -> bool {
         matches!(self, Error::Script(_))
     }

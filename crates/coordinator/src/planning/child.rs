@@ -142,7 +142,7 @@ impl Server {
                 match reweave_sql::may_have_committed(&script, &parameters, folder.as_deref(), &job, stores).await {
                     Ok(true) => return Err(Problem::new(ProblemKind::Forbidden, "its log may name the job")),
                     Err(error) if error.is_transient() => return Err(rejected_for_now(error)),
-                    // The table was not even opened, since it is outside this cluster's prefixes.
+                    // The table or its log is outside this cluster's prefixes.
                     Err(reweave_sql::Error::Storage(error)) => return Err(Problem::new(ProblemKind::Busy, error)),
                     _ => json(None::<()>),
                 }

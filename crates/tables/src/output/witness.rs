@@ -156,10 +156,10 @@ impl JobIdentity {
     }
 
     /// Searches a log that cannot be replayed. The answer is no only if it cannot be listed, or if each of its versions is shown
-    /// to be another's, by its commit or by a checkpoint.
+    /// to be another's, by its commit or by a checkpoint. There is no answer if a link leads out of the prefixes.
     async fn may_be_named_in(&self, log: &Log) -> Result<bool> {
         let (commits, checkpoints) = match tokio::try_join!(log.commits(), log.checkpoints()) {
-            Err(error) if error.is_transient() => return Err(error),
+            Err(error) if error.is_transient() || error.is_outside_prefixes() => return Err(error),
             listed => listed.unwrap_or_default(),
         };
         let commits = BTreeMap::from_iter(commits);
