@@ -58,7 +58,7 @@ longer to do so. These later fixes have not been timed as a whole.
 | With under 128 MiB free on the disk of `--state`, a cluster refuses queries, and with an eighth of that, any job | Keep that much free |
 | An inferred Parquet table fails on a file whose timestamps have a zone, if those of the sample have none | Declare the columns |
 | A path with `..` straight after a `*`, or a symbolic link into another folder, is refused | Spell such paths out |
-| Values that are bound in Flight SQL serve one run | A client other than ADBC or JDBC must bind them for each run, as those do |
+| Values that are bound in Flight SQL serve one run, even a refused one, and do not outlast a change of coordinator | A client other than ADBC or JDBC must bind them for each run, as those do |
 | A `COPY` with a `--job-id` to a table outside all prefixes exits with 75, where it exited with 1 | Limit a scheduler's retries, or watch their errors |
 | A job that was to make a table, and whose folder is deleted, stays `unknown`. One whose marker is gone stays `unknown` if the folder has no time of birth | Nothing. It ends once there is a table, or is forgotten after `--retention` |
 | The commit that makes a table first puts a hidden file in its `_delta_log`, looks for its marker once more, and lists its folder once more | Nothing |

@@ -374,7 +374,6 @@ def test_a_batch_of_no_rows_does_not_append_the_last_values_again(cursor, tmp_pa
     assert deltalake.DeltaTable(tmp_path / "t").to_pyarrow_table()["n"].to_pylist() == [7]
 
 
-@pytest.mark.xfail(reason="a refusal leaves no record that the values were used", strict=True)
 def test_a_batch_of_no_rows_does_not_append_values_whose_run_was_refused(tmp_path):
     copy = f"COPY (SELECT CAST(? AS BIGINT) AS n) TO '{tmp_path}/t' STORED AS DELTA OPTIONS (mode 'append')"
     values = pa.record_batch({"n": [7]})
@@ -393,6 +392,39 @@ def test_a_batch_of_no_rows_does_not_append_values_whose_run_was_refused(tmp_pat
             cursor.execute(copy, values.slice(0, 0))
             cursor.fetchall()
     assert not list(tmp_path.glob("t/_delta_log/*.json"))
+
+
+def test_refused_values_are_not_run_after_a_restart_until_they_are_bound_again(tmp_path):
+    copy = f"COPY (SELECT CAST(? AS BIGINT) AS n) TO '{tmp_path}/t' STORED AS DELTA OPTIONS (mode 'append')"
+    values = pa.record_batch({"n": [7]})
+    with (
+        Cluster(tmp_path, workers=1, coordinator_arguments=["--max-running", 1, "--max-queued", 0]) as cluster,
+        flight(cluster) as connection,
+        connection.cursor() as cursor,
+    ):
+
+        def answer_to_no_rows():
+            try:
+                cursor.execute(copy, values.slice(0, 0))
+            except adbc.OperationalError:
+                return None
+            except adbc.ProgrammingError as error:
+                return str(error)
+            return "it was run"
+
+        other = cluster.submit(ENDLESS)
+        wait_for_state(cluster, other, "running")
+        with pytest.raises(adbc.Error, match="queue"):
+            cursor.execute(copy, values)
+        cluster.command("cancel", other.id)
+        other.wait(1)
+        cluster.coordinator.process.kill()
+        cluster.coordinator.start()
+        cluster.query("SELECT 1")
+        assert "nothing new was run" in wait_for(answer_to_no_rows, "the driver to connect again")
+        cursor.execute(copy, values)
+        cursor.fetchall()
+    assert read_delta(tmp_path / "t")["n"].to_pylist() == [7]
 
 
 def test_a_query_with_a_batch_of_no_rows_does_not_answer_for_the_last_values(cursor):

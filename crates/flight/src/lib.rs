@@ -1,8 +1,9 @@
 //! Arrow Flight SQL on the coordinator's port, for Python and BI tools.
 //!
 //! A query is an ordinary job. `GetFlightInfo` submits it and returns its id as the ticket, and `DoGet` waits for it
-//! and streams its rows. Nothing is kept here between calls: a prepared statement's handle holds its text and values.
-//! So there are no sessions to expire, and handles and tickets stay good when a standby takes over.
+//! and streams its rows. A prepared statement's handle holds its text and values, and all that is kept here between
+//! calls is which values have yet to run. So there are no sessions to expire, and statements and tickets stay good when a
+//! standby takes over. Values must then be bound again, as drivers do for each run.
 //!
 //! Left out: transactions, Substrait plans and bulk ingestion. The coordinator takes SQL and nothing else.
 
@@ -30,7 +31,7 @@ use tonic::server::Grpc;
 use tonic_prost::ProstCodec;
 
 use crate::messages::*;
-use crate::query::{Call, Handle};
+use crate::query::{Call, Handle, UnusedBindings};
 use crate::replies::{LARGEST_MESSAGE, Replies, Result, decode, one, status, unsupported};
 
 /// A header such as `reweave-option-on_malformed: skip` does what `run --option` does.
@@ -38,17 +39,22 @@ const OPTION_HEADER: &str = "reweave-option-";
 
 /// The routes to give to [`reweave_coordinator::start`], which checks each request's token first.
 pub fn routes(coordinator: &Coordinator) -> Router {
-    Router::new().route("/arrow.flight.protocol.FlightService/{method}", post(answer)).with_state(coordinator.clone())
+    let state = (coordinator.clone(), UnusedBindings::default());
+    Router::new().route("/arrow.flight.protocol.FlightService/{method}", post(answer)).with_state(state)
 }
 
-async fn answer(State(coordinator): State<Coordinator>, Path(method): Path<String>, request: Request) -> Response {
+async fn answer(
+    State((coordinator, unused_bindings)): State<(Coordinator, UnusedBindings)>,
+    Path(method): Path<String>,
+    request: Request,
+) -> Response {
     let user = request.extensions().get::<User>().expect("the coordinator has checked who is asking").clone();
     let options = request.headers().iter().filter_map(|(name, value)| {
         Some((name.as_str().strip_prefix(OPTION_HEADER)?.to_owned(), value.to_str().ok()?.to_owned()))
     });
     let agent = request.headers().get(USER_AGENT).and_then(|agent| agent.to_str().ok());
     let is_from_java = agent.is_some_and(|agent| agent.contains("grpc-java"));
-    let call = &Call { coordinator, user, options: options.collect(), is_from_java };
+    let call = &Call { coordinator, unused_bindings, user, options: options.collect(), is_from_java };
     match method.as_str() {
         "Handshake" => handshake(request).await,
         "GetFlightInfo" => serve(request, |descriptor, _| call.flight_info(descriptor)).await,

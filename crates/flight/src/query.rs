@@ -1,7 +1,7 @@
 //! Statements as jobs. A client that hangs up while it waits for one has cancelled it, as has one that never comes.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
@@ -26,6 +26,8 @@ use crate::unsigned::signed_batch;
 const NOTICES_KEY: &str = "reweave.notices";
 const CANCELLED: i64 = 1;
 const NOT_CANCELLABLE: i64 = 3;
+/// A driver runs its values as soon as it has bound them, so only abandoned ones grow this old.
+const MAX_UNUSED_BINDINGS: usize = 10_000;
 
 /// What a client holds of a prepared statement. It grants nothing, since the client could as well send the text.
 #[derive(Message)]
@@ -52,6 +54,26 @@ impl Handle {
 
     pub fn into_script(self) -> String {
         self.bound.unwrap_or(self.script)
+    }
+}
+
+/// The job ids of values that have been bound and not yet run, the latest first. The coordinator's records cannot tell, since
+/// a refused submission leaves none. The unused ids are kept, and not the used ones, so that forgetting never repeats a run.
+#[derive(Clone, Default)]
+pub struct UnusedBindings(Arc<Mutex<VecDeque<String>>>);
+
+impl UnusedBindings {
+    fn add(&self) -> String {
+        let (id, mut ids) = (new_job_id(), self.0.lock().expect("nothing panics under this lock"));
+        ids.push_front(id.clone());
+        ids.truncate(MAX_UNUSED_BINDINGS);
+        id
+    }
+
+    /// Returns whether the id was there.
+    fn remove(&self, id: &str) -> bool {
+        let mut ids = self.0.lock().expect("nothing panics under this lock");
+        ids.iter().position(|unused| unused == id).and_then(|at| ids.remove(at)).is_some()
     }
 }
 
@@ -83,6 +105,7 @@ fn as_bound(parameter: &Field, is_from_java: bool) -> Field {
 /// One call, and who makes it.
 pub struct Call {
     pub coordinator: Coordinator,
+    pub unused_bindings: UnusedBindings,
     pub user: User,
     pub options: BTreeMap<String, String>,
     pub is_from_java: bool,
@@ -103,11 +126,19 @@ impl Call {
     pub async fn bind(&self, command: &Any, values: Bytes) -> Result<Handle> {
         let Handle { script, .. } = Handle::of(command)?;
         let bound = self.coordinator.bind(script.clone(), values, &self.user).await.map_err(status)?;
-        Ok(Handle { job_id: (bound != script).then(new_job_id), script, bound: Some(bound) })
+        Ok(Handle { job_id: (bound != script).then(|| self.unused_bindings.add()), script, bound: Some(bound) })
     }
 
     /// Returns the job's id.
     pub async fn submit(&self, statement: Handle) -> Result<String> {
+        if let Some(id) = &statement.job_id
+            && !self.unused_bindings.remove(id)
+        {
+            return Err(invalid(format!(
+                "the statement's values were for job {id:.128}, which was tried already or whose coordinator has changed, so \
+                 nothing new was run: bind one row of values for each run"
+            )));
+        }
         let submission = Submission {
             id: statement.job_id.clone().unwrap_or_default(),
             has_new_id: true,
@@ -116,12 +147,7 @@ impl Call {
             needs_waiter: true,
             ..Default::default()
         };
-        match self.coordinator.submit(submission, &self.user).await.map_err(status)? {
-            JobStatus { id, is_repeat: true, .. } => Err(invalid(format!(
-                "the statement's values were used by job {id}, so nothing new was run: bind one row of values for each run"
-            ))),
-            job => Ok(job.id),
-        }
+        Ok(self.coordinator.submit(submission, &self.user).await.map_err(status)?.id)
     }
 
     /// A SELECT's rows, or the number that a COPY wrote.
