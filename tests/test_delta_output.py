@@ -301,12 +301,47 @@ def test_a_constraint_that_spark_reads_otherwise_is_refused(cluster, tmp_path, c
     assert "cannot enforce" in cluster.run(copy(f"SELECT * FROM '{tmp_path}'", tmp_path), code=FAILED).stderr
 
 
-@pytest.mark.xfail(reason="a constant is a BIGINT here, and a date needs its day", raises=AssertionError, strict=True)
-@pytest.mark.parametrize(("condition", "code"), [("a + 1 > a", FAILED), ("day > '2027-01'", 0)])
+@pytest.mark.parametrize(
+    ("condition", "code"),
+    [
+        ("a + 1 > a", FAILED),
+        ("2 * a > 0", FAILED),
+        ("a - (-1) > 0", FAILED),
+        ("-2147483648 - a < 0", FAILED),
+        ("a + CASE WHEN a > 0 THEN abs(1) ELSE 0 END > 0", FAILED),
+        ("(a % 2147483646 + 1) * a > 0", FAILED),
+        ("date_part('dow', day) * a > 0", FAILED),
+        ("a - 1 < a AND a + 2147483648 > a AND CAST(a AS BIGINT) + 1 > a AND a * 2.0 > a", 0),
+        ("a IS NULL OR a + 1 > a", FAILED),
+        ("day > '2027-01'", 0),
+        ("day > '2027-2'", FAILED),
+        ("CASE WHEN a < 0 THEN day ELSE '2027-02' END > day", 0),
+        ("day BETWEEN '2027' AND DATE '2028' AND day - 3 IN ('2026-12', '2027-01')", 0),
+        ("CAST(day AS TIMESTAMP) > '2027-01' AND TRY_CAST('2027-01' AS DATE) < day", 0),
+        ("CAST(day AS STRING) > '2027-01' AND CAST(day - 3 AS STRING) <> '2027-01'", 0),
+    ],
+)
 def test_a_constraint_overflows_and_reads_dates_as_in_spark(cluster, tmp_path, condition, code):
     DeltaTable.create(tmp_path, pa.schema({"a": pa.int32(), "day": pa.date32()}))
     constrain(tmp_path, condition)
     cluster.run(copy("SELECT 2147483647 AS a, DATE '2027-01-04' AS day", tmp_path), code=code)
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "a > 1000 OR a * 1000 < 5000",
+        "NOT (a < 1000 AND a * 1000 >= 5000)",
+        "CASE WHEN a > 1000 THEN true ELSE a * 1000 < 5000 END",
+        "a = 1 OR 20 % (a - 1) > 0 OR a < 5",
+    ],
+)
+def test_a_constraint_does_not_fail_in_a_part_that_a_row_does_not_need(cluster, tmp_path, condition):
+    DeltaTable.create(tmp_path, pa.schema({"a": pa.int32()}))
+    constrain(tmp_path, condition)
+    rows = "SELECT * FROM (VALUES (2147483647), (1), (2), (2000000000), (3), ({})) v(a)"
+    cluster.run(copy(rows.format(4), tmp_path))
+    assert "a = 5" in cluster.run(copy(rows.format(5), tmp_path), code=FAILED).stderr
 
 
 def test_the_length_of_a_varchar_is_enforced(cluster, tmp_path):

@@ -161,6 +161,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [Columns that should have matched by name did not](names-that-missed-their-match.md)
 - [Connections without a token stopped the coordinator](strangers-stopped-the-coordinator.md)
 - [Constants did not mean what was written](constants-did-not-mean-what-was-written.md)
+- [Constants in constraints had other types than in Spark](constants-in-constraints-differed-from-spark.md)
 - [Counting a task's failures by distinct workers failed sound jobs, and kept doomed ones going](counting-workers-by-name-was-not-enough.md)
 - [CSV and JSON output changed values](values-changed-in-print.md)
 - [CSV files gave swapped columns, made-up rows and numbers as text](csv-was-misread.md)

@@ -8,8 +8,7 @@ reads as `its`, and with a timestamp as text. Spark's meanings were taken from i
 **Fix.** A table with such a constraint is refused, as one with any other doubtful form is.
 
 Then 168 constraints were run in Spark 4.3, and 18 differed. Spark computes a `FLOAT` with an integer as doubles, cuts the fraction of a decimal that passes 38 digits,
-rounds a double by its shortest text, and takes other texts for dates and Booleans. Those forms are refused too. Two differences remain, and neither lets in a row of which the
-constraint is false: `i + 1 > i` overflows only in Spark, and `day > '2027-01'` fails only here.
+rounds a double by its shortest text, and takes other texts for dates and Booleans. Those forms are refused too. The other two differences have [a page of their own](constants-in-constraints-differed-from-spark.md).
 
 **Cost.** Those refusals, which are 28 of the 168.
 

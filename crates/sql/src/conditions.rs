@@ -12,7 +12,7 @@ use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, Tr
 use datafusion::common::{DFSchema, DataFusionError, Result, plan_datafusion_err, plan_err};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr_rewriter::unnormalize_col;
-use datafusion::logical_expr::{BinaryExpr, Expr, ExprSchemable, LogicalPlan, Projection};
+use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, Projection, TryCast, lit};
 use datafusion::sql::parser::Statement;
 use datafusion::sql::sqlparser::ast::{self, AccessExpr, BinaryOperator, Subscript, UnaryOperator, Value, VisitMut};
 use datafusion::sql::sqlparser::dialect::GenericDialect;
@@ -23,6 +23,7 @@ use reweave_tables::{ConditionKind, Table};
 
 use crate::fixes::comments::PlainComments;
 use crate::optimizer;
+use crate::plans::{compared_parts, edit_expressions};
 use crate::scan::Pinned;
 use crate::scope::Scope;
 use crate::script::{QueryKind, Script};
@@ -43,7 +44,10 @@ pub fn plan(text: &str, kind: ConditionKind, schema: &Schema, state: &SessionSta
     let (catalog, script) = (Script::default(), as_query(text, kind)?);
     let fields = schema.fields().iter().map(|it| Field::new(it.name().to_lowercase(), it.data_type().clone(), true));
     let tables = Pinned::from([(ROWS.to_owned(), Arc::new(Table::without_rows(fields.collect())))]);
-    let plan = Scope::new(&catalog, &script, state).plan_query(&tables).map_err(without_position)?;
+    let mut plan = Scope::new(&catalog, &script, state).plan_query(&tables).map_err(without_position)?;
+    if kind == ConditionKind::Constraint {
+        plan = plan.transform_up(|node| edit_expressions(node, complete_dates)).data()?;
+    }
 
     let typed = optimizer::analyze(plan.clone(), state)?;
     if *typed.schema().field(0).data_type() != DataType::Boolean {
@@ -160,6 +164,7 @@ fn check_form(part: &mut ast::Expr) -> Result<()> {
 }
 
 fn translate_from_spark(part: &mut ast::Expr) -> Result<()> {
+    use BinaryOperator::{BitwiseAnd, Minus, Modulo, Multiply, Plus};
     use ast::DataType::{Dec, Decimal, Numeric};
     let date_part = match part {
         ast::Expr::Value(value) if let Value::Number(digits, _) = &value.value => {
@@ -183,6 +188,11 @@ fn translate_from_spark(part: &mut ast::Expr) -> Result<()> {
         {
             return plan_err!("a DECIMAL without a size has no fraction in Spark");
         }
+        ast::Expr::BinaryOp { left, op: Plus | Minus | Multiply | Modulo | BitwiseAnd, right } => {
+            narrow_integers(left);
+            narrow_integers(right);
+            return Ok(());
+        }
         ast::Expr::Trim { trim_characters: Some(_), .. } => return plan_err!("Spark swaps the arguments of {part}"),
         ast::Expr::Extract { field, .. } => field.to_string(),
         ast::Expr::Function(call) => match (&*name_of_call(call), &mut plain_arguments(&mut call.args)[..]) {
@@ -193,11 +203,62 @@ fn translate_from_spark(part: &mut ast::Expr) -> Result<()> {
     };
     match &*date_part.to_lowercase() {
         // Spark counts from Sunday = 1, and we from Sunday = 0.
-        "dow" => *part = fill("($1 + 1)", [&mut *part]),
+        "dow" => *part = fill("($1 + CAST(1 AS INT))", [&mut *part]),
         name if DATE_PARTS.contains(&name) => {}
         _ => return plan_err!("Spark may mean something else by {part}"),
     }
     Ok(())
+}
+
+/// Spark takes a whole number for an INT if it fits, so arithmetic with it overflows where that with our BIGINT does not.
+fn narrow_integers(operand: &mut ast::Expr) {
+    use ast::Expr::{Case, Function, Nested, UnaryOp};
+    let is_number = |part: &ast::Expr| matches!(part, ast::Expr::Value(it) if matches!(it.value, Value::Number(..)));
+    // The sign is part of the number, since the least INT has no opposite.
+    let is_constant = is_number(operand) || matches!(operand, UnaryOp { expr, .. } if is_number(expr));
+    if is_constant && let Ok(number) = operand.to_string().parse::<i32>() {
+        *operand = fill(&format!("CAST({number} AS INT)"), []);
+        return;
+    }
+    match operand {
+        Nested(expr) | UnaryOp { expr, .. } => narrow_integers(expr),
+        Case { conditions, else_result, .. } => {
+            conditions.iter_mut().map(|it| &mut it.result).chain(else_result.as_deref_mut()).for_each(narrow_integers)
+        }
+        Function(call) => plain_arguments(&mut call.args).into_iter().for_each(narrow_integers),
+        _ => {}
+    }
+}
+
+/// Where Spark needs a date or a timestamp, it reads `'2027'` and `'2027-01'` as the first day of that year or month.
+fn complete_dates(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    let has_day = |part: &Expr| matches!(part.get_type(schema), Ok(DataType::Date32 | DataType::Timestamp(..)));
+    let complete_beside_dates = |values: Vec<&mut Expr>| {
+        if values.iter().any(|value| has_day(value)) {
+            values.into_iter().for_each(complete_date);
+        }
+    };
+    complete_beside_dates(compared_parts(part));
+    let is_cast_to_day = matches!(part, Expr::Cast(_) | Expr::TryCast(_)) && has_day(part);
+    match part {
+        Expr::Cast(Cast { expr, .. }) | Expr::TryCast(TryCast { expr, .. }) if is_cast_to_day => complete_date(expr),
+        Expr::Case(case) => {
+            let results = case.when_then_expr.iter_mut().map(|(_, result)| &mut **result);
+            complete_beside_dates(results.chain(case.else_expr.as_deref_mut()).collect())
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+fn complete_date(value: &mut Expr) {
+    static SHORT_DATE: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"^([0-9]{4})(?:-([0-9]{1,2}))?$").expect("a valid pattern"));
+    if let Expr::Literal(text, _) = &*value
+        && let Some(found) = text.try_as_str().flatten().and_then(|text| SHORT_DATE.captures(text))
+    {
+        *value = lit(format!("{}-{:0>2}-01", &found[1], found.get(2).map_or("1", |month| month.as_str())));
+    }
 }
 
 /// Refuses the casts, written or implied, that are probably a mistake, or that Spark makes in another way.

@@ -87,11 +87,7 @@ impl Condition {
         Condition { title: "the query's filter".into(), expression: expression.expect("a literal can be encoded") }
     }
 
-    /// The rows for which it is true. In Delta a constraint that gives NULL is broken, too.
-    pub fn evaluate(&self, rows: &RecordBatch) -> Result<BooleanBuffer> {
-        self.compile(rows.schema_ref())?(rows)
-    }
-
+    /// Gives a function that finds the rows for which it is true. In Delta a constraint that gives NULL is broken, too.
     fn compile(&self, schema: &Schema) -> Result<impl Fn(&RecordBatch) -> Result<BooleanBuffer> + use<>> {
         let expression = Expr::from_bytes_with_ctx(&self.expression, &FUNCTIONS)?;
         let expression = STATE.create_physical_expr(expression, &in_lower_case(schema)?)?;
@@ -102,7 +98,7 @@ impl Condition {
         })
     }
 
-    /// Like [`Condition::evaluate`], for the coordinator, which must survive any condition. A constant in it may be copied
+    /// The partitions for which it is true. The coordinator must survive any condition. A constant in it may be copied
     /// for each row, and a table may have a million files, so those are taken a few at a time.
     pub fn evaluate_partitions(&self, partitions: &RecordBatch) -> Result<BooleanBuffer> {
         let in_steps = || {
@@ -124,7 +120,7 @@ impl Condition {
 
     /// Fails with the first row for which it is not true.
     pub fn enforce(&self, rows: &RecordBatch) -> Result<()> {
-        let Some(row) = (!&self.evaluate(rows)?).set_indices().next() else { return Ok(()) };
+        let Some(row) = first_breach(&self.compile(rows.schema_ref())?, rows)? else { return Ok(()) };
         let expression = Expr::from_bytes_with_ctx(&self.expression, &FUNCTIONS)?;
         let values = expression.column_refs().into_iter().sorted().filter_map(|column| {
             let values = rows.column(find(rows.schema_ref().fields(), &column.name)?);
@@ -132,6 +128,22 @@ impl Condition {
             Some(format!("{column} = {value:.100}"))
         });
         Err(Error::Data(format!("a row with {} does not satisfy {}", values.format(", "), self.title)).into())
+    }
+}
+
+/// The right side of an OR or an AND is computed for a whole batch if any row needs it, and may overflow for a row that does
+/// not. So a batch that fails is halved, until the error is that of a row by itself.
+fn first_breach(
+    evaluate: &impl Fn(&RecordBatch) -> Result<BooleanBuffer>,
+    rows: &RecordBatch,
+) -> Result<Option<usize>> {
+    let half = rows.num_rows() / 2;
+    match evaluate(rows) {
+        Err(_) if half > 0 => match first_breach(evaluate, &rows.slice(0, half))? {
+            None => Ok(first_breach(evaluate, &rows.slice(half, rows.num_rows() - half))?.map(|row| half + row)),
+            found => Ok(found),
+        },
+        verdicts => Ok((!&verdicts?).set_indices().next()),
     }
 }
 

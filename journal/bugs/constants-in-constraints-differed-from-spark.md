@@ -1,0 +1,18 @@
+# Constants in constraints had other types than in Spark
+
+**Showed.** Under `a + 1 > a`, the greatest `INT` was committed, which Spark refuses as an overflow. And `day > '2027-01'` failed every job.
+
+**Cause.** A whole number is a `BIGINT` here, and an `INT` in Spark if it fits. Spark also reads a year, or a year and a month, as their first day.
+
+**Fix.** In a constraint's arithmetic such a number is cast to `INT`. A short date is completed where it is cast to a date or a timestamp, is compared with
+one, or shares a `CASE` with one. Beside text it stays as it is.
+
+**What failed.** With that alone, `a > 1000 OR a * 1000 < 5000` failed sound jobs, since the right side is computed for a whole batch if any row needs it.
+`b = 0 OR a % b = 0` had always done so. Now a batch that fails is halved until the error is that of a row by itself.
+
+**Cost.** A constraint that `deltalake` wrote, such as `size < 10 * 1024 * 1024 * 1024`, now overflows as it would in Spark. Rows that overflow only in a part that
+they do not need are checked a few at a time, which is slower, and has not been timed. The new forms were taken from Spark's documented rules, and not from a run.
+
+**Tests.** `test_a_constraint_overflows_and_reads_dates_as_in_spark` and the test after it, in `tests/test_delta_output.py`.
+
+**Found by** the tester of the core, who [ran 168 constraints in Spark](constraints-that-spark-reads-otherwise.md).
