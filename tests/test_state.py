@@ -287,6 +287,33 @@ def test_a_new_tables_volume_that_goes_as_the_intent_is_logged_gives_no_false_en
         assert not list(volume.rglob(".reweave-*"))
 
 
+MAKES_A_LOG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table's first commit may make its folder")
+
+
+@pytest.mark.parametrize("version", [pytest.param(0, marks=MAKES_A_LOG), 1])
+def test_an_unmount_just_before_the_commits_write_leaves_no_log_on_the_mount_point(tmp_path, version):
+    (mount := tmp_path / "mount").mkdir()
+    calls = FailingCalls(tmp_path, after="open */t/*.tried.*", hold=f"stat */t/_delta_log/{version:020}.json")
+    with (
+        small_disk(tmp_path / "volume", "size=1m") as volume,
+        Cluster(tmp_path, workers=1, coordinator_env=calls.env) as cluster,
+    ):
+        if version:
+            append_as_another_program(volume / "t")
+        subprocess.run(["mount", "--bind", volume, mount], check=True)
+        try:
+            job = cluster.submit(append(mount / "t"))
+            wait_for(lambda: calls.struck, "the last look before the commit")
+        finally:
+            subprocess.run(["umount", "--lazy", mount], check=True)
+            calls.heal()
+        code = job.wait(None).code
+        assert (code, list(mount.iterdir())) == (75, [])
+        mount.rmdir(), mount.symlink_to(volume)
+        wait_for_state(cluster, job, "succeeded")
+        assert who_is_in(volume / "t").count("job") == 1
+
+
 def test_a_cancel_is_final_in_a_new_folder_without_a_time_of_birth(tmp_path):
     with disk_without_times_of_birth(tmp_path / "disk") as disk, Cluster(tmp_path, workers=0) as cluster:
         job = cluster.submit(append(disk / "t"))

@@ -26,20 +26,23 @@ def _library():
 class FailingCalls:
     """An event is a call and its path. The calls are `open`, `read`, `sync`, `stat` and `list`.
 
-    `fail`, `after` and `note` are patterns of events, in which `*` also matches a slash. The events of `fail` give
-    `error`, once there has been an event of `after`, and at most `times` times among all the processes.
+    `fail`, `hold`, `after` and `note` are patterns of events, in which `*` also matches a slash. Those of `fail` give
+    `error`, once there has been an event of `after`, and at most `times` times among all the processes. Those of
+    `hold` wait instead, until `heal` is called.
     """
 
-    def __init__(self, folder, *, fail=None, after=None, times=None, error=errno.EIO, note=None, days_ahead=None):
+    def __init__(
+        self, folder, *, fail=None, hold=None, after=None, times=None, error=errno.EIO, note=None, days_ahead=None
+    ):
         self._folder = Path(tempfile.mkdtemp(prefix="calls-", dir=folder))
         settings = {"fail": fail, "after": after, "times": times, "error": error, "note": note}
-        settings |= {"days_ahead": days_ahead, "folder": self._folder}
+        settings |= {"hold": hold, "days_ahead": days_ahead, "folder": self._folder}
         self.env = {f"CALLS_{name.upper()}": str(value) for name, value in settings.items() if value is not None}
         self.env["LD_PRELOAD"] = str(_library()[0])
 
     @property
     def struck(self):
-        """Whether any call has failed."""
+        """Whether any call has failed or been held."""
         return (self._folder / "struck-0").is_symlink()
 
     @property

@@ -1,4 +1,4 @@
-// Makes chosen calls on files fail, notes others, and sets the clock wrong, for the process that preloads this.
+// Makes chosen calls on files fail or wait, notes others, and sets the clock wrong, for the process that preloads this.
 //
 // An event is a call and its path, such as "stat /data/in/a.csv". See calls.py for the variables.
 
@@ -58,6 +58,7 @@ static int fails(const char *call, const char *path) {
     snprintf(event, sizeof event, "%s %s", call, path);
     if (matches("CALLS_AFTER", event)) make_mark("begun", 0);
     if (matches("CALLS_FAIL", event) && is_due()) return errno = atoi(getenv("CALLS_ERROR"));
+    while (matches("CALLS_HOLD", event) && is_due()) usleep(20000);
     if (matches("CALLS_NOTE", event)) note(event);
     errno = before;
     return 0;

@@ -176,7 +176,11 @@ fn put_durably(allowed: &Allowed, path: &Path, payload: &PutPayload, overwrite: 
     let (folder, name) =
         target.parent().zip(target.file_name()).ok_or_else(|| failure(io::ErrorKind::IsADirectory.into()))?;
     let hold = |above: &std::path::Path| allowed.hold(above, target.strip_prefix(above).expect("it is above"), path);
-    let held = create_folder_durably(folder, &hold).and_then(|()| hold(folder)).map_err(failure)?;
+    // Only a marker or the first commit begins a Delta log. If the log's folder is missing for a later file, its volume may
+    // have gone, and a folder made on the mount point would pass for the table.
+    let begins_log = path.filename().is_some_and(|name| name.starts_with('.') || name == "00000000000000000000.json");
+    let may_make = begins_log || !folder.ends_with("_delta_log");
+    let held = create_folder_durably(folder, may_make, &hold).and_then(|()| hold(folder)).map_err(failure)?;
     put_in(&held.name, name, payload, overwrite).map_err(failure)
 }
 
@@ -227,12 +231,13 @@ pub(crate) fn sweep(allowed: &Allowed, path: &Path) {
     }
 }
 
-/// Makes the folder if need be, and syncs its name and those of its parents.
+/// Makes the folder if need be and if it may, and syncs its name and those of its parents.
 ///
 /// That a folder exists proves nothing, since its maker may have failed or died before the sync. So each process syncs
 /// each name itself, once.
 fn create_folder_durably(
     folder: &std::path::Path,
+    may_make: bool,
     hold: &impl Fn(&std::path::Path) -> io::Result<Held>,
 ) -> io::Result<()> {
     type Identity = (std::path::PathBuf, u64, Option<std::time::SystemTime>);
@@ -241,14 +246,14 @@ fn create_folder_durably(
 
     let Some(parent) = folder.parent() else { return Ok(()) };
     let identify = |found: &fs::Metadata| (folder.to_owned(), found.ino(), found.created().ok());
-    let found = fs::metadata(folder).ok();
+    let found = if may_make { fs::metadata(folder).ok() } else { Some(fs::metadata(folder)?) };
     if found.as_ref().is_some_and(|found| SYNCED.lock().contains(&identify(found))) {
         return Ok(());
     }
     // Nobody who writes here has made a mount point, or anything above it.
     let is_mount = found.as_ref().is_some_and(|found| fs::metadata(parent).is_ok_and(|it| it.dev() != found.dev()));
     if !is_mount {
-        create_folder_durably(parent, hold)?;
+        create_folder_durably(parent, may_make, hold)?;
         if found.is_none() {
             let held = hold(parent)?;
             fs::create_dir(held.name.join(folder.file_name().unwrap_or_default()))
