@@ -361,6 +361,39 @@ def test_a_copy_without_an_id_says_that_its_mount_hangs(tmp_path, is_confined):
         wait_for(lambda: "does not answer" in str(cluster.records("jobs")), "a reason to wait", patience_s=60)
 
 
+@pytest.mark.long
+@mounts
+@pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
+@pytest.mark.xfail(strict=True, reason="only the question about an id gives up on a mount that hangs")
+def test_a_copy_without_an_id_lets_its_client_go_while_its_mount_hangs(tmp_path):
+    """One with an id does so after 90 s."""
+    hung, script = tmp_path / "hung", tmp_path / "copy.sql"
+    script.write_text(f"COPY (SELECT 1 AS n) TO '{hung}/t' STORED AS DELTA")
+    with cluster_with_a_hung_mount(tmp_path, hung, {}) as cluster:
+        command = [REWEAVE, "run", script, "--coordinator", cluster.address]
+        cluster.processes.append(client := Process(command, tmp_path / "client.log", env=cluster.env))
+        wait_for(lambda: not client.running, "the client to be let go", patience_s=100)
+
+
+@mounts
+@pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
+@pytest.mark.parametrize("is_confined", [False, True], ids=["anywhere", "allowed prefixes"])
+@pytest.mark.parametrize(
+    "script",
+    [
+        "SELECT * FROM '{}/*.csv'",
+        "SELECT * FROM '{}/folder'",
+        "CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION '{}/t'; SELECT * FROM t",
+    ],
+    ids=["files", "folder", "delta"],
+)
+def test_a_job_says_that_the_mount_of_its_input_hangs(tmp_path, script, is_confined):
+    hung = tmp_path / "hung"
+    with cluster_with_a_hung_mount(tmp_path, hung, {"REWEAVE_ALLOW_READ": str(hung)} if is_confined else {}) as cluster:
+        cluster.submit(script.format(hung))
+        wait_for(lambda: "does not answer" in str(cluster.records("jobs")), "a reason to wait", patience_s=60)
+
+
 @mounts
 @pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
 @pytest.mark.xfail(strict=True, reason="a path that names no allowed prefix is compared with where each of them leads")

@@ -6,12 +6,18 @@
 
 **Fix.** While the table is asked, its folder is looked at every 3 s. If that takes 3 s more, the job says that it waits for the folder, which counts as an outage.
 A `COPY` without an id asks nothing, and waited without a word when it first opened its table. The folder is now watched then too.
+So is each input while it is listed, or its log is read.
 
 **Cost.** None.
 
-**What is left.** A job without an id only says why it waits, and keeps its client. One whose input hangs gives no reason, nor does one whose path has to be
-compared with a prefix that is on such a mount, which is a [known issue](../../README.md#known-issues). Each goes on when the mount does.
+**What is left.** A job without an id only says why it waits, and keeps its client, as does one whose input hangs (`test_a_copy_without_an_id_lets_its_client_go_while_its_mount_hangs`,
+which is expected to fail). Two ways out were weighed, and neither was built. Exit 75 would leave a job that commits later to a client that has no id to ask with. A failure
+after a minute would end jobs that now outlast the hang.
 
-**Tests.** `test_a_mount_that_hangs_while_a_table_is_asked_about_an_id_counts_as_an_outage` and `test_a_copy_without_an_id_says_that_its_mount_hangs` in `tests/test_bad_workers.py`.
+No reason is given if a mount begins to hang after its input was listed, or if a path has to be compared with a prefix that is on such a mount, which is a
+[known issue](../../README.md#known-issues). Each job goes on when the mount does.
+
+**Tests.** `test_a_mount_that_hangs_while_a_table_is_asked_about_an_id_counts_as_an_outage`, `test_a_copy_without_an_id_says_that_its_mount_hangs` and
+`test_a_job_says_that_the_mount_of_its_input_hangs` in `tests/test_bad_workers.py`.
 
 **Found by** the tester who acted as an operator.

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
-use reweave_storage::{Access, Stores, describe, expand_braces, is_hidden, list_folder, parse_unambiguous};
+use reweave_storage::{
+    Access, Stores, describe, expand_braces, is_hidden, list_folder, parse_location, parse_unambiguous,
+};
 use reweave_tables::{Definition, Error, Format};
 
 use crate::Result;
@@ -12,7 +14,10 @@ use crate::Result;
 pub async fn define(location: String, stores: &Stores) -> Result<Definition> {
     let format = match format_of(&location) {
         Some(format) => format,
-        None => inspect_folder(&location, stores).await?,
+        None => {
+            let first = expand_braces(&location)?.into_iter().next().unwrap_or_default();
+            stores.watch_mount(&parse_location(&first)?, inspect_folder(&location, &first, stores)).await?
+        }
     };
     let (partition_columns, options) = (Vec::new(), BTreeMap::new());
     Ok(Definition { locations: vec![location], format, schema: None, partition_columns, options })
@@ -24,14 +29,13 @@ fn format_of(name: &str) -> Option<Format> {
 }
 
 /// Finds a folder's format. It is Delta if it has a log. Otherwise its first data file decides.
-async fn inspect_folder(location: &str, stores: &Stores) -> Result<Format> {
-    let first = expand_braces(location)?.into_iter().next().unwrap_or_default();
-    let url = parse_unambiguous(&first)?;
+async fn inspect_folder(location: &str, first: &str, stores: &Stores) -> Result<Format> {
+    let url = parse_unambiguous(first)?;
     if first.contains('*') {
         let remedy = "end it in *.json, *.csv or *.parquet, or declare it with CREATE EXTERNAL TABLE";
         return Err(Error::Data(format!("{location} does not say what format its files have: {remedy}")).into());
     }
-    let (store, folder) = stores.open(&url, Access::Read)?;
+    let (store, folder) = stores.open_async(&url, Access::Read).await?;
     if store.head(&folder).await.is_ok_and(|file| file.size > 0) {
         let declare = "declare it with CREATE EXTERNAL TABLE name STORED AS CSV LOCATION '...'";
         let remedy = match location.rsplit('.').next() {

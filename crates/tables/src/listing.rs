@@ -73,8 +73,8 @@ pub(crate) async fn list(
     is_compressed: bool,
     stores: &Stores,
 ) -> Result<(Vec<Listed>, Vec<String>)> {
-    let listings = stream::iter(0..locations.len()).map(|at| list_one(&locations[at], format, is_compressed, stores));
-    let mut listings = listings.buffered(LISTINGS_AT_ONCE);
+    let list = |at: usize| stores.watch_mount(&locations[at], list_one(&locations[at], format, is_compressed, stores));
+    let mut listings = stream::iter(0..locations.len()).map(list).buffered(LISTINGS_AT_ONCE);
     // An empty folder may be a disk that is not mounted.
     let (mut files, mut empty, mut notices) = (Vec::new(), Vec::new(), Vec::new());
     for location in locations {
@@ -134,7 +134,7 @@ async fn list_one(
     is_compressed: bool,
     stores: &Stores,
 ) -> Result<Option<(Vec<Listed>, Vec<String>)>> {
-    let (store, whole) = stores.open(location, Access::Read)?;
+    let (store, whole) = stores.open_async(location, Access::Read).await?;
     let folder: Path = whole.parts().take_while(|name| !name.as_ref().contains('*')).collect();
     let location_depth = folder.parts().count();
     let patterns: Vec<_> = whole.parts().skip(location_depth).map(|name| wildcard(name.as_ref())).collect();

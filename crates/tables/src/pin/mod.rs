@@ -44,7 +44,9 @@ impl Table {
             declared.map(|field| Field::new(field.name(), plain(field.data_type()), field.is_nullable())).collect();
         match format {
             Format::Delta if locations.len() > 1 => return Err(Error::Script("a Delta table has one location".into())),
-            Format::Delta => return delta::pin(definition, location, fields, stores).await,
+            Format::Delta => {
+                return stores.watch_mount(location, delta::pin(definition, location, fields, stores)).await;
+            }
             _ => {}
         }
 
