@@ -2,6 +2,7 @@
 
 import base64
 import contextlib
+import errno
 import http.client
 import json
 import random
@@ -20,7 +21,7 @@ import deltalake
 import psutil
 import pyarrow as pa
 import pytest
-from faults import disks
+from faults import FailingCalls, disks
 from harness import ROOT, S3, Cluster, assert_same_rows, job_files, read_delta, run_local, wait_for
 from harness.clients import TOKENS, as_user, flight, guarded_cluster
 from harness.delta import commit, commit_file, copy
@@ -875,3 +876,12 @@ def test_a_filter_does_not_double_with_each_subquery_that_it_passes(cluster):
     for _ in range(22):
         query = f"SELECT x + x AS x FROM ({query})"
     assert cluster.query(f"SELECT * FROM ({query}) WHERE x > 0 ORDER BY x").rows["x"].to_pylist() == [1 << 22, 1 << 23]
+
+
+def test_a_job_waits_while_its_planner_cannot_start_threads(tmp_path):
+    calls = FailingCalls(tmp_path, fail="thread planner", error=errno.EAGAIN)
+    with Cluster(tmp_path, workers=1, coordinator_env=calls.env) as cluster:
+        job = cluster.submit("SELECT 1")
+        wait_for(lambda: "a planner process crashed" in cluster.coordinator.process.output(), "the first try")
+        calls.heal()
+        job.wait()

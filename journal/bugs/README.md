@@ -35,6 +35,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A coordinator deleted a user's files under `--state`](state-folder-lost-users-files.md)
 - [A coordinator that reached its store but no worker kept a sound standby waiting](a-coordinator-without-workers-kept-the-log.md)
 - [A coordinator that stopped as it accepted a `COPY` left its marker behind](a-marker-outlived-its-job.md)
+- [A coordinator's lack of threads was blamed on the script](a-lack-of-threads-was-blamed-on-the-script.md)
 - [A COPY changed values, or left a table that others misread](writes-changed-values.md)
 - [A correlated subquery failed for outer rows that did not need it](subqueries-of-excluded-rows.md)
 - [A correlated subquery gave one result to outer rows that only looked alike](outer-rows-that-looked-alike.md)

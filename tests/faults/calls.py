@@ -24,7 +24,8 @@ def _library():
 
 
 class FailingCalls:
-    """An event is a call and its path. The calls are `open`, `read`, `sync`, `stat` and `list`.
+    """An event is a call and its path. The calls are `open`, `read`, `sync`, `stat` and `list`. The start of a thread is
+    `thread` and the program's command, such as `planner`.
 
     `fail`, `hold`, `after` and `note` are patterns of events, in which `*` also matches a slash. Those of `fail` give
     `error`, once there has been an event of `after`, and at most `times` times among all the processes. Those of

@@ -9,6 +9,7 @@
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <limits.h>
+#include <pthread.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -99,6 +100,17 @@ int statx(int folder, const char *path, int flags, unsigned mask, struct statx *
 DIR *opendir(const char *path) {
     DIR *(*real)(const char *) = dlsym(RTLD_NEXT, "opendir");
     return fails("list", path) ? NULL : real(path);
+}
+
+static const char *command = "";
+
+__attribute__((constructor)) static void note_command(int count, char **arguments) {
+    if (count > 1) command = arguments[1];
+}
+
+int pthread_create(pthread_t *thread, const pthread_attr_t *attributes, void *(*start)(void *), void *argument) {
+    int (*real)(pthread_t *, const pthread_attr_t *, void *(*)(void *), void *) = dlsym(RTLD_NEXT, "pthread_create");
+    return fails("thread", command) ? errno : real(thread, attributes, start, argument);
 }
 
 int clock_gettime(clockid_t clock, struct timespec *time) {

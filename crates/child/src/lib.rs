@@ -59,6 +59,13 @@ pub enum Exit {
     Crashed(String),
 }
 
+impl Exit {
+    /// Whether the child gave up by itself, and was not ended by a signal, as it is if its stack overflows.
+    pub fn has_status(&self) -> bool {
+        matches!(self, Exit::Crashed(status) if status.starts_with("exit status"))
+    }
+}
+
 /// The parent's end. It receives `In` and sends `Out`. Dropping it kills the child.
 pub struct Child<In, Out> {
     pub sender: Sender<Out>,

@@ -245,7 +245,15 @@ impl Planners {
 
     /// It prefers the process that prepared the job, which need not optimize the query again.
     pub fn lease(&self, asker: Asker) -> Lease<'_> {
-        Lease { pool: self, asker, since: Instant::now(), planner: None, kills: 0, evicted_at_bytes: None }
+        Lease {
+            pool: self,
+            asker,
+            since: Instant::now(),
+            planner: None,
+            kills: 0,
+            evicted_at_bytes: None,
+            unstarted_since: None,
+        }
     }
 
     fn take_idle(&self, job: Option<JobId>) -> Option<Planner> {
@@ -276,6 +284,8 @@ pub struct Lease<'a> {
     planner: Option<(Planner, Instant)>,
     kills: u32,
     evicted_at_bytes: Option<u64>,
+    /// Since when each of its processes has ended without being able to start its work.
+    unstarted_since: Option<Instant>,
 }
 
 impl Lease<'_> {
@@ -283,6 +293,9 @@ impl Lease<'_> {
     pub async fn planner(&mut self) -> Result<(&mut Planner, Arc<Busy>), Problem> {
         if let Some(bytes) = self.evicted_at_bytes.take() {
             self.pool.wait_for_room(&self.asker, bytes).await;
+        }
+        if self.unstarted_since.is_some() {
+            sleep(RESTART_PAUSE).await;
         }
         let began = Instant::now();
         let planner = loop {
@@ -315,6 +328,7 @@ impl Lease<'_> {
         prepared_job: Option<JobId>,
     ) -> Result<Option<T>, Problem> {
         let (planner, taken_at) = self.planner.take().expect("each try has a process");
+        let unstarted_since = self.unstarted_since.take().unwrap_or_else(Instant::now);
         let outcome = match outcome {
             Ok(done) => Ok(Some(done)),
             Err(PlannerError::Refused(problem)) => Err(problem),
@@ -329,6 +343,17 @@ impl Lease<'_> {
             Err(PlannerError::KilledDuringStage) => {
                 tracing::warn!("a planner process {}", Exit::Killed);
                 self.kills = 0;
+                return Ok(None);
+            }
+            // A panic in planning is caught, so this is not the script's doing. The process lacked something, such as threads.
+            Err(PlannerError::Exited(exit)) if exit.has_status() => {
+                tracing::warn!("a planner process {exit} as it started");
+                if unstarted_since.elapsed() >= START_TIMEOUT {
+                    return Err(failed(format!(
+                        "cannot start a planner process: it {exit}; see the coordinator's log"
+                    )));
+                }
+                self.unstarted_since = Some(unstarted_since);
                 return Ok(None);
             }
             Err(PlannerError::Exited(exit)) => {

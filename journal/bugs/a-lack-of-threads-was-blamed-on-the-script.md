@@ -1,0 +1,14 @@
+# A coordinator's lack of threads was blamed on the script
+
+**Showed.** Under a limit of 256 threads, 14 of 60 small queries exited with 2: "this script crashed its planner, probably because it nests too deeply".
+
+**Cause.** The planner process was started, but could not start its own threads. Any end of it but a kill counted as the script's doing.
+
+**Fix.** A script can end that process only by a signal, or by its limit on memory. One that exits with a status is now started again every half second, for a
+minute, like one that could not be started at all. Then the job fails with 1, and says that no planner could be started.
+
+**Cost.** If no planner can ever start, as when a relative prefix's folder has been deleted, each job takes that minute to fail.
+
+**Test.** `test_a_job_waits_while_its_planner_cannot_start_threads` in `tests/test_containment.py`.
+
+**Found by** the tester who acted as an operator.
