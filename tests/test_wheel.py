@@ -123,6 +123,18 @@ def test_results_errors_and_credentials(home, tmp_path):
         assert [job["user"] for job in cluster.records("jobs")] == ["bob"]
 
 
+def test_a_parameter_that_no_command_can_hold_raises_our_error(home, tmp_path):
+    program = r"""if True:
+        import pytest, reweave
+
+        for value in ("1," * 2_000_000, "a\0b"):
+            with pytest.raises(reweave.Error, match="a parameter") as failure:
+                reweave.sql("SELECT '${value}'", parameters={"value": value})
+            assert failure.value.exit_code == 2
+    """
+    python(home, program, tmp_path)
+
+
 def test_outcomes_are_told_where_sigchld_is_ignored(home, tmp_path):
     """There `subprocess` reports 0 for any exit."""
     program = """if True:

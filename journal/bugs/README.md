@@ -81,6 +81,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A list of a few distinct values failed for the size of its key](a-short-list-did-not-fit.md)
 - [A location stood for too few files, too many, or the wrong ones](locations-named-other-files.md)
 - [A long chain of operators ended the shell](the-shell-overflowed-its-stack.md)
+- [A long parameter raised a bare `OSError` in Python](a-long-parameter-raised-an-oserror.md)
 - [A long query's rows expired before the query did](rows-expired-before-their-query.md)
 - [A macro read the caller's column, or was not called](macros-that-were-passed-over.md)
 - [A median of decimals was cut to their scale](a-median-of-decimals-was-cut.md)

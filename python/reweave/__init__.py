@@ -4,6 +4,7 @@ Each call runs `reweave run`, so it outlasts the same faults, and the engine can
 """
 
 import contextlib
+import errno
 import json
 import mmap
 import os
@@ -77,11 +78,22 @@ class Connection:
             return pyarrow.ipc.open_stream(mmap.mmap(rows.fileno(), 0, access=mmap.ACCESS_READ)).read_all()
 
 
+def _start(command, **how):
+    try:
+        # The program gets a session of its own, or it would hear each Ctrl-C twice, and leave without cancelling.
+        return subprocess.Popen(command, stderr=subprocess.PIPE, start_new_session=True, **how)
+    except ValueError as error:
+        raise Error(f"a parameter or a setting cannot be passed to reweave: {error}", 2) from None
+    except OSError as error:
+        if error.errno == errno.E2BIG:
+            raise Error("a parameter is longer than this system allows: write it into the script", 2) from None
+        raise Error(f"cannot start reweave, so nothing new was run: {error}", 75) from error
+
+
 def _run(command, progress, **how):
     told, mark = {}, secrets.token_hex(16)
     command = [*command, f"--embedded={mark}"]
-    # The program gets a session of its own, or it would hear each Ctrl-C twice, and leave without cancelling.
-    with subprocess.Popen(command, stderr=subprocess.PIPE, start_new_session=True, **how) as program:
+    with _start(command, **how) as program:
         try:
             error = _follow(program, progress, mark, told)
         except BaseException:

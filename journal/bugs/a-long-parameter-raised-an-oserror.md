@@ -1,0 +1,13 @@
+# A long parameter raised a bare `OSError` in Python
+
+**Showed** as "Argument list too long" for a list of 20,000 ids. Nothing was run.
+
+**Cause.** Each parameter is one argument of the program, and Linux limits those to 128 KiB. The package did not catch the failure to start it.
+
+**Fix.** It raises `reweave.Error`, which says to write the value into the script. So it does for a NUL in a parameter, and if the program cannot be started.
+
+**Cost.** None. Such a parameter is still refused.
+
+**Test.** `test_a_parameter_that_no_command_can_hold_raises_our_error` in `tests/test_wheel.py`.
+
+**Found by** the tester of the clients.
