@@ -907,6 +907,31 @@ def test_a_coordinator_that_dies_before_it_has_logged_a_job_leaves_no_marker(tmp
         wait_for(lambda: not first.exists(), "the marker to be removed", patience_s=20)
 
 
+@pytest.mark.xfail(reason="only the marker's absence records the cancel", raises=AssertionError, strict=True)
+def test_a_late_write_of_its_marker_does_not_let_a_cancelled_job_commit(tmp_path, s3):
+    """A store may apply a write long after it has answered it with an error."""
+    append_as_another_program(table := s3.bucket("out") / "t")
+    refused = []
+
+    def refuse_once(method, path, _):
+        if method == "PUT" and "/.reweave-" in path and not refused:
+            refused.append(path.rsplit("/", 1)[1])
+            return 500
+        return None
+
+    with proxy_before(s3, refuse_once) as env, Cluster(tmp_path, 0, env=env) as cluster:
+        job = cluster.submit(append("s3://out/t"))
+        wait_for_state(cluster, job, "queued")
+        copy_state(cluster)
+        cluster.command("cancel", job.id)
+        job.wait(1)
+        (table / refused[0]).touch()
+        restart_on_the_copy(cluster)
+        cluster.add_worker()
+        wait_for(lambda: cluster.records("status", job.id)[0]["ended_ms"], "the job to end")
+    assert who_is_in(table) == ["other"]
+
+
 @pytest.mark.xfail(reason="nobody outlives it, and its marker looks like that of a live job", strict=True)
 def test_a_run_without_a_cluster_that_is_killed_as_it_commits_leaves_no_marker(tmp_path, s3):
     table, reached, go_on = s3.bucket("out") / "t", threading.Event(), threading.Event()

@@ -11,7 +11,7 @@ The removal was at first tried for ever, which kept a job that was cancelled mea
 `--retention` (`test_a_job_that_is_cancelled_as_its_marker_is_made_is_forgotten_although_its_store_stays_down` in `tests/test_state.py`).
 
 **What is left.** A run without a cluster has no successor, and a replaced coordinator's write may arrive after the removal. Neither file can be told from
-a live job's, and neither does harm.
+a live job's, and neither does harm. A marker that [a late write brings back](a-late-write-brought-a-marker-back.md) can.
 
 **Cost.** One more write of the job log for each `COPY` on a cluster. The log has the new record `Marking`. An earlier build takes an entry with it for damage,
 and sets the live jobs aside.
