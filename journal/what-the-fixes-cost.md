@@ -16,6 +16,17 @@ Commit c7543f7 is before the fixes, and 96ac100 after most of them. They took tu
 
 The nightly job's difference is within its noise. TPC-H is a tenth slower, and takes 1.5 times as long as in DuckDB, where it took 1.4.
 
+The same was done for 441de95, which has all the fixes but the last few small ones. Every answer was right.
+
+| Seconds, each run | c7543f7 | 441de95 | Ratio of medians |
+|---|---|---|---|
+| The nightly job on 100M scans, calm | 5.43, 5.60, 5.04 | 4.63, 5.67, 5.46 | 1.01 |
+| The same, with three silent losses | 9.55, 9.80, 8.61 | 9.13, 9.88, 9.71 | 1.02 |
+| TPC-H at scale 10 | 9.82, 10.43, 10.18 | 10.26, 11.56, 11.74 | 1.14 |
+| DuckDB on the same TPC-H | 6.63, 7.26, 7.14 | 6.48, 7.25, 7.50 | 1.02 |
+
+The nightly job is still within its noise. TPC-H is now a seventh slower than before the fixes, and takes 1.6 times as long as in DuckDB.
+
 Not timed: TPC-DS, small queries, and anything on S3. There the job log now makes two writes for one, a `COPY` reads its table's log
 three more times, and pinning a Delta table asks for its files' ETags.
 
@@ -46,7 +57,7 @@ three more times, and pinning a Delta table asks for its files' ETags.
 | The Kubernetes manifest gives a coordinator 16 GiB | Make room for it |
 
 Commits to tables whose logs are over 16 MiB now take turns. On more than 16 workers, a job that must fail may take two to ten minutes
-longer to do so. These later fixes have not been timed as a whole.
+longer to do so.
 
 ### Since ad0dabd
 
@@ -80,7 +91,7 @@ longer to do so. These later fixes have not been timed as a whole.
 | While no planner process can start, a job waits for a minute and exits with 1, where it exited with 2 at once | Nothing |
 
 A cluster's `COPY` takes one more write of the job log, and one that fails takes more. Windows and aggregates that depend on the order of a
-list's items take up to two more shuffles. `LEFT JOIN ... IS NULL` may read its right side twice. None of this has been timed.
+list's items take up to two more shuffles. `LEFT JOIN ... IS NULL` may read its right side twice. None of this has been timed by itself.
 Any other outer join whose `WHERE` keeps only rows with a NULL may read each side up to four times, or store it.
 `substr` is slower where its length is no literal.
 `last` beside `first` over a sorted subquery takes one more sort.

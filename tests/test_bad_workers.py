@@ -20,6 +20,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from faults import disks
+from faults.calls import FailingCalls
 from faults.sickness import SickFiles
 from harness import REWEAVE, Cluster, Process, read_delta, wait_for
 from harness.commits import crash_at
@@ -778,3 +779,48 @@ def test_a_draining_worker_hands_over_although_its_replacement_has_its_name(tmp_
         result = job.wait()
         wait_for(lambda: not old.running and states(cluster).get("w1") == "ready", "the replacement to have the name")
     assert answer(result) == 80_000 and not result.events.of("task_started", reason="interrupted")
+
+
+@pytest.mark.parametrize("after", [None, "open */in/*.parquet"], ids=["at the start", "at their first task"])
+def test_workers_whose_slots_are_short_of_threads_fail_no_job(tmp_path, after):
+    calls = FailingCalls(tmp_path, fail="thread slot", after=after)
+    # The coordinator opens the input first, and so begins the fault.
+    with Cluster(tmp_path, workers=0, coordinator_env=calls.env) as cluster:
+        for _ in range(3):
+            cluster.add_worker(start=False).start(calls.env)
+        cluster.wait_for_workers()
+        job = cluster.submit(shuffle(tmp_path), options=SMALL_TASKS)
+        wait_for(lambda: calls.struck, "a thread not to start")
+        # The sound worker comes late, so that the others have their turns.
+        ends_within(job, 3)
+        cluster.add_worker()
+        assert answer(job.wait()) == 240_000
+
+
+def test_a_worker_that_was_short_of_threads_keeps_its_slot(tmp_path):
+    """It joins after the scans, so that the first thread that it lacks is one to read a task's input."""
+    calls, keys = FailingCalls(tmp_path, fail="thread worker", after="thread slot"), table(tmp_path)
+    slow = "max(levenshtein(repeat(k::VARCHAR, 1000), repeat(md5(k::VARCHAR), 200)))"
+    with Cluster(tmp_path, workers=1) as cluster:
+        job = cluster.submit(f"SELECT {slow} FROM (SELECT DISTINCT k FROM '{keys}/')", options=SMALL_TASKS)
+
+        def has_scanned():
+            stages = cluster.records("jobs") and cluster.records("status", job.id)[0]["stages"]
+            return stages and stages[0]["finished"] == stages[0]["tasks"]
+
+        wait_for(has_scanned, "the scans")
+        worker = cluster.add_worker(start=False).start(calls.env)
+        worker.process.wait_until(lambda: "slots.rs" in worker.process.output(), "its slot not to get a thread")
+        calls.heal()
+        cluster.command("cancel", job.id)
+        cluster.workers["w1"].process.kill()
+        assert answer(cluster.submit(f"SELECT count(DISTINCT k) FROM '{keys}/'").wait(patience_s=100)) == 240_000
+
+
+def test_a_worker_that_waits_for_a_route_ends_when_it_is_told_to_drain(tmp_path):
+    command = [REWEAVE, "worker", "--listen", "0.0.0.0:0", "--worker-token", "secret", "--dir", tmp_path / "w"]
+    # No address of IPv6 can be reached from a socket of IPv4, and this asks no name server.
+    with Process([*command, "--coordinator", "[::1]:7420"], tmp_path / "worker.log") as worker:
+        worker.wait_until(lambda: "waiting for a route" in worker.output(), "it to wait")
+        worker.signal(signal.SIGTERM)
+        assert worker.wait(20) == 0

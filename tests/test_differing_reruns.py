@@ -40,7 +40,9 @@ def test_no_answer_mixes_two_versions(tmp_path, s3, other_store, case):
     tables = f"""CREATE EXTERNAL TABLE t (x BIGINT) STORED AS CSV LOCATION 's3://other/t.csv';
                  CREATE EXTERNAL TABLE gate (zero BIGINT) STORED AS CSV LOCATION 's3://input/gate.csv';"""
     flags = ["--s3-endpoint", f"other={other_store.endpoint}"]
-    with Cluster(tmp_path, workers=0, slots=3, env=s3.env, coordinator_arguments=flags, worker_arguments=flags) as cluster:
+    with Cluster(
+        tmp_path, workers=0, slots=3, env=s3.env, coordinator_arguments=flags, worker_arguments=flags
+    ) as cluster:
         job = cluster.submit(tables + query, options={"broadcast_limit": 0})
         wait_for(lambda: cluster.events(job), "the files to be pinned")
         os.kill(s3.process.pid, signal.SIGSTOP)

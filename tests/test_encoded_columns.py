@@ -14,7 +14,9 @@ def tables(tmp_path_factory):
     tables.add("t", f"SELECT {columns} FROM range(70000) r(i)", rows_per_file=30000)
     # DuckDB stores such decimals as integers, which PyArrow does not.
     prices = "i AS id, nullif(i % 900 - 450, 7)::DECIMAL(7, 2) AS small, (i * 1e11 / 7)::DECIMAL(18, 3) AS large"
-    tables.db.execute(f"CREATE TABLE p AS SELECT {prices} FROM range(20000) r(i); COPY p TO '{tables.folder}/p.parquet'")
+    tables.db.execute(
+        f"CREATE TABLE p AS SELECT {prices} FROM range(20000) r(i); COPY p TO '{tables.folder}/p.parquet'"
+    )
     tables.declarations += f"CREATE EXTERNAL TABLE p STORED AS PARQUET LOCATION '{tables.folder}/p.parquet';"
     return tables.add("u", "SELECT unnest(['a', 'é', 'z', NULL]) AS kind")
 

@@ -49,7 +49,9 @@ def test_every_codec_page_format_and_encoding(cluster, tmp_path, compression):
             how = (how if encoding else {}) | {"data_page_version": version, "write_page_index": files % 3 == 0}
             pq.write_table(table, tmp_path / f"{files}.parquet", compression=compression, data_page_size=2000, **how)
             files += 1
-    polars.from_arrow(table).write_parquet(tmp_path / "p.parquet", compression=compression.replace("none", "uncompressed"))
+    polars.from_arrow(table).write_parquet(
+        tmp_path / "p.parquet", compression=compression.replace("none", "uncompressed")
+    )
     how = f"COMPRESSION {compression.replace('none', 'uncompressed')}, PARQUET_VERSION V2"
     connect().from_arrow(table).query("t", f"COPY (SELECT n, s, words FROM t) TO '{tmp_path}/d.parquet' ({how})")
     found = rows(cluster, f"SELECT n, s, words FROM '{tmp_path}/' ORDER BY n", task_bytes="50KB")

@@ -210,7 +210,9 @@ def test_an_exact_aggregate_that_is_used_twice_is_filtered_for_each_use(cluster,
 
 @pytest.mark.parametrize("key", ["i - 300", "(i - 300) * 4294967296", "(i % 200 - 100)::TINYINT"])
 def test_integer_keys_pass_a_bitmap_whatever_their_range(cluster, tmp_path, key):
-    tables = Tables(tmp_path).add("t", f"SELECT nullif({key}, 0) AS k FROM range(600) r(i), range(20)", rows_per_file=3000)
+    tables = Tables(tmp_path).add(
+        "t", f"SELECT nullif({key}, 0) AS k FROM range(600) r(i), range(20)", rows_per_file=3000
+    )
     tables.add("u", f"SELECT {key} AS k, i % 20 AS kind FROM range(600) r(i)", rows_per_file=600)
     result = tables.check(cluster, "SELECT k, kind FROM t JOIN u USING (k) WHERE kind = 0", task_bytes=TASK_BYTES)
     assert has_runtime_filter(result)

@@ -100,7 +100,9 @@ def test_only_the_owner_or_an_admin_raises_a_priority_and_a_raised_job_leaves_th
 def test_a_priority_is_not_confirmed_before_its_job_is_saved(tmp_path):
     with socket.create_server(("127.0.0.1", 0)) as silent:
         env = {"AWS_ENDPOINT_URL": f"http://127.0.0.1:{silent.getsockname()[1]}"}
-        with Cluster(tmp_path, workers=0, env=env | {"AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b"}) as cluster:
+        with Cluster(
+            tmp_path, workers=0, env=env | {"AWS_ACCESS_KEY_ID": "a", "AWS_SECRET_ACCESS_KEY": "b"}
+        ) as cluster:
             job = cluster.submit("SELECT * FROM 's3://bucket/table.csv'")
             wait_for(lambda: states(cluster)["preparing"], "the job to wait for its files")
             refused = cluster.command("priority", job.id, 1, check=False)

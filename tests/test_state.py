@@ -423,6 +423,15 @@ def test_a_query_that_waits_for_room_is_not_overtaken_by_smaller_ones(tmp_path):
         first.wait(), second.wait()
 
 
+def test_a_new_priority_moves_a_query_that_waits_for_room(tmp_path):
+    with room_kept(tmp_path) as (cluster, _):
+        assert waits_for_room(cluster, cluster.submit(of_files(tmp_path, 32), options={"task_bytes": 65536}))
+        small = cluster.submit(of_files(tmp_path, 2), options={"task_bytes": 65536})
+        assert waits_for_room(cluster, small)
+        cluster.command("priority", small.id, "5")
+        wait_for(lambda: not waits_for_room(cluster, small), "it to get room")
+
+
 @pytest.mark.xfail(reason="room is never taken back from a query", raises=AssertionError, strict=True)
 def test_an_urgent_query_does_not_wait_for_the_room_of_others(tmp_path):
     with room_kept(tmp_path) as (cluster, _):

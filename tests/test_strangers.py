@@ -211,6 +211,32 @@ def test_a_state_folder_that_exists_is_closed_to_other_users(tmp_path, is_in_oth
     assert not is_in_other_use or state.stat().st_mode & 0o777 == 0o755
 
 
+def test_the_copy_of_a_failure_is_closed_to_other_users_too(tmp_path):
+    (state := tmp_path / "state").mkdir()
+    state.chmod(0o755)
+    (state / "lost+found").mkdir(0o700)
+    with Cluster(tmp_path, workers=1) as cluster:
+        job = cluster.run("SELECT CAST('salary ' || value AS INT) FROM range(1)", code=1)
+        wait_for((state / "jobs-copy" / job.id).exists, "the job to be archived")
+    assert {it.stat().st_mode & 0o077 for it in state.iterdir()} == {0}
+
+
+@pytest.mark.parametrize("text", ['"false"', "false\r", "false ", "flase", "", "False", "0"])
+def test_only_a_true_value_makes_a_port_insecure(tmp_path, text):
+    arguments = ["coordinator", "--state", tmp_path / "state", "--listen", "0.0.0.0:0"]
+    done = reweave(*arguments, env={"REWEAVE_INSECURE": text}, check=False, timeout=20)
+    assert done.returncode == 2
+    assert ("must be true or false" in done.stderr) == (text not in ("", "False", "0"))
+
+
+@pytest.mark.parametrize("line", ["ada  admin", "airflow  priority=1", "bo #revoked"])
+def test_a_user_without_a_token_does_not_get_the_next_word_for_one(tmp_path, line):
+    (users := tmp_path / "users").write_text(f"{line}\n")
+    arguments = ["--state", tmp_path / "state", "--listen", "127.0.0.1:0", "--users", users, "--worker-token", "secret"]
+    done = reweave("coordinator", *arguments, "--allow-read", tmp_path / "in", check=False, timeout=20)
+    assert done.returncode == 2 and "a token must not be" in done.stderr
+
+
 def test_a_certificate_is_changed_by_replacing_its_files(tmp_path):
     """Workers that are left running trust the restarted coordinator, and a worker that starts later."""
     (public := tmp_path / "public").mkdir()

@@ -266,4 +266,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [An error page or a first row passed for a CSV header](anything-passed-for-a-header.md)
 - [A comma too many moved a CSV line's values into an empty last column](a-comma-too-many.md)
 - [A compressed file without bytes passed for one without rows](compressed-files-without-bytes.md)
+- [A worker that was short of threads failed jobs, or lost a slot for good](a-worker-short-of-threads.md)
+- [A worker that waited for a route did not end on SIGTERM](a-worker-without-a-route-did-not-drain.md)
+- [Two slips in its settings opened a cluster](slips-in-settings-opened-a-cluster.md)
 - [With most workers broken, the diagnoses went round in a circle](diagnoses-went-round-in-a-circle.md)

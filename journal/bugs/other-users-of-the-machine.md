@@ -8,11 +8,12 @@ that already existed kept its loose permissions.
 **Fix.** Where no token is set, a coordinator or a worker asks the kernel who owns the other end of the connection
 (`protocol/peer.rs`), and serves only its own user and root. A token in a file was the alternative, but browsers and
 drivers would have needed a step more. The kernel calls a closed socket root's, so that is refused. The coordinator
-closes `--state`, or its own folders there.
+closes `--state`, or its own folders there. It kept two lists of those, and one lacked `jobs-copy`, so the scripts of failed jobs
+could be read beside a `lost+found`. Now there is one list.
 
 **Cost.** Users who shared a cluster without tokens now need `--users` or `--insecure`. Coordinators that share a folder
 must run as one user.
 
 **Tests.** `tests/test_strangers.py`, as root.
 
-**Found by** the outside review of 63ed452, which gave the first cases.
+**Found by** the outside review of 63ed452, which gave the first cases. The tester who acted as an operator found `jobs-copy`.

@@ -23,9 +23,11 @@ And it counted the rows only after the last stage, when both copies of the log a
 At first such claims failed other queries, although they are hardly ever used, as the tester of that fix found. Now a query waits for them, and they
 leave room for large results (`test_queries_with_few_rows_do_not_fail_each_other_for_room`). On a small disk, queries of many tasks therefore take turns.
 The next tester saw smaller queries overtake one without end, so turns go by priority and then by age
-(`test_a_query_that_waits_for_room_is_not_overtaken_by_smaller_ones`). An urgent query still waits for those that have room already, which is a known issue.
+(`test_a_query_that_waits_for_room_is_not_overtaken_by_smaller_ones`). At first `reweave priority` did not move a query in that line
+(`test_a_new_priority_moves_a_query_that_waits_for_room`). An urgent query still waits for those that have room already, which is a known issue.
 
 **Cost.** A `statvfs` for each submission and each query. A query whose last stage has many tasks needs up to 24 MiB beyond the floor, however few its rows.
+While one query waits for room, so does every later one of its priority whose last stage has several tasks, even if it would fit.
 Once queries are refused, each submission waits up to 4 s to be parsed. On a disk that others have filled to its last
 128 MiB, even `SELECT 1` is refused, except by a run without a cluster.
 

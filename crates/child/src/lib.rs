@@ -39,7 +39,8 @@ const OUT_OF_MEMORY_CODE: i32 = 86;
 /// Linux kills a child when the *thread* that started it ends, so all are started by one thread that never does.
 static STARTER: LazyLock<mpsc::Sender<Box<dyn FnOnce() + Send>>> = LazyLock::new(|| {
     let (sender, starts) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
-    std::thread::spawn(move || starts.into_iter().for_each(|start| start()));
+    // If this fails, so does each send.
+    let _ = std::thread::Builder::new().spawn(move || starts.into_iter().for_each(|start| start()));
     sender
 });
 
@@ -90,7 +91,7 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize> Child<In, Out> {
             let _runtime = runtime.enter();
             let _ = started.send(command.spawn());
         };
-        STARTER.send(Box::new(start)).expect("the thread never ends");
+        STARTER.send(Box::new(start)).map_err(|_| io::Error::other("this process was short of threads as it began"))?;
         let process = process.await.map_err(io::Error::other)??;
         let (sender, receiver) = channel::open(ours)?;
         let id = process.id().expect("nobody has waited for it");

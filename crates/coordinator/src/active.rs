@@ -24,7 +24,7 @@ use crate::history::History;
 use crate::ledger::{JobProgress, Ledger};
 use crate::log::{LEASE_INTERVAL, Log, TAKEOVER_AFTER};
 use crate::options::CommitStep;
-use crate::process::Process;
+use crate::process::{Process, STATE_FOLDERS};
 use crate::record::{self, Outcome, Record, StoredBatch};
 use crate::snapshot::Snapshot;
 use crate::state::{BrokenInvariant, CoordinatorState, Outbox, first_job_of};
@@ -241,9 +241,7 @@ impl Active {
             if let Err(error) = expire.await {
                 tracing::warn!("cannot expire old jobs: {error:#}");
             }
-            for kind in
-                ["log", "log-copy", "snapshots", "snapshots-copy", "jobs", "jobs-copy", "events", "results", "rows"]
-            {
+            for kind in STATE_FOLDERS {
                 let folder =
                     reweave_storage::url_of(&self.process.location, &self.process.rows.root.clone().join(kind));
                 let _ = self.process.stores.sweep(&folder, reweave_storage::Access::Internal).await;

@@ -493,7 +493,8 @@ impl Driver {
             |what| ledger::update_without_waking(&self.job, |progress| progress.status.waiting_for = what);
         self.inline_room.lock().take();
         let room = &self.active.process.room;
-        let place = room.place(self.id, self.job.borrow().status.priority);
+        let mut priority = self.job.borrow().status.priority;
+        let mut place = room.place(self.id, priority);
         loop {
             if let Some(promise) = room.take_inline(&place, most_bytes).await.map_err(failed)? {
                 *self.inline_room.lock() = Some(promise);
@@ -502,6 +503,10 @@ impl Driver {
             }
             waiting_for(Some("room in --state, which other queries keep until they end".into()));
             tokio::time::sleep(ROOM_PAUSE).await;
+            let latest = self.job.borrow().status.priority;
+            if latest != priority {
+                (priority, place) = (latest, room.place(self.id, latest));
+            }
         }
     }
 

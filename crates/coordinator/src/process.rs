@@ -171,9 +171,11 @@ impl Process {
     }
 }
 
+pub const STATE_FOLDERS: [&str; 9] =
+    ["log", "log-copy", "snapshots", "snapshots-copy", "jobs", "jobs-copy", "events", "results", "rows"];
+
 /// Closes `--state` to the machine's other users. If it is in other use too, only our folders in it are closed.
 fn make_private(state: &Path) -> io::Result<()> {
-    const OURS: [&str; 8] = ["log", "log-copy", "snapshots", "snapshots-copy", "jobs", "events", "results", "rows"];
     let mode = |folder: &Path| folder.metadata().map(|it| it.permissions().mode());
     let close = |folder: &Path| {
         DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
@@ -183,11 +185,14 @@ fn make_private(state: &Path) -> io::Result<()> {
         }
     };
     fs::create_dir_all(state.parent().unwrap_or(state))?;
-    let has_others =
-        fs::read_dir(state).into_iter().flatten().flatten().any(|it| OURS.iter().all(|ours| it.file_name() != *ours));
+    let has_others = fs::read_dir(state)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .any(|it| STATE_FOLDERS.iter().all(|ours| it.file_name() != *ours));
     let is_for_all = mode(state).is_ok_and(|mode| mode & libc::S_ISVTX != 0);
     if mode(state).is_ok_and(|mode| mode & 0o077 == 0) || !has_others && !is_for_all && close(state).is_ok() {
         return Ok(());
     }
-    OURS.iter().try_for_each(|name| close(&state.join(name)))
+    STATE_FOLDERS.iter().try_for_each(|name| close(&state.join(name)))
 }

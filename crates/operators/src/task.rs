@@ -49,7 +49,11 @@ pub fn run(plan: &StagePlan, task: &Task, mut context: Context) -> Result<Report
         Ok(Err(error)) => Err(classify(&error)),
         Err(panic) => {
             let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
-            Err(of_query(format!("an operator panicked: {}", shortened(message.unwrap_or("no message")))))
+            match message.unwrap_or("no message") {
+                // This is how Tokio says that the machine is short of threads, which is not the query's fault.
+                message if message.starts_with("OS can't spawn worker thread") => Err(Error::Transient(message.into())),
+                message => Err(of_query(format!("an operator panicked: {}", shortened(message)))),
+            }
         }
     }
 }

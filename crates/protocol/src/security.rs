@@ -11,7 +11,6 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
-use clap::builder::FalseyValueParser;
 use subtle::ConstantTimeEq;
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
@@ -53,7 +52,7 @@ pub struct Security {
     // read and write as the cluster's user. Turn it on only where every user of the machine and of its network is
     // trusted. See journal/bugs/other-users-of-the-machine.md.
     /// Even without credentials, listen beyond loopback and serve the other users of this machine
-    #[arg(long, env = "REWEAVE_INSECURE", value_parser = FalseyValueParser::new())]
+    #[arg(long, env = "REWEAVE_INSECURE", value_parser = parse_switch)]
     pub insecure: bool,
 }
 
@@ -286,6 +285,15 @@ fn is_same(expected: &str, token: Option<&str>) -> bool {
     token.is_some_and(|token| expected.as_bytes().ct_eq(token.as_bytes()).into())
 }
 
+/// Unknown text is refused, since a misspelt "false" must not open the cluster.
+fn parse_switch(text: &str) -> Result<bool, &'static str> {
+    match text.to_lowercase().as_str() {
+        "true" | "t" | "yes" | "y" | "on" | "1" => Ok(true),
+        "false" | "f" | "no" | "n" | "off" | "0" | "" => Ok(false),
+        _ => Err("REWEAVE_INSECURE must be true or false"),
+    }
+}
+
 /// A token has to fit in an HTTP header.
 fn is_token(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic())
@@ -305,6 +313,13 @@ fn read_users(path: &Path) -> anyhow::Result<Vec<(User, String)>> {
         let Some((user, token)) = entry else {
             bail!("{}:{number}: expected `name token`, then `admin`, `priority=N` or nothing", path.display())
         };
+        // Anybody could guess the word that comes second if a template has left the token out.
+        let is_missing = token == "admin" || token.starts_with("priority=") || token.starts_with('#');
+        ensure!(
+            !is_missing,
+            "{}:{number}: a token must not be `admin`, or begin with `priority=` or `#`",
+            path.display()
+        );
         ensure!(users.iter().all(|(_, taken)| taken != token), "{}:{number}: two users share a token", path.display());
         users.push((user, token.to_owned()));
     }

@@ -154,12 +154,20 @@ impl Worker {
     }
 }
 
-async fn work(worker: Arc<Worker>, events: mpsc::UnboundedReceiver<Event>, options: &Options) -> anyhow::Result<()> {
+async fn work(
+    worker: Arc<Worker>,
+    mut events: mpsc::UnboundedReceiver<Event>,
+    options: &Options,
+) -> anyhow::Result<()> {
     let check = |address| worker.gate.check_worker_listener(address);
     let listener = Listener::bind(&options.listen, check).await.map_err(bad_usage)?;
     let address = match &options.advertise {
         Some(address) => address.clone(),
-        None => reachable_at(listener.address, &options.coordinator).await.to_string(),
+        None => tokio::select! {
+            address = reachable_at(listener.address, &options.coordinator) => address.to_string(),
+            // A worker that has never joined has nothing to drain.
+            Some(Event::Drain) = events.recv() => return Ok(()),
+        },
     };
     let name = options.name.clone().unwrap_or_else(|| address.clone());
     let _server = AbortOnDropHandle::new(tokio::spawn(server::serve(worker.clone(), listener)));

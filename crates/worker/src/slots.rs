@@ -8,10 +8,12 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use reweave_child::{Child, Exit, Sender, exceeds, is_runnable, own_private_bytes, private_bytes};
@@ -249,8 +251,10 @@ impl Shared {
             process.sender.send(&ToProcess::Run(assignment));
             on_start();
             let mut disk_call = None;
+            // Tokio panics if it cannot start a thread. That must cost the attempt, and not the slot.
+            let served = AssertUnwindSafe(self.serve(slot, &mut process, &mut disk_call, staged, store_rows));
             let ended = tokio::select! {
-                ended = self.serve(slot, &mut process, &mut disk_call, staged, store_rows) => ended,
+                ended = served.catch_unwind() => ended.unwrap_or(Err(Exit::Killed)),
                 () = too_large.cancelled() => Err(Exit::OutOfMemory),
                 () = reply.closed() => Err(Exit::Killed),
             };
@@ -273,7 +277,10 @@ impl Shared {
                     process.kill().await;
                     let _ = reply.send(Err(match exit {
                         _ if self.stopped.is_cancelled() => break,
-                        Exit::Killed => Failure::Transient(format!("its process {exit}")),
+                        // A task that asks too much ends by a signal or by a limit, and not with a status.
+                        _ if exit == Exit::Killed || exit.has_status() => {
+                            Failure::Transient(format!("its process {exit}"))
+                        }
                         _ => Failure::Overrun(exit.to_string()),
                     }));
                     break;

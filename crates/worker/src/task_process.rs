@@ -144,7 +144,9 @@ impl Process {
             let outcome = catch_unwind(AssertUnwindSafe(|| self.run(engine, assignment, head_start)));
             // A task that stops reading early leaves a request behind.
             self.requests.lock().clear();
-            match outcome.unwrap_or_else(|_| Err(Failure::Query("the task panicked".into()))) {
+            // The engine catches its operators' panics, so this one is the process's own, as when it could not start a thread.
+            // What it shares may stay poisoned, so it makes way for another.
+            match outcome.unwrap_or_else(|_| std::process::exit(1)) {
                 Ok((computed, report)) => self.worker.send_with(&FromProcess::Done(Ok(computed)), vec![report]),
                 Err(failure) => self.worker.send(&FromProcess::Done(Err(failure))),
             }

@@ -1,0 +1,17 @@
+# A worker that was short of threads failed jobs, or lost a slot for good
+
+**Showed.** Under `ulimit -u`, `TasksMax` or a pod's limit on processes, one worker of four failed jobs within a second with "the task panicked".
+After a shortage of 4 s it stayed `ready`, and later jobs hung on it.
+
+**Cause.** Tokio panics if it cannot start a thread, and each such panic was taken for something else. In a slot's process it was the query's
+error. A process that exited as it started counted as a task that asks too much. In the worker it ended the loop of a slot, which nobody watched.
+
+**Fix.** All three are now errors of that worker, so the task goes to another. A slot's process exits after a panic outside the operators, since its
+runtime may be poisoned, and the slot's loop outlives a panic.
+
+**Cost.** A panic outside the operators that is a bug of ours fails its job only once several workers have met it.
+
+**Tests.** `test_workers_whose_slots_are_short_of_threads_fail_no_job` and `test_a_worker_that_was_short_of_threads_keeps_its_slot`. The first try
+of the second passed on the old engine, since its fault struck a scan.
+
+**Found by** the tester who acted as an operator.
