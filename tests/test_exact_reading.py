@@ -171,6 +171,25 @@ def test_a_column_that_is_empty_in_the_sample_is_pointed_out(cluster, tmp_path):
     assert "no value of refund" in cluster.query("SELECT max(refund) FROM 't.csv'", cwd=tmp_path).stderr
 
 
+def write_late_fees(tmp_path):
+    late = "".join(json.dumps({"fee": fee, "fees": [fee], "s": {"fee": fee}}) + "\n" for fee in (9, 10))
+    write(tmp_path / "t.json", '{"fee": null, "fees": [], "s": {"fee": null}}\n' * 20_000 + late)
+
+
+def test_a_part_of_a_column_that_is_empty_in_the_sample_is_pointed_out(cluster, tmp_path):
+    write_late_fees(tmp_path)
+    notes = cluster.query("SELECT max(fees[1]) FROM 't.json'", cwd=tmp_path).stderr
+    assert "no value of fee, a part of fees, a part of s;" in notes
+
+
+@pytest.mark.xfail(reason="what has no value in the sample is text, with a note", strict=True)
+@pytest.mark.parametrize("fee", ["fee", "fees[1]", "s.fee"])
+def test_numbers_that_the_sample_missed_are_not_compared_by_the_alphabet(cluster, tmp_path, fee):
+    write_late_fees(tmp_path)
+    result = cluster.run(f"SELECT max({fee})::INT AS most FROM 't.json'", cwd=tmp_path, code=None)
+    assert result.code == FAILED or result.rows["most"].to_pylist() == [10]
+
+
 @pytest.mark.parametrize("stray", ["a.json", "late.json"])
 @pytest.mark.parametrize("columns", ["v INT, day INT", ""])
 def test_one_file_outside_the_partitions_does_not_blank_the_column_for_all(rows, error, tmp_path, columns, stray):
@@ -922,6 +941,40 @@ def test_a_declared_column_of_text_takes_the_spellings_that_a_cast_does(rows, tm
     write_values(tmp_path, format.lower(), values)
     casts = rows("SELECT " + ", ".join(f"'{value}'::{kind}" for value in values))[0]
     assert rows(declared(f"n INT, v {kind}", format) + "SELECT v FROM t") == [(value,) for value in casts]
+
+
+@pytest.mark.parametrize(
+    "kind, values",
+    [
+        ("BOOLEAN", ["Y", "n", "T", "F", "yes", "No"]),
+        ("BIGINT", ["1234567890123456.0", "-9007199254740993.00", "100.0", "0.0"]),
+        pytest.param("TIME", ["9:5:3"], marks=pytest.mark.xfail(reason="minutes need two digits", strict=True)),
+    ],
+)
+def test_a_declared_csv_column_takes_what_a_cast_does(rows, tmp_path, kind, values):
+    write_values(tmp_path, "csv", values)
+    casts = duckdb.sql("SELECT " + ", ".join(f"'{value}'::{kind}" for value in values)).fetchone()
+    assert rows(declared(f"n INT, v {kind}", "CSV") + "SELECT v FROM t") == [(value,) for value in casts]
+
+
+def test_a_word_is_no_boolean_only_because_the_sample_had_those(error, tmp_path):
+    write_values(tmp_path, "csv", ["true"] * 20_000 + ["no"])
+    assert "line 20002" in error("SELECT count(v) FROM 't/'")
+
+
+@pytest.mark.xfail(reason="only true and false are inferred as Booleans", strict=True)
+@pytest.mark.parametrize("values", [["t", "f"], ["yes", "no"]], ids=str)
+def test_other_words_for_true_are_inferred_as_in_duckdb(rows, tmp_path, values):
+    write_values(tmp_path, "csv", values)
+    assert rows("SELECT count(*) FROM 't/' WHERE v = 'true'") == [(1,)]
+
+
+@pytest.mark.xfail(reason="CSV gives them their position, and Parquet is refused", strict=True)
+@pytest.mark.parametrize("file", ["t.csv", "t.parquet"])
+def test_repeated_names_in_a_file_are_numbered_as_in_duckdb(rows, tmp_path, file):
+    write(tmp_path / "t.csv", "id,n,n,n,n\n0,1,2,3,4\n")
+    pq.write_table(pa.table([[n] for n in range(5)], names=["id", *"nnnn"]), tmp_path / "t.parquet")
+    assert rows(f"SELECT n_3 FROM '{file}'") == [(4,)]
 
 
 SALES = "id INT, amount DOUBLE, note VARCHAR"

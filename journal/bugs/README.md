@@ -264,6 +264,9 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [What a sample missed was dropped, rounded or reinterpreted](inferred-tables-bent-values.md)
 - [With `truncated_rows`, a CSV column that only the folders had was NULL](truncated-rows-hid-a-folders-value.md)
 - [An error page or a first row passed for a CSV header](anything-passed-for-a-header.md)
+- [Numbers that the sample missed were text, without a note if they were nested](numbers-that-the-sample-missed.md)
+- [A declared `BOOLEAN` refused `Y` and `yes`, which a cast takes](declared-booleans-refused-yes.md)
+- [A name that a file repeats is numbered otherwise than in DuckDB](repeated-names-in-a-file.md)
 - [A comma too many moved a CSV line's values into an empty last column](a-comma-too-many.md)
 - [A compressed file without bytes passed for one without rows](compressed-files-without-bytes.md)
 - [A worker that was short of threads failed jobs, or lost a slot for good](a-worker-short-of-threads.md)

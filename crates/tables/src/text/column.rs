@@ -11,6 +11,7 @@ use arrow::array::{
     StringArray, StructArray, UInt64Array,
 };
 use arrow::buffer::{Buffer, NullBuffer, OffsetBuffer, ScalarBuffer};
+use arrow::compute::cast_single_string_to_boolean_default;
 use arrow::compute::cast_with_options;
 use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime, string_to_time_nanoseconds};
 use arrow::datatypes::{DataType, Date32Type, Field, TimeUnit};
@@ -194,7 +195,8 @@ impl Column {
             Kind::Boolean => match trimmed {
                 "true" | "True" | "TRUE" | "t" | "1" => 1,
                 "false" | "False" | "FALSE" | "f" | "0" => 0,
-                _ => return None,
+                _ if self.is_inferred => return None,
+                _ => cast_single_string_to_boolean_default(trimmed)?.into(),
             },
             Kind::Date { drops_time: false } if has_time_of_day(trimmed) => return None,
             Kind::Date { .. } => written_day(trimmed).or_else(|| written_day(&in_full(trimmed)))?.into(),
@@ -338,10 +340,11 @@ fn has_time_of_day(text: &str) -> bool {
     text.len() > 10 && (is_written() || timestamp(&Utc, text).is_some_and(|time| time.time() != NaiveTime::MIN))
 }
 
-/// Parses an integer. It accepts `3.0` and `1e6` too, as long as a float holds them exactly.
+/// Parses an integer. It accepts `3.0` and `1e6` too, the latter as long as a float holds it exactly.
 fn integer(text: &str) -> Option<i64> {
     let is_whole = |float: &f64| float.fract() == 0.0 && float.abs() < (1_u64 << 50) as f64;
-    text.parse().ok().or_else(|| text.parse().ok().filter(is_whole).map(|float| float as i64))
+    let before_point = || text.trim_end_matches('0').strip_suffix('.')?.parse().ok();
+    text.parse().ok().or_else(before_point).or_else(|| text.parse().ok().filter(is_whole).map(|float| float as i64))
 }
 
 /// Whether a double would make infinity of this number, or round this integer and so merge it with its neighbours. Some

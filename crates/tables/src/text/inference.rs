@@ -137,8 +137,14 @@ pub(crate) async fn infer(
             |head: &Head| head.is_whole && memchr_iter(b'\n', &head.text).count() <= options.inference_records;
         let is_partial =
             heads.len() < files.iter().filter(|file| file.size > 0).count() || !heads.iter().all(is_all_seen);
-        let unseen =
-            guesses.iter().filter(|(_, guess)| *guess == InferredType::Unknown).map(|(name, _)| name).join(", ");
+        let unseen = guesses.iter().filter(|(_, guess)| guess.contains(&InferredType::Unknown));
+        let unseen = unseen
+            .map(
+                |(name, guess)| {
+                    if *guess == InferredType::Unknown { name.clone() } else { format!("a part of {name}") }
+                },
+            )
+            .join(", ");
         if is_partial && !unseen.is_empty() {
             notices.push(format!(
                 "the sample has no value of {unseen}; any is read as text, unless the columns are declared"

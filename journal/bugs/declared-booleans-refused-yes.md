@@ -1,0 +1,16 @@
+# A declared `BOOLEAN` refused `Y` and `yes`, which a cast takes
+
+**Showed.** Such CSV lines were malformed. So was `1234567890123456.0` as a `BIGINT`, which pandas writes for an id in a column that has a NULL.
+
+**Cause.** The reader had a short list of words of its own, and read a number with a point as a double, which is exact only for small ones.
+
+**Fix.** A declared `BOOLEAN` falls back on the cast's words. An integer that only has zeros after its point is read by its digits.
+
+**Still open.** `t` and `f`, or `yes` and `no`, are inferred as text. We did not try Booleans: appends to tables that hold that text would be refused, and so
+would a late `maybe`, as happened with [times and dates](inferred-times-lost-their-zone.md). A declared `TIME` still refuses `9:5:3`. An `INT` refuses 1.5 on purpose.
+
+**Cost.** `on_malformed=skip` now keeps such lines.
+
+**Tests.** `test_a_declared_csv_column_takes_what_a_cast_does` and the two after it, in `tests/test_exact_reading.py`.
+
+**Found by** a tester who compared inferred tables with DuckDB's, at 441de95.

@@ -1,0 +1,18 @@
+# Numbers that the sample missed were text, without a note if they were nested
+
+**Showed.** A JSON list was `[]` in every sampled line. Its later items 9, 10 and 100 were text, so their `max` was 9, and nothing said so.
+
+**Cause.** What has no value in the sample is inferred as text, which takes any JSON value. The note about that looked only at whole columns.
+
+**Fix.** The note names a column with such a part too.
+
+**Still open.** The values are still text. Their type cannot be known without reading all files before the job is planned. We did not try to refuse them:
+the plan would have to mark such columns, which changes its format. And since a malformed line does not depend on the query, a `count(*)` or a `COPY` of sound
+files would fail.
+
+**Cost.** More tables get the note.
+
+**Tests.** `test_a_part_of_a_column_that_is_empty_in_the_sample_is_pointed_out` and, expected to fail,
+`test_numbers_that_the_sample_missed_are_not_compared_by_the_alphabet`, in `tests/test_exact_reading.py`.
+
+**Found by** a tester who compared inferred tables with DuckDB's, at 441de95.
