@@ -433,6 +433,8 @@ def test_a_series_in_steps_of_whole_days_reaches_the_year_9999(cluster, tmp_path
         "SELECT count(*) FROM generate_series(TIMESTAMP '2300-01-01', TIMESTAMP '2300-01-03', INTERVAL '1 day')",
         "SELECT MAP {1: 'a'}['1']",
         f"SELECT epoch(-span) FROM {SPANS}",
+        "SELECT CASE WHEN n * 2.0 THEN 1 END FROM range(2) t (n)",
+        "SELECT x + INTERVAL 5 HOUR FROM (SELECT NULL AS x EXCEPT SELECT DATE '2027-01-01')",
         f"SELECT count(*) FROM (SELECT span FROM {SPANS} UNION ALL SELECT 'Total')",
         "SELECT substr('abc', n::SMALLINT) FROM range(1, 3) t (n)",
     ],

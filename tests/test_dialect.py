@@ -178,6 +178,8 @@ def test_a_case_that_is_deep_within_whens_takes_a_number_as_its_test(cluster, ta
         "SELECT half, string_agg(DISTINCT ts::DATE, ',' ORDER BY ts::DATE) FROM u GROUP BY half",
         "SELECT string_agg(DISTINCT k - (id - 9), ',' ORDER BY k - (id - 9) DESC) FROM t",
         "SELECT string_agg(DISTINCT ts, ',' ORDER BY ts), string_agg(DISTINCT date(ts), ',' ORDER BY date(ts)) FROM t",
+        "SELECT (k * 2.0)::BOOLEAN AS a, TRY_CAST(d AS BOOLEAN) AS b, (d * 0.001 * 0.001)::BOOLEAN AS c FROM t",
+        "SELECT (d - 2.5)::BOOLEAN AS a, count(*) FROM t GROUP BY ROLLUP (a)",
         "SELECT quantile_cont(n, 0.25 ORDER BY n DESC) FROM range(100) r (n)",
         "SELECT sum(CASE value WHEN 1 THEN 5 END), count(NOT value - 1 > 2) FROM range(9) r (value)",
         "SELECT percentile_disc(0.07) WITHIN GROUP (ORDER BY n), quantile_disc(n, 0.5) FROM range(100) r (n)",

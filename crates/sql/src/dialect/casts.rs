@@ -99,6 +99,10 @@ fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
     if has_own_zone(&value.get_type(schema)?) && matches!(to, DataType::Timestamp(_, None)) {
         value = to_local_time(vec![value]);
     }
+    // Arrow has no such cast. No decimal but zero becomes a double that is zero.
+    if *to == DataType::Boolean && value.get_type(schema)?.is_decimal() {
+        value = DECIMAL_AS_DOUBLE.call([value]);
+    }
     let from = value.get_type(schema)?;
     // Arrow would make a list of one item, even of '[1, 2]' and of a NULL.
     if casts::has_part(&from, to, |from, to| to.is_list() && !from.is_nested() && !from.is_null()) {
