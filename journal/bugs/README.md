@@ -44,6 +44,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A Delta file was skipped by a bound whose offset from UTC lacked its seconds](bounds-with-cut-offsets.md)
 - [A Delta table in a bucket could not be used if its name had a space](a-hint-was-sought-in-another-folder.md)
 - [A decimal could not be cast to a boolean](a-decimal-was-no-boolean.md)
+- [A `FLOAT` rounded the amount beside it](a-float-rounded-the-amount-beside-it.md)
 - [A download from a slow store was begun again and again](a-slow-download-began-again.md)
 - [A few seconds of a store's errors failed a job for good](the-coordinator-gave-up-on-an-outage.md)
 - [A file of a stream's log was read whole, however large](a-streams-log-was-read-whole.md)
