@@ -80,6 +80,7 @@ longer to do so.
 | Under the option `compression`, an empty file that is named like the data counts as truncated | Give a flag another ending, or start its name with `_` |
 | A Parquet column of only NULLs has no say in an inferred type even if its file has no statistics. Planning then reads its pages, if the files' types differ | Check each `COPY` of such a folder, whose doubles may now be integers |
 | In a CSV file whose lines end in a delimiter, that one no longer passes for an empty last field. A piece of a divided file that has an empty last field reads the file's first 256 KiB too | Mend such lines, or set `truncated_rows` |
+| `IS NULL` opens each Delta file that has no bounds for the column in the log | Nothing |
 | A commit says in `reweaveHasRead` whether its job read the table | Nothing |
 | `SELECT k, *` gives `k` first and `k_1` later, and a lone subquery that is a key has another name | Check each `COPY` that writes such columns |
 | A worker whose attempt is overtaken while it waits for a store gets no work for 30 s, even if the store was down for all | Nothing |

@@ -295,3 +295,14 @@ def test_a_commit_that_cannot_be_looked_at_is_not_left_out(tmp_path, error, time
     faults = FailingCalls(tmp_path, fail="stat */_delta_log/*01.json", times=times, error=error)
     result = run_local(tmp_path, f"SELECT n FROM '{tmp_path}/t/'", workers=1, env=faults.env, code=code)
     assert faults.struck and (code != 0 or len(result.rows) == 2)
+
+
+@pytest.mark.parametrize("value", [7, 0.5, "a", True, datetime(2027, 1, 4)], ids=str)
+def test_nulls_that_deltalake_did_not_count_are_found(cluster, tmp_path, value):
+    (table := tmp_path / "t").mkdir()
+    pyarrow.parquet.write_table(pa.table({"x": [value, None]}), table / "a.parquet", write_statistics=False)
+    pyarrow.parquet.write_table(pa.table({"x": [value]}), table / "counted.parquet")
+    deltalake.convert_to_deltalake(table)
+    # A query that did not skip this file would fail.
+    (table / "counted.parquet").unlink()
+    assert cluster.query(select(table, "SELECT x FROM t WHERE x IS NULL")).rows["x"].to_pylist() == [None]

@@ -269,6 +269,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [Numbers that the sample missed were text, without a note if they were nested](numbers-that-the-sample-missed.md)
 - [A declared `BOOLEAN` refused `Y` and `yes`, which a cast takes](declared-booleans-refused-yes.md)
 - [A name that a file repeats is numbered otherwise than in DuckDB](repeated-names-in-a-file.md)
+- [`IS NULL` skipped a Delta file whose NULLs nobody had counted](uncounted-nulls-were-skipped.md)
 - [A comma too many moved a CSV line's values into an empty last column](a-comma-too-many.md)
 - [A compressed file without bytes passed for one without rows](compressed-files-without-bytes.md)
 - [A worker that was short of threads failed jobs, or lost a slot for good](a-worker-short-of-threads.md)

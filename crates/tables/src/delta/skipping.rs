@@ -7,9 +7,9 @@ use std::collections::HashMap;
 use std::io::Cursor;
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, StringArray, UInt64Array};
 use arrow::compute::cast;
-use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimestampMicrosecondType};
+use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimestampMicrosecondType, UInt64Type};
 use arrow::json::ReaderBuilder;
 use itertools::Itertools;
 
@@ -86,9 +86,16 @@ impl FileStatistics {
         })
     }
 
+    /// For a column without statistics in its file, `deltalake` logs no NULLs and no bounds. So a count of 0 needs a bound.
     fn null_counts(&self, column: &str) -> Option<ArrayRef> {
         let field = self.columns.get(column).filter(|field| !field.data_type().is_nested())?;
-        self.parse_within("nullCount", Field::new(field.name(), DataType::UInt64, true))
+        let counts = self.parse_within("nullCount", Field::new(field.name(), DataType::UInt64, true))?;
+        let least = self.parse_within("minValues", field.clone());
+        let has_bound = |file: usize| least.as_ref().is_some_and(|least| least.is_valid(file));
+        let counts = counts.as_primitive::<UInt64Type>().iter().enumerate();
+        Some(Arc::new(UInt64Array::from_iter(
+            counts.map(|(file, count)| count.filter(|&it| it > 0 || has_bound(file))),
+        )))
     }
 }
 
