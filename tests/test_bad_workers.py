@@ -5,6 +5,7 @@ import ctypes
 import errno
 import os
 import random
+import resource
 import shutil
 import signal
 import socket
@@ -824,3 +825,18 @@ def test_a_worker_that_waits_for_a_route_ends_when_it_is_told_to_drain(tmp_path)
         worker.wait_until(lambda: "waiting for a route" in worker.output(), "it to wait")
         worker.signal(signal.SIGTERM)
         assert worker.wait(20) == 0
+
+
+@pytest.mark.parametrize("spare", [0, 1, 2, 3])
+def test_a_slot_that_is_short_of_descriptors_fails_no_job(tmp_path, spare):
+    query = shuffle(tmp_path)
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.query(query, options=SMALL_TASKS)
+        (slot,) = psutil.Process(cluster.workers["w1"].process.pid).children()
+        limits = resource.prlimit(slot.pid, resource.RLIMIT_NOFILE)
+        resource.prlimit(slot.pid, resource.RLIMIT_NOFILE, (slot.num_fds() + spare, limits[1]))
+        job = cluster.submit(query, options=SMALL_TASKS)
+        ends_within(job, 2)
+        with contextlib.suppress(psutil.NoSuchProcess):
+            slot.rlimit(psutil.RLIMIT_NOFILE, limits)
+        assert answer(job.wait()) == 240_000

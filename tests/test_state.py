@@ -586,3 +586,32 @@ def test_old_jobs_expire_although_the_state_is_too_full_for_any_coordinator_to_b
         disks.free(disk)
         again = cluster.run(hashes(50_000), id="young")
         assert len(again.rows) == 50_000 and "already submitted" in again.stderr
+
+
+def test_rows_arrive_from_a_state_that_is_slow_to_send_them(tmp_path, s3):
+    def delay(method, path, _):
+        if method == "GET" and "/rows/" in path and "?" not in path and "query-ended" not in path:
+            delayed.append(path)
+            time.sleep(7)
+
+    delayed = []
+    s3.bucket("state")
+    with proxy_before(s3, delay) as env, Cluster(tmp_path, workers=1, state="s3://state/log", env=env) as cluster:
+        assert len(cluster.query(hashes(200_000)).rows) == 200_000
+    assert delayed
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new job log gives out the numbers of old queries")
+def test_a_failed_querys_rows_are_deleted_after_the_job_log_was_lost(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        first = cluster.query(hashes(200_000))
+        wait_for((cluster.state / "jobs" / first.id).exists, "the job to be archived")
+        for process in (cluster.coordinator.process, cluster.workers["w1"].process):
+            process.kill()
+        for name in ("log", "log-copy"):
+            shutil.rmtree(cluster.state / name)
+        before = set((cluster.state / "rows").iterdir())
+        cluster.coordinator.start(), cluster.workers["w1"].start()
+        failed = cluster.run("SELECT md5(value::VARCHAR), 1 / (value - 999999) FROM range(1000000)", code=1)
+        wait_for((cluster.state / "jobs" / failed.id).exists, "the job to be archived")
+        assert set((cluster.state / "rows").iterdir()) <= before

@@ -135,6 +135,20 @@ def test_a_parameter_that_no_command_can_hold_raises_our_error(home, tmp_path):
     python(home, program, tmp_path)
 
 
+def test_a_small_result_keeps_no_descriptor(home, tmp_path):
+    program = """if True:
+        import os, reweave
+
+        first = reweave.sql("SELECT 0 AS n")
+        before = len(os.listdir("/dev/fd"))
+        kept = [reweave.sql(f"SELECT {n} AS n") for n in range(3)]
+        assert len(os.listdir("/dev/fd")) == before
+        assert [table["n"][0].as_py() for table in kept] == [0, 1, 2]
+        assert len(reweave.sql("SELECT md5(value::VARCHAR) FROM range(1000000)")) == 1_000_000
+    """
+    python(home, program, tmp_path)
+
+
 def test_outcomes_are_told_where_sigchld_is_ignored(home, tmp_path):
     """There `subprocess` reports 0 for any exit."""
     program = """if True:

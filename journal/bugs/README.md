@@ -274,5 +274,8 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A compressed file without bytes passed for one without rows](compressed-files-without-bytes.md)
 - [A worker that was short of threads failed jobs, or lost a slot for good](a-worker-short-of-threads.md)
 - [A worker that waited for a route did not end on SIGTERM](a-worker-without-a-route-did-not-drain.md)
+- [A client could never fetch rows from a slow `--state`](a-slow-state-never-sent-its-rows.md)
+- [Each result of the Python package kept a descriptor](each-python-result-kept-a-descriptor.md)
+- [After the job log is lost, a failed query may keep its rows](a-lost-log-keeps-a-failed-querys-rows.md)
 - [Two slips in its settings opened a cluster](slips-in-settings-opened-a-cluster.md)
 - [With most workers broken, the diagnoses went round in a circle](diagnoses-went-round-in-a-circle.md)

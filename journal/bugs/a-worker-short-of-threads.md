@@ -7,11 +7,13 @@ After a shortage of 4 s it stayed `ready`, and later jobs hung on it.
 error. A process that exited as it started counted as a task that asks too much. In the worker it ended the loop of a slot, which nobody watched.
 
 **Fix.** All three are now errors of that worker, so the task goes to another. A slot's process exits after a panic outside the operators, since its
-runtime may be poisoned, and the slot's loop outlives a panic.
+runtime may be poisoned, and the slot's loop outlives a panic. A slot that ran out of descriptors while it read a Parquet file blamed the file, and
+that is the worker's error too.
 
 **Cost.** A panic outside the operators that is a bug of ours fails its job only once several workers have met it.
 
-**Tests.** `test_workers_whose_slots_are_short_of_threads_fail_no_job` and `test_a_worker_that_was_short_of_threads_keeps_its_slot`. The first try
-of the second passed on the old engine, since its fault struck a scan.
+**Tests.** `test_a_slot_that_is_short_of_descriptors_fails_no_job`,
+`test_workers_whose_slots_are_short_of_threads_fail_no_job` and `test_a_worker_that_was_short_of_threads_keeps_its_slot`. The first try
+of the last passed on the old engine, since its fault struck a scan.
 
 **Found by** the tester who acted as an operator.

@@ -23,6 +23,7 @@ from ._progress import Progress
 __all__ = ["Connection", "Error", "connect", "sql"]
 
 _DISTRIBUTION = metadata.distribution("reweave-engine")
+_MOST_UNMAPPED_BYTES = 16 << 20
 _PROGRAM = next(file.locate() for file in _DISTRIBUTION.files if file.name == "reweave")
 __version__ = _DISTRIBUTION.version
 
@@ -72,8 +73,13 @@ class Connection:
             text.write(script.encode())
             text.seek(0)
             _run(command, Progress(progress), stdin=text, stdout=rows, env=environment)
-            if os.fstat(rows.fileno()).st_size == 0:
+            size = os.fstat(rows.fileno()).st_size
+            if size == 0:
                 return pyarrow.table({})
+            # A map keeps a descriptor for as long as its table lives, so a loop over small results would run out of them.
+            if size <= _MOST_UNMAPPED_BYTES:
+                rows.seek(0)
+                return pyarrow.ipc.open_stream(rows.read()).read_all()
             # The table points into the mapped file, so a large result need not fit in memory.
             return pyarrow.ipc.open_stream(mmap.mmap(rows.fileno(), 0, access=mmap.ACCESS_READ)).read_all()
 

@@ -124,7 +124,10 @@ impl Client {
     /// One of a finished query's [`JobStatus::row_parts`], as an Arrow IPC stream.
     pub async fn rows(&self, job: &JobStatus, part: u32) -> Result<Vec<u8>, Problem> {
         let path = format!("jobs/{}/rows/{part}?ended_ms={}", job.id, job.ended_ms.unwrap_or_default());
-        self.get(&path).await.map_err(|problem| job.explain_missing_rows(problem))
+        // The coordinator reads a whole part before it answers, and hanging up stops that. So each try waits about twice
+        // as long as the last, or a slow store would never get through.
+        let rows = self.request_waiting(Method::GET, &path, |waited| waited, Bytes::new()).await;
+        rows.map_err(|problem| job.explain_missing_rows(problem))
     }
 
     pub async fn explain(&self, submission: &Submission) -> Result<Vec<StageOutline>, Problem> {
@@ -136,12 +139,23 @@ impl Client {
     }
 
     async fn request(&self, method: Method, path: &str, wait: Duration, body: Bytes) -> Result<Vec<u8>, Problem> {
+        self.request_waiting(method, path, |_| wait, body).await
+    }
+
+    /// `wait_after` says how long the coordinator may take, given how long the earlier tries have taken.
+    async fn request_waiting(
+        &self,
+        method: Method,
+        path: &str,
+        wait_after: impl Fn(Duration) -> Duration,
+        body: Bytes,
+    ) -> Result<Vec<u8>, Problem> {
         let began = Instant::now();
         let mut has_notified = false;
         // A try that got no answer may have taken effect all the same, so a later refusal does not prove that none did.
         let mut is_in_doubt = false;
         loop {
-            let mut reasons = Vec::new();
+            let (mut reasons, wait) = (Vec::new(), wait_after(began.elapsed()));
             // Once a job may be running, its outcome is unknown rather than the usage wrong.
             let mut is_hopeless = !self.was_answered.load(Relaxed);
             for index in (self.active.load(Relaxed)..).take(self.addresses.len()).map(|i| i % self.addresses.len()) {

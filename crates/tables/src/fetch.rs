@@ -138,7 +138,9 @@ impl Source {
             }
         };
         if self.is_known(&file) {
-            let copy = file.try_clone().map_err(|error| Error::caused(&self.file.url, &error))?;
+            // This fails only if the process is short of descriptors, which says nothing about the file.
+            let copy =
+                file.try_clone().map_err(|error| Error::Transient(format!("cannot read an input file: {error}")))?;
             let found = GetResult { payload: GetResultPayload::File(copy, path), range: range.clone(), ..found };
             let bytes = found.bytes().await;
             if self.is_known(&file) {

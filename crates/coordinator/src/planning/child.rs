@@ -184,7 +184,8 @@ impl Server {
         self.limit_stages(input_bytes);
         let prepared = match self.last_prepared.take() {
             Some((last, prepared)) if last == encoded => prepared,
-            _ => postcard::from_bytes(&encoded).map_err(|_| failed("the job's script is damaged"))?,
+            _ => postcard::from_bytes(&encoded)
+                .map_err(|_| failed("the job's script is damaged, or was stored by another version"))?,
         };
         let runner = RemoteRunner { sender: self.sender.clone(), stages: Default::default() };
         let mut planning = std::pin::pin!(reweave_planner::drive(&prepared, settings, &runner));

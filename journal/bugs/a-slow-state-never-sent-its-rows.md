@@ -1,0 +1,15 @@
+# A client could never fetch rows from a slow `--state`
+
+**Showed.** With `--state` in a bucket that sent 0.5 MB/s, `reweave run` exited with 75, "no coordinator answers", although the job had succeeded.
+Twelve clients that shared 10 MB/s starved each other in the same way.
+
+**Cause.** The coordinator reads a whole part before it answers. The client hung up after 6 s, which stopped that read, and began it again.
+
+**Fix.** Each try for a part waits about twice as long as the last.
+
+**Cost.** A client whose coordinator hangs while it fetches rows may take up to twice its `--patience` to give up, and longer to turn to a standby.
+A part that takes longer than most of `--patience` to read still needs a larger one.
+
+**Test.** `test_rows_arrive_from_a_state_that_is_slow_to_send_them`.
+
+**Found by** the testers of the clients and of the core, each alone.
