@@ -4,6 +4,7 @@ import contextlib
 import errno
 import json
 import os
+import re
 import shutil
 import signal
 import threading
@@ -905,6 +906,32 @@ def test_a_coordinator_that_dies_before_it_has_logged_a_job_leaves_no_marker(tmp
         cluster.coordinator.start()
         job.wait()
         wait_for(lambda: not first.exists(), "the marker to be removed", patience_s=20)
+
+
+def refuse_each_key(request):
+    """This is how S3 itself refuses, in an answer of 200."""
+    error = b"<Error>%b<Code>AccessDenied</Code><Message>Access Denied</Message></Error>"
+    return b"<DeleteResult>%b</DeleteResult>" % b"".join(error % key for key in re.findall(b"<Key>.*?</Key>", request))
+
+
+TAKEN_FOR_AN_OUTAGE = pytest.mark.xfail(reason="every 5xx is an outage", raises=AssertionError, strict=True)
+
+
+@pytest.mark.parametrize("refusal", [refuse_each_key, 403, pytest.param(501, marks=TAKEN_FOR_AN_OUTAGE)])
+def test_jobs_end_in_a_bucket_that_deletes_nothing(tmp_path, s3, refusal):
+    append_as_another_program(table := s3.bucket("out") / "t")
+    with (
+        proxy_before(s3, lambda _, path, __: refusal if "?delete" in path else None) as env,
+        Cluster(tmp_path, 0, env=env) as cluster,
+    ):
+        job = cluster.submit(append("s3://out/t"))
+        wait_for_state(cluster, job, "queued")
+        cluster.command("cancel", job.id)
+        job.wait(1)
+        cluster.add_worker()
+        for _ in range(2):
+            cluster.run(append("s3://out/t"), id="monday")
+    assert who_is_in(table) == ["job", "other"]
 
 
 @pytest.mark.xfail(reason="only the marker's absence records the cancel", raises=AssertionError, strict=True)

@@ -11,14 +11,21 @@ def proxy_before(s3, before):
     """Yields the environment that leads through it.
 
     `before(method, path, headers)` is called ahead of each request. It may take its time or change the headers. If it
-    returns a status, that is the answer, and the store never sees the request.
+    returns a status, that is the answer, and the store never sees the request. If it returns a function, that
+    makes an answer of 200 from the request's body.
     """
 
     class Handler(http.server.BaseHTTPRequestHandler):
         def forward(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-            if status := before(self.command, self.path, self.headers):
-                return self.send_error(status)
+            if callable(own := before(self.command, self.path, self.headers)):
+                own = own(body)
+                self.send_response(200)
+                self.send_header("Content-Length", str(len(own)))
+                self.end_headers()
+                return self.wfile.write(own)
+            if own:
+                return self.send_error(own)
             with contextlib.closing(http.client.HTTPConnection(s3.address)) as store:
                 store.request(self.command, self.path, body, dict(self.headers))
                 answer = store.getresponse()

@@ -73,7 +73,9 @@ pub fn is_transient(error: &object_store::Error) -> bool {
             let has_status = |status: &str| message.contains(&format!("status code: {status}"));
             // A role's token is renewed by the next request.
             let may_pass = ["RequestTimeout", "ExpiredToken"].iter().any(|code| message.contains(code));
-            !has_status("4") || has_status("408") || has_status("429") || may_pass
+            // S3 refuses the deletion of a key inside an answer of 200.
+            let is_refusal = has_status("4") || message.contains("(code: AccessDenied)");
+            !is_refusal || has_status("408") || has_status("429") || may_pass
         }
         object_store::Error::Generic { .. } => {
             let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
