@@ -90,6 +90,7 @@ longer to do so.
 | Java clients get unsigned integers in the next wider signed type, and other types for their parameters | Check programs that test for those types, or that bind `day - ?`, or integers of 2^53 or more in `id > ?` |
 | Arithmetic in a CHECK constraint overflows where it does in Spark, as `10 * 1024 * 1024 * 1024` does | Write such a bound out, or cast to `BIGINT` |
 | While no planner process can start, a job waits for a minute and exits with 1, where it exited with 2 at once | Nothing |
+| A client holds up to eight parts of a query's rows, of about 4 MiB each, where it held four | Nothing |
 
 A cluster's `COPY` takes one more write of the job log, and one that fails takes more. Windows and aggregates that depend on the order of a
 list's items take up to two more shuffles. `LEFT JOIN ... IS NULL` may read its right side twice. None of this has been timed by itself.

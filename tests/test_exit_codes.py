@@ -4,6 +4,7 @@ import contextlib
 import http.server
 import os
 import re
+import select
 import shutil
 import signal
 import subprocess
@@ -90,6 +91,60 @@ def test_a_signal_after_the_commit_does_not_make_the_exit_code_1(cluster, tmp_pa
             os.read(pipe, 1 << 20)
             assert client.wait() == 0, client.output()
     os.close(pipe)
+
+
+MANY_ROWS = "SELECT value, md5(value::text) AS hash FROM range(600000)"
+
+
+@contextlib.contextmanager
+def client_with_a_full_pipe(tmp_path, command, *flags):
+    """Yields the client, once it waits for its reader, and the pipe's other end."""
+    (script := tmp_path / "script.sql").write_text(MANY_ROWS)
+    reading, writing = os.pipe()
+    with (
+        open(reading, "rb") as rows,
+        Process([REWEAVE, command, script, "--format=csv", *flags], tmp_path / "client.log", stdout=writing) as client,
+    ):
+        client.wait_until(lambda: not select.select([], [writing], [], 0)[1], "the pipe to fill")
+        os.close(writing)
+        yield client, rows
+
+
+@pytest.mark.parametrize("command", ["run", "sql"])
+def test_a_signal_stops_a_client_whose_reader_has_paused(cluster, tmp_path, command):
+    with client_with_a_full_pipe(tmp_path, command, "--coordinator", cluster.address) as (client, _):
+        client.signal(signal.SIGTERM)
+        assert client.wait(patience_s=30) == 1 and "interrupted" in client.output()
+
+
+def test_a_readers_pause_does_not_use_up_the_patience(cluster, tmp_path):
+    """The proxy drops the first request for each later part, as a coordinator does with one that is left half done."""
+    dropped = set()
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
+            if re.search(r"/rows/[3-5]\?", self.path) and self.path not in dropped:
+                dropped.add(self.path)
+                return time.sleep(0.5)
+            request = urllib.request.Request(
+                f"http://{cluster.address}{self.path}", body, {"Content-Type": "application/json"}
+            )
+            answer = urllib.request.urlopen(request).read()
+            self.send_response(200)
+            self.end_headers()
+            return self.wfile.write(answer)
+
+        do_POST = do_GET
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) as proxy:
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        flags = ["--coordinator", f"127.0.0.1:{proxy.server_port}", "--patience=8s"]
+        with client_with_a_full_pipe(tmp_path, "run", *flags) as (client, rows):
+            time.sleep(8)
+            lines = rows.read().count(b"\n")
+            assert (client.wait(), lines, len(dropped)) == (0, 600_001, 3), client.output()
+        proxy.shutdown()
 
 
 def test_the_shells_advice_leads_to_its_job(tmp_path):

@@ -101,6 +101,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A RANGE frame took a negative offset, which its summaries did not cover](negative-range-offsets.md)
 - [A range join computed the ends of rows that its condition excludes](a-range-join-computed-the-ends-of-excluded-rows.md)
 - [A range of dates lost its last item](a-range-of-dates-lost-its-last-item.md)
+- [A reader that paused stopped the whole client](a-paused-reader-stopped-the-client.md)
 - [A recursion that started from no rows ran no round](an-empty-recursion-ran-no-round.md)
 - [A replacement with the same name cut a drain short](a-replacement-cut-a-drain-short.md)
 - [A result whose rows shared their values killed the coordinator, and pandas could not read it](shared-values-were-multiplied.md)

@@ -10,7 +10,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
 use arrow::ipc::reader::StreamReader;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::FutureExt;
+use futures::future::try_join_all;
 use reweave_protocol::Client;
 use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, Submission};
 
@@ -21,6 +22,8 @@ use crate::rows::{Format, Printer};
 use crate::script::Script;
 use crate::target::Target;
 use crate::{exit_code, is_closed_pipe, usage};
+
+const PARTS_AT_ONCE: usize = 4;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -261,25 +264,44 @@ pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, mos
 }
 
 async fn fetch_and_print(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
-    let mut parts = stream::iter(0..status.row_parts).map(|part| client.rows(status, part)).buffered(4);
+    let fetch =
+        |first| try_join_all((first..status.row_parts).take(PARTS_AT_ONCE).map(|part| client.rows(status, part)));
     let (mut printer, mut room, mut is_cut) = (None, most.unwrap_or(usize::MAX), false);
-    while !is_cut && let Some(part) = parts.try_next().await? {
-        let reader = StreamReader::try_new(part.as_slice(), None).context("cannot read the rows")?;
-        let printer = match &mut printer {
-            Some(printer) => printer,
-            none => none.insert(Printer::new(format, reader.schema()).context("cannot print the rows")?),
+    let (mut parts, mut fetched) = (fetch(0).await?, 0);
+    while !is_cut && !parts.is_empty() {
+        fetched += parts.len() as u32;
+        let printing = async {
+            for part in std::mem::take(&mut parts) {
+                let reader = StreamReader::try_new(part.as_slice(), None).context("cannot read the rows")?;
+                let schema = reader.schema();
+                let mut current = match printer.take() {
+                    Some(printer) => printer,
+                    None => on_printing_thread(move || Printer::new(format, schema)).await?,
+                };
+                for batch in reader {
+                    let batch = batch?;
+                    let shown = batch.num_rows().min(room);
+                    is_cut |= shown < batch.num_rows();
+                    room -= shown;
+                    current =
+                        on_printing_thread(move || current.print(batch.slice(0, shown)).map(|()| current)).await?;
+                }
+                printer = Some(current);
+            }
+            anyhow::Ok(())
         };
-        for batch in reader {
-            let batch = batch?;
-            let shown = batch.num_rows().min(room);
-            is_cut |= shown < batch.num_rows();
-            room -= shown;
-            printer.print(batch.slice(0, shown)).context("cannot print the rows")?;
-        }
+        // The next requests run to their end meanwhile. One that was left half done while the reader pauses would time out.
+        let ((), next) = tokio::try_join!(printing, fetch(fetched).map(Ok))?;
+        parts = if is_cut { Vec::new() } else { next? };
     }
-    printer.map_or(Ok(()), Printer::finish).context("cannot print the rows")?;
+    on_printing_thread(move || printer.map_or(Ok(()), Printer::finish)).await?;
     if let (true, Some(most)) = (is_cut, most) {
         say!("only the first {most} rows are shown: for all of them, use the format csv, or redirect the output");
     }
     Ok(())
+}
+
+/// A write waits for as long as the reader pauses, and must not keep signals from being heard.
+async fn on_printing_thread<T: Send + 'static>(print: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(print).await?.context("cannot print the rows")
 }
