@@ -112,6 +112,16 @@ def test_the_pages_tell_which_parquet_columns_have_no_values(rows, tmp_path, gue
     assert rows(query) == [("0.5" * 4,), ("7.0" * 4,)]
 
 
+@pytest.mark.parametrize(
+    "count", [2**20, pytest.param(5 * 2**20, marks=pytest.mark.xfail(reason="its pages are not read", strict=True))]
+)
+def test_a_large_parquet_column_of_empty_lists_has_no_say_in_the_type(rows, tmp_path, count):
+    write_parquet(tmp_path / "t/a.parquet", refs=[[70012]])
+    lists = pa.table({"refs": pa.array([None, []] * (count // 2), pa.list_(pa.float64()))})
+    pq.write_table(lists, tmp_path / "t/b.parquet", write_statistics=False, row_group_size=count)
+    assert rows("SELECT 'R-' || refs[1] FROM 't/' WHERE refs[1] > 0") == [("R-70012",)]
+
+
 def test_a_part_of_a_parquet_column_without_values_has_no_say_in_the_type(rows, tmp_path):
     def write_day(name, kind, value):
         items = [] if value is None else [value]
@@ -1069,6 +1079,11 @@ def test_a_delimiter_that_ends_a_line_does_not_pass_for_a_missing_field(rows, er
     assert rows(script, task_bytes=task_bytes) == [(1, 100), (2, 20), (3, 100)]
 
 
+def test_a_line_that_lacks_a_field_has_no_say_in_the_types(rows, tmp_path):
+    write(tmp_path / "t/a.tbl", "id|amount|note\n7|x|\n" + "".join(f"{n}|{n}|x|\n" for n in range(201)))
+    assert rows(declared("", "CSV", more="OPTIONS ('delimiter' '|')") + "SELECT max(amount) FROM t", **SKIP) == [(200,)]
+
+
 def test_a_header_may_look_like_a_row_if_the_script_says_that_there_is_one(rows, error, tmp_path):
     write(tmp_path / "t/a.csv", ",0\nLeeds,1.5\n")
     columns, options = "hub VARCHAR, fee DOUBLE", "OPTIONS ('has_header' 'true')"
@@ -1089,7 +1104,8 @@ def test_an_empty_flag_is_no_truncated_file(rows, tmp_path, compression):
 
 @pytest.mark.parametrize("compression", ["gzip", "zstd"])
 @pytest.mark.parametrize(
-    "whole, empty", [("a.gz", "b.csv"), ("a.dat", "b.dat"), ("part-00", "part-01"), ("a.csv.1", "a.csv.2")]
+    "whole, empty",
+    [("a.gz", "b.csv"), ("a.dat", "b.dat"), ("part-00", "part-01"), ("a.csv.1", "a.csv.2"), ("a.csv000", "a.csv001")],
 )
 def test_a_file_without_bytes_is_truncated_if_an_option_says_that_it_is_compressed(
     cluster, rows, error, tmp_path, compression, whole, empty

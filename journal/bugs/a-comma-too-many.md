@@ -10,7 +10,7 @@ reads the start of its file, so the answer depends neither on how the file is sp
 The first version asked for all of those rows. One cut line among them then made every sound line malformed, and `on_malformed=skip` left those out.
 
 In a file whose lines end in a delimiter, `51|7|` passed for three fields, the last of them empty, although it has two. It is now malformed, unless
-`truncated_rows` is set. A line that has all its values and only lacks the last delimiter is still read.
+`truncated_rows` is set, and has no say in inferred types. A line that has all its values and only lacks the last delimiter is still read.
 
 **Still open.** A file in which that many rows have a comma too many passes. **An attempt failed, and was undone.** Under a header without a last delimiter,
 it refused the lines that lack one in a file where most have it. That caught `Bo,York` among many of `Lee, Ann,`. But it also refused a sound file whose last line

@@ -9,7 +9,8 @@ found no row, and `'R-' || ref` gave `R-70012.0`. If the column was text or a ti
 their types are widened, or if the files cannot be merged, the first decides. A note says so unless all files were sampled.
 
 Where no statistics count a column's NULLs and the sampled files give it several types, inference reads its pages, up to the first value. It does not read
-a column that takes over 256 KiB in one row group, which is taken to have values. A million NULLs take a few KiB.
+a column that takes over 1 MiB in one row group, which is taken to have values. A million NULLs take a few KiB, and a million lists that are by turns NULL
+and empty about 260. **Still open:** a row group of some millions of those has a say. Without a limit, planning would download whole columns that have values.
 
 An inferred CSV or JSON column without values is still text, and a table of numbers refuses it. The error now advises a cast or a declaration first,
 since `overwrite_schema` would drop the other days.
@@ -17,6 +18,6 @@ since `overwrite_schema` would drop the other days.
 **Cost.** An empty file no longer widens a column that has values. So if the sample has only integers and empty doubles, a fraction outside it fails the job.
 A sampled file whose pages are read has its footer read again, and takes up to one request for each such column and row group. That was not timed.
 
-**Tests.** `test_a_parquet_column_without_values_has_no_say_in_the_type` and the five after it, in `tests/test_exact_reading.py`.
+**Tests.** `test_a_parquet_column_without_values_has_no_say_in_the_type` and the six after it, in `tests/test_exact_reading.py`.
 
 **Found by** a tester who worked as an analyst, at 87c7c20.

@@ -11,7 +11,7 @@ file of the table has bytes, and is named in a note otherwise.
 
 Where only the option `compression` tells, the first version refused every empty file in a folder, and so every flag such as `export.done`. The second
 refused none. Now the listing goes by the name. An empty file is data if it is the location itself, has an ending of its format, or is named like a file with
-bytes in its location: by its ending, or if it has none, by all but its digits. Any other is a flag, and is left out.
+bytes in its location: by its ending, or if it has none, by its whole name. Digits do not count. Any other is a flag, and is left out.
 
 **Still open.** An empty `export.dat` with no other `.dat` beside it passes for a flag. It differs from `export.done` in nothing that the job knows
 (`test_a_lone_file_without_bytes_is_truncated_whatever_its_name`).

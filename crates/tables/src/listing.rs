@@ -212,12 +212,10 @@ async fn list_one(
     Ok(Some((chosen.into_iter().map(listed).collect(), notices)))
 }
 
-/// What the names of one writer's files have in common: their ending, or else all but their digits.
+/// What the names of one writer's files have in common: their ending, or else the whole name, without its digits.
 fn kind_of(path: &Path) -> String {
-    match path.extension().filter(|ending| ending.contains(char::is_alphabetic)) {
-        Some(ending) => format!(".{ending}"),
-        None => path.filename().unwrap_or_default().replace(|it: char| it.is_ascii_digit(), ""),
-    }
+    let ending = path.extension().filter(|ending| ending.contains(char::is_alphabetic)).map(|it| format!(".{it}"));
+    ending.as_deref().or(path.filename()).unwrap_or_default().replace(|it: char| it.is_ascii_digit(), "")
 }
 
 fn has_compressed_ending(path: &Path) -> bool {

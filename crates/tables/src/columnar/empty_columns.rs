@@ -13,11 +13,12 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::footer::{Footer, Tail};
-use crate::fetch::REQUESTS_AHEAD;
 use crate::scan::BATCH_ROWS;
 
-/// A row group's NULLs take a bit each at most, and usually a few bytes for each page.
-const MAX_CHUNK_BYTES: i64 = 256 << 10;
+/// NULLs usually take a few bytes for each page. In a nested column they may take a few bits each, for a million rows.
+const MAX_CHUNK_BYTES: i64 = 1 << 20;
+/// With the size above, this bounds the memory that each sampled file takes.
+const CHUNKS_AT_ONCE: usize = 4;
 
 /// Whether the footer leaves it open.
 pub(super) fn may_be_empty(footer: &Footer, leaf: usize) -> bool {
@@ -39,7 +40,7 @@ pub(super) async fn is_empty(footer: &Footer, leaf: usize, tail: &Tail) -> Resul
         let (chunk, (start, length)) = (chunks[at], chunks[at].byte_range());
         tail.fetch(start..start + length).map_ok(move |bytes| has_only_nulls(chunk, bytes).unwrap_or(false))
     };
-    stream::iter(0..chunks.len()).map(read).buffered(REQUESTS_AHEAD).try_all(std::future::ready).await
+    stream::iter(0..chunks.len()).map(read).buffered(CHUNKS_AT_ONCE).try_all(std::future::ready).await
 }
 
 fn null_count(chunk: &ColumnChunkMetaData) -> Option<u64> {

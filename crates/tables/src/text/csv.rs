@@ -185,7 +185,10 @@ impl Csv {
 
     /// Whether the latest record has this many fields, in a file whose lines do or do not end in a delimiter.
     pub fn has_width(&self, width: usize, has_trailing_delimiters: bool) -> bool {
-        self.fields.len() == width || has_trailing_delimiters && self.has_extra_delimiter(width)
+        match has_trailing_delimiters {
+            true => self.has_extra_delimiter(width) || self.fields.len() == width && !self.may_lack_field(width),
+            false => self.fields.len() == width,
+        }
     }
 
     /// Whether the latest record has this many fields, and then a delimiter.
