@@ -149,6 +149,22 @@ def test_a_small_result_keeps_no_descriptor(home, tmp_path):
     python(home, program, tmp_path)
 
 
+def test_an_error_keeps_the_id_of_its_call_although_nothing_was_run(home, tmp_path):
+    """The guide's retry takes its id from the error."""
+    program = r"""if True:
+        import errno, pytest, reweave, unittest.mock
+
+        with pytest.raises(reweave.Error) as failure:
+            reweave.sql("SELECT '\udc80'", job_id="monday")
+        assert (failure.value.exit_code, failure.value.job_id) == (2, "monday")
+        with unittest.mock.patch("subprocess.Popen", side_effect=OSError(errno.EMFILE, "too many open files")):
+            with pytest.raises(reweave.Error) as failure:
+                reweave.sql("SELECT 1", job_id="monday")
+        assert (failure.value.exit_code, failure.value.job_id) == (75, "monday")
+    """
+    python(home, program, tmp_path)
+
+
 def test_outcomes_are_told_where_sigchld_is_ignored(home, tmp_path):
     """There `subprocess` reports 0 for any exit."""
     program = """if True:

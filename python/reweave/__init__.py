@@ -70,9 +70,10 @@ class Connection:
         ours = ("REWEAVE_COORDINATOR", "REWEAVE_JOB_ID", "REWEAVE_LOG_JSON")
         environment = {name: value for name, value in os.environ.items() if name not in ours} | self._settings
         with tempfile.TemporaryFile() as text, tempfile.TemporaryFile() as rows:
-            text.write(script.encode())
+            # The program refuses a script that is no UTF-8, as one with a lone surrogate then is.
+            text.write(script.encode(errors="surrogatepass"))
             text.seek(0)
-            _run(command, Progress(progress), stdin=text, stdout=rows, env=environment)
+            _run(command, job_id, Progress(progress), stdin=text, stdout=rows, env=environment)
             size = os.fstat(rows.fileno()).st_size
             if size == 0:
                 return pyarrow.table({})
@@ -84,22 +85,23 @@ class Connection:
             return pyarrow.ipc.open_stream(mmap.mmap(rows.fileno(), 0, access=mmap.ACCESS_READ)).read_all()
 
 
-def _start(command, **how):
+def _start(command, job_id, **how):
+    """Its errors keep the call's id, since a retry without that might commit a second time."""
     try:
         # The program gets a session of its own, or it would hear each Ctrl-C twice, and leave without cancelling.
         return subprocess.Popen(command, stderr=subprocess.PIPE, start_new_session=True, **how)
     except ValueError as error:
-        raise Error(f"a parameter or a setting cannot be passed to reweave: {error}", 2) from None
+        raise Error(f"a parameter or a setting cannot be passed to reweave: {error}", 2, job_id) from None
     except OSError as error:
         if error.errno == errno.E2BIG:
-            raise Error("a parameter is longer than this system allows: write it into the script", 2) from None
-        raise Error(f"cannot start reweave, so nothing new was run: {error}", 75) from error
+            raise Error("a parameter is longer than this system allows: write it into the script", 2, job_id) from None
+        raise Error(f"cannot start reweave, so nothing new was run: {error}", 75, job_id) from error
 
 
-def _run(command, progress, **how):
+def _run(command, given_id, progress, **how):
     told, mark = {}, secrets.token_hex(16)
     command = [*command, f"--embedded={mark}"]
-    with _start(command, **how) as program:
+    with _start(command, given_id, **how) as program:
         try:
             error = _follow(program, progress, mark, told)
         except BaseException:
@@ -118,7 +120,7 @@ def _run(command, progress, **how):
         raise Error(f"reweave died, and the outcome is unknown: try again with job_id={job_id!r}", 75, job_id)
     if exit_code != 0:
         exit_code = exit_code or program.returncode or 2
-        raise Error(error or f"reweave ended with status {exit_code}", exit_code, job_id)
+        raise Error(error or f"reweave ended with status {exit_code}", exit_code, job_id or given_id)
 
 
 def _follow(program, progress, mark, told):
