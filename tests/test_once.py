@@ -560,6 +560,33 @@ def test_no_answer_denies_the_commit_of_an_id_whose_table_may_not_be_read(tmp_pa
         assert "committed nothing" not in f"{answer.stdout} {answer.stderr}"
 
 
+def answers_about_monday(cluster, other_table):
+    answers = [cluster.command(command, "monday") for command in ("cancel", "status")]
+    answers.append(cluster.run(append(other_table), id="monday", code=2))
+    return " ".join(f"{answer.stdout} {answer.stderr}" for answer in answers)
+
+
+def test_no_answer_denies_the_commit_of_an_id_that_was_cancelled_before_its_table_could_tell(tmp_path):
+    table = tmp_path / "allowed/t"
+    with Cluster(tmp_path / "b", workers=1) as cluster:
+        cluster.run(append(table), id="monday")
+    [file] = table.glob("*.parquet")
+    file.symlink_to(file.rename(tmp_path / "outside.parquet"))
+    with Cluster(tmp_path / "a", workers=0, coordinator_arguments=["--allow-write", table.parent]) as cluster:
+        cluster.run(append(table), id="monday", code=75)
+        assert "committed nothing" not in answers_about_monday(cluster, table.with_name("other"))
+
+
+@pytest.mark.xfail(reason="only a run of the same script has the table asked again", raises=AssertionError, strict=True)
+def test_no_answer_denies_a_commit_that_another_cluster_made_after_the_cancel(tmp_path, table):
+    with Cluster(tmp_path / "a", workers=0) as cluster:
+        wait_for_state(cluster, cluster.submit(append(table), id="monday"), "queued")
+        cluster.command("cancel", "monday")
+        with Cluster(tmp_path / "b", workers=1) as other:
+            other.run(append(table), id="monday")
+        assert "committed nothing" not in answers_about_monday(cluster, tmp_path / "other")
+
+
 def test_a_clock_that_is_ahead_does_not_expire_ended_jobs(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster:
         for job in ("young", "old"):

@@ -14,8 +14,14 @@ gives 0 if it has committed, and 1 if not. An id that `run` has made up has had 
 they say so instead. A field for that would have changed the job log's format. And a table whose `_delta_log` or one of its files was a link out of the prefixes
 still gave 1, since a log that could not be listed was taken to lack the id. A refusal by the prefixes is no longer taken so.
 
+That left out jobs that were cancelled while their table had not answered, as the tester of the fixes to commits found. Nothing records whether it had, so
+no such denial is now made for any job that has a chosen id and was cancelled before it was prepared.
+
+**What is left.** Those answers speak of this cluster's run alone if another cluster commits the id afterwards. The history keeps no table to ask
+(`test_no_answer_denies_a_commit_that_another_cluster_made_after_the_cancel`, which is expected to fail).
+
 **Cost.** A mistyped or forbidden destination with a `--job-id` gives 75, which a scheduler tries again until somebody reads the error.
 
-**Tests.** `test_an_id_that_has_committed_is_not_called_failed_by_a_cluster_that_may_not_write_its_table` and the two tests after it, in `tests/test_once.py`.
+**Tests.** `test_an_id_that_has_committed_is_not_called_failed_by_a_cluster_that_may_not_write_its_table` and the tests after it, in `tests/test_once.py`.
 
 **Found by** the tester of operations.

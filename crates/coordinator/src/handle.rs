@@ -244,6 +244,9 @@ impl Coordinator {
             JobState::Failed if status.could_not_ask_table() => {
                 "Its table could not be asked whether that id has committed, so a job under another id may be a second one".into()
             }
+            JobState::Cancelled if status.was_cancelled_unprepared() => {
+                "It was cancelled early, and another run of that id may have committed: see its table before you take a new id".into()
+            }
             JobState::Failed | JobState::Cancelled => "It committed nothing: use a new --job-id".into(),
             state => format!("Its state is {}, and a job under another id would be a second one", state.name()),
         };

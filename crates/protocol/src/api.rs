@@ -189,6 +189,11 @@ impl JobStatus {
         self.error.as_ref().is_some_and(|error| error.starts_with(TABLE_NOT_ASKED))
     }
 
+    /// Whether the job was cancelled so early that its table may not have answered about other runs of its id.
+    pub fn was_cancelled_unprepared(&self) -> bool {
+        self.state == JobState::Cancelled && self.script.is_empty() && !is_generated_id(&self.id)
+    }
+
     /// Fails if waiting for the job would not tell its outcome.
     pub fn check_outcome_is_knowable(&self) -> Result<(), Problem> {
         if self.state != JobState::Unknown {
