@@ -885,3 +885,16 @@ def test_a_job_waits_while_its_planner_cannot_start_threads(tmp_path):
         wait_for(lambda: "a planner process crashed" in cluster.coordinator.process.output(), "the first try")
         calls.heal()
         job.wait()
+
+
+def test_a_job_waits_while_its_planner_gets_no_thread_to_list_its_files(tmp_path):
+    """The first query leaves a planner that has started, but has not yet needed such a thread."""
+    (file := tmp_path / "a.csv").write_text("n\n1\n")
+    calls = FailingCalls(tmp_path, after="open */jobs/*first*", fail="thread planner", error=errno.EAGAIN)
+    with Cluster(tmp_path, workers=1, coordinator_env=calls.env) as cluster:
+        cluster.query("SELECT 1", id="first")
+        wait_for((cluster.state / "jobs/first").exists, "the job to be archived")
+        job = cluster.submit(f"SELECT * FROM '{file}'")
+        wait_for(lambda: calls.struck, "a thread to be refused")
+        calls.heal()
+        job.wait()

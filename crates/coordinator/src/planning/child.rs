@@ -75,7 +75,13 @@ impl Server {
             let outcome = AssertUnwindSafe(self.handle(request, payload)).catch_unwind().await;
             let outcome = outcome.unwrap_or_else(|panic| {
                 let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
-                Err(failed(format!("planning panicked: {}", text.unwrap_or("no message"))))
+                Err(match text.unwrap_or("no message") {
+                    // The runtime panics if it gets no thread for a call to the disk, and other jobs will soon free some.
+                    text if text.starts_with("OS can't spawn worker thread") => {
+                        Problem::new(ProblemKind::Unavailable, text)
+                    }
+                    text => failed(format!("planning panicked: {text}")),
+                })
             });
             if let Err(mut problem) = outcome {
                 problem.message.truncate(problem.message.floor_char_boundary(MAX_MESSAGE_BYTES));
