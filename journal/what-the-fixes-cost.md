@@ -91,6 +91,7 @@ longer to do so.
 | Arithmetic in a CHECK constraint overflows where it does in Spark, as `10 * 1024 * 1024 * 1024` does | Write such a bound out, or cast to `BIGINT` |
 | While no planner process can start, a job waits for a minute and exits with 1, where it exited with 2 at once | Nothing |
 | A client holds up to eight parts of a query's rows, of about 4 MiB each, where it held four | Nothing |
+| Rows that overflow only in a part of a constraint that they do not need, as in `a > 1000 OR a * 1000 < 5000`, take up to 5 µs each to check, which can make a `COPY` 20 to 50 times as slow | Cast the column to `BIGINT` in the constraint |
 
 A cluster's `COPY` takes one more write of the job log, and one that fails takes more. Windows and aggregates that depend on the order of a
 list's items take up to two more shuffles. `LEFT JOIN ... IS NULL` may read its right side twice. None of this has been timed by itself.

@@ -398,6 +398,16 @@ def test_a_job_says_that_the_mount_of_its_input_hangs(tmp_path, script, is_confi
 
 @mounts
 @pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
+@pytest.mark.xfail(strict=True, reason="only the location as it is written is watched")
+def test_a_job_says_that_a_mount_below_its_input_hangs(tmp_path):
+    (folder := tmp_path / "in").mkdir()
+    with cluster_with_a_hung_mount(tmp_path, folder / "hung", {}) as cluster:
+        cluster.submit(f"SELECT * FROM '{folder}/*/a.csv'")
+        wait_for(lambda: "does not answer" in str(cluster.records("jobs")), "a reason to wait", patience_s=12)
+
+
+@mounts
+@pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
 @pytest.mark.xfail(strict=True, reason="a path that names no allowed prefix is compared with where each of them leads")
 def test_an_allowed_prefix_that_hangs_does_not_hold_a_job_that_reaches_another_by_a_link(tmp_path):
     hung, sound, link = tmp_path / "hung", tmp_path / "sound", tmp_path / "link"

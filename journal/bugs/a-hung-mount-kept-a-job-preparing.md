@@ -14,7 +14,8 @@ So is each input while it is listed, or its log is read.
 which is expected to fail). Two ways out were weighed, and neither was built. Exit 75 would leave a job that commits later to a client that has no id to ask with. A failure
 after a minute would end jobs that now outlast the hang.
 
-No reason is given if a mount begins to hang after its input was listed, or if a path has to be compared with a prefix that is on such a mount, which is a
+Only the location as written is watched. So no reason is given if the mount is below that (`test_a_job_says_that_a_mount_below_its_input_hangs`, which is expected to fail), or
+if a `..` leads out of it. Nor is one given if a mount begins to hang after its input was listed, or if a path has to be compared with a prefix that is on such a mount, which is a
 [known issue](../../README.md#known-issues). Each job goes on when the mount does.
 
 **Tests.** `test_a_mount_that_hangs_while_a_table_is_asked_about_an_id_counts_as_an_outage`, `test_a_copy_without_an_id_says_that_its_mount_hangs` and
