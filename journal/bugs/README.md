@@ -247,6 +247,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [The file lists of queued jobs could fill a coordinator and all its successors](file-lists-that-added-up.md)
 - [The half-written files of a killed run were never deleted](half-written-files-outlived-a-vacuum.md)
 - [The items of a list lost their order](a-lists-items-lost-their-order.md)
+- [The list of jobs dropped the records that it could not read](the-list-of-jobs-dropped-unreadable-records.md), which is still open
 - [The machine's other users could use a cluster, and read its state](other-users-of-the-machine.md)
 - [The name of a new folder was not always synced](folders-whose-names-were-not-synced.md)
 - [The name of a series meant an outer column](a-series-name-meant-an-outer-column.md)
