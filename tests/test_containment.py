@@ -898,3 +898,33 @@ def test_a_job_waits_while_its_planner_gets_no_thread_to_list_its_files(tmp_path
         wait_for(lambda: calls.struck, "a thread to be refused")
         calls.heal()
         job.wait()
+
+
+def test_a_coordinator_that_is_short_of_threads_as_it_starts_serves_afterwards(tmp_path):
+    (catalog := tmp_path / "catalog.sql").touch()
+    calls = FailingCalls(tmp_path, fail="thread coordinator", after="open */catalog.sql", error=errno.EAGAIN)
+    with Cluster(tmp_path, workers=1, coordinator_arguments=["--catalog", catalog]) as cluster:
+        cluster.coordinator.process.kill()
+        process = cluster.coordinator.start(calls.env).process
+        process.wait_until(lambda: "folder.rs" in process.output(), "a call to --state not to get a thread")
+        calls.heal()
+        assert cluster.query("SELECT 1 AS n").rows["n"].to_pylist() == [1]
+
+
+def test_a_catalog_that_no_planner_could_check_is_checked_again(tmp_path):
+    (catalog := tmp_path / "catalog.sql").write_text("CREATE VIEW answer AS SELECT 1 AS n")
+    calls = FailingCalls(tmp_path, hold="thread planner")
+    with Cluster(tmp_path, 1, coordinator_arguments=["--catalog", catalog], coordinator_env=calls.env) as cluster:
+        (tmp_path / "new.sql").write_text("CREATE VIEW answer AS SELECT 2 AS n")
+        (tmp_path / "new.sql").rename(catalog)
+
+        def has_given_up():
+            for planner in psutil.Process(cluster.coordinator.process.pid).children():
+                with contextlib.suppress(psutil.NoSuchProcess):
+                    planner.kill()
+            return "the previous one is in force" in cluster.coordinator.process.output()
+
+        wait_for(has_given_up, "the check to fail")
+        calls.heal()
+        result = cluster.query("SELECT n FROM answer")
+        assert result.rows["n"].to_pylist() == [2] and "catalog" not in result.stderr

@@ -280,5 +280,6 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A client could never fetch rows from a slow `--state`](a-slow-state-never-sent-its-rows.md)
 - [Each result of the Python package kept a descriptor](each-python-result-kept-a-descriptor.md)
 - [After the job log is lost, a failed query may keep its rows](a-lost-log-keeps-a-failed-querys-rows.md)
+- [A sound catalog was called faulty for good](a-sound-catalog-was-called-faulty.md)
 - [Two slips in its settings opened a cluster](slips-in-settings-opened-a-cluster.md)
 - [With most workers broken, the diagnoses went round in a circle](diagnoses-went-round-in-a-circle.md)

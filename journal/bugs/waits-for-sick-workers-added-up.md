@@ -50,7 +50,8 @@ same by itself. Of five workers one is cut off for 50 s and again from 106 s, an
 job takes over 100 s. In the eighth it is called `partitioned`, and the longest takes 35 s.
 
 **Fix.** Every exclusion for a wait on a transfer now ends early when nobody in use is fit. No job of those eight seeds then takes over 39 s. It does
-not help a sound worker that was excluded for computing slowly.
+not help a sound worker that was excluded for computing slowly. On real processes, a worker whose slow link had healed came back 6 s after the
+others hung, where jobs had stood still for 106 s. With `most_sick`, short jobs still took up to 53 s.
 
 **Cost.** During an outage of the store, a cluster of four or fewer also readmits a worker whose link really is slow, and has to exclude it again.
 

@@ -19,7 +19,7 @@ use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
-use std::sync::{LazyLock, mpsc};
+use std::sync::{Mutex, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,13 +36,19 @@ pub use memory::{count, exceeds, limit_this_process, own_private_bytes, private_
 const LIMIT_VARIABLE: &str = "REWEAVE_CHILD_MEMORY";
 const OUT_OF_MEMORY_CODE: i32 = 86;
 
+type Start = Box<dyn FnOnce() + Send>;
+
 /// Linux kills a child when the *thread* that started it ends, so all are started by one thread that never does.
-static STARTER: LazyLock<mpsc::Sender<Box<dyn FnOnce() + Send>>> = LazyLock::new(|| {
-    let (sender, starts) = mpsc::channel::<Box<dyn FnOnce() + Send>>();
-    // If this fails, so does each send.
-    let _ = std::thread::Builder::new().spawn(move || starts.into_iter().for_each(|start| start()));
-    sender
-});
+fn send_to_starter(start: Start) -> io::Result<()> {
+    static STARTER: Mutex<Option<mpsc::Sender<Start>>> = Mutex::new(None);
+    let mut starter = STARTER.lock().expect("nothing here panics");
+    if starter.is_none() {
+        let (sender, starts) = mpsc::channel::<Start>();
+        std::thread::Builder::new().spawn(move || starts.into_iter().for_each(|start| start()))?;
+        *starter = Some(sender);
+    }
+    starter.as_ref().and_then(|sender| sender.send(start).ok()).ok_or_else(|| io::Error::other("the starter has ended"))
+}
 
 /// Why a child has ended.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -91,7 +97,7 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize> Child<In, Out> {
             let _runtime = runtime.enter();
             let _ = started.send(command.spawn());
         };
-        STARTER.send(Box::new(start)).map_err(|_| io::Error::other("this process was short of threads as it began"))?;
+        send_to_starter(Box::new(start))?;
         let process = process.await.map_err(io::Error::other)??;
         let (sender, receiver) = channel::open(ours)?;
         let id = process.id().expect("nobody has waited for it");

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
+use reweave_protocol::api::ProblemKind;
 use reweave_sql::Catalog;
 use tokio::sync::Mutex;
 
@@ -59,6 +60,13 @@ impl CatalogFile {
                 Ok(catalog) => {
                     tracing::info!("the catalog was read again from {}", path.display());
                     (last.catalog, last.fault) = (catalog, None);
+                }
+                // No planner could look at the text, which says nothing against it. So it is checked again next time.
+                Err(problem) if text.is_ok() && problem.kind != ProblemKind::BadRequest => {
+                    let note =
+                        format!("the catalog {} could not be checked, so the previous one is in force", path.display());
+                    tracing::warn!("{note}: {}", problem.message);
+                    return (last.catalog.clone(), Some(note));
                 }
                 Err(problem) => {
                     let fault = format!("the catalog {} is faulty, so the previous one is in force", path.display());

@@ -3,11 +3,13 @@
 
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
+use futures::FutureExt;
 use reweave_protocol::User;
 use reweave_protocol::api::{
     self, Commit, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus,
@@ -100,7 +102,11 @@ impl Coordinator {
                 self.role.send_replace(Role::Active(active.clone()));
                 active.write_log(&mut log).await
             };
-            let Err(error) = term.await;
+            // Tokio panics if it cannot start a thread. That must end one term, and not leave a standby that never takes over.
+            let Err(error) = AssertUnwindSafe(term)
+                .catch_unwind()
+                .await
+                .unwrap_or_else(|_| Err(anyhow::anyhow!("the term panicked")));
             let is_denied = error.downcast_ref().is_some_and(|error: &reweave_storage::Error| !error.is_transient());
             // Once the log has a holder the flags were right, and a store that is full, say, may be mended.
             let is_new = async || !entries.list().await.is_ok_and(|stored| !stored.is_empty());
