@@ -26,7 +26,7 @@ planner state is logged, and there is no recovery code that runs only after a cr
 
 **Smaller decisions.**
 
-- A batch over 4 MiB takes several slots. One slow write of a 400,000-task stage would look like a death to a standby,
+- A batch over 256 KiB takes several slots, which [grow to 4 MiB](bugs/a-long-record-ended-every-term.md) if the store is quick. One slow write of a 400,000-task stage would look like a death to a standby,
   whose own attempt would then look the same.
 - A script is logged only once it has been accepted, because a rejected one may hold a secret. A job that was still
   being prepared is forgotten at a takeover, and `run` submits it again under the same id.

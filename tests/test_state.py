@@ -1,5 +1,6 @@
 """A `--state` that is restored from a backup, or that runs out of room, gives no false outcome and no lasting outage."""
 
+import base64
 import contextlib
 import errno
 import itertools
@@ -615,3 +616,22 @@ def test_a_failed_querys_rows_are_deleted_after_the_job_log_was_lost(tmp_path):
         failed = cluster.run("SELECT md5(value::VARCHAR), 1 / (value - 999999) FROM range(1000000)", code=1)
         wait_for((cluster.state / "jobs" / failed.id).exists, "the job to be archived")
         assert set((cluster.state / "rows").iterdir()) <= before
+
+
+# A slow state
+
+
+def test_a_long_record_reaches_a_slow_state_without_ending_the_term(tmp_path, s3):
+    """As one entry, its two copies would take 15 s, and a coordinator stands down after 12 s."""
+    s3.bucket("state")
+
+    def throttle(method, _, headers):
+        if method == "PUT":
+            time.sleep(int(headers["Content-Length"]) / 180_000)
+
+    script = f"SELECT 1 /* {base64.b64encode(random.Random(0).randbytes(700_000)).decode()} */"
+    with proxy_before(s3, throttle) as env, Cluster(tmp_path, 0, state="s3://state/s", env=env) as cluster:
+        job = cluster.submit(script)
+        has_stood_down = lambda: "does not answer" in cluster.coordinator.process.output()
+        wait_for(lambda: has_stood_down() or status(cluster, job).get("state") == "queued", "the job to be logged")
+        assert not has_stood_down()

@@ -87,6 +87,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A long chain of operators ended the shell](the-shell-overflowed-its-stack.md)
 - [A long parameter raised a bare `OSError` in Python](a-long-parameter-raised-an-oserror.md)
 - [A long query's rows expired before the query did](rows-expired-before-their-query.md)
+- [A long record ended every term on a slow `--state`](a-long-record-ended-every-term.md)
 - [A macro read the caller's column, or was not called](macros-that-were-passed-over.md)
 - [A median of decimals was cut to their scale](a-median-of-decimals-was-cut.md)
 - [A mount that hung kept a job `preparing`, and its client with it](a-hung-mount-kept-a-job-preparing.md)

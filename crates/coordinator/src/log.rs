@@ -35,7 +35,10 @@ pub const TAKEOVER_AFTER: Duration = Duration::from_secs(6);
 const WRITE_TIMEOUT: Duration = Duration::from_secs(12);
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 /// A larger batch is spread over several entries, so that standbys see progress while it is written.
-const ENTRY_BYTES: usize = 4 << 20;
+const ENTRY_BYTES: usize = 256 << 10;
+/// Its later entries grow up to this size, as long as each is likely to be written within `ENTRY_TIME`.
+const MAX_ENTRY_BYTES: usize = 4 << 20;
+const ENTRY_TIME: Duration = Duration::from_secs(3);
 /// The newest entries outlive the floor, so that a listing made during deletions still finds some.
 const ENTRIES_SPARED: u64 = 32;
 const PARALLEL_REQUESTS: usize = 64;
@@ -246,8 +249,9 @@ impl Log {
         if floor >= self.header.floor {
             (self.header.floor, self.header.snapshot) = (floor, None);
         }
+        let mut entry_bytes = ENTRY_BYTES;
         loop {
-            let bytes = batch.split_to(batch.len().min(ENTRY_BYTES));
+            let bytes = batch.split_to(batch.len().min(entry_bytes));
             let entry = Entry { content: Content::Part { bytes, last: batch.is_empty() }, ..self.header.clone() };
             let began = Instant::now();
             let write = async {
@@ -265,6 +269,8 @@ impl Log {
                 self.discard_old_entries();
                 return Ok(first);
             }
+            let growth = ENTRY_TIME.div_duration_f64(began.elapsed()).min(2.0);
+            entry_bytes = ((entry_bytes as f64 * growth) as usize).clamp(ENTRY_BYTES, MAX_ENTRY_BYTES);
         }
     }
 

@@ -1,0 +1,18 @@
+# A long record ended every term on a slow `--state`
+
+**Showed** with a `--state` that took each upload at 0.5 MB/s, and a job whose list of files had over 4 MiB. The coordinator stood down every 20 s without end. The job never
+started, its client did not exit, and each `SELECT 1` took 15 to 47 s.
+
+**Cause.** A batch was cut into entries of 4 MiB, whatever the store. Both copies of one must be written in 12 s, or in 6 s beside a standby. The job was still `preparing`, so the
+next term forgot it, and `run` submitted it again.
+
+**Fix.** A batch's first entry has 256 KiB. Each later one is sized to take 3 s at the speed of the last, up to twice that one's size, and up to 4 MiB. The same job now ends after
+47 s, in one term. Small entries throughout would have made a large batch slow on every store with some latency.
+
+**Cost.** A large batch takes about four more entries. The format is the same.
+
+**What is left.** The log is one sequence, so other jobs wait while a long record is written. Below about 45 kB/s, or 90 beside a standby, even the smallest entry is too slow.
+
+**Test.** `test_a_long_record_reaches_a_slow_state_without_ending_the_term` in `tests/test_state.py`.
+
+**Found by** the tester of the core.
