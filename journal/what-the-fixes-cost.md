@@ -97,5 +97,6 @@ A cluster's `COPY` takes one more write of the job log, and one that fails takes
 list's items take up to two more shuffles. `LEFT JOIN ... IS NULL` may read its right side twice. None of this has been timed by itself.
 Any other outer join whose `WHERE` keeps only rows with a NULL may read each side up to four times, or store it.
 `substr` is slower where its length is no literal.
+A `COPY` that fails or is cancelled after a change of coordinator, or whose marker is gone, reads its table again before its end is shown.
 A batch of the job log that has over 256 KiB takes about four more writes, and more on a slow store.
 `last` beside `first` over a sorted subquery takes one more sort.

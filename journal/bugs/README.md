@@ -16,8 +16,10 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A `COPY` failed at once while its output's folder was full](a-full-output-folder-failed-jobs.md)
 - [A `VACUUM` during the commit left the table unreadable, with exit 0](a-vacuum-broke-a-commit.md)
 - [A `VARCHAR(n)` within a list, a map or a struct took texts of any length](a-nested-varchar-took-any-length.md)
+- [A backup brought a marker back, and a cancelled job committed](a-backup-brought-a-marker-back.md), which is still open
 - [A broken worker failed a long task that was getting on elsewhere](a-backup-failed-a-task-that-was-getting-on.md)
 - [A bucket's refusal to delete passed for an outage](a-refused-deletion-passed-for-an-outage.md)
+- [A cancel denied the commit that a coordinator on a copy of `--state` had made](a-cancel-denied-the-commit-of-a-copy.md)
 - [A cancel on a restored `--state` denied a commit, and deleted its files](a-cancel-denied-a-commit-that-the-state-had-forgotten.md)
 - [A cancelled task keeps its slot while the worker's disk hangs](a-cancelled-task-on-a-hung-disk.md)
 - [A cast saw the rows that a later IN excludes](a-cast-came-before-a-later-in.md)

@@ -362,6 +362,43 @@ pub async fn settle(active: &Active, id: JobId, job: &Job) -> Option<Outcome> {
     Some(outcome_of(verdict?, show_location(&target.location)))
 }
 
+/// Aborts a job that is logged as failed or cancelled, or returns the commit that it has after all. A coordinator on a copy of
+/// `--state` runs the same job under the same marker, and no job log fences it.
+///
+/// It fails only if it must be repeated. A table that cannot tell is left to the removal of the marker.
+pub async fn abort_elsewhere(active: &Active, job: &Job, target: &Destination) -> tables::Result<Option<Outcome>> {
+    let (identity, has_intent, is_resumed, is_settled) = {
+        let it = job.borrow();
+        (it.request().identity(), it.has_intent, it.status.resumed > 0, it.is_aborted || it.is_damaged)
+    };
+    let stores = &active.process.stores;
+    let abort = async {
+        // A cancel must not as a rule wait for a table's log, so that is read only if there is a sign of another coordinator.
+        if is_settled || active.process.options.throwaway || (!is_resumed && target.bar_tries(stores).await?) {
+            return Ok(None);
+        }
+        let mut pending = PendingCommit::new(target, &identity, &[], stores);
+        pending.may_have_landed = true;
+        pending.abort();
+        let mut check = pending.read_table().await?;
+        // After an intent the try marker is this coordinator's own, and it knows that its tries have failed.
+        if matches!(check, CommitCheck::Open) && !has_intent {
+            pending.try_commit().await?;
+            check = pending.read_table().await?;
+        }
+        let undecided = || Err(tables::Error::Transient("another coordinator is committing the job".into()));
+        match check {
+            CommitCheck::Decided(verdict @ Verdict::Committed(_)) => {
+                Ok(Some(outcome_of(verdict, show_location(&target.location))))
+            }
+            CommitCheck::Open if !has_intent => undecided(),
+            CommitCheck::Broken { .. } => undecided(),
+            _ => Ok(None),
+        }
+    };
+    without_panics(abort).await.or_else(|error| if error.is_transient() { Err(error) } else { Ok(None) })
+}
+
 /// Repeats a look at the table while its storage is down. Any other error finds nothing: the commit looks again, and says what
 /// is wrong with the table.
 async fn through_outages<T: Default, F: Future<Output = tables::Result<T>>>(job: &Job, look: impl Fn() -> F) -> T {

@@ -334,7 +334,7 @@ impl Driver {
             }
             self.job.send_modify(|progress| progress.shown_as = None);
             // A table knows only of a success. If this fails, the job is added again when it is archived.
-            if has_failed {
+            if self.job.borrow().status.state != JobState::Succeeded {
                 let status = self.job.borrow().full_status();
                 let _ = self.active.history.add_copy(&status).await;
             }
@@ -356,6 +356,7 @@ impl Driver {
     }
 
     /// Removes the marker of a job that has not committed, so that a coordinator on an older state will not run it again.
+    /// If one on a copy of the state has committed it, the job succeeds instead. Nobody has heard of its first end yet.
     async fn bar_commit(&self, target: &Destination) -> bool {
         let (process, began, mut pause) = (&self.active.process, Instant::now(), commit::Backoff::default());
         // A job that was aborted has lost its marker to that, in a place that was checked.
@@ -363,7 +364,16 @@ impl Driver {
         was_there |= self.job.borrow().is_damaged;
         loop {
             was_there = was_there || target.has_marker(&process.stores).await;
-            let removed = target.remove_markers(&process.stores).await;
+            let removed = match commit::abort_elsewhere(&self.active, &self.job, target).await {
+                Ok(Some(committed)) => {
+                    self.decide(|state| state.record(Record::Ended(self.id, committed)));
+                    wait_for(&self.job, |progress| progress.status.commit.as_ref().map(drop)).await;
+                    commit::remove_markers(&self.active, target).await;
+                    return true;
+                }
+                Ok(None) => target.remove_markers(&process.stores).await,
+                Err(error) => Err(error),
+            };
             // A marker that would not go may be on a volume that is unmounted by the next round.
             was_there &= removed.is_ok();
             match (removed, target.is_barred(was_there, &process.stores).await) {

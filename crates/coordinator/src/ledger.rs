@@ -442,6 +442,9 @@ impl JobProgress {
                 if !self.has_intent {
                     self.status.notices.push(format!("job {job} had already committed, and was not committed again"));
                 }
+                // This may replace a failure or a cancel that was logged but never shown.
+                self.events.pop_if(|event| matches!(event.kind, EventKind::JobFailed { .. }));
+                self.status.bad_script = false;
                 (self.status.commit, self.may_have_unknown_files) = (Some(commit), true);
                 (JobState::Succeeded, None)
             }

@@ -78,6 +78,13 @@ impl Destination {
         if self.had_table() { Ok(()) } else { marker.remove_log_marker().await }
     }
 
+    /// Removes the marker unless a try has begun. Returns whether it was there, and no try is under way or will be begun.
+    pub async fn bar_tries(&self, stores: &Stores) -> Result<bool> {
+        let log = Log::open(&self.location, Access::Write, stores).await?;
+        let Some(marker) = self.marker(&log) else { return Ok(true) };
+        Ok(marker.find().await?.is_some() && marker.bar_tries().await?)
+    }
+
     /// An error counts as no.
     pub async fn has_marker(&self, stores: &Stores) -> bool {
         let Ok(log) = Log::open(&self.location, Access::Write, stores).await else { return false };
