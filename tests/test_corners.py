@@ -11,6 +11,7 @@ from answers import Tables
 cases = pytest.mark.parametrize
 
 MORNING = datetime.datetime(2027, 1, 4, 10)
+SPACED = ["\xa0 a\xa0b \u3000", " \u2003\u202f", "\ta\u200b", "à", ""]
 
 
 @pytest.fixture(scope="module")
@@ -60,6 +61,10 @@ def answer(cluster, declaration):
         ("{} ILIKE 'istanbul'", ["İSTANBUL", "İstanbul", "Istanbul", "ıstanbul"]),
         ("'izmir ç' ILIKE {}", ["İZ%", "%İ_ Ç", "İİ%"]),
         ("regexp_replace('<b>x</b> ~-', {}, '', 'g')", [r"\<[^>]*\>", "[b~~x]", "[+--]", r"\\<"]),
+        ("trim({})", SPACED),
+        ("ltrim({0}) || rtrim({0})", SPACED),
+        ("trim(LEADING FROM {0}) || trim(TRAILING FROM {0})", SPACED),
+        ("trim({}, ' ')", SPACED),
         ("regexp_matches('a', {})", [r"\<a\>", "a"]),
         ("({} -> 'a')::VARCHAR", ['{"a": [1, {"b" : "x y"}]}', r'{"a": ["\" " , 2]}', '{"a": "x y"}']),
         ("TRY_CAST({} -> 'a' AS INT)", ['{"a": "5"}', '{"a": 5}', '{"a": null}']),

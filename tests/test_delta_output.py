@@ -262,6 +262,7 @@ def test_a_deep_replace_where_cannot_harm_the_coordinator(cluster, tmp_path):
         ("d >= 0", {"d": "-0.0"}, {"d": -1}),
         ("a IS NOT DISTINCT FROM 1 AND `B` = 2", {"a": 1, "b": 2}, {"a": 1, "b": 3}),
         ("length(trim(name)) > 0 AND name LIKE '%'", {"name": "' a'"}, {"name": "' '"}),
+        ("trim(name) = name AND btrim(name) = name", {"name": "chr(160)"}, {"name": "' '"}),
         ("at <= '9999-12-31'", {"at": "TIMESTAMP '2027-01-04 00:00:00'"}, {"at": "TIMESTAMP '9999-12-31 01:00:00'"}),
     ],
 )

@@ -11,6 +11,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [`reweave sql FILE` ignored SIGTERM and Ctrl-C while it waited for standard input](the-shell-ignored-a-signal-while-it-read.md)
 - [`reweave sql` went on to its next file after a signal](a-late-signal-was-forgotten.md)
 - [`substr` with a negative start gave the whole text](substr-ignored-a-negative-start.md)
+- [`trim` kept a no-break space](trim-kept-a-no-break-space.md)
 - [`||` of lists and `regexp_like` passed over a NULL](null-arguments-were-passed-over.md)
 - [A `chmod`, a hard link or another mount's inodes failed a job](a-chmod-failed-a-job.md)
 - [A `COPY` failed at once while its output's folder was full](a-full-output-folder-failed-jobs.md)

@@ -30,6 +30,7 @@ mod sum;
 mod tests;
 pub mod texts;
 pub mod times;
+mod trims;
 pub mod uncopied;
 mod wording;
 
@@ -72,7 +73,7 @@ fn build() -> Result<SessionState> {
     ]
     .concat();
     let markers = [Marker::Sealed, Marker::SpelledOut, Marker::Nullable, Marker::OrElse].map(Marker::function);
-    let ours = simple.into_iter().map(Simple::function).chain(markers);
+    let ours = simple.into_iter().map(Simple::function).chain(markers).chain(trims::functions());
     for function in ours.chain(random::functions()).chain(strict::functions()).chain([series::range()]) {
         state.register_udf(function)?;
     }

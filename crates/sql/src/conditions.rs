@@ -194,9 +194,18 @@ fn translate_from_spark(part: &mut ast::Expr) -> Result<()> {
             return Ok(());
         }
         ast::Expr::Trim { trim_characters: Some(_), .. } => return plan_err!("Spark swaps the arguments of {part}"),
+        // Spark takes off only plain spaces.
+        ast::Expr::Trim { trim_what, .. } => {
+            trim_what.get_or_insert_with(|| fill("' '", []).into());
+            return Ok(());
+        }
         ast::Expr::Extract { field, .. } => field.to_string(),
         ast::Expr::Function(call) => match (&*name_of_call(call), &mut plain_arguments(&mut call.args)[..]) {
             ("date_part", [field, _]) => text_of(field).cloned().unwrap_or_default(),
+            ("btrim", [text]) => {
+                *part = fill("btrim($1, ' ')", [&mut **text]);
+                return Ok(());
+            }
             _ => return Ok(()),
         },
         _ => return Ok(()),
