@@ -364,6 +364,17 @@ def test_nanoseconds_can_be_taken_from_the_year_9999(answer, value, expected):
     assert answer(f"SELECT {value} FROM t") == expected.split()
 
 
+@pytest.mark.xfail(reason="the places are part of its type", raises=AssertionError, strict=True)
+def test_a_truncated_decimal_has_no_places_as_text(answer):
+    assert answer("SELECT trunc(112.89::DECIMAL(10, 2)) || ''") == ["112"]
+
+
+@pytest.mark.xfail(reason="JSON is text, whose halves go away from zero", raises=AssertionError, strict=True)
+def test_a_half_in_json_is_cast_to_the_even_integer(answer):
+    rows = """(SELECT j, j -> 'w' AS w FROM (VALUES ('{"w": 2.5}')) v (j))"""
+    assert answer(f"SELECT (j -> 'w')::INT, w::INT FROM {rows}") == ["2,2"]
+
+
 @pytest.mark.xfail(reason="a difference in nanoseconds cannot hold more than 292 years", strict=True)
 def test_the_difference_of_nanoseconds_and_the_year_9999_can_be_a_column(answer):
     assert len(answer("SELECT until - (SELECT max(ns) FROM t) FROM t")) == 2

@@ -12,6 +12,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [`reweave sql` went on to its next file after a signal](a-late-signal-was-forgotten.md)
 - [`substr` with a negative start gave the whole text](substr-ignored-a-negative-start.md)
 - [`trim` kept a no-break space](trim-kept-a-no-break-space.md)
+- [`trunc` keeps a decimal's places](trunc-kept-a-decimals-places.md)
 - [`||` of lists and `regexp_like` passed over a NULL](null-arguments-were-passed-over.md)
 - [A `chmod`, a hard link or another mount's inodes failed a job](a-chmod-failed-a-job.md)
 - [A `COPY` failed at once while its output's folder was full](a-full-output-folder-failed-jobs.md)
@@ -49,6 +50,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A Delta table in a bucket could not be used if its name had a space](a-hint-was-sought-in-another-folder.md)
 - [A decimal could not be cast to a boolean](a-decimal-was-no-boolean.md)
 - [A `FLOAT` rounded the amount beside it](a-float-rounded-the-amount-beside-it.md)
+- [A half in JSON is rounded away from zero](a-half-in-json.md)
 - [A download from a slow store was begun again and again](a-slow-download-began-again.md)
 - [A few seconds of a store's errors failed a job for good](the-coordinator-gave-up-on-an-outage.md)
 - [A file of a stream's log was read whole, however large](a-streams-log-was-read-whole.md)

@@ -6,8 +6,9 @@
 
 **Fix.** A declared `BOOLEAN` falls back on the cast's words. An integer that only has zeros after its point is read by its digits.
 
-**Still open.** `t` and `f`, or `yes` and `no`, are inferred as text. We did not try Booleans: appends to tables that hold that text would be refused, and so
-would a late `maybe`, as happened with [times and dates](inferred-times-lost-their-zone.md). A declared `TIME` still refuses `9:5:3`. An `INT` refuses 1.5 on purpose.
+**Still open.** `t` and `f`, or `yes` and `no`, are inferred as text. We tried Booleans, and undid it. `ok = 'true'` found its row, but a column `sex` with 12,000 `F`s before
+its first `M` failed even `count(*)`, which DuckDB answers. `upper(ok)` was refused, and so was a `COPY` to the table that the same script had made.
+A declared `TIME` still refuses `9:5:3`. An `INT` refuses 1.5 on purpose.
 
 **Cost.** `on_malformed=skip` now keeps such lines.
 

@@ -6,9 +6,9 @@
 
 **Fix.** The note names a column with such a part too.
 
-**Still open.** The values are still text. Their type cannot be known without reading all files before the job is planned. We did not try to refuse them:
-the plan would have to mark such columns, which changes its format. And since a malformed line does not depend on the query, a `count(*)` or a `COPY` of sound
-files would fail.
+**Still open.** The values are still text. Their type cannot be known without reading all files before the job is planned. We tried to refuse them, and undid it:
+the plan marked such parts, and a JSON number in one was malformed if the query read its column. `max(fees[1])` then failed instead of giving 9, but so did
+`sum(fees[1]::INT)` and `count(s.fee)`, which are right today. The reader cannot tell a use that goes by the alphabet from one that does not.
 
 **Cost.** More tables get the note.
 

@@ -5,8 +5,9 @@ the false reason that the sampled files lack `a`.
 
 **Cause.** A repeated name in a header gets its position, where DuckDB counts the repeats. Parquet columns are matched by name, so the second has no place.
 
-**Still open.** We did not try DuckDB's numbers. They would silently give another column to each script that is right today, and tables that were made of such
-files would refuse appends. The guide now lists the difference. For Parquet, every match by name would have to know of the new names, which is no small change.
+**Still open.** We tried DuckDB's numbers for CSV, and undid it. The test passed, but under `n,n,n` the name `n_2` silently went from the second column to the third.
+A table that declares `n, n_2, n_3` for that header was refused as out of order, and so was a `COPY` of `SELECT *` to the table that the same script had made.
+The guide lists the difference. Parquet's refusal is no wrong answer, and was left: every match by name would have to know of the new names.
 
 **Cost.** None.
 
