@@ -84,6 +84,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A late heartbeat cost an excluded worker its outputs](a-late-heartbeat-cost-a-worker-its-outputs.md)
 - [A late report of a bad output dropped its sound replacement](a-late-report-dropped-a-sound-output.md)
 - [A late write brought a marker back, and a cancelled job committed](a-late-write-brought-a-marker-back.md), which is still open
+- [A late write let a replaced coordinator commit a job that had failed](a-late-write-let-a-replaced-coordinator-commit.md)
 - [A left join made all its pairs only to drop them](a-left-join-made-pairs-only-to-drop-them.md)
 - [A link out of the allowed prefixes revealed the name of a file beyond it](a-link-revealed-names.md)
 - [A link that changed after its check led out of the allowed prefixes](a-link-that-changed-after-its-check.md)

@@ -3,7 +3,8 @@
 This bug is still open.
 
 **Showed** after two faults. The first write of a job's marker got no answer, and reached the bucket only after the job had been cancelled. Then `--state` was
-restored from before the cancel, and the job committed. The late write alone leaves only an empty file.
+restored from before the cancel, and the job committed. The late write alone leaves only an empty file. With a replaced coordinator in place of
+the restore, it was [another bug](a-late-write-let-a-replaced-coordinator-commit.md), which is mended.
 
 **Cause.** Outside `--state`, the marker's absence is the only record of a cancel. The write is repeated under the same name, and nobody can call back a request that has failed.
 

@@ -15,7 +15,7 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use reweave_protocol::api::unix_ms;
 use reweave_scheduler::{JobId, TICK_MS, WorkerId};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
@@ -111,7 +111,7 @@ impl Active {
             if timeout_at(lease_due, self.has_outbox_work.notified()).await.is_ok() {
                 let _ = timeout(LINGER, self.is_awaited.notified()).await;
             }
-            let Outbox { records, messages, is_outdated, .. } = {
+            let Outbox { records, messages, confirmations, is_outdated, .. } = {
                 let mut state = self.state.lock();
                 if let Some(panic) = state.broken {
                     self.process.panics.lock().push((Instant::now(), panic));
@@ -124,7 +124,7 @@ impl Active {
                 self.set_inherited_jobs_aside(log).await?;
                 anyhow::bail!("--state is older than it has been, so the jobs that it held are set aside");
             }
-            if !records.is_empty() || Instant::now() >= lease_due {
+            if !records.is_empty() || !confirmations.is_empty() || Instant::now() >= lease_due {
                 compaction.adopt_finished(self, log);
                 let (began, batch) = (Instant::now(), record::encode(&records)?);
                 let (bytes, oldest_needed) = (batch.len(), self.ledger.lock().oldest_needed_entry());
@@ -144,6 +144,9 @@ impl Active {
             }
             for (connection, message) in messages {
                 let _ = connection.send(message);
+            }
+            for confirmation in confirmations {
+                let _ = confirmation.send(());
             }
         }
     }
@@ -173,6 +176,19 @@ impl Active {
         !self.term_ended.is_cancelled() && self.last_write.lock().elapsed() < TAKEOVER_AFTER
     }
 
+    /// Returns once a write of the log that began after this call has succeeded, which proves that no successor had claimed the
+    /// log before the call. If the write fails it never returns, and the term ends.
+    pub async fn confirm_term(&self) {
+        let (confirmation, confirmed) = oneshot::channel();
+        self.decide(|state| {
+            state.outbox.confirmations.push(confirmation);
+            state.outbox.is_awaited = true;
+        });
+        if confirmed.await.is_err() {
+            std::future::pending().await
+        }
+    }
+
     /// Lets `decide` use the coordinator's state, and wakes the event loop if it left anything to log or send.
     pub fn decide<T>(&self, decide: impl FnOnce(&mut CoordinatorState) -> T) -> T {
         self.decide_about(None, decide)
@@ -187,8 +203,13 @@ impl Active {
             self.has_outbox_work.notify_one();
             resume_unwind(panic)
         });
-        let Outbox { records, messages, is_outdated, .. } = &state.outbox;
-        if !records.is_empty() || !messages.is_empty() || *is_outdated || state.broken.is_some() {
+        let Outbox { records, messages, confirmations, is_outdated, .. } = &state.outbox;
+        if !records.is_empty()
+            || !messages.is_empty()
+            || !confirmations.is_empty()
+            || *is_outdated
+            || state.broken.is_some()
+        {
             self.has_outbox_work.notify_one();
         }
         if state.outbox.is_awaited {

@@ -172,7 +172,7 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
                     delays.wait_for_table(format!("its table {table} to be repaired: {loss}")).await;
                 }
                 log_cause(active, id, job, failure.insert(format!("{table}: {loss}, so the commit was undone"))).await;
-                match without_panics(pending.try_commit()).await {
+                match without_panics(pending.try_commit(active.confirm_term())).await {
                     Ok(()) if can_be_undone => delays.note_try(),
                     Ok(()) => None,
                     Err(error) => delays.wait_out(error, has_intent, true).await,
@@ -200,7 +200,7 @@ async fn decide_in_table(active: &Active, id: JobId, job: &Job, mut failure: Opt
                 if delays.is_starved(&pending) && failure.is_some() {
                     leave_unknown(active, id, job, "other writers to leave a version of its table free".into());
                 }
-                let tried = without_panics(pending.try_commit()).await;
+                let tried = without_panics(pending.try_commit(active.confirm_term())).await;
                 if pending.has_created_version() {
                     options.crash_if_at(CommitStep::AfterCommit);
                 }
@@ -383,7 +383,7 @@ pub async fn abort_elsewhere(active: &Active, job: &Job, target: &Destination) -
         let mut check = pending.read_table().await?;
         // After an intent the try marker is this coordinator's own, and it knows that its tries have failed.
         if matches!(check, CommitCheck::Open) && !has_intent {
-            pending.try_commit().await?;
+            pending.try_commit(active.confirm_term()).await?;
             check = pending.read_table().await?;
         }
         let undecided = || Err(tables::Error::Transient("another coordinator is committing the job".into()));

@@ -20,6 +20,7 @@ use reweave_scheduler::{
 };
 use reweave_tables::Destination;
 use tokio::sync::mpsc::UnboundedSender;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -37,6 +38,8 @@ pub struct Outbox {
     pub records: Batch,
     /// Each goes to the connection that was current when it was written, or nowhere.
     pub messages: Vec<(UnboundedSender<ToWorker>, ToWorker)>,
+    /// Each is told once the log has been written, which is then done even if there are no records.
+    pub confirmations: Vec<oneshot::Sender<()>>,
     /// Whether anybody is held up by what is here.
     pub is_awaited: bool,
     /// Whether a worker has heard of more of the log than this term inherited. Nothing here may then be acted on.

@@ -527,7 +527,10 @@ impl<'a> PendingCommit<'a> {
 
     /// Tries for the table's next version, a few times if others get there first. Whatever comes of it,
     /// [`PendingCommit::read_table`] must follow, which also finds again any obstacle that was met here.
-    pub async fn try_commit(&mut self) -> Result<()> {
+    ///
+    /// `confirm_term` is awaited before the first try of a job with a [marker]. It must never end if, by the time that it is
+    /// first polled, another coordinator has taken the job over.
+    pub async fn try_commit(&mut self, confirm_term: impl Future<Output = ()>) -> Result<()> {
         let mut log = Log::open(&self.to.location, Access::Write, self.stores).await?;
         if let Some((version, actions)) = self.undo.take() {
             create_if_absent(&*log.store, &log.commit_path(version), lines_of(&actions).into()).await?;
@@ -548,7 +551,7 @@ impl<'a> PendingCommit<'a> {
                 }
             }
             self.has_begun_tries = match self.to.marker {
-                Some(_) => marker.begin_tries().await?,
+                Some(_) => marker.begin_tries(confirm_term).await?,
                 None => marker.put().await.map(|()| true)?,
             };
             if !self.has_begun_tries {

@@ -7,6 +7,9 @@
 //! the job to fail removes the marker, and then looks for the try marker. At least one of them sees what the other did. So
 //! a job that no try was begun for is aborted without a commit, and leaves nothing behind.
 //!
+//! A store that applies a failed write late can bring a removed marker back. So once its try marker is there, a coordinator also
+//! confirms that it has not been replaced. Any successor then comes later, and sees the try marker.
+//!
 //! A job that makes a table first puts a *log marker* in the log's folder, and then looks for tables above and below. Any file in a
 //! log's folder counts as a table there. So of two jobs that would make nested tables, at least one sees the other.
 //!
@@ -164,8 +167,9 @@ impl<'a> Marker<'a> {
     }
 
     /// Whether the job's commit may be tried.
-    pub async fn begin_tries(&self) -> Result<bool> {
+    pub async fn begin_tries(&self, confirm_term: impl Future<Output = ()>) -> Result<bool> {
         self.log.store.put(&self.try_path, "".into()).await.map_err(|error| self.log.explain(error))?;
+        confirm_term.await;
         Ok(self.find().await?.is_some())
     }
 

@@ -11,7 +11,7 @@ fn identity(job: &str) -> JobIdentity {
 async fn decide(mut pending: PendingCommit<'_>) -> Verdict {
     loop {
         match pending.read_table().await.unwrap() {
-            CommitCheck::Open => pending.try_commit().await.unwrap(),
+            CommitCheck::Open => pending.try_commit(async {}).await.unwrap(),
             CommitCheck::Decided(verdict) => return verdict,
             other => panic!("{other:?}"),
         }
@@ -124,7 +124,7 @@ async fn an_abort_bars_a_try_that_was_ready_but_not_a_new_submission() {
     successor.abort();
     assert_eq!(decide(successor).await, Verdict::Aborted);
 
-    late.try_commit().await.unwrap();
+    late.try_commit(async {}).await.unwrap();
     assert_eq!(decide(late).await, Verdict::Aborted);
     assert_eq!(place.contents("t").await, ["0"]);
 
