@@ -22,7 +22,7 @@ import psutil
 import pyarrow as pa
 import pytest
 from faults import FailingCalls, disks
-from harness import ROOT, S3, Cluster, assert_same_rows, job_files, read_delta, run_local, wait_for
+from harness import REWEAVE, ROOT, S3, Cluster, Process, assert_same_rows, job_files, read_delta, run_local, wait_for
 from harness.clients import TOKENS, as_user, flight, guarded_cluster
 from harness.delta import commit, commit_file, copy
 
@@ -928,3 +928,20 @@ def test_a_catalog_that_no_planner_could_check_is_checked_again(tmp_path):
         calls.heal()
         result = cluster.query("SELECT n FROM answer")
         assert result.rows["n"].to_pylist() == [2] and "catalog" not in result.stderr
+
+
+@pytest.mark.parametrize("limit, code", [(24, 2), (48, 2), (74, 0)])
+def test_a_local_run_ends_whatever_its_limit_on_open_files(tmp_path, limit, code):
+    (script := tmp_path / "query.sql").write_text("SELECT 1")
+    command = ["sh", "-c", f'ulimit -n {limit}; exec "$@"', "sh", REWEAVE, "run", script, "--workers", "2"]
+    with Process(command, tmp_path / "run.log") as run:
+        assert run.wait(60) == code and ("open files" in run.output()) == bool(code)
+
+
+def test_the_version_covers_every_crate_that_a_worker_uses():
+    def used_by(crate):
+        manifest = (ROOT / "crates" / crate / "Cargo.toml").read_text().split("[dev-dependencies]")[0]
+        return {crate}.union(*map(used_by, re.findall(r"^reweave-(\w+)", manifest, re.MULTILINE)))
+
+    listed = re.search(r"const CRATES[^=]*=([^;]*);", (ROOT / "crates/protocol/build.rs").read_text())[1]
+    assert used_by("worker") <= set(re.findall(r"\w+", listed))

@@ -587,7 +587,6 @@ def test_no_answer_denies_a_commit_that_another_cluster_made_after_the_cancel(tm
         assert "committed nothing" not in answers_about_monday(cluster, tmp_path / "other")
 
 
-@pytest.mark.xfail(reason="the list drops each record that cannot be read", raises=AssertionError, strict=False)
 def test_the_list_of_jobs_does_not_silently_lack_one_whose_record_cannot_be_read(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster:
         cluster.query("SELECT 1", id="monday")
@@ -597,8 +596,8 @@ def test_the_list_of_jobs_does_not_silently_lack_one_whose_record_cannot_be_read
         cluster.coordinator.process.kill()
         cluster.coordinator.start(FailingCalls(tmp_path, fail="open */jobs*/monday", error=errno.EACCES).env)
         cluster.query("SELECT 1", id="tuesday")
-        answer = cluster.command("jobs", check=False)
-        assert answer.returncode or "monday" in answer.stdout + answer.stderr
+        answer = cluster.command("jobs", "--patience", "2s", check=False)
+        assert "monday" in (answer.stderr if answer.returncode == 75 else answer.stdout)
 
 
 def test_a_clock_that_is_ahead_does_not_expire_ended_jobs(tmp_path):

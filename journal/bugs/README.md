@@ -254,7 +254,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [The file lists of queued jobs could fill a coordinator and all its successors](file-lists-that-added-up.md)
 - [The half-written files of a killed run were never deleted](half-written-files-outlived-a-vacuum.md)
 - [The items of a list lost their order](a-lists-items-lost-their-order.md)
-- [The list of jobs dropped the records that it could not read](the-list-of-jobs-dropped-unreadable-records.md), which is still open
+- [The list of jobs dropped the records that it could not read](the-list-of-jobs-dropped-unreadable-records.md)
 - [The machine's other users could use a cluster, and read its state](other-users-of-the-machine.md)
 - [The name of a new folder was not always synced](folders-whose-names-were-not-synced.md)
 - [The name of a series meant an outer column](a-series-name-meant-an-outer-column.md)
@@ -288,5 +288,7 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [Each result of the Python package kept a descriptor](each-python-result-kept-a-descriptor.md)
 - [After the job log is lost, a failed query may keep its rows](a-lost-log-keeps-a-failed-querys-rows.md)
 - [A sound catalog was called faulty for good](a-sound-catalog-was-called-faulty.md)
+- [A local run with too few descriptors waited for ever](a-local-run-without-descriptors.md)
+- [The version did not change with all the code that workers run](the-version-missed-two-crates.md)
 - [Two slips in its settings opened a cluster](slips-in-settings-opened-a-cluster.md)
 - [With most workers broken, the diagnoses went round in a circle](diagnoses-went-round-in-a-circle.md)

@@ -72,6 +72,19 @@ struct Worker {
     _lifeline: Option<ChildStdin>,
 }
 
+/// The client, the coordinator and its workers' pipes share one limit, and the coordinator would turn its own client away.
+fn check_descriptors(workers: u32) -> Result<()> {
+    // SAFETY: it only reads a setting.
+    let limit = u64::try_from(unsafe { libc::sysconf(libc::_SC_OPEN_MAX) }).unwrap_or(u64::MAX);
+    let needed = 64 + 5 * u64::from(workers);
+    if limit < needed {
+        return Err(usage(format!(
+            "{workers} local workers need {needed} open files, and the limit is {limit}: raise `ulimit -Hn`, or give fewer --workers"
+        )));
+    }
+    Ok(())
+}
+
 impl LocalCluster {
     /// A cluster for one client. Its tokens keep the machine's other users out.
     pub async fn private(options: &Options, storage: StorageOptions) -> Result<(Self, Client)> {
@@ -96,6 +109,7 @@ impl LocalCluster {
         mut coordinator: reweave_coordinator::Options,
     ) -> Result<Self> {
         options.memory.map(reweave_worker::check_memory).transpose().map_err(usage)?;
+        check_descriptors(options.count())?;
         coordinator.state.get_or_insert_with(|| folder.path().join("state").display().to_string());
         coordinator.expected_workers = options.count();
         let mut arguments = coordinator.storage.to_args();

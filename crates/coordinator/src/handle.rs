@@ -440,8 +440,8 @@ impl Coordinator {
         let summaries = futures::future::join_all(live.iter().map(|job| wait_for(job, summary)));
         let mut jobs = active.term_ended.run_until_cancelled(summaries).await.ok_or_else(standby)?;
         // The two kinds are counted apart, or a few minutes of queries would push last night's job off the list.
-        jobs.extend(active.history.newest(LISTED_JOBS, api::is_generated_id).await);
-        jobs.extend(active.history.newest(LISTED_JOBS, |id| !api::is_generated_id(id)).await);
+        jobs.extend(active.history.newest(LISTED_JOBS, api::is_generated_id).await.map_err(unavailable)?);
+        jobs.extend(active.history.newest(LISTED_JOBS, |id| !api::is_generated_id(id)).await.map_err(unavailable)?);
         jobs.sort_by(|a, b| (b.submitted_ms, &b.id).cmp(&(a.submitted_ms, &a.id)));
         jobs.dedup_by(|a, b| a.id == b.id);
         Ok(jobs)

@@ -259,15 +259,19 @@ impl History {
     }
 
     /// The newest `count` of the jobs that `is_wanted` by name, without their stages.
-    pub async fn newest(&self, count: usize, is_wanted: impl Fn(&str) -> bool) -> Vec<JobStatus> {
+    pub async fn newest(&self, count: usize, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<JobStatus>> {
         let names: Vec<String> = {
             let known = self.known.lock();
             let wanted = known.iter().filter(|(name, _)| is_wanted(name));
             wanted.k_largest_by_key(count, |(_, it)| it.archived_ms).map(|(name, _)| name.clone()).collect()
         };
-        let summary = async |name: String| self.summary(&name).await.ok();
+        // Only a job that has expired meanwhile is left out, or a reader would conclude that the others never ran.
+        let summary = async |name: String| match self.summary(&name).await {
+            Err(error) if error.is::<Forgotten>() => None,
+            summary => Some(summary),
+        };
         let summaries: Vec<_> = names.into_iter().map(summary).collect();
-        stream::iter(summaries).buffered(32).filter_map(std::future::ready).collect().await
+        stream::iter(summaries).buffered(32).filter_map(std::future::ready).try_collect().await
     }
 
     pub async fn events(&self, name: &str) -> Result<Vec<Event>> {
