@@ -1,6 +1,7 @@
 """Exit codes 1 and 2 say that a job has committed nothing and never will, and no advice may double an append."""
 
 import contextlib
+import errno
 import http.server
 import os
 import re
@@ -14,6 +15,7 @@ import urllib.request
 
 import adbc_driver_manager as adbc
 import pytest
+from faults import FailingCalls
 from faults.proxy import proxy_before
 from harness import REWEAVE, Cluster, Process, read_delta, reweave, wait_for
 from harness.clients import TOKENS, flight, guarded_cluster
@@ -252,3 +254,55 @@ def test_a_client_whose_folder_was_deleted_does_not_write_in_the_coordinators(tm
             wait_for(lambda: not client.running or cluster.records("jobs"), "a refusal or a job")
             assert not cluster.records("jobs")
             assert client.wait(60) == 2 and "current folder" in client.output()
+
+
+def test_a_long_wait_for_a_hung_address_does_not_hide_one_that_is_back(cluster, tmp_path):
+    """The first address gives no rows until the second has been asked twice. The patience runs out during that second wait."""
+    hung_requests = []
+
+    class Proxy(http.server.BaseHTTPRequestHandler):
+        def do_GET(self):
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
+            if self.server is hung:
+                hung_requests.append(self.path)
+                self.rfile.read()
+            elif "/rows/" not in self.path or len(hung_requests) >= 2:
+                url, headers = f"http://{cluster.address}{self.path}", {"Content-Type": "application/json"}
+                answer = urllib.request.urlopen(urllib.request.Request(url, body, headers)).read()
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(answer)
+
+        do_POST = do_GET
+
+    first, hung = (http.server.ThreadingHTTPServer(("127.0.0.1", 0), Proxy) for _ in range(2))
+    with first, hung:
+        for server in (first, hung):
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+        addresses = f"127.0.0.1:{first.server_port},127.0.0.1:{hung.server_port}"
+        flags = ["--coordinator", addresses, "--patience=15s", "--format=csv"]
+        done = reweave("run", "-", *flags, input="SELECT 7 AS n", check=False)
+        first.shutdown(), hung.shutdown()
+    assert (done.returncode, done.stdout.split()) == (0, ["n", "7"]), done.stderr
+
+
+def test_a_client_that_gets_no_further_thread_prints_its_rows(cluster, tmp_path):
+    (script := tmp_path / "script.sql").write_text("SELECT 7 AS n")
+    calls = FailingCalls(tmp_path, fail="thread run", after="open */script.sql", error=errno.EAGAIN)
+    done = reweave("run", script, "--coordinator", cluster.address, "--format=csv", env=calls.env)
+    assert calls.struck and done.stdout.split() == ["n", "7"]
+
+
+@pytest.mark.xfail(reason="the message that it was interrupted waits for the same pipe", strict=False)
+def test_a_signal_stops_a_client_whose_messages_go_to_the_paused_reader_too(cluster, tmp_path):
+    (script := tmp_path / "script.sql").write_text(MANY_ROWS)
+    command = ["sh", "-c", 'exec "$@" 2>&1', "sh", REWEAVE, "run", script, "--format=csv"]
+    reading, writing = os.pipe()
+    with (
+        open(reading, "rb"),
+        open(writing, "wb"),
+        Process([*command, "--coordinator", cluster.address], tmp_path / "client.log", stdout=writing) as client,
+    ):
+        client.wait_until(lambda: not select.select([], [writing], [], 0)[1], "the pipe to fill")
+        client.signal(signal.SIGTERM)
+        assert client.wait(patience_s=10) == 1

@@ -303,5 +303,13 @@ async fn fetch_and_print(client: &Client, status: &JobStatus, format: Format, mo
 
 /// A write waits for as long as the reader pauses, and must not keep signals from being heard.
 async fn on_printing_thread<T: Send + 'static>(print: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(print).await?.context("cannot print the rows")
+    let print = std::sync::Arc::new(std::sync::Mutex::new(Some(print)));
+    let print_once = move || print.lock().ok().and_then(|mut print| print.take()).context("it was begun twice")?();
+    // Tokio panics if it cannot start a thread, and this one must then do.
+    let print_here = print_once.clone();
+    match std::panic::catch_unwind(move || tokio::task::spawn_blocking(print_once)) {
+        Ok(printing) => printing.await?,
+        Err(_) => print_here(),
+    }
+    .context("cannot print the rows")
 }

@@ -126,7 +126,8 @@ impl Client {
         let path = format!("jobs/{}/rows/{part}?ended_ms={}", job.id, job.ended_ms.unwrap_or_default());
         // The coordinator reads a whole part before it answers, and hanging up stops that. So each try waits about twice
         // as long as the last, or a slow store would never get through.
-        let rows = self.request_waiting(Method::GET, &path, |waited| waited, Bytes::new()).await;
+        let wait_after = |waited| if waited < self.patience { waited } else { Duration::ZERO };
+        let rows = self.request_waiting(Method::GET, &path, wait_after, Bytes::new()).await;
         rows.map_err(|problem| job.explain_missing_rows(problem))
     }
 
@@ -186,7 +187,8 @@ impl Client {
             if is_hopeless && !is_in_doubt {
                 return Err(Problem::new(ProblemKind::BadRequest, format!("cannot talk to {reasons}")));
             }
-            if began.elapsed() >= self.patience {
+            // A coordinator may have come back during a longer wait for another, so the last round has the final wait.
+            if began.elapsed() >= self.patience && wait == wait_after(self.patience) {
                 let advice =
                     if self.has_connected() { "" } else { "; check --coordinator, or start one with `reweave up`" };
                 return Err(Problem::new(
