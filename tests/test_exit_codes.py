@@ -264,7 +264,7 @@ def test_a_long_wait_for_a_hung_address_does_not_hide_one_that_is_back(cluster, 
         def do_GET(self):
             body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
             if self.server is hung:
-                hung_requests.append(self.path)
+                hung_requests.extend(re.findall(r"/rows/0\?", self.path))
                 self.rfile.read()
             elif "/rows/" not in self.path or len(hung_requests) >= 2:
                 url, headers = f"http://{cluster.address}{self.path}", {"Content-Type": "application/json"}
