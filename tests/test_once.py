@@ -560,21 +560,22 @@ def test_no_answer_denies_the_commit_of_an_id_whose_table_may_not_be_read(tmp_pa
         assert "committed nothing" not in f"{answer.stdout} {answer.stderr}"
 
 
-def answers_about_monday(cluster, other_table):
-    answers = [cluster.command(command, "monday") for command in ("cancel", "status")]
-    answers.append(cluster.run(append(other_table), id="monday", code=2))
+def answers_about_monday(cluster, other_table, id="monday"):
+    answers = [cluster.command(command, id) for command in ("cancel", "status")]
+    answers.append(cluster.run(append(other_table), id=id, code=2))
     return " ".join(f"{answer.stdout} {answer.stderr}" for answer in answers)
 
 
-def test_no_answer_denies_the_commit_of_an_id_that_was_cancelled_before_its_table_could_tell(tmp_path):
+@pytest.mark.parametrize("id", ["monday", "ca0f4b47cf8abc1f441a"], ids=["chosen", "made up"])
+def test_no_answer_denies_the_commit_of_an_id_that_was_cancelled_before_its_table_could_tell(tmp_path, id):
     table = tmp_path / "allowed/t"
     with Cluster(tmp_path / "b", workers=1) as cluster:
-        cluster.run(append(table), id="monday")
+        cluster.run(append(table), id=id)
     [file] = table.glob("*.parquet")
     file.symlink_to(file.rename(tmp_path / "outside.parquet"))
     with Cluster(tmp_path / "a", workers=0, coordinator_arguments=["--allow-write", table.parent]) as cluster:
-        cluster.run(append(table), id="monday", code=75)
-        assert "committed nothing" not in answers_about_monday(cluster, table.with_name("other"))
+        cluster.run(append(table), id=id, code=75)
+        assert "committed nothing" not in answers_about_monday(cluster, table.with_name("other"), id)
 
 
 @pytest.mark.xfail(reason="only a run of the same script has the table asked again", raises=AssertionError, strict=True)

@@ -635,3 +635,23 @@ def test_a_long_record_reaches_a_slow_state_without_ending_the_term(tmp_path, s3
         has_stood_down = lambda: "does not answer" in cluster.coordinator.process.output()
         wait_for(lambda: has_stood_down() or status(cluster, job).get("state") == "queued", "the job to be logged")
         assert not has_stood_down()
+
+
+def test_a_long_record_takes_few_entries_on_a_state_with_a_long_latency(tmp_path, s3):
+    """The smallest entry has 256 KiB, and the later ones must be larger."""
+    s3.bucket("state")
+    sizes = []
+
+    def delay(method, path, headers):
+        if method == "PUT" and "/log/" in path:
+            sizes.append(int(headers["Content-Length"]))
+            time.sleep(3.1 * is_slow)
+
+    is_slow = False
+    script = f"SELECT 1 /* {base64.b64encode(random.Random(0).randbytes(700_000)).decode()} */"
+    with proxy_before(s3, delay) as env, Cluster(tmp_path, 0, state="s3://state/s", env=env) as cluster:
+        is_slow, before = True, len(sizes)
+        wait_for(lambda: len(sizes) > before + 1, "a slow renewal of the lease")
+        cluster.submit(script)
+        wait_for(lambda: sum(sizes) > 900_000, "most of the job to be logged")
+        assert max(sizes) > 300_000

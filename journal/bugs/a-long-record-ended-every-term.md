@@ -9,6 +9,9 @@ next term forgot it, and `run` submitted it again.
 **Fix.** A batch's first entry has 256 KiB. Each later one is sized to take 3 s at the speed of the last, up to twice that one's size, and up to 4 MiB. The same job now ends after
 47 s, in one term. Small entries throughout would have made a large batch slow on every store with some latency.
 
+**What failed.** That first took latency for a lack of bandwidth, as the tester of the fix found. Where each write took 1.6 s the entries never grew, and nobody was
+answered for a minute. Now only the time beyond that of a small entry counts (`test_a_long_record_takes_few_entries_on_a_state_with_a_long_latency`).
+
 **Cost.** A large batch takes about four more entries. The format is the same.
 
 **What is left.** The log is one sequence, so other jobs wait while a long record is written. Below about 45 kB/s, or 90 beside a standby, even the smallest entry is too slow.

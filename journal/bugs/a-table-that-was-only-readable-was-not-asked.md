@@ -15,7 +15,7 @@ they say so instead. A field for that would have changed the job log's format. A
 still gave 1, since a log that could not be listed was taken to lack the id. A refusal by the prefixes is no longer taken so.
 
 That left out jobs that were cancelled while their table had not answered, as the tester of the fixes to commits found. Nothing records whether it had, so
-no such denial is now made for any job that has a chosen id and was cancelled before it was prepared.
+no such denial is now made for any job that was cancelled before it was prepared. At first that spared ids that looked made up, but those are sent again too.
 
 **What is left.** Those answers speak of this cluster's run alone if another cluster commits the id afterwards. The history keeps no table to ask
 (`test_no_answer_denies_a_commit_that_another_cluster_made_after_the_cancel`, which is expected to fail).

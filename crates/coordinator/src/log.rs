@@ -84,6 +84,8 @@ pub struct Log {
     next: u64,
     /// When the last write that succeeded began.
     last_write: Instant,
+    /// How long the last entry took that had next to no bytes.
+    latency: Duration,
     /// The entries that are still to be discarded. Those below `epoch` were left by earlier holders.
     stored: BTreeSet<u64>,
 }
@@ -181,6 +183,7 @@ impl Log {
             epoch: number,
             next: number + 1,
             last_write,
+            latency: Duration::ZERO,
             stored,
         }))
     }
@@ -252,6 +255,7 @@ impl Log {
         let mut entry_bytes = ENTRY_BYTES;
         loop {
             let bytes = batch.split_to(batch.len().min(entry_bytes));
+            let is_small = bytes.len() < ENTRY_BYTES / 16;
             let entry = Entry { content: Content::Part { bytes, last: batch.is_empty() }, ..self.header.clone() };
             let began = Instant::now();
             let write = async {
@@ -263,13 +267,18 @@ impl Log {
             let ours = timeout(WRITE_TIMEOUT, write).await.context("the job log's storage does not answer")??;
             ensure!(ours, Fenced);
             self.last_write = began;
+            if is_small {
+                self.latency = began.elapsed();
+            }
             self.stored.insert(self.next);
             self.next += 1;
             if batch.is_empty() {
                 self.discard_old_entries();
                 return Ok(first);
             }
-            let growth = ENTRY_TIME.div_duration_f64(began.elapsed()).min(2.0);
+            // Only the time beyond the latency grows with an entry, and a long latency makes each further entry dear.
+            let allowed = ENTRY_TIME.saturating_sub(self.latency).max(ENTRY_TIME / 3);
+            let growth = allowed.div_duration_f64(began.elapsed().saturating_sub(self.latency)).min(2.0);
             entry_bytes = ((entry_bytes as f64 * growth) as usize).clamp(ENTRY_BYTES, MAX_ENTRY_BYTES);
         }
     }

@@ -191,7 +191,7 @@ impl JobStatus {
 
     /// Whether the job was cancelled so early that its table may not have answered about other runs of its id.
     pub fn was_cancelled_unprepared(&self) -> bool {
-        self.state == JobState::Cancelled && self.script.is_empty() && !is_generated_id(&self.id)
+        self.state == JobState::Cancelled && self.script.is_empty()
     }
 
     /// Fails if waiting for the job would not tell its outcome.
