@@ -688,3 +688,22 @@ The tester of each fix judged its changes. Where a verdict led to a further chan
 - A worker rests for 30 s once its wait for a store is overtaken.
 - More shapes of CSV, and `..` after some links, are refused. More differences from DuckDB are listed (P14).
 - The guarantee on a short `VACUUM` now says "after the last check", where it said "after the job has ended", which was untrue. P108 keeps its wording, and is marked as broken.
+
+## Since 441de95
+
+The tester of each fix judged its changes. No fault test had its limits, timing, workload or seed changed.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_one_odd_line_does_not_condemn_those_that_end_in_a_delimiter` expects **98** rows under skip, not 99 | Yes. It counted a line that lacks a field as a row | Yes. The count is exact, and a new test checks which rows stay |
+| The tests of a table that may not be read, refused values, constraints, empty objects, Parquet without statistics, readmission, the list of jobs, and one case each of CSV lines and of a `FLOAT` are no longer expected to fail | No: they showed open bugs | Stricter. Every old case is kept, and the list of jobs may now fail only with 75 |
+| The undoing of stored steps **removed** two tests | No | No. The one that shows why it was undone is back, with 240 s to plan. The other tested only what was undone |
+
+### Promises that are narrower than at 441de95
+
+- Guarantee 8 excepts a marker that a late write or a backup brings back (P28, P107), and a `--state` that takes under about 100 kB/s (P18). That figure is computed, and not measured.
+- A query also waits for room if an earlier one waits for it. Bound values do not outlast a refusal or a change of coordinator.
+- An integer or a decimal in arithmetic with a `FLOAT` is rounded, as in DuckDB, where the guide had promised doubles. That is a known issue.
+- Words for true, repeated CSV names, `trunc` of a decimal and a half in JSON are listed as differences from DuckDB (P14). Each has an expected failure.
+- Arithmetic in a constraint overflows as in Spark, also where `deltalake` wrote it and takes it.
+- A parameter of the Python package is limited to 128 KiB, as it always was.

@@ -92,6 +92,9 @@ longer to do so.
 | Java clients get unsigned integers in the next wider signed type, and other types for their parameters | Check programs that test for those types, or that bind `day - ?`, or integers of 2^53 or more in `id > ?` |
 | Arithmetic in a CHECK constraint overflows where it does in Spark, as `10 * 1024 * 1024 * 1024` does | Write such a bound out, or cast to `BIGINT` |
 | While no planner process can start, a job waits for a minute and exits with 1, where it exited with 2 at once | Nothing |
+| `reweave jobs` and the web page's list fail while a record of the history cannot be read | Mend or delete the file that the error names |
+| A local cluster is refused unless it may open 64 files and 5 for each worker | Raise `ulimit -Hn`, or give fewer `--workers` |
+| A `REWEAVE_INSECURE` that is neither true nor false is refused, as is a token that is `admin`, or begins with `priority=` or `#` | Mend such settings first |
 | A client holds up to eight parts of a query's rows, of about 4 MiB each, where it held four | Nothing |
 | Rows that overflow only in a part of a constraint that they do not need, as in `a > 1000 OR a * 1000 < 5000`, take up to 5 µs each to check, which can make a `COPY` 20 to 50 times as slow | Cast the column to `BIGINT` in the constraint |
 

@@ -328,6 +328,13 @@ def test_a_constraint_overflows_and_reads_dates_as_in_spark(cluster, tmp_path, c
     cluster.run(copy("SELECT 2147483647 AS a, DATE '2027-01-04' AS day", tmp_path), code=code)
 
 
+@pytest.mark.xfail(reason="the parts of a constraint are not computed in Spark's order", strict=True)
+def test_a_constraint_overflows_in_the_same_unneeded_parts_as_in_spark(cluster, tmp_path):
+    DeltaTable.create(tmp_path, pa.schema({"a": pa.int32(), "n": pa.int32()}))
+    constrain(tmp_path, "n + (a + 1) IS NULL")
+    cluster.run(copy("SELECT 2147483647 AS a, NULL::INT AS n", tmp_path))
+
+
 @pytest.mark.parametrize(
     "condition",
     [

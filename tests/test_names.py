@@ -853,6 +853,7 @@ def test_a_key_in_having_is_found_whatever_its_brackets(cluster, tables):
     an_arrow_before_is_true="""SELECT j ->> 'a' = 'a' IS TRUE FROM (SELECT '{"a": "a"}' AS j)""",
     an_arrow_into_a_struct="SELECT u ->> 'k' FROM t",
     sums_that_differ_in_the_cast_of_a_constant="SELECT sum(1) AS a, sum(1::DOUBLE) AS b FROM t",
+    a_cast_of_an_arrow_that_is_a_key="""SELECT (j -> 'w')::INT FROM (SELECT '{"w": 2}' AS j) GROUP BY j -> 'w'""",
     a_struct_as_text="SELECT CAST(u AS TEXT) FROM t",
     deeply_nested_nots=f"SELECT {'NOT (' * 24}k > 1{')' * 24} AS b FROM t",
     a_series_through_a_star="SELECT range FROM (SELECT * FROM range(2))",

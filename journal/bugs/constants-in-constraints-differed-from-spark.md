@@ -11,7 +11,11 @@ one, or shares a `CASE` with one. Beside text it stays as it is.
 `b = 0 OR a % b = 0` had always done so. Now a batch that fails is halved until the error is that of a row by itself.
 
 **Cost.** A constraint that `deltalake` wrote, such as `size < 10 * 1024 * 1024 * 1024`, now overflows as it would in Spark. Rows that overflow only in a part that
-they do not need are checked a few at a time, which takes up to 5 µs a row: 52 s for 10 million on one slot, against 2.3 s, if every second row is such. The new forms were taken from Spark's documented rules, and not from a run.
+they do not need are checked a few at a time, which takes up to 5 µs a row: 52 s for 10 million on one slot, against 2.3 s, if every second row is such.
+
+**Still open.** The tester of the fix ran 149 constraints in Spark 4.3. It had mended 47. Three still differ, in whether a part that the row does not need
+overflows. One fails only here, which is new (`test_a_constraint_overflows_in_the_same_unneeded_parts_as_in_spark`). Two fail only in Spark, and have no test, since
+that run's results were not kept.
 
 **Tests.** `test_a_constraint_overflows_and_reads_dates_as_in_spark` and the test after it, in `tests/test_delta_output.py`.
 
