@@ -696,7 +696,7 @@ The tester of each fix judged its changes. No fault test had its limits, timing,
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
 | `test_one_odd_line_does_not_condemn_those_that_end_in_a_delimiter` expects **98** rows under skip, not 99 | Yes. It counted a line that lacks a field as a row | Yes. The count is exact, and a new test checks which rows stay |
-| The tests of a table that may not be read, refused values, constraints, empty objects, Parquet without statistics, readmission, the list of jobs, and one case each of CSV lines and of a `FLOAT` are no longer expected to fail | No: they showed open bugs | Stricter. Every old case is kept, and the list of jobs may now fail only with 75 |
+| The tests of a table that may not be read, refused values, constraints, empty objects, Parquet without statistics, readmission, the list of jobs, and one case of CSV lines are no longer expected to fail | No: they showed open bugs | Stricter. Every old case is kept, and the list of jobs may now fail only with 75 |
 | The undoing of stored steps **removed** two tests | No | No. The one that shows why it was undone is back, with 240 s to plan. The other tested only what was undone |
 
 ### Promises that are narrower than at 441de95

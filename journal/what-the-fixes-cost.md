@@ -87,7 +87,7 @@ longer to do so.
 | A worker whose attempt is overtaken while it waits for a store gets no work for 30 s, even if the store was down for all | Nothing |
 | A `COPY` that waits for its table lends its place, so more than `--max-running` jobs may run for a while | Nothing |
 | A query needs up to 24 MiB on the disk of `--state`, beyond the last 128 MiB, however few its rows | Keep that much free for each query that runs, or they take turns |
-| `an_integer * 100.0` is a decimal, a text column united with dates or times is text, and an `EXCEPT` or `INTERSECT` has the types of a `UNION` | Check each `COPY` that writes such columns. Cast such a union before you compute with its dates, and start a recursion with `::DOUBLE`. Cast such a decimal to `DOUBLE` too where it has become a column and meets a `FLOAT`, or is the key of a `RANGE` with a finer offset |
+| `an_integer * 100.0` is a decimal, a text column united with dates or times is text, and an `EXCEPT` or `INTERSECT` has the types of a `UNION` | Check each `COPY` that writes such columns. Cast such a union before you compute with its dates, and start a recursion with `::DOUBLE`. Cast such a decimal to `DOUBLE` too where it meets a `FLOAT`, or is the key of a `RANGE` with a finer offset |
 | `trim`, `ltrim` and `rtrim` take off every kind of space, such as the no-break one | Write `trim(x, ' ')` where a key must match those that earlier jobs wrote |
 | Java clients get unsigned integers in the next wider signed type, and other types for their parameters | Check programs that test for those types, or that bind `day - ?`, or integers of 2^53 or more in `id > ?` |
 | Arithmetic in a CHECK constraint overflows where it does in Spark, as `10 * 1024 * 1024 * 1024` does | Write such a bound out, or cast to `BIGINT` |

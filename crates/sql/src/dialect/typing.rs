@@ -97,13 +97,6 @@ impl ExprPlanner for Typing {
             StringConcat if is_number_or_time(&left_type) && is_number_or_time(&right_type) => {
                 left = cast(left, DataType::Utf8)
             }
-            // A FLOAT would round `items * 1000.0` to seven digits, which as a double it would keep.
-            Plus | Minus | Multiply | Modulo if right_type == DataType::Float32 && has_whole_constant(&left) => {
-                right = cast(right, DataType::Float64)
-            }
-            Plus | Minus | Multiply | Modulo if left_type == DataType::Float32 && has_whole_constant(&right) => {
-                left = cast(left, DataType::Float64)
-            }
             Plus | Minus | Multiply | Modulo => {
                 make_exact(&mut left, &left_type, op == Multiply, &right, &right_type);
                 make_exact(&mut right, &right_type, op == Multiply, &left, &left_type);
@@ -257,16 +250,6 @@ pub fn make_exact(value: &mut Expr, value_type: &DataType, is_factor: bool, othe
             }
             other => cast(other, exact),
         };
-    }
-}
-
-/// Whether this arithmetic has a constant such as `1000.0`, of which [`make_exact`] has made a decimal beside an integer.
-fn has_whole_constant(value: &Expr) -> bool {
-    match value {
-        Expr::Literal(ScalarValue::Decimal128(Some(tenths), _, 1), _) => tenths % 10 == 0,
-        Expr::Negative(operand) => has_whole_constant(operand),
-        Expr::BinaryExpr(BinaryExpr { left, right, .. }) => has_whole_constant(left) || has_whole_constant(right),
-        _ => false,
     }
 }
 
