@@ -72,7 +72,7 @@ longer to do so.
 | Values that are bound in Flight SQL serve one run, even a refused one, and do not outlast a change of coordinator | A client other than ADBC or JDBC must bind them for each run, as those do |
 | A `COPY` with a `--job-id` to a table outside all prefixes exits with 75, where it exited with 1 | Limit a scheduler's retries, or watch their errors |
 | A job that was to make a table, and whose folder is deleted, stays `unknown`. One whose marker is gone stays `unknown` if the folder has no time of birth | Nothing. It ends once there is a table, or is forgotten after `--retention` |
-| A cluster's `COPY` writes the job log once more, just before its commit, and does not commit while `--state` cannot be written | Nothing |
+| A cluster's `COPY` writes the job log once more, just before its commit, and again whenever it must read its table anew, and does not commit while `--state` cannot be written | Nothing |
 | The commit that makes a table first puts a hidden file in its `_delta_log`, looks for its marker once more, and lists its folder once more | Nothing |
 | A client whose current folder has been deleted exits with 2, whatever its script | Change to a folder that exists |
 | More forms of CHECK constraint are refused, such as a `FLOAT` times an integer, or a cast of a text column to a date | Rewrite them as [the guide](../docs/tables.md) allows |

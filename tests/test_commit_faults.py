@@ -282,6 +282,50 @@ def test_a_job_that_a_successor_has_failed_is_not_committed_by_a_late_request(tm
     assert not versions or who_is_in(table) == ["other"] * (not is_new)
 
 
+@pytest.mark.parametrize("marker_comes_back", [False, True])
+def test_a_replaced_coordinator_does_not_commit_a_job_that_failed_for_a_passing_feature(
+    tmp_path, s3, marker_comes_back
+):
+    """The successor cannot write an abort under that feature. The old coordinator reaches its table before its `--state`."""
+    table, markers = s3.bucket("out") / "t", []
+    reached, table_is_back, state_is_back, wrote_commit = (threading.Event() for _ in range(4))
+    s3.bucket("state")
+    append_as_another_program(table)
+
+    def cut_off(method, path, _):
+        if method == "PUT" and path.endswith(".tried"):
+            markers.append(table / path.rsplit("/", 1)[1].removesuffix(".tried"))
+        if markers and method == "GET" and path.endswith(f"{1:020}.json"):
+            reached.set()
+        if reached.is_set():
+            (state_is_back if path.startswith("/state") else table_is_back).wait(120)
+        if method == "PUT" and path.endswith(".json"):
+            wrote_commit.set()
+
+    def set_protocol(version, **protocol):
+        action = {"protocol": {"minReaderVersion": 1, **protocol}}
+        (table / f"_delta_log/{version:020}.json").write_text(f"{json.dumps(action)}\n")
+
+    with (
+        proxy_before(s3, cut_off) as env,
+        Cluster(tmp_path, 1, coordinators=2, state="s3://state/cluster", env=s3.env, coordinator_env=env) as cluster,
+    ):
+        job = cluster.submit("COPY (SELECT 'job' AS who WHERE false) TO 's3://out/t' STORED AS DELTA")
+        assert reached.wait(120)
+        set_protocol(1, minWriterVersion=7, writerFeatures=["inCommitTimestamp"])
+        assert "inCommitTimestamp" in job.wait(1).stderr
+        if marker_comes_back:
+            wait_for(lambda: not markers[0].exists(), "the marker to go")
+            markers[0].touch()
+        set_protocol(2, minWriterVersion=2)
+        append_as_another_program(table, "later")
+        table_is_back.set()
+        wrote_commit.wait(2)
+        state_is_back.set()
+        wait_for(lambda: "standing by" in cluster.coordinator.process.output(), "it to find out")
+    assert who_is_in(table) == ["later", "other"]
+
+
 def test_a_replaced_coordinator_does_not_commit_a_failed_job_whose_marker_has_come_back(tmp_path, s3):
     """A store may apply a write long after it has answered it with an error. The job has no file for its successor to delete,
     and the old coordinator reaches its table before its `--state`."""

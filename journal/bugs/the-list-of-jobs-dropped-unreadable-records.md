@@ -6,7 +6,7 @@
 
 **Fix.** Any other error fails the list, with exit 75 and the name of the file.
 
-**Cost.** One record that cannot be read hides the running jobs too, also on the web page, until it is mended or deleted. `status` still shows them.
+**Cost.** One record, or any stray file among them, that cannot be read hides the running jobs too, also on the web page, until it is mended or deleted. `status` still shows them.
 
 **Test.** `test_the_list_of_jobs_does_not_silently_lack_one_whose_record_cannot_be_read` in `tests/test_once.py`.
 

@@ -265,7 +265,7 @@ impl History {
             let wanted = known.iter().filter(|(name, _)| is_wanted(name));
             wanted.k_largest_by_key(count, |(_, it)| it.archived_ms).map(|(name, _)| name.clone()).collect()
         };
-        // Only a job that has expired meanwhile is left out, or a reader would conclude that the others never ran.
+        // Only a job that is forgotten is left out, or a reader would conclude that the others never ran.
         let summary = async |name: String| match self.summary(&name).await {
             Err(error) if error.is::<Forgotten>() => None,
             summary => Some(summary),

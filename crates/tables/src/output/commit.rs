@@ -528,7 +528,7 @@ impl<'a> PendingCommit<'a> {
     /// Tries for the table's next version, a few times if others get there first. Whatever comes of it,
     /// [`PendingCommit::read_table`] must follow, which also finds again any obstacle that was met here.
     ///
-    /// `confirm_term` is awaited before the first try of a job with a [marker]. It must never end if, by the time that it is
+    /// `confirm_term` is awaited before the tries of a job with a [marker]. It must never end if, by the time that it is
     /// first polled, another coordinator has taken the job over.
     pub async fn try_commit(&mut self, confirm_term: impl Future<Output = ()>) -> Result<()> {
         let mut log = Log::open(&self.to.location, Access::Write, self.stores).await?;
@@ -557,6 +557,8 @@ impl<'a> PendingCommit<'a> {
             if !self.has_begun_tries {
                 return Ok(());
             }
+        } else if self.to.marker.is_some() && !self.is_abort {
+            confirm_term.await;
         }
         let is_stale = !self.is_abort && self.files_checked.elapsed() > FILE_CHECK_LASTS;
         if is_stale && missing_file(&log, self.files).await?.is_some() {
@@ -594,7 +596,9 @@ impl<'a> PendingCommit<'a> {
                 }
                 // A VACUUM may have taken the job's files, which a fresh reading checks.
                 let is_vacuum = commit.operation.as_ref().is_some_and(|name| name.starts_with("VACUUM"));
-                if is_vacuum || self.job.is_named_in(&commit) || self.apply(base, commit).is_err() {
+                // A successor may have failed the job without an abort under a protocol that has been replaced since.
+                let has_new_protocol = !self.is_abort && commit.protocol.is_some();
+                if is_vacuum || has_new_protocol || self.job.is_named_in(&commit) || self.apply(base, commit).is_err() {
                     return Ok(false);
                 }
             }
