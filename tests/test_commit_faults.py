@@ -326,6 +326,39 @@ def test_a_replaced_coordinator_does_not_commit_a_job_that_failed_for_a_passing_
     assert who_is_in(table) == ["later", "other"]
 
 
+def test_a_table_that_is_made_anew_while_the_term_is_confirmed_again_stays_readable(tmp_path, s3):
+    """Another writer's protocol makes the job read its table a second time."""
+    table, reached, state_is_back, seen = s3.bucket("out") / "t", threading.Event(), threading.Event(), {}
+    s3.bucket("state")
+    append_as_another_program(table)
+
+    def hold(method, path, _):
+        if path.startswith("/state"):
+            if reached.is_set() and method == "PUT":
+                state_is_back.wait(120)
+            return
+        seen["table"] = time.monotonic()
+        if method == "PUT" and path.endswith(".tried"):
+            seen["tried"] = True
+        if "tried" in seen and path.endswith(f"{1:020}.json") and not reached.is_set():
+            action = {"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}}
+            (table / f"_delta_log/{1:020}.json").write_text(f"{json.dumps(action)}\n")
+            reached.set()
+
+    with (
+        proxy_before(s3, hold) as env,
+        Cluster(tmp_path, 1, state="s3://state/s", env=s3.env, coordinator_env=env) as cluster,
+    ):
+        job = cluster.submit("COPY (SELECT 'job' AS who WHERE false) TO 's3://out/t' STORED AS DELTA")
+        assert reached.wait(120)
+        wait_for(lambda: time.monotonic() > seen["table"] + 1, "the second reading to end")
+        shutil.rmtree(table)
+        append_as_another_program(table, "anew")
+        state_is_back.set()
+        code = job.wait(None).code
+    assert (code, who_is_in(table)) in [(0, []), (1, ["anew"])]
+
+
 def test_a_replaced_coordinator_does_not_commit_a_failed_job_whose_marker_has_come_back(tmp_path, s3):
     """A store may apply a write long after it has answered it with an error. The job has no file for its successor to delete,
     and the old coordinator reaches its table before its `--state`."""

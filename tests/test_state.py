@@ -10,6 +10,7 @@ import shutil
 import subprocess
 import threading
 import time
+import urllib.request
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -640,11 +641,11 @@ def test_a_long_record_reaches_a_slow_state_without_ending_the_term(tmp_path, s3
 def test_a_long_record_takes_few_entries_on_a_state_with_a_long_latency(tmp_path, s3):
     """The smallest entry has 256 KiB, and the later ones must be larger."""
     s3.bucket("state")
-    sizes = []
+    sizes = {}
 
     def delay(method, path, headers):
         if method == "PUT" and "/log/" in path:
-            sizes.append(int(headers["Content-Length"]))
+            sizes[path] = int(headers["Content-Length"])
             time.sleep(3.1 * is_slow)
 
     is_slow = False
@@ -653,5 +654,29 @@ def test_a_long_record_takes_few_entries_on_a_state_with_a_long_latency(tmp_path
         is_slow, before = True, len(sizes)
         wait_for(lambda: len(sizes) > before + 1, "a slow renewal of the lease")
         cluster.submit(script)
-        wait_for(lambda: sum(sizes) > 900_000, "most of the job to be logged")
-        assert max(sizes) > 300_000
+        wait_for(lambda: sum(list(sizes.values())) > 700_000, "most of the job to be logged")
+        assert max(list(sizes.values())) > 300_000
+
+
+def test_a_coordinator_keeps_its_lease_while_it_writes_a_long_record(tmp_path, s3):
+    """Its first two entries take 3.5 s each, and a lease lasts for 6 s."""
+    s3.bucket("state")
+    is_logging, is_asked, parts = threading.Event(), threading.Event(), set()
+
+    def delay(method, path, headers):
+        if method == "PUT" and "/log/" in path and int(headers["Content-Length"]) > 100_000:
+            parts.add(path)
+            if len(parts) == 3:
+                is_logging.set()
+                is_asked.wait(10)
+            elif len(parts) < 3:
+                time.sleep(3.5)
+
+    script = f"SELECT 1 /* {base64.b64encode(random.Random(0).randbytes(700_000)).decode()} */"
+    with proxy_before(s3, delay) as env, Cluster(tmp_path, 0, state="s3://state/s", env=env) as cluster:
+        cluster.submit(script)
+        assert is_logging.wait(120)
+        try:
+            assert urllib.request.urlopen(f"http://{cluster.address}/api/workers", timeout=5).status == 200
+        finally:
+            is_asked.set()

@@ -11,6 +11,8 @@ next term forgot it, and `run` submitted it again.
 
 **What failed.** That first took latency for a lack of bandwidth, as the tester of the fix found. Where each write took 1.6 s the entries never grew, and nobody was
 answered for a minute. Now only the time beyond that of a small entry counts (`test_a_long_record_takes_few_entries_on_a_state_with_a_long_latency`).
+That still left clients without an answer where the whole record took a minute, since the lease was renewed only after it. Now each entry renews it
+(`test_a_coordinator_keeps_its_lease_while_it_writes_a_long_record`).
 
 **Cost.** A large batch takes about four more entries. The format is the same.
 

@@ -128,9 +128,9 @@ impl Active {
                 compaction.adopt_finished(self, log);
                 let (began, batch) = (Instant::now(), record::encode(&records)?);
                 let (bytes, oldest_needed) = (batch.len(), self.ledger.lock().oldest_needed_entry());
-                let entry = log.append(batch, oldest_needed).await?;
+                let renew_lease = || *self.last_write.lock() = Instant::now();
+                let entry = log.append_with_progress(batch, oldest_needed, renew_lease).await?;
                 self.process.counters.lock().count(&records, bytes, began.elapsed());
-                *self.last_write.lock() = Instant::now();
                 self.newest_entry.store(entry, Ordering::Relaxed);
 
                 let mut ledger = self.ledger.lock();

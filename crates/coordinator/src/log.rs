@@ -245,7 +245,17 @@ impl Log {
     ///
     /// `oldest_needed` is where the records of the oldest unfinished job start, if there is one. After an error the
     /// batch may or may not be in the log, and the caller must stop acting as the coordinator.
-    pub async fn append(&mut self, mut batch: Bytes, oldest_needed: Option<u64>) -> Result<u64> {
+    pub async fn append(&mut self, batch: Bytes, oldest_needed: Option<u64>) -> Result<u64> {
+        self.append_with_progress(batch, oldest_needed, || {}).await
+    }
+
+    /// Calls `on_entry` after each of the batch's entries, since any of them keeps the standbys waiting.
+    pub async fn append_with_progress(
+        &mut self,
+        mut batch: Bytes,
+        oldest_needed: Option<u64>,
+        on_entry: impl Fn(),
+    ) -> Result<u64> {
         let first = self.next;
         let floor = oldest_needed.unwrap_or(first);
         ensure!(floor <= first, "a live job starts after the end of the log");
@@ -267,6 +277,7 @@ impl Log {
             let ours = timeout(WRITE_TIMEOUT, write).await.context("the job log's storage does not answer")??;
             ensure!(ours, Fenced);
             self.last_write = began;
+            on_entry();
             if is_small {
                 self.latency = began.elapsed();
             }

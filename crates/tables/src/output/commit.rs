@@ -557,8 +557,12 @@ impl<'a> PendingCommit<'a> {
             if !self.has_begun_tries {
                 return Ok(());
             }
-        } else if self.to.marker.is_some() && !self.is_abort {
+        } else if let Some(marker) = self.to.marker(&log).filter(|_| !self.is_abort) {
             confirm_term.await;
+            // That may take seconds, in which the table may have been made anew.
+            if marker.find().await?.is_none() {
+                return Ok(());
+            }
         }
         let is_stale = !self.is_abort && self.files_checked.elapsed() > FILE_CHECK_LASTS;
         if is_stale && missing_file(&log, self.files).await?.is_some() {
