@@ -697,6 +697,8 @@ The tester of each fix judged its changes. No fault test had its limits, timing,
 |---|---|---|
 | `test_one_odd_line_does_not_condemn_those_that_end_in_a_delimiter` expects **98** rows under skip, not 99 | Yes. It counted a line that lacks a field as a row | Yes. The count is exact, and a new test checks which rows stay |
 | The tests of a table that may not be read, refused values, constraints, empty objects, Parquet without statistics, readmission, the list of jobs, and one case of CSV lines are no longer expected to fail | No: they showed open bugs | Stricter. Every old case is kept, and the list of jobs may now fail only with 75 |
+| The test of a `FLOAT` beside a whole constant was **removed** with its fix | No | No. One of its five cases is an expected failure again, as before the fix |
+| The new test of a long latency counts each entry once | Yes. It counted a resent entry twice | Nearly. An entry must have grown by the third, and it still fails without the fix |
 | The undoing of stored steps **removed** two tests | No | No. The one that shows why it was undone is back, with 240 s to plan. The other tested only what was undone |
 
 ### Promises that are narrower than at 441de95

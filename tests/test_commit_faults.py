@@ -359,6 +359,26 @@ def test_a_table_that_is_made_anew_while_the_term_is_confirmed_again_stays_reada
     assert (code, who_is_in(table)) in [(0, []), (1, ["anew"])]
 
 
+@pytest.mark.xfail(reason="a commit's write can be conditional only on its own name", strict=False)
+def test_a_table_that_is_made_anew_during_the_write_of_a_commit_stays_readable(tmp_path, s3):
+    table, once = s3.bucket("out") / "t", threading.Lock()
+    for _ in range(2):
+        append_as_another_program(table)
+
+    def replace(method, path, _):
+        if method == "PUT" and path.endswith(f"{2:020}.json") and once.acquire(blocking=False):
+            shutil.rmtree(table)
+            append_as_another_program(table, "anew")
+
+    with proxy_before(s3, replace) as env, Cluster(tmp_path, 1, env=s3.env, coordinator_env=env) as cluster:
+        job = cluster.submit(append("s3://out/t"))
+        wait_for(
+            lambda: not job.client.running or once.locked() and (table / f"_delta_log/{2:020}.json").exists(),
+            "the write",
+        )
+        assert who_is_in(table) == ["anew"]
+
+
 def test_a_replaced_coordinator_does_not_commit_a_failed_job_whose_marker_has_come_back(tmp_path, s3):
     """A store may apply a write long after it has answered it with an error. The job has no file for its successor to delete,
     and the old coordinator reaches its table before its `--state`."""

@@ -291,5 +291,6 @@ in all has a page of its own. The bugs that are still open are among [the known 
 - [A local run with too few descriptors waited for ever](a-local-run-without-descriptors.md)
 - [The version did not change with all the code that workers run](the-version-missed-two-crates.md)
 - [A table feature that came and went let a failed job commit](a-passing-feature-let-a-failed-job-commit.md)
+- [A table that is made anew during a commit's write gets that commit](a-table-made-anew-during-a-commit.md), which is still open
 - [Two slips in its settings opened a cluster](slips-in-settings-opened-a-cluster.md)
 - [With most workers broken, the diagnoses went round in a circle](diagnoses-went-round-in-a-circle.md)

@@ -1,0 +1,14 @@
+# A table that is made anew during a commit's write gets that commit
+
+**Still open.**
+
+**Showed.** A table of two versions was deleted and made again while the write of version 2 was on its way. The new table then had versions 0 and 2, and could not be read.
+
+**Cause.** The job looks for its marker shortly before it writes. But the write itself can be conditional only on its own name being free, which it is.
+
+**Why no fix prevents it.** No look can be atomic with that write, and a write may be delayed for any time. Deleting the commit afterwards would remove a version that another
+writer may have built on.
+
+**Test.** `test_a_table_that_is_made_anew_during_the_write_of_a_commit_stays_readable`, which is expected to fail.
+
+**Found by** the tester of [the fix for a passing feature](a-passing-feature-let-a-failed-job-commit.md).
