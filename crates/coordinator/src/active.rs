@@ -20,15 +20,17 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::history::History;
-use crate::ledger::{JobProgress, Ledger};
+use crate::jobs::commit;
+use crate::jobs::history::History;
+use crate::jobs::ledger::{JobProgress, Ledger};
+use crate::log::record::{self, Outcome, Record, StoredBatch};
+use crate::log::replay;
+use crate::log::snapshot::Snapshot;
 use crate::log::{LEASE_INTERVAL, Log, TAKEOVER_AFTER};
 use crate::options::CommitStep;
 use crate::process::{Process, STATE_FOLDERS};
-use crate::record::{self, Outcome, Record, StoredBatch};
-use crate::snapshot::Snapshot;
 use crate::state::{BrokenInvariant, CoordinatorState, Outbox, first_job_of};
-use crate::{commit, probe, replay};
+use crate::workers::probe;
 
 const LINGER: Duration = Duration::from_millis(20);
 

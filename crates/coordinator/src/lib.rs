@@ -10,7 +10,7 @@
 //! ```
 //!
 //! A process is a standby until it gets the [`log`]. All that it does from then on belongs to one [`active::Active`],
-//! which is thrown away if the log is lost. Each job has a [`driver`], which takes it from wherever the ledger says it
+//! which is thrown away if the log is lost. Each job has a [`jobs::driver`], which takes it from wherever the ledger says it
 //! is to its end, so resuming a job is the same as running it. Its SQL is [planned](planning) in a child process.
 //!
 //! A job is described three times, once for each reader. The log's `record`s are for a successor, and their format is
@@ -23,46 +23,31 @@
 //! |---|---|
 //! | In a planner process, or in a job's driver | That job fails |
 //! | In the ledger | That job is set aside, and the others are resumed from the log |
-//! | In the state or the scheduler | All jobs are resumed from the log. If one job keeps causing it, [`replay`] fails that |
+//! | In the state or the scheduler | All jobs are resumed from the log. If one job keeps causing it, [`log::replay`] fails that |
 //!
-//! Each file uses only those after it: `server`, `routes`, `handle`, `driver`, `time_left`, `commit`, `link`, `active`,
-//! `replay`, `process`, `catalog`, `planning`, `state`, `history`, `ledger`, `log`, `snapshot`, `mirror`, `record`, and the rest.
+//! | Module | Holds |
+//! |---|---|
+//! | `api` | The port, its routes, and the calls behind them |
+//! | `jobs` | One job's driver, commit, ledger, events and history |
+//! | `workers` | Each worker's control connection, and the probe of its kernel |
+//! | `state`, `active`, `process` | The decisions, one term as the active coordinator, and what outlives a term |
+//! | `planning` | The planner processes, and the catalog that they read |
+//! | `log` | The job log: its lease, records, copies, snapshots and replay |
+//! | `rations` | The limits on memory, disk, descriptors and planners |
 
 mod active;
-mod catalog;
-mod commit;
-mod descriptors;
-mod driver;
-mod event;
-mod file_lists;
-mod handle;
-mod history;
-mod holder;
-mod intake;
-mod ledger;
-mod link;
+mod api;
+mod jobs;
 mod log;
-mod lookups;
-mod metrics;
-mod mirror;
 mod options;
 mod planning;
-mod probe;
 mod process;
-mod record;
-mod refusals;
-mod replay;
-mod room;
-mod routes;
-mod server;
-mod snapshot;
+mod rations;
 mod state;
-mod submission;
-mod time_left;
-mod turns;
+mod workers;
 
-pub use event::{Event, EventKind, PlannedRead, PlannedTask};
-pub use handle::Coordinator;
+pub use api::handle::Coordinator;
+pub use api::server::start;
+pub use jobs::event::{Event, EventKind, PlannedRead, PlannedTask};
 pub use options::{DEFAULT_ADDRESS, Options, PlannerOptions};
 pub use planning::{explain_alone, serve_as_planner};
-pub use server::start;

@@ -20,20 +20,20 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use url::Url;
 
-use crate::catalog::CatalogFile;
-use crate::file_lists::FileLists;
-use crate::history::Folder;
-use crate::intake::Intake;
+use crate::api::metrics::Counters;
+use crate::jobs::history::Folder;
+use crate::jobs::lookups::Lookups;
+use crate::jobs::refusals::Refusals;
 use crate::log::TAKEOVER_AFTER;
-use crate::lookups::Lookups;
-use crate::metrics::Counters;
-use crate::mirror::Mirrored;
+use crate::log::mirror::Mirrored;
 use crate::options::{Options, PlannerOptions};
+use crate::planning::catalog::CatalogFile;
 use crate::planning::{Planners, guard_logs};
-use crate::refusals::Refusals;
-use crate::room::Room;
+use crate::rations::file_lists::FileLists;
+use crate::rations::intake::Intake;
+use crate::rations::room::Room;
+use crate::rations::turns::Turns;
 use crate::state::BrokenInvariant;
-use crate::turns::Turns;
 
 /// A worker that has no coordinator calls each of them far more often than this.
 const BETWEEN_CALLS: Duration = Duration::from_secs(2);

@@ -1,4 +1,4 @@
-//! Made-up events in, what the page is told out. `tests/test_web.py` has the browser, and the real size.
+//! Made-up events in, what the page is told out. `tests/clients/test_web.py` has the browser, and the real size.
 
 use serde_json::json;
 

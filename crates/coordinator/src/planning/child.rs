@@ -24,9 +24,9 @@ use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
 use super::messages::{PreparedScript, Question, Reply, Request, ResultKind};
+use crate::jobs::submission::{failed, read_options};
+use crate::log::record::PlannedStage;
 use crate::options::{PlannerOptions, PlanningLimits};
-use crate::record::PlannedStage;
-use crate::submission::{failed, read_options};
 
 /// Planning recurses as deeply as the query nests. Only the pages that it touches cost memory.
 const STACK_BYTES: usize = 128 << 20;

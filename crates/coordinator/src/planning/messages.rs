@@ -8,7 +8,7 @@ use reweave_protocol::api::{Problem, Submission};
 use reweave_tables::{Decoding, Destination, JobIdentity};
 use serde::{Deserialize, Serialize};
 
-use crate::record::PlannedStage;
+use crate::log::record::PlannedStage;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {

@@ -14,6 +14,7 @@
 //!
 //! Invariant: the coordinator's own process never parses a user's SQL, and never decodes a plan.
 
+pub(crate) mod catalog;
 mod checkpoints;
 mod child;
 mod messages;

@@ -22,9 +22,9 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::messages::{Question, Reply, Request};
-use crate::ledger::Job;
+use crate::jobs::ledger::Job;
+use crate::jobs::submission::{failed, settings};
 use crate::options::PlannerOptions;
-use crate::submission::{failed, settings};
 
 /// What a process may hold in all, as a multiple of `--planning-memory`. Listing millions of files takes this much.
 const MAX_MEMORY_FACTOR: u64 = 16;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::mpsc::unbounded_channel;
 
 use super::*;
-use crate::event::PlannedTask;
+use crate::jobs::event::PlannedTask;
 
 const TERM: Term = Term { log: 7, epoch: 0 };
 

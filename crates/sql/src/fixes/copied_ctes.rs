@@ -122,7 +122,7 @@ pub fn outer_columns(plan: &LogicalPlan) -> Result<HashSet<Column>> {
 
 #[test]
 fn datafusion_has_this_bug() {
-    // Only the stage planner runs equal plans once, so the right answer is checked in `tests/test_pitfalls.py`.
+    // Only the stage planner runs equal plans once, so the right answer is checked in `tests/sql/test_pitfalls.py`.
     let query = "WITH w AS (SELECT random() AS r) SELECT a.r = b.r FROM w a, w b";
     assert_eq!(crate::tests::stock_rows(query), Ok(vec!["false".into()]), "DataFusion may have mended this bug");
 }

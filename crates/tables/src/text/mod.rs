@@ -8,6 +8,7 @@ mod columnwise;
 mod csv;
 mod decompress;
 mod inference;
+mod inferred_type;
 mod json;
 mod lines;
 mod pattern;
@@ -25,7 +26,8 @@ use futures::{FutureExt, StreamExt, stream};
 use memchr::{memchr, memchr_iter};
 use reweave_storage::show_location;
 
-pub(crate) use inference::{InferredType, infer, notices_of_times};
+pub(crate) use inference::infer;
+pub(crate) use inferred_type::{InferredType, notices_of_times};
 
 use crate::fetch::{ReadAhead, Source};
 use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, Sections};

@@ -12,8 +12,8 @@ use reweave_protocol::api::ProblemKind;
 use reweave_sql::Catalog;
 use tokio::sync::Mutex;
 
+use crate::jobs::submission::failed;
 use crate::planning::{Asker, Planners, Question};
-use crate::submission::failed;
 
 /// How often the file is read while no query comes, so that whoever broke it is told at once.
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);

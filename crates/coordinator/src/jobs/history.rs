@@ -31,8 +31,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use twox_hash::XxHash3_64;
 
-use crate::event::{self, Event};
-use crate::ledger::Job;
+use crate::jobs::event::{self, Event};
+use crate::jobs::ledger::Job;
 
 /// How many clients can fetch their rows side by side, without a list of parts being read again for each part.
 const RECENT_RESULTS: usize = 8;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use reweave_protocol::api::{JobState, WorkerStatus};
 use reweave_scheduler::{Reason, Record::*};
 
-use crate::record::{Batch, Outcome, Record};
+use crate::log::record::{Batch, Outcome, Record};
 
 /// Totals since the process started.
 #[derive(Default)]

@@ -13,8 +13,8 @@ use reweave_scheduler::JobId;
 use serde::{Deserialize, Serialize};
 use tokio::task::spawn_blocking;
 
-use crate::mirror::Mirrored;
-use crate::record::{self, Batch, Record, StoredBatch};
+use crate::log::mirror::Mirrored;
+use crate::log::record::{self, Batch, Record, StoredBatch};
 
 /// How much of the log is filtered into one part.
 const PART_BYTES: usize = 4 << 20;

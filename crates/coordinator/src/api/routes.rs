@@ -20,11 +20,13 @@ use reweave_scheduler::JobId;
 use serde::Deserialize;
 use tokio_util::sync::CancellationToken;
 
-use crate::descriptors::{Clients, Descriptors};
-use crate::handle::{Coordinator, unavailable};
-use crate::record::Outcome;
-use crate::submission::failed;
-use crate::{event, link, metrics};
+use crate::api::handle::{Coordinator, unavailable};
+use crate::api::metrics;
+use crate::jobs::event;
+use crate::jobs::submission::failed;
+use crate::log::record::Outcome;
+use crate::rations::descriptors::{Clients, Descriptors};
+use crate::workers::link;
 
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
 const LARGEST_SCRIPT: usize = 16 << 20;

@@ -22,9 +22,9 @@ use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
-use crate::ledger::{DAMAGED, Job, JobProgress, wait_for};
+use crate::jobs::ledger::{DAMAGED, Job, JobProgress, wait_for};
+use crate::log::record::{Outcome, Record};
 use crate::options::CommitStep;
-use crate::record::{Outcome, Record};
 
 /// How long an aborted attempt is given to stop writing. Files that it writes later are left to a VACUUM.
 const ORPHAN_WAIT: Duration = Duration::from_secs(10);

@@ -19,13 +19,15 @@ use tokio::sync::{Mutex, OwnedSemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
-use crate::ledger::{self, Job, wait_for};
+use crate::jobs::commit;
+use crate::jobs::ledger::{self, Job, wait_for};
+use crate::jobs::lookups;
+use crate::jobs::submission::{failed, read_options};
+use crate::jobs::time_left;
+use crate::log::record::{Outcome, PlannedStage, Record, Script};
 use crate::planning::{Asker, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind};
-use crate::record::{Outcome, PlannedStage, Record, Script};
-use crate::room::Promise;
+use crate::rations::room::Promise;
 use crate::state::{CoordinatorState, LastStage};
-use crate::submission::{failed, read_options};
-use crate::{commit, lookups, time_left};
 
 /// How long a job that was submitted with `needs_waiter` may run while no client waits for it.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);

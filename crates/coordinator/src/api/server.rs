@@ -16,11 +16,11 @@ use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
 
-use crate::descriptors::{Clients, Descriptors};
-use crate::handle::Coordinator;
+use crate::api::handle::Coordinator;
+use crate::api::routes::{self, Peer};
 use crate::options::Options;
 use crate::process::Process;
-use crate::routes::{self, Peer};
+use crate::rations::descriptors::{Clients, Descriptors};
 
 const KEEPALIVE: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);

@@ -10,8 +10,8 @@ use reweave_protocol::api::{Problem, ProblemKind, Submission};
 use reweave_tables::{JobIdentity, Verdict};
 use tokio::time::{Instant, timeout};
 
+use crate::jobs::submission::failed;
 use crate::planning::Question;
-use crate::submission::failed;
 
 /// An answer that came between two requests is kept for the second, but not until it may be stale.
 const ANSWER_LASTS: Duration = Duration::from_secs(5);

@@ -11,7 +11,7 @@ use reweave_scheduler::{self as scheduler, Dependency, JobId, StageId, StageShap
 use reweave_tables::{Destination, JobIdentity};
 use serde::{Deserialize, Serialize};
 
-use crate::event::{PlannedRead, PlannedTask};
+use crate::jobs::event::{PlannedRead, PlannedTask};
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {

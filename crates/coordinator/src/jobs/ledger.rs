@@ -20,8 +20,8 @@ use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, Sta
 use reweave_tables::Destination;
 use tokio::sync::watch;
 
-use crate::event::{Event, EventKind};
-use crate::record::{JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in};
+use crate::jobs::event::{Event, EventKind};
+use crate::log::record::{JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in};
 
 pub const DAMAGED: &str = "some of its records in the job log were damaged or missing; run it again with a new id";
 

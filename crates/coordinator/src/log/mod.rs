@@ -6,8 +6,14 @@
 //! [`Snapshot`] has them. Entries below the floor are deleted, except claims: a holder may sleep for any length of
 //! time, and must still hit its fence.
 //!
-//! Every entry is [stored twice](crate::mirror). One that has no intact copy left is a *gap*, which does not stop the
+//! Every entry is [stored twice](crate::log::mirror). One that has no intact copy left is a *gap*, which does not stop the
 //! entries after it from being read.
+
+pub(crate) mod holder;
+pub(crate) mod mirror;
+pub(crate) mod record;
+pub(crate) mod replay;
+pub(crate) mod snapshot;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -22,10 +28,10 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use twox_hash::XxHash3_64;
 
-use crate::holder::Holder;
-use crate::mirror::Mirrored;
-use crate::record::StoredBatch;
-use crate::snapshot::Snapshot;
+use crate::log::holder::Holder;
+use crate::log::mirror::Mirrored;
+use crate::log::record::StoredBatch;
+use crate::log::snapshot::Snapshot;
 
 /// An idle holder writes an empty entry this often.
 pub const LEASE_INTERVAL: Duration = Duration::from_millis(1500);

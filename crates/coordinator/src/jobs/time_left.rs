@@ -12,8 +12,8 @@ use reweave_scheduler::JobId;
 use tokio::time::{Instant, sleep};
 
 use crate::active::Active;
-use crate::ledger::{Job, JobProgress, update_without_waking};
-use crate::record::Record;
+use crate::jobs::ledger::{Job, JobProgress, update_without_waking};
+use crate::log::record::Record;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// The rate is measured over this part of the job's time so far.

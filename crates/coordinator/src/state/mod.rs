@@ -24,10 +24,10 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::ledger::Ledger;
+use crate::jobs::ledger::Ledger;
+use crate::jobs::submission;
+use crate::log::record::{Batch, JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in};
 use crate::options::Options;
-use crate::record::{Batch, JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in};
-use crate::submission;
 
 /// How long jobs wait for the rest of the expected workers, once the first has joined.
 const WAIT_FOR_WORKERS_MS: Millis = 10_000;

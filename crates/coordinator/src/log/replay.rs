@@ -14,9 +14,9 @@ use reweave_protocol::api::JobState;
 use reweave_protocol::control::Term;
 use reweave_scheduler::{self as scheduler, JobId};
 
-use crate::ledger::{Job, Ledger};
+use crate::jobs::ledger::{Job, Ledger};
+use crate::log::record::{self, Outcome, Record, StoredBatch};
 use crate::process::Process;
-use crate::record::{self, Outcome, Record, StoredBatch};
 use crate::state::CoordinatorState;
 
 /// A second panic of the scheduler within this time is taken for a repeat of the first.

@@ -23,16 +23,17 @@ use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
-use crate::event::{Event, EventKind};
-use crate::history::{DamagedRows, Forgotten, History};
-use crate::holder::Holder;
-use crate::ledger::{Job, JobProgress, Waiters, wait_for};
+use crate::jobs::driver;
+use crate::jobs::event::{Event, EventKind};
+use crate::jobs::history::{DamagedRows, Forgotten, History};
+use crate::jobs::ledger::{Job, JobProgress, Waiters, wait_for};
+use crate::jobs::lookups;
+use crate::jobs::submission::{read_options, script_hash};
+use crate::log::holder::Holder;
+use crate::log::record::JobRequest;
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
 use crate::planning::{Asker, Question};
 use crate::process::Process;
-use crate::record::JobRequest;
-use crate::submission::{read_options, script_hash};
-use crate::{driver, lookups};
 
 /// How many ended jobs a listing shows of those that were given an id, and how many of the others.
 const LISTED_JOBS: usize = 200;

@@ -1,0 +1,11 @@
+//! One job, from its submission through its stages and its commit to the history.
+
+pub(crate) mod commit;
+pub(crate) mod driver;
+pub(crate) mod event;
+pub(crate) mod history;
+pub(crate) mod ledger;
+pub(crate) mod lookups;
+pub(crate) mod refusals;
+pub(crate) mod submission;
+pub(crate) mod time_left;

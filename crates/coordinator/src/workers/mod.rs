@@ -1,0 +1,4 @@
+//! The coordinator's connections to its workers.
+
+pub(crate) mod link;
+pub(crate) mod probe;
