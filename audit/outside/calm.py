@@ -646,7 +646,7 @@ def p81_p82_flight():
 
 def p83_p85_python():
     """The wheel is packed around the program under test, and installed where no other program is on the path."""
-    sys.path.append(str(ROOT / "tests"))
+    sys.path += [str(ROOT / "tests"), str(ROOT / "tests/project")]
     from test_wheel import install
 
     install(Path.cwd() / "home")

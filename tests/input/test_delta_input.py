@@ -18,7 +18,7 @@ from faults import FailingCalls
 from harness import assert_same_rows, connect, read_delta, run_local
 from harness.delta import actions, commit, set_property
 
-SPARK = Path(__file__).parent / "spark"
+SPARK = Path(__file__).parents[1] / "spark"
 FAILED, BAD_SCRIPT = 1, 2
 
 

@@ -17,6 +17,7 @@ import pytest
 from faults import FailingCalls
 from faults.proxy import proxy_before
 from harness import REWEAVE, Cluster, Job, Process, free_address, reweave, run_local, wait_for
+from harness.backups import copy_state, restart_on_the_copy
 from harness.commits import append, append_as_another_program, crash_at, overwrite, status, wait_for_state, who_is_in
 
 lost_copies = pytest.mark.parametrize("folders", [["log"], ["log", "log-copy"]], ids=["one-copy", "both-copies"])
@@ -35,32 +36,6 @@ def newest_entry(cluster):
 def lose(cluster, entry, folders):
     for folder in folders:
         (cluster.state / folder / entry).unlink(missing_ok=True)
-
-
-def copy_state(cluster):
-    """Keeps what a snapshot of the coordinator's disk would hold now."""
-    cluster.coordinator.process.pause()
-    saved = cluster.folder / "saved-state"
-
-    def copy():
-        # A call that was under way when the process stopped may still remove a file.
-        shutil.rmtree(saved, ignore_errors=True)
-        try:
-            return shutil.copytree(cluster.state, saved)
-        except shutil.Error:
-            return None
-
-    wait_for(copy, "a copy of the state")
-    cluster.coordinator.process.resume()
-
-
-def restart_on_the_copy(cluster):
-    """Without a copy, the state comes back empty."""
-    cluster.coordinator.process.kill()
-    shutil.rmtree(cluster.state)
-    if (cluster.folder / "saved-state").exists():
-        (cluster.folder / "saved-state").rename(cluster.state)
-    cluster.coordinator.start()
 
 
 # Without a job log that remembers

@@ -20,7 +20,7 @@ from faults.proxy import proxy_before
 from faults.sickness import SickFiles
 from harness import REWEAVE, Cluster, Process, free_address, reweave, wait_for
 from harness.commits import append, append_as_another_program, status, wait_for_state, who_is_in
-from test_once import copy_state, restart_on_the_copy
+from harness.backups import copy_state, restart_on_the_copy
 
 # A cancel of a job that was resumed
 

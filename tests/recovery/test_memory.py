@@ -6,7 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from faults import Trial, catalog
 from harness import Cluster, assert_same_rows, connect, wait_for
-from test_sharing import HUGE
+from harness.huge import HUGE
 
 # A slot of 32 MiB holds a task's rows, but not the lists that are made of them.
 SMALL = "64MiB"

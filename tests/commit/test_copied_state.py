@@ -9,7 +9,7 @@ import pytest
 from faults.proxy import proxy_before
 from harness import Cluster, wait_for
 from harness.commits import append, append_as_another_program, status, wait_for_state, who_is_in
-from test_once import copy_state, restart_on_the_copy
+from harness.backups import copy_state, restart_on_the_copy
 
 
 @contextlib.contextmanager

@@ -13,7 +13,7 @@ from deltalake import DeltaTable, write_deltalake
 from faults import FailingCalls, make_older
 from harness import Cluster, run_local
 from harness.delta import actions, commit, commit_file, copy, set_property
-from test_forged_files import INT64, column, group, parquet
+from harness.parquet import INT64, column, group, parquet
 
 FAILED, BAD_SCRIPT = 1, 2
 DAY_S = 86400
