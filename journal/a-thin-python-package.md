@@ -18,7 +18,7 @@ fails, Python has died, and the program cancels its job.
 
 **The test does not compile.** `maturin build` asks for the same features as `cargo build --workspace`, so it reuses
 every dependency. But it moves `target/release/reweave` while it works, under the other tests. So
-[the test](../tests/test_wheel.py) gives maturin a `cargo` that answers the one build command with a copy of the program
+[the test](../tests/project/test_wheel.py) gives maturin a `cargo` that answers the one build command with a copy of the program
 already built. Packaging, installing and all that follows are real.
 
 **Measured** at 14c3bf1, on a busy machine of 32 cores. After `cargo build --release --workspace`, `maturin build

@@ -1,6 +1,6 @@
 # A web page for 400,000 tasks
 
-**Problem.** The page must stay quick at 1,000 workers and 400,000 tasks. `tests/test_web.py` makes up such a job. Its
+**Problem.** The page must stay quick at 1,000 workers and 400,000 tasks. `tests/clients/test_web.py` makes up such a job. Its
 events are 147 MB of JSON, and took the coordinator 2.7 s of CPU just to send.
 
 **Options.**

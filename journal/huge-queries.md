@@ -1,6 +1,6 @@
 # One huge query
 
-**Problem.** Operators count their memory, so we guessed that a huge query could only fail. `tests/test_sharing.py`
+**Problem.** Operators count their memory, so we guessed that a huge query could only fail. `tests/sharing/test_sharing.py`
 tried 13 on workers of 512 MiB. Eight took a process past 2 GiB, and two more had not ended after 40 s:
 
 | Query | Victim | Cause |
@@ -33,7 +33,7 @@ held, which needs no help from the allocator. The forecast for `replace` assumes
 refuse honest queries on long texts. At first a batch that it ruled out was computed in halves. That went
 when projections learned to try again with fewer rows, which does the same. Nested `coalesce` doubles the plan at each level, and is now weighed so.
 
-**Found alongside**, by `tests/test_security.py`: a table that the query did not use could carry a secret key into the
+**Found alongside**, by `tests/sharing/test_security.py`: a table that the query did not use could carry a secret key into the
 job log, and a coordinator with users but no prefixes would start, though any user could then read the file of tokens.
 Both are now refused, and errors mask what looks like a secret.
 

@@ -24,7 +24,7 @@ A range has a short timeout, is retried alone, and works the same on a folder. T
 changes how the product is compiled. `tools/test-s3` has a lock file of its own.
 
 **That "never a changed value" was not true.** We read files from pyarrow, DuckDB and Polars beside DuckDB, and found
-these silent changes. Each has a test, most in [`test_foreign_files.py`](../tests/test_foreign_files.py).
+these silent changes. Each has a test, most in [`test_foreign_files.py`](../tests/input/test_foreign_files.py).
 
 | Input | Was read as | Now |
 |---|---|---|

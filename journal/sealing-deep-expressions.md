@@ -7,7 +7,7 @@ hundred deep. An operator takes two levels, so fifty columns joined by `||` were
 
 **Choice.** DataFusion calls a hook for each child of a node. [Ours](../crates/operators/src/codec.rs) encodes the child
 by itself, and leaves it in the parent as opaque bytes. No decoder then sees more than one node, and the format of each
-node is still DataFusion's. `tests/test_jobs.py` runs chains of 120 terms.
+node is still DataFusion's. `tests/sql/test_jobs.py` runs chains of 120 terms.
 
 **Cost.** A node's bytes are copied once for each node above it, which the planner's
 [limit on depth](huge-queries.md) keeps small. Turning off the decoder's limit would have been less code, but it is a

@@ -1,7 +1,7 @@
 # Setting jobs aside, and planning again
 
-Nothing here was chosen by timing. Each argument has a test in `tests/test_set_aside.py` or
-`tests/test_differing_reruns.py`.
+Nothing here was chosen by timing. Each argument has a test in `tests/recovery/test_set_aside.py` or
+`tests/recovery/test_differing_reruns.py`.
 
 ## A damaged job log
 

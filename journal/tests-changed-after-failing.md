@@ -464,7 +464,7 @@ Most of [the guarantees](../docs/guarantees.md) became stronger. These did not:
 - **1** admits that damage to a Parquet footer may go unnoticed.
 
 Guarantee 1 also says too much: it dropped its caveat on changed files, but a Delta table's file in a bucket can still be
-[overwritten unnoticed](../README.md#known-issues).
+[overwritten unnoticed](../docs/known-issues.md).
 
 ## Since ea3462e
 
@@ -648,7 +648,7 @@ These are costs of fixes.
 - Java gets unsigned integers in wider types. A bound integer of 2^53 or more is refused in arithmetic, as is a number or a date in `day + ?` and `day - ?`.
 - A series of dates in whole days is listed as a difference from DuckDB. A name that may be an alias or an outer column is refused, as is a lone carriage return in a comment (P14).
 
-These limits were there before, and are now admitted. Most are [known issues](../README.md#known-issues).
+These limits were there before, and are now admitted. Most are [known issues](../docs/known-issues.md).
 
 - **Data.** Two new tables can still be made one inside the other. A commit can be undone after somebody has read it. An ADBC cursor appends its last values again for an empty batch.
 - **Exit 1 although the id has committed.** That can happen on a cluster whose prefixes exclude the table, while a table is half restored, and under a bare mount point without a time of birth (P28, P93).

@@ -10,7 +10,7 @@ history, at 63ed452. These were its findings, all since mended.
 | 4e2085f | Three reruns were stopped on healthy workers, and started again 230 ms later | In one job of 382, after a worker was cut from both coordinators. [The fix](recovery-policies.md) |
 | 0ab7b69 | A standby that had once been active took 4 to 7 s to take over | In the logs of real machines. The judge had no rule for it, and now has. [The fix](job-log-and-takeover.md) |
 | 0ab7b69 | Shares were off by more than a slot in 3 of 15 cases | Of two equal users, one held 9 slots and the other 7 for 19 s. [The fix](sharing-slots.md) |
-| a61ef7f | Some errors were missing, or gave no remedy | Somebody new to Reweave typed 170 commands, most of them mistakes. [`test_messages.py`](../tests/test_messages.py) has them |
+| a61ef7f | Some errors were missing, or gave no remedy | Somebody new to Reweave typed 170 commands, most of them mistakes. [`test_messages.py`](../tests/clients/test_messages.py) has them |
 | e3973e1 | A priority given to a job that was still `preparing` died with the coordinator | In the smaller promises |
 | 172652a | No coordinator was active 7 s after an outage of the store had ended | On real machines. [Two causes](job-log-and-takeover.md) |
 

@@ -14,6 +14,6 @@ its newer commit and got the marker back. The cancelled job committed by itself,
 
 [The guide](../../docs/deploying.md#backups) now says to leave markers out of a backup. The job then fails on the older `--state`, as it should.
 
-**Test.** `test_a_backup_that_is_unpacked_over_its_table_does_not_let_a_cancelled_job_commit` in `tests/test_copied_state.py`, which is expected to fail.
+**Test.** `test_a_backup_that_is_unpacked_over_its_table_does_not_let_a_cancelled_job_commit` in `tests/commit/test_copied_state.py`, which is expected to fail.
 
 **Found by** the tester who acted as an operator.

@@ -14,7 +14,7 @@ that had gone read-only was unmounted for repair, and the cancel was called fina
 last, a resumed job whose marker is gone stays `unknown` until there is a table.
 
 **Tests.** `test_a_bare_mount_point_does_not_fail_a_resumed_job_that_has_made_its_table` and
-`test_a_successor_confirms_an_end_whose_marker_its_predecessor_removed_from_a_new_tables_folder` in `tests/test_once.py`, and
-`test_a_bare_mount_point_with_the_inode_of_the_volumes_root_does_not_make_a_cancel_final` and the tests after it in `tests/test_state.py`.
+`test_a_successor_confirms_an_end_whose_marker_its_predecessor_removed_from_a_new_tables_folder` in `tests/commit/test_once.py`, and
+`test_a_bare_mount_point_with_the_inode_of_the_volumes_root_does_not_make_a_cancel_final` and the tests after it in `tests/commit/test_state.py`.
 
 **Found by** the tester of the fixes to commits, and the read-only volume by the tester who acted as an operator.

@@ -15,7 +15,7 @@ Five witnesses were tried first. In the simulator, a few disks that broke togeth
 **Cost.** When the other workers are all busy with long tasks, a retry waits up to 30 s for them, and longer after each failure. So
 a job that must fail takes longer to do so on a busy cluster. On a large one it takes 16 errors of a store, where it took 8.
 
-**Tests.** In `tests/test_bad_workers.py`, the sections on jobs that must fail and on one broken worker. Also `scenarios/bad-workers.txt`
+**Tests.** In `tests/recovery/test_bad_workers.py`, the sections on jobs that must fail and on one broken worker. Also `scenarios/bad-workers.txt`
 and the simulator's seeds with broken workers.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

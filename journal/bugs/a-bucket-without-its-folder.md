@@ -11,6 +11,6 @@ error says so. `generate --shard` writes a file without rows for a table of whic
 **Cost.** A table that has fewer files than buckets needs those markers.
 
 **Tests.** `test_a_bucket_without_the_file_or_the_folder_is_named` and `test_a_shard_of_the_generator_has_a_file_of_each_table` in
-`tests/test_listings.py`.
+`tests/input/test_listings.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

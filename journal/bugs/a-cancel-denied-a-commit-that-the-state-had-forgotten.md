@@ -28,6 +28,6 @@ It was undone, since the first comes with everyday use, and it does not make suc
 or its commit has yet to arrive. A new id must run, so that one runs again, and takes a version that the copy is about to fill. Nothing says when a copy is complete, so no design
 can prevent that. The guarantees rest on storage that has what it has confirmed.
 
-**Tests.** The three tests of cancels in `tests/test_state.py`.
+**Tests.** The three tests of cancels in `tests/commit/test_state.py`.
 
 **Found by** the tester who acted as an operator, and the tester of the fixes to workers, as to what is left.

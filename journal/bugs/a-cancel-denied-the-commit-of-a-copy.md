@@ -15,7 +15,7 @@ a job with two ends twice.
 **What is left.** The original sees no sign if the copy makes its whole commit while the request that removes the marker is under way. To read the table for every job would close that. But
 then no cancel would be final before its table's log had been read, which may wait for minutes behind other large logs, so that was not done. And a cancel on either cluster fails the job on both, since it is one job.
 
-**Tests.** In `tests/test_copied_state.py`, `test_a_cancel_does_not_deny_the_commit_that_the_other_cluster_has_made` and `test_a_cancel_bars_the_commit_that_the_other_cluster_is_writing`.
+**Tests.** In `tests/commit/test_copied_state.py`, `test_a_cancel_does_not_deny_the_commit_that_the_other_cluster_has_made` and `test_a_cancel_bars_the_commit_that_the_other_cluster_is_writing`.
 `test_a_cancel_does_not_deny_a_commit_that_a_copy_makes_while_the_marker_is_being_removed` is expected to fail.
 
 **Found by** the tester who acted as an operator.

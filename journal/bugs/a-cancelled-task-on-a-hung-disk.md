@@ -11,6 +11,6 @@ others, so nobody waits for that slot.
 
 **Cost.** The cluster lacks that worker while its disk hangs, as it would without the cancel.
 
-**Tests.** Those of hung disks in `tests/test_bad_workers.py`.
+**Tests.** Those of hung disks in `tests/recovery/test_bad_workers.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

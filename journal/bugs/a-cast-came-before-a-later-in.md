@@ -12,6 +12,6 @@ new rule, and would compute them for each pair. That is a known issue.
 
 **Cost.** Such a condition is evaluated twice for the rows that pass, since a lenient copy still goes to the scan.
 
-**Tests.** The cases `before_a_subquery` and the two after it, in `tests/test_excluded_rows.py`.
+**Tests.** The cases `before_a_subquery` and the two after it, in `tests/sql/test_excluded_rows.py`.
 
 **Found by** the tester of SQL.

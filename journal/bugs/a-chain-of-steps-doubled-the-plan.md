@@ -9,7 +9,7 @@ eight with `NOT IN`.
 two reasons. A stored step is computed whole, so chains of ten or eleven that had an answer failed on rows that they exclude. And forty doublings
 of a `UNION ALL`, which had been refused, set out to make 2^40 rows, so that `test_a_huge_query_harms_only_itself` did not end.
 
-**Tests.** `test_a_long_chain_of_steps_that_each_read_the_last_twice_is_quick_to_plan` and the one after it, in `tests/test_planning.py`, are
+**Tests.** `test_a_long_chain_of_steps_that_each_read_the_last_twice_is_quick_to_plan` and the one after it, in `tests/sharing/test_planning.py`, are
 expected to fail.
 
 **Found by** a developer, trying plans that double.

@@ -17,7 +17,7 @@ they still fail the job, with an error that names permissions and links as a pos
 **Cost.** Planning reads up to 64 MiB of each table in a folder, and a task reads all of a file whose version differs. A pinned file
 has a new field, and versions have another format.
 
-**Tests.** In `tests/test_listings.py`, `test_an_input_may_get_other_permissions_links_and_inodes`,
+**Tests.** In `tests/input/test_listings.py`, `test_an_input_may_get_other_permissions_links_and_inodes`,
 `test_permissions_may_change_while_a_file_is_pinned_and_read` and
 `test_other_permissions_do_not_hide_a_rewrite`. `test_a_large_input_may_get_other_permissions` is expected to fail.
 

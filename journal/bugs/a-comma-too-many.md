@@ -22,6 +22,6 @@ A file that mixes both kinds of line is refused where one of the rarer kind has 
 first rows do, or if its only row does and its header does not. So in a file of a few rows, one cut line can still outvote the sound ones.
 
 **Tests.** `test_a_comma_too_many_does_not_move_values_into_an_empty_last_column`, `test_lines_may_all_end_in_a_delimiter`,
-`test_one_odd_line_does_not_condemn_those_that_end_in_a_delimiter` and `test_a_delimiter_that_ends_a_line_does_not_pass_for_a_missing_field`, in `tests/test_exact_reading.py`.
+`test_one_odd_line_does_not_condemn_those_that_end_in_a_delimiter` and `test_a_delimiter_that_ends_a_line_does_not_pass_for_a_missing_field`, in `tests/input/test_exact_reading.py`.
 
 **Found by** the tester who worked as an analyst.

@@ -12,6 +12,6 @@ Making a decimal of `items * 1.0` too was tried, and undone: a recursion that st
 **Cost.** `items * 100.0` and `items + 0.0` are now decimals, as in DuckDB, and so is a column that a `COPY` writes from one. A quotient of them is still
 a double. A constant that has become a column is still a double, which the guide now says.
 
-**Tests.** `test_a_constant_keeps_an_amount_exact_however_it_is_written` in `tests/test_implied_casts.py`.
+**Tests.** `test_a_constant_keeps_an_amount_exact_however_it_is_written` in `tests/sql/test_implied_casts.py`.
 
 **Found by** the tester of SQL, comparing an analyst's queries with DuckDB.

@@ -13,6 +13,6 @@ fenced by that write. If every worker has restarted too they have no evidence, a
 **Cost.** One more message and one more field in the workers' protocol. The inherited jobs fail unless their tables have their commits.
 
 **Tests.** `test_an_older_state_does_not_run_a_job_that_was_cancelled_since` and
-`test_a_coordinator_on_a_state_from_before_its_predecessor_gets_its_workers` in `tests/test_once.py`.
+`test_a_coordinator_on_a_state_from_before_its_predecessor_gets_its_workers` in `tests/commit/test_once.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

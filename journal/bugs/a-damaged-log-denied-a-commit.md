@@ -12,7 +12,7 @@ table was not mounted.
 **Cost.** With `--job-id`, even a new id gives 75 on a table whose log has lost a version, and the job runs once that is mended. The id of a failed job
 gives 75 once its table is deleted. Submissions have the new field `nonce`, and a status has `had_table`.
 
-**Tests.** In `tests/test_once.py`, from `test_an_id_that_only_a_checkpoint_names_is_not_called_failed_while_the_log_cannot_be_read` to
+**Tests.** In `tests/commit/test_once.py`, from `test_an_id_that_only_a_checkpoint_names_is_not_called_failed_while_the_log_cannot_be_read` to
 `test_a_failure_is_not_repeated_on_the_strength_of_a_look_that_began_before_the_commit`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

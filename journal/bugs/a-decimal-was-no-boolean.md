@@ -10,6 +10,6 @@
 
 **Open.** A decimal is still refused as the test of a `CASE`, where no cast is written (`test_rarer_mixes_of_types_are_answered`).
 
-**Tests.** Those with `BOOLEAN` in `test_queries`, in `tests/test_dialect.py`.
+**Tests.** Those with `BOOLEAN` in `test_queries`, in `tests/sql/test_dialect.py`.
 
 **Found by** the tester of an analyst's work, comparing releases.

@@ -8,6 +8,6 @@
 
 **Cost.** That also refuses a script without relative paths. To tell those apart the job would have to be submitted, and its refusal would then stay with its id.
 
-**Tests.** `test_a_client_whose_folder_was_deleted_does_not_write_in_the_coordinators` in `tests/test_exit_codes.py`.
+**Tests.** `test_a_client_whose_folder_was_deleted_does_not_write_in_the_coordinators` in `tests/commit/test_exit_codes.py`.
 
 **Found by** the tester of the clients.

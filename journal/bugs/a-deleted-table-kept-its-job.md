@@ -11,6 +11,6 @@ everything, and exit 0 would be false for one and exit 1 for the other.
 **Cost.** The time starts again with each new coordinator. If the table comes back later still, the id finds its commit there or runs anew.
 No table gets the id twice in either case. A retry while the mount is still absent takes the path for that of a new table, as any first run would.
 
-**Tests.** `test_a_job_whose_table_is_deleted_for_good_is_forgotten_as_an_ended_one_is` in `tests/test_commit_faults.py`.
+**Tests.** `test_a_job_whose_table_is_deleted_for_good_is_forgotten_as_an_ended_one_is` in `tests/commit/test_commit_faults.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

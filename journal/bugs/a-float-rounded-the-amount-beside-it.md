@@ -12,6 +12,6 @@
 - Doubles only beside a whole constant such as `1000.0` made the type depend on a parameter's value, as the tester of that fix found. A nightly append
   worked with 2.5 and failed with 2.0, and `ceil(n * 10.0 * f)` was no longer DuckDB's.
 
-**Test.** `test_an_amount_keeps_its_cents_beside_a_float` in `tests/test_implied_casts.py` is expected to fail.
+**Test.** `test_an_amount_keeps_its_cents_beside_a_float` in `tests/sql/test_implied_casts.py` is expected to fail.
 
 **Found by** the tester of an analyst's work, comparing releases.

@@ -19,6 +19,6 @@ its own `delta.logRetentionDuration`, a job that has caught up now checks that t
 otherwise reads the table afresh. That costs two or three requests
 (`test_an_overwrite_is_not_misled_by_late_commits_under_names_that_were_cleaned`).
 
-**Tests.** The first section of `tests/test_commit_faults.py`.
+**Tests.** The first section of `tests/commit/test_commit_faults.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -17,6 +17,6 @@ that is costly is stored instead. A join stays whole if a side is grouped by its
 **Open.** An OR of tests on two joins stays above the second, and the first makes its pairs. That is a known issue.
 
 **Tests.** `test_no_outer_join_for_its_unmatched_rows_pairs_the_rows_of_a_hot_key`, `test_an_outer_join_for_its_nulls_gives_each_row_once`
-and the one after it, in `tests/test_join_plans.py`.
+and the one after it, in `tests/sql/test_join_plans.py`.
 
 **Found by** a developer, trying hot keys in everyday joins.

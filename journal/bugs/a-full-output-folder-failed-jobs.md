@@ -8,6 +8,6 @@
 
 **Cost.** A job whose output can never fit fails after a minute or more, and not at once.
 
-**Tests.** `test_a_copy_waits_for_room_in_its_output_folder` in `tests/test_containment.py`.
+**Tests.** `test_a_copy_waits_for_room_in_its_output_folder` in `tests/sharing/test_containment.py`.
 
 **Found by** the outside check.

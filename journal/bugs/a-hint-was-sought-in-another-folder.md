@@ -9,6 +9,6 @@
 
 **Cost.** None.
 
-**Tests.** `test_a_table_whose_name_needs_escapes_keeps_to_its_own_folder` in `tests/test_delta_output.py`, and `tests/test_clouds.py`.
+**Tests.** `test_a_table_whose_name_needs_escapes_keeps_to_its_own_folder` in `tests/output/test_delta_output.py`, and `tests/stores/test_clouds.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -17,7 +17,7 @@ from CPU time stays, for a process that is frozen. No threshold was changed.
 
 **Cost.** Two small messages between a task's process and its worker for each write of 256 KiB, and for each read of a spill.
 
-**Tests.** The hung disks in `tests/test_bad_workers.py`, and the one named above, which then passed 60 times of 60 on a
+**Tests.** The hung disks in `tests/recovery/test_bad_workers.py`, and the one named above, which then passed 60 times of 60 on a
 machine whose load was up to three times its cores.
 
 **Found by** CI. The outside review of 63ed452 gave the cause.

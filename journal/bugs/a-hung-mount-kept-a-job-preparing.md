@@ -16,9 +16,9 @@ after a minute would end jobs that now outlast the hang.
 
 Only the location as written is watched. So no reason is given if the mount is below that (`test_a_job_says_that_a_mount_below_its_input_hangs`, which is expected to fail), or
 if a `..` leads out of it. Nor is one given if a mount begins to hang after its input was listed, or if a path has to be compared with a prefix that is on such a mount, which is a
-[known issue](../../README.md#known-issues). Each job goes on when the mount does.
+[known issue](../../docs/known-issues.md). Each job goes on when the mount does.
 
 **Tests.** `test_a_mount_that_hangs_while_a_table_is_asked_about_an_id_counts_as_an_outage`, `test_a_copy_without_an_id_says_that_its_mount_hangs` and
-`test_a_job_says_that_the_mount_of_its_input_hangs` in `tests/test_bad_workers.py`.
+`test_a_job_says_that_the_mount_of_its_input_hangs` in `tests/recovery/test_bad_workers.py`.
 
 **Found by** the tester who acted as an operator.

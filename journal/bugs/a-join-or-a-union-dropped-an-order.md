@@ -12,6 +12,6 @@ order gets them as before, and the rows are sorted by them again under a `LIMIT`
 **Cost.** Such a query has one more sort. A `COPY` has not, since a table's rows have no order. The order is still lost in a
 `DISTINCT` and a `GROUP BY`, where DuckDB too keeps it only on one thread.
 
-**Tests.** `test_a_subquerys_order_holds_through_a_join_a_union_all_or_an_unnest` in `tests/test_names.py`.
+**Tests.** `test_a_subquerys_order_holds_through_a_join_a_union_all_or_an_unnest` in `tests/sql/test_names.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -12,6 +12,6 @@ found. It now counts as an outage of the storage, which is waited out for a minu
 
 **Cost.** If no planner can ever start, as when a relative prefix's folder has been deleted, each job takes that minute to fail.
 
-**Tests.** `test_a_job_waits_while_its_planner_cannot_start_threads` and `test_a_job_waits_while_its_planner_gets_no_thread_to_list_its_files` in `tests/test_containment.py`.
+**Tests.** `test_a_job_waits_while_its_planner_cannot_start_threads` and `test_a_job_waits_while_its_planner_gets_no_thread_to_list_its_files` in `tests/sharing/test_containment.py`.
 
 **Found by** the tester who acted as an operator.

@@ -14,6 +14,6 @@ the restore, it was [another bug](a-late-write-let-a-replaced-coordinator-commit
 - A new name for each try needs a write of the job log for each, and misses the tries that the S3 client repeats by itself, unseen.
 - A file that stays in the marker's place would be sound, together with such a conditional write. But every job that fails or is cancelled would leave one in its table for ever.
 
-**Test.** `test_a_late_write_of_its_marker_does_not_let_a_cancelled_job_commit` in `tests/test_once.py`, which is expected to fail.
+**Test.** `test_a_late_write_of_its_marker_does_not_let_a_cancelled_job_commit` in `tests/commit/test_once.py`, which is expected to fail.
 
 **Found by** the tester of the core.

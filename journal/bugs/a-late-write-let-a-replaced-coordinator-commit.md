@@ -14,6 +14,6 @@ A restored `--state` has no fence, so [that case](a-late-write-brought-a-marker-
 
 **Cost.** One more write of the job log for each `COPY` of a cluster, which has not been timed. A job whose `--state` stops just after its intent now commits only once that is back.
 
-**Test.** `test_a_replaced_coordinator_does_not_commit_a_failed_job_whose_marker_has_come_back` in `tests/test_commit_faults.py`.
+**Test.** `test_a_replaced_coordinator_does_not_commit_a_failed_job_whose_marker_has_come_back` in `tests/commit/test_commit_faults.py`.
 
 **Found by** the tester who followed up others' leads.

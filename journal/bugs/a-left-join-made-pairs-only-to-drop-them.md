@@ -11,6 +11,6 @@ finds the rows without a match, and a left join makes only the pairs with that N
 subquery. Those, and a `FULL JOIN`, [came later](a-full-join-made-pairs-only-to-drop-them.md).
 
 **Tests.** `test_a_left_join_for_its_unmatched_rows_does_not_pair_the_rows_of_a_hot_key` and
-`test_a_left_join_for_its_nulls_keeps_the_pairs_that_have_them` in `tests/test_join_plans.py`.
+`test_a_left_join_for_its_nulls_keeps_the_pairs_that_have_them` in `tests/sql/test_join_plans.py`.
 
 **Found by** a developer, trying hot keys in everyday joins.

@@ -29,6 +29,6 @@ among rows that tie in all keys differs from DuckDB's. In SQL a table has no ord
 DuckDB too takes a partition's rows in another window's order, for some orders of the calls.
 Subscripts with different orders are still refused in a `ROLLUP`.
 
-**Tests.** In `tests/test_names.py`: `test_the_items_of_a_list_are_numbered_in_their_order_however_many_they_are` and the six after it.
+**Tests.** In `tests/sql/test_names.py`: `test_the_items_of_a_list_are_numbered_in_their_order_however_many_they_are` and the six after it.
 
 **Found by** developers, comparing with DuckDB, and what they missed by the tester of the SQL fixes.

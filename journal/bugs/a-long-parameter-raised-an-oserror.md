@@ -11,6 +11,6 @@ Every error now keeps the id of its call. The tester of the fixes to commits fou
 
 **Cost.** None. Such a parameter is still refused.
 
-**Tests.** `test_a_parameter_that_no_command_can_hold_raises_our_error` and the test after it, in `tests/test_wheel.py`.
+**Tests.** `test_a_parameter_that_no_command_can_hold_raises_our_error` and the test after it, in `tests/project/test_wheel.py`.
 
 **Found by** the tester of the clients.

@@ -18,6 +18,6 @@ That still left clients without an answer where the whole record took a minute, 
 
 **What is left.** The log is one sequence, so other jobs wait while a long record is written. Below about 45 kB/s, or 90 beside a standby, even the smallest entry is too slow.
 
-**Test.** `test_a_long_record_reaches_a_slow_state_without_ending_the_term` in `tests/test_state.py`.
+**Test.** `test_a_long_record_reaches_a_slow_state_without_ending_the_term` in `tests/commit/test_state.py`.
 
 **Found by** the tester of the core.

@@ -12,7 +12,7 @@ and its client then asks as any repeat of the id does.
 **Cost.** A `COPY` with `--job-id` whose lookup fails is parsed twice, and its log is searched twice. A status has the new field `id_was_in_doubt`. A
 run whose table's log is damaged while it runs may exit with 75, and no longer with 1.
 
-**Tests.** In `tests/test_once.py`, from `test_an_id_that_has_committed_is_not_called_failed_if_its_lookup_takes_too_much_memory` to
+**Tests.** In `tests/commit/test_once.py`, from `test_an_id_that_has_committed_is_not_called_failed_if_its_lookup_takes_too_much_memory` to
 `test_a_run_that_fails_does_not_deny_the_commit_of_another_while_the_log_cannot_be_read`.
 
 **Later** the third way came back in four more. The last look at the table timed out after 5 s, or was denied. A job that failed while it was prepared made no

@@ -8,7 +8,7 @@
 is no cure: a late write of the first coordinator could then bring back the marker of a commit that was confirmed.
 
 The removal was at first tried for ever, which kept a job that was cancelled meanwhile in the job log while its store was down. It is now given up after
-`--retention` (`test_a_job_that_is_cancelled_as_its_marker_is_made_is_forgotten_although_its_store_stays_down` in `tests/test_state.py`).
+`--retention` (`test_a_job_that_is_cancelled_as_its_marker_is_made_is_forgotten_although_its_store_stays_down` in `tests/commit/test_state.py`).
 
 **What is left.** A run without a cluster has no successor, and a replaced coordinator's write may arrive after the removal. Neither file can be told from
 a live job's, and neither does harm. A marker that [a late write brings back](a-late-write-brought-a-marker-back.md) can.
@@ -16,6 +16,6 @@ a live job's, and neither does harm. A marker that [a late write brings back](a-
 **Cost.** One more write of the job log for each `COPY` on a cluster. The log has the new record `Marking`. An earlier build takes an entry with it for damage,
 and sets the live jobs aside.
 
-**Tests.** `test_a_coordinator_that_dies_before_it_has_logged_a_job_leaves_no_marker` in `tests/test_once.py`. The one after it is expected to fail.
+**Tests.** `test_a_coordinator_that_dies_before_it_has_logged_a_job_leaves_no_marker` in `tests/commit/test_once.py`. The one after it is expected to fail.
 
 **Found by** the outside check, and the endless removal by the tester of the fixes to commits.

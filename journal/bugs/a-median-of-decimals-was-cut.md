@@ -9,7 +9,7 @@
 **Cost.** The result's type has one more place, so a median that ends in that 5 no longer fits a Delta column of the old type, and must
 be rounded. A type of 38 digits has one less before its point, and a value that needs it fails the job.
 
-**Tests.** `test_a_median_of_decimals_is_not_cut_to_their_scale` in `tests/test_dialect.py`, and `test_a_column_keeps_its_digits`
-in `tests/test_corners.py`.
+**Tests.** `test_a_median_of_decimals_is_not_cut_to_their_scale` in `tests/sql/test_dialect.py`, and `test_a_column_keeps_its_digits`
+in `tests/sql/test_corners.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -9,6 +9,6 @@
 **Cost.** Such a job conflicts with a commit to any partition that its other filters leave.
 
 **Tests.** `test_a_job_that_has_read_the_partition_of_zero_conflicts_with_a_negative_zero` and
-`test_a_negative_zero_that_a_filter_computes_hides_no_conflict` in `tests/test_tables.py`.
+`test_a_negative_zero_that_a_filter_computes_hides_no_conflict` in `tests/output/test_tables.py`.
 
 **Found by** the tester of the core, and the tester of the fixes to commits, as to computed floats.

@@ -8,6 +8,6 @@
 
 **Cost.** A table is refused if its fields have names that make that type ambiguous.
 
-**Tests.** `test_the_length_of_a_nested_varchar_is_enforced` in `tests/test_delta_output.py`.
+**Tests.** `test_the_length_of_a_nested_varchar_is_enforced` in `tests/output/test_delta_output.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -10,6 +10,6 @@ leave the last sound ones in force.
 
 **Cost.** Three small files are read once a second.
 
-**Tests.** `test_a_certificate_is_changed_by_replacing_its_files` in `tests/test_strangers.py`.
+**Tests.** `test_a_certificate_is_changed_by_replacing_its_files` in `tests/sharing/test_strangers.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -15,6 +15,6 @@ whose two meanings agree. It missed `file://`. Now only a job that is about to u
 tells a user that a path is such a link, even outside the allowed prefixes, but not where it leads.
 
 **Tests.** `test_a_path_that_goes_up_from_a_link_is_refused`, the two after it, and `test_a_url_that_has_lost_a_slash_is_not_taken_for_a_folder` in
-`tests/test_tables.py`.
+`tests/output/test_tables.py`.
 
 **Found by** the tester of clients, on 87c7c20. The tester of that fix found its faults.

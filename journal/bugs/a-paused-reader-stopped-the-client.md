@@ -14,6 +14,6 @@ coordinator, and by then its patience had run out.
 
 **Cost.** The client holds up to eight parts, of about 4 MiB each, where it held four. The first rows wait for the first four parts.
 
-**Tests.** `test_a_signal_stops_a_client_whose_reader_has_paused` and the test after it, in `tests/test_exit_codes.py`.
+**Tests.** `test_a_signal_stops_a_client_whose_reader_has_paused` and the test after it, in `tests/commit/test_exit_codes.py`.
 
 **Found by** the tester of the clients.

@@ -9,6 +9,6 @@ greatest value of its type, so that the whole condition judges all that row's pa
 
 **Cost.** A failing row that only a condition on both sides excludes is tested against every row of the other side.
 
-**Test.** `test_a_range_join_does_not_fail_on_rows_that_its_condition_excludes` in `tests/test_excluded_rows.py`.
+**Test.** `test_a_range_join_does_not_fail_on_rows_that_its_condition_excludes` in `tests/sql/test_excluded_rows.py`.
 
 **Found by** the tester of SQL.

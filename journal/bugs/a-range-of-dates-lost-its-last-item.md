@@ -10,6 +10,6 @@ step back.
 
 **Cost.** None.
 
-**Test.** `test_a_range_of_dates_keeps_its_last_item` in `tests/test_corners.py`.
+**Test.** `test_a_range_of_dates_keeps_its_last_item` in `tests/sql/test_corners.py`.
 
 **Found by** the tester of the fixes to SQL.

@@ -12,6 +12,6 @@ the marker was never overwritten, as it is where it cannot be deleted.
 **What is left.** A server that lacks `DeleteObjects`, and answers 501, still holds a `COPY` in this way. Taking that for final too was tried. But the library
 first repeats each such request by itself, so three tiny jobs took 77 s, and a cancel still gave 75 in one run of two. It was undone.
 
-**Test.** `test_jobs_end_in_a_bucket_that_deletes_nothing` in `tests/test_once.py`, which is expected to fail for 501.
+**Test.** `test_jobs_end_in_a_bucket_that_deletes_nothing` in `tests/commit/test_once.py`, which is expected to fail for 501.
 
 **Found by** the tester of the core.

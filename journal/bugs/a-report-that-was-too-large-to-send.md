@@ -9,6 +9,6 @@ again on the next.
 
 **Cost.** One task cannot write more than some 300,000 files. That is found out only when it has written them.
 
-**Tests.** `test_a_job_ends_even_if_one_task_writes_very_many_files` in `tests/test_commit_faults.py`.
+**Tests.** `test_a_job_ends_even_if_one_task_writes_very_many_files` in `tests/commit/test_commit_faults.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

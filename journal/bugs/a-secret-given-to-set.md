@@ -14,6 +14,6 @@ Thirteen other spellings still showed a key, such as `PRAGMA`, `password = '...'
 **Cost.** Keys are found by the names beside them, and [other names](a-secret-under-another-name.md) needed another cure. A long text that is
 compared with a column such as `password` is hidden in errors too. A name in a bucket cannot end in a query that holds a key.
 
-**Tests.** `test_secrets_appear_nowhere` in `tests/test_security.py`.
+**Tests.** `test_secrets_appear_nowhere` in `tests/sharing/test_security.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -16,6 +16,6 @@ are promised each other's scripts.
 **Cost.** Other users and the operator's log do not learn why a script was refused, nor does its owner after a change of coordinator.
 `reweave explain` gives the reason again. An unused table with a wrong option is refused.
 
-**Tests.** `test_a_secret_under_an_unknown_name_is_shown_only_to_whoever_sent_it` and the one after it in `tests/test_security.py`.
+**Tests.** `test_a_secret_under_an_unknown_name_is_shown_only_to_whoever_sent_it` and the one after it in `tests/sharing/test_security.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `test_a_series_may_be_written_in_capitals` in `tests/test_names.py`.
+**Test.** `test_a_series_may_be_written_in_capitals` in `tests/sql/test_names.py`.
 
 **Found by** a developer, comparing with DuckDB.

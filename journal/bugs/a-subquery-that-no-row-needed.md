@@ -12,7 +12,7 @@ not run, and its value is NULL. That is done only if the subquery may fail, or h
 upgrade. It is not done where a second look might find other rows, which could put the NULL into an answer; nor in a join's condition, nor
 above another such CASE, nor for an AND or an OR, where most queries with a subquery would pay. Those are a known issue.
 
-**Tests.** In `tests/test_excluded_rows.py`: `test_a_subquery_that_no_row_needs_does_not_fail_the_job`, and the cases named
+**Tests.** In `tests/sql/test_excluded_rows.py`: `test_a_subquery_that_no_row_needs_does_not_fail_the_job`, and the cases named
 `uncorrelated_subquery`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -15,6 +15,6 @@ over the whole partition.
 where that shows. Joins and UNIONs [came later](a-join-or-a-union-dropped-an-order.md).
 
 **Tests.** `test_what_depends_on_the_order_of_its_rows_gets_that_of_a_sorted_subquery` and
-`test_everyday_uses_of_names_and_orders_are_answered` in `tests/test_names.py`.
+`test_everyday_uses_of_names_and_orders_are_answered` in `tests/sql/test_names.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

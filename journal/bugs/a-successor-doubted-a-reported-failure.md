@@ -11,6 +11,6 @@ A first fix went by the history, which may have no room for the job, and is writ
 
 **Cost.** One more kind of record, and one more write of the log before the failure or the cancel of a `COPY` is told.
 
-**Tests.** The tests of an end that waits for the table, in `tests/test_state.py`.
+**Tests.** The tests of an end that waits for the table, in `tests/commit/test_state.py`.
 
 **Found by** the tester of the fixes to commits, and a developer, as to the first fix.

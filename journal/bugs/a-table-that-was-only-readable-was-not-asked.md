@@ -22,6 +22,6 @@ no such denial is now made for any job that was cancelled before it was prepared
 
 **Cost.** A mistyped or forbidden destination with a `--job-id` gives 75, which a scheduler tries again until somebody reads the error.
 
-**Tests.** `test_an_id_that_has_committed_is_not_called_failed_by_a_cluster_that_may_not_write_its_table` and the tests after it, in `tests/test_once.py`.
+**Tests.** `test_an_id_that_has_committed_is_not_called_failed_by_a_cluster_that_may_not_write_its_table` and the tests after it, in `tests/commit/test_once.py`.
 
 **Found by** the tester of operations.

@@ -16,7 +16,7 @@ showed input being redone for tasks that were making progress, so that is left t
 **Cost.** Heartbeats list the idle attempts. When a store is slow for everybody, a task may have three attempts where it had two,
 in slots that its job has no other use for. Two stalls of 15 s within a minute now cause reruns.
 
-**Tests.** The hung mounts and the stalls in `tests/test_bad_workers.py`, `scenarios/bad-workers.txt`, and the simulator's
+**Tests.** The hung mounts and the stalls in `tests/recovery/test_bad_workers.py`, `scenarios/bad-workers.txt`, and the simulator's
 `three_thousand_seeds_with_broken_workers_keep_the_promises`, in which up to all workers but one stay broken.
 
 **Two more hangs.** The later attempts took turns, and each lived for 60 s. So if the first hung for good, a task that needed longer

@@ -9,6 +9,6 @@ planner, and the first one ended 5 ms before the second stage was planned.
 
 **Cost.** None.
 
-**Tests.** That one, in `tests/test_runtime_filters.py`.
+**Tests.** That one, in `tests/sql/test_runtime_filters.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

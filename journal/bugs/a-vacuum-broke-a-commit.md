@@ -26,6 +26,6 @@ that some later `VACUUM` may free can be deleted by one that began earlier, whoe
 **Cost.** One more request for each of the job's files. Between the two commits readers meet a missing file.
 A table that the job made stays, empty.
 
-**Tests.** `test_a_vacuum_while_the_commit_is_on_its_way_does_not_break_the_table` and the tests after it in `tests/test_commit_faults.py`.
+**Tests.** `test_a_vacuum_while_the_commit_is_on_its_way_does_not_break_the_table` and the tests after it in `tests/commit/test_commit_faults.py`.
 
 **Found by** the authors of the first guarantees, which admitted it.

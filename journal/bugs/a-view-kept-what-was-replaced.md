@@ -11,7 +11,7 @@ declarations for loops beforehand would not do, since DataFusion also plans a vi
 
 **Cost.** A script that relied on the old function gives another answer.
 
-**Tests.** `test_a_view_never_reads_a_table_that_has_been_replaced` and the two after it in `tests/test_names.py`, and
-`test_macros` in `tests/test_functions.py`.
+**Tests.** `test_a_view_never_reads_a_table_that_has_been_replaced` and the two after it in `tests/sql/test_names.py`, and
+`test_macros` in `tests/sql/test_functions.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

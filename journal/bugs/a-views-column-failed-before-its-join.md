@@ -10,7 +10,7 @@ answer in 2,695 queries. But joins were no longer reordered past a column as pla
 generated queries failed that had passed, for a cause that was not found. That was worse than the clear error, so it was undone. The hang
 probably came from an alias that `Graph::add` does not see through.
 
-**Tests.** `test_a_column_of_a_view_does_not_fail_on_rows_that_a_join_excludes` in `tests/test_excluded_rows.py` is expected to fail.
-`test_joins_are_reordered_past_a_computed_column_of_a_view` in `tests/test_join_plans.py` guards against the hang.
+**Tests.** `test_a_column_of_a_view_does_not_fail_on_rows_that_a_join_excludes` in `tests/sql/test_excluded_rows.py` is expected to fail.
+`test_joins_are_reordered_past_a_computed_column_of_a_view` in `tests/sql/test_join_plans.py` guards against the hang.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded. The tester of the fix found the hang.

@@ -13,6 +13,6 @@ vary, and is used twice, was at first refused, and with it plain queries such as
 **Cost.** Those rows are stored, as are those of a query with a LATERAL. It is still refused if it is sorted, if it depends on a query
 further out, or if its copies have come to differ, as a draw, a subquery of its own or a use of its order makes them.
 
-**Tests.** In `tests/test_computed_once.py`: `test_a_with_query_that_has_a_lateral_draws_once` and the five after it.
+**Tests.** In `tests/sql/test_computed_once.py`: `test_a_with_query_that_has_a_lateral_draws_once` and the five after it.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

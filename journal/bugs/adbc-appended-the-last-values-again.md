@@ -18,6 +18,6 @@ coordinator changes between the binding and the run, or 10,000 other bindings ar
 driver binds 7 anew and runs the statement, which are the very calls that it makes when it is given 7 again. The server must answer both alike, and the second has to append. So no fix is
 possible outside the driver (`test_a_cursor_that_is_given_no_values_does_not_append_the_last_ones_again`, which is expected to fail).
 
-**Tests.** `test_a_batch_of_no_rows_does_not_append_the_last_values_again` and the tests after it, in `tests/test_flight.py`.
+**Tests.** `test_a_batch_of_no_rows_does_not_append_the_last_values_again` and the tests after it, in `tests/clients/test_flight.py`.
 
 **Found by** the tester of the clients. A developer showed that it appends twice.

@@ -8,6 +8,6 @@
 
 **Cost.** One write of the job log for such a failure.
 
-**Tests.** `test_a_job_that_was_aborted_just_before_a_crash_still_says_why` in `tests/test_once.py`.
+**Tests.** `test_a_job_that_was_aborted_just_before_a_crash_still_says_why` in `tests/commit/test_once.py`.
 
 **Found by** the outside check.

@@ -9,6 +9,6 @@ saying no. The job ran again, and failed for want of the table.
 
 **Cost.** A job that is resumed while its table stays away for 90 s fails when that is back. If the table was deleted for good, it gives 75.
 
-**Tests.** `test_an_older_state_does_not_fail_a_job_that_has_committed_to_a_table_which_is_not_mounted` in `tests/test_once.py`.
+**Tests.** `test_an_older_state_does_not_fail_a_job_that_has_committed_to_a_table_which_is_not_mounted` in `tests/commit/test_once.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -10,6 +10,6 @@ DataFusion shows none to a subquery, so it went on to the column.
 
 **Cost.** Such a query must write the column with its table, or choose another alias.
 
-**Tests.** `test_a_name_that_may_be_an_alias_or_an_outer_column_is_refused` in `tests/test_names.py`.
+**Tests.** `test_a_name_that_may_be_an_alias_or_an_outer_column_is_refused` in `tests/sql/test_names.py`.
 
 **Found by** a developer, reading how HAVING is bound.

@@ -11,6 +11,6 @@ there must be a `WITH ... AS`. A word after a dot is a name, and a table's decla
 **Cost.** None. A bare `from` that follows a bracket and comes before a word, as in `(from IS NULL)`, needs quotes, as in other engines.
 
 **Tests.** `test_no_select_is_implied_where_no_query_begins` and `test_a_list_of_columns_may_begin_with_one_named_from` in
-`tests/test_names.py`.
+`tests/sql/test_names.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -18,6 +18,6 @@ since `overwrite_schema` would drop the other days.
 **Cost.** An empty file no longer widens a column that has values. So if the sample has only integers and empty doubles, a fraction outside it fails the job.
 A sampled file whose pages are read has its footer read again, and takes up to one request for each such column and row group. That was not timed.
 
-**Tests.** `test_a_parquet_column_without_values_has_no_say_in_the_type` and the six after it, in `tests/test_exact_reading.py`.
+**Tests.** `test_a_parquet_column_without_values_has_no_say_in_the_type` and the six after it, in `tests/input/test_exact_reading.py`.
 
 **Found by** a tester who worked as an analyst, at 87c7c20.

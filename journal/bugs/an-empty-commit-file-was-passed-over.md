@@ -8,6 +8,6 @@
 
 **Cost.** Other programs may read that table. To accept the loss, have one of them write a checkpoint.
 
-**Tests.** `test_an_empty_commit_file_is_damage_unless_a_checkpoint_stands_for_it` in `tests/test_delta_input.py`.
+**Tests.** `test_an_empty_commit_file_is_damage_unless_a_checkpoint_stands_for_it` in `tests/input/test_delta_input.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -8,6 +8,6 @@
 
 **Cost.** One round more for such a query.
 
-**Test.** `test_a_recursion_that_starts_from_no_rows_runs_one_round` in `tests/test_names.py`.
+**Test.** `test_a_recursion_that_starts_from_no_rows_runs_one_round` in `tests/sql/test_names.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -8,6 +8,6 @@
 
 **Cost.** None. `--json` still has the exact text, escaped.
 
-**Tests.** `test_one_users_error_cannot_command_anothers_terminal` in `tests/test_security.py`.
+**Tests.** `test_one_users_error_cannot_command_anothers_terminal` in `tests/sharing/test_security.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

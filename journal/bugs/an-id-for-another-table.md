@@ -10,6 +10,6 @@ No table gets an id twice, and exit 0 still means that the rows are there.
 
 **Cost.** None.
 
-**Tests.** `test_an_id_that_no_cluster_remembers_is_refused_for_another_table` in `tests/test_once.py` is expected to fail.
+**Tests.** `test_an_id_that_no_cluster_remembers_is_refused_for_another_table` in `tests/commit/test_once.py` is expected to fail.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

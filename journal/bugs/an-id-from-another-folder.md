@@ -15,6 +15,6 @@ That search began anew with each request, so one of over 4 s never ended, and th
 **Cost.** Such a repeat parses its script, and gives 75 if it cannot. Only the table is compared, so other relative inputs still count as the same job.
 
 **Tests.** `test_an_id_is_refused_from_a_folder_in_which_its_script_writes_another_table` and
-`test_a_run_that_finds_its_id_taken_from_another_folder_after_a_takeover_is_refused` in `tests/test_once.py`.
+`test_a_run_that_finds_its_id_taken_from_another_folder_after_a_takeover_is_refused` in `tests/commit/test_once.py`.
 
 **Found by** the tester of operations, and the tester of the clients. The tester of the fixes to commits found the false refusal and the endless search.

@@ -12,6 +12,6 @@ join is made with one side of a cross join alone, one between them no longer pre
 
 **Cost.** Such a range join comes after those joins, even where it would have left them fewer rows.
 
-**Test.** `test_an_inequality_of_a_cross_join_does_not_fail_on_rows_that_a_later_join_excludes` in `tests/test_excluded_rows.py`.
+**Test.** `test_an_inequality_of_a_cross_join_does_not_fail_on_rows_that_a_later_join_excludes` in `tests/sql/test_excluded_rows.py`.
 
 **Found by** a developer, reading the optimizer.

@@ -30,6 +30,6 @@ A marker could also [outlive its job](a-marker-outlived-its-job.md).
 
 **Tests.** `test_a_cancel_is_not_confirmed_while_an_older_state_could_run_the_job` and the four tests after it,
 `test_an_older_state_does_not_run_a_job_that_was_cancelled_since`, `test_an_older_state_does_not_run_a_job_that_has_failed_since`
-and `test_a_worker_shows_that_a_state_is_old_which_was_saved_while_no_coordinator_ran` in `tests/test_once.py`.
+and `test_a_worker_shows_that_a_state_is_old_which_was_saved_while_no_coordinator_ran` in `tests/commit/test_once.py`.
 
 **Found by** the authors of the first guarantees, which admitted it, and the slow removal by a developer, reading the coordinator.

@@ -16,7 +16,7 @@ file is compared with a version that is read afterwards.
 **Cost.** A commit has the new field `reweaveMarker`. A run without a cluster makes and removes a marker around its commit. Each commit takes
 two more requests, and the repeat of an id that no cluster remembers takes one for each file. A commit that was undone or stays broken leaves an empty hidden file.
 
-**Tests.** In `tests/test_commit_faults.py`, from `test_a_commit_whose_files_are_replaced_and_vacuumed_as_they_are_checked_is_a_success`
+**Tests.** In `tests/commit/test_commit_faults.py`, from `test_a_commit_whose_files_are_replaced_and_vacuumed_as_they_are_checked_is_a_success`
 to `test_a_broken_commit_is_no_success_once_its_lost_file_is_struck_from_the_log`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

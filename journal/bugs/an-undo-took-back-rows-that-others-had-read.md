@@ -26,6 +26,6 @@ Nor can any other design keep the rows that were read. It is the `VACUUM` that t
 [there is no fix](a-vacuum-broke-a-commit.md). Hidden copies of the job's files could mend the commit in place of an undo, but only if the deletion
 comes before the job's last check. That was not built: in a bucket it writes all output twice, and no `VACUUM` would free the copies of a killed job.
 
-**Tests.** `test_an_append_is_not_undone_once_a_later_writer_may_have_read_its_rows` and the one after it, in `tests/test_commit_faults.py`.
+**Tests.** `test_an_append_is_not_undone_once_a_later_writer_may_have_read_its_rows` and the one after it, in `tests/commit/test_commit_faults.py`.
 
 **Found by** the tester of the core, reading the commit, and the tester of the fixes to workers, as to earlier releases.

@@ -15,7 +15,7 @@ are still refused wherever a name or a position could miss a field.
 Each `unnest` in a SELECT list has its input planned once more.
 
 **Tests.** `test_the_fields_of_an_unnested_struct_are_columns`, the one after it, and
-`test_a_position_never_counts_an_unnested_struct_as_one_column` in `tests/test_names.py`.
+`test_a_position_never_counts_an_unnested_struct_as_one_column` in `tests/sql/test_names.py`.
 
 **Later.** Writing out the fields dropped `recursive := true`, and copied a subquery for each field, so one that draws gave fields of
 different draws. Neither is written out now. The cases `fields_of_fields` and `fields_of_a_subquery` of

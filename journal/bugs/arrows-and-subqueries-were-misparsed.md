@@ -13,6 +13,6 @@ others are respelled, or named in full. The first item of a sorted list is `firs
 
 **Cost.** Such an item has another column name, unless it has an alias.
 
-**Tests.** `test_an_arrow_takes_its_nearest_operands` and the one after it, in `tests/test_names.py`.
+**Tests.** `test_an_arrow_takes_its_nearest_operands` and the one after it, in `tests/sql/test_names.py`.
 
 **Found by** the tester of SQL.

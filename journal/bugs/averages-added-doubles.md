@@ -9,6 +9,6 @@ last digits between runs.
 
 **Cost.** Each value is added in 128 bits, and counted apart. A sum of decimals that needs over 38 digits fails the job, as `sum` does.
 
-**Tests.** `test_an_average_of_exact_numbers_is_not_rounded_on_the_way`, in `tests/test_corners.py`.
+**Tests.** `test_an_average_of_exact_numbers_is_not_rounded_on_the_way`, in `tests/sql/test_corners.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

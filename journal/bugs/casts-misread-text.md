@@ -11,7 +11,7 @@ one text. Text was cut to the unit of a coarse time that it was compared with. D
 **Cost.** Those refusals. Text that is cast to a date is the day that is written, which may differ from the day of that text as a
 timestamp, as in Spark.
 
-**Tests.** `test_a_constant_and_a_column_give_what_duckdb_does` and `test_what_would_be_wrong_is_an_error`, in `tests/test_corners.py`.
+**Tests.** `test_a_constant_and_a_column_give_what_duckdb_does` and `test_what_would_be_wrong_is_an_error`, in `tests/sql/test_corners.py`.
 
 **Found by attacking the fix.** A column that was declared `DATE` still took the day in UTC, and one declared as a list still made a list of
 a Parquet text (`test_a_declared_type_reads_text_as_a_cast_does`). `23:59:60` was a time of day whose hour was NULL.

@@ -12,6 +12,6 @@ The parts are collected and put at once, and a failure is logged.
 
 **Cost.** A checkpoint is held in memory while it is written. `delta.setTransactionRetentionDuration` is left to other writers.
 
-**Tests.** The section on checkpoints in `tests/test_delta_output.py`.
+**Tests.** The section on checkpoints in `tests/output/test_delta_output.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

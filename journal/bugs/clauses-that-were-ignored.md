@@ -19,6 +19,6 @@ that goes on in the quotes of the next line. These are refused too.
 
 **Tests.** `test_what_is_parsed_and_not_obeyed_is_refused`,
 `test_the_clauses_of_a_recursive_union_are_refused_and_not_dropped` and `test_a_column_may_be_named_interval` in
-`tests/test_names.py`.
+`tests/sql/test_names.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -14,6 +14,6 @@ one of those files after all, it deletes none. Old versions are left to `VACUUM`
 **Cost.** A table grows until somebody runs `VACUUM`; the guide has a recipe. Files' names no longer hold a hash of the table's
 location. An overwrite no longer lists its table.
 
-**Tests.** `tests/test_cleanup.py`, and `a_committed_file_is_spared_however_its_path_is_spelled` in `crates/tables`.
+**Tests.** `tests/commit/test_cleanup.py`, and `a_committed_file_is_spared_however_its_path_is_spelled` in `crates/tables`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -12,6 +12,6 @@ location stands in for a declared column where a file has no value, if it fits t
 
 **Cost.** None.
 
-**Tests.** In `tests/test_exact_reading.py`, those of twins, of names beyond ASCII, and of folders.
+**Tests.** In `tests/input/test_exact_reading.py`, those of twins, of names beyond ASCII, and of folders.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -10,6 +10,6 @@ for a statement's start.
 
 **Cost.** After an upgrade of the parser, that dialect must still answer the tokenizer as the generic one does.
 
-**Tests.** `test_no_comment_is_run_and_none_hides_a_line` in `tests/test_names.py`, and the test in `crates/sql/src/statements.rs`.
+**Tests.** `test_no_comment_is_run_and_none_hides_a_line` in `tests/sql/test_names.py`, and the test in `crates/sql/src/statements.rs`.
 
 **Found by** the testers of SQL and of the clients.

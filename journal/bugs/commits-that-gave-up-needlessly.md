@@ -11,7 +11,7 @@ are gone. Past 20,000 partitions it does so only if the table has its own `delta
 **Cost.** One more replay of the log when a job that reads its own table is prepared. Without the commits, a compaction cannot be told from a change.
 
 **Tests.** `test_a_job_that_reads_its_table_outlasts_a_log_that_is_cleaned_by_hand` and
-`test_a_job_that_reads_its_table_needs_no_old_log_to_tell_that_its_partition_is_unchanged` in `tests/test_commit_faults.py`, and
+`test_a_job_that_reads_its_table_needs_no_old_log_to_tell_that_its_partition_is_unchanged` in `tests/commit/test_commit_faults.py`, and
 `a_long_job_outlasts_a_busy_spell` in `crates/coordinator`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

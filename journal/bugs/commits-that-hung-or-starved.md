@@ -17,7 +17,7 @@ table is deleted for good stays `unknown`, since that cannot be told from an abs
 the last ones failed. A job that sees Reweave's commits among the winners now keeps trying for 15 minutes
 (`test_forty_appends_at_once_all_commit_on_a_slow_store`).
 
-**Tests.** "Commits that could hang" in `tests/test_commit_faults.py`, and
-`test_a_copy_that_was_live_when_the_job_log_was_damaged_ends_without_another_writer` in `tests/test_once.py`.
+**Tests.** "Commits that could hang" in `tests/commit/test_commit_faults.py`, and
+`test_a_copy_that_was_live_when_the_job_log_was_damaged_ends_without_another_writer` in `tests/commit/test_once.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

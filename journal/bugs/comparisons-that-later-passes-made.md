@@ -11,6 +11,6 @@ last form is refused.
 
 **Cost.** That refusal.
 
-**Tests.** The last three tests of `tests/test_window_frames.py`.
+**Tests.** The last three tests of `tests/sql/test_window_frames.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -19,7 +19,7 @@ bytes in its location: by its ending, or if it has none, by its whole name. Digi
 **Cost.** One request for each such object on S3. Under that option, a flag that is named like the data, such as `done.csv`, counts as truncated.
 
 **Tests.** `test_an_empty_flag_is_no_truncated_file`, `test_a_file_without_bytes_is_truncated_if_an_option_says_that_it_is_compressed` and
-`test_a_compressed_file_without_bytes_is_truncated` in `tests/test_exact_reading.py`, and
-`test_a_compressed_object_without_bytes_is_not_taken_for_a_marker` and the two after it in `tests/test_listings.py`.
+`test_a_compressed_file_without_bytes_is_truncated` in `tests/input/test_exact_reading.py`, and
+`test_a_compressed_object_without_bytes_is_not_taken_for_a_marker` and the two after it in `tests/input/test_listings.py`.
 
 **Found by** the tester who worked as an analyst.

@@ -17,6 +17,6 @@ evaluated when it is planned, and such a script is still refused before it runs 
 **Cost.** Forms that the guide never promised, such as `|`, which Spark binds less tightly, are now refused, as are constraints that cut a fraction off
 by a cast or ask for `second`. A constraint with `dow` that `deltalake` wrote is read as Spark would read it, one day apart.
 
-**Tests.** The sections on partitions and constraints in `tests/test_delta_output.py`.
+**Tests.** The sections on partitions and constraints in `tests/output/test_delta_output.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -11,6 +11,6 @@ regular expression or a cast to a list no longer narrows what counts as read.
 
 **Cost.** `replace_where` may use `||` 16 times. A job with such a filter conflicts with more commits of others.
 
-**Tests.** `test_replace_where_kills_no_coordinator` and the one after it in `tests/test_containment.py`.
+**Tests.** `test_replace_where_kills_no_coordinator` and the one after it in `tests/sharing/test_containment.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

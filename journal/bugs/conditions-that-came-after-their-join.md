@@ -16,7 +16,7 @@ equals nothing. A filter's other conditions come before its draws. The guard wri
 some microseconds for each. A worker must be as new as its coordinator to know `or_else`. An equality with another risk, such as
 a cast of text, has [a page of its own](keys-that-may-fail.md).
 
-**Tests.** In `tests/test_excluded_rows.py`: `test_a_condition_that_may_fail_still_keeps_a_join_from_pairing_all_rows`,
+**Tests.** In `tests/sql/test_excluded_rows.py`: `test_a_condition_that_may_fail_still_keeps_a_join_from_pairing_all_rows`,
 `test_a_key_that_overflows_has_no_partner` and `test_deeply_nested_conditions_that_may_fail_can_be_planned`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

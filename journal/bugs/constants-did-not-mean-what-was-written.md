@@ -13,8 +13,8 @@ rewrites now keep the name of each key of a grouping set.
 
 **Cost.** `round` of a literal is a decimal.
 
-**Tests.** `test_a_constant_means_what_is_written` in `tests/test_corners.py`, and
-`test_a_parameter_may_be_a_duration_or_bytes_of_a_fixed_length` in `tests/test_flight.py`.
+**Tests.** `test_a_constant_means_what_is_written` in `tests/sql/test_corners.py`, and
+`test_a_parameter_may_be_a_duration_or_bytes_of_a_fixed_length` in `tests/clients/test_flight.py`.
 
 **Found by a second attack.** `-(0.1) + 0.3` was computed in doubles, and so was `id % 10.0`, which gave a long integer another remainder.
 

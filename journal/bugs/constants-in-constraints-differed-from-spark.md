@@ -17,6 +17,6 @@ they do not need are checked a few at a time, which takes up to 5 µs a row: 52 
 overflows. One fails only here, which is new (`test_a_constraint_overflows_in_the_same_unneeded_parts_as_in_spark`). Two fail only in Spark, and have no test, since
 that run's results were not kept.
 
-**Tests.** `test_a_constraint_overflows_and_reads_dates_as_in_spark` and the test after it, in `tests/test_delta_output.py`.
+**Tests.** `test_a_constraint_overflows_and_reads_dates_as_in_spark` and the test after it, in `tests/output/test_delta_output.py`.
 
 **Found by** the tester of the core, who [ran 168 constraints in Spark](constraints-that-spark-reads-otherwise.md).

@@ -12,6 +12,6 @@ rounds a double by its shortest text, and takes other texts for dates and Boolea
 
 **Cost.** Those refusals, which are 28 of the 168.
 
-**Tests.** `test_a_constraint_that_spark_reads_otherwise_is_refused` in `tests/test_delta_output.py`.
+**Tests.** `test_a_constraint_that_spark_reads_otherwise_is_refused` in `tests/output/test_delta_output.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded. The tester of the core made the run in Spark.

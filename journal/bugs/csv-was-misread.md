@@ -17,6 +17,6 @@ differ. And a `LIMIT` could take a line inside a value before its quote was foll
 **Cost.** Files whose headers differ in two names or more need tables of their own. A piece with a skipped quote may read up
 to 64 MiB past its end, and may be read twice. A table's options have two new fields.
 
-**Tests.** In `tests/test_exact_reading.py`, those of headers, skipping, delimiters and decimals.
+**Tests.** In `tests/input/test_exact_reading.py`, those of headers, skipping, delimiters and decimals.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

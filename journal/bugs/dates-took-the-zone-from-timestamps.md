@@ -11,6 +11,6 @@ file casts its values back, which does not show a lost zone.
 **Cost.** Such a folder needs declared columns.
 
 **Tests.** `test_dates_among_parquet_timestamps_cost_them_neither_zone_nor_range` and `test_a_zone_that_the_sample_missed_is_not_dropped`, in
-`tests/test_exact_reading.py`.
+`tests/input/test_exact_reading.py`.
 
 **Found by** following a lead from a reading of the code.

@@ -13,6 +13,6 @@ A declared `TIME` still refuses `9:5:3`. An `INT` refuses 1.5 on purpose.
 **Cost.** A header such as `name,y` looks like a row if every column is renamed and `y` is declared `BOOLEAN`, and then needs `has_header`.
 `on_malformed=skip` now keeps such lines.
 
-**Tests.** `test_a_declared_csv_column_takes_what_a_cast_does` and the two after it, in `tests/test_exact_reading.py`.
+**Tests.** `test_a_declared_csv_column_takes_what_a_cast_does` and the two after it, in `tests/input/test_exact_reading.py`.
 
 **Found by** a tester who compared inferred tables with DuckDB's, at 441de95.

@@ -9,6 +9,6 @@ frame.
 
 **Cost.** The others are refused in those two places.
 
-**Tests.** `test_a_distinct_that_would_be_ignored_is_refused` and its neighbours in `tests/test_window_frames.py`.
+**Tests.** `test_a_distinct_that_would_be_ignored_is_refused` and its neighbours in `tests/sql/test_window_frames.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

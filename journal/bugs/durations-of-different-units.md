@@ -16,9 +16,9 @@ the table's type has it, and the query uses it or a value that holds it.
 does a list or a map of which an item is taken. There, declare only the fields that you need. A pinned table has one more field
 in the job log, which is empty in older logs.
 
-**Tests.** `test_durations_of_different_units_are_not_mixed`, in `tests/test_corners.py`, and
+**Tests.** `test_durations_of_different_units_are_not_mixed`, in `tests/sql/test_corners.py`, and
 `test_nested_durations_of_different_units_are_not_mixed`, `test_durations_in_a_field_that_is_not_read_may_have_different_units` and
-`test_durations_in_a_field_are_compared_however_it_is_read`, in `tests/test_exact_reading.py`.
+`test_durations_in_a_field_are_compared_however_it_is_read`, in `tests/input/test_exact_reading.py`.
 
 **Found by** the tester of the clients, for nested durations, and the tester of the SQL fixes, for the needless failure.
 Who found the first case was not recorded.

@@ -8,6 +8,6 @@
 
 **Cost.** A group's state takes 48 bytes in memory, where it took 24. What is shuffled is the same.
 
-**Tests.** `test_equal_values_have_no_spread_however_they_are_split`, in `tests/test_corners.py`.
+**Tests.** `test_equal_values_have_no_spread_however_they_are_split`, in `tests/sql/test_corners.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

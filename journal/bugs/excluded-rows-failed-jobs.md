@@ -18,6 +18,6 @@ The value before `IN (SELECT ...)` under an OR or a CASE is NULL for the join wh
 **Cost.** A condition with integer arithmetic, a cast of text or an unlisted function is applied both
 [before and after](conditions-that-came-after-their-join.md) an inner join. A join with such a key is not reordered. Such a subquery reads the outer rows twice.
 
-**Tests.** `tests/test_excluded_rows.py`.
+**Tests.** `tests/sql/test_excluded_rows.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -17,7 +17,7 @@ cancelled. Repeating a failed `COPY` costs a reading of its table, [however slow
 Submissions have the new field `has_new_id`.
 
 **Tests.** `test_an_id_is_not_called_failed_while_its_table_may_not_be_read`, `test_a_cancel_does_not_give_exit_1_until_the_table_has_answered`
-and `test_a_cluster_does_not_repeat_a_failure_of_an_id_that_has_committed` in `tests/test_once.py`, and
-`test_a_copy_to_a_store_that_stays_down_lets_its_client_go` in `tests/test_commit_faults.py`.
+and `test_a_cluster_does_not_repeat_a_failure_of_an_id_that_has_committed` in `tests/commit/test_once.py`, and
+`test_a_copy_to_a_store_that_stays_down_lets_its_client_go` in `tests/commit/test_commit_faults.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -15,6 +15,6 @@ a new one only if the old job failed, and the guides' advice is mended.
 
 **Cost.** An address at which some other HTTP server answers now gives 75 after `--patience`, and not 2 at once.
 
-**Tests.** `tests/test_exit_codes.py`, and the two tests of SIGCHLD and of a killed program in `tests/test_wheel.py`.
+**Tests.** `tests/commit/test_exit_codes.py`, and the two tests of SIGCHLD and of a killed program in `tests/project/test_wheel.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -12,6 +12,6 @@ now has one turn of its own besides.
 **Cost.** A user's ninth request waits. Users who share one name share that turn.
 
 **Tests.** `test_one_users_explains_hold_up_nobody_else` and `test_scripts_whose_storage_hangs_keep_no_other_users_script_from_being_prepared` in
-`tests/test_containment.py`, and the one in `turns.rs`.
+`tests/sharing/test_containment.py`, and the one in `turns.rs`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

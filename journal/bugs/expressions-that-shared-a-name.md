@@ -21,7 +21,7 @@ The marker also hid that `ORDER BY (SELECT NULL)` is no order, so that a sorted 
 
 **Tests.** `test_a_union_matches_columns_by_position`,
 `test_two_unnests_that_differ_in_a_cast_or_in_brackets_give_their_own_values`,
-`test_colliding_names_mean_what_they_do_in_duckdb` and their neighbours in `tests/test_names.py`, and
+`test_colliding_names_mean_what_they_do_in_duckdb` and their neighbours in `tests/sql/test_names.py`, and
 `test_a_subquery_is_not_taken_for_what_has_the_name_of_its_column` and the one after it.
 
 **Found by** the tester of SQL, as to the subqueries. The rest came from a review of the code.

@@ -10,6 +10,6 @@ than 256 parts to it. The other conditions still move.
 
 **Cost.** Such a condition skips no files.
 
-**Tests.** `test_six_steps_of_case_are_planned_in_little_memory` in `tests/test_containment.py`.
+**Tests.** `test_six_steps_of_case_are_planned_in_little_memory` in `tests/sharing/test_containment.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -16,6 +16,6 @@ They are now compared without that mark.
 **Open.** Such a `string_agg` is still refused for floats and in a `ROLLUP`, and such a CASE if it comes from a subquery. `%Z` in
 `strftime` fails. Those are a known issue.
 
-**Tests.** The last four of `test_values`, and those of `string_agg(DISTINCT` in `test_queries`, in `tests/test_dialect.py`.
+**Tests.** The last four of `test_values`, and those of `string_agg(DISTINCT` in `test_queries`, in `tests/sql/test_dialect.py`.
 
 **Found by** the testers of everyday SQL and of clients, at 87c7c20.

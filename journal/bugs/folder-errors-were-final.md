@@ -9,6 +9,6 @@ are tried again as a bucket's are.
 
 **Cost.** A job on a disk that is broken for good fails after a minute, and not at once.
 
-**Tests.** `test_one_error_of_a_folder_does_not_fail_a_job` in `tests/test_listings.py`.
+**Tests.** `test_one_error_of_a_folder_does_not_fail_a_job` in `tests/input/test_listings.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

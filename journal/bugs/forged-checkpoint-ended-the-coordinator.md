@@ -12,7 +12,7 @@ those that passed. Before a scan is divided, each file said to be over 2 GiB is 
 **Cost.** Each new checkpoint is decoded once more, in a new process, before the first commit that reads it. One request for each
 input file of over 2 GiB. A checkpoint that decodes to over 4 GiB is refused. JSON has [a page of its own](forged-commit-ended-the-coordinator.md).
 
-**Tests.** `test_a_forged_checkpoint_fails_only_the_job_that_writes_its_table` in `tests/test_delta_output.py`, and
-`test_one_wrong_size_in_the_log_fails_the_job_before_any_task` in `tests/test_delta_input.py`.
+**Tests.** `test_a_forged_checkpoint_fails_only_the_job_that_writes_its_table` in `tests/output/test_delta_output.py`, and
+`test_one_wrong_size_in_the_log_fails_the_job_before_any_task` in `tests/input/test_delta_input.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

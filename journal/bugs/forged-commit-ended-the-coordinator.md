@@ -15,7 +15,7 @@ from a forged one. The coordinator then reads one action at a time, keeps only w
 added about half a million files to it meanwhile. The bound is loose: a log that is just within every limit costs the coordinator
 two or three gigabytes, which [only one job at a time](logs-that-added-up.md) may take. A planner process still reads a forged commit, up to its own limit.
 
-**Tests.** `test_a_forged_commit_kills_no_coordinator` and the two after it in `tests/test_containment.py`, and
-`test_a_forged_commit_costs_the_coordinator_little_more_than_its_size` in `tests/test_delta_output.py`.
+**Tests.** `test_a_forged_commit_kills_no_coordinator` and the two after it in `tests/sharing/test_containment.py`, and
+`test_a_forged_commit_costs_the_coordinator_little_more_than_its_size` in `tests/output/test_delta_output.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -10,6 +10,6 @@ that are known to take a row out exactly may slide.
 
 **Cost.** Other DISTINCT aggregates over a sliding frame are computed anew for each frame.
 
-**Tests.** The tests that a frame forgets its rows, in `tests/test_window_frames.py`.
+**Tests.** The tests that a frame forgets its rows, in `tests/sql/test_window_frames.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -14,7 +14,7 @@ otherwise `'ΟΔΟΣ' ILIKE 'οδος'` would be false, as it is in DuckDB.
 **Cost.** `ILIKE` looks through its texts once more. `\<` is no longer the start of a word; write `\b`. A negative step, a backslash in a JSON path's
 quoted key, and `to_time` with several formats are refused.
 
-**Tests.** `tests/test_corners.py`.
+**Tests.** `tests/sql/test_corners.py`.
 
 **Found by attacking the fix.** `INTERVAL '49 months' / 49` was 30 days. Valid JSON over 200 levels deep, or with a
 number of over 4,300 digits, gave NULL for all its values. The year of `from_unixtime` of microseconds was NULL, and is now an error. `strftime`, `date_diff` and a cast to `TIMESTAMP` took

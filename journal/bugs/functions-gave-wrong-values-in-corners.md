@@ -14,7 +14,7 @@ planned as `NOT ALL`. Casts and canonical floats reach inside lists and structs.
 `\2` in a replacement whose pattern has one group. `list_sort` puts NULLs last.
 
 **Tests.** `test_functions_of_text`, `test_regexp_match_keeps_the_place_of_a_group_that_did_not_match`,
-`test_padding_to_a_negative_length_gives_empty_text` and `test_a_number_keeps_its_digits`, in `tests/test_implied_casts.py`.
+`test_padding_to_a_negative_length_gives_empty_text` and `test_a_number_keeps_its_digits`, in `tests/sql/test_implied_casts.py`.
 
 **Found by attacking the fix.** It had caused three bugs. `regexp_replace` refused a `g` between other flags, and no longer read
 `$name` as a named group. And half of a surrogate pair anywhere in a JSON text, which JSON allows, made all its values NULL; it is now
@@ -24,6 +24,6 @@ wrote a list out as text, and `lag` cut off the fraction of its offset; both are
 `test_what_would_be_bent_to_fit_is_an_error` and `test_a_running_median_of_the_largest_doubles_is_finite`.
 
 **Found by a second attack.** `array_to_string` left bytes out, and -0.0 did not find a map's key 0. `list_max` and `list_contains` compared intervals field by
-field, and now refuse them, as `greatest` does. The tests are in `tests/test_corners.py`.
+field, and now refuse them, as `greatest` does. The tests are in `tests/sql/test_corners.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -17,7 +17,7 @@ time too.
 script that cast a number to a time must say which unit it means. A filter on a cast to a coarser unit skips no row groups.
 
 **Tests.** `test_a_time_keeps_its_hours_and_its_year`, `test_date_trunc_agrees_with_duckdb_in_every_era` and
-`test_a_value_that_has_no_right_reading_is_refused`, in `tests/test_implied_casts.py`.
+`test_a_value_that_has_no_right_reading_is_refused`, in `tests/sql/test_implied_casts.py`.
 
 **Found by attacking the fix.** Our `date_trunc` cut every time in UTC, so the day of `from_unixtime(n, 'Asia/Tokyo')` began at nine.
 It now goes by the zone's clocks, as DataFusion's did (`test_date_trunc_goes_by_the_clocks_of_the_zone_that_a_time_has`). The list
@@ -25,6 +25,6 @@ It now goes by the zone's clocks, as DataFusion's did (`test_date_trunc_goes_by_
 (`test_what_would_be_bent_to_fit_is_an_error`).
 
 **Found by a later attack.** A timestamp in milliseconds still lost a microsecond that was added to it, if it came from a `UNION` whose first
-branch was a bare `NULL`. Coercion now makes it finer too (`test_a_column_keeps_its_digits`, in `tests/test_corners.py`).
+branch was a bare `NULL`. Coercion now makes it finer too (`test_a_column_keeps_its_digits`, in `tests/sql/test_corners.py`).
 
 **Found by** the outside review of 63ed452, which gave the first cases.

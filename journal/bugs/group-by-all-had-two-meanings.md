@@ -8,7 +8,7 @@
 
 **Cost.** None.
 
-**Test.** `test_group_by_all_does_not_depend_on_where_the_aggregate_or_a_star_stands` in `tests/test_names.py`.
+**Test.** `test_group_by_all_does_not_depend_on_where_the_aggregate_or_a_star_stands` in `tests/sql/test_names.py`.
 
 **Later.** A constant that `REPLACE` put into a `*` was still a key, so a total of no rows was missing. It is left out like any other
 (`test_group_by_all_takes_no_constant_from_a_star`).

@@ -13,7 +13,7 @@ that was repeated with other brackets was not recognized, so its names meant the
 **Cost.** None.
 
 **Tests.** `test_a_name_in_having_means_an_alias_unless_the_input_is_a_key` and
-`test_a_key_that_is_repeated_in_having_reads_the_input` in `tests/test_names.py`, with
+`test_a_key_that_is_repeated_in_having_reads_the_input` in `tests/sql/test_names.py`, with
 `test_having_takes_neither_of_two_aggregates_with_one_alias` and the one after it.
 
 **Found by** a developer, reading the first fix, as far as the two gaps go.

@@ -9,6 +9,6 @@ query was refused.
 
 **Cost.** None.
 
-**Tests.** `test_ignore_nulls_after_an_inner_call_belongs_to_the_window` in `tests/test_names.py`.
+**Tests.** `test_ignore_nulls_after_an_inner_call_belongs_to_the_window` in `tests/sql/test_names.py`.
 
 **Found by** the tester of SQL.

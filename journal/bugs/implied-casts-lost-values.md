@@ -19,7 +19,7 @@ text column is refused. `now()` has microseconds, and `array_length` and its lik
 column fails outside the range of 64 bits, where it was done in decimals. Still open: a column of nanoseconds cannot share a result
 with a column that has the year 9999.
 
-**Tests.** `tests/test_implied_casts.py`, from `test_a_comparison_rounds_neither_side` to
+**Tests.** `tests/sql/test_implied_casts.py`, from `test_a_comparison_rounds_neither_side` to
 `test_values_of_different_types_meet_without_a_loss`.
 
 **Found by attacking the fix.** A checked cast of a map panicked, since DataFusion cannot make a default value of one. Casts of long

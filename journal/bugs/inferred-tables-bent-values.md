@@ -14,6 +14,6 @@ of a kind that the sample had missed. A line that is valid JSON now fails the jo
 
 **Cost.** Such tables must be declared, even for a query that does not use the odd column. Widened columns are cast twice.
 
-**Tests.** In `tests/test_exact_reading.py`, those of samples, keys, ids and unsampled files.
+**Tests.** In `tests/input/test_exact_reading.py`, those of samples, keys, ids and unsampled files.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

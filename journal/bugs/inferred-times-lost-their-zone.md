@@ -34,6 +34,6 @@ columns that are now dates or times. We appended the same files to tables that t
 values in the old `TIMESTAMP` column. What used to be text, such as `2027/1/25`, `2027-1-5` or `2027-01-04T23:30Z`, is refused, with
 both types named and nothing committed. Declare such a column `VARCHAR`, since a cast would give another spelling than the table's older rows have.
 
-**Tests.** In `tests/test_exact_reading.py`, `test_dates_and_times_are_inferred_as_in_duckdb` and those after it.
+**Tests.** In `tests/input/test_exact_reading.py`, `test_dates_and_times_are_inferred_as_in_duckdb` and those after it.
 
 **Found by** two testers, one comparing inferred tables with DuckDB's, and one checking that no value is cut to fit.

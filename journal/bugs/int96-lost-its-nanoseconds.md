@@ -9,6 +9,6 @@ files in Spark's Julian calendar have no nanoseconds, and are read as before. An
 
 **Cost.** Bytes of a fixed length of twelve that are declared `TIMESTAMP(9)` are taken for `INT96` too.
 
-**Test.** `test_int96_keeps_its_nanoseconds_where_they_are_declared`, in `tests/test_exact_reading.py`.
+**Test.** `test_int96_keeps_its_nanoseconds_where_they_are_declared`, in `tests/input/test_exact_reading.py`.
 
 **Found by** the tester of the clients.

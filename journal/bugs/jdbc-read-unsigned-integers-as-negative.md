@@ -12,6 +12,6 @@ gets the last ones: a capture showed that the driver sends them again. For a bat
 
 **Cost.** Every Java client sees the wider types, and 64 bits, which `approx_distinct` has too, as `DECIMAL(20, 0)`. A proxy that replaces the user agent undoes the fix.
 
-**Test.** `test_an_unsigned_integer_is_not_read_as_a_negative_one`, in `tests/test_jdbc.py`.
+**Test.** `test_an_unsigned_integer_is_not_read_as_a_negative_one`, in `tests/clients/test_jdbc.py`.
 
 **Found by** the tester of the clients.

@@ -16,7 +16,7 @@ In `a CROSS JOIN b LEFT JOIN n ON n.id = b.n JOIN c ON ...`, the left join is ma
 few values, and a cross join stays if a left join whose ON may fail lies between it and its keys. Subqueries [came later](a-cross-join-was-hidden-from-its-keys.md).
 
 **Tests.** `test_no_join_has_only_a_key_with_few_values_if_that_can_be_helped` and
-`test_a_cross_join_below_an_outer_join_is_not_made_in_full` in `tests/test_join_plans.py`, and
+`test_a_cross_join_below_an_outer_join_is_not_made_in_full` in `tests/sql/test_join_plans.py`, and
 `test_a_condition_that_may_fail_still_keeps_a_join_from_pairing_all_rows`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

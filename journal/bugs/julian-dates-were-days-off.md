@@ -15,7 +15,7 @@ That fix alone cost rows. `deltalake` converts such files to a Delta table by co
 **Cost.** A Delta table's files are not skipped by such early bounds. The dates and times of such a file are copied once more, and their Bloom filters are not used. DuckDB and pyarrow do not rebase,
 so they give other days than Spark and Reweave do.
 
-**Tests.** In `tests/test_exact_reading.py`, `test_the_julian_dates_of_spark_keep_their_names` and the three after it. Their files are written
+**Tests.** In `tests/input/test_exact_reading.py`, `test_the_julian_dates_of_spark_keep_their_names` and the three after it. Their files are written
 by pyarrow, with Spark's notes. Files from Spark 3.5.3 itself were compared once with what it reads from them: 110,000 dates and times from the
 year 1 on, plain and nested, in both modes, in two zones and in all three types of timestamp. None differed, apart from the refusal above.
 

@@ -11,7 +11,7 @@ hides them. Under it, the keys of a `DISTINCT ON` lead the order. A short list o
 **Cost.** None.
 
 **Tests.** `test_a_query_that_begins_with_from_may_have_other_clauses`, `test_a_key_of_a_rollup_may_begin_with_a_bracket` and
-`test_sort_keys_and_lists_of_names_that_duckdb_takes_are_answered` in `tests/test_names.py`.
+`test_sort_keys_and_lists_of_names_that_duckdb_takes_are_answered` in `tests/sql/test_names.py`.
 
 **Later.** A column that is selected under an alias was moved too, so `SELECT id AS n, unnest(l) AS item ... ORDER BY id + item` was
 refused. It now stays, and the last of those tests has that query.

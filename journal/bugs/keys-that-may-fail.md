@@ -14,7 +14,7 @@ yet drop them. Among tables with commas, an only key comes after the joins of it
 **Cost.** The last steps of that side, usually a scan, run twice. A join's only key is still computed for all rows, since each
 failing row would otherwise be paired with the whole other side. Plans differ, so let running jobs end before an upgrade.
 
-**Tests.** In `tests/test_excluded_rows.py`: `test_a_key_does_not_fail_on_rows_that_need_no_partner`, and the cases named `second_key`
+**Tests.** In `tests/sql/test_excluded_rows.py`: `test_a_key_does_not_fail_on_rows_that_need_no_partner`, and the cases named `second_key`
 and `cast_of_text`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -14,6 +14,6 @@ Braces may make 64 MiB of names.
 
 **Cost.** Those refusals, and one request for each empty object in a Parquet table that has nothing below it.
 
-**Tests.** In `tests/test_listings.py`, those of stars, buckets, markers, links, braces and the current folder.
+**Tests.** In `tests/input/test_listings.py`, those of stars, buckets, markers, links, braces and the current folder.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -14,6 +14,6 @@ pool has no limit that jobs could reach.
 **Cost.** A heavy log is listed twice, and up to 16 MiB of it is read twice. The spare files of many jobs on one table go later.
 
 **Tests.** `test_a_coordinator_resumes_more_jobs_than_a_usual_pool_has_threads` and `test_the_clean_ups_of_many_jobs_do_not_stand_before_a_commit` in
-`tests/test_containment.py`, and the one in `delta/turn.rs`.
+`tests/sharing/test_containment.py`, and the one in `delta/turn.rs`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

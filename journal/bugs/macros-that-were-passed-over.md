@@ -10,6 +10,6 @@ are those clauses.
 
 **Cost.** Those refusals.
 
-**Tests.** `test_macros` and `test_what_is_refused_says_why` in `tests/test_functions.py`.
+**Tests.** `test_macros` and `test_what_is_refused_says_why` in `tests/sql/test_functions.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -18,6 +18,6 @@ UNION that is not in its result. A selected field `s.k` is now named `k` in the 
 changes the column that a COPY without an alias writes.
 
 **Tests.** `test_tables_of_one_name_in_two_schemas_are_told_apart`, `test_a_name_without_one_meaning_is_refused`,
-`test_sort_keys_mean_what_they_do_in_duckdb` and their neighbours in `tests/test_names.py`.
+`test_sort_keys_mean_what_they_do_in_duckdb` and their neighbours in `tests/sql/test_names.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -19,6 +19,6 @@ Most such structs [are now written out](an-unnested-struct-was-refused.md).
 **Cost.** Those refusals, and that of a `NATURAL JOIN` without a shared column. Selected through a subquery or a view, `sum(v)` is
 now named `sum(v)` and not `sum(t.v)`, also in the table that a COPY writes. The column of `FROM unnest(...)` is named `unnest`.
 
-**Tests.** `test_columns_without_aliases_are_matched_as_in_duckdb` and the tests after it in `tests/test_names.py`.
+**Tests.** `test_columns_without_aliases_are_matched_as_in_duckdb` and the tests after it in `tests/sql/test_names.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

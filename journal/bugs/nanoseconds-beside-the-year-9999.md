@@ -19,7 +19,7 @@ if it shares a result with a coarser column, where it passed before. Cast that c
 gets no runtime filter.
 
 **Tests.** `test_nanoseconds_meet_the_year_9999`, `test_nanoseconds_meet_the_year_9999_however_it_is_written` and
-`test_nanoseconds_can_be_taken_from_the_year_9999` in `tests/test_corners.py`, and
-`test_a_column_of_nanoseconds_can_share_a_result_with_the_year_9999` in `tests/test_implied_casts.py`.
+`test_nanoseconds_can_be_taken_from_the_year_9999` in `tests/sql/test_corners.py`, and
+`test_a_column_of_nanoseconds_can_share_a_result_with_the_year_9999` in `tests/sql/test_implied_casts.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -8,6 +8,6 @@
 
 **Cost.** `DESCRIBE` shows such a column as nullable, and plans cannot use the declaration. A table's layout has a new field.
 
-**Tests.** `test_a_null_in_a_column_that_was_declared_not_null_is_refused` in `tests/test_exact_reading.py`.
+**Tests.** `test_a_null_in_a_column_that_was_declared_not_null_is_refused` in `tests/input/test_exact_reading.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -15,6 +15,6 @@ with 2, and leaves the id to its owner. The actions are dated in the year 9999, 
 can never be used again on that table. Generated ids have 20 digits. The job log's format is 7. Commits made before this have no
 witness. All local runs count as one user. A cancel waits up to 3 s for the table's answer, and a failure up to 5 s.
 
-**Tests.** `tests/test_once.py`, and `a_table_outlives_its_early_commits` in `crates/tables`.
+**Tests.** `tests/commit/test_once.py`, and `a_table_outlives_its_early_commits` in `crates/tables`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -11,7 +11,7 @@ while its neighbour can be read counts as damaged. A coordinator that was away f
 
 **Cost.** Twice the requests to `--state`, and twice the wait for each write of the log, of which a small query has several.
 
-**Tests.** The last tests on the job log in `tests/test_once.py`, and `tests/test_set_aside.py`.
+**Tests.** The last tests on the job log in `tests/commit/test_once.py`, and `tests/recovery/test_set_aside.py`.
 
 **With both copies lost**, a cancelled job was still forgotten if the entry was its first, since only that named it, and the history got it up to 10 s
 later. Its id then ran anew. Now a failure or a cancel is logged with the job's name, in the new record `Ending`, and goes into the history before clients hear of

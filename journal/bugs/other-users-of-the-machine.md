@@ -14,6 +14,6 @@ could be read beside a `lost+found`. Now there is one list.
 **Cost.** Users who shared a cluster without tokens now need `--users` or `--insecure`. Coordinators that share a folder
 must run as one user.
 
-**Tests.** `tests/test_strangers.py`, as root.
+**Tests.** `tests/sharing/test_strangers.py`, as root.
 
 **Found by** the outside review of 63ed452, which gave the first cases. The tester who acted as an operator found `jobs-copy`.

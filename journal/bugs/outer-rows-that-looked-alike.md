@@ -14,6 +14,6 @@ apart from 30 days.
 **Cost.** A subquery that draws reads its matching rows once for each outer row. It is refused if it is nested in another
 correlated one.
 
-**Tests.** In `tests/test_computed_once.py`: `test_a_correlated_subquery_is_computed_for_each_outer_row` and those after it.
+**Tests.** In `tests/sql/test_computed_once.py`: `test_a_correlated_subquery_is_computed_for_each_outer_row` and those after it.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -14,6 +14,6 @@ constant. A statement that has no plan without its values is checked when it run
 
 **Cost.** A script with parameters is tokenized once more. Such a statement's description has unknown types.
 
-**Tests.** `tests/test_results.py`.
+**Tests.** `tests/clients/test_results.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -8,7 +8,7 @@
 
 **Cost.** Those refusals.
 
-**Tests.** `test_values_that_may_be_meant_for_other_places_are_refused`, in `tests/test_flight.py`.
+**Tests.** `test_values_that_may_be_meant_for_other_places_are_refused`, in `tests/clients/test_flight.py`.
 
 **Found by attacking the fix.** `ORDER BY ?` with 2 sorted by the second column if the driver sent 64 bits, and not at all if it sent 32. An
 integer as a whole key of `ORDER BY` or `GROUP BY` is refused, as in DuckDB (`test_a_parameter_is_no_position_in_the_select_list`).

@@ -11,6 +11,6 @@ column's type, cannot be told from a valid file unless [it has a copy](damaged-s
 **Cost.** A CRC-32 of each such page. A task too small to fetch its row group at once reads each page's header twice.
 
 **Tests.** `test_a_parquet_page_that_fails_its_checksum_is_refused` and `test_a_flipped_bit_in_a_footers_count_of_rows_is_noticed`
-in `tests/test_exact_reading.py`.
+in `tests/input/test_exact_reading.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

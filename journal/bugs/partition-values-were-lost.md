@@ -13,6 +13,6 @@ except where an integer meets a constant, as in `hub < 2.5` (`test_an_integer_be
 
 **Cost.** That refusal, and reading all partitions for a condition on floats. A table's layout has a new field.
 
-**Tests.** The first tests of `tests/test_exact_reading.py`.
+**Tests.** The first tests of `tests/input/test_exact_reading.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -16,6 +16,6 @@ by itself, and counts only those of its present priority and above, since the re
 `--planning-memory` is raised. The manifest now gives a coordinator 16 GiB, since the largest process alone may take 8.
 
 **Tests.** `test_a_crowd_of_scripts_that_are_hard_to_plan_shares_one_budget` and
-`test_an_urgent_script_that_was_evicted_waits_for_no_less_urgent_one` in `tests/test_containment.py`.
+`test_an_urgent_script_that_was_evicted_waits_for_no_less_urgent_one` in `tests/sharing/test_containment.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

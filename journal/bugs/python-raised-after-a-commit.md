@@ -14,7 +14,7 @@ random mark that the package gives the program.
 **Cost.** The hidden flag `--embedded` takes a value, so the package and the program must come from one wheel, as they always do.
 
 **Tests.** `test_a_copy_that_has_committed_raises_nothing_whatever_is_said_beside_it` and
-`test_a_skipped_value_cannot_pass_for_the_exit_code` in `tests/test_wheel.py`.
+`test_a_skipped_value_cannot_pass_for_the_exit_code` in `tests/project/test_wheel.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded. The tester of clients found the
 forged exit code, on 87c7c20.

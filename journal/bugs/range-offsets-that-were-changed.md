@@ -9,6 +9,6 @@ was seven months.
 
 **Cost.** Those refusals.
 
-**Tests.** The tests of offsets in `tests/test_window_frames.py`.
+**Tests.** The tests of offsets in `tests/sql/test_window_frames.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -11,7 +11,7 @@ a quote or itself. `null_regex` must match a whole field. A whole number is chec
 
 **Cost.** A table that declared a number as a time must convert it in the query. A `null_regex` that matched a part of a field needs `.*`.
 
-**Tests.** In `tests/test_exact_reading.py`, those of declared types, `test_an_option_of_csv_changes_no_other_value`, and
+**Tests.** In `tests/input/test_exact_reading.py`, those of declared types, `test_an_option_of_csv_changes_no_other_value`, and
 `test_ids_are_not_merged_because_their_column_is_inferred_as_doubles[with a point]`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -16,6 +16,6 @@ as they must for plain files. In a bucket, that is a request for each file, or f
 have another format, so a job that an older build pinned to local files fails if a newer one resumes it.
 [Some of these costs are gone](a-chmod-failed-a-job.md).
 
-**Tests.** The last two of `tests/test_listings.py`.
+**Tests.** The last two of `tests/input/test_listings.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -12,6 +12,6 @@ where the cast is exact.
 
 **Cost.** None for files that have the table's type.
 
-**Test.** `test_an_unsampled_parquet_file_is_not_skipped_by_rounded_statistics`, in `tests/test_exact_reading.py`.
+**Test.** `test_an_unsampled_parquet_file_is_not_skipped_by_rounded_statistics`, in `tests/input/test_exact_reading.py`.
 
 **Found by** the tester of the clients.

@@ -13,8 +13,8 @@ the job had expired and its id had been used again. It also left out a result of
 
 **Cost.** The request for a part has one more parameter, which may be left out.
 
-**Tests.** `test_rows_are_not_mixed_with_those_of_another_run_when_the_state_is_lost_while_they_are_printed` in `tests/test_once.py`,
-`test_a_stream_never_goes_on_with_the_rows_of_another_run_of_its_id` in `tests/test_flight.py`, and
-`test_a_part_of_the_rows_is_given_only_for_the_run_that_the_client_waited_for` in `tests/test_results.py`.
+**Tests.** `test_rows_are_not_mixed_with_those_of_another_run_when_the_state_is_lost_while_they_are_printed` in `tests/commit/test_once.py`,
+`test_a_stream_never_goes_on_with_the_rows_of_another_run_of_its_id` in `tests/clients/test_flight.py`, and
+`test_a_part_of_the_rows_is_given_only_for_the_run_that_the_client_waited_for` in `tests/clients/test_results.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

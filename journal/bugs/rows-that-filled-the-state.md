@@ -13,6 +13,6 @@ before it is archived. Rows that are still being written count too, or queries t
 **Cost.** A result can be only half as large as the free room. A quota that `statvfs` does not show is not foreseen: the
 query then fails after a minute of errors.
 
-**Tests.** The tests of `--state` in `tests/test_containment.py`, and the one in `room.rs`.
+**Tests.** The tests of `--state` in `tests/sharing/test_containment.py`, and the one in `room.rs`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

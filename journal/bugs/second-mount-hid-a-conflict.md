@@ -10,7 +10,7 @@ alone would not do, since a copy has it too. So if the ids are equal, the job wr
 
 **Cost.** Three requests for such a job. A mount that hides new files for a while, from a cache, cannot be told from a copy.
 
-**Tests.** `test_a_table_is_known_through_a_second_mount` and `test_a_table_is_known_by_any_route_and_is_told_from_its_copy` in `tests/test_tables.py`.
+**Tests.** `test_a_table_is_known_through_a_second_mount` and `test_a_table_is_known_by_any_route_and_is_told_from_its_copy` in `tests/output/test_tables.py`.
 
 **Found by** the tester of the core, as to other device numbers and buckets.
 Who found the first case was not recorded.

@@ -12,6 +12,6 @@ booleans too, unless each text is a date in quotes.
 **Cost.** A text column that is united with dates is now text, as in DuckDB, where it was read as dates. An `EXCEPT` or an `INTERSECT` may have a wider
 type than its left side. A chain of `UNION` without `ALL` still meets in pairs.
 
-**Tests.** `test_the_branches_of_a_set_operation_meet_in_one_type` in `tests/test_implied_casts.py`.
+**Tests.** `test_the_branches_of_a_set_operation_meet_in_one_type` in `tests/sql/test_implied_casts.py`.
 
 **Found by** the tester of SQL, comparing an analyst's queries with DuckDB.

@@ -13,7 +13,7 @@ which may be an unfinished upload, unless the location itself has the `#`. An em
 
 **Cost.** Those refusals. A listing also has a limit now, of 4,000,000 files, where it could fill the coordinator's memory.
 
-**Tests.** In `tests/test_listings.py`, those of pipes, links, uploads and files that cannot be looked at. The limit is tested
+**Tests.** In `tests/input/test_listings.py`, those of pipes, links, uploads and files that cannot be looked at. The limit is tested
 in `storage/src/list.rs`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

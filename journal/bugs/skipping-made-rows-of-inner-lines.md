@@ -31,7 +31,7 @@ Only the script can know, and `newlines_in_values` is how it says so. And a quot
 `max_malformed`. Without it, a cut line fails the job if the next quote in the file may be its end, as an inch mark may. So do
 two lines that are cut in different columns with no quote between, unless the script says `'newlines_in_values' 'false'`.
 
-**Tests.** In `tests/test_exact_reading.py`, from `test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows` to
+**Tests.** In `tests/input/test_exact_reading.py`, from `test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows` to
 `test_a_file_whose_lines_are_not_its_records_is_refused`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

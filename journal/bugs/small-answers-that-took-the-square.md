@@ -17,7 +17,7 @@ nanoseconds, although the guide made no such exception. `LEFT JOIN ... WHERE b.i
 **Cost.** One more partial aggregate for such an `EXISTS`, as in TPC-H's query 21. With `<>`, a key that has one row sends two.
 
 **Tests.** `test_exists_with_one_inequality_does_not_pair_the_rows_of_a_hot_key`, its twin for other types, and
-`test_one_long_interval_does_not_make_a_range_join_try_every_pair` in `tests/test_join_plans.py`, and
-`test_a_running_median_of_a_million_rows_ends` in `tests/test_window_frames.py`.
+`test_one_long_interval_does_not_make_a_range_join_try_every_pair` in `tests/sql/test_join_plans.py`, and
+`test_a_running_median_of_a_million_rows_ends` in `tests/sql/test_window_frames.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

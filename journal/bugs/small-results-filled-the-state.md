@@ -31,6 +31,6 @@ While one query waits for room, so does every later one of its priority whose la
 Once queries are refused, each submission waits up to 4 s to be parsed. On a disk that others have filled to its last
 128 MiB, even `SELECT 1` is refused, except by a run without a cluster.
 
-**Tests.** The tests of room in `tests/test_state.py`.
+**Tests.** The tests of room in `tests/commit/test_state.py`.
 
 **Found by** the tester who acted as an operator. The faults of the first fix were found by a developer, by the tester of the fixes to workers, by the outside check, and by that operator.

@@ -11,6 +11,6 @@ without the libraries parsing partition values, and ours takes exponents.
 
 **Cost.** None.
 
-**Tests.** The last tests of `tests/test_delta_input.py`, and `test_a_decimal_partition_value_with_an_exponent_is_read_and_replaced`.
+**Tests.** The last tests of `tests/input/test_delta_input.py`, and `test_a_decimal_partition_value_with_an_exponent_is_read_and_replaced`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

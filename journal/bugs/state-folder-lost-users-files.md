@@ -11,6 +11,6 @@ its whole name is one that a worker gives. The sweep looks only in the coordinat
 **Cost.** One more read for each file that is archived or expires. A damaged file of ours is never deleted. A job whose id is
 the name of a user's file in `events/` or `results/` loses its events or rows when it is archived, with a warning in the log.
 
-**Tests.** `test_a_coordinator_touches_no_file_that_it_did_not_write` in `tests/test_cleanup.py`.
+**Tests.** `test_a_coordinator_touches_no_file_that_it_did_not_write` in `tests/commit/test_cleanup.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

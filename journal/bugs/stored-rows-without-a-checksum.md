@@ -10,6 +10,6 @@ fetch.
 **Cost.** One hash and one copy of each part. Results that an older version stored cannot be fetched, and their lists
 are not expired.
 
-**Tests.** `test_damaged_rows_in_the_state_are_not_given_as_the_answer` in `tests/test_results.py`.
+**Tests.** `test_damaged_rows_in_the_state_are_not_given_as_the_answer` in `tests/clients/test_results.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -18,6 +18,6 @@ in a minute have taken up a place and left without a token.
 holds new connections up for 5 s before it is hurried, and honest ones then have only 250 ms too. A flood that never ends can
 still delay new connections.
 
-**Tests.** `tests/test_strangers.py`, and those in `protocol/src/strangers.rs`.
+**Tests.** `tests/sharing/test_strangers.py`, and those in `protocol/src/strangers.rs`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -14,6 +14,6 @@ stages for 27, and took three times as long on tiny tables. Beyond a chain of fi
 plan would go on doubling, and an excluded row can fail the job again. So it can in a subquery that fails for NULLs as well. One that uses
 no outer column has [a page of its own](a-subquery-that-no-row-needed.md).
 
-**Tests.** The cases named `subquery_` in `tests/test_excluded_rows.py`.
+**Tests.** The cases named `subquery_` in `tests/sql/test_excluded_rows.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

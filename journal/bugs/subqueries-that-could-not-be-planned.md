@@ -9,6 +9,6 @@ that share a sort were merged after only the upper one had been given its subque
 
 **Cost.** Planning still doubles with each level. Such a median sorts twice.
 
-**Tests.** The last two of `tests/test_optimizer.py`.
+**Tests.** The last two of `tests/sql/test_optimizer.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -10,7 +10,7 @@ from a Boolean or an interval beside it. Arrow minds the case of a zone's name.
 
 **Cost.** A map is searched more slowly for a constant key that is not text. `array_agg(x)[-1]` holds the whole list.
 
-**Tests.** `test_a_constant_and_a_column_give_what_duckdb_does` and `test_a_column_keeps_its_digits`, in `tests/test_corners.py`.
+**Tests.** `test_a_constant_and_a_column_give_what_duckdb_does` and `test_a_column_keeps_its_digits`, in `tests/sql/test_corners.py`.
 
 **Found by attacking the fix.** `list_concat(l, NULL)` and `range(NULL::INT)` were refused too. The first now drops its bare NULL, and the second
 is handed one (`test_a_constant_means_what_is_written` and `test_the_arguments_of_a_series_mean_what_they_do_elsewhere`).

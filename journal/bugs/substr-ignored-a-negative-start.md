@@ -9,6 +9,6 @@ a negative start to get the whole text.
 
 **Cost.** A script that relied on PostgreSQL's reading must write `greatest(start, 1)`. Our function walks the text letter by letter.
 
-**Tests.** `test_substr_counts_a_negative_start_from_the_end` in `tests/test_implied_casts.py`.
+**Tests.** `test_substr_counts_a_negative_start_from_the_end` in `tests/sql/test_implied_casts.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

@@ -14,6 +14,6 @@ in `scope.rs`.
 **Cost.** EXPLAIN shows such a table as `orders (2)`.
 
 **Tests.** `test_two_series_with_different_ends_are_different_tables`,
-`test_a_view_never_reads_a_table_that_has_been_replaced` and the tests between them in `tests/test_names.py`.
+`test_a_view_never_reads_a_table_that_has_been_replaced` and the tests between them in `tests/sql/test_names.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -10,6 +10,6 @@ waited for without limit, since only it can say whether the id has committed. At
 **Cost.** A `COPY` with a `--job-id` to an endpoint that never answers [lets its clients go](exit-1-for-an-id-that-had-committed.md) after
 90 s, and waits until it is cancelled. Any other job on one fails after minutes.
 
-**Tests.** "Outages" in `tests/test_commit_faults.py`.
+**Tests.** "Outages" in `tests/commit/test_commit_faults.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -8,6 +8,6 @@
 
 **Cost.** One record, or any stray file among them, that cannot be read hides the running jobs too, also on the web page, until it is mended or deleted. `status` still shows them.
 
-**Test.** `test_the_list_of_jobs_does_not_silently_lack_one_whose_record_cannot_be_read` in `tests/test_once.py`.
+**Test.** `test_the_list_of_jobs_does_not_silently_lack_one_whose_record_cannot_be_read` in `tests/commit/test_once.py`.
 
 **Found by** a tester who denied the coordinator its history.

@@ -20,7 +20,7 @@ column. Two stars that overlap were refused. Now it gives way to the same column
 **Cost.** The columns of `SELECT k, *` are now `k, ..., k_1`, also in a table that a `COPY` writes. An aggregate without an alias is named as it was written if it is sorted by, now also where the key has another
 case.
 
-**Tests.** `test_the_first_of_two_namesakes_keeps_the_name` and the tests after it in `tests/test_names.py`, and
+**Tests.** `test_the_first_of_two_namesakes_keeps_the_name` and the tests after it in `tests/sql/test_names.py`, and
 `test_a_column_that_a_later_star_shows_again_keeps_its_name`.
 
 **Found by** the tester of SQL, as far as `SELECT k, *` goes.

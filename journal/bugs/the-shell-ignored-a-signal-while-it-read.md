@@ -8,11 +8,11 @@
 
 **Cost.** A shell that is stopped as it waits for input exits with 1, or with 75 after a commit, and no longer by the signal.
 
-**Test.** `test_a_signal_stops_the_shell_while_it_waits_for_input_after_a_file` in `tests/test_exit_codes.py`.
+**Test.** `test_a_signal_stops_the_shell_while_it_waits_for_input_after_a_file` in `tests/commit/test_exit_codes.py`.
 
 **At the prompt** of an interactive shell, SIGTERM was lost in the same way after the first statement, and during a query it only cancelled that.
 The shell now listens for it throughout, and reads keys on another thread. It restores the terminal, and exits as above
-(`test_sigterm_ends_the_session` in `tests/test_shell.py`).
+(`test_sigterm_ends_the_session` in `tests/clients/test_shell.py`).
 
 **Found by** a developer, reading the shell, as far as the prompt goes.
 Who found the first case was not recorded.

@@ -8,6 +8,6 @@
 
 **Cost.** One thread is started for each statement.
 
-**Tests.** `test_the_shell_outlives_a_very_long_chain_of_operators` in `tests/test_shell.py`.
+**Tests.** `test_the_shell_outlives_a_very_long_chain_of_operators` in `tests/clients/test_shell.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

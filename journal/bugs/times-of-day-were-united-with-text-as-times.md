@@ -9,6 +9,6 @@
 **Cost.** A text column that is united with times is now text, and so sorts by the alphabet. Cast it to `TIME` to have the old answer. Intervals beside text
 are still refused, since their text would not be DuckDB's.
 
-**Tests.** `test_times_of_day_are_united_with_text_as_text` and the one after it, in `tests/test_implied_casts.py`.
+**Tests.** `test_times_of_day_are_united_with_text_as_text` and the one after it, in `tests/sql/test_implied_casts.py`.
 
 **Found by** the tester of the fixes to SQL.

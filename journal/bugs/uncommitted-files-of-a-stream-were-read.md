@@ -13,6 +13,6 @@ one that somebody has emptied, and the right answers differ. So it fails the job
 **Cost.** Planning reads the log from its last compact file on. Files that another writer has put in such a folder are left out too, as in Spark.
 
 **Tests.** `test_files_that_a_stream_has_not_committed_are_left_out` and the two after it, and `test_the_marker_of_a_streams_log_counts_as_a_log`, in
-`tests/test_listings.py`.
+`tests/input/test_listings.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

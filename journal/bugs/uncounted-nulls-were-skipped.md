@@ -9,6 +9,6 @@
 
 **Cost.** `IS NULL` opens the files whose writer gave a column a true count but no bounds, as some do for Booleans and bytes. Their footers still skip the rows.
 
-**Tests.** `test_nulls_that_deltalake_did_not_count_are_found` in `tests/test_delta_input.py`.
+**Tests.** `test_nulls_that_deltalake_did_not_count_are_found` in `tests/input/test_delta_input.py`.
 
 **Found by** a tester who compared filters on other writers' tables, at 441de95.

@@ -8,6 +8,6 @@
 
 **Cost.** A value that was escaped in Latin-1 keeps its escapes.
 
-**Test.** `test_folders_whose_escapes_are_no_utf8_keep_different_values`, in `tests/test_exact_reading.py`.
+**Test.** `test_folders_whose_escapes_are_no_utf8_keep_different_values`, in `tests/input/test_exact_reading.py`.
 
 **Found by** the tester of the clients.

@@ -16,6 +16,6 @@ itself leaves out the casts that DataFusion would misread. `array_has_all` and `
 constant skips no row groups. Plans differ, so let running jobs
 end before an upgrade. None of this was timed.
 
-**Tests.** `tests/test_optimizer.py`.
+**Tests.** `tests/sql/test_optimizer.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

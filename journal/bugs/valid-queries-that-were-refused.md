@@ -10,6 +10,6 @@ DataFusion miscounts repeated keys, and adds a LIMIT to its OFFSET.
 
 **Cost.** None. A subquery that uses both sides of an outer join is still refused.
 
-**Tests.** `test_a_valid_query_is_answered` in `tests/test_optimizer.py`.
+**Tests.** `test_a_valid_query_is_answered` in `tests/sql/test_optimizer.py`.
 
 **Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.

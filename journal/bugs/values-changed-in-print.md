@@ -13,6 +13,6 @@ A later attack found two more. `SELECT *` of a join gave JSON with one key twice
 
 **Cost.** A NULL that is alone in its row is now an empty line, which some other readers skip.
 
-**Tests.** `tests/test_results.py`.
+**Tests.** `tests/clients/test_results.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -16,6 +16,6 @@ Correlated subqueries have [a page of their own](outer-rows-that-looked-alike.md
 A view with a sum of doubles that is used twice is stored, and no runtime filter reaches into it.
 A subquery that needs such outer rows twice is refused if they are also correlated.
 
-**Tests.** `tests/test_computed_once.py`.
+**Tests.** `tests/sql/test_computed_once.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

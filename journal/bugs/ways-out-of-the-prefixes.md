@@ -13,6 +13,6 @@ In a bucket it did not decode a deletion vector's URL at all, so it is now given
 
 **Cost.** One comparison of prefixes for each request.
 
-**Tests.** `tests/test_prefixes.py`.
+**Tests.** `tests/sharing/test_prefixes.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

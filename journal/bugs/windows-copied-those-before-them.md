@@ -11,6 +11,6 @@ is a copy of the plan from DataFusion's SQL planner on, and every later pass wal
 
 **Cost.** None.
 
-**Test.** `test_many_windows_that_need_their_whole_key_are_quick_to_plan` in `tests/test_planning.py`.
+**Test.** `test_many_windows_that_need_their_whole_key_are_quick_to_plan` in `tests/sharing/test_planning.py`.
 
 **Found by** the tester of SQL.

@@ -8,6 +8,6 @@
 
 **Cost.** Those rare queries sort twice.
 
-**Tests.** The first two tests of `tests/test_window_frames.py`.
+**Tests.** The first two tests of `tests/sql/test_window_frames.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

@@ -14,6 +14,6 @@ those processes, and are now tested.
 
 **Cost.** A small `task_bytes` is raised for a large stage. A long recursive UNION has one more stage in fifteen rounds.
 
-**Tests.** The tests of crashes in `tests/test_containment.py`.
+**Tests.** The tests of crashes in `tests/sharing/test_containment.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.

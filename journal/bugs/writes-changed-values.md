@@ -15,6 +15,6 @@ years 1 to 9999, which `deltalake` cannot read, fails the job. The check of part
 decimals go through text, which is slower. Tables partitioned by bytes, or with `void` inside a column, cannot be written. Folders of
 timestamp partitions have other names than before; partitions are matched by value, so old ones are still replaced.
 
-**Tests.** The sections on values and partitions in `tests/test_delta_output.py`.
+**Tests.** The sections on values and partitions in `tests/output/test_delta_output.py`.
 
 **Found by** the outside review of 63ed452, which gave the first cases.
