@@ -43,7 +43,7 @@ the reference now runs without the optimizer rule at fault.
 
 **Everyday SQL.** We then ran some 750 short queries, written as an analyst would, and 30 sets of awkward files, on
 both engines. The rule that came of it: where DataFusion differs from both DuckDB and PostgreSQL, it is mended; where
-those two disagree, as on `7 / 2` and on NULLs under DESC, it stays, and `docs/writing-jobs.md` says so. The worst:
+those two disagree, as on `7 / 2` and on NULLs under DESC, it stays, and `docs/sql.md` says so. The worst:
 
 | Symptom | Now |
 |---|---|

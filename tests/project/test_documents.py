@@ -41,6 +41,10 @@ def test_writing_jobs(tmp_path):
     assert DeltaTable(tmp_path / "latest").metadata().partition_columns == ["event"]
 
 
+def test_sql(tmp_path):
+    follow("docs/sql.md", tmp_path)
+
+
 def test_tables(tmp_path):
     follow("docs/tables.md", tmp_path)
     assert DeltaTable(tmp_path / "daily").version() == 3
