@@ -2,23 +2,20 @@
 //!
 //! What does not fit the type that was guessed is a malformed line when it is read. It is not cut to fit.
 
-use std::collections::BTreeMap;
-
 use arrow::datatypes::{DataType, Field};
 use futures::future::join_all;
-use jiter::{Jiter, Peek};
 use memchr::memchr_iter;
 use reweave_storage::{Stores, show_location};
 
 use super::column::Column;
 use super::csv::{Csv, has_trailing_delimiters};
-use super::inferred_type::{InferredType, notices_of_times};
+use super::inferred_type::InferredType;
 use super::lines::{Lines, compression_if_empty, expected_compression};
-use super::{Record, Rows, TextOptions};
+use super::{Record, Rows, TextOptions, guess};
 use crate::fetch::Source;
-use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
+use crate::sample::{Inferred, sample, too_many_columns};
 use crate::text_options::Compression;
-use crate::types::{bytes_of, is_same_name};
+use crate::types::bytes_of;
 use crate::{Error, File, FilePart, Format, Result};
 
 /// How many files are sampled, and how much of each.
@@ -30,8 +27,6 @@ const FULL_SAMPLE_BYTES: usize = 32 << 20;
 /// A decompressor reads a block ahead of what it has written, so its ratio is true only after several.
 const TEXT_BYTES_FOR_EXPANSION: u64 = 1 << 20;
 const USUAL_EXPANSION: f64 = 5.0;
-/// How other programs write a missing value. Each may also be meant as text, so we only point it out.
-const NULL_WORDS: [&str; 7] = ["NA", "N/A", "NULL", "null", "None", r"\N", "-"];
 
 /// The start of a file.
 struct Head {
@@ -118,30 +113,14 @@ pub(crate) async fn infer(
     }
     let mut notices = Vec::from_iter(check_empty_zstd(files, options.compression)?);
     if fields.is_empty() {
-        let guesses = match format {
-            Format::Csv => Some(infer_csv(&heads, options, &mut notices)),
-            _ => infer_json(&heads, options),
-        };
-        let guesses = guesses.ok_or_else(|| Error::about(&files[0].url, too_many_columns()))?;
-        fields = InferredType::fields(&guesses);
-        notices.extend(notices_of_times(&guesses));
-
         let is_all_seen =
             |head: &Head| head.is_whole && memchr_iter(b'\n', &head.text).count() <= options.inference_records;
         let is_partial =
             heads.len() < files.iter().filter(|file| file.size > 0).count() || !heads.iter().all(is_all_seen);
-        let unseen = guesses.iter().filter(|(_, guess)| guess.contains(&InferredType::Unknown));
-        let unseen = unseen
-            .map(
-                |(name, guess)| {
-                    if *guess == InferredType::Unknown { name.clone() } else { format!("a part of {name}") }
-                },
-            )
-            .join(", ");
-        if is_partial && !unseen.is_empty() {
-            notices.push(format!(
-                "the sample has no value of {unseen}; any is read as text, unless the columns are declared"
-            ));
+        fields = guess::columns(format, &Sample { heads: &heads, is_partial }, options, &mut notices)
+            .ok_or_else(|| Error::about(&files[0].url, too_many_columns()))?;
+        if format == Format::Csv {
+            note_layout(&fields, options, &mut notices);
         }
     }
 
@@ -219,74 +198,61 @@ fn has_values_that_span_lines(head: &Head, options: &TextOptions) -> bool {
     is_flawless && spans_lines
 }
 
-fn infer_csv(heads: &[Head], options: &TextOptions, notices: &mut Vec<String>) -> Vec<(String, InferredType)> {
-    let mut columns: Vec<(String, InferredType)> = Vec::new();
-    let mut null_words = BTreeMap::new();
-    for head in heads {
-        let (mut records, mut is_trailing) = (0, None);
-        each_csv_record(head, options, |csv, record| {
-            let Some(width) = record.map(|_| csv.values().count()) else { return };
-            if columns.is_empty() {
-                let numbered = || (1..=width).map(|number| format!("column_{number}")).collect();
-                let names = if options.has_header { csv.column_names() } else { numbered() };
-                columns = names.into_iter().map(|name| (name, InferredType::Unknown)).collect();
-            }
-            records += 1;
-            let is_trailing =
-                *is_trailing.get_or_insert_with(|| has_trailing_delimiters(&head.text, options, columns.len()));
-            let is_whole = csv.has_width(columns.len(), is_trailing) || options.truncated_rows;
-            if is_whole && (1..=options.inference_records).contains(&(records - usize::from(options.has_header))) {
-                for (index, ((_, guess), value)) in columns.iter_mut().zip(csv.values()).enumerate() {
-                    let Some(value) = value.filter(|value| !value.is_empty()) else { continue };
-                    match NULL_WORDS.into_iter().find(|&word| word == value) {
-                        Some(word) => _ = null_words.insert(index, word),
-                        None => *guess = std::mem::take(guess).or(InferredType::of_text(value)),
-                    }
-                }
-            }
-        });
-    }
-    let mut spoiled = BTreeMap::<&str, Vec<String>>::new();
-    for (index, word) in null_words {
-        let (name, guess) = &mut columns[index];
-        if guess.data_type() != DataType::Utf8 {
-            spoiled.entry(word).or_default().push(name.clone());
-        }
-        if *guess != InferredType::TimeAsText {
-            *guess = InferredType::Text;
-        }
-    }
-    let remedy = |option, value| format!("use CREATE EXTERNAL TABLE with OPTIONS ('{option}' '{value}')");
-    for (word, names) in spoiled {
-        let (names, remedy) = (names.join(", "), remedy("null_value", word));
-        notices.push(format!("{word} makes text of {names}; if it means a missing value, {remedy}"));
-    }
-    let is_typed = |guess: &InferredType| guess.data_type() != DataType::Utf8;
-    let mut typed = columns.iter().filter(|(_, guess)| is_typed(guess)).peekable();
-    if options.has_header && typed.peek().is_some() && typed.all(|(name, _)| is_typed(&InferredType::of_text(name))) {
-        notices.push(format!("its header looks like a row; if it is one, {}", remedy("has_header", "false")));
-    }
-    if let [(name, _)] = &columns[..]
-        && let Some((_, delimiter)) = [(';', ";"), ('\t', r"\t"), ('|', "|")].iter().find(|it| name.contains(it.0))
-    {
-        notices.push(format!("it is read as one column; if it has more, {}", remedy("delimiter", delimiter)));
-    }
-    columns
+/// The records that types are inferred from.
+pub(super) struct Sample<'a> {
+    heads: &'a [Head],
+    /// Whether the table has records that are not in it.
+    pub is_partial: bool,
 }
 
-/// Returns the columns, or `None` if there are too many.
-fn infer_json(heads: &[Head], options: &TextOptions) -> Option<Vec<(String, InferredType)>> {
-    let lines = heads.iter().flat_map(|head| head.text.split(|&byte| byte == b'\n').take(options.inference_records));
-    let objects = lines.filter_map(|line| {
-        let mut parser = Jiter::new(line);
-        (parser.peek().ok()? == Peek::Object).then_some(())?;
-        InferredType::of_json(&mut parser, 0).ok().filter(|_| parser.finish().is_ok())
-    });
-    match objects.fold(InferredType::Unknown, InferredType::or) {
-        InferredType::Unknown => Some(Vec::new()),
-        InferredType::Object(fields) if fields.iter().map(|(_, guess)| guess.width()).sum::<usize>() <= MAX_COLUMNS => {
-            Some(fields)
+impl Sample<'_> {
+    pub fn json_lines(&self, options: &TextOptions) -> impl Iterator<Item = &[u8]> {
+        self.heads.iter().flat_map(|head| head.text.split(|&byte| byte == b'\n').take(options.inference_records))
+    }
+
+    pub fn csv_names(&self, options: &TextOptions) -> Vec<String> {
+        let first = self.heads.iter().find_map(|head| {
+            let mut names = None;
+            each_csv_record(head, options, |csv, record| {
+                names = names.take().or_else(|| record.map(|_| csv.column_names()))
+            });
+            names
+        });
+        let names = first.unwrap_or_default();
+        if options.has_header { names } else { (1..=names.len()).map(|number| format!("column_{number}")).collect() }
+    }
+
+    /// Gives `visit` each value that is neither empty nor null, with its column's index and its file's delimiter.
+    pub fn each_csv_value(&self, options: &TextOptions, mut visit: impl FnMut(usize, &str, u8)) {
+        let width = self.csv_names(options).len();
+        for head in self.heads {
+            let (mut records, is_trailing) = (0, has_trailing_delimiters(&head.text, options, width));
+            each_csv_record(head, options, |csv, record| {
+                records += usize::from(record.is_some());
+                let is_whole = record.is_some() && (csv.has_width(width, is_trailing) || options.truncated_rows);
+                if is_whole && (1..=options.inference_records).contains(&(records - usize::from(options.has_header))) {
+                    for (index, value) in csv.values().take(width).enumerate() {
+                        if let Some(value) = value.filter(|value| !value.is_empty()) {
+                            visit(index, value, options.delimiter);
+                        }
+                    }
+                }
+            });
         }
-        _ => None,
+    }
+}
+
+fn note_layout(fields: &[Field], options: &TextOptions, notices: &mut Vec<String>) {
+    let remedy = |option, value| format!("use CREATE EXTERNAL TABLE with OPTIONS ('{option}' '{value}')");
+    let mut typed = fields.iter().filter(|field| *field.data_type() != DataType::Utf8).peekable();
+    let is_value = |field: &Field| InferredType::of_text(field.name()).data_type() != DataType::Utf8;
+    if options.has_header && typed.peek().is_some() && typed.all(is_value) {
+        notices.push(format!("its header looks like a row; if it is one, {}", remedy("has_header", "false")));
+    }
+    if let [field] = fields
+        && let Some((_, delimiter)) =
+            [(';', ";"), ('\t', r"\t"), ('|', "|")].iter().find(|it| field.name().contains(it.0))
+    {
+        notices.push(format!("it is read as one column; if it has more, {}", remedy("delimiter", delimiter)));
     }
 }

@@ -127,7 +127,7 @@ impl InferredType {
         self.has_date() || matches!(self, InferredType::PaddedTime | InferredType::TimeAsText)
     }
 
-    fn contains(&self, kind: &InferredType) -> bool {
+    pub(super) fn contains(&self, kind: &InferredType) -> bool {
         match self {
             InferredType::List(item) => item.contains(kind),
             InferredType::Object(fields) => {

@@ -7,6 +7,7 @@ mod column;
 mod columnwise;
 mod csv;
 mod decompress;
+mod guess;
 mod inference;
 mod inferred_type;
 mod json;
