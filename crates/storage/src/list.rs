@@ -1,22 +1,28 @@
-//! Lists a large folder on S3 in many key ranges at once.
+//! Lists a large folder on S3 in many stretches at once.
 //!
 //! S3 gives a thousand keys a request, and each request needs the answer to the last, so 400,000 files would take a
-//! minute. But a listing may start after any key. So after each page, a listing hands the far part of its range to a
-//! new one, which does the same. The cuts are guesses: a poor one wastes a request, and cannot lose a file.
+//! minute. But a listing may start after any key. So after each page, a listing starts another one far ahead of itself,
+//! which does the same.
+//!
+//! Servers differ in where such a listing starts, so that is not relied on: a listing ends only at the end of the folder,
+//! or at a file that another has been given, and goes on from. A start that is poorly guessed, or that the server moves or
+//! ignores, wastes a request and cannot lose a file.
 
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
 use futures::future::BoxFuture;
 use futures::{FutureExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStore, Result};
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 use url::Url;
 
 const PAGE_KEYS: usize = 1000;
-const MAX_RANGES_AT_ONCE: usize = 32;
+const MAX_LISTINGS_AHEAD: usize = 32;
 /// Each file costs the coordinator about a kilobyte while its table is pinned.
 pub const MAX_FILES: usize = 4_000_000;
 
@@ -27,81 +33,101 @@ pub fn is_hidden(name: &str) -> bool {
 
 /// Every file under `folder`, in the order of the names. `url` is any location in `store`.
 pub async fn list_folder(store: Arc<dyn ObjectStore>, url: &Url, folder: &Path) -> Result<Vec<ObjectMeta>> {
-    // Ranges need a store that lists keys in order. A disk does not, and neither does Azure if it has folders.
-    let room = Arc::new(Semaphore::new(if matches!(url.scheme(), "s3" | "gs") { MAX_RANGES_AT_ONCE } else { 0 }));
-    let files_left = Arc::new(AtomicUsize::new(MAX_FILES));
-    let mut files =
-        KeyRange { store, folder: folder.clone(), after: None, last: None, room, files_left }.list(None).await?;
-    files.sort_by(|a, b| a.location.cmp(&b.location));
-    files.dedup_by(|a, b| a.location == b.location);
-    Ok(files)
+    // Starting ahead needs a store that lists keys in order. A disk does not, and neither does Azure if it has folders.
+    let ahead = if matches!(url.scheme(), "s3" | "gs") { MAX_LISTINGS_AHEAD } else { 0 };
+    list_within(store, folder.clone(), ahead, MAX_FILES).await
 }
 
-#[derive(Clone)]
-struct KeyRange {
+async fn list_within(
     store: Arc<dyn ObjectStore>,
     folder: Path,
-    /// The range starts after this key, and ends with `last`.
-    after: Option<Path>,
-    last: Option<Path>,
-    /// It has a permit for each further range that may be listed at the same time.
-    room: Arc<Semaphore>,
-    /// How many more files all the ranges together may find.
-    files_left: Arc<AtomicUsize>,
+    ahead: usize,
+    max_files: usize,
+) -> Result<Vec<ObjectMeta>> {
+    let (room, files, starts) = (Arc::new(Semaphore::new(ahead)), Mutex::default(), Mutex::default());
+    let listings = Arc::new(Listings { store, folder, max_files, room, files, starts });
+    listings.clone().list(None).await?;
+    let files = std::mem::take(&mut *listings.files.lock());
+    Ok(files.into_values().map(|(file, _)| file).collect())
 }
 
-impl KeyRange {
-    fn list(mut self, permit: Option<OwnedSemaphorePermit>) -> BoxFuture<'static, Result<Vec<ObjectMeta>>> {
+/// What the listings of one folder share.
+struct Listings {
+    store: Arc<dyn ObjectStore>,
+    folder: Path,
+    max_files: usize,
+    /// It has a permit for each further listing that may run at the same time.
+    room: Arc<Semaphore>,
+    /// Each file so far, with the number of the listing that goes on from it.
+    files: Mutex<BTreeMap<Path, (ObjectMeta, usize)>>,
+    starts: Mutex<HashSet<Path>>,
+}
+
+/// Any listing but the first, whose number is 0.
+struct Ahead {
+    number: usize,
+    after: Path,
+    _permit: OwnedSemaphorePermit,
+}
+
+impl Listings {
+    fn list(self: Arc<Self>, start: Option<Ahead>) -> BoxFuture<'static, Result<()>> {
         async move {
-            let mut listing = match &self.after {
-                Some(after) => self.store.list_with_offset(Some(&self.folder), after),
-                None => self.store.list(Some(&self.folder)),
+            let (number, mut listing) = match &start {
+                Some(start) => (start.number, self.store.list_with_offset(Some(&self.folder), &start.after)),
+                None => (0, self.store.list(Some(&self.folder))),
             };
-            let (mut files, mut far_parts) = (Vec::new(), Vec::new());
-            while let Some(file) = listing.try_next().await?
-                && self.last.as_ref().is_none_or(|last| file.location <= *last)
-            {
-                if self
-                    .files_left
-                    .fetch_update(Ordering::Relaxed, Ordering::Relaxed, |left| left.checked_sub(1))
-                    .is_err()
-                {
-                    let problem =
-                        format!("it holds more than {MAX_FILES} files: name only the folders that are needed");
-                    return Err(Error::Generic { store: "Storage", source: problem.into() });
+            let (mut page, mut others) = (Vec::new(), Vec::new());
+            while let Some(file) = listing.try_next().await? {
+                page.push(file.location.clone());
+                if !self.add(file, number)? {
+                    break;
                 }
-                files.push(file);
-                if files.len().is_multiple_of(PAGE_KEYS)
-                    && let Ok(permit) = self.room.clone().try_acquire_owned()
-                    && let Some(cut) = self.cut_after(&files[files.len() - PAGE_KEYS..])
+                if page.len() == PAGE_KEYS
+                    && let Some(ahead) = self.start_ahead_of(&std::mem::take(&mut page))
                 {
-                    let far_part = KeyRange { after: Some(cut.clone()), ..self.clone() };
-                    far_parts.push(AbortOnDropHandle::new(tokio::spawn(far_part.list(Some(permit)))));
-                    self.last = Some(cut);
+                    others.push(AbortOnDropHandle::new(tokio::spawn(self.clone().list(Some(ahead)))));
                 }
             }
-            drop((listing, permit));
-            for far_part in far_parts.into_iter().rev() {
-                files.extend(far_part.await??);
+            drop((listing, start));
+            for other in others {
+                other.await??;
             }
-            Ok(files)
+            Ok(())
         }
         .boxed()
     }
 
-    /// The farthest key in the range that just follows some prefix of the page's keys. After a page of `part-0123...`,
-    /// those are `q`, `pb` and so on to `part-1`, `part-02`, `part-013`. Each is used once, since it then ends the range.
-    fn cut_after(&self, page: &[ObjectMeta]) -> Option<Path> {
-        // Amazon's directory buckets list in no order, so only their whole listing is complete.
-        if !page.is_sorted_by_key(|file| &file.location) {
-            return None;
+    /// Returns whether the listing of this number must go on.
+    fn add(&self, file: ObjectMeta, number: usize) -> Result<bool> {
+        let mut files = self.files.lock();
+        let is_full = files.len() == self.max_files;
+        match files.entry(file.location.clone()) {
+            Entry::Vacant(_) if is_full => {
+                let problem = format!("it holds more than {MAX_FILES} files: name only the folders that are needed");
+                return Err(Error::Generic { store: "Storage", source: problem.into() });
+            }
+            Entry::Vacant(place) => drop(place.insert_entry((file, number))),
+            // The client drops the slash of a folder's empty marker, so that may have a file's name in another place.
+            Entry::Occupied(_) if file.size == 0 => {}
+            Entry::Occupied(mut marker) if marker.get().0.size == 0 => drop(marker.insert((file, number))),
+            Entry::Occupied(same) => return Ok(same.get().1 == number),
         }
-        let (first, last) = (page.first()?.location.as_ref(), page.last()?.location.as_ref());
+        Ok(true)
+    }
+
+    /// The farthest start that is just past some prefix of the page's keys, and has not been used. After a page of
+    /// `part-0123...`, those are `p~`, `pa~` and so on to `part-0~`, `part-01~`, `part-012~`.
+    fn start_ahead_of(&self, page: &[Path]) -> Option<Ahead> {
+        // Amazon's directory buckets list in no order, so only their whole listing is complete.
+        let permit = self.room.clone().try_acquire_owned().ok().filter(|_| page.is_sorted())?;
+        let (first, last) = (page.first()?.as_ref(), page.last()?.as_ref());
         let shared = first.bytes().zip(last.bytes()).take_while(|(a, b)| a == b).count();
         let places = (self.folder.as_ref().len()..shared).filter(|&at| last.as_bytes()[at].is_ascii_alphanumeric());
-        let mut cuts =
-            places.filter_map(|at| Path::parse(format!("{}{}", &last[..at], char::from(last.as_bytes()[at] + 1))).ok());
-        cuts.find(|cut| self.last.as_ref().is_none_or(|last| cut < last))
+        let mut candidates = places.filter_map(|at| Path::parse(format!("{}~", &last[..=at])).ok());
+        let mut starts = self.starts.lock();
+        let after = candidates.find(|after| starts.insert(after.clone()))?;
+        Some(Ahead { number: starts.len(), after, _permit: permit })
     }
 }
 
@@ -110,12 +136,9 @@ async fn a_listing_that_is_too_long_fails_rather_than_fills_the_memory() {
     use object_store::ObjectStoreExt;
     let store = Arc::new(object_store::memory::InMemory::new());
     for number in 0..3000 {
-        store.put(&Path::from(format!("t/{number:04}")), "".into()).await.unwrap();
+        store.put(&Path::from(format!("t/{number:04}")), "x".into()).await.unwrap();
     }
-    let list = |files_left: usize| {
-        let (room, files_left) = (Arc::new(Semaphore::new(4)), Arc::new(files_left.into()));
-        KeyRange { store: store.clone(), folder: "t".into(), after: None, last: None, room, files_left }.list(None)
-    };
+    let list = |max_files| list_within(store.clone(), "t".into(), 4, max_files);
     assert_eq!(list(3000).await.unwrap().len(), 3000);
     assert!(!crate::is_transient(&list(2999).await.unwrap_err()));
 }

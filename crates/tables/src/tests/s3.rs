@@ -124,10 +124,11 @@ async fn a_large_folder_is_listed_in_ranges_that_lose_and_double_nothing() {
     let mut place = Place::new();
     let [_server] = place.serve(["lake"], &[]);
     // Among them are keys at which the listing is cut, and keys on both sides of the letters and digits.
-    let mut names: Vec<String> = ["q", "pb", "part-1", "part-02", "part-0:", "é", "!", "~"].map(String::from).into();
+    let mut names: Vec<String> =
+        ["p~", "part-0~", "q", "pb", "part-1", "part-02", "part-0:", "é", "!", "~"].map(String::from).into();
     names.extend((0..12_000).map(|n| format!("part-{n:05}")));
     names.extend((0..4000_u64).map(|n| format!("day={}/{:016x}", n % 3, n.wrapping_mul(0x9E37_79B9_7F4A_7C15))));
-    names.iter().for_each(|name| place.put(&format!("lake/lake/t/{name}"), ""));
+    names.iter().for_each(|name| place.put(&format!("lake/lake/t/{name}"), "x"));
     place.put("lake/lake/u/beyond", "");
     let url = parse_location("s3://lake/t").unwrap();
     let (store, folder) = place.stores.open(&url, Access::Read).unwrap();
