@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::stream::{self, BoxStream, StreamExt};
+use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
@@ -14,6 +14,7 @@ use object_store::{
 };
 
 use crate::location::Allowed;
+use crate::messages::without_signature;
 
 type Listing = BoxStream<'static, Result<ObjectMeta>>;
 
@@ -64,7 +65,8 @@ impl ObjectStore for Confined {
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
         let this = self.clone();
-        self.store.delete_stream(paths.map(move |path| path.and_then(|path| this.check(&path).map(|()| path))).boxed())
+        let paths = paths.map(move |path| path.and_then(|path| this.check(&path).map(|()| path)));
+        self.store.delete_stream(paths.boxed()).map_err(without_signature).boxed()
     }
 
     fn list(&self, prefix: Option<&Path>) -> Listing {

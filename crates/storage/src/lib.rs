@@ -5,6 +5,7 @@
 
 mod braces;
 mod buckets;
+mod client;
 mod confined;
 mod create;
 mod disk;
@@ -13,6 +14,7 @@ mod list;
 mod location;
 mod messages;
 mod options;
+mod region;
 #[cfg(test)]
 mod tests;
 mod waiting;
@@ -33,7 +35,7 @@ pub use disk::{NOT_A_FILE, agree_but_for_inodes, inode_in, is_named_as_upload, v
 pub use folder::DATA_DRAFT_PREFIX;
 pub use list::{MAX_FILES, is_hidden, list_folder};
 pub use location::{absolute_location, parse_location, parse_unambiguous, show_location, url_of};
-pub use messages::describe;
+pub use messages::{describe, is_denial};
 pub use options::StorageOptions;
 pub use waiting::{observe_waits, wait_for};
 
@@ -67,15 +69,8 @@ impl Error {
 /// Whether the same request may succeed later: the store was unreachable, overloaded or failing.
 pub fn is_transient(error: &object_store::Error) -> bool {
     match error {
-        // The client library does not expose the HTTP status, so it is read from the message.
         object_store::Error::Generic { store: "S3" | "GCS" | "MicrosoftAzure", source } => {
-            let message = source.to_string();
-            let has_status = |status: &str| message.contains(&format!("status code: {status}"));
-            // A role's token is renewed by the next request.
-            let may_pass = ["RequestTimeout", "ExpiredToken"].iter().any(|code| message.contains(code));
-            // S3 refuses the deletion of a key inside an answer of 200.
-            let is_refusal = has_status("4") || message.contains("(code: AccessDenied)");
-            !is_refusal || has_status("408") || has_status("429") || may_pass
+            messages::may_pass(&source.to_string())
         }
         object_store::Error::Generic { .. } => {
             let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());

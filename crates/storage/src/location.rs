@@ -64,12 +64,12 @@ pub fn parse_location(text: &str) -> Result<Url> {
 }
 
 /// Parses a location that a job is about to use. It is refused if the system would take a `..` in it to another folder
-/// than its spelling does, as it can after a link.
+/// than its spelling does, as it can after a link, or if it spells another key of a bucket than it would reach.
 pub fn parse_unambiguous(text: &str) -> Result<Url> {
     let url = parse_location(text)?;
     let path = match text.strip_prefix("file://") {
         Some(rest) => percent_decode_str(rest.trim_start_matches("localhost")).decode_utf8_lossy(),
-        None if bucket_of(&url).is_some() => return Ok(url),
+        None if bucket_of(&url).is_some() => return check_key(text, url),
         None => text.into(),
     };
     let mut spelled = PathBuf::new();
@@ -86,6 +86,15 @@ pub fn parse_unambiguous(text: &str) -> Result<Url> {
             let what = format!("`..` follows the link or pattern {}", left.display());
             return Err(Error::Invalid(format!("{what}: write the path without `..`")));
         }
+    }
+    Ok(url)
+}
+
+/// In a bucket, `a//b`, `a/./b` and `a/b` are three objects, and the client can reach only the last.
+fn check_key(text: &str, url: Url) -> Result<Url> {
+    if text.split_terminator('/').skip(3).any(|name| matches!(name, "" | "." | "..")) {
+        let problem = "a key with `//`, `.` or `..` between its names cannot be reached";
+        return Err(Error::Invalid(format!("{problem}: if you mean {}, write that", show_location(&url))));
     }
     Ok(url)
 }

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use datafusion::error::DataFusionError;
-use reweave_storage::{describe, show_location};
+use reweave_storage::{describe, is_denial, show_location};
 use url::Url;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -32,14 +32,9 @@ impl Error {
         matches!(self, Error::Transient(_))
     }
 
-    /// Whether the storage withholds what it may well hold. A bucket or a file that does not exist is no such case.
+    /// Whether the storage withholds what it may well hold.
     pub fn is_denied(&self) -> bool {
-        // S3 answers 400 to a token that it does not know, and to a signature for another region.
-        let signs =
-            ["400 Bad Request", "401 Unauthorized", "403 Forbidden", "(os error 1)", "(os error 13)", "(os error 40)"];
-        let denies =
-            |message: &str| signs.iter().any(|it| message.contains(it)) && !message.contains("InvalidBucketName");
-        matches!(self, Error::InDoubt(_)) || matches!(self, Error::Access(message) if denies(message))
+        matches!(self, Error::InDoubt(_)) || matches!(self, Error::Access(message) if is_denial(message))
     }
 
     /// Whether the allowed prefixes exclude what was asked for, or the place that a link leads to.

@@ -26,6 +26,7 @@ mod error;
 mod fetch;
 mod file;
 mod listing;
+mod other_tables;
 mod output;
 mod partitions;
 mod pin;

@@ -19,7 +19,7 @@ use crate::delta::LOG_FOLDER;
 use crate::stream_log::drop_uncommitted;
 use crate::text_options::Compression;
 use crate::types::is_same_name;
-use crate::{Error, File, Format, Result, partitions};
+use crate::{Error, File, Format, Result, other_tables, partitions};
 
 const LISTINGS_AT_ONCE: usize = 64;
 /// This bounds the text of all of a table's locations, once their braces are expanded.
@@ -140,14 +140,23 @@ async fn list_one(
     let patterns: Vec<_> = whole.parts().skip(location_depth).map(|name| wildcard(name.as_ref())).collect();
 
     let folder_url = url_of(location, &folder);
-    let enclosing =
-        async { if format == Format::Parquet { enclosing_table(&folder_url, stores).await } else { Ok(None) } };
-    let (found, enclosing) = try_join(objects_at(&store, location, &folder), enclosing).await?;
+    let tables_above = async {
+        match format {
+            Format::Parquet => {
+                try_join(enclosing_table(&folder_url, stores), other_tables::above(&folder_url, stores)).await
+            }
+            _ => Ok((None, Vec::new())),
+        }
+    };
+    let (found, tables_above) = try_join(objects_at(&store, location, &folder), tables_above).await?;
     let Some(found) = found else { return Ok(None) };
     // A single file that is asked for by name means just its own rows.
-    if let Some(table) = enclosing.filter(|_| found.iter().all(|file| file.location != whole || file.size == 0)) {
+    let is_named_file = found.iter().any(|file| file.location == whole && file.size > 0);
+    let (enclosing, mut other_tables) = if is_named_file { Default::default() } else { tables_above };
+    if let Some(table) = enclosing {
         return Err(in_delta_table(location, &table));
     }
+    other_tables.extend(other_tables::among(&found).filter(|_| format == Format::Parquet));
     let table_of = |file: &ObjectMeta| {
         let is_below = file.location.parts().skip(location_depth).any(|name| name.as_ref() == LOG_FOLDER);
         is_below.then(|| file.location.parts().take_while(|name| name.as_ref() != LOG_FOLDER).collect::<Path>())
@@ -171,6 +180,7 @@ async fn list_one(
         if names.iter().any(|name| is_hidden(name)) {
             continue;
         }
+        other_tables.iter().try_for_each(|table| table.check(location, path))?;
         let url = url_of(location, path);
         if !is_file {
             return Err(Error::about(&url, NOT_A_FILE));
@@ -283,7 +293,17 @@ pub(crate) async fn objects_at(
     url: &Url,
     path: &Path,
 ) -> Result<Option<Vec<ObjectMeta>>> {
-    let found = list_folder(store.clone(), url, path).await.map_err(|error| Error::caused(url, &error))?;
+    let found = match list_folder(store.clone(), url, path).await.map_err(|error| Error::caused(url, &error)) {
+        // A shared object often comes without the right to list its bucket.
+        Err(denial) if url.has_host() && !path.is_root() && denial.is_denied() => {
+            return match store.head(path).await {
+                Ok(file) if file.size > 0 => Ok(Some(vec![file])),
+                Err(error) if is_transient(&error) => Err(Error::caused(url, &error)),
+                _ => Err(denial),
+            };
+        }
+        found => found?,
+    };
     if !found.is_empty() || path.is_root() || !url.has_host() && std::path::Path::new(&format!("/{path}")).is_dir() {
         return Ok(Some(found));
     }

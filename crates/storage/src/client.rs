@@ -1,0 +1,140 @@
+//! The one HTTP client through which all buckets are reached.
+
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, Instant};
+
+use async_trait::async_trait;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+};
+use object_store::{Certificate, ClientOptions, HeaderValue};
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::messages::{BAD_CERTIFICATE, awaited, root_cause};
+
+/// A read that runs out of time is resumed, so a silent server can be given up on soon. An upload may be a whole Parquet file.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
+const UPLOAD_BYTES: usize = 1 << 20;
+pub(crate) const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
+const PAUSES_AFTER_REFUSAL: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(100)];
+
+/// Making a client loads the system's certificates, which is too slow to do for each of many buckets.
+#[derive(Clone, Debug)]
+pub(crate) struct SharedClient {
+    runtime: Handle,
+    /// One client is for ordinary requests and one for uploads, since their timeouts differ.
+    clients: Arc<[OnceLock<Result<HttpClient, String>>; 2]>,
+    last_failure: Arc<Mutex<Option<(Instant, String)>>>,
+    /// Google unpacks an object that is stored with `Content-Encoding: gzip`, and ignores the range, unless gzip is accepted.
+    accepts_gzip: bool,
+}
+
+impl HttpConnector for SharedClient {
+    fn connect(&self, _: &ClientOptions) -> object_store::Result<HttpClient> {
+        Ok(HttpClient::new(self.clone()))
+    }
+}
+
+#[async_trait]
+impl HttpService for SharedClient {
+    /// The library retries outages, but takes a refusal as final. One may be a single server's mistake, and a refused
+    /// request has had no effect, so it is safe to send again.
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        for pause in PAUSES_AFTER_REFUSAL {
+            let response = self.send(request.clone()).await?;
+            if !matches!(response.status().as_u16(), 400 | 401 | 403) {
+                return Ok(response);
+            }
+            tokio::time::sleep(pause).await;
+        }
+        self.send(request).await
+    }
+}
+
+impl SharedClient {
+    pub fn new(runtime: Handle) -> SharedClient {
+        SharedClient { runtime, clients: Arc::default(), last_failure: Arc::default(), accepts_gzip: false }
+    }
+
+    pub fn accepting_gzip(&self) -> SharedClient {
+        SharedClient { accepts_gzip: true, ..self.clone() }
+    }
+
+    pub fn awaited(&self) -> Option<String> {
+        self.last_failure.lock().clone().filter(|(time, _)| time.elapsed() < 2 * LONGEST_BACKOFF).map(|it| it.1)
+    }
+
+    async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_upload = request.body().content_length() > UPLOAD_BYTES;
+        let client = self.clients[usize::from(is_upload)].get_or_init(|| {
+            let options = ClientOptions::new()
+                .with_allow_http(true)
+                .with_timeout(if is_upload { UPLOAD_TIMEOUT } else { REQUEST_TIMEOUT })
+                .with_pool_max_idle_per_host(4)
+                .with_pool_idle_timeout(Duration::from_secs(15));
+            let options = private_authorities()?.into_iter().fold(options, ClientOptions::with_root_certificate);
+            ReqwestConnector::default().connect(&options).map_err(|error| error.to_string())
+        });
+        let client = client.clone().map_err(without_retry)?;
+        if self.accepts_gzip && request.method().is_safe() && request.uri().query().is_none() {
+            request.headers_mut().insert("accept-encoding", HeaderValue::from_static("gzip"));
+        }
+        let server = request.uri().authority().map(ToString::to_string).unwrap_or_default();
+        // The library retries an interrupted request if that is safe, but not one whose answer it cannot make sense of.
+        let failed = |error: HttpError| {
+            let cause = root_cause(&error).to_string();
+            if cause.contains(BAD_CERTIFICATE) {
+                return without_retry(format!("{server}: {cause}"));
+            }
+            *self.last_failure.lock() = Some((Instant::now(), awaited(&server, &error)));
+            match error.kind() {
+                HttpErrorKind::Unknown | HttpErrorKind::Decode => HttpError::new(HttpErrorKind::Interrupted, error),
+                _ => error,
+            }
+        };
+        let is_listing =
+            request.uri().query().is_some_and(|query| query.contains("list-type=") || query.contains("comp=list"));
+        // The connection belongs to the runtime that opens it. The body is left to the caller, so the server sends no
+        // faster than that reads; the library's own connector for this would buffer all of it.
+        let response = AbortOnDropHandle::new(self.runtime.spawn(async move { client.execute(request).await })).await;
+        let response = response.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, error))?.map_err(failed)?;
+        let status = response.status();
+        if status == 501 {
+            return Err(without_retry(format!("the store lacks this request, status code: {status}")));
+        }
+        let is_error = status.is_client_error() || status.is_server_error();
+        if !is_listing && !is_error {
+            return Ok(response);
+        }
+        // The library resumes a download that breaks off, but no other body. Read here, the request fails and is retried.
+        let (head, body) = response.into_parts();
+        let body = body.bytes().await.map_err(failed)?;
+        let body = if is_error { gist_of(&String::from_utf8_lossy(&body)).into() } else { body.into() };
+        Ok(HttpResponse::from_parts(head, body))
+    }
+}
+
+fn without_retry(message: String) -> HttpError {
+    HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(message))
+}
+
+/// An error's body may quote the request, with its key, token or signature, and would be logged. So only its code is kept,
+/// and the message of the one code that says nothing by itself.
+fn gist_of(body: &str) -> String {
+    let field = |tag| body.split_once(tag).and_then(|(_, rest)| rest.split_once('<')).map_or("", |(text, _)| text);
+    match field("<Code>") {
+        code @ "InvalidRequest" => format!("{code} ({})", field("<Message>")),
+        code => code.to_owned(),
+    }
+}
+
+/// The certificates that are trusted beside the system's, from the file in which Amazon's own tools look for them.
+pub(crate) fn private_authorities() -> Result<Vec<Certificate>, String> {
+    let Some(file) = std::env::var_os("AWS_CA_BUNDLE").filter(|file| !file.is_empty()) else { return Ok(Vec::new()) };
+    let pem = std::fs::read(&file).map_err(|error| format!("AWS_CA_BUNDLE: {}: {error}", file.display()))?;
+    let certificates = Certificate::from_pem_bundle(&pem).ok().filter(|certificates| !certificates.is_empty());
+    certificates.ok_or_else(|| format!("AWS_CA_BUNDLE: {} holds no certificate in PEM", file.display()))
+}
