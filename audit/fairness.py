@@ -4,9 +4,9 @@ Each job reads many small files from a slow store, so it always has tasks waitin
 the time that its tasks ran, by its events, while all the jobs had some waiting. It may be off by one slot.
 """
 
-import argparse
 import contextlib
 import gzip
+import json
 import subprocess
 import sys
 import tempfile
@@ -14,9 +14,13 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from machines import ENVIRONMENT, Process, free_address
-from recorder import json_lines
+sys.dont_write_bytecode = True
+sys.path.append(str(Path(__file__).resolve().parents[1] / "tests"))
+from harness import Process, free_address
+from traffic import PROGRAM
 
+KEYS = {"AWS_ACCESS_KEY_ID": "audit", "AWS_SECRET_ACCESS_KEY": "audit", "AWS_REGION": "us-east-1"}
+ENVIRONMENT = {**KEYS, "TOKIO_WORKER_THREADS": "2"}
 WORKERS, SLOTS, FILES = 6, 4, 1200
 USERS = {"ada": "priority=1", "bo": "priority=1", "cy": ""}
 SCRIPT = """CREATE EXTERNAL TABLE t (n BIGINT) STORED AS CSV LOCATION 's3://input/'; SELECT sum(n) AS n FROM t;"""
@@ -34,14 +38,15 @@ FAULTS = {"no fault": None, "worker killed": "w0", "coordinator killed": "c0"}
 
 
 class Cluster(contextlib.AbstractContextManager):
-    def __init__(self, arguments, inputs, *flags):
-        self.reweave, self.processes = arguments.reweave, {}
+    def __init__(self, inputs, *flags):
+        self.reweave, self.processes = PROGRAM, {}
         self.folder = Path(tempfile.mkdtemp(dir=inputs.parent))
         (self.folder / "users").write_text("".join(f"{user} {user * 16} {USERS[user]}\n" for user in USERS))
         self.store, coordinators = free_address(), [free_address(), free_address()]
         self.addresses = f"--coordinator={','.join(coordinators)}"
         common = [f"--s3-endpoint=http://{self.store}", "--allow-read=s3://input", f"--worker-token={'w' * 32}"]
-        self.commands = {"store": [arguments.s3, f"--root={inputs}", f"--listen={self.store}", "--delay-ms=150"]}
+        s3 = Path(PROGRAM).with_name("test-s3")
+        self.commands = {"store": [s3, f"--root={inputs}", f"--listen={self.store}", "--delay-ms=150"]}
         for i, address in enumerate(coordinators):
             role = ["coordinator", f"--listen={address}", "--state=state", "--users=users", *flags]
             self.commands[f"c{i}"] = [self.reweave, *role, f"--expected-workers={WORKERS}", *common]
@@ -72,7 +77,7 @@ class Cluster(contextlib.AbstractContextManager):
         return self.ask(user, "run", "-", f"--job-id={job}", *options, script=SCRIPT)
 
     def events(self, job):
-        return json_lines(self.ask("ada", "events", job).stdout)
+        return [json.loads(line) for line in self.ask("ada", "events", job).stdout.splitlines()]
 
     def await_start(self, job):
         while not starts(self.events(job)):
@@ -169,10 +174,6 @@ def check_owner(cluster, victim):
 
 
 def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--reweave", required=True, type=lambda text: Path(text).resolve(), help="the program to audit")
-    parser.add_argument("--s3", required=True, type=lambda text: Path(text).resolve(), help="the test-s3 program")
-    arguments = parser.parse_args()
     inputs = Path(tempfile.mkdtemp(prefix="reweave-fairness-")) / "store"
     (inputs / "input").mkdir(parents=True)
     for i in range(FILES):
@@ -193,12 +194,12 @@ def main():
     held = True
     for fault, victim in FAULTS.items():
         for case, crowd in CROWDS.items():
-            with Cluster(arguments, inputs) as cluster:
+            with Cluster(inputs) as cluster:
                 shares, checks = check_shares(cluster, crowd, victim)
             held &= row(case, fault, checks, percents(share for *_, share in crowd), percents(shares))
-        with Cluster(arguments, inputs, "--max-running=2", "--max-queued=3") as cluster:
+        with Cluster(inputs, "--max-running=2", "--max-queued=3") as cluster:
             held &= row("a full queue", fault, check_queue(cluster, victim))
-        with Cluster(arguments, inputs) as cluster:
+        with Cluster(inputs) as cluster:
             held &= row("another's job", fault, check_owner(cluster, victim))
     print(f"Logs: {inputs.parent}")
     return 0 if held else 1

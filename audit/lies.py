@@ -1,96 +1,190 @@
-"""Shows that the checker can fail: plants one lie at a time in a real record, and expects a new violation for each."""
+"""Shows that the judge can fail: plants one lie at a time in a copy of a real record, and expects a violation for each.
+
+A lie returns the promise that it breaks and some words of the judge's complaint, so that no other rule can stand in.
+"""
 
 import copy
+from collections.abc import Callable, Iterator
+from typing import Any
 
 import pyarrow as pa
-import pyarrow.parquet as pq
-from promises import SINGLE_LOSS, of_kind, violations
+from records import Event, Job, Record
+from traffic import Query, wrong_rows
+
+Expected = tuple[str, str]
 
 
-def rerun(job, finish, reason="output_lost"):
-    job["events"].append(finish | {"event": "task_started", "reason": reason, "time_ms": job["events"][-1]["time_ms"]})
+class Forgery:
+    """A copy of a record, and of the events of the jobs that a lie touches."""
+
+    def __init__(self, record: Record, story: Callable[[Job], list[Event]]) -> None:
+        self.record, self.honest_story = copy.deepcopy(record), story
+        self.stories: dict[str, list[Event]] = {}
+
+    def story(self, job: Job) -> list[Event]:
+        return self.stories.get(job["name"]) or self.honest_story(job)
+
+    def job(self, kind: str, test: Callable[[Job], Any] = lambda job: job["told"], code: int = 0) -> Job:
+        return next(job for job in self.record["jobs"] if job["kind"] == kind and job.get("code") == code and test(job))
+
+    def append(self) -> Job:
+        return self.job("ledger", lambda job: job["told"] and job["rows"] and job["mode"] == "append")
+
+    def version(self, job: Job) -> dict[str, Any]:
+        return self.record["versions"][job["table"]][job["told"][0]]
+
+    def retell(self, *events: Event, harm: str = "", node: str = "a") -> None:
+        """Gives a job the story that worker `a` made an output for one reader, `node` was harmed, and these followed."""
+        job = self.append()
+        reader = {"task": 0, "reads": [{"stage": 0, "producers": [0, 1]}]}
+        story = [
+            {"event": "stage_planned", "stage": 0, "durable": False, "tasks": [{"task": 0, "reads": []}]},
+            {"event": "stage_planned", "stage": 1, "durable": True, "tasks": [reader]},
+            task("started", 0, "a"),
+            task("finished", 0, "a"),
+            *events,
+        ]
+        job["events"] = True
+        self.stories[job["name"]] = [it | {"time_ms": 1000 * job["start"] + 100 * n} for n, it in enumerate(story)]
+        self.record["hits"] = [{"harm": harm, "node": node, "start": job["start"] + 0.35, "end": job["start"] + 3}]
+        self.record["rollbacks"] = []
+        self.record["suspect"] = job["name"]
 
 
-def strike(record, job, story, how, nodes):
-    hits = [{"how": how, "node": node, "from": 0, "at": 0} for node in nodes]
-    record["rounds"][job["round"]] |= {"faults": [{"story": story}], "hits": hits}
+def task(what: str, stage: int, worker: str) -> Event:
+    return {"event": f"task_{what}", "stage": stage, "task": 0, "worker": worker}
 
 
-def torn_read(record, job):
-    next(read for read in record["reads"] if read["version"] >= 0)["digest"] = "1:1"
-    return "2. Atomic", "other rows"
+def a_counter_that_read_an_old_version(it: Forgery) -> Expected:
+    job = it.job("counter")
+    it.version(job)["state"][f"{job['into']} {job['name']}"][1] -= 1
+    return "tables", job["name"]
 
 
-def second_commit(record, job):
-    record["versions"].append({"table": job["table"], "version": 999, "jobs": [job["id"]], "digest": ""})
-    return "3. Once", "ran twice"
+def an_append_that_replaced_rows(it: Forgery) -> Expected:
+    job = it.append()
+    it.version(job)["state"] = job["rows"] | {"0 ghost": [1, 1, 1]}
+    return "tables", job["name"]
 
 
-def lost_commit(record, job):
-    record["versions"] = [entry for entry in record["versions"] if job["id"] not in entry["jobs"]]
-    return "3. Once", "exit code 0"
+def a_wrong_row_in_a_report(it: Forgery) -> Expected:
+    job = it.job("report")
+    it.version(job)["state"][f"- {job['name']}"][1] = 1
+    return "exact", job["name"]
 
 
-def commit_after_cancel(record, job):
-    job["cancel"] = {"code": 0}
-    return "3. Once", "cancelled"
+def a_cancelled_job_that_committed(it: Forgery) -> Expected:
+    job = it.append()
+    last = job["tries"][-1] | {"code": 1, "version": None, "said": "cancelled"}
+    job |= {"code": 1, "told": [], "manner": "cancelled", "tries": [last]}
+    return "once", "its rows are in the table"
 
 
-def rerun_of_a_safe_output(record, job):
-    strike(record, job, "worker_killed", "gone", ["nobody"])
-    rerun(job, of_kind(job, "task_finished")[-1])
-    return "4. Precise", "was safe"
+def a_success_after_a_cancel(it: Forgery) -> Expected:
+    job = it.append()
+    job["cancel"] = {"code": 0, "said": "cancelled", "start": job["start"], "end": job["end"]}
+    return "once", "after `cancel` had said"
 
 
-def rerun_of_an_unneeded_output(record, job):
-    strike(record, job, "all_workers_killed", "gone", {event["worker"] for event in job["events"] if "worker" in event})
-    stage = next(read["stage"] for read in of_kind(job, "stage_planned")[-1]["tasks"][0]["reads"])
-    for event in of_kind(job, "task_finished"):
-        if event["stage"] == stage:
-            rerun(job, event)
-    return "4. Precise", "nothing needed it"
+def a_second_commit(it: Forgery) -> Expected:
+    job = it.append()
+    it.record["versions"][job["table"]].append(it.version(job))
+    return "once", "it is claimed by []"
 
 
-def false_death(record, job):
-    job["events"].append({"event": "worker_lost", "worker": "nobody", "evidence": "", "time_ms": 0})
-    return "5. No false deaths", "declared lost"
+def a_lost_commit(it: Forgery) -> Expected:
+    job = it.append()
+    job["told"] = [len(it.record["versions"][job["table"]])]
+    return "once", "which does not exist"
 
 
-def storm(record, job):
-    strike(record, job, SINGLE_LOSS[0], "gone", ["a"])
-    job["events"] += [{"event": "source_reported", "worker": "b", "source": "a", "time_ms": 0}] * 2
-    return "6. No storms", "reported"
+def a_commit_that_came_after_its_exit_code(it: Forgery) -> Expected:
+    it.append()["tries"][-1]["is_there"] = False
+    return "once", "before a reader could find"
 
 
-def hang(record, job):
-    job["calls"][0]["code"] = "hung"
-    return "7. It ends", "hung"
+def an_outcome_taken_back(it: Forgery) -> Expected:
+    job = it.append()
+    job["tries"].append(job["tries"][-1] | {"code": 1})
+    return "once", "its outcome changed"
 
 
-def work_forgotten_at_takeover(record, job):
-    strike(record, job, "coordinator_killed", "coordinator", ["c1"])
-    rerun(job, of_kind(job, "task_finished")[-1])
-    return "8. The coordinator may die", "was safe"
+def a_job_that_hangs(it: Forgery) -> Expected:
+    del it.append()["end"]
+    return "it ends", "still ran"
 
 
-LIES = [torn_read, second_commit, lost_commit, commit_after_cancel, rerun_of_a_safe_output, rerun_of_an_unneeded_output]
-LIES += [false_death, storm, hang, work_forgotten_at_takeover]
+def a_reader_that_saw_half_a_version(it: Forgery) -> Expected:
+    next(seen for seen in it.record["polls"] if len(seen["state"]) > 1)["state"].popitem()
+    return "atomic", "after version"
 
 
-def plant(record, reference, rows):
-    """Returns whether each lie was caught, by its name."""
-    caught = {}
-    committed = [job for job in record["jobs"] if job["table"] and job["calls"][-1]["code"] == 0]
-    record = record | {"jobs": [min(committed, key=lambda job: len(job["events"]))]}
-    honest = set(violations(record, lambda job: 0))
+def an_old_version_that_changed(it: Forgery) -> Expected:
+    next(seen for seen in it.record["rereads"] if seen["state"])["state"].popitem()
+    return "atomic", "has changed since"
+
+
+def an_event_told_and_forgotten(it: Forgery) -> Expected:
+    it.append()["events_lost"], it.record["rollbacks"] = 1, []
+    return "events", "forgotten"
+
+
+def a_rerun_of_a_safe_output(it: Forgery) -> Expected:
+    it.retell(task("started", 0, "b"), harm="dead", node="c")
+    return "precise", "held it"
+
+
+def a_rerun_of_an_output_that_nobody_needs(it: Forgery) -> Expected:
+    it.retell(task("started", 1, "b"), task("finished", 1, "b"), task("started", 0, "b"), harm="dead")
+    return "precise", "nothing needed it"
+
+
+def a_takeover_that_forgot_work(it: Forgery) -> Expected:
+    it.retell({"event": "job_resumed"}, task("started", 0, "b"), harm="head", node="head")
+    return "precise", "held it"
+
+
+def a_false_death(it: Forgery) -> Expected:
+    it.retell({"event": "worker_lost", "worker": "a", "evidence": "gone"}, harm="stalled")
+    return "no false deaths", "declared lost"
+
+
+def a_storm(it: Forgery) -> Expected:
+    it.retell(*[{"event": "source_reported", "worker": "b", "source": "a"}] * 2, harm="dead")
+    return "no storms", "again"
+
+
+def a_slow_takeover(it: Forgery) -> Expected:
+    start = it.record["health"][-1][0] + 100
+    it.record["faults"].append({"kind": "head_killed", "start": start, "end": start + 6, "nodes": ["old"], "note": ""})
+    it.record["hits"].append({"harm": "head", "node": "old", "start": start, "end": start + 6})
+    it.record["health"] += [(start + 1, []), (start + 5, ["new"])]
+    return "takeover", "nobody took over"
+
+
+LIES = [lie for name, lie in list(globals().items()) if name.startswith(("a_", "an_"))]
+
+
+def plant(record: Record, story: Callable[[Job], list[Event]], judge: Callable) -> Iterator[tuple[str, str]]:
+    """Yields each lie's name, and how it fared."""
+    honest = set(judge(record, story))
     for lie in LIES:
-        forged = copy.deepcopy(record)
-        promise, words = lie(forged, forged["jobs"][0])
-        new = set(violations(forged, lambda job: 0)) - honest
-        caught[lie.__name__] = any(found == promise and words in what for found, _, what in new)
-    for job in {job["query"]: job for job in committed}.values():
-        table = pq.read_table(rows / f"{job['id']}.parquet")
-        for name, forged in [("missing", table[1:]), ("doubled", pa.concat_tables([table[1:], table[1:2]]))]:
-            pq.write_table(forged, rows / "forged.parquet")
-            caught[f"row_{name}_in_{job['query']}"] = reference.differences(job, rows / "forged.parquet") > 0
-    return caught
+        forgery, name = Forgery(record, story), lie.__name__.replace("_", " ")
+        try:
+            broken, words = lie(forgery)
+        except StopIteration:
+            yield name, "NOT PLANTED, since the record has no job that suits it"
+            continue
+        is_caught = any(
+            promise == broken and words in why and forgery.record.get("suspect", where) == where
+            for promise, where, why in set(judge(forgery.record, forgery.story)) - honest
+        )
+        yield name, "caught" if is_caught else "MISSED"
+
+
+def forge_rows(queries: list[Query]) -> Iterator[tuple[str, bool]]:
+    """Takes a row from each query's answer, and doubles one. Yields whether that shows, and the honest answer passes."""
+    for query in queries:
+        rows = query.answer
+        for name, forged in ("missing", rows[1:]), ("doubled", pa.concat_tables([rows[1:] or rows, rows[-1:]])):
+            yield f"a row {name} in {query.name}", wrong_rows(query, forged) > wrong_rows(query, rows) == 0

@@ -1,7 +1,7 @@
 """Audits four smaller promises on one machine, while processes are killed and while none is.
 
 A confirmed change of priority holds. A query sees its tables as they are now. A query that asks too much fails alone.
-Old temporary files are swept, and nothing else. The clusters are those of the fairness audit.
+Old temporary files are swept, and nothing else. The clusters are those of fairness.py.
 """
 
 import argparse
@@ -17,13 +17,14 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+sys.dont_write_bytecode = True
 import fairness
 import pyarrow as pa
 import pyarrow.parquet as pq
 from deltalake import DeltaTable, write_deltalake
 from fairness import ANSWER, FILES, busy, starts, unfair
-from workload import REDEFINE
 
+REDEFINE = "OPTIONS ('overwrite_schema' 'true')"
 KILL_AT = 3 << 30
 TEMPORARY = ".00000000000000000009.json.b4008123821f23a{}.tmp"  # As a commit was seen to name it.
 ROWS = "(SELECT repeat('x', 1000000 + CAST(value AS INT)) AS s FROM range(8))"
@@ -269,8 +270,6 @@ def check_sweep(cluster):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--reweave", required=True, type=lambda text: Path(text).resolve(), help="the program to audit")
-    parser.add_argument("--s3", required=True, type=lambda text: Path(text).resolve(), help="the test-s3 program")
     parser.add_argument("--only", default="", help="only the cases whose names have this")
     arguments = parser.parse_args()
     store = Path(tempfile.mkdtemp(prefix="reweave-spot-checks-")) / "store"
@@ -298,7 +297,7 @@ def main():
     held = True
     for name, check, *victims in cases:
         if arguments.only in name:
-            with Cluster(arguments, store, "--max-running=2") as cluster:
+            with Cluster(store, "--max-running=2") as cluster:
                 wrong = [what for what, is_so in check(cluster, *victims).items() if is_so]
             killed = f", killing {' and '.join(victims[0])}" if any(victims) else ""
             print(f"{name}{killed}: {'VIOLATION: ' + '; '.join(wrong) if wrong else 'held'}", flush=True)

@@ -1,8 +1,8 @@
 # What the audits found
 
-[The audit](../docs/audit.md) ran on ten commits up to 51d2487, mostly with some 370 faulted jobs on one machine and 230 to
-560 on fourteen real ones. It never found a wrong or lost answer under faults. The full tables are in that page's
-history, at 63ed452. These were its findings, all since mended.
+The first audit ran on ten commits up to 51d2487, mostly with some 370 faulted jobs on one machine and 230 to
+560 on fourteen real ones. It never found a wrong or lost answer under faults. The full tables are in the history of
+`docs/audit.md`, at 63ed452. These were its findings, all since mended.
 
 | Commit | Found | How it showed |
 |---|---|---|
@@ -34,3 +34,68 @@ of fault struck 91 jobs, with no violation, and all 22 lies were caught.
 
 **That run found the audit itself broken.** It is no part of CI, and a new promise had made it
 [fail on every job](tests-changed-after-failing.md#the-audits-second-submission).
+
+## The first audit's last results
+
+| Commit | Where | Kinds of fault | Jobs struck | Violations | Planted lies caught |
+|---|---|---|---|---|---|
+| 51d2487 | One machine | 24 | 373 | none | 24 of 24 |
+| 51d2487 | 14 machines, with a store that errs and loses answers | 30 | 308 | none | 30 of 30 |
+| dbe7bd4 | One machine | 24 | 98 | One false alarm, and one event that was told but not saved, which 0b89b27 mended | 22 of 22 |
+| 074eda4 | One machine | | 72 | none | |
+
+On real machines a standby took over in 1.0 to 1.5 s where the port refused connections, and in 7.5 to 8.4 s otherwise. Fair shares held in all 21 cases, each
+within about a percentage point. The 11 spot checks held, three of them only after [their test was replaced](tests-changed-after-failing.md#the-audit-of-priorities).
+
+## The outside check, up to 31a55ce
+
+[A second checker](../audit/README.md) overlapped its faults at random. It ran with fresh seeds, in folders and on a test S3 server, on one busy
+machine of 32 cores. The engine of 31a55ce is that of 699ab8d. The numbers are those of [the promises](../audit/promises.md).
+
+| Commit | Campaigns | Jobs | Struck while they ran | Faults | Violations |
+|---|---|---|---|---|---|
+| 441de95, by a tester who wrote none of it, with this checker and four others | 19 | 6,485 | 1,786 | 1,157 | 36 markers stayed: see below |
+| 18611b8 | 4 | 4,537 | 1,190 | 491 | none |
+| 1f3fb1e | 4 | 5,631 | 1,242 | 503 | none |
+| c9fc025 | 4 | 6,209 | 1,388 | 505 | none |
+| 699ab8d | 4 | 7,052 | 1,330 | 503 | none |
+
+- The first row was judged against every promise. The others each run the same four kinds of campaign, which lack `most_sick`, power loss and late writes.
+- On 699ab8d the nightly job ran on 300 worker processes, of which 15 were lost. Its rows were DuckDB's, and it reran 21 of 3,188 tasks.
+- All 50 cases of `calm.py` held on c9fc025, and the 21 of `audit/fairness.py` on 441de95.
+- The judge has [weak points](../audit/README.md#where-the-judge-is-weak). One of the tester's checkers raised 23 false alarms, and one campaign of power loss
+  was stopped unjudged, since its own disk failed. Its rerun held.
+
+No campaign lost, doubled or changed a row, and no outcome was taken back. These breaches were found, or still stand from the check before.
+
+| Promise | What happened | At 31a55ce |
+|---|---|---|
+| P25, P108 | On 87c7c20, a `VACUUM` with no retention deleted the files of a commit after the job's last check | A known issue |
+| P48 | On a016f57, a task that failed while no coordinator was up ran again | A known issue |
+| P96 | On e605964, with most workers sick for 100 s, short jobs took 47 to 53 s three times, and the judge allows 45 | [One cause is mended](bugs/waits-for-sick-workers-added-up.md), and the others are known issues |
+| P110 | Writes that a bucket applied late brought 35 markers back. One more is probably the `.broken` file of an undone commit, which is meant to stay | A known issue |
+
+Testers who read the code and aimed at it broke more: P2, P10, P14, P18, P26, P28, P31, P32, P34, P57, P60, P64, P65, P71, P78, P82, P83, P96, P100, P107 and P116.
+Twice a replaced coordinator committed a job that had failed, over later rows, and both ways are mended. Each find is either
+[mended](bugs/README.md), a listed difference, or a [known issue](../docs/known-issues.md). Every fresh tester of a whole area found something, so more remain.
+
+Not checked: a real cloud store, more than one machine, and real hardware that loses power.
+
+Earlier checks struck 3,655 of 12,618 jobs on seven commits from 1553d8f to 719c9c6, 3,961 of 15,449 on four from dbe7bd4 to 5e5ac5a, 3,289 of 9,245 on
+ad0dabd, and 6,584 of 22,993 on three from 87c7c20 to a016f57. What they found is mended, or a known issue.
+
+How each promise fared, and twenty carve-outs that the documents once made, are in `docs/promises.md` at 31a55ce.
+
+## Making the two checkers one
+
+The two had a judge each, so every new promise had to be taught twice, and the first had already been found broken once for want of that.
+The second stayed, since it has three times the kinds of fault and overlaps them. Reading them side by side showed what only the first had:
+
+| Only in the first | Now |
+|---|---|
+| Ten queries over skewed Parquet, CSV and JSON, three of them with many right answers | `sales.py`, among the campaigns' queries |
+| A worker cut from the coordinators alone; a running coordinator cut off from all, or deaf to the store | Three more faults |
+| An event that was told is there after a restart; a job is submitted once; exit 0 comes after the version can be read; old versions read the same at the end; a takeover from a refusing port takes under 4 s | Five more rules. Of a table's old versions some 50 are read again, since it now has hundreds |
+| Lies of a second commit, a lost one, an unneeded rerun, a storm and a forgetful takeover, and a row missing or doubled in each query | `lies.py`. A lie must now draw the complaint that it was planted for, and not just any under the same promise |
+| Real machines | `real.py`, on the campaigns' clients and judge. In this form it has only met processes on one machine |
+| Counting a cut only if it dropped packets | Not kept. It changed a count, and no judgement |

@@ -4,12 +4,10 @@
 - `catalog.py` has the faults. Each says what must show that it really struck.
 - `lineage.py` works out which reruns were allowed, without trusting the `reason` in the events.
 - `network.py` gives each node a network namespace, so that it can vanish without a word.
-- `disks.py` fills, damages, wipes and restores a worker's disk.
+- `disks.py` fills and damages a worker's disk.
 - `calls.py` makes chosen calls on files fail, traces others, and sets a process's clock wrong.
 - `sickness.py` makes a worker's disk, link or core slow or hung, while the worker still answers.
 - `reader.py` reads the output table all the while.
-
-The audit uses the same network and disks, with scenarios and a judge of its own.
 
     PYTHONPATH=tests .venv/bin/python -m faults --seeds 100..200
 """

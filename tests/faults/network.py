@@ -97,12 +97,6 @@ class Network:
         ]
         return Cut(f"cut{next(self._cut_numbers)}", [" ".join(match + [f"tcp dport {PORT}"] * only_calls)])
 
-    def cut_pairs(self, pairs):
-        """Drops what the first of each pair of names sends to the second. The name `client` is our own host."""
-        hosts = self._hosts | {"client": self.own_host}
-        links = ", ".join(f"{hosts[sender]} . {hosts[receiver]}" for sender, receiver in pairs)
-        return Cut(f"cut{next(self._cut_numbers)}", [f"ip saddr . ip daddr {{ {links} }}"])
-
     def isolate(self, *nodes, only=""):
         """Drops what these nodes send and what is sent to them, or `only` what matches that rule of nftables."""
         hosts = ", ".join(self._hosts[node.name] for node in nodes)

@@ -1,4 +1,4 @@
-"""A few cases for each promise of docs/promises.md that the campaigns of nemesis.py do not reach.
+"""A few cases for each promise of promises.md that the campaigns of nemesis.py do not reach.
 
 usage: calm.py [NAME...], such as calm.py p16 p41. OTHER_REWEAVE names a build of another version, for P87.
 """

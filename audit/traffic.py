@@ -5,6 +5,7 @@ can be held against the one before it and the request that claims it: a lost, do
 """
 
 import collections
+import functools
 import gzip
 import itertools
 import json
@@ -26,6 +27,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 import reference
+import sales
 from adbc_driver_flightsql import dbapi
 
 HERE = Path(__file__).resolve().parent
@@ -49,7 +51,7 @@ WIDE_SIZES = [
     {"task_bytes": "128KiB"},
     {"task_bytes": "256KiB", "partitions": 400},
 ]
-Query = collections.namedtuple("Query", "name tables sql answer ordered options", defaults=[False, {}])
+Query = collections.namedtuple("Query", "name tables sql answer ordered options breaches", defaults=[False, {}, None])
 LEDGER = pa.schema({"day": pa.int32(), "job": pa.string(), "id": pa.int64(), "v": pa.int64()})
 SUMMARY = "SELECT day, job, count(*) AS n, CAST(sum(id) AS BIGINT) AS ids, CAST(sum(id * (v % 1009 + 1)) AS BIGINT) AS mixed FROM t GROUP BY day, job"
 
@@ -106,6 +108,17 @@ def is_forgotten(job, rollbacks):
     return any(job["start"] < it["at"] and it["since"] - 1 < job.get("end", it["at"]) for it in rollbacks)
 
 
+def lost_records(job, record):
+    """Whether both copies of a file of the job log were damaged, which may have held records of this job."""
+    return any(
+        f["kind"] == "head_log_damaged"
+        and len(f["note"]["copies"]) == 2
+        and job["start"] < f["start"] + 1
+        and f["note"]["written"] - 12 < job["end"]
+        for f in record["faults"]
+    )
+
+
 def store_erred(record, since, until, harms=("store",)):
     return any(hit["harm"] in harms and hit["start"] < until and since < hit["end"] + 12 for hit in record["hits"])
 
@@ -160,6 +173,11 @@ class Inputs:
         self.queries = [
             query for query in self.queries if query.answer.num_rows
         ]  # An empty table would not say which job wrote it.
+
+        db, tables = sales.generate(folder / "shops", seed), sales.TABLES.format(url=f"{url}/shops")
+        for name, sql in sales.QUERIES.items():
+            breaches = functools.partial(sales.breaches, db, name) if name in sales.CONDITIONS else None
+            self.queries.append(Query(f"sales-{name}", tables, sql, db.sql(sql).to_arrow_table(), breaches=breaches))
 
         db, self.tables, self.wide = duckdb.connect(), {}, []
         for name, count, into in (
@@ -253,6 +271,8 @@ class Inputs:
 
 
 def wrong_rows(query, rows, local=threading.local()):
+    if query.breaches:
+        return query.breaches(rows)
     if query.ordered:
         return (
             0
@@ -291,11 +311,15 @@ class Traffic:
         self.cluster, self.inputs, self.began, self.numbers = cluster, inputs, time.time(), itertools.count()
         self.asked, self.jobs, self.polls, self.took = {}, [], [], collections.defaultdict(lambda: 1.0)
         self.versions, self.files = collections.defaultdict(list), collections.defaultdict(dict)
+        self.heard, self.rereads = {}, []
         (cluster.folder / "jobs").mkdir()
 
     def table(self, kind):
         self.versions[name := f"{kind}{int((time.time() - self.began) // EPOCH)}"]
         return name
+
+    def log_file(self, table, version):
+        return self.cluster.out_folder / table / "_delta_log" / f"{version:020}.json"
 
     def begin(self, kind, **fields):
         self.jobs.append(
@@ -338,6 +362,8 @@ class Traffic:
                 "said": (said.seek(0), text := said.read().decode())[1][-700:],
             }
             one["version"] = next(map(int, re.findall(r"^committed .* as version (\d+)", text, re.MULTILINE)), None)
+            if one["version"] is not None and not script:
+                one["is_there"] = self.log_file(job["table"], one["version"]).exists()
             one["skipped"] = next(map(int, re.findall(r"skipped (\d+)", text)), 0)
             if one["code"] in (0, 1) and not script and "events" not in job and Path(scratch, "events").exists():
                 self.keep_events(job, Path(scratch, "events").read_bytes(), f"{base}.events.gz")
@@ -359,6 +385,7 @@ class Traffic:
         assert starts or b"task_started" not in text
         job |= {
             "tasks": len(starts),
+            "submissions": text.count(b'"event":"job_submitted"'),
             "relay": b"second hop" in text,
             "splits": text.count(b'"partition_split"'),
             "differed": b'"input_changed"' in text,
@@ -366,6 +393,7 @@ class Traffic:
             "events": len(starts) > len(set(starts))
             or bool(re.search(rb'"event":"(worker_|job_resumed|source_|output_|task_stopped)', text)),
         }
+        self.heard[job["name"]] = np.array([hash(line) for line in text.splitlines()])
         if job["events"]:
             Path(path).write_bytes(gzip.compress(text, 1))
 
@@ -628,7 +656,12 @@ class Traffic:
                 path.unlink(missing_ok=True)
 
     def revisit(self, job):
-        """Asks for an old job again, and then for another script under its id."""
+        """Asks for an old job's events, for the job again, and then for another script under its id."""
+        if job["name"] in self.heard:
+            command = [PROGRAM, "events", job["name"], "--coordinator", self.cluster.addresses]
+            if (done := subprocess.run(command, capture_output=True)).returncode == 0:
+                lost = np.setdiff1d(self.heard[job["name"]], [hash(line) for line in done.stdout.splitlines()])
+                job["events_lost"] = max(len(lost), job.get("events_lost", 0))
         job["tries"].append(self.ask(job) | {"again": True})
         (other := self.cluster.folder / "jobs" / f"{job['name']}.other.sql").write_text(
             # Of a job that the cluster has forgotten, only its own table knows.
@@ -663,13 +696,13 @@ class Traffic:
     def follow(self, table):
         """Reads each new version from the log and the files themselves."""
         folder, files, versions = self.cluster.out_folder / table, self.files[table], self.versions[table]
-        while (path := folder / "_delta_log" / f"{len(versions):020}.json").exists():
+        while (path := self.log_file(table, len(versions))).exists():
             seen, actions = (
                 {"time": path.stat().st_mtime, "seen": time.time(), "state": {}, "by": None, "removed": [], "days": []},
                 [],
             )
             try:
-                actions = [json.loads(line) for line in path.read_text().splitlines()]
+                actions = [json.loads(line) for line in path.read_bytes().splitlines()]
                 seen["by"] = next(
                     (action["commitInfo"].get("nemesis") for action in actions if "commitInfo" in action), None
                 )
@@ -689,10 +722,10 @@ class Traffic:
                 for name in seen["removed"]:
                     files.pop(name, None)
                 for add in (action["add"] for action in actions if "add" in action):
-                    rows = pq.ParquetFile(folder / (name := urllib.parse.unquote(add["path"]))).read(use_threads=False)
-                    assert (folder / name).stat().st_size == add["size"] and json.loads(add["stats"])[
-                        "numRecords"
-                    ] == len(rows), f"the log misdescribes {name}"
+                    data = (folder / (name := urllib.parse.unquote(add["path"]))).read_bytes()
+                    rows = pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False)
+                    described = add["size"], json.loads(add["stats"])["numRecords"]
+                    assert described == (len(data), len(rows)), f"the log misdescribes {name}"
                     files[name] = (
                         rows
                         if table.startswith("report")
@@ -710,17 +743,26 @@ class Traffic:
             versions.append(seen)
 
     def poll(self, table):
+        self.polls.append(self.read(table))
+
+    def reread(self, table):
+        """Travels back to the table's old versions: to all, or to some 50 of them. A cleaned log no longer has them."""
+        if self.log_file(table, 0).exists() and not any(job.get("mode") == "clean" for job in self.jobs):
+            count = len(self.versions[table])
+            self.rereads += [self.read(table, version) for version in range(0, count, count // 50 + 1)]
+
+    def read(self, table, version=None):
         """Reads a table as a customer would."""
         seen = {"table": table, "start": time.time(), "version": -1, "state": {}}
         try:
-            delta = deltalake.DeltaTable(self.cluster.out_folder / table)
+            delta = deltalake.DeltaTable(str(self.cluster.out_folder / table), version, self.cluster.reader_options)
             seen["version"] = delta.version()
             seen["state"] = self.state(table, delta.to_pyarrow_table())
         except deltalake.exceptions.TableNotFoundError:
             pass
         except Exception as error:
             seen["error"] = repr(error)[:300]
-        self.polls.append(seen | {"end": time.time()})
+        return seen | {"end": time.time()}
 
     def missing_files(self, retention):
         """The files that a version which is current, or was until lately, has lost."""
@@ -819,6 +861,12 @@ def judge(record, may_fail):
             yield "once", name, f"another script under its id ended with {job['other_script']}"
         if job.get("cancel", {}).get("code") == 0 and job["code"] == 0 and job["cancel"]["end"] > forgot:
             yield "once", name, f"it succeeded after `cancel` had said: {job['cancel']['said']}"
+        if not all(one.get("is_there", True) for one in job["tries"]):
+            yield "once", name, "it exited with 0 before a reader could find its version"
+        if job.get("submissions", 0) > 1:
+            yield "once", name, "its events have it submitted twice"
+        if job.get("events_lost") and not is_forgotten(job, record["rollbacks"]) and not lost_records(job, record):
+            yield "events", name, f"{job['events_lost']} were told, and then forgotten"
         told = {one["version"] for one in sure if one.get("version") is not None} | set(job["told"])
         if "mode" in job and (
             len(told) != (job["code"] == 0) or len(job["told"]) > 1 or (job["code"] != 0 and name in written)
@@ -915,6 +963,9 @@ def judge(record, may_fail):
                 f"after version {max(newest[table], floor(table, seen['start']))}: {seen.get('error') or str(seen['state'])[:200]}",
             )
         newest[table] = max(version, newest[table])
+    for seen in record["rereads"]:
+        if "error" in seen or seen["state"] != record["versions"][seen["table"]][seen["version"]]["state"]:
+            yield "atomic", f"{seen['table']} version {seen['version']}", f"it has changed since: {str(seen)[:300]}"
     for job in (job for job in record["jobs"] if job["kind"] == "audit"):
         for state in (one["state"] for one in job["tries"] if "state" in one):
             if all(

@@ -10,7 +10,6 @@ README.md, beside this file, lists the campaigns.
 
 import argparse
 import collections
-import copy
 import errno
 import functools
 import gzip
@@ -36,6 +35,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 import deltalake
+import lies
 import reference
 import traffic
 from traffic import PROGRAM
@@ -43,6 +43,7 @@ from traffic import PROGRAM
 PORT, FOREVER = 8300, float("inf")
 SLACK = 5  # Seconds for which a mended link may still be backing off.
 TWIN_AFTER, STUCK_AFTER, GRACE = 5, 25, 45  # From guarantees 4 and 5.
+AT_ONCE = 4  # Seconds for a takeover from a port that refuses: well under the 6 that a standby waits otherwise.
 PATIENCE = 180  # Seconds until a job in a mended cluster has hung.
 WORKER_FAULTS = [
     "vanish",
@@ -67,6 +68,7 @@ WORKER_FAULTS = [
     "small_packets_only",
     "peer_cut",
     "long_peer_cut",
+    "cut_from_heads",
     "flap",
     "slow_link",
     "hung_disk",
@@ -92,6 +94,7 @@ HEAD_FAULTS = [
     "heads_paused_in_turn",
     "head_cut_from_workers",
     "head_cut_from_clients",
+    "head_cut_off",
     "head_resets",
     "head_few_files",
     "head_log_damaged",
@@ -106,6 +109,7 @@ STORE_FAULTS = [
     "store_vanishes",
     "store_stalls",
     "store_resets",
+    "head_deaf_to_store",
     "head_cut_from_store",
     "worker_cut_from_store",
 ]
@@ -242,6 +246,8 @@ class Host:
 
 
 class Cluster:
+    reader_options = None  # Readers go to the store's own folder, which no fault reaches.
+
     def __init__(self, folder, args):
         self.folder, self.args, self.rng, self.env, self.storage_options = (
             folder,
@@ -427,6 +433,23 @@ class Cluster:
 
     def active(self):
         return next(filter(self.is_active, self.heads), self.heads[0])
+
+    def restart_heads(self):
+        hits = [self.hit("head", head.name) for head in self.heads]
+        for head in self.heads:
+            self.start_head(head)
+        hits[0]["end"] = hits[1]["end"] = time.time()
+
+    def inspect(self):
+        """Notices the processes that have ended unasked, and returns the panics in the logs."""
+        for host in self.heads + self.workers:
+            host.signal(0)
+        return [
+            f"{log.name}: {line[:300]}"
+            for log in (self.folder / "logs").iterdir()
+            for line in open(log, errors="replace")
+            if "panicked" in line
+        ]
 
     def hit(self, harm, node):
         """Notes a harm, which lasts until its `end` is set."""
@@ -748,6 +771,16 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
         )
         hold(seconds * rng.choice([1, 1, 2, 5 if others else 2]))
         host.drop()
+    elif kind in ("head_cut_off", "head_deaf_to_store"):  # A deaf one's writes land, but it does not learn that.
+        hit("head", host)
+        host.drop("", "") if kind == "head_cut_off" else host.drop(f"ip saddr {cluster.store.address}")
+        hold(seconds + 3)
+        host.drop()
+    elif kind == "cut_from_heads":
+        hit("cut", host)
+        host.cut_from(*(head.address for head in cluster.heads))
+        hold(seconds)
+        host.drop()
     elif kind == "worker_cut_from_store":
         hit("no_store", host)
         host.cut_from(cluster.store.address)
@@ -975,6 +1008,15 @@ def judge_takeovers(record):
             since = None
         elif now - (since := since or now) > 6 + 6:
             yield "takeover", f"the seconds from {since:.0f}", f"no coordinator was active for {now - since:.0f} s"
+    for fault in (f for f in record["faults"] if f["kind"] == "head_killed"):
+        start, until = fault["start"], fault["start"] + AT_ONCE
+        harms = [
+            h for h in record["hits"] if h["harm"] in ("head", "store") and start - 20 < h["end"] and h["start"] < until
+        ]
+        standby = (now for now, active in record["health"] if start < now and set(active) - set(fault["nodes"]))
+        anybody = (now for now, active in record["health"] if start + 1 < now and active)
+        if len(harms) == 1 and until < min(next(standby, FOREVER), next(anybody, record["health"][-1][0])):
+            yield "takeover", f"the seconds from {start:.0f}", f"a port refused for {AT_ONCE} s, and nobody took over"
 
 
 def judge(record, story):
@@ -988,16 +1030,7 @@ def judge(record, story):
             and h["start"] < job["end"]
             and job["start"] < (h["start"] if h["end"] == FOREVER else h["end"]) + 12
         ]
-        if (
-            any(
-                f["kind"] == "head_log_damaged"
-                and len(f["note"]["copies"]) == 2
-                and job["start"] < f["start"] + 1
-                and f["note"]["written"] - 12 < job["end"]
-                for f in record["faults"]
-            )
-            and "job log" in said
-        ):
+        if traffic.lost_records(job, record) and "job log" in said:
             return job["code"] == 1  # The brief lets it fail cleanly, but not stay `unknown`.
         if "its records in the job log were damaged or missing" in said and any(
             traffic.is_forgotten(job, [it]) and job["start"] < it["since"] + 1 and it["at"] < job["end"]
@@ -1061,60 +1094,6 @@ def judge(record, story):
         )
 
 
-def lies(record, story):
-    """Plants one lie at a time in a copy of the record, and yields its name, the promise that it breaks, and the copy."""
-
-    def plant(test, kind=None):
-        lie = copy.deepcopy(record)
-        return lie, next(
-            job
-            for job in lie["jobs"]
-            if job["kind"] == (kind or job["kind"]) and job["kind"] != "foreign" and job.get("code") == 0 and test(job)
-        )
-
-    version = lambda lie, job: lie["versions"][job["table"]][job["told"][0]]
-    lie, job = plant(lambda job: job["told"], "counter")
-    version(lie, job)["state"][f"{job['into']} {job['name']}"][1] -= 1
-    yield "a counter that read an old version", "tables", lie, story
-    lie, job = plant(lambda job: job["told"] and job["rows"] and job["mode"] == "append", "ledger")
-    version(lie, job)["state"] = job["rows"] | {"0 ghost": [1, 1, 1]}
-    yield "an append that replaced rows", "tables", lie, story
-    lie, job = plant(lambda job: job["told"] and job["rows"], "ledger")
-    job |= {
-        "code": 1,
-        "told": [],
-        "manner": "cancelled",
-        "tries": [job["tries"][-1] | {"code": 1, "version": None, "said": "cancelled"}],
-    }
-    yield "a cancelled job that committed", "once", lie, story
-    lie, job = plant(lambda job: job["told"], "report")
-    version(lie, job)["state"][f"- {job['name']}"][1] = 1
-    yield "a wrong row in a report", "exact", lie, story
-    lie, job = plant(lambda job: True, "select")
-    job["tries"].append(job["tries"][-1] | {"code": 1})
-    yield "an outcome taken back", "once", lie, story
-    lie, job = plant(lambda job: True)
-    del job["end"]
-    yield "a job that hangs", "it ends", lie, story
-    lie, _ = plant(lambda job: True)
-    next(seen for seen in lie["polls"] if len(seen["state"]) > 1)["state"].popitem()
-    yield "a reader that saw half a version", "atomic", lie, story
-    lie, job = plant(lambda job: job.get("events") and job["told"] and not job["differed"])
-    first = next(event for event in story(job) if event["event"] == "task_finished")
-    for name, promise, event in (
-        ("a needless rerun", "precise", first | {"event": "task_started"}),
-        ("a false death", "no false deaths", first | {"event": "worker_lost", "worker": "w-1", "evidence": "gone"}),
-    ):
-        yield (
-            name,
-            promise,
-            lie,
-            lambda other: (
-                story(other) + [event | {"time_ms": story(job)[-1]["time_ms"]}] * (other["name"] == job["name"])
-            ),
-        )
-
-
 def verdict(record, folder, tamper):
     story = functools.lru_cache(4)(
         lambda name: [json.loads(line) for line in gzip.open(folder / "jobs" / f"{name}.events.gz")]
@@ -1131,9 +1110,14 @@ def verdict(record, folder, tamper):
         end="",
     )
     missed = 0
-    for name, promise, lie, told in lies(record, lambda job: story(job["name"])) if tamper else ():
-        missed += not (caught := promise in {promise for promise, _ in find(lie, told).keys() - violations.keys()})
-        print(f"{name}: {'caught' if caught else 'MISSED'}")
+    for name, fate in lies.plant(record, lambda job: story(job["name"]), judge) if tamper else ():
+        missed += fate == "MISSED"
+        print(f"{name}: {fate}")
+    if forged := record.get("forged_rows"):
+        missed += len(passed := [name for name, caught in forged.items() if not caught])
+        print(
+            f"{len(forged) - len(passed)} of {len(forged)} forged answers: caught", *(f"MISSED {it}" for it in passed)
+        )
     felt = [
         [f for f in record["faults"] if f["start"] < job.get("end", FOREVER) and job["start"] < f["end"]]
         for job in ours
@@ -1165,6 +1149,7 @@ def campaign(cluster, clients, args):
     record = {
         "jobs": clients.jobs,
         "polls": clients.polls,
+        "rereads": clients.rereads,
         "versions": clients.versions,
         "faults": [],
         "hits": cluster.hits,
@@ -1219,32 +1204,24 @@ def campaign(cluster, clients, args):
     nemeses = [pool.submit(nemesis, random.Random(f"{args.seed} nemesis {n}")) for n in range(args.nemeses)]
     for it in lanes + nemeses + watchers:
         it.add_done_callback(lambda it: it.result())  # Prints the checker's own errors at once.
-    wait(nemeses), wait(lanes, PATIENCE)
+    wait(nemeses), wait(lanes, PATIENCE + max(0, end - time.time()))
     if all(it.done() for it in lanes):
-        hits = [cluster.hit("head", head.name) for head in cluster.heads]
-        for head in cluster.heads:
-            cluster.start_head(head)
-        hits[0]["end"] = hits[1]["end"] = time.time()
+        cluster.restart_heads()
         known = clients.remembered()
         wait([pool.submit(lambda some: [*map(clients.revisit, some)], known[n::6][-100:]) for n in range(6)], PATIENCE)
         record["markers"] = [
             str(path.relative_to(cluster.out_folder)) for path in cluster.out_folder.glob("*/.reweave-*")
         ]
     if args.tamper:
+        record["forged_rows"] = dict(lies.forge_rows(clients.inputs.queries))
         table = cluster.out_folder / "ledger0"
         deltalake.write_deltalake(table, deltalake.DeltaTable(table).to_pyarrow_table().slice(0, 1), mode="append")
     done.set()
     for it in watchers + nemeses + [it for it in lanes if it.done()]:
         it.result()
     follow()
-    for host in cluster.heads + cluster.workers:
-        host.signal(0)
-    record["panics"] = [
-        f"{log.name}: {line[:300]}"
-        for log in (cluster.folder / "logs").iterdir()
-        for line in open(log, errors="replace")
-        if "panicked" in line
-    ]
+    list(pool.map(clients.reread, list(clients.versions)))
+    record["panics"] = cluster.inspect()
     (cluster.folder / "record.json").write_text(json.dumps(record))
     return record
 

@@ -1,20 +1,15 @@
-"""The audit's data and queries: sales in shops, where one shop and one item are hot and some keys are NULL.
+"""Data and queries of the campaigns: sales in shops, where one shop and one item are hot and some keys are NULL.
 
-Each job leaves out other rows and signs its output with its id, so no job's output can pass for another's. A query
-that has one answer is compared with DuckDB's. One that has many comes with the conditions that all of them meet.
+A query that has one answer is compared with DuckDB's. One that has many comes with the conditions that all of them meet.
 """
 
 import duckdb
 
-KEYS = {"AWS_ACCESS_KEY_ID": "audit", "AWS_SECRET_ACCESS_KEY": "audit", "AWS_REGION": "us-east-1"}
 TABLES = """
-CREATE EXTERNAL TABLE all_sales STORED AS PARQUET LOCATION 's3://input/sales/';
-CREATE EXTERNAL TABLE items (item BIGINT, maker VARCHAR, weight BIGINT) STORED AS CSV LOCATION 's3://input/items/';
-CREATE EXTERNAL TABLE refunds (id BIGINT, item BIGINT, cents BIGINT) STORED AS JSON LOCATION 's3://input/refunds/';
+CREATE EXTERNAL TABLE sales STORED AS PARQUET LOCATION '{url}/sales/';
+CREATE EXTERNAL TABLE items (item BIGINT, maker VARCHAR, weight BIGINT) STORED AS CSV LOCATION '{url}/items/';
+CREATE EXTERNAL TABLE refunds (id BIGINT, item BIGINT, cents BIGINT) STORED AS JSON LOCATION '{url}/refunds/';
 """
-SALES = "CREATE OR REPLACE VIEW sales AS SELECT * FROM all_sales WHERE id % 101 <> {salt};"
-# Jobs with different columns replace one table.
-REDEFINE = "OPTIONS ('overwrite_schema' 'true')"
 
 QUERIES = {
     "skewed_join": """
@@ -48,7 +43,6 @@ QUERIES = {
         SELECT id, shop, quantity, place, sum(id) OVER (PARTITION BY place % 13) AS total FROM (
             SELECT id, shop, quantity, row_number() OVER (PARTITION BY shop ORDER BY quantity) AS place FROM sales)""",
 }
-DOOMED = "SELECT id, 1000 / (row_number() OVER (PARTITION BY shop ORDER BY id) - 9000) AS bad FROM sales"
 
 # For the queries with many answers: pairs of queries, over the answer `got`, that must give the same rows.
 CONDITIONS = {
@@ -79,18 +73,20 @@ CONDITIONS = {
 }
 
 
-def generate(folder, seed, scale=1):
+def generate(folder, seed):
+    """Writes the files, and returns a database that has the same tables."""
+
     def draw(name, below):
         return f"CAST(hash(id, '{name}', {seed}) % {below} AS BIGINT)"
 
-    db = duckdb.connect()
+    db = duckdb.connect(config={"threads": 1})
     db.execute(f"""
         CREATE TABLE sales AS SELECT id,
             CASE WHEN {draw("a", 100)} < 45 THEN 7 WHEN {draw("a", 100)} < 96 THEN {draw("b", 90)} END AS shop,
             CASE WHEN {draw("c", 100)} < 35 THEN 3 WHEN {draw("c", 100)} < 95 THEN {draw("d", 3300)} END AS item,
             {draw("e", 4)} AS quantity, {draw("f", 50000)} - 900 AS cents, {draw("g", 6000)} AS minute,
             CASE WHEN {draw("h", 9)} > 0 THEN 'né ' || {draw("i", 8000)} END AS note
-        FROM range({40000 * scale}) t(id);
+        FROM range(40000) t(id);
         CREATE TABLE items AS SELECT id + 2 AS item, 'm' || {draw("j", 25)} AS maker, 1 + {draw("k", 40)} AS weight
         FROM range(3000) t(id);
         CREATE TABLE refunds AS SELECT id, item, cents // 2 AS cents FROM sales WHERE {draw("l", 9)} = 0""")
@@ -98,39 +94,15 @@ def generate(folder, seed, scale=1):
         (folder / table).mkdir(parents=True)
         for i in range(files):
             db.execute(f"COPY (FROM {table} WHERE rowid % {files} = {i}) TO '{folder / table}/{i}.{ending}'")
+    return db
 
 
-def script(job):
-    query = f"SELECT '{job['id']}' AS job, * FROM ({QUERIES.get(job['query'], DOOMED)})"
-    if job["table"]:
-        query = f"COPY ({query}) TO 's3://output/{job['table']}' STORED AS DELTA {REDEFINE}"
-    return f"{TABLES}{SALES.format(salt=job['salt'])}\n{query};"
-
-
-def fingerprint(rows):
-    """Who signed these rows, and a digest of them that ignores their order."""
-    with duckdb.connect(config={"threads": 1}) as db:
-        jobs, count, digest = db.execute("SELECT list(DISTINCT job), count(*), sum(hash(r)) FROM rows r").fetchone()
-    return {"jobs": jobs or [], "digest": f"{count}:{digest}"}
-
-
-class Reference:
-    def __init__(self, folder):
-        self.db = duckdb.connect(config={"threads": 1})
-        for table, files in [
-            ("all_sales", "sales/*.parquet"),
-            ("items", "items/*.csv"),
-            ("refunds", "refunds/*.json.gz"),
-        ]:
-            self.db.execute(f"CREATE TABLE {table} AS FROM '{folder / files}'")
-
-    def differences(self, job, path):
-        """How many rows keep the Parquet file at `path` from being an answer to `job`."""
-        self.db.execute(SALES.format(salt=job["salt"]))
-        self.db.execute(f"CREATE OR REPLACE VIEW got AS SELECT * EXCLUDE (job) FROM '{path}'")
-        pairs = CONDITIONS.get(job["query"]) or [("FROM got", QUERIES[job["query"]])]
+def breaches(db, name, rows):
+    """How many rows keep these from being an answer to a query that has many."""
+    with db.cursor() as cursor:
+        cursor.register("got", rows)
         return sum(
-            self.db.execute(f"SELECT count(*) FROM (({a}) EXCEPT ALL ({b}))").fetchone()[0]
-            for pair in pairs
+            cursor.execute(f"SELECT count(*) FROM (({a}) EXCEPT ALL ({b}))").fetchone()[0]
+            for pair in CONDITIONS[name]
             for a, b in (pair, reversed(pair))
         )

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import duckdb
 
-ROOT = Path(__file__).resolve().parents[2]
+ROOT = Path(__file__).resolve().parents[1]
 JOBS = ROOT / "jobs"
 SCAN_COLUMNS = {
     "scan_id": "BIGINT",
