@@ -34,7 +34,7 @@ class Forgery:
         return self.record["versions"][job["table"]][job["told"][0]]
 
     def retell(self, *events: Event, harm: str = "", node: str = "a") -> None:
-        """Gives a job the story that worker `a` made an output for one reader, `node` was harmed, and these followed."""
+        """Gives a job this story: worker `a` made an output for one reader, `node` was harmed, and these followed."""
         job = self.append()
         reader = {"task": 0, "reads": [{"stage": 0, "producers": [0, 1]}]}
         story = [
@@ -183,7 +183,7 @@ def plant(record: Record, story: Callable[[Job], list[Event]], judge: Callable) 
 
 
 def forge_rows(queries: list[Query]) -> Iterator[tuple[str, bool]]:
-    """Takes a row from each query's answer, and doubles one. Yields whether that shows, and the honest answer passes."""
+    """Takes a row from each query's answer, and doubles one. Yields whether only the honest answer passes."""
     for query in queries:
         rows = query.answer
         for name, forged in ("missing", rows[1:]), ("doubled", pa.concat_tables([rows[1:] or rows, rows[-1:]])):

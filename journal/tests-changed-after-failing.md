@@ -427,7 +427,7 @@ read, not run. Nothing below has been tightened yet.
 | Damage to the job log excuses a failure only if both copies were struck. Jobs must outlive cuts of most workers, and of the coordinator from all | No, only lax | Stricter |
 | A pause also stops a node's children | Yes. It no longer reached the tasks | Yes. Half of the plain stalls still stop only the parent |
 | Reruns are not judged in a job where one differed | Yes, for input that is reordered on purpose: guarantee 4 redoes what came of it | **It was not.** The excuse held for any job with an `input_changed`, not only the `restless` ones. So a task that fails to repeat byte for byte turned off the checks for needless reruns in its job. Now only `restless` jobs are excused |
-| Once `--state` is put back, a failed or cancelled job may run anew, and one that was live may fail | The fault is new, and the old guarantees excluded it | Yes without that fault. With it, **it was wider than guarantee 8:** a cancelled job could commit though workers remembered the log, any error with "state" in it would do, and a job could succeed beside its own abort. Now a `COPY` that the older state surely held may not run anew if a worker was unharmed, only the error for lost records counts, and a success beside an abort needs a rollback between the two. A planted lie of each kind is caught, and five campaigns on 719c9c6 pass. [Some excuses remain](../audit/outside/README.md#where-the-judge-is-weak) |
+| Once `--state` is put back, a failed or cancelled job may run anew, and one that was live may fail | The fault is new, and the old guarantees excluded it | Yes without that fault. With it, **it was wider than guarantee 8:** a cancelled job could commit though workers remembered the log, any error with "state" in it would do, and a job could succeed beside its own abort. Now a `COPY` that the older state surely held may not run anew if a worker was unharmed, only the error for lost records counts, and a success beside an abort needs a rollback between the two. A planted lie of each kind is caught, and five campaigns on 719c9c6 pass. [Some excuses remain](../audit/README.md#where-the-judge-is-weak) |
 | After that, "had already committed" may come with any count of skipped lines | The fault is new | **No guarantee says so.** Now only a missing count is excused |
 | A job that reads its table may fail when the log is cleaned, and so may a read by `deltalake` | The fault is new | Yes. A cleaning of that table must overlap it. But guarantee 2 gained this cause of failure only with the fix |
 | A source that keeps restarting may be reported again, a killed slot may stop its task, and times are taken modulo days | These faults are new | Yes. Guarantees 6 and 7 already allowed the first two, and no old fault has these excuses |
