@@ -1,0 +1,107 @@
+"""Tables and a `--state` that a released program wrote open whole, and each id keeps its outcome.
+
+`make_fixtures.py` has the scenes.
+"""
+
+import shutil
+import tarfile
+from pathlib import Path
+from types import SimpleNamespace
+
+import pytest
+from harness import Cluster, wait_for
+from harness.commits import append, wait_for_state, who_is_in
+from upgrade.make_fixtures import ID, QUERIES, ROWS, SCRIPT, TABLES, date_the_input
+
+JOB = SimpleNamespace(id=ID)
+ENDED = {"committed": "succeeded", "failed": "failed", "cancelled": "cancelled"}
+ENDED_SCENES = [(release, *scene) for release in ("31a55ce",) for scene in ENDED.items()]
+ENDED_SCENES += [("31a55ce", "aborted", "failed"), ("31a55ce", "undone", "failed")]
+LIVE_SCENES = ["queued", "running", "before_intent", "after_intent", "commit_sent", "after_commit", "after_log"]
+
+pytestmark = pytest.mark.parametrize("table", TABLES)
+
+
+@pytest.fixture
+def unpack(tmp_path, s3, table):
+    """Puts a scene where the `s3` fixture and a `Cluster` in `tmp_path` find it."""
+
+    def unpack(scene, release="31a55ce"):
+        name = f"{scene}-{table}"
+        with tarfile.open(Path(__file__).with_name(f"{release}.tar.xz")) as archive:
+            archive.extractall(tmp_path, [it for it in archive if it.name.startswith(f"{name}/")], filter="data")
+        # The copies are of today, or the history would expire.
+        shutil.copytree(tmp_path / name, tmp_path, copy_function=shutil.copyfile, dirs_exist_ok=True)
+        date_the_input(tmp_path)
+
+    return unpack
+
+
+@pytest.fixture
+def new_rows(s3, table):
+    """The table's rows, apart from the one that it had before the job, which must be there."""
+
+    def new_rows():
+        folder = s3.root / "data/t"
+        rows = who_is_in(folder) if list(folder.glob("_delta_log/*.json")) else []
+        if table == "old":
+            rows.remove("other")
+        return rows
+
+    return new_rows
+
+
+@pytest.mark.parametrize("release, scene, state", ENDED_SCENES)
+def test_an_idle_state_opens_with_its_history(tmp_path, s3, unpack, new_rows, release, scene, state):
+    unpack(scene, release)
+    has_committed = state == "succeeded"
+    with Cluster(tmp_path, 1, env=s3.env) as cluster:
+        assert {job["id"]: job["state"] for job in cluster.records("jobs")}[ID] == state
+        assert cluster.events(JOB).of("job_committed" if has_committed else "job_failed")
+        cluster.run(SCRIPT, id=ID, code=0 if has_committed else 1)
+        cluster.run(append("s3://data/t"), id=ID, code=2)
+        if has_committed:
+            small, large = (cluster.run(query, id=id) for id, query in QUERIES.items())
+            assert "already submitted" in small.stderr and small.rows["n"].to_pylist() == [7]
+            assert sorted(large.rows["n"].to_pylist()) == sorted(value % 7 for value in range(100_000))
+        cluster.run(append("s3://data/t", "later"))
+    assert new_rows() == ROWS * has_committed + ["later"]
+
+
+@pytest.mark.parametrize("scene", LIVE_SCENES)
+def test_a_live_job_goes_on_and_commits_once(tmp_path, s3, unpack, new_rows, scene):
+    unpack(scene)
+    with Cluster(tmp_path, 1, env=s3.env) as cluster:
+        wait_for_state(cluster, JOB, "succeeded", "failed", "unknown")
+        assert cluster.run(SCRIPT, id=ID).events.of("job_committed")
+    assert new_rows() == ROWS
+
+
+@pytest.mark.parametrize("scene", ["cancelling", "backup_before_cancel"])
+def test_a_live_job_that_was_cancelled_does_not_commit(tmp_path, s3, unpack, new_rows, scene):
+    unpack(scene)
+    with Cluster(tmp_path, 1, env=s3.env) as cluster:
+        wait_for_state(cluster, JOB, "succeeded", "failed", "cancelled")
+        cluster.run(SCRIPT, id=ID, code=1)
+    assert new_rows() == []
+
+
+@pytest.mark.parametrize("keeps_state", [False], ids=["new-state"])
+def test_a_commit_that_lacks_a_file_gives_75_until_that_is_back(tmp_path, s3, unpack, new_rows, keeps_state):
+    unpack("broken")
+    with Cluster(tmp_path if keeps_state else tmp_path / "another", 1, env=s3.env) as cluster:
+        (file,) = (tmp_path / "vacuumed").iterdir()
+        assert file.name in cluster.run(SCRIPT, id=ID, code=75).stderr
+        file.rename(s3.root / "data/t" / file.name)
+        wait_for(lambda: cluster.run(SCRIPT, id=ID, code=None).code != 75, "an outcome")
+        cluster.run(SCRIPT, id=ID)
+    assert new_rows() == ROWS
+
+
+@pytest.mark.parametrize("scene", ["committed", "after_commit"])
+def test_a_table_alone_knows_that_an_id_has_committed(tmp_path, s3, unpack, new_rows, scene):
+    unpack(scene)
+    with Cluster(tmp_path / "another", 0, env=s3.env) as cluster:
+        cluster.run(append("s3://data/t"), id=ID, code=2)
+        assert "had already committed" in cluster.run(SCRIPT, id=ID).stderr
+    assert new_rows() == ROWS
