@@ -49,7 +49,7 @@ that our walk and the library read differently.
 The coordinator replays it with a library that weighs nothing. A forged checkpoint of 2 MB, with five million files, took
 it to 6.7 GiB (df3c8dc).
 
-A listing does not say which files the library will choose, so it is given a [store](../crates/tables/src/delta/log_cache.rs)
+A listing does not say which files the library will choose, so it is given a [store](../crates/delta/src/log/log_cache.rs)
 that weighs each one on first use. A commit weighs its size. A checkpoint is first decoded by our own reader, and weighs its
 size and its widest thousand rows. All its rows would be the wrong measure, since most can be tombstones that nobody holds.
 Each live file adds its entry, and past 1 GiB the table is refused. A large commit of ours gets a checkpoint at once, so

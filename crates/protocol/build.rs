@@ -5,8 +5,8 @@
 use std::error::Error;
 use std::hash::Hasher;
 
-const CRATES: [&str; 9] =
-    ["child", "functions", "operators", "protocol", "scheduler", "shuffle", "storage", "tables", "worker"];
+const CRATES: [&str; 10] =
+    ["child", "delta", "functions", "operators", "protocol", "scheduler", "shuffle", "storage", "tables", "worker"];
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut hasher = twox_hash::XxHash32::with_seed(0);

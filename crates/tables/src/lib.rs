@@ -13,16 +13,14 @@
 //! | `pin`, `output`, `read` | The three things that the crate is asked for |
 //! | `table`, `listing`, `stream_log` | A table's files, and their division into tasks |
 //! | `text`, `columnar` | Decode JSON lines and CSV, and Parquet |
-//! | `delta` | Replays a Delta table's log |
+//! | `delta` | Applies a Delta table's deletion vectors and statistics |
 //! | `fetch`, `pruning`, `partitions`, `sample` | Download ahead; skip by statistics and by folders; estimate sizes |
 //! | `scan`, `file`, `types` and the rest | The data that all of those share |
 
-mod column_mapping;
 mod columnar;
 mod decimals;
 mod delta;
 pub mod encoded;
-mod error;
 mod fetch;
 mod file;
 mod listing;
@@ -43,14 +41,14 @@ mod text;
 mod text_options;
 mod types;
 
-pub use delta::{Decoding, guard_logs, try_decoding};
-pub use error::{Error, Result, is_inaccessible, is_transient};
 pub use file::{File, FilePart, Format};
 pub use output::{
     CommitCheck, ConditionKind, Destination, FoundCommit, JobIdentity, PendingCommit, Verdict, WriteOptions,
     WrittenFile, find_commit, may_have_committed, write,
 };
 pub use read::{Reading, read};
+use reweave_delta::column_mapping;
+pub use reweave_delta::{Error, Result, is_inaccessible, is_transient};
 pub use sample::ValueRange;
 pub use scan::{Layout, Scan};
 pub use skipped::SkippedLines;

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use reweave_child::Exit;
-use reweave_tables::{Decoding, Error, Result};
+use reweave_delta::{Decoding, Error, Result};
 use tokio::sync::Semaphore;
 
 use super::messages::{Reply, Request};
@@ -41,7 +41,7 @@ struct Guard {
 pub fn guard_logs(options: PlannerOptions) {
     let (planners, turns) = (Planners::new(options), Semaphore::new(TRIALS_AT_ONCE));
     let guard = Arc::new(Guard { planners, turns, hasher: RandomState::new(), passed: Mutex::default() });
-    reweave_tables::guard_logs(move |file| guard.clone().check(file).boxed());
+    reweave_delta::guard_logs(move |file| guard.clone().check(file).boxed());
 }
 
 impl Guard {
@@ -81,7 +81,7 @@ pub fn try_log_file(file: Bytes, decoding: Decoding) -> Result<()> {
         if decoding == Decoding::Light { LIGHT_BYTES } else { heavy_bytes },
         Some(MAX_CPU_TIME),
     );
-    let decode = move || reweave_tables::try_decoding(file);
+    let decode = move || reweave_delta::try_decoding(file);
     let thread = std::thread::Builder::new().stack_size(STACK_BYTES).spawn(decode).expect("a thread can be started");
     thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use reweave_delta::Decoding;
 use reweave_planner::{CostModel, Settings};
 use reweave_protocol::api::{Problem, Submission};
-use reweave_tables::{Decoding, Destination, JobIdentity};
+use reweave_tables::{Destination, JobIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::log::record::PlannedStage;

@@ -194,14 +194,14 @@ impl Destination {
     /// must still suit it.
     fn header_after(&self, base: &TableState) -> Result<Header, String> {
         let header = header::after_write(base.header.as_ref(), &self.schema, &self.partition_by, &self.options)?;
-        let schema = header.schema()?;
+        let schema = header::schema(&header)?;
         let differs = |field: &&FieldRef| match self.schema.fields().find(field.name()) {
             Some((_, written)) => written != *field,
             None => !field.is_nullable() || find(self.schema.fields(), field.name()).is_some(),
         };
         let is_new = |title: &String| self.constraints.iter().all(|known| known.title != *title);
         let new_constraint =
-            header.constraints().map(|(name, text)| Condition::constraint_title(name, text)).find(is_new);
+            header::constraints(&header).map(|(name, text)| Condition::constraint_title(name, text)).find(is_new);
         if let Some(field) = schema.fields().iter().find(differs) {
             Err(format!("its column {} is not as it was", field.name()))
         } else if header.partition_columns() != self.partition_by {

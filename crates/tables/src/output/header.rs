@@ -13,31 +13,9 @@ use serde_json::{Value, json};
 
 use super::options::{Mode, WriteOptions};
 use super::schema::{check_partitioning, contains, for_delta, is_same_kind, nearest};
-use crate::delta::{Header, Protocol};
+use crate::delta::{Header, Protocol, WITHOUT_ZONE};
 use crate::types::{find, plain};
 
-const WITHOUT_ZONE: &str = "timestampNtz";
-
-/// The features that came with writer versions 2 to 6, before tables listed them by name.
-const LEGACY_FEATURES: [(u32, &str); 7] = [
-    (2, "appendOnly"),
-    (2, "invariants"),
-    (3, "checkConstraints"),
-    (4, "changeDataFeed"),
-    (4, "generatedColumns"),
-    (5, "columnMapping"),
-    (6, "identityColumns"),
-];
-/// Later features that ask nothing of a commit that only adds and removes whole files.
-const HARMLESS_FEATURES: [&str; 7] = [
-    "deletionVectors",
-    "domainMetadata",
-    WITHOUT_ZONE,
-    "typeWidening",
-    "v2Checkpoint",
-    "vacuumProtocolCheck",
-    "variantType",
-];
 /// Keys in a column's metadata that ask something of every writer, and the features that they belong to.
 const COLUMN_FEATURES: [(&str, &str); 3] = [
     ("delta.generationExpression", "generated columns"),
@@ -56,149 +34,119 @@ pub(super) fn after_write(
     options: &WriteOptions,
 ) -> Result<Header, String> {
     let header = match table.filter(|_| !options.overwrite_schema) {
-        Some(table) => table.extended_for(rows, partition_by, options.merge_schema)?,
+        Some(table) => extended_for(table, rows, partition_by, options.merge_schema)?,
         None => {
             let (schema, partition_by) = for_delta(rows, partition_by)?;
-            let mut header = table.cloned().unwrap_or_else(Header::of_new_table);
+            let mut header = table.cloned().unwrap_or_else(of_new_table);
             header.metadata["partitionColumns"] = json!(partition_by);
-            header.set_columns(Vec::new(), &schema)?;
+            set_columns(&mut header, Vec::new(), &schema)?;
             header
         }
     };
-    match header.unsupported_feature(options.mode) {
+    match unsupported_feature(&header, options.mode) {
         Some(feature) => Err(format!("this Delta table uses {feature}, so Reweave cannot write it in this way")),
         None => Ok(header),
     }
 }
 
-impl Header {
-    fn of_new_table() -> Header {
-        let protocol =
-            Protocol { min_reader_version: 1, min_writer_version: 2, reader_features: None, writer_features: None };
-        let metadata = json!({
-            "id": uuid::Uuid::new_v4().to_string(),
-            "format": {"provider": "parquet", "options": {}},
-            "configuration": {},
-            "createdTime": chrono::Utc::now().timestamp_millis(),
-        });
-        Header { protocol, metadata }
-    }
-
-    /// The columns with their types and NOT NULL, and without their comments. A nested one keeps its [`DECLARED_TYPE`].
-    pub(super) fn schema(&self) -> Result<Schema, String> {
-        let schema: StructType = serde_json::from_str(self.schema_text()).map_err(|error| error.to_string())?;
-        let schema: Schema = (&schema).try_into_arrow().map_err(|error| error.to_string())?;
-        let fields = schema.fields().iter().map(|field| match nearest(field.data_type()) {
-            _ if field.data_type().is_null() => Ok(Field::new(field.name(), DataType::Null, true)),
-            Some(data_type) if !contains(field.data_type(), DataType::is_null) => {
-                let declared = field.metadata().get(DECLARED_TYPE).filter(|_| data_type.is_nested());
-                let metadata =
-                    declared.map(|it| (DECLARED_TYPE.to_owned(), it.clone())).into_iter().collect::<HashMap<_, _>>();
-                Ok(Field::new(field.name(), data_type, field.is_nullable()).with_metadata(metadata))
-            }
-            _ => Err(format!("Reweave cannot write the column {}, which is {}", field.name(), field.data_type())),
-        });
-        Ok(Schema::new(fields.collect::<Result<Vec<_>, _>>()?))
-    }
-
-    /// The name and the condition of each CHECK constraint, and of those that Spark's CHAR(n) and VARCHAR(n) stand for.
-    pub(super) fn constraints(&self) -> impl Iterator<Item = (String, String)> {
-        let properties = self.metadata["configuration"].as_object().into_iter().flatten();
-        let checks = properties.filter_map(|(key, value)| {
-            Some((key.to_lowercase().strip_prefix("delta.constraints.")?.to_owned(), value.as_str()?.to_owned()))
-        });
-        let limit_of = |column: &Value| {
-            let declared = column["metadata"][DECLARED_TYPE].as_str()?;
-            let length = declared.trim_start_matches("var").strip_prefix("char(")?.strip_suffix(')')?;
-            let name = column["name"].as_str()?.replace('`', "``");
-            Some((declared.to_owned(), format!("`{name}` IS NULL OR length(`{name}`) <= {length}")))
-        };
-        let schema: Value = serde_json::from_str(self.schema_text()).unwrap_or_default();
-        checks.chain(schema["fields"].as_array().into_iter().flatten().filter_map(limit_of).collect_vec())
-    }
-
-    fn extended_for(&self, rows: &Schema, partition_by: &[String], may_add: bool) -> Result<Header, String> {
-        let [kept, given] = [&self.partition_columns(), partition_by].map(|names| names.join(", "));
-        if !given.is_empty() && !given.eq_ignore_ascii_case(&kept) {
-            let kept = if kept.is_empty() { "not partitioned".into() } else { format!("partitioned by ({kept})") };
-            return Err(format!("the table is {kept}, but the COPY says PARTITIONED BY ({given}); {REDEFINE}"));
-        }
-        let (schema, mut added) = (self.schema()?, Vec::new());
-        for field in rows.fields() {
-            let (name, from) = (field.name(), plain(field.data_type()));
-            match find(schema.fields(), name).map(|at| schema.field(at).data_type()) {
-                Some(to) if is_same_kind(&from, to) => {}
-                Some(to) => {
-                    let remedy = "cast it, or declare the columns of the input";
-                    return Err(format!("{name} is {to} in the table, but {from} in the query: {remedy}; {REDEFINE}"));
-                }
-                None => added.push(field.clone()),
-            }
-        }
-        check_partitioning(&schema, &self.partition_columns())?;
-        let mut header = self.clone();
-        if !added.is_empty() {
-            if !may_add {
-                let names = added.iter().map(|field| field.name()).join(", ");
-                return Err(format!(
-                    "the table has no column {names}; to add columns, give OPTIONS ('merge_schema' 'true'); {REDEFINE}"
-                ));
-            }
-            let kept = serde_json::from_str::<Value>(self.schema_text()).map_err(|error| error.to_string())?;
-            let kept = kept["fields"].as_array().cloned().unwrap_or_default();
-            header.set_columns(kept, &for_delta(&Schema::new(added), &[])?.0)?;
-        }
-        Ok(header)
-    }
-
-    /// The `kept` columns stay JSON, so that they lose nothing of what other programs have noted in them.
-    fn set_columns(&mut self, mut kept: Vec<Value>, added: &Schema) -> Result<(), String> {
-        let columns: StructType =
-            added.try_into_kernel().map_err(|error| format!("a Delta table cannot hold this: {error}"))?;
-        kept.extend(columns.fields().map(|column| json!(column)));
-        self.metadata["schemaString"] = json!({"type": "struct", "fields": kept}).to_string().into();
-        if added
-            .fields()
-            .iter()
-            .any(|field| contains(field.data_type(), |it| matches!(it, DataType::Timestamp(_, None))))
-        {
-            require(&mut self.protocol, WITHOUT_ZONE);
-        }
-        Ok(())
-    }
-
-    /// Names a feature that may ask something of every commit, even of one that changes no row.
-    pub(super) fn unknown_feature(&self) -> Option<&str> {
-        let is_known =
-            |name: &&str| HARMLESS_FEATURES.contains(name) || LEGACY_FEATURES.iter().any(|(_, old)| old == name);
-        (self.protocol.writer_features.iter().flatten().map(String::as_str).find(|name| !is_known(name))).or((self
-            .protocol
-            .min_writer_version
-            > 7)
-        .then_some("a newer protocol"))
-    }
-
-    /// Names a rule of the table that our commit would break.
-    fn unsupported_feature(&self, mode: Mode) -> Option<&str> {
-        let is_append_only = self.property("delta.appendOnly").is_some_and(|it| it.eq_ignore_ascii_case("true"));
-        let of_a_column = COLUMN_FEATURES.iter().find(|(key, _)| self.schema_text().contains(&format!("\"{key}\"")));
-        self.unknown_feature()
-            .or(self.column_mapping().map(|_| "column mapping"))
-            .or((is_append_only && mode != Mode::Append).then_some("delta.appendOnly"))
-            .or(of_a_column.map(|(_, feature)| *feature))
-    }
+fn of_new_table() -> Header {
+    let protocol =
+        Protocol { min_reader_version: 1, min_writer_version: 2, reader_features: None, writer_features: None };
+    let metadata = json!({
+        "id": uuid::Uuid::new_v4().to_string(),
+        "format": {"provider": "parquet", "options": {}},
+        "configuration": {},
+        "createdTime": chrono::Utc::now().timestamp_millis(),
+    });
+    Header { protocol, metadata }
 }
 
-/// Adds a feature that readers and writers must both know, and keeps all that the table required before.
-fn require(protocol: &mut Protocol, feature: &str) {
-    let implied = LEGACY_FEATURES.iter().filter(|(since, _)| *since <= protocol.min_writer_version);
-    let writers = protocol.writer_features.get_or_insert_with(|| implied.map(|(_, name)| name.to_string()).collect());
-    let maps_columns = (protocol.min_reader_version == 2).then(|| "columnMapping".to_owned());
-    let readers = protocol.reader_features.get_or_insert_with(|| maps_columns.into_iter().collect());
-    for features in [writers, readers] {
-        if !features.iter().any(|known| known == feature) {
-            features.push(feature.to_owned());
+/// The columns with their types and NOT NULL, and without their comments. A nested one keeps its [`DECLARED_TYPE`].
+pub(super) fn schema(table: &Header) -> Result<Schema, String> {
+    let schema: StructType = serde_json::from_str(table.schema_text()).map_err(|error| error.to_string())?;
+    let schema: Schema = (&schema).try_into_arrow().map_err(|error| error.to_string())?;
+    let fields = schema.fields().iter().map(|field| match nearest(field.data_type()) {
+        _ if field.data_type().is_null() => Ok(Field::new(field.name(), DataType::Null, true)),
+        Some(data_type) if !contains(field.data_type(), DataType::is_null) => {
+            let declared = field.metadata().get(DECLARED_TYPE).filter(|_| data_type.is_nested());
+            let metadata =
+                declared.map(|it| (DECLARED_TYPE.to_owned(), it.clone())).into_iter().collect::<HashMap<_, _>>();
+            Ok(Field::new(field.name(), data_type, field.is_nullable()).with_metadata(metadata))
+        }
+        _ => Err(format!("Reweave cannot write the column {}, which is {}", field.name(), field.data_type())),
+    });
+    Ok(Schema::new(fields.collect::<Result<Vec<_>, _>>()?))
+}
+
+/// The name and the condition of each CHECK constraint, and of those that Spark's CHAR(n) and VARCHAR(n) stand for.
+pub(super) fn constraints(table: &Header) -> impl Iterator<Item = (String, String)> {
+    let properties = table.metadata["configuration"].as_object().into_iter().flatten();
+    let checks = properties.filter_map(|(key, value)| {
+        Some((key.to_lowercase().strip_prefix("delta.constraints.")?.to_owned(), value.as_str()?.to_owned()))
+    });
+    let limit_of = |column: &Value| {
+        let declared = column["metadata"][DECLARED_TYPE].as_str()?;
+        let length = declared.trim_start_matches("var").strip_prefix("char(")?.strip_suffix(')')?;
+        let name = column["name"].as_str()?.replace('`', "``");
+        Some((declared.to_owned(), format!("`{name}` IS NULL OR length(`{name}`) <= {length}")))
+    };
+    let schema: Value = serde_json::from_str(table.schema_text()).unwrap_or_default();
+    checks.chain(schema["fields"].as_array().into_iter().flatten().filter_map(limit_of).collect_vec())
+}
+
+fn extended_for(table: &Header, rows: &Schema, partition_by: &[String], may_add: bool) -> Result<Header, String> {
+    let [kept, given] = [&table.partition_columns(), partition_by].map(|names| names.join(", "));
+    if !given.is_empty() && !given.eq_ignore_ascii_case(&kept) {
+        let kept = if kept.is_empty() { "not partitioned".into() } else { format!("partitioned by ({kept})") };
+        return Err(format!("the table is {kept}, but the COPY says PARTITIONED BY ({given}); {REDEFINE}"));
+    }
+    let (schema, mut added) = (schema(table)?, Vec::new());
+    for field in rows.fields() {
+        let (name, from) = (field.name(), plain(field.data_type()));
+        match find(schema.fields(), name).map(|at| schema.field(at).data_type()) {
+            Some(to) if is_same_kind(&from, to) => {}
+            Some(to) => {
+                let remedy = "cast it, or declare the columns of the input";
+                return Err(format!("{name} is {to} in the table, but {from} in the query: {remedy}; {REDEFINE}"));
+            }
+            None => added.push(field.clone()),
         }
     }
-    (protocol.min_reader_version, protocol.min_writer_version) = (3, 7);
+    check_partitioning(&schema, &table.partition_columns())?;
+    let mut header = table.clone();
+    if !added.is_empty() {
+        if !may_add {
+            let names = added.iter().map(|field| field.name()).join(", ");
+            return Err(format!(
+                "the table has no column {names}; to add columns, give OPTIONS ('merge_schema' 'true'); {REDEFINE}"
+            ));
+        }
+        let kept = serde_json::from_str::<Value>(table.schema_text()).map_err(|error| error.to_string())?;
+        let kept = kept["fields"].as_array().cloned().unwrap_or_default();
+        set_columns(&mut header, kept, &for_delta(&Schema::new(added), &[])?.0)?;
+    }
+    Ok(header)
+}
+
+/// The `kept` columns stay JSON, so that they lose nothing of what other programs have noted in them.
+fn set_columns(table: &mut Header, mut kept: Vec<Value>, added: &Schema) -> Result<(), String> {
+    let columns: StructType =
+        added.try_into_kernel().map_err(|error| format!("a Delta table cannot hold this: {error}"))?;
+    kept.extend(columns.fields().map(|column| json!(column)));
+    table.metadata["schemaString"] = json!({"type": "struct", "fields": kept}).to_string().into();
+    if added.fields().iter().any(|field| contains(field.data_type(), |it| matches!(it, DataType::Timestamp(_, None)))) {
+        table.protocol.require(WITHOUT_ZONE);
+    }
+    Ok(())
+}
+
+/// Names a rule of the table that our commit would break.
+fn unsupported_feature(table: &Header, mode: Mode) -> Option<&str> {
+    let is_append_only = table.property("delta.appendOnly").is_some_and(|it| it.eq_ignore_ascii_case("true"));
+    let of_a_column = COLUMN_FEATURES.iter().find(|(key, _)| table.schema_text().contains(&format!("\"{key}\"")));
+    table
+        .unknown_feature()
+        .or(table.column_mapping().map(|_| "column mapping"))
+        .or((is_append_only && mode != Mode::Append).then_some("delta.appendOnly"))
+        .or(of_a_column.map(|(_, feature)| *feature))
 }

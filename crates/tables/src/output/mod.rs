@@ -123,7 +123,7 @@ impl Destination {
 
         let refuse = |problem: String| Error::about(location, problem);
         let header = header::after_write(table.as_ref(), rows, partition_by, options).map_err(refuse)?;
-        let (schema, partition_by) = (header.schema().map_err(refuse)?, header.partition_columns());
+        let (schema, partition_by) = (header::schema(&header).map_err(refuse)?, header.partition_columns());
         let absent = schema.fields().iter().filter(|field| find(rows.fields(), field.name()).is_none());
         let absent =
             absent.filter(|field| !options.merge_schema || !field.is_nullable() || partition_by.contains(field.name()));
@@ -136,7 +136,7 @@ impl Destination {
             return Err(Error::Script("overwrite_partitions needs a table that is PARTITIONED BY some column".into()));
         }
 
-        let constraints = header.constraints().map(|(name, text)| {
+        let constraints = header::constraints(&header).map(|(name, text)| {
             Condition::of_constraint(&name, &text, plan(&text, ConditionKind::Constraint, &schema))
         });
         let constraints = constraints.collect::<Result<_, _>>().map_err(refuse)?;

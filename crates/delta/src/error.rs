@@ -38,7 +38,7 @@ impl Error {
     }
 
     /// Whether the allowed prefixes exclude what was asked for, or the place that a link leads to.
-    pub(crate) fn is_outside_prefixes(&self) -> bool {
+    pub fn is_outside_prefixes(&self) -> bool {
         matches!(self, Error::Access(message) if message.contains("is outside the locations that this cluster"))
     }
 
@@ -46,12 +46,12 @@ impl Error {
         matches!(self, Error::Script(_))
     }
 
-    pub(crate) fn about(url: &Url, problem: impl Display) -> Error {
+    pub fn about(url: &Url, problem: impl Display) -> Error {
         Error::Data(format!("{}: {problem}", show_location(url)))
     }
 
     /// Wraps a library's error, and keeps the kind of whatever caused it.
-    pub(crate) fn caused(url: &Url, error: &(dyn std::error::Error + 'static)) -> Error {
+    pub fn caused(url: &Url, error: &(dyn std::error::Error + 'static)) -> Error {
         let message = format!("{}: {}", show_location(url), describe(error));
         match error {
             _ if has_transient_cause(error) => Error::Transient(message),
@@ -60,7 +60,7 @@ impl Error {
         }
     }
 
-    pub(crate) fn inaccessible(url: &Url, problem: impl Display) -> Error {
+    pub fn inaccessible(url: &Url, problem: impl Display) -> Error {
         Error::Access(format!("{}: {problem}", show_location(url)))
     }
 }

@@ -33,7 +33,7 @@ static QUEUE: Mutex<()> = Mutex::const_new(());
 
 /// Shared by all that one job has read of a log. If it has the turn, that ends when the last of those is dropped.
 #[derive(Debug, Default)]
-pub(crate) struct Replay {
+pub struct Replay {
     bytes: AtomicU64,
     has_had_turn: AtomicBool,
     /// A replay reads several files at once, and must stand in the queue only once, or it would wait behind itself.

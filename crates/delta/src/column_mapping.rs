@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct ColumnMapping {
+pub struct ColumnMapping {
     pub is_by_id: bool,
     /// The table's schema, as its log holds it.
     pub schema: String,
@@ -82,7 +82,7 @@ fn physical_name(column: &Value) -> &str {
 }
 
 /// The same values with the names of a mapped field's own fields, if there is one. The types differ in nothing else.
-pub(crate) fn with_names_of(column: &ArrayRef, mapped: Option<&Field>) -> Result<ArrayRef> {
+pub fn with_names_of(column: &ArrayRef, mapped: Option<&Field>) -> Result<ArrayRef> {
     let to = mapped.map_or(column.data_type(), Field::data_type);
     let fields = match to {
         DataType::Struct(fields) if to != column.data_type() => &fields[..],

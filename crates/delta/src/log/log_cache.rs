@@ -24,7 +24,7 @@ use crate::{Error, Result};
 pub const MAX_BYTES: u64 = 1 << 30;
 
 #[derive(Debug)]
-pub(crate) struct LogCache {
+pub struct LogCache {
     location: Url,
     root: Path,
     store: Arc<dyn ObjectStore>,

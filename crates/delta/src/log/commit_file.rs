@@ -12,13 +12,13 @@ use super::{FILE_BYTES, LiveFile, Log, LogCache, Protocol, ROWS_AT_ONCE, VALUE_B
 use crate::Result;
 
 /// The key in a `commitInfo` under which a job names its marker.
-pub(crate) const MARKER_TAG: &str = "reweaveMarker";
+pub const MARKER_TAG: &str = "reweaveMarker";
 /// Says whether the job has read the table. `isBlindAppend` is also false for one that only replaces partitions.
-pub(crate) const HAS_READ_TAG: &str = "reweaveHasRead";
+pub const HAS_READ_TAG: &str = "reweaveHasRead";
 
 /// What a later commit must know of an earlier one. Each file comes with whether it changes rows.
 #[derive(Default)]
-pub(crate) struct Commit {
+pub struct Commit {
     pub operation: Option<String>,
     pub marker: Option<String>,
     /// Whether it shows that it depends on none of the rows that the table had.

@@ -26,7 +26,6 @@ use tokio::task::spawn_blocking;
 
 use super::commit_file::{try_parsing, try_schema};
 use super::{LOG_FOLDER, Log, ROWS_AT_ONCE};
-use crate::types::bytes_of;
 use crate::{Error, Result};
 
 const TOMBSTONE_RETENTION: &str = "delta.deletedFileRetentionDuration";
@@ -170,7 +169,7 @@ fn is_parquet(file: &[u8]) -> bool {
     file.ends_with(b"PAR1")
 }
 
-pub(crate) async fn check(name: &str, file: Bytes) -> Result<Decoding> {
+pub async fn check(name: &str, file: Bytes) -> Result<Decoding> {
     let Some(guard) = GUARD.get().filter(|_| is_parquet(&file) || file.len() > HARMLESS_JSON_BYTES) else {
         return Ok(Decoding::Light);
     };
@@ -193,7 +192,9 @@ pub fn try_decoding(file: Bytes) -> Result<()> {
     for batch in ParquetRecordBatchReader::try_new(file, ROWS_AT_ONCE).map_err(|error| invalid(&error))? {
         let batch = batch.map_err(|error| invalid(&error))?;
         try_schemas(&batch);
-        bytes += batch.columns().iter().map(|it| bytes_of(it)).sum::<usize>();
+        for column in batch.columns() {
+            bytes += column.to_data().get_slice_memory_size().unwrap_or_else(|_| column.get_array_memory_size());
+        }
         if bytes > MAX_DECODED_BYTES {
             return Err(Error::Data("it is too large once decoded".into()));
         }

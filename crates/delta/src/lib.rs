@@ -1,0 +1,8 @@
+//! The log of a Delta table. This crate touches no row.
+
+pub mod column_mapping;
+mod error;
+pub mod log;
+
+pub use error::{Error, Result, is_inaccessible, is_transient};
+pub use log::{Decoding, guard_logs, try_decoding};
