@@ -19,8 +19,10 @@ use crate::{File, Layout, decimals};
 
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.');
-/// File systems allow 255 bytes. Readers of a Delta table take values from its log, so a name may be cut.
+/// File systems allow a name 255 bytes, and buckets a whole key 1,024. Readers of a Delta table take values from its log, so
+/// a folder's column and its value may each be cut.
 const LONGEST_HALF_NAME: usize = 120;
+const LONGEST_FOLDERS: usize = 640;
 
 /// The column and value that a folder's name gives, if any. Where the escapes make no UTF-8, as in `10%de`, the text is
 /// taken as it stands, so that different folders keep different values.
@@ -30,13 +32,27 @@ pub(crate) fn from_folder(name: &str) -> Option<(String, Option<String>)> {
     Some((decode(column), (value != NULL).then(|| decode(value))))
 }
 
-pub(crate) fn to_folder(column: &str, value: Option<&str>) -> String {
-    let encode = |text| {
-        let characters = str::split_inclusive(text, |_| true).map(|one| utf8_percent_encode(one, ESCAPED).to_string());
-        characters
-            .fold(String::new(), |name, next| if name.len() > LONGEST_HALF_NAME - 12 { name } else { name + &next })
+/// The folders of one partition, each with its slash.
+pub(crate) fn to_folders(columns: &[String], values: &[Option<String>]) -> String {
+    let cut_to = |longest| -> String {
+        let values = values.iter().map(|value| encode(value.as_deref().unwrap_or(NULL), longest));
+        columns.iter().zip(values).map(|(column, value)| format!("{}={value}/", encode(column, longest))).collect()
     };
-    format!("{}={}", encode(column), encode(value.unwrap_or(NULL)))
+    let whole = cut_to(LONGEST_HALF_NAME);
+    if whole.len() <= LONGEST_FOLDERS { whole } else { cut_to(LONGEST_FOLDERS / 2 / columns.len()) }
+}
+
+/// Whether [`to_folders`] may have given a folder of this column this name, in any case.
+pub(crate) fn is_folder_of(column: &str, name: &str) -> bool {
+    let column = encode(column, LONGEST_HALF_NAME).to_lowercase();
+    name.split_once('=').is_some_and(|(start, _)| !start.is_empty() && column.starts_with(&start.to_lowercase()))
+}
+
+/// It keeps at least one character, which may take twelve bytes.
+fn encode(text: &str, longest: usize) -> String {
+    let characters = text.split_inclusive(|_| true).map(|one| utf8_percent_encode(one, ESCAPED).to_string());
+    characters
+        .fold(String::new(), |name, next| if name.len() > longest.saturating_sub(12) { name } else { name + &next })
 }
 
 /// Whether a folder's value is NULL in any column but one of text. DuckDB has written the word for a NULL.

@@ -53,9 +53,12 @@ impl Destination {
     /// A file in any other folder is somebody's copy.
     fn is_where_jobs_write(&self, log: &Log, file: &ObjectMeta) -> bool {
         let names = file.location.prefix_match(&log.root).into_iter().flatten().collect_vec();
-        let starts = self.partition_by.iter().map(|column| partitions::to_folder(column, Some("")).to_lowercase());
         names.len() == self.partition_by.len() + 1
-            && starts.zip(&names).all(|(start, name)| name.as_ref().to_lowercase().starts_with(&start))
+            && self
+                .partition_by
+                .iter()
+                .zip(&names)
+                .all(|(column, name)| partitions::is_folder_of(column, name.as_ref()))
     }
 }
 

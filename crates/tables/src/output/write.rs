@@ -244,9 +244,7 @@ impl Writer<'_> {
         let (rows, statistics) = (footer.file_metadata().num_rows() as u64, statistics.to_json(&footer)?);
         let bytes = std::mem::take(encoder.inner_mut());
 
-        let columns = self.to.partition_by.iter().zip(&partition_values);
-        let folders: String =
-            columns.map(|(name, value)| partitions::to_folder(name, value.as_deref()) + "/").collect();
+        let folders = partitions::to_folders(&self.to.partition_by, &partition_values);
         let path = folders + &file_name(self.job_tag, self.attempt_tag, self.files.len());
         let (store, root) = self.stores.open(&self.to.location, Access::Write).map_err(Error::from)?;
         let target = Path::parse(format!("{root}/{path}")).map_err(|error| Error::about(&self.to.location, error))?;
