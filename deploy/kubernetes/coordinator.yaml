@@ -42,9 +42,11 @@ spec:
             httpGet: { path: /health, port: 7420, scheme: HTTPS }
             timeoutSeconds: 5
             failureThreshold: 6
+          # Kubernetes kills the whole container when it runs out of memory, and not just a planner. So this covers all of the
+          # coordinator's budgets at once, with three priorities in use. See docs/deploying.md.
           resources:
-            requests: { cpu: "4", memory: 16Gi }
-            limits: { memory: 16Gi }
+            requests: { cpu: "4", memory: 24Gi }
+            limits: { memory: 24Gi }
           securityContext:
             runAsNonRoot: true
             readOnlyRootFilesystem: true

@@ -17,7 +17,17 @@ spec:
       # Add the taint that your cloud puts on spot nodes.
       tolerations:
         - { key: reweave/pool, value: spot, effect: NoSchedule }
-      # On SIGTERM a worker hands its outputs to its peers, for 120 s at the most.
+      # Clouds charge for bytes between zones, and every shuffle goes from all workers to all.
+      affinity:
+        podAffinity:
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm:
+                topologyKey: topology.kubernetes.io/zone
+                labelSelector:
+                  matchLabels: { app: reweave-worker }
+      # On SIGTERM a worker hands its outputs to its peers, for 120 s at the most. Scaling down and upgrades wait for that.
+      # A reclaim may not: GKE gives a spot node's pods about 15 s, whatever they ask for, and the rest is then redone.
       terminationGracePeriodSeconds: 130
       containers:
         - name: worker
