@@ -1,4 +1,4 @@
-"""Input, output and the job log on Google Cloud Storage and on Azure.
+"""Input, output and the job log on Google Cloud Storage, on Azure and on an S3 server that we did not write.
 
 Azure is Microsoft's emulator, Azurite (`npm install --global azurite`). The emulators of Google's store take no uploads
 through its XML API, which is S3's but for one header, so our own S3 server stands in for it.
@@ -8,15 +8,15 @@ import base64
 import hashlib
 import hmac
 import json
-import shutil
 import urllib.request
 from email.utils import formatdate
 
 import pytest
 from harness import Cluster, run_local
-from harness.processes import Process, accepts_connections, free_address
+from harness.servers import AZURE_ACCOUNT as ACCOUNT
+from harness.servers import AZURE_KEY as KEY
+from harness.servers import azurite
 
-ACCOUNT, KEY = "account", b"a key for tests"
 CSV = b"n\n" + b"1\n" * 1000
 
 
@@ -41,37 +41,32 @@ def put_on_azure(address, target, body=b"", **headers):
 
 @pytest.fixture
 def az(tmp_path):
-    if not shutil.which("azurite-blob"):
-        pytest.skip("Azurite is not installed")
-    address, key = free_address(), base64.b64encode(KEY).decode()
-    flags = [
-        "--blobPort",
-        address.split(":")[1],
-        "--inMemoryPersistence",
-        "--skipApiVersionCheck",
-        "--disableTelemetry",
-    ]
-    with Process(["azurite-blob", *flags], tmp_path / "az.log", env={"AZURITE_ACCOUNTS": f"{ACCOUNT}:{key}"}) as server:
-        server.wait_until(lambda: accepts_connections(address), "Azurite to listen")
+    with azurite(tmp_path) as address:
         put_on_azure(address, "data?restype=container")
         put_on_azure(address, "data/in/n.csv", CSV, **{"x-ms-blob-type": "BlockBlob"})
         yield {
             "AZURE_STORAGE_USE_EMULATOR": "true",
             "AZURITE_BLOB_STORAGE_URL": f"http://{address}",
             "AZURE_STORAGE_ACCOUNT_NAME": ACCOUNT,
-            "AZURE_STORAGE_ACCOUNT_KEY": key,
+            "AZURE_STORAGE_ACCOUNT_KEY": base64.b64encode(KEY).decode(),
         }
 
 
-@pytest.mark.parametrize("scheme", ["gs", "az"])
-def test_jobs_commit_once_through_a_restart(request, tmp_path, scheme):
+@pytest.fixture
+def seaweedfs(weed):
+    weed.put({"in/n.csv": CSV})
+    return weed.env
+
+
+@pytest.mark.parametrize(("store", "scheme"), [("gs", "gs"), ("az", "az"), ("seaweedfs", "s3")])
+def test_jobs_commit_once_through_a_restart(request, tmp_path, store, scheme):
     table = f"{scheme}://data/a table"
     arguments = ["--allow-write", table, "--allow-read", f"{scheme}://data/in"]
     append = f"""COPY (SELECT ${{n}} AS n, 'a/b é' AS part FROM '{scheme}://data/in/') TO '{table}' STORED AS DELTA
         PARTITIONED BY (part) OPTIONS ('mode' 'append')"""
     how = {
         "state": f"{scheme}://data/state",
-        "env": request.getfixturevalue(scheme),
+        "env": request.getfixturevalue(store),
         "coordinator_arguments": arguments,
     }
     with Cluster(tmp_path, workers=2, coordinator_env={"REWEAVE_CRASH_AT": "after_commit"}, **how) as cluster:
@@ -86,7 +81,8 @@ def test_jobs_commit_once_through_a_restart(request, tmp_path, scheme):
             rows = cluster.query(f"SELECT part, n, count(*) AS rows FROM '{location}' GROUP BY 1, 2 ORDER BY n").rows
             assert rows.to_pylist() == [{"part": "a/b é", "n": n, "rows": 1000} for n in range(6)]
         # A bucket of the same name in another cloud is another bucket.
-        assert "outside the locations" in cluster.query("SELECT * FROM 's3://data/a table'", code=1).stderr
+        other = "gs" if scheme == "s3" else "s3"
+        assert "outside the locations" in cluster.query(f"SELECT * FROM '{other}://data/a table'", code=1).stderr
 
 
 def test_an_azure_account_that_is_not_set_up_is_refused(tmp_path):
