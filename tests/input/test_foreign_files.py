@@ -1,6 +1,7 @@
 """What other programs write is read as they meant it, or refused. No value is changed to make it fit."""
 
 import random
+import uuid
 from datetime import date, datetime
 from decimal import Decimal
 
@@ -179,3 +180,45 @@ def test_statistics_prune_only_through_casts_that_keep_order(cluster, tmp_path, 
     times = [datetime(2027, 1, 4, 8), datetime(2027, 1, 4, 23), datetime(2027, 1, 5, 9)]
     pq.write_table(pa.table({"ts": times, "n": [-1, 0, 300]}), tmp_path / "a.parquet")
     assert rows(cluster, f"SELECT count(*) AS n FROM '{tmp_path}/a.parquet' WHERE {condition}") == [{"n": count}]
+
+
+def test_a_parquet_uuid_is_text(cluster, tmp_path):
+    keys = [uuid.UUID(int=5), uuid.UUID(int=2**127 + 10), None]
+    ids = pa.array([key and key.bytes for key in keys], pa.uuid())
+    table = pa.table({"id": ids, "n": [7, 8, 9], "ids": pa.ListArray.from_arrays(range(4), ids)})
+    pq.write_table(table, path := tmp_path / "t.parquet", row_group_size=1)
+    for key, n in zip(keys, (7, 8), strict=False):
+        assert rows(cluster, f"SELECT n, ids FROM '{path}' WHERE id = '{key}'") == [{"n": n, "ids": [str(key)]}]
+    (tmp_path / "t.csv").write_text(f"id\n{keys[1]}\n")
+    assert rows(cluster, f"SELECT n FROM '{path}' JOIN '{tmp_path}/t.csv' USING (id)") == [{"n": 8}]
+    assert rows(cluster, declared("id VARCHAR", "PARQUET", path)) == [{"id": key and str(key)} for key in keys]
+    assert rows(cluster, declared("id BYTEA", "PARQUET", path)) == [{"id": key and key.bytes} for key in keys]
+
+
+def test_uuids_may_be_written_in_several_ways_in_one_folder(cluster, tmp_path):
+    key = uuid.UUID(int=5)
+    write_files(tmp_path, [pa.array([key.bytes], kind) for kind in (pa.binary(16), pa.uuid())] + [[str(key)]])
+    assert rows(cluster, f"SELECT count(*) AS n FROM '{tmp_path}/' WHERE x = '{key}'") == [{"n": 3}]
+
+
+@pytest.mark.parametrize("kind", [pa.timestamp("us"), pa.timestamp("ms"), pa.date32()], ids=str)
+@pytest.mark.parametrize("value", ["x", "x[1]"])
+def test_a_file_of_nanoseconds_can_lie_beside_one_with_the_year_9999(cluster, tmp_path, kind, value):
+    def write_times(year, nanoseconds):
+        columns = [pa.array([datetime(year, 12, 31)]).cast(kind), pa.array([nanoseconds], pa.timestamp("ns"))]
+        write_files(tmp_path, columns if value == "x" else [pa.ListArray.from_arrays([0, 1], it) for it in columns])
+
+    query = f"SELECT year(max({value})) AS year FROM '{tmp_path}/'"
+    for year, nanoseconds in (9999, 1000), (2027, 1001):
+        write_times(year, nanoseconds)
+        assert rows(cluster, query) == [{"year": year}]
+    # No unit holds both of these.
+    write_times(9999, 1001)
+    assert "declare the columns" in cluster.run(query, code=FAILED).stderr
+
+
+@pytest.mark.parametrize("others", [[], [[0.5]]], ids=["alone", "beside doubles"])
+@pytest.mark.parametrize("bits, width", [(0x7E00, 16), (0x7C01, 16), (0x7F800001, 32)])
+def test_any_nan_of_a_narrow_float_is_read(cluster, tmp_path, bits, width, others):
+    write_files(tmp_path, [pa.array([0x3C00, bits], f"uint{width}").view(f"float{width}"), *others])
+    assert rows(cluster, f"SELECT count(*) AS n FROM '{tmp_path}/' WHERE isnan(x)") == [{"n": 1}]

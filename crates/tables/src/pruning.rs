@@ -158,7 +158,7 @@ pub(crate) fn cast_keeps_order(from: &DataType, to: &DataType) -> bool {
         other => *other == DataType::Date32,
     };
     from.is_numeric() && to.is_numeric()
-        || from.is_string() && to.is_string()
+        || (from.is_string() || *from == crate::types::UUID) && to.is_string()
         || has_steady_clock(from) && has_steady_clock(to)
         || matches!((from, to), (DataType::Timestamp(_, Some(_)), DataType::Timestamp(_, Some(_))))
 }

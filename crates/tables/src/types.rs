@@ -4,7 +4,7 @@ use std::borrow::Borrow;
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, MapArray, StructArray,
+    Array, ArrayData, ArrayRef, AsArray, IntervalMonthDayNanoArray, ListArray, MapArray, StringArray, StructArray,
     TimestampNanosecondArray, new_null_array,
 };
 use arrow::compute::CastOptions;
@@ -15,6 +15,9 @@ use datafusion::error::Result;
 use datafusion::logical_expr::binary::type_union_resolution;
 
 use crate::encoded::{expanded, is_encoded};
+
+/// How Parquet stores a UUID. Tables have it as text, as `uuid()` and files of text do.
+pub(crate) const UUID: DataType = DataType::FixedSizeBinary(16);
 
 /// Options for a cast that fails where Arrow would otherwise put a NULL.
 pub(crate) fn strictly() -> CastOptions<'static> {
@@ -156,6 +159,8 @@ fn widen(old: &DataType, new: &DataType) -> Option<DataType> {
     match (old, new) {
         _ if old == new => Some(old.clone()),
         (Null, other) | (other, Null) => Some(other.clone()),
+        // Not every writer marks its UUIDs as such.
+        (&UUID, Utf8) | (Utf8, &UUID) => Some(Utf8),
         (List(old), List(new)) => Some(DataType::new_list(widen(old.data_type(), new.data_type())?, true)),
         (Struct(old), Struct(new)) => {
             let mut fields = old.iter().map(|field| (**field).clone()).collect();
@@ -213,6 +218,12 @@ pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Resu
             let times = column.as_fixed_size_binary().iter().map(|bytes| bytes.map(int96_nanoseconds).transpose());
             adapt(&(Arc::new(times.collect::<Result<TimestampNanosecondArray>>()?) as _), to, is_inferred)?
         }
+        (&UUID, Utf8) => {
+            let text = |bytes: &[u8]| uuid::Uuid::from_bytes(bytes.as_chunks().0[0]).to_string();
+            Arc::new(column.as_fixed_size_binary().iter().map(|bytes| bytes.map(text)).collect::<StringArray>())
+        }
+        // These lose nothing, although a NaN may not come back with the same bits.
+        (Float16, Float32 | Float64) | (Float32, Float64) => cast_column(column, to, &strictly())?,
         // As in a query, since nothing says what the number counts.
         _ if from.is_numeric() && to.is_temporal() || from.is_temporal() && to.is_numeric() => {
             return exec_err!(
@@ -226,7 +237,10 @@ pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Resu
             // The cast is a query's, except that it rounds nothing to an integer.
             let prepared =
                 if to.is_integer() { column.clone() } else { reweave_functions::casts::prepare(column, to)? };
-            let adapted = cast_column(&prepared, to, &strictly())?;
+            let misfit =
+                || exec_err!("its {from} values do not fit in {to}, which other files have: declare the columns");
+            let adapted = cast_column(&prepared, to, &strictly())
+                .or_else(|error| if is_inferred { misfit() } else { Err(error) })?;
             let is_changed = || cast_column(&adapted, from, &strictly()).ok().as_ref() != Some(column);
             if to.is_integer() && from.is_numeric() && !from.is_integer() && is_changed() {
                 return exec_err!("its {from} values are not whole numbers, but the table has {to}");
@@ -234,7 +248,7 @@ pub(crate) fn adapt(column: &ArrayRef, to: &DataType, is_inferred: bool) -> Resu
             // Some casts can be undone and still change the meaning, as that of a Boolean to a number does.
             let loses_zone = matches!(from, Timestamp(_, Some(_))) && !matches!(to, Timestamp(_, Some(_)));
             if is_inferred && *from != Null && (loses_zone || widen(to, &plain(from)).is_none() || is_changed()) {
-                return exec_err!("its {from} values do not fit in {to}, which other files have: declare the columns");
+                return misfit();
             }
             adapted
         }

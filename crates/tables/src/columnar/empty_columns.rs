@@ -15,9 +15,8 @@ use parquet::file::serialized_reader::SerializedPageReader;
 use super::footer::{Footer, Tail};
 use crate::scan::BATCH_ROWS;
 
-/// NULLs usually take a few bytes for each page. In a nested column they may take a few bits each, for a million rows.
-const MAX_CHUNK_BYTES: i64 = 1 << 20;
-/// With the size above, this bounds the memory that each sampled file takes.
+/// What the headers of a chunk's pages may take.
+const HEADERS_BYTES: i64 = 1 << 20;
 const CHUNKS_AT_ONCE: usize = 4;
 
 /// Whether the footer leaves it open.
@@ -25,7 +24,7 @@ pub(super) fn may_be_empty(footer: &Footer, leaf: usize) -> bool {
     let is_small = |chunk: &ColumnChunkMetaData| {
         let sizes = [chunk.compressed_size(), chunk.uncompressed_size()];
         let start = chunk.dictionary_page_offset().unwrap_or(chunk.data_page_offset());
-        start >= 0 && sizes.iter().all(|bytes| (0..=MAX_CHUNK_BYTES).contains(bytes))
+        start >= 0 && sizes.iter().all(|bytes| (0..=most_bytes_without_values(chunk)).contains(bytes))
     };
     let mut chunks = unproven_chunks(footer, leaf).peekable();
     footer.schema().column(leaf).max_def_level() > 0
@@ -41,6 +40,14 @@ pub(super) async fn is_empty(footer: &Footer, leaf: usize, tail: &Tail) -> Resul
         tail.fetch(start..start + length).map_ok(move |bytes| has_only_nulls(chunk, bytes).unwrap_or(false))
     };
     stream::iter(0..chunks.len()).map(read).buffered(CHUNKS_AT_ONCE).try_all(std::future::ready).await
+}
+
+/// Such a chunk has only levels. Each is packed into its bits, and a run of eight or more has a byte before it. So a chunk
+/// with values is seldom fetched unless it is small.
+fn most_bytes_without_values(chunk: &ColumnChunkMetaData) -> i64 {
+    let levels = [chunk.column_descr().max_def_level(), chunk.column_descr().max_rep_level()];
+    let bits: u32 = levels.iter().filter_map(|level| Some(level.checked_ilog2()? + 2)).sum();
+    HEADERS_BYTES + chunk.num_values().saturating_mul(bits.into()) / 8
 }
 
 fn null_count(chunk: &ColumnChunkMetaData) -> Option<u64> {

@@ -13,7 +13,7 @@ use parquet::arrow::async_reader::MetadataFetch;
 use parquet::arrow::{
     ARROW_SCHEMA_META_KEY, FieldLevels, ProjectionMask, parquet_to_arrow_field_levels, parquet_to_arrow_schema,
 };
-use parquet::basic::{ConvertedType, Type as Physical};
+use parquet::basic::{ConvertedType, LogicalType, Type as Physical};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{
     ColumnChunkMetaData, PageIndexPolicy, ParquetMetaData, ParquetMetaDataReader, RowGroupMetaData,
@@ -196,7 +196,36 @@ impl Footer {
         parquet_to_arrow_field_levels(&self.decoded_as, mask, Some(&self.decoded_fields))
     }
 
-    /// The fields, with the type Null wherever the file has no value: by its statistics, or in one of the `empty_leaves`.
+    /// The fields as an inferred table has them.
+    pub fn inferred_fields(&self) -> Fields {
+        let mut leaves = self.schema().columns().iter();
+        let mut as_text =
+            |_: &DataType| (leaves.next()?.logical_type_ref() == Some(&LogicalType::Uuid)).then_some(DataType::Utf8);
+        self.fields.iter().map(|field| with_leaf_types(field, &mut as_text)).collect()
+    }
+
+    /// The names, in lower case, of the columns whose statistics show a date or a time that nanoseconds cannot hold.
+    pub fn columns_beyond_nanoseconds(&self) -> Vec<String> {
+        let (mut leaves, mut names) = (0..self.schema().num_columns(), Vec::new());
+        for field in &self.fields {
+            with_leaf_types(field, &mut |data_type| {
+                let leaf = leaves.next()?;
+                let nanoseconds = match data_type {
+                    DataType::Date32 => 86_400e9,
+                    DataType::Timestamp(TimeUnit::Millisecond, _) => 1e6,
+                    DataType::Timestamp(TimeUnit::Microsecond, _) => 1e3,
+                    _ => return None,
+                };
+                let ranges = self.metadata.row_groups().iter().filter_map(|group| integer_range(group.column(leaf)));
+                let is_far = ranges.flatten().any(|end| end.abs() * nanoseconds > i64::MAX as f64);
+                names.extend(is_far.then(|| field.name().to_lowercase()));
+                None
+            });
+        }
+        names
+    }
+
+    /// The inferred fields, with the type Null wherever the file has no value: by its statistics, or in one of the `empty_leaves`.
     pub fn fields_by_values(&self, empty_leaves: &BTreeSet<usize>) -> Fields {
         let is_empty = |chunk: &ColumnChunkMetaData| {
             chunk.statistics().and_then(Statistics::null_count_opt).unwrap_or(0) == chunk.num_values() as u64
@@ -205,20 +234,15 @@ impl Footer {
         let mut leaves = (0..self.schema().num_columns())
             .map(|leaf| empty_leaves.contains(&leaf) || groups.iter().all(|group| is_empty(group.column(leaf))));
         let mut by_values = |_: &DataType| (leaves.next() == Some(true)).then_some(DataType::Null);
-        self.fields.iter().map(|field| with_leaf_types(field, &mut by_values)).collect()
+        self.inferred_fields().iter().map(|field| with_leaf_types(field, &mut by_values)).collect()
     }
 
     /// For each column, the least and the greatest value of each row group that has statistics of integers.
     pub fn integer_ranges(&self) -> Vec<Vec<[f64; 2]>> {
-        let range = |statistics: &Statistics| match statistics {
-            Statistics::Int32(values) => Some([values.min_opt()?, values.max_opt()?].map(|&end| f64::from(end))),
-            Statistics::Int64(values) => Some([values.min_opt()?, values.max_opt()?].map(|&end| end as f64)),
-            _ => None,
-        };
         let mut ranges = vec![Vec::new(); self.fields.len()];
         for (leaf, chunk) in self.metadata.row_groups().iter().flat_map(|group| group.columns().iter().enumerate()) {
             if let Some(ranges) = ranges.get_mut(self.schema().get_column_root_idx(leaf)) {
-                ranges.extend(chunk.statistics().and_then(range));
+                ranges.extend(integer_range(chunk));
             }
         }
         ranges
@@ -239,6 +263,14 @@ impl Footer {
             };
         }
         bytes
+    }
+}
+
+fn integer_range(chunk: &ColumnChunkMetaData) -> Option<[f64; 2]> {
+    match chunk.statistics()? {
+        Statistics::Int32(values) => Some([values.min_opt()?, values.max_opt()?].map(|&end| f64::from(end))),
+        Statistics::Int64(values) => Some([values.min_opt()?, values.max_opt()?].map(|&end| end as f64)),
+        _ => None,
     }
 }
 
@@ -267,7 +299,7 @@ fn exact<'a>(field: &FieldRef, leaves: &mut impl Iterator<Item = &'a ColumnDescP
 }
 
 /// Asks for a new type for each leaf, in the file's order.
-fn with_leaf_types(field: &FieldRef, new_type: &mut impl FnMut(&DataType) -> Option<DataType>) -> FieldRef {
+pub(super) fn with_leaf_types(field: &FieldRef, new_type: &mut impl FnMut(&DataType) -> Option<DataType>) -> FieldRef {
     let data_type = match field.data_type() {
         DataType::Struct(fields) => DataType::Struct(fields.iter().map(|it| with_leaf_types(it, new_type)).collect()),
         DataType::List(item) => DataType::List(with_leaf_types(item, new_type)),

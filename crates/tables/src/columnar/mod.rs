@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::datatypes::{DataType, Field, Fields};
+use arrow::datatypes::{DataType, Field, FieldRef, Fields, TimeUnit};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parquet::errors::ParquetError;
@@ -33,7 +33,7 @@ use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
 use crate::scan::{DecodedStream, Sections};
 use crate::types::{find, merge, unknown_field, with_missing_types};
 use crate::{Error, File, FilePart, Format, Result, Scan, ValueRange};
-use footer::{Footer, Tail};
+use footer::{Footer, Tail, with_leaf_types};
 pub(crate) use julian::FIRST_GREGORIAN_DAY;
 use pages::FetchedFile;
 pub(crate) use prefilter::Prefilter;
@@ -218,6 +218,7 @@ struct Summary {
     fields_by_values: Fields,
     /// The columns that may hold only NULLs, although no statistics say so.
     maybe_empty: Vec<usize>,
+    beyond_nanoseconds: Vec<String>,
     arrow_bytes: Vec<f64>,
     rows: i64,
     largest_group: i64,
@@ -250,13 +251,14 @@ async fn summarize(
     let groups = footer.metadata.row_groups().iter();
     Ok(Summary {
         maybe_empty,
+        beyond_nanoseconds: footer.columns_beyond_nanoseconds(),
         arrow_bytes: footer.arrow_bytes(),
         rows: footer.metadata.file_metadata().num_rows(),
         largest_group: groups.map(RowGroupMetaData::compressed_size).max().unwrap_or(0),
         ranges: footer.integer_ranges(),
         duration_units: footer.duration_units().into_iter().flatten().map(|(_, unit)| unit).collect(),
         fields_by_values: footer.fields_by_values(&empty_leaves),
-        fields: footer.fields,
+        fields: footer.inferred_fields(),
     })
 }
 
@@ -285,6 +287,9 @@ pub(crate) async fn infer(
     let sampled = sample(files, if is_inferred { FILES_FOR_SCHEMA } else { FILES_FOR_SIZES });
     let summary_of = async |file: &File, to_read: &[usize]| {
         let summary = summarize(file, mapping, to_read, &room, stores).await?;
+        if is_inferred && let Some(name) = summary.fields.iter().map(|field| field.name()).duplicates().next() {
+            return Err(Error::about(&file.url, format!("it has two columns named {name}: rename one of them")));
+        }
         let is_too_wide = is_inferred && summary.fields.len() > MAX_COLUMNS;
         if is_too_wide { Err(Error::about(&file.url, too_many_columns())) } else { Ok(summary) }
     };
@@ -304,6 +309,7 @@ pub(crate) async fn infer(
     let mut found = vec![None; fields.len()];
     let (mut rows, mut largest_group, mut ranges) = (0.0, 0, BTreeMap::<String, Vec<_>>::new());
     let (mut duration_units, mut with_empty_columns) = (BTreeMap::new(), Vec::new());
+    let mut beyond_nanoseconds = HashSet::new();
     for file in &sampled {
         let summary = summaries.next().await.expect("each file has one")?;
         if is_inferred {
@@ -325,6 +331,7 @@ pub(crate) async fn infer(
         }
         (rows, largest_group) = (rows + summary.rows as f64, largest_group.max(summary.largest_group));
         duration_units.extend(summary.duration_units);
+        beyond_nanoseconds.extend(summary.beyond_nanoseconds.into_iter().filter(|name| disputed.contains(name)));
     }
     drop(summaries);
     // A writer must give a type even to a column without values, so that type counts only if no file has any.
@@ -335,7 +342,17 @@ pub(crate) async fn infer(
         with_empty_columns = vec![widest.into()];
     }
     let typed = with_empty_columns.iter().fold(fields.into(), |known, stored| with_missing_types(&known, stored));
-    let fields = typed.iter().map(|field| (**field).clone()).collect_vec();
+    // The finest unit holds all the others' values, unless it is nanoseconds, which end in 2262.
+    let wide_enough = |field: &FieldRef| {
+        let is_far = beyond_nanoseconds.contains(&field.name().to_lowercase());
+        with_leaf_types(field, &mut |leaf| match leaf {
+            DataType::Timestamp(TimeUnit::Nanosecond, zone) if is_far => {
+                Some(DataType::Timestamp(TimeUnit::Microsecond, zone.clone()))
+            }
+            _ => None,
+        })
+    };
+    let fields = typed.iter().map(wide_enough).map(Arc::unwrap_or_clone).collect_vec();
 
     let with_nulls = |(field, found): (&Field, &Option<(f64, f64)>)| {
         let (bytes, present) = found.unwrap_or_default();
