@@ -7,7 +7,7 @@ import pytest
 from harness import REWEAVE, Cluster, free_address, reweave
 from harness.processes import Process, environment
 
-FILES = {"r.csv": "name,delay\nNA,99\nb,NA\nc,1301\n", "semi.csv": "a;b\n1;2\n", "x.zip": "PK", "x.tsv": "a\tb\n"}
+FILES = {"r.csv": "name,delay\nNA,99\nb,NA\nc,1301\n", "x.zip": "PK"}
 FILES |= {"days.csv": "day\n31/01/2012\n", "latin.csv": "a\ncafé\n", "array.json": '[\n{"a": 1},\n{"a": 2}\n]\n'}
 DECLARE = "CREATE EXTERNAL TABLE t {} STORED AS CSV LOCATION 'r.csv' {}; SELECT * FROM t"
 
@@ -16,7 +16,6 @@ DECLARE = "CREATE EXTERNAL TABLE t {} STORED AS CSV LOCATION 'r.csv' {}; SELECT 
     ("query", "code", "words"),
     [
         ("SELECT max(delay) FROM 'r.csv'", 0, "NA makes text of delay; if it means a missing value"),
-        ("SELECT * FROM 'semi.csv'", 0, "OPTIONS ('delimiter' ';')"),
         (DECLARE.format("(delay TEXT, name TEXT)", ""), 1, "in the header's order: name, delay"),
         (DECLARE.format("(who TEXT, name TEXT)", ""), 1, "in the header's order: name, delay"),
         (DECLARE.format("(who TEXT, late TEXT)", ""), 0, "succeeded"),
@@ -28,9 +27,6 @@ DECLARE = "CREATE EXTERNAL TABLE t {} STORED AS CSV LOCATION 'r.csv' {}; SELECT 
         ("SELECT * FROM 'r.csv' WHERE name = \"AA\"", 2, "text takes single quotes: 'AA'"),
         ("SELECT name, count(*) FROM 'r.csv' t GROUP BY delay", 2, "add t.name to GROUP BY"),
         ("SELECT * FROM 'x.zip'", 1, "unpack it"),
-        ("SELECT * FROM 'x.tsv'", 1, r"OPTIONS ('delimiter' '\t')"),
-        ("SELECT b FROM 'semi.csv'", 2, "OPTIONS ('delimiter'"),
-        (DECLARE.format("(a INT, b INT)", "").replace("r.csv", "semi.csv"), 1, "'delimiter'"),
         ("SELECT CAST(day AS DATE) FROM 'days.csv'", 1, "to_date(x, "),
         ("SELECT year(day) FROM 'days.csv'", 1, "to_date(x, "),
         ("SELECT * FROM 'latin.csv'", 1, "iconv"),

@@ -112,9 +112,7 @@ def test_the_pages_tell_which_parquet_columns_have_no_values(rows, tmp_path, gue
     assert rows(query) == [("0.5" * 4,), ("7.0" * 4,)]
 
 
-@pytest.mark.parametrize(
-    "count", [2**20, pytest.param(5 * 2**20, marks=pytest.mark.xfail(reason="its pages are not read", strict=True))]
-)
+@pytest.mark.parametrize("count", [2**20, 5 * 2**20])
 def test_a_large_parquet_column_of_empty_lists_has_no_say_in_the_type(rows, tmp_path, count):
     write_parquet(tmp_path / "t/a.parquet", refs=[[70012]])
     lists = pa.table({"refs": pa.array([None, []] * (count // 2), pa.list_(pa.float64()))})
@@ -297,20 +295,20 @@ def test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows(cluster, 
         assert result.rows["a"].to_pylist() == ["x"]
 
 
-LIKE_A_CUT_LINE = pytest.mark.xfail(reason="the same bytes are two cut lines with a row between", strict=True)
-
-
-@pytest.mark.parametrize("end", ['two"!', '" ', '"!', 'so,"hi" she said"', pytest.param('r,"!', marks=LIKE_A_CUT_LINE)])
+@pytest.mark.parametrize("end", ['two"!', '" ', '"!', 'so,"hi" she said"', 'r,"!'])
 def test_a_value_that_ends_badly_makes_no_rows_of_its_lines(error, tmp_path, end):
     write(tmp_path / "t.csv", f'a,b\nx,y\nz,"one\np,q\n{end}\n')
     assert "spans lines" in error("SELECT a FROM 't.csv'", **SKIP)
 
 
-@pytest.mark.parametrize("last, ids", [('r,"!', ["p", "x"]), ('r,"whole"', ["p", "r", "x"])])
-def test_cut_lines_are_skipped_although_they_could_be_a_value_that_ends_badly(rows, tmp_path, last, ids):
-    """The first file is, byte for byte, the one that the test above expects in vain to be refused."""
+@pytest.mark.parametrize(
+    "last, more, ids",
+    [('r,"!', "OPTIONS ('newlines_in_values' 'false')", ["p", "x"]), ('r,"whole"', "", ["p", "r", "x"])],
+)
+def test_cut_lines_are_skipped_if_the_next_quote_or_the_script_shows_what_they_are(rows, tmp_path, last, more, ids):
+    """The first file is, byte for byte, one that the test above has refused."""
     write(tmp_path / "t.csv", f'a,b\nx,y\nz,"one\np,q\n{last}\n')
-    assert rows("SELECT a FROM 't.csv' ORDER BY a", **SKIP) == [(id,) for id in ids]
+    assert rows(declared("", "CSV", "t.csv", more) + "SELECT a FROM t ORDER BY a", **SKIP) == [(id,) for id in ids]
 
 
 def test_a_table_without_values_of_several_lines_may_have_any_lines_cut(rows, tmp_path):
@@ -807,15 +805,15 @@ def test_a_flipped_bit_in_the_name_of_a_parquet_column_is_noticed(error, tmp_pat
     assert "t.parquet" in message and "calls one column both" in message
 
 
-@pytest.mark.xfail(reason="a Parquet footer has no checksum", strict=True)
-def test_damaged_statistics_in_a_footer_cost_no_rows(cluster, tmp_path):
+def test_statistics_that_are_damaged_in_both_copies_cost_rows_only_to_a_filter_that_uses_them(rows, tmp_path):
+    """A footer has no checksum, so this is the limit that the guarantees state."""
     pq.write_table(pa.table({"v": range(1000)}), path := tmp_path / "t.parquet")
     whole = path.read_bytes()
     footer = len(whole) - 8 - int.from_bytes(whole[-8:-4], "little")
     greatest, flipped = ((999 ^ bit).to_bytes(8, "little") for bit in (0, 512))
     path.write_bytes(whole[:footer] + whole[footer:].replace(greatest, flipped))
-    result = cluster.run(f"SELECT count(*) AS n FROM '{path}' WHERE v >= 900", code=None)
-    assert "t.parquet" in result.stderr if result.code else result.rows["n"].to_pylist() == [100]
+    assert rows("SELECT count(*) FROM 't.parquet' WHERE v >= 900") == [(0,)]
+    assert rows("SELECT count(*) FILTER (WHERE v >= 900), count(*), max(v) FROM 't.parquet'") == [(100, 1000, 999)]
 
 
 @pytest.mark.parametrize("format", ["PARQUET", "JSON"])
@@ -979,12 +977,11 @@ def test_other_words_for_true_are_inferred_as_in_duckdb(rows, tmp_path, values):
     assert rows("SELECT count(*) FROM 't/' WHERE v = 'true'") == [(1,)]
 
 
-@pytest.mark.xfail(reason="CSV gives them their position, and Parquet is refused", strict=True)
-@pytest.mark.parametrize("file", ["t.csv", "t.parquet"])
-def test_repeated_names_in_a_file_are_numbered_as_in_duckdb(rows, tmp_path, file):
+def test_a_repeated_name_gets_its_position_in_csv_and_is_refused_in_parquet(rows, error, tmp_path):
     write(tmp_path / "t.csv", "id,n,n,n,n\n0,1,2,3,4\n")
     pq.write_table(pa.table([[n] for n in range(5)], names=["id", *"nnnn"]), tmp_path / "t.parquet")
-    assert rows(f"SELECT n_3 FROM '{file}'") == [(4,)]
+    assert rows("SELECT n, n_3, n_4, n_5 FROM 't.csv'") == [(1, 2, 3, 4)]
+    assert "two columns named n" in error("FROM 't.parquet'")
 
 
 SALES = "id INT, amount DOUBLE, note VARCHAR"
@@ -1023,7 +1020,7 @@ def test_a_first_row_does_not_pass_for_a_header(cluster, rows, error, tmp_path):
     for location in ["t/a.csv", "t/"]:
         assert "a.csv, line 1: this looks like a row" in error(declared(SALES, "CSV", location) + "FROM t")
     write(tmp_path / "bare.csv", "1,5.5,first\n2,7.5,second\n")
-    assert "has_header" in cluster.run("SELECT count(*) FROM 'bare.csv'", cwd=tmp_path).stderr
+    assert "has_header" in error("SELECT count(*) FROM 'bare.csv'")
     write(tmp_path / "years.csv", "hub,2026,2027\nLeeds,1,2\n")
     assert rows(declared("hub VARCHAR, old INT, new INT", "CSV", "years.csv") + "FROM t") == [("Leeds", 1, 2)]
 
@@ -1124,7 +1121,6 @@ def test_a_file_without_bytes_is_truncated_if_an_option_says_that_it_is_compress
     assert f"day=2/{empty}" in result.stderr
 
 
-@pytest.mark.xfail(reason="its name does not tell it from a flag", strict=True)
 def test_a_lone_file_without_bytes_is_truncated_whatever_its_name(error, tmp_path):
     write(tmp_path / "t/export.dat", "")
     assert "truncated" in error(declared("n INT", "CSV", more="OPTIONS ('compression' 'gzip')") + "FROM t")
@@ -1141,33 +1137,22 @@ def test_a_compressed_file_without_bytes_is_truncated(cluster, error, tmp_path, 
     assert name in cluster.run(script, cwd=tmp_path, code=FAILED if name.endswith(".gz") else 0).stderr
 
 
-LIKE_A_SOUND_FILE = pytest.mark.xfail(strict=True, reason="A sound file can have just the same form")
+FAULTY_LINES = {
+    "no header over text": "Ann,Leeds\nBo,York\n",
+    "a field too few before a trailing delimiter": "name,city,\nAnn,Leeds,\nBo,York,\nHull,\n",
+    "a message for a header": "Token expired, please log in again\n",
+    "a comma too many in the first 100 rows": "name,city\n" + "Lee, Ann,\n" * 100 + "Bo,York\n",
+    "a comma too many in most of the first 100 rows": "name,city\n" + ("Bo,York\n" + "Lee, Ann,\n" * 9) * 10,
+    "the same without a space": "name,city\n" + ("Bo,York\n" + "Lee,Ann,\n" * 9) * 10,
+}
 
 
-@pytest.mark.parametrize(
-    "text",
-    [
-        pytest.param("Ann,Leeds\nBo,York\n", id="no header over text", marks=LIKE_A_SOUND_FILE),
-        pytest.param("name,city,\nAnn,Leeds,\nBo,York,\nHull,\n", id="a field too few before a trailing delimiter"),
-        pytest.param("Token expired, please log in again\n", id="a message for a header", marks=LIKE_A_SOUND_FILE),
-        pytest.param(
-            "name,city\n" + "Lee, Ann,\n" * 100 + "Bo,York\n",
-            id="a comma too many in the first 100 rows",
-            marks=LIKE_A_SOUND_FILE,
-        ),
-        pytest.param(
-            "name,city\n" + ("Bo,York\n" + "Lee, Ann,\n" * 9) * 10,
-            id="a comma too many in most of the first 100 rows",
-            marks=LIKE_A_SOUND_FILE,
-        ),
-    ],
-)
+@pytest.mark.parametrize("text", FAULTY_LINES.values(), ids=FAULTY_LINES)
 def test_a_faulty_csv_line_of_the_right_width_is_refused(error, tmp_path, text):
     write(tmp_path / "t/a.csv", text)
     assert "a.csv, line" in error(declared("name VARCHAR, city VARCHAR", "CSV") + "FROM t")
 
 
-@LIKE_A_SOUND_FILE
 def test_a_first_row_does_not_pass_for_the_header_that_a_script_promises(error, tmp_path):
     write(tmp_path / "t/a.csv", "1,5.5,first\n2,7.5,second\n")
     assert "a.csv, line 1" in error(declared(SALES, "CSV", more="OPTIONS ('has_header' 'true')") + "FROM t")

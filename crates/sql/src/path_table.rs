@@ -25,7 +25,8 @@ pub async fn define(location: String, stores: &Stores) -> Result<Definition> {
 
 fn format_of(name: &str) -> Option<Format> {
     let name = [".gz", ".gzip", ".zst", ".zstd"].iter().find_map(|end| name.strip_suffix(end)).unwrap_or(name);
-    name.rsplit_once('.')?.1.parse().ok()
+    let ending = name.rsplit_once('.')?.1;
+    if ending.eq_ignore_ascii_case("tsv") { Some(Format::Csv) } else { ending.parse().ok() }
 }
 
 /// Finds a folder's format. It is Delta if it has a log. Otherwise its first data file decides.
@@ -40,7 +41,6 @@ async fn inspect_folder(location: &str, first: &str, stores: &Stores) -> Result<
         let declare = "declare it with CREATE EXTERNAL TABLE name STORED AS CSV LOCATION '...'";
         let remedy = match location.rsplit('.').next() {
             Some("zip" | "bz2" | "xz" | "7z" | "tar") => "unpack it first".to_owned(),
-            Some("tsv") => format!(r"{declare} OPTIONS ('delimiter' '\t')"),
             _ => declare.to_owned(),
         };
         return Err(Error::Data(format!("{location} does not end in .json, .csv or .parquet; {remedy}")).into());

@@ -66,7 +66,7 @@ pub(crate) fn expand(locations: &[String]) -> Result<Vec<Url>> {
 }
 
 /// Lists each file once, in the order of the locations and then of the names. It returns notes for the user too.
-/// If an option says that the files are compressed, one without bytes is listed only if it is named as data.
+/// If an option says that the files are compressed, one without bytes is listed unless it is named as a flag.
 pub(crate) async fn list(
     locations: &[Url],
     format: Format,
@@ -191,17 +191,8 @@ async fn list_one(
         }
         matching.push(at);
     }
-    let with_bytes = matching.iter().map(|&at| &found[at]).filter(|object| is_compressed && object.size > 0);
-    let kinds: HashSet<String> = with_bytes.map(|object| kind_of(&object.location)).collect();
-    // The option also covers a flag such as `export.done`, which only its name tells from a file that was truncated.
-    let is_compressed_data = |path: &Path| {
-        let names_format = matches!(
-            (format, path.extension().unwrap_or_default().to_ascii_lowercase().as_str()),
-            (Format::Csv, "csv" | "tsv" | "tbl") | (Format::Json, "json" | "jsonl" | "ndjson")
-        );
-        has_compressed_ending(path)
-            || is_compressed && (*path == whole || names_format || kinds.contains(&kind_of(path)))
-    };
+    let is_compressed_data =
+        |path: &Path| has_compressed_ending(path) || is_compressed && (*path == whole || !is_named_as_flag(path));
     let mut chosen = Vec::new();
     for at in matching {
         let ObjectMeta { location: path, size, .. } = &found[at];
@@ -222,10 +213,27 @@ async fn list_one(
     Ok(Some((chosen.into_iter().map(listed).collect(), notices)))
 }
 
-/// What the names of one writer's files have in common: their ending, or else the whole name, without its digits.
-fn kind_of(path: &Path) -> String {
-    let ending = path.extension().filter(|ending| ending.contains(char::is_alphabetic)).map(|it| format!(".{it}"));
-    ending.as_deref().or(path.filename()).unwrap_or_default().replace(|it: char| it.is_ascii_digit(), "")
+/// Only its name tells a flag such as `export.done` from a file that was truncated.
+fn is_named_as_flag(path: &Path) -> bool {
+    const FLAGS: [&str; 14] = [
+        "done",
+        "ok",
+        "ready",
+        "success",
+        "complete",
+        "completed",
+        "finished",
+        "flag",
+        "marker",
+        "trigger",
+        "trg",
+        "lock",
+        "keep",
+        "folder",
+    ];
+    let name = path.filename().unwrap_or_default().to_ascii_lowercase();
+    let mut words = name.trim_end_matches(".txt").rsplit(|it: char| !it.is_alphabetic());
+    words.find(|word| !word.is_empty()).is_some_and(|last| FLAGS.contains(&last))
 }
 
 fn has_compressed_ending(path: &Path) -> bool {

@@ -9,10 +9,13 @@ use crate::{Error, Format, Result};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct TextOptions {
     pub compression: Option<Compression>,
-    pub has_header: bool,
-    /// Whether the script itself says that there is a header, which may then look like a row.
-    #[serde(default)]
-    pub is_header_certain: bool,
+    /// What the script says of a CSV file's layout. Where it says nothing, the start of each file decides.
+    pub delimiter: Option<u8>,
+    pub has_header: Option<bool>,
+    /// How many lines are above the header, or above the first row if there is none.
+    pub skip_rows: Option<usize>,
+    /// Whether a later line with the header's names is a header too.
+    pub repeats_header: Option<bool>,
     /// Whether the columns were inferred from a sample. Then every header must be the same, and no value may be cut to fit its type.
     pub is_inferred: bool,
     /// The header of the first file that was sampled, which the others are compared with.
@@ -21,7 +24,6 @@ pub(crate) struct TextOptions {
     /// The unit of each column of durations in the sampled Parquet files, which the others are compared with.
     #[serde(default)]
     pub duration_units: BTreeMap<String, String>,
-    pub delimiter: u8,
     pub quote: u8,
     pub escape: Option<u8>,
     pub comment: Option<u8>,
@@ -51,12 +53,13 @@ impl TextOptions {
     pub fn parse(format: Format, given: &BTreeMap<String, String>) -> Result<TextOptions> {
         let mut options = TextOptions {
             compression: None,
-            has_header: format == Format::Csv,
-            is_header_certain: false,
+            delimiter: None,
+            has_header: None,
+            skip_rows: None,
+            repeats_header: None,
             is_inferred: false,
             header: Vec::new(),
             duration_units: BTreeMap::new(),
-            delimiter: b',',
             quote: b'"',
             escape: None,
             comment: None,
@@ -92,8 +95,10 @@ impl TextOptions {
                 self.inference_records = value.parse().map_err(|_| "must be a number")?
             }
             (Json, "newline_delimited") | (Csv, "double_quote") => flag()?.then_some(()).ok_or("can only be true")?,
-            (Csv, "has_header") => (self.has_header, self.is_header_certain) = (flag()?, flag()?),
-            (Csv, "delimiter") => self.delimiter = character()?,
+            (Csv, "has_header") => self.has_header = Some(flag()?),
+            (Csv, "skip_rows") => self.skip_rows = Some(value.parse().map_err(|_| "must be a number")?),
+            (Csv, "repeats_header") => self.repeats_header = Some(flag()?),
+            (Csv, "delimiter") => self.delimiter = Some(character()?),
             (Csv, "quote") => self.quote = character()?,
             (Csv, "escape") => self.escape = Some(character()?),
             (Csv, "comment") => self.comment = Some(character()?),
@@ -110,19 +115,15 @@ impl TextOptions {
             (Parquet, "compression") => {}
             (Csv, _) => {
                 return Err(
-                    "is not known for this format, which takes has_header, delimiter, quote, escape, comment, \
-                    null_value, null_regex, newlines_in_values, truncated_rows, compression and schema_infer_max_rec",
+                    "is not known for this format, which takes has_header, delimiter, skip_rows, repeats_header, \
+                    quote, escape, comment, null_value, null_regex, newlines_in_values, truncated_rows, \
+                    compression and schema_infer_max_rec",
                 );
             }
             (Json, _) => return Err("is not known for this format, which takes compression and schema_infer_max_rec"),
             _ => return Err("is not known for this format, which needs none"),
         }
         Ok(())
-    }
-
-    /// Whether any line after the first can be understood without those before it.
-    pub fn has_independent_lines(&self) -> bool {
-        !(self.newlines_in_values || self.has_header && self.comment.is_some())
     }
 }
 

@@ -275,8 +275,9 @@ async fn no_piece_takes_a_header_after_blank_lines_for_a_row() {
     let place = Place::new();
     place.put("a.csv", "\n\n\na,b\nx,y\n");
     let table = place.table(Format::Csv, "a.csv", "").await;
-    assert_eq!(place.rows(&table, in_tasks_of(6)).await, ["x|y"]);
-    assert_has(place.failure(&table, in_tasks_of(2)).await, "too many blank lines");
+    for task_bytes in 1..12 {
+        assert_eq!(place.rows(&table, in_tasks_of(task_bytes)).await, ["x|y"]);
+    }
 }
 
 #[tokio::test]

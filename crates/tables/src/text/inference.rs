@@ -8,10 +8,9 @@ use memchr::memchr_iter;
 use reweave_storage::{Stores, show_location};
 
 use super::column::Column;
-use super::csv::{Csv, has_trailing_delimiters};
-use super::inferred_type::InferredType;
+use super::csv::{Csv, CsvLayout, length_of_start};
 use super::lines::{Lines, compression_if_empty, expected_compression};
-use super::{Record, Rows, TextOptions, guess};
+use super::{Rows, TextOptions, error_in_line, guess};
 use crate::fetch::Source;
 use crate::sample::{Inferred, sample, too_many_columns};
 use crate::text_options::Compression;
@@ -30,7 +29,10 @@ const USUAL_EXPANSION: f64 = 5.0;
 
 /// The start of a file.
 struct Head {
+    file: File,
     text: Vec<u8>,
+    /// A CSV file has none if its start is faulty.
+    csv_layout: Option<CsvLayout>,
     is_whole: bool,
     is_cut_short: bool,
     /// If it is compressed: how many stored bytes were read, and how many bytes of text they gave.
@@ -39,10 +41,13 @@ struct Head {
 }
 
 /// It ends early, with `is_cut_short`, rather than read more than `longest` bytes past the last whole line.
-async fn head(file: &File, bytes: usize, longest: u64, option: Option<Compression>, stores: &Stores) -> Result<Head> {
+async fn head(file: &File, bytes: usize, longest: u64, options: &TextOptions, stores: &Stores) -> Result<Head> {
+    let option = options.compression;
+    let is_short =
+        |text: &[u8]| text.len() < bytes || text.len() < FULL_SAMPLE_BYTES && length_of_start(text, options).is_none();
     let mut lines = Lines::new(Source::open(file, stores)?, &FilePart::whole(file), option);
     let (mut text, mut is_whole) = (Vec::new(), false);
-    while !is_whole && text.len() < bytes && lines.text_bytes_made() - text.len() as u64 <= longest {
+    while !is_whole && is_short(&text) && lines.text_bytes_made() - text.len() as u64 <= longest {
         let block = lines.next().await?;
         let length = block.text.len();
         text.extend_from_slice(block.text);
@@ -58,8 +63,10 @@ async fn head(file: &File, bytes: usize, longest: u64, option: Option<Compressio
         lines.consume(length);
     }
     Ok(Head {
-        is_cut_short: !is_whole && text.len() < bytes,
+        is_cut_short: !is_whole && is_short(&text),
+        file: file.clone(),
         text,
+        csv_layout: None,
         is_whole,
         expansion: is_compressed.then(|| (lines.stored_bytes_read, lines.text_bytes_made())),
         is_compressed_without_hint: is_compressed && !looks_compressed(file, option),
@@ -91,37 +98,28 @@ pub(crate) async fn infer(
 ) -> Result<Inferred> {
     let (count, bytes) = if fields.is_empty() { FOR_SCHEMA } else { FOR_SIZES };
     let sampled = sample(files, count);
-    let heads: Vec<_> =
-        sampled.iter().map(|file| head(file, bytes, LONG_LINE_BYTES, options.compression, stores)).collect();
+    let heads: Vec<_> = sampled.iter().map(|file| head(file, bytes, LONG_LINE_BYTES, options, stores)).collect();
     let mut heads = join_all(heads).await;
     for (at, file) in sampled.into_iter().enumerate() {
         let held: usize = heads.iter().flatten().map(|head| head.text.len()).sum();
         let has_failed = heads.iter().any(Result::is_err);
         if heads[at].as_ref().is_ok_and(|head| head.is_cut_short) && held < FULL_SAMPLE_BYTES && !has_failed {
-            heads[at] = head(file, bytes, u64::MAX, options.compression, stores).await;
+            heads[at] = head(file, bytes, u64::MAX, options, stores).await;
         }
     }
     // A bad file is the business of the queries that read it, unless the columns depend on it.
     let matters = |head: &Result<Head>| fields.is_empty() || !matches!(head, Err(Error::Data(_) | Error::Access(_)));
-    let heads: Vec<Head> = heads.into_iter().filter(matters).collect::<Result<_>>()?;
+    let mut heads: Vec<Head> = heads.into_iter().filter(matters).collect::<Result<_>>()?;
 
-    if format == Format::Csv && !options.forbids_newlines {
-        options.newlines_in_values |= heads.iter().any(|head| has_values_that_span_lines(head, options));
-    }
-    if format == Format::Csv && options.has_header && !fields.is_empty() {
-        options.header = heads.iter().find_map(|head| header_of(head, options)).unwrap_or_default();
-    }
+    let csv_names = if format == Format::Csv { lay_out(&mut heads, options, &fields)? } else { Vec::new() };
     let mut notices = Vec::from_iter(check_empty_zstd(files, options.compression)?);
     if fields.is_empty() {
         let is_all_seen =
             |head: &Head| head.is_whole && memchr_iter(b'\n', &head.text).count() <= options.inference_records;
         let is_partial =
             heads.len() < files.iter().filter(|file| file.size > 0).count() || !heads.iter().all(is_all_seen);
-        fields = guess::columns(format, &Sample { heads: &heads, is_partial }, options, &mut notices)
+        fields = guess::columns(format, &Sample { heads: &heads, csv_names, is_partial }, options, &mut notices)
             .ok_or_else(|| Error::about(&files[0].url, too_many_columns()))?;
-        if format == Format::Csv {
-            note_layout(&fields, options, &mut notices);
-        }
     }
 
     let (stored, text) = heads.iter().filter_map(|head| head.expansion).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
@@ -129,7 +127,7 @@ pub(crate) async fn infer(
     let distrusts_names = heads.iter().any(|head| head.is_compressed_without_hint);
     for file in files {
         let is_compressed = distrusts_names || looks_compressed(file, options.compression);
-        file.is_splittable = !is_compressed && options.has_independent_lines();
+        file.is_splittable = !is_compressed && !options.newlines_in_values;
         file.scan_bytes = (file.size as f64 * if is_compressed { expansion } else { 1.0 }).ceil() as u64;
     }
     Ok(Inferred {
@@ -145,11 +143,10 @@ pub(crate) async fn infer(
 fn weights(format: Format, options: &TextOptions, fields: &[Field], heads: &[Head]) -> Result<Vec<f64>> {
     let new_columns = || fields.iter().map(|field| Column::new(field, true, false)).collect::<Result<Vec<_>>>();
     let (mut arrow_bytes, mut text_bytes) = (vec![0; new_columns()?.len()], 0);
-    for head in heads {
-        let mut rows = Rows::new(format, options, new_columns()?, true, true);
-        rows.learn_from_start(&head.text, options);
-        if let (Ok(parsed), true, Ok(columns)) = (rows.parse(&head.text, head.is_whole), rows.count > 0, rows.finish())
-        {
+    for head in heads.iter().filter(|head| format != Format::Csv || head.csv_layout.is_some()) {
+        let text = &head.text[head.csv_layout.as_ref().map_or(0, |layout| layout.rows_start)..];
+        let mut rows = Rows::new(head.csv_layout.clone(), options, new_columns()?, true, true);
+        if let (Ok(parsed), true, Ok(columns)) = (rows.parse(text, head.is_whole), rows.count > 0, rows.finish()) {
             text_bytes += parsed;
             arrow_bytes.iter_mut().zip(columns.iter().flatten()).for_each(|(sum, column)| *sum += bytes_of(column));
         }
@@ -158,42 +155,94 @@ fn weights(format: Format, options: &TextOptions, fields: &[Field], heads: &[Hea
     Ok(arrow_bytes.into_iter().map(weight).collect())
 }
 
-/// Calls `visit` for each record that is not blank, with its text if it is well formed.
-fn each_csv_record(head: &Head, options: &TextOptions, mut visit: impl FnMut(&Csv, Option<&[u8]>)) {
-    let (mut csv, mut text) = (Csv::new(options, false), &head.text[..]);
-    while !text.is_empty() {
-        let length = match csv.split(text, head.is_whole) {
-            Record::Row(length) if !csv.is_blank() => {
-                visit(&csv, Some(&text[..length]));
-                length
+/// Gives each head its layout, as the reader of its file will, and returns the names of the columns.
+fn lay_out(heads: &mut [Head], options: &mut TextOptions, declared: &[Field]) -> Result<Vec<String>> {
+    if !options.forbids_newlines && !options.newlines_in_values {
+        options.newlines_in_values = heads.iter().any(|head| has_values_that_span_lines(head, options, declared));
+    }
+    // A file with rows shows best which of its lines is the header. The others are then searched for that.
+    let (mut names, mut first_error) = (Vec::new(), None);
+    for head in &*heads {
+        match CsvLayout::decide(&head.text, options, declared) {
+            Ok(layout) if layout.rows_start < head.text.trim_ascii_end().len() => {
+                names = layout.column_names(&head.text, options);
+                break;
             }
-            Record::Malformed(length, _) => {
-                visit(&csv, None);
-                length
+            Ok(layout) if names.is_empty() => names = layout.column_names(&head.text, options),
+            Ok(_) => {}
+            Err((at, problem)) => {
+                let line = 1 + memchr_iter(b'\n', &head.text[..at]).count();
+                first_error.get_or_insert_with(|| error_in_line(&head.file, line, &problem));
             }
-            Record::Row(length) | Record::Rows(_, length) | Record::Ignored(length) => length,
-            Record::Incomplete | Record::NeedsFileStart | Record::Fatal(_) => return,
-        };
-        text = &text[length..];
+        }
+    }
+    if let Some(error) = first_error.filter(|_| declared.is_empty() && names.is_empty()) {
+        return Err(error);
+    }
+    if !declared.is_empty() && options.has_header != Some(false) {
+        options.header = names.clone();
+    }
+    let decide_all = |heads: &mut [Head], names: &[String]| {
+        let named = names.iter().map(|name| Field::new(name, DataType::Utf8, true)).collect::<Vec<_>>();
+        for head in heads {
+            let columns = if declared.is_empty() { &named } else { declared };
+            head.csv_layout = CsvLayout::decide(&head.text, options, columns).ok();
+        }
+    };
+    // A delimiter at the end of the header begins a column only if some row has a value there.
+    if let [known @ .., last] = &names[..]
+        && declared.is_empty()
+        && options.has_header != Some(false)
+        && known.len() > 1
+        && *last == format!("column_{}", names.len())
+    {
+        decide_all(heads, known);
+        let mut is_column = heads.iter().any(|head| head.csv_layout.is_none());
+        for head in &*heads {
+            each_csv_record(head, head.csv_layout.clone(), options, |csv, _| {
+                is_column |= csv.fields.count() == names.len() && !csv.has_width(known.len());
+            });
+        }
+        if !is_column {
+            return Ok(known.to_vec());
+        }
+    }
+    decide_all(heads, &names);
+    Ok(names)
+}
+
+/// Calls `visit` for each record that is a row or should be one, with its text if it is well formed.
+fn each_csv_record(
+    head: &Head,
+    layout: Option<CsvLayout>,
+    options: &TextOptions,
+    mut visit: impl FnMut(&Csv, Option<&[u8]>),
+) {
+    let Some(layout) = layout else { return };
+    let (mut at, mut csv) = (layout.rows_start, Csv::new(options, layout));
+    while let Some((place, fault)) = csv.fields.next_record(&head.text, &mut at, head.is_whole) {
+        let text = &head.text[place];
+        match fault {
+            Some(_) => visit(&csv, None),
+            None if csv.has_names_of_header() || csv.layout.is_blank_or_title(text) => {}
+            None => visit(&csv, Some(text)),
+        }
     }
 }
 
-fn header_of(head: &Head, options: &TextOptions) -> Option<Vec<String>> {
-    let mut header = None;
-    each_csv_record(head, options, |csv, record| _ = header.get_or_insert_with(|| record.map(|_| csv.column_names())));
-    header?
-}
-
 /// Whether some value spans lines, and the text is flawless if that is allowed.
-fn has_values_that_span_lines(head: &Head, options: &TextOptions) -> bool {
-    let (mut width, mut is_flawless, mut spans_lines) = (None, true, false);
-    each_csv_record(head, &TextOptions { newlines_in_values: true, ..options.clone() }, |csv, record| match record {
-        Some(record) => {
-            let fields = csv.values().count();
-            is_flawless &= *width.get_or_insert(fields) == fields;
-            spans_lines |= record[..record.len() - 1].contains(&b'\n');
-        }
-        None => is_flawless = false,
+fn has_values_that_span_lines(head: &Head, options: &TextOptions, declared: &[Field]) -> bool {
+    let options = &TextOptions { newlines_in_values: true, ..options.clone() };
+    let layout = head.text.contains(&options.quote).then(|| CsvLayout::decide(&head.text, options, declared));
+    let Some(Ok(layout)) = layout else { return false };
+    let (mut width, mut is_flawless) = (None, true);
+    let mut spans_lines = layout.header.iter().any(|name| name.contains('\n'));
+    each_csv_record(head, Some(layout), options, |csv, record| {
+        let fields = csv.fields.count();
+        let fits_header =
+            [0, fields].contains(&csv.layout.header.len()) || csv.fields.has_extra_delimiter(csv.layout.header.len());
+        is_flawless &= record.is_some() && *width.get_or_insert(fields) == fields && fits_header;
+        spans_lines |= record.is_some_and(|record| record[..record.len() - 1].contains(&b'\n'));
     });
     is_flawless && spans_lines
 }
@@ -201,6 +250,7 @@ fn has_values_that_span_lines(head: &Head, options: &TextOptions) -> bool {
 /// The records that types are inferred from.
 pub(super) struct Sample<'a> {
     heads: &'a [Head],
+    csv_names: Vec<String>,
     /// Whether the table has records that are not in it.
     pub is_partial: bool,
 }
@@ -210,49 +260,25 @@ impl Sample<'_> {
         self.heads.iter().flat_map(|head| head.text.split(|&byte| byte == b'\n').take(options.inference_records))
     }
 
-    pub fn csv_names(&self, options: &TextOptions) -> Vec<String> {
-        let first = self.heads.iter().find_map(|head| {
-            let mut names = None;
-            each_csv_record(head, options, |csv, record| {
-                names = names.take().or_else(|| record.map(|_| csv.column_names()))
-            });
-            names
-        });
-        let names = first.unwrap_or_default();
-        if options.has_header { names } else { (1..=names.len()).map(|number| format!("column_{number}")).collect() }
+    pub fn csv_names(&self, _: &TextOptions) -> Vec<String> {
+        self.csv_names.clone()
     }
 
     /// Gives `visit` each value that is neither empty nor null, with its column's index and its file's delimiter.
     pub fn each_csv_value(&self, options: &TextOptions, mut visit: impl FnMut(usize, &str, u8)) {
-        let width = self.csv_names(options).len();
+        let width = self.csv_names.len();
         for head in self.heads {
-            let (mut records, is_trailing) = (0, has_trailing_delimiters(&head.text, options, width));
-            each_csv_record(head, options, |csv, record| {
+            let mut records = 0;
+            each_csv_record(head, head.csv_layout.clone(), options, |csv, record| {
                 records += usize::from(record.is_some());
-                let is_whole = record.is_some() && (csv.has_width(width, is_trailing) || options.truncated_rows);
-                if is_whole && (1..=options.inference_records).contains(&(records - usize::from(options.has_header))) {
+                if record.is_some() && csv.has_width(width) && records <= options.inference_records {
                     for (index, value) in csv.values().take(width).enumerate() {
-                        if let Some(value) = value.filter(|value| !value.is_empty()) {
-                            visit(index, value, options.delimiter);
+                        if let Some(value) = value.filter(|value| !value.trim_ascii().is_empty()) {
+                            visit(index, value, csv.layout.delimiter);
                         }
                     }
                 }
             });
         }
-    }
-}
-
-fn note_layout(fields: &[Field], options: &TextOptions, notices: &mut Vec<String>) {
-    let remedy = |option, value| format!("use CREATE EXTERNAL TABLE with OPTIONS ('{option}' '{value}')");
-    let mut typed = fields.iter().filter(|field| *field.data_type() != DataType::Utf8).peekable();
-    let is_value = |field: &Field| InferredType::of_text(field.name()).data_type() != DataType::Utf8;
-    if options.has_header && typed.peek().is_some() && typed.all(is_value) {
-        notices.push(format!("its header looks like a row; if it is one, {}", remedy("has_header", "false")));
-    }
-    if let [field] = fields
-        && let Some((_, delimiter)) =
-            [(';', ";"), ('\t', r"\t"), ('|', "|")].iter().find(|it| field.name().contains(it.0))
-    {
-        notices.push(format!("it is read as one column; if it has more, {}", remedy("delimiter", delimiter)));
     }
 }

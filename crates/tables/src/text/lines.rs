@@ -16,7 +16,7 @@ pub(super) const LONGEST_RECORD_BYTES: usize = 64 << 20;
 /// How far past its range a piece fetches ahead, to finish its last line.
 const OVERHANG_BYTES: u64 = 16 << 10;
 const MAGIC_BYTES: u64 = 8;
-const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+pub(super) const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// What the option or the file's ending says.
 pub(super) fn expected_compression(file: &File, option: Option<Compression>) -> Option<Compression> {
@@ -117,20 +117,16 @@ impl Lines {
 
     /// Another reader of the same file.
     pub fn again(&self, part: &FilePart) -> Lines {
-        Lines::new(self.source.clone(), part, Some(self.compression))
+        Lines::new(self.source.clone(), part, self.expected)
     }
 
-    /// The first lines of the file, whichever piece this is: at least so many bytes, if it has them.
-    pub async fn start_of_file(&mut self, bytes: usize) -> Result<Vec<u8>> {
-        let (mut again, mut text) = (self.again(&FilePart::whole(&self.source.file)), Vec::new());
+    /// Reads on, and consumes nothing, until the block `is_enough` or the last.
+    pub async fn read_until(&mut self, is_enough: impl Fn(&[u8]) -> bool) -> Result<Block<'_>> {
         loop {
-            let block = again.next().await?;
-            text.extend_from_slice(block.text);
-            if block.is_last || text.len() >= bytes {
-                return Ok(text);
+            let block = self.next().await?;
+            if block.is_last || is_enough(block.text) {
+                return Ok(self.rest());
             }
-            let length = block.text.len();
-            again.consume(length);
         }
     }
 

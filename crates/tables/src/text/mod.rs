@@ -23,7 +23,8 @@ use arrow::array::{ArrayRef, BooleanArray};
 use arrow::compute::kernels::zip::zip;
 use arrow::datatypes::{DataType, Field};
 use arrow::error::ArrowError;
-use futures::{FutureExt, StreamExt, stream};
+use futures::{FutureExt, StreamExt, TryFutureExt, stream};
+use itertools::Itertools;
 use memchr::{memchr, memchr_iter};
 use reweave_storage::show_location;
 
@@ -36,13 +37,12 @@ use crate::skipped::{MAX_EXAMPLES, Piece, SkippedLines};
 use crate::text_options::{Compression, TextOptions};
 use crate::{Error, File, FilePart, Format, Layout, Result, Scan, partitions};
 use column::Column;
+use csv::{Csv, CsvLayout};
 use lines::{LONGEST_RECORD_BYTES, Lines, compression_if_empty};
 
 const NOT_UTF8: &str = "not valid UTF-8 (`iconv -f latin1`, or `-f utf16`, converts a file)";
 /// A short line can stand for a null in each of thousands of columns, so a batch also ends at about this many values.
 const BATCH_VALUES: usize = 1 << 20;
-/// How much of the start of a file is read, at least, to see whether its lines end in a delimiter.
-const BYTES_FOR_LINE_ENDS: usize = 64 << 10;
 
 /// What a parser found at the start of some text, and how many bytes it takes up.
 enum Record {
@@ -56,13 +56,11 @@ enum Record {
     Fatal(String),
     /// A quoted value goes on in the next block.
     Incomplete,
-    /// A CSV line ends in a delimiter, and only the start of the file can tell whether it should.
-    NeedsFileStart,
 }
 
 enum Syntax {
     Json(json::Json),
-    Csv(csv::Csv),
+    Csv(Box<Csv>),
 }
 
 struct Rows {
@@ -75,25 +73,24 @@ struct Rows {
     examples: Vec<(usize, String)>,
     /// Parsing stopped before the end of the text, because the batch has values enough.
     is_full: bool,
-    /// Parsing stopped before the end of the text, until [`Rows::learn_from_start`] is called.
-    needs_file_start: bool,
     is_file_start: bool,
 }
 
 impl Rows {
+    /// Without a `csv_layout`, the text is JSON.
     fn new(
-        format: Format,
+        csv_layout: Option<CsvLayout>,
         options: &TextOptions,
         mut columns: Vec<Column>,
         is_file_start: bool,
         skip_malformed: bool,
     ) -> Rows {
-        for column in columns.iter_mut().filter(|column| format == Format::Csv && column.is_inferred) {
+        for column in columns.iter_mut().filter(|column| csv_layout.is_some() && column.is_inferred) {
             column.is_guessed_zoneless = matches!(column.field.data_type(), DataType::Timestamp(_, None));
         }
-        let syntax = match format {
-            Format::Csv => Syntax::Csv(csv::Csv::new(options, is_file_start && options.has_header)),
-            _ => Syntax::Json(json::Json::default()),
+        let syntax = match csv_layout {
+            Some(layout) => Syntax::Csv(Box::new(Csv::new(options, layout))),
+            None => Syntax::Json(json::Json::default()),
         };
         Rows {
             syntax,
@@ -103,20 +100,19 @@ impl Rows {
             skipped: 0,
             examples: Vec::new(),
             is_full: false,
-            needs_file_start: false,
             is_file_start,
         }
     }
 
     /// Returns how many bytes were whole records, or where a malformed one starts and what is wrong with it.
     fn parse(&mut self, text: &[u8], is_last: bool) -> Result<usize, (usize, String)> {
-        if !text.is_empty() && std::mem::take(&mut self.is_file_start) {
-            self.check_start(text, is_last).map_err(|problem| (0, problem.to_owned()))?;
+        if !text.is_empty() && std::mem::take(&mut self.is_file_start) && matches!(self.syntax, Syntax::Json(_)) {
+            check_json_start(text).map_err(|problem| (0, problem.to_owned()))?;
         }
         // No line is shorter than a byte, so between two counts the values grow by a batch's worth at most.
         let step = BATCH_VALUES / self.columns.iter().map(|column| column.width).sum::<usize>().max(1);
         let (mut at, mut next_count) = (0, 0);
-        (self.is_full, self.needs_file_start) = (false, false);
+        self.is_full = false;
         while at < text.len() {
             if at >= next_count {
                 self.is_full = self.columns.iter().map(Column::values).sum::<usize>() > BATCH_VALUES;
@@ -148,42 +144,37 @@ impl Rows {
                 }
                 Record::Fatal(problem) => return Err((at, problem)),
                 Record::Incomplete => break,
-                Record::NeedsFileStart => {
-                    self.needs_file_start = true;
-                    break;
-                }
             }
         }
         take_back(&mut self.columns, self.count);
         Ok(at)
     }
 
-    fn learn_from_start(&mut self, start: &[u8], options: &TextOptions) {
-        if let Syntax::Csv(csv) = &mut self.syntax {
-            csv.has_trailing_delimiters = Some(csv::has_trailing_delimiters(start, options, self.columns.len()));
-        }
-    }
-
-    /// Refuses a file whose lines are not its records. Some of them could pass for rows, so it cannot be skipped line by line.
-    fn check_start(&self, text: &[u8], is_last: bool) -> Result<(), &'static str> {
-        let (line, rest) = text.split_at(memchr(b'\n', text).expect("a block is whole lines") + 1);
-        match (&self.syntax, line.trim_ascii_end(), rest) {
-            _ if matches!(text, [1..=255, 0, 1..=255, 0, ..] | [0, 1..=255, 0, 1..=255, ..]) => Err(NOT_UTF8),
-            (Syntax::Json(_), b"[", [_, ..]) => Err("the file is one JSON array: `jq -c '.[]'` makes lines of it"),
-            (Syntax::Json(_), b"{", [b' ' | b'\t' | b'"', ..]) => {
-                Err("not valid JSON lines, since an object spans several: `jq -c .` puts each on one")
-            }
-            (Syntax::Csv(csv), line, []) if is_last && csv.has_bare_carriage_return(line) => {
-                Err(csv::ONLY_CARRIAGE_RETURNS)
-            }
-            _ => Ok(()),
-        }
-    }
-
     /// The wanted columns.
     fn finish(&mut self) -> Result<Vec<Option<ArrayRef>>, ArrowError> {
         self.count = 0;
         self.columns.iter_mut().map(|column| column.is_wanted.then(|| column.finish()).transpose()).collect()
+    }
+}
+
+/// Refuses UTF-16, whose lines may be valid UTF-8 with a NUL beside each letter.
+fn check_encoding(start: &[u8]) -> Result<(), &'static str> {
+    match start {
+        [1..=255, 0, 1..=255, 0, ..] | [0, 1..=255, 0, 1..=255, ..] | [0xfe..=0xff, 0xfe..=0xff, ..] => Err(NOT_UTF8),
+        _ => Ok(()),
+    }
+}
+
+/// Refuses a file whose lines are not its records. Some of them could pass for rows, so it cannot be skipped line by line.
+fn check_json_start(text: &[u8]) -> Result<(), &'static str> {
+    check_encoding(text)?;
+    let (line, rest) = text.split_at(memchr(b'\n', text).expect("a block is whole lines") + 1);
+    match (line.trim_ascii_end(), rest) {
+        (b"[", [_, ..]) => Err("the file is one JSON array: `jq -c '.[]'` makes lines of it"),
+        (b"{", [b' ' | b'\t' | b'"', ..]) => {
+            Err("not valid JSON lines, since an object spans several: `jq -c .` puts each on one")
+        }
+        _ => Ok(()),
     }
 }
 
@@ -210,7 +201,10 @@ struct Reader {
     /// that starts its file can know it.
     line_number: Option<usize>,
     skipped: Arc<Mutex<SkippedLines>>,
-    ends_file: bool,
+    /// Where the rows begin in the file's text.
+    rows_start: u64,
+    /// Whether `lines` holds a block that is not yet parsed to its end.
+    has_block: bool,
     is_done: bool,
 }
 
@@ -248,71 +242,90 @@ pub(crate) fn read(
             )?);
         }
     }
-    let range = part.range_of(part.file.size);
-    let mut reader = Reader {
-        file: source.file.clone(),
-        lines: Lines::new(source, part, layout.options.compression),
-        scout: None,
-        part: part.clone(),
-        rows: Rows::new(layout.format, &layout.options, columns, range.start == 0, scan.skip_malformed),
-        places,
-        piece: Piece::of(part),
-        layout: layout.clone(),
-        good_lines: 0,
-        line_number: (scan.skip_malformed && range.start == 0).then_some(1),
-        skipped,
-        ends_file: range.is_empty() || range.end == part.file.size,
-        is_done: false,
+    let mut lines = Lines::new(source.clone(), part, layout.options.compression);
+    let requests = lines.request_ahead(read_ahead).map(|()| stream::empty()).flatten_stream();
+    let (layout, part, skip_malformed) = (layout.clone(), part.clone(), scan.skip_malformed);
+    let batches = async move {
+        let (csv_layout, rows_start) = match layout.format {
+            Format::Csv => {
+                let fields = columns.iter().map(|column| column.field.clone()).collect_vec();
+                Some(read_csv_layout(&mut lines, &part, &layout.options, &fields).await?).unzip()
+            }
+            _ => (None, None),
+        };
+        let is_file_start = part.range_of(part.file.size).start == 0;
+        let reader = Reader {
+            file: source.file.clone(),
+            lines,
+            scout: None,
+            rows_start: rows_start.unwrap_or(0),
+            has_block: csv_layout.is_some() && part.pieces == 1,
+            rows: Rows::new(csv_layout, &layout.options, columns, is_file_start, skip_malformed),
+            places,
+            piece: Piece::of(&part),
+            part,
+            layout,
+            good_lines: 0,
+            line_number: (skip_malformed && is_file_start).then_some(1),
+            skipped,
+            is_done: false,
+        };
+        let step = |mut reader: Reader| async move { Ok(reader.next_batch().await?.map(|batch| (batch, reader))) };
+        Ok(stream::try_unfold(reader, step))
     };
-    let step = |mut reader: Reader| async move { Ok(reader.next_batch().await?.map(|batch| (batch, reader))) };
-    let requests = reader.lines.request_ahead(read_ahead).map(|()| stream::empty()).flatten_stream();
-    Ok(stream::iter([Ok(stream::try_unfold(reader, step).boxed())]).chain(requests).boxed())
+    Ok(stream::iter([Ok(batches.try_flatten_stream().boxed())]).chain(requests).boxed())
+}
+
+/// Returns the layout, and where the rows begin. Only a piece of a file needs another request for the file's start.
+async fn read_csv_layout(
+    lines: &mut Lines,
+    part: &FilePart,
+    options: &TextOptions,
+    fields: &[Field],
+) -> Result<(CsvLayout, u64)> {
+    let whole = if part.pieces == 1 { lines } else { &mut lines.again(&FilePart::whole(&part.file)) };
+    let start = whole.read_until(|text| csv::length_of_start(text, options).is_some()).await?;
+    let offset = start.offset;
+    match CsvLayout::decide(start.text, options, fields) {
+        Ok(layout @ CsvLayout { rows_start, .. }) => Ok((layout, offset + rows_start as u64)),
+        Err((at, problem)) => {
+            Err(error_in_line(&part.file, whole.number_of_line_at(offset + at as u64).await?, &problem))
+        }
+    }
+}
+
+fn error_in_line(file: &File, line: usize, problem: &str) -> Error {
+    Error::Data(format!("{}, line {line}: {problem}", show_location(&file.url)))
 }
 
 impl Reader {
     async fn next_batch(&mut self) -> Result<Option<Decoded>> {
         let (mut bytes, mut examples) = (0, Vec::new());
         while !self.is_done && (self.rows.count == 0 || self.rows.count < BATCH_ROWS && bytes < BATCH_BYTES) {
-            if self.rows.needs_file_start {
-                let start = self.lines.start_of_file(BYTES_FOR_LINE_ENDS).await?;
-                self.rows.learn_from_start(&start, &self.layout.options);
-            }
-            let has_stopped = self.rows.is_full || self.rows.needs_file_start;
-            let block = if has_stopped { self.lines.rest() } else { self.lines.next().await? };
-            // This spares another read, since a file's first block is then just what `start_of_file` would return.
-            if self.rows.is_file_start
-                && self.part.pieces == 1
-                && (block.is_last || block.text.len() >= BYTES_FOR_LINE_ENDS)
-            {
-                self.rows.learn_from_start(block.text, &self.layout.options);
-            }
-            let consumed = match self.rows.parse(block.text, block.is_last) {
-                Ok(consumed) => consumed,
+            let block = if self.has_block { self.lines.rest() } else { self.lines.next().await? };
+            let above_rows = self.rows_start.saturating_sub(block.offset).min(block.text.len() as u64) as usize;
+            let consumed = match self.rows.parse(&block.text[above_rows..], block.is_last) {
+                Ok(consumed) => above_rows + consumed,
                 Err((at, problem)) => {
-                    let offset = block.offset + at as u64;
-                    let line = self.lines.number_of_line_at(offset).await?;
-                    let file = show_location(&self.file.url);
-                    return Err(Error::Data(format!("{file}, line {line}: {problem}")));
+                    let offset = block.offset + (above_rows + at) as u64;
+                    return Err(error_in_line(&self.file, self.lines.number_of_line_at(offset).await?, &problem));
                 }
             };
             let number_at =
                 |at: usize| self.line_number.map(|first| first + memchr_iter(b'\n', &block.text[..at]).count());
             for (at, problem) in self.rows.examples.drain(..) {
+                let at = above_rows + at;
                 let by_offset = || format!("byte {}", block.offset + at as u64);
                 let place = number_at(at).map_or_else(by_offset, |number| format!("line {number}"));
                 examples.push(format!("{}, {place}: {problem}", show_location(&self.file.url)));
             }
             self.line_number = number_at(consumed).filter(|_| self.rows.skipped < MAX_EXAMPLES as u64);
-            self.is_done = block.is_last && !self.rows.is_full && !self.rows.needs_file_start;
+            (self.is_done, self.has_block) = (block.is_last && !self.rows.is_full, self.rows.is_full);
             self.lines.consume(consumed);
             bytes += consumed;
             if self.rows.is_full && self.rows.count > 0 {
                 break;
             }
-        }
-        if self.is_done && !self.ends_file && matches!(&self.rows.syntax, Syntax::Csv(csv) if csv.awaits_header) {
-            // The next piece would take the header for a row.
-            return Err(Error::about(&self.file.url, "it starts with too many blank lines"));
         }
         self.check_open_quote().await?;
         let rows = self.rows.count;
@@ -351,7 +364,7 @@ impl Reader {
     /// It does so before it gives the rows that follow the quote, since a LIMIT may ask for no more.
     async fn check_open_quote(&mut self) -> Result<()> {
         let Syntax::Csv(csv) = &mut self.rows.syntax else { return Ok(()) };
-        if !csv.has_open_quote {
+        if !csv.fields.has_open_quote {
             return Ok(());
         }
         let offset = self.lines.offset;
@@ -361,15 +374,13 @@ impl Reader {
         };
         lines.extend_to_end_of_file();
         lines.skip_to(offset).await?;
-        let mut bytes = 0;
-        while csv.has_open_quote {
+        while csv.fields.has_open_quote {
             let block = lines.next().await?;
-            if csv.closes_quote(block.text) {
+            if csv.fields.closes_quote(block.text) {
                 return Err(Error::about(&self.file.url, csv::SPANS_LINES));
             }
             let length = block.text.len();
-            bytes += length;
-            csv.has_open_quote &= !block.is_last && bytes < LONGEST_RECORD_BYTES;
+            csv.fields.has_open_quote &= !block.is_last && csv.fields.bytes_in_quote < LONGEST_RECORD_BYTES;
             lines.consume(length);
         }
         Ok(())

@@ -1,0 +1,229 @@
+//! Decides the layout of a CSV file: its delimiter, the lines above its rows, and whether its lines end in a delimiter.
+//!
+//! The decision depends only on the [start](length_of_start) of the file and on its table. So the sample, and every task that
+//! reads a piece of the file, come to the same one. A start with two readings is an error that names the option to settle it.
+//! journal/the-layout-of-a-csv-file.md has the reasons, and the forms that no rule can tell apart.
+
+use arrow::datatypes::Field;
+use itertools::Itertools;
+use memchr::{memchr, memchr_iter};
+
+use super::fields::Fields;
+use super::header::{Expected, MAX_TITLE_LINES, Place, column_names};
+use super::line::{Line, Verdict, is_name};
+use crate::text::lines::BYTE_ORDER_MARK;
+use crate::text::{TextOptions, check_encoding};
+
+const DELIMITERS: [u8; 4] = *b",;\t|";
+const START_BYTES: usize = 64 << 10;
+const START_ROWS: usize = 100;
+const ONLY_CARRIAGE_RETURNS: &str = "its lines end in a carriage return alone; convert them to line feeds";
+
+/// Where in the text something is wrong, and what.
+type Fault = (usize, String);
+
+#[derive(Clone, Default)]
+pub(in crate::text) struct CsvLayout {
+    pub delimiter: u8,
+    /// The lines above the header, without the spaces round them.
+    title: Vec<Vec<u8>>,
+    pub has_title_like_row: bool,
+    /// Its fields, if there is one.
+    pub header: Vec<String>,
+    /// Where the rows begin in the text.
+    pub rows_start: usize,
+    pub has_trailing_delimiters: bool,
+}
+
+/// The first lines, cut at one of the possible delimiters.
+struct Reading {
+    delimiter: u8,
+    lines: Vec<Line>,
+    header: Place,
+}
+
+/// How much of a file's text decides its layout, or `None` if it takes more than this. Comments and `skip_rows` do not count.
+pub(in crate::text) fn length_of_start(text: &[u8], options: &TextOptions) -> Option<usize> {
+    let mut bytes = 0;
+    line_starts(text).tuple_windows().skip(options.skip_rows.unwrap_or(0)).find_map(|(start, end)| {
+        bytes += if Some(text[start]) == options.comment { 0 } else { end - start };
+        (bytes >= START_BYTES).then_some(end)
+    })
+}
+
+fn line_starts(text: &[u8]) -> impl Iterator<Item = usize> {
+    std::iter::once(0).chain(memchr_iter(b'\n', text).map(|newline| newline + 1))
+}
+
+impl CsvLayout {
+    /// `text` is the file's first lines. There are no `columns` while their names are being inferred.
+    pub fn decide(text: &[u8], options: &TextOptions, columns: &[Field]) -> Result<CsvLayout, Fault> {
+        check_encoding(text).map_err(|problem| (0, problem.to_owned()))?;
+        let length = length_of_start(text, options);
+        let text = &text[..length.unwrap_or(text.len())];
+        let expected = Expected::new(options, columns);
+        let reading = Reading::choose(text, &expected)?;
+        let mut layout = CsvLayout { delimiter: reading.delimiter, rows_start: text.len(), ..CsvLayout::default() };
+        let table = reading.table();
+
+        if let Some(first) = table.first() {
+            // The whole file would pass for its header, or for one row.
+            let line = text[first.place.clone()].trim_ascii_end();
+            let is_suspect = options.has_header != Some(false) || first.place.end == text.len();
+            if is_suspect && line.split(|&byte| byte == options.quote).step_by(2).any(|text| text.contains(&b'\r')) {
+                return Err((first.place.start, ONLY_CARRIAGE_RETURNS.into()));
+            }
+        }
+        let title_end = match table {
+            _ if options.has_header == Some(false) => {
+                layout.rows_start = preface(text, options).0;
+                layout.rows_start
+            }
+            [] if length.is_some() => return Err((0, "it starts with too many blank lines".into())),
+            [] => return Ok(layout),
+            // For a frame without columns, pandas writes one empty name.
+            _ if text.trim_ascii() == [options.quote; 2] && !columns.is_empty() => return Ok(layout),
+            [header, rows @ ..] => {
+                let fault = |problem| (header.place.start, problem);
+                if let Place::Perhaps(_) = reading.header {
+                    let above = memchr_iter(b'\n', &text[..header.place.start]).count();
+                    let remedy = format!("set 'skip_rows' '{above}' if so, or '0' if the file has no title");
+                    return Err(fault(format!("this may be the header, and what is above it a title: {remedy}")));
+                }
+                header.fault.clone().map_or(Ok(()), Err).map_err(fault)?;
+                expected.check(header, &text[header.place.clone()], rows).map_err(fault)?;
+                let mut title = Line::all(&text[..header.place.start], 0, layout.delimiter, options);
+                layout.has_title_like_row = title.any(|line| line.fits(header.fields.len()) || options.truncated_rows);
+                (layout.header, layout.rows_start) = (header.fields.clone(), header.place.end);
+                header.place.start
+            }
+        };
+        let above = text[..title_end].split(|&byte| byte == b'\n').take(MAX_TITLE_LINES);
+        layout.title = above.map(|line| line.trim_ascii().to_vec()).filter(|line| !line.is_empty()).collect();
+        layout.has_trailing_delimiters = layout.find_trailing_delimiters(text, options, columns.len());
+        Ok(layout)
+    }
+
+    /// The names that this file gives to an inferred table.
+    pub fn column_names(&self, text: &[u8], options: &TextOptions) -> Vec<String> {
+        let mut rows = Line::all(text, self.rows_start, self.delimiter, options).filter(|row| row.fault.is_none());
+        match options.has_header {
+            Some(false) => column_names(&vec![String::new(); rows.next().map_or(0, |row| row.fields.len())]),
+            _ => column_names(&self.header),
+        }
+    }
+
+    /// Files that were joined repeat what is above their headers too.
+    pub fn is_blank_or_title(&self, line: &[u8]) -> bool {
+        let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).trim_ascii();
+        line.is_empty() || self.title.iter().any(|title| title == line)
+    }
+
+    /// Whether the lines end in a delimiter, as those of TPC's generators do. In any other file, such a line has a delimiter
+    /// inside a value, and an empty last column.
+    fn find_trailing_delimiters(&self, text: &[u8], options: &TextOptions, width: usize) -> bool {
+        let (mut fields, mut at) = (Fields::new(options, self.delimiter), self.rows_start);
+        let (mut with, mut without, mut complete, mut with_prose) = (0, 0, 0, 0);
+        while with + without < START_ROWS
+            && let Some((_, fault)) = fields.next_record(text, &mut at, false)
+        {
+            let found = fields.count();
+            if fault.is_none() && fields.has_extra_delimiter(width) {
+                // As in `Lee, Ann`.
+                let goes_on = |text: &str| text.strip_prefix(' ').is_some_and(|it| it.starts_with(char::is_alphabetic));
+                with_prose += usize::from(fields.texts().skip(1).any(|(text, is_quoted)| !is_quoted && goes_on(text)));
+                with += 1;
+            } else if fault.is_none() && (found == width || found < width && options.truncated_rows) {
+                complete += usize::from(found == width && !fields.has_extra_delimiter(width - 1));
+                without += 1;
+            }
+        }
+        if self.header.is_empty() || self.header.len() > width {
+            return with > without;
+        }
+        // A header without such a delimiter speaks against it. So that takes a clear majority, and more than one row, and
+        // nothing that tells of a comma too many.
+        let is_spaced = text[..self.rows_start].windows(2).any(|pair| pair == [self.delimiter, b' ']);
+        with > 1 && with > 4 * without && complete <= 1 && (is_spaced || with_prose < with)
+    }
+}
+
+/// Where the lines begin that follow `skip_rows` and Excel's `sep=;`, and the delimiter that this names.
+fn preface(text: &[u8], options: &TextOptions) -> (usize, Option<u8>) {
+    let first = &text[..memchr(b'\n', text).unwrap_or(0)];
+    let announced = match first.strip_suffix(b"\r").unwrap_or(first) {
+        [b'"', word @ .., b'=', delimiter, b'"'] | [word @ .., b'=', delimiter] => {
+            Some(*delimiter).filter(|it| it.is_ascii() && word.eq_ignore_ascii_case(b"sep"))
+        }
+        _ => None,
+    };
+    let lines = options.skip_rows.unwrap_or(0).max(announced.iter().len());
+    (line_starts(text).nth(lines).unwrap_or(text.len()), announced)
+}
+
+impl Reading {
+    fn choose(text: &[u8], expected: &Expected) -> Result<Reading, Fault> {
+        let options = expected.options;
+        let (start, announced) = preface(text, options);
+        let given = options.delimiter.or(announced);
+        let read = |delimiter, most| {
+            let lines = Line::all(text, start, delimiter, options).take(most).collect_vec();
+            Reading { delimiter, header: expected.find(&lines), lines }
+        };
+        let usual = given.unwrap_or(b',');
+        let is_possible = |&it: &u8| it == usual || given.is_none() && memchr(it, &text[start..]).is_some();
+        let possible = DELIMITERS.into_iter().chain(given).unique().filter(is_possible).collect_vec();
+
+        // Nearly every file starts with the header that its table expects, and needs no closer look.
+        let is_plain = |reading: &Reading| match options.has_header {
+            Some(false) => possible.len() == 1,
+            _ => reading.lines.first().is_some_and(|first| expected.is_known(first)),
+        };
+        if let Some(reading) = possible.iter().map(|&delimiter| read(delimiter, 1)).find(is_plain) {
+            return Ok(reading);
+        }
+
+        let readings = possible.iter().map(|&delimiter| read(delimiter, MAX_TITLE_LINES + START_ROWS));
+        let tables = readings.filter_map(|reading| reading.into_table(expected, usual));
+        let tables = tables.max_set_by_key(|reading| expected.is_known(&reading.table()[0]));
+        let tables = tables.into_iter().max_set_by_key(|reading| expected.lines_that_fit(reading.table()));
+        let stray_quotes = |reading: &Reading| reading.table().iter().map(|line| line.stray_quotes).sum::<usize>();
+        let mut tables = tables.into_iter().min_set_by_key(stray_quotes);
+        if tables.first().is_some_and(|first| first.delimiter == usual && first.has_values()) {
+            tables.retain(Reading::has_values);
+        }
+        if let [first, second, ..] = &tables[..] {
+            let [one, other] = [first, second].map(|reading| reading.delimiter.escape_ascii());
+            let problem = format!("its fields may end at '{one}' or at '{other}': set 'delimiter' to one of them");
+            return Err((first.table()[0].place.start, problem));
+        }
+        Ok(tables.pop().unwrap_or_else(|| read(usual, MAX_TITLE_LINES + START_ROWS)))
+    }
+
+    /// The header and the rows.
+    fn table(&self) -> &[Line] {
+        let (Place::At(at) | Place::Perhaps(at)) = self.header;
+        &self.lines[at..]
+    }
+
+    /// Returns `None` unless its delimiter makes a table of several columns.
+    fn into_table(mut self, expected: &Expected, usual: u8) -> Option<Reading> {
+        let (first, rows) = self.table().split_first()?;
+        let width = if expected.columns.is_empty() { first.reach() } else { expected.columns.len() };
+        let at = self.lines.len() - self.table().len();
+        // Rows that are all malformed make a table too, so that they are refused.
+        let parts_every_line = expected.columns.is_empty() && rows.iter().all(|row| row.fields.len() > 1);
+        let has_rows = expected.lines_that_fit(self.table()) > rows.len().min(1) || parts_every_line;
+        let is_table = width > 1 && has_rows || expected.is_known(first);
+        // What seems a title may be the header of one column, whose values have this character in them.
+        let may_be_one_column = at > 0 && self.lines[0].fields.len() == 1 && expected.columns.is_empty();
+        if may_be_one_column && self.delimiter != usual && expected.judge(first, rows) != Verdict::Header {
+            self.header = first.follows_gap.then_some(Place::Perhaps(at))?;
+        }
+        is_table.then_some(self)
+    }
+
+    fn has_values(&self) -> bool {
+        self.table().iter().flat_map(|line| &line.fields).any(|text| !text.is_empty() && !is_name(text))
+    }
+}

@@ -1,0 +1,248 @@
+"""Which lines of a CSV file are rows, and where their fields end.
+
+A file as people save it gives the rows of a clean one. One with two readings is refused until an option settles it.
+"""
+
+import gzip
+from datetime import date
+
+import pytest
+
+FAILED = 1
+SKIP = {"on_malformed": "skip"}
+CLEAN = "city,day,amount\nLeeds,2027-01-25,9\nPorto,2027-01-26,100\n"
+HEADER, LEEDS, PORTO = CLEAN.splitlines(keepends=True)
+ROWS = [("Leeds", date(2027, 1, 25), 9), ("Porto", date(2027, 1, 26), 100)]
+COLUMNS = {
+    "inferred": "",
+    "declared": "city VARCHAR, day DATE, amount INT",
+    "renamed": "town VARCHAR, paid DATE, total INT",
+}
+TEXTS = "name VARCHAR, city VARCHAR"
+
+# Each has the rows of the clean file.
+SAVED = {
+    "semicolons": CLEAN.replace(",", ";"),
+    "tabs": CLEAN.replace(",", "\t"),
+    "bars": CLEAN.replace(",", "|"),
+    "sep line": "\ufeffsep=;\r\n" + CLEAN.replace(",", ";"),
+    "sep line for a rare delimiter": '"sep=~"\n' + CLEAN.replace(",", "~"),
+    "title": "Sales by city\n" + CLEAN,
+    "title and gap": "Sales by city\n\n" + CLEAN,
+    "padded title": "Sales by city,,\n,,\n" + CLEAN,
+    "padded title without a gap": "Sales by city,,\n" + CLEAN,
+    "title that is a column's name": "Amount,,\n,,\n" + CLEAN,
+    "title that is a year": "2027,,\n" + CLEAN,
+    "title with a comma": "Sales, January\nExported on Jan 8, 2027\n\n" + CLEAN,
+    "title with quotes": '"Best" sales\n' + CLEAN,
+    "title as wide as the table": "Sales, by city, by day\n\n" + CLEAN,
+    "account details": "Account:,12345,\nPeriod:,January,\n,,\n" + CLEAN,
+    "title over semicolons": "Sales, January\n\n" + CLEAN.replace(",", ";"),
+    "padded title over tabs": ("Sales,,\n,,\n" + CLEAN).replace(",", "\t"),
+    "comments": "# made by the till\n# do not edit\n" + CLEAN,
+    "empty cells above": ",,\n,,\n" + CLEAN,
+    "blank lines": f"\n \n{HEADER}\n{LEEDS}\r\n\n{PORTO}\n\n",
+    "lines of spaces": f"{HEADER}  \n{LEEDS} \t\r\n{PORTO} ",
+    "lines of spaces among tabs": f"{HEADER}{LEEDS} , \n{PORTO}".replace(",", "\t"),
+    "joined": HEADER + LEEDS + HEADER + HEADER + PORTO,
+    "joined with marks": f'\ufeff{HEADER}{LEEDS}\ufeff"city","day","Amount"\r\n{PORTO}',
+    "joined with titles": f"Sales\n\n{HEADER}{LEEDS}Sales\n\n{HEADER}{PORTO}",
+    "joined with sep lines": f"sep=,\n{HEADER}{LEEDS}sep=,\n{HEADER}{PORTO}".replace(",", ";"),
+    "trailing delimiters": CLEAN.replace("\n", ",\n"),
+    "trailing delimiters in the rows": HEADER + (LEEDS + PORTO).replace("\n", ",\n"),
+}
+
+
+def write(path, text):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_bytes(gzip.compress(text.encode()) if path.suffix == ".gz" else text.encode())
+
+
+def script(columns, options, query):
+    table = f"CREATE EXTERNAL TABLE t {columns and f'({columns})'} STORED AS CSV LOCATION 't/'"
+    return f"{table} {options and f'OPTIONS ({options})'}; {query}"
+
+
+@pytest.fixture
+def rows(cluster, tmp_path):
+    def run(columns="", options="", query="FROM t", **settings):
+        found = cluster.query(script(columns, options, query), cwd=tmp_path, options=settings).rows
+        return sorted((tuple(row.values()) for row in found.to_pylist()), key=str)
+
+    return run
+
+
+@pytest.fixture
+def error(cluster, tmp_path):
+    """Skipping is on, since no such error may be skipped."""
+    return lambda columns="", options="": (
+        cluster.run(script(columns, options, "FROM t"), cwd=tmp_path, options=SKIP, code=FAILED).stderr
+    )
+
+
+@pytest.mark.parametrize("columns", COLUMNS.values(), ids=COLUMNS)
+@pytest.mark.parametrize("text", SAVED.values(), ids=SAVED)
+def test_a_file_as_people_save_it_gives_the_rows_of_a_clean_one(rows, tmp_path, text, columns):
+    write(tmp_path / "t/a.csv", text)
+    for task_bytes in (7, "64MiB"):
+        assert rows(columns, task_bytes=task_bytes) == ROWS
+
+
+@pytest.mark.parametrize("columns", COLUMNS.values(), ids=COLUMNS)
+@pytest.mark.parametrize("ending", ["csv", "csv.gz"])
+def test_each_file_of_a_folder_has_its_own_layout_in_the_sample_and_beyond(rows, tmp_path, columns, ending):
+    texts = [*SAVED.values()] * 3
+    for number, text in enumerate(["Sales,,\n" + HEADER, *texts]):
+        write(tmp_path / f"t/{number:03}.{ending}", text)
+    assert rows(columns) == sorted(ROWS * len(texts))
+
+
+@pytest.mark.parametrize("columns", COLUMNS.values(), ids=COLUMNS)
+def test_every_part_of_a_large_file_has_the_layout_of_its_start(rows, tmp_path, columns):
+    text = "\ufeff" + ("Sales by city\n\n" + HEADER + (LEEDS + "  \n" + PORTO) * 5000) * 8
+    write(tmp_path / "t/a.csv", text.replace(",", ";"))
+    for task_bytes in (100_000, "64MiB"):
+        found = rows(columns, query="SELECT count(*), sum(c) FROM t AS t (a, b, c)", task_bytes=task_bytes)
+        assert found == [(80_000, 109 * 40_000)]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "city;amount\nLeeds;9\nPorto;100\n",
+        "city,amount\nLeeds,9\n  \nPorto,100\n",
+        "Sales by city,,\n,,\n" + CLEAN,
+        "Sales by city\n\namount\n9\n100\n",
+        "amount\n9\namount\n100\n",
+    ],
+)
+def test_such_a_file_is_read_by_its_path_without_a_note(cluster, tmp_path, text):
+    write(tmp_path / "t.csv", text)
+    result = cluster.query("SELECT count(*) AS n, sum(amount) AS total FROM 't.csv'", cwd=tmp_path)
+    assert result.rows.to_pylist() == [{"n": 2, "total": 109}] and "note" not in result.stderr
+
+
+def test_a_tsv_file_is_read_by_its_path(cluster, tmp_path):
+    write(tmp_path / "t.tsv.gz", SAVED["tabs"])
+    assert cluster.query("SELECT amount FROM 't.tsv.gz'", cwd=tmp_path).rows["amount"].to_pylist() == [9, 100]
+
+
+SOUND = {
+    "years": ("city,2025,2026\nLeeds,1,2\n", [("Leeds", 1, 2)]),
+    "years after an id": ("id,2025\n1,7\n", [(1, 7)]),
+    "years alone": ("2025,2026\n1,2\n", [(1, 2)]),
+    "days": ("city,2027-01-01\nLeeds,1\n", [("Leeds", 1)]),
+    "sizes after an id": ("id,10,20\n1,5,3\n", [(1, 5, 3)]),
+    "pandas without names": (",0,1\n0,5,6\n", [(0, 5, 6)]),
+    "pandas with an index of text": (",city\nAnn,Leeds\nBo,York\n", [("Ann", "Leeds"), ("Bo", "York")]),
+    "numbered names": ("line1,line2\n12 High St,Flat 3\n", [("12 High St", "Flat 3")]),
+    "all text": ("name,city\nAnn,Leeds\n\nBo,York\n", [("Ann", "Leeds"), ("Bo", "York")]),
+    "one column": ("name\nAnn\nBo\n", [("Ann",), ("Bo",)]),
+    "one column with NULLs": ("n\n\n1\n \n", [(1,), (None,), (None,)]),
+    "one column with semicolons": ("tags\na;b\nc;d\n", [("a;b",), ("c;d",)]),
+    "one column of lists": ("ids\n1|2\n3|4\n", [("1|2",), ("3|4",)]),
+    "one column with a semicolon in its name": ("a;b\nx\n", [("x",)]),
+    "semicolons inside values": ("id,tags\n1,a;b;c\n2,d;5;6\n", [(1, "a;b;c"), (2, "d;5;6")]),
+    "semicolons in the header too": ("id,colour;size\n1,red;big\n", [(1, "red;big")]),
+    "semicolons in quotes": ('name,"a;b"\nAnn,"c;d"\n', [("Ann", "c;d")]),
+    "commas among semicolons": ("name;city\nLee, Ann;Leeds\n", [("Lee, Ann", "Leeds")]),
+    "a last column without a name": ("name,\nAnn,5\nBo,6\n", [("Ann", 5), ("Bo", 6)]),
+    "a last column of text without a name": ("a,b,\nx,y,z\nu,v,w\n", [("u", "v", "w"), ("x", "y", "z")]),
+    "no names": (",\n1,2\n", [(1, 2)]),
+    "empty cells below the header": ("a,b,c\n,,\n1,2,3\n,,\n", [(1, 2, 3), (None,) * 3, (None,) * 3]),
+    "a word in the first row": ("a,b\nx,none yet\ny,\nz,\n", [("x", "none yet"), ("y", None), ("z", None)]),
+}
+
+
+@pytest.mark.parametrize("text, expected", SOUND.values(), ids=SOUND)
+def test_a_sound_file_is_not_taken_for_another_layout(rows, tmp_path, text, expected):
+    write(tmp_path / "t/a.csv", text)
+    assert rows() == expected
+
+
+NO_HEADER, HAS_HEADER = "'has_header' 'false'", "'has_header' 'true'"
+SKIPS_HEADER = f"{NO_HEADER}, 'skip_rows' '1'"
+REPEATS, NO_REPEATS = "'repeats_header' 'true'", "'repeats_header' 'false'"
+
+# The text, the declared columns, and how many rows each way to settle it gives.
+TWO_READINGS = {
+    "numbers and dates": ("1,2027-01-25,2.5\n2,2027-01-26,3.5\n3,2027-01-27,4.5\n", "", {NO_HEADER: 3, HAS_HEADER: 2}),
+    "counting": ("1,2,3\n4,5,6\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "one row": ("Leeds;9\n", "", {NO_HEADER: 1, HAS_HEADER: 0}),
+    "one column of numbers": ("9\n100\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "one year": ("Leeds,2000\nPorto,9\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "years over years": ("Ann,1950,2020\nBo,1960,2001\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "a first row with a missing value": ("Leeds,NA,3\nPorto,5,4\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "a first row with a word": ("Leeds,unknown,3\nPorto,5,4\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "other spellings": ("Leeds;25/01/2027;x\nPorto;26/01/2027;y\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "codes": ("A-17,Leeds\nA-18,York\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "addresses": ("ann@example.org\nbo@example.org\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "no header over declared text": ("Ann,Leeds\nBo,York\n", TEXTS, {NO_HEADER: 2, HAS_HEADER: 1}),
+    "no header over declared numbers": ("1,first\n2,second\n", "id INT, note VARCHAR", {NO_HEADER: 2, SKIPS_HEADER: 1}),
+    "no header over declared Booleans": ("Ann,yes\nBo,no\n", "a VARCHAR, b BOOLEAN", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "a message": ("Token expired, please log in again\n", "name VARCHAR, n INT", {SKIPS_HEADER: 0}),
+    "a title over text": ("Staff,\nname,city\nAnn,Leeds\n", "", {"'skip_rows' '1'": 1, "'skip_rows' '0'": 2}),
+    "a short title over text": ("Staff\nname,city\nAnn,Leeds\n", "", {"'skip_rows' '1'": 1}),
+    "a title like a header": ("Shop,North\n\ncity,n\nLeeds,9\n", "", {"'skip_rows' '2'": 1, "'skip_rows' '0'": 2}),
+    "rows above the header": ("1,2\n3,4\na,b\n5,6\n", "a INT, b INT", {"'skip_rows' '2'": 1}),
+    "a word like its header": ("word\napple\nword\n", "", {REPEATS: 1, NO_REPEATS: 2}),
+    "a header in another order": ("from,to\nx,y\nto,from\n", "", {NO_REPEATS: 2}),
+    "padded titles again": ("May,\na,n\nx,1\nJune,\na,n\ny,2\n", "", {REPEATS: 3}),
+}
+
+
+@pytest.mark.parametrize("text, columns, counts", TWO_READINGS.values(), ids=TWO_READINGS)
+def test_a_file_with_two_readings_is_refused_until_an_option_settles_it(rows, error, tmp_path, text, columns, counts):
+    write(tmp_path / "t/a.csv", text)
+    message = error(columns)
+    assert "a.csv, line" in message
+    for options, count in counts.items():
+        assert all(word.strip(",") in message for word in options.split())
+        for task_bytes in (5, "64MiB"):
+            assert rows(columns, options, "SELECT count(*) FROM t", task_bytes=task_bytes) == [(count,)]
+
+
+@pytest.mark.parametrize("columns", ["", TEXTS])
+@pytest.mark.parametrize("header, options", [("city;amount, EUR\n", HAS_HEADER), ("", NO_HEADER)])
+def test_a_file_of_semicolons_is_not_cut_at_its_decimal_commas(rows, error, tmp_path, columns, header, options):
+    write(tmp_path / "t/a.csv", header.replace("city", "town" if columns else "city") + "Leeds;9,50\nPorto;100,25\n")
+    assert "at ',' or at ';': set 'delimiter'" in error(columns, "" if header else options)
+    assert rows(columns, f"{options}, 'delimiter' ';'", "SELECT a FROM t AS t (a, b)") == [("Leeds",), ("Porto",)]
+
+
+def test_a_delimiter_that_the_script_gives_is_not_doubted(rows, tmp_path):
+    write(tmp_path / "t/a.csv", "a;b\nc;d\n")
+    assert rows("", "'delimiter' ','") == rows("line VARCHAR", HAS_HEADER) == [("c;d",)]
+
+
+@pytest.mark.parametrize("title", ["Staff\n\n", "Staff,\n,\n", ",\n"])
+@pytest.mark.parametrize("columns", ["", TEXTS])
+def test_a_gap_or_a_known_header_shows_the_title_of_a_table_of_text(rows, tmp_path, title, columns):
+    write(tmp_path / "t/a.csv", title + "name,city\nAnn,Leeds\n")
+    write(tmp_path / "t/b.csv", "Staff\nname;city\nBo;York\nname;city\n")
+    assert rows(columns) == [("Ann", "Leeds"), ("Bo", "York")]
+
+
+@pytest.mark.parametrize("columns", COLUMNS.values(), ids=COLUMNS)
+@pytest.mark.parametrize("bare", [0, 1])
+def test_one_file_of_many_that_lacks_its_header_is_refused(error, tmp_path, columns, bare):
+    for number in range(40):
+        write(tmp_path / f"t/{number:02}.csv", LEEDS + PORTO if number == bare else CLEAN)
+    assert f"{bare:02}.csv, line 1: this looks like a row" in error(columns)
+
+
+def test_any_number_of_lines_may_be_skipped_or_be_comments(rows, tmp_path):
+    write(tmp_path / "t/a.csv", '# a "remark, of some length\n' * 50_000 + CLEAN)
+    for options in ("'skip_rows' '50000'", "'comment' '#'"):
+        assert rows("", options, task_bytes=300_000) == rows("", options) == ROWS
+
+
+def test_a_malformed_line_under_a_title_is_named_by_its_number_in_the_file(cluster, tmp_path):
+    write(tmp_path / "t.csv", "\ufeffSales\n\n" + CLEAN + "York\n")
+    assert "t.csv, line 6" in cluster.run("FROM 't.csv'", cwd=tmp_path, code=FAILED).stderr
+    assert "t.csv, line 6" in cluster.run("FROM 't.csv'", cwd=tmp_path, options=SKIP).stderr
+
+
+def test_values_that_span_lines_are_noticed_in_any_layout(rows, tmp_path):
+    write(tmp_path / "t/a.csv", 'Notes\n\nid;note\n1;"one\nid;note\ntwo"\nid;note\n2;x\n')
+    assert rows() == [(1, "one\nid;note\ntwo"), (2, "x")]
