@@ -3,7 +3,7 @@
 **Problem.** The real job has 400,000 maps and 10,000 pieces on 600 workers, and no test machine has its data. The
 coordinator must get through it in 3 minutes and 2 GiB, and resume it in 30 s.
 
-**Method.** `crates/cli/examples/real_size.rs` starts the real coordinator, with its planner, log and sockets, on
+**Method.** `crates/cli/examples/real_size` starts the real coordinator, with its planner, log and sockets, on
 400,000 empty files. 600 stand-in workers finish every task at once. It kills the coordinator half-way through the
 stage that reads the maps. Each row is one run on 32 shared cores at a load average of 110 to 330, so the times are rough and on the high
 side. The memory figures are the firm ones.

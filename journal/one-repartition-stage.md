@@ -23,7 +23,7 @@ hundreds of tiny tasks at once, which only `range()` with a small `task_bytes` h
 
 ## Results
 
-At the real size, by `real_size.rs`, one run each on a busy machine. The stand-ins draw their samples at random, so counts
+At the real size, by `real_size`, one run each on a busy machine. The stand-ins draw their samples at random, so counts
 vary by a few in a thousand. The stages are the same before and after.
 
 | Tasks, before → after | Repartition | Join | Window | Coordinator's peak |

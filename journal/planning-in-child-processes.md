@@ -76,7 +76,7 @@ With 40 analysts beside the nightly job (`benchmarks/run sharing`, 20M scans, 8 
 These do not tell the two apart, and the machine was too busy to judge either by the benchmark's own targets. The pool grew to 42
 processes of 454 MiB in all, and none had to be replaced.
 
-At the real size (`real_size.rs --restart`, one run each), the coordinator and its planners together peaked at 1.3 GiB for
+At the real size (`real_size --restart`, one run each), the coordinator and its planners together peaked at 1.3 GiB for
 the nightly job and 2.2 GiB for `late-scans`. One process took 1.4 and 2.0 before, for somewhat different plans. Tasks finished again
 9 and 11 s after the coordinator was killed, at a load of 70 to 95.
 

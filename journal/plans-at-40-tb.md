@@ -2,7 +2,7 @@
 
 **Problem.** The test with stand-in workers had no join and no hot key, so it missed several cliffs that were found by reading.
 
-**Method.** `crates/cli/examples/real_size.rs` now runs any of `jobs/` on a real coordinator, over 400,000 hard links to one
+**Method.** `crates/cli/examples/real_size` now runs any of `jobs/` on a real coordinator, over 400,000 hard links to one
 generated file of scans and 1,000 to one of parcels. Its 600 stand-ins have 1,750 MiB a slot, finish each task at once, and make
 up statistics with the workload's hot hub, hot parcel and tie. *Idle* is the time from one stage's last task until 600 workers
 have one of the next, summed over the stages after the scan. Each row is one run over loopback on 32 shared cores, at a load
