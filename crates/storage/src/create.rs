@@ -114,7 +114,16 @@ impl NumberedFiles {
 
     /// The numbers of the files that exist, ascending.
     pub async fn list(&self) -> Result<Vec<u64>> {
-        let files: Vec<_> = self.store.list(Some(&self.folder)).try_collect().await?;
+        self.list_from(0).await
+    }
+
+    /// The same from `first` on. The store then need not pass the earlier files, nor its markers of deleted ones.
+    pub async fn list_from(&self, first: u64) -> Result<Vec<u64>> {
+        let files = match first.checked_sub(1) {
+            Some(before) => self.store.list_with_offset(Some(&self.folder), &self.path(before)),
+            None => self.store.list(Some(&self.folder)),
+        };
+        let files: Vec<_> = files.try_collect().await?;
         let number_of = |path: &Path| path.filename()?.parse().ok().filter(|&number| self.path(number) == *path);
         let mut numbers: Vec<u64> = files.iter().filter_map(|file| number_of(&file.location)).collect();
         numbers.sort_unstable();

@@ -85,7 +85,12 @@ impl Mirrored {
 
     /// The numbers of the files that have any copy, ascending.
     pub async fn list(&self) -> Result<Vec<u64>> {
-        let (first, second) = tokio::try_join!(self.first.list(), self.second.list())?;
+        self.list_from(0).await
+    }
+
+    /// The same from this number on.
+    pub async fn list_from(&self, number: u64) -> Result<Vec<u64>> {
+        let (first, second) = tokio::try_join!(self.first.list_from(number), self.second.list_from(number))?;
         Ok(first.into_iter().merge(second).dedup().collect())
     }
 

@@ -15,17 +15,18 @@ pub(crate) mod record;
 pub(crate) mod replay;
 pub(crate) mod snapshot;
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::future::{BoxFuture, Shared};
+use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use reweave_protocol::control::Term;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
 use twox_hash::XxHash3_64;
 
 use crate::log::holder::Holder;
@@ -92,8 +93,10 @@ pub struct Log {
     last_write: Instant,
     /// How long the last entry took that had next to no bytes.
     latency: Duration,
-    /// The entries that are still to be discarded. Those below `epoch` were left by earlier holders.
-    stored: BTreeSet<u64>,
+    /// The entries that earlier holders have left. Listing them may take minutes, so only their deletion waits for it.
+    inherited: Shared<BoxFuture<'static, Arc<[u64]>>>,
+    /// The entries below this one have been discarded.
+    discarded: u64,
 }
 
 impl Log {
@@ -179,19 +182,49 @@ impl Log {
         if !entries.create(number, encode(&header)?).await? {
             return Ok(None);
         }
-        // A claimant that slept may have filled an entry that was written and deleted meanwhile. Then there are later
-        // ones.
-        let mut stored: BTreeSet<u64> = entries.list().await?.into_iter().collect();
-        let is_last = stored.pop_last() == Some(number);
-        Ok(is_last.then_some(Log {
+        let listed = entries.clone();
+        let inherited =
+            async move { listed.list().await.into_iter().flatten().take_while(|&it| it < number).collect() };
+        let mut log = Log {
             entries: entries.clone(),
             header,
             epoch: number,
             next: number + 1,
             last_write,
             latency: Duration::ZERO,
-            stored,
-        }))
+            inherited: inherited.boxed().shared(),
+            discarded: 0,
+        };
+        // A claimant that slept may have filled an entry that was written and deleted meanwhile.
+        match log.ensure_none_is_later(true).await {
+            Err(error) if error.is::<Fenced>() => Ok(None),
+            outcome => outcome.map(|()| Some(log)),
+        }
+    }
+
+    /// Fails with [`Fenced`] if the log has entries beyond this holder's. The lease is renewed meanwhile, or a slow listing
+    /// would outlast it and call for the next takeover. `ends_batch` says whether the newest entry is the last of its batch.
+    async fn ensure_none_is_later(&mut self, ends_batch: bool) -> Result<()> {
+        let (entries, first) = (self.entries.clone(), self.next);
+        let mut listing = AbortOnDropHandle::new(tokio::spawn(async move { entries.list_from(first).await }));
+        // Whoever has deleted an entry is ahead by more than these renewals, so its entries cannot pass for them.
+        for _ in 1..ENTRIES_SPARED {
+            if let Ok(later) = timeout(LEASE_INTERVAL, &mut listing).await {
+                ensure!(later??.last() < Some(&self.next), Fenced);
+                return Ok(());
+            }
+            self.write(Content::Part { bytes: Bytes::new(), last: ends_batch }).await?;
+        }
+        bail!("the job log's storage does not answer a listing")
+    }
+
+    /// Writes the next entry, and returns how long that took.
+    async fn write(&mut self, content: Content) -> Result<Duration> {
+        let (began, entry) = (Instant::now(), encode(&Entry { content, ..self.header.clone() })?);
+        let is_ours = timeout(WRITE_TIMEOUT, self.entries.create(self.next, entry)).await;
+        ensure!(is_ours.context("the job log's storage does not answer")??, Fenced);
+        (self.last_write, self.next) = (began, self.next + 1);
+        Ok(began.elapsed())
     }
 
     pub fn term(&self) -> Term {
@@ -272,30 +305,23 @@ impl Log {
         loop {
             let bytes = batch.split_to(batch.len().min(entry_bytes));
             let is_small = bytes.len() < ENTRY_BYTES / 16;
-            let entry = Entry { content: Content::Part { bytes, last: batch.is_empty() }, ..self.header.clone() };
-            let began = Instant::now();
-            let write = async {
-                let is_ours = self.entries.create(self.next, encode(&entry)?).await?;
-                // A holder that was away for long may have been replaced, and must not rest on the claim being intact.
-                let was_away = self.last_write.elapsed() >= TAKEOVER_AFTER;
-                anyhow::Ok(is_ours && (!was_away || self.entries.list().await?.last() == Some(&self.next)))
-            };
-            let ours = timeout(WRITE_TIMEOUT, write).await.context("the job log's storage does not answer")??;
-            ensure!(ours, Fenced);
-            self.last_write = began;
+            let write_before = self.last_write;
+            let took = self.write(Content::Part { bytes, last: batch.is_empty() }).await?;
+            // A holder that was away for long may have been replaced, and must not rest on the claim being intact.
+            if write_before.elapsed() >= TAKEOVER_AFTER {
+                self.ensure_none_is_later(batch.is_empty()).await?;
+            }
             on_entry();
             if is_small {
-                self.latency = began.elapsed();
+                self.latency = took;
             }
-            self.stored.insert(self.next);
-            self.next += 1;
             if batch.is_empty() {
                 self.discard_old_entries();
                 return Ok(first);
             }
             // Only the time beyond the latency grows with an entry, and a long latency makes each further entry dear.
             let allowed = ENTRY_TIME.saturating_sub(self.latency).max(ENTRY_TIME / 3);
-            let growth = allowed.div_duration_f64(began.elapsed().saturating_sub(self.latency)).min(2.0);
+            let growth = allowed.div_duration_f64(took.saturating_sub(self.latency)).min(2.0);
             entry_bytes = ((entry_bytes as f64 * growth) as usize).clamp(ENTRY_BYTES, MAX_ENTRY_BYTES);
         }
     }
@@ -303,9 +329,14 @@ impl Log {
     /// Deletes in the background. Whatever is missed is inherited by the next holder.
     fn discard_old_entries(&mut self) {
         let limit = self.header.floor.min(self.next.saturating_sub(ENTRIES_SPARED));
-        let kept = self.stored.split_off(&limit);
-        let (old, entries, epoch) = (std::mem::replace(&mut self.stored, kept), self.entries.clone(), self.epoch);
+        if limit <= self.discarded {
+            return;
+        }
+        let old = std::mem::replace(&mut self.discarded, limit)..limit;
+        let (inherited, entries, epoch) = (self.inherited.clone(), self.entries.clone(), self.epoch);
         tokio::spawn(async move {
+            let own = old.start.max(epoch + 1)..old.end;
+            let old: Vec<u64> = inherited.await.iter().copied().filter(|it| old.contains(it)).chain(own).collect();
             let is_part =
                 async |n| matches!(read(&entries, n).await, Ok(Some(Entry { content: Content::Part { .. }, .. })));
             let delete = async |number| {

@@ -1,6 +1,7 @@
 //! Two or three coordinators share one store, on a clock that runs only when all of them wait.
 
 use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 
 use super::*;
 
@@ -61,6 +62,27 @@ async fn a_standby_keeps_up_with_a_busy_holder_whose_entries_vanish_behind_it() 
     let fell_silent = Instant::now();
     assert_eq!(standby.await.unwrap().unwrap().term().epoch, first.next);
     assert!(fell_silent.elapsed() <= TAKEOVER_AFTER + WATCH_INTERVAL);
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_listing_is_so_slow_that_it_costs_the_lease() {
+    let slow = ThrottleConfig { wait_list_per_call: 3 * TAKEOVER_AFTER, ..Default::default() };
+    let entries = Arc::new(Mirrored::new(Arc::new(ThrottledStore::new(InMemory::new(), slow)), &"state".into(), "log"));
+    acquire(&entries, "a").await;
+    let [one, other] =
+        ["b", "c"].map(|host| tokio::spawn(Log::acquire(entries.clone(), holder(host), false, || false)));
+    let (winner, standby) = futures::future::select(one, other).await.into_inner();
+    let mut log = winner.unwrap().unwrap();
+    let start = log.append("job".into(), None).await.unwrap();
+    assert!(!standby.is_finished());
+    standby.abort();
+
+    // After a pause it lists once, here in the middle of a batch, and that does not count as another pause.
+    sleep(TAKEOVER_AFTER).await;
+    let large = vec![7; ENTRY_BYTES + 1];
+    log.append(large.clone().into(), Some(start)).await.unwrap();
+    timeout(LEASE_INTERVAL, log.append("next".into(), Some(start))).await.unwrap().unwrap();
+    assert!(batches(&log).await == [b"job".to_vec(), large, b"next".to_vec()]);
 }
 
 #[tokio::test(start_paused = true)]
