@@ -36,7 +36,7 @@ pub enum Event {
     News(WorkerId, News),
     /// The first finding of a worker's probe, and every change. Repeats do no harm.
     Probe(WorkerId, Probe),
-    /// Due every [`TICK_MS`](crate::TICK_MS). A long gap between events tells the scheduler that it was paused itself.
+    /// Due every [`TICK_MS`](crate::TICK_MS). A long gap between two tells the scheduler that it was itself held up.
     Tick,
 }
 

@@ -5,14 +5,20 @@
 //! Queueing ahead has two costs, each with a remedy. A task may sit behind a long one while another worker idles, so an
 //! idle worker takes it over if it would finish it sooner. And a worker that always has its next task never has a free
 //! slot for a newcomer, so there is an `express` lane.
+//!
+//! Invariant: an event costs in proportion to what it changed. One that changes no fact, queue or offer, such as a heartbeat,
+//! searches nothing. A home is looked at when it or its first task has changed, and a search for a worker to relieve takes a
+//! `round`. Whatever only the passing of time makes worthwhile is found at the next tick.
 
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::Record;
 use crate::estimates::{compute_ms, fetch_and_compute_ms, time_to_free_slot_ms};
 use crate::express::Lane;
-use crate::offers::{Offer, Offers, fastest};
-use crate::queue::{QueuedTask, Urgency};
+use crate::offers::{Offer, Offers, Turn};
+use crate::queue::{Group, QueuedTask, Urgency};
+use crate::round::{HANDFUL, Round};
 use crate::shares::Shares;
 use crate::state::State;
 use crate::vocabulary::*;
@@ -24,6 +30,12 @@ pub(crate) struct Dispatcher {
     offers: Offers,
     lane: Lane,
     pub shares: Shares,
+    /// For each job, the homes that have room and have not been found unable to use it. Some may be out of date.
+    hungry_homes: BTreeMap<JobId, BTreeSet<Turn>>,
+    /// The searches for a home to steal from, for a waiting task to take back, and for a worker to take a rerun.
+    steals: Round,
+    take_backs: Round,
+    reruns: Round,
 }
 
 impl Dispatcher {
@@ -36,20 +48,32 @@ impl Dispatcher {
         self.refresh(state);
         self.shares.handle_tick(state);
         self.lane.handle_tick(state);
+        [&self.steals, &self.take_backs, &self.reruns].into_iter().for_each(|round| round.handle_tick(state));
+        self.hungry_homes.clear();
+        state.jobs.values_mut().for_each(|job| job.queue.mark_all_homes());
+        state.is_dispatch_due = true;
     }
 
     /// Launches all that can be launched. Small jobs take any free slot before they queue in the lane.
     pub fn dispatch(&mut self, state: &mut State) {
-        self.fill_offers(state);
-        while self.advance_lane(state) {
+        self.refresh(state);
+        state.is_dispatch_due |= !state.commands.is_empty();
+        while state.is_dispatch_due {
             self.fill_offers(state);
+            state.is_dispatch_due = self.advance_lane(state);
         }
     }
 
     /// Brings the queues and the offers up to date with the facts.
     fn refresh(&mut self, state: &mut State) {
         need::review_stale_tasks(state);
-        self.offers.update(state, &self.lane);
+        while let Some(worker) = state.stale_workers.pop_first() {
+            // A reserved slot makes no offer, but it too may have come free.
+            if self.offers.update(state, &self.lane, worker) || self.lane.has(worker) {
+                state.is_dispatch_due = true;
+                state.jobs.values_mut().for_each(|job| job.queue.mark_home(worker));
+            }
+        }
     }
 
     /// Launches a task in the lane, or reserves or releases a slot. Returns whether it did any of those.
@@ -77,7 +101,7 @@ impl Dispatcher {
         let mut passed_over = Vec::new();
         loop {
             self.refresh(state);
-            let Some(slot_is_free) = self.offers.iter().next().map(|best| best.is_free_slot()) else { return };
+            let Some(slot_is_free) = self.offers.all.first().map(Offer::is_free_slot) else { return };
             let fits = |it: QueuedTask| {
                 !passed_over.contains(&it.task.job) && (slot_is_free || self.may_queue_ahead(state, it))
             };
@@ -94,51 +118,74 @@ impl Dispatcher {
     /// Launches a task of the job whose queue `head` heads, or sets one aside until its input can be read. Returns
     /// false if the job has no use for the room that there is.
     fn serve(&mut self, state: &mut State, head: QueuedTask) -> bool {
-        let (job, mut next) = (head.task.job, head);
-        if head.urgency == Urgency::Ordinary && state.jobs[&job].queue.homes().next().is_some() {
+        let mut next = head;
+        if head.urgency == Urgency::Ordinary {
             if let Some((next, home)) = self.next_at_home(state, head) {
                 self.launch(state, next, home);
                 return true;
             }
-            if state.jobs[&job].queue.at_home(None).is_empty()
-                && let Some(thief) = fastest(state, self.candidates(state, head))
-            {
-                // Small jobs may keep the express lane full for ever.
-                homes::steal(state, job, thief, |home| !self.lane.has(home));
-            }
-            // Tasks that lack an input stay queued at their homes, and may be waiting for the very backup behind them.
-            let queue = &state.jobs[&job].queue;
-            let backup = || queue.first_backup().filter(|_| state.missing_input(head.task).is_some());
-            let Some(homeless) = queue.at_home(None).first().copied().or_else(backup) else { return false };
+            let Some(homeless) = self.next_without_home(state, head) else { return false };
             next = homeless;
         }
         let missing_input = state.missing_input(next.task);
         match (self.place(state, next, missing_input.is_some()), missing_input) {
             (Some(worker), _) => {
-                if !self.lane.is_small(state, job) {
-                    homes::assign_bundle(
-                        state,
-                        next.task,
-                        worker,
-                        self.offers.iter().take_while(Offer::is_free_slot).count(),
-                    );
+                if !self.lane.is_small(state, next.task.job) {
+                    homes::assign_bundle(state, &self.offers, next.task, worker);
                 }
                 self.launch(state, next, worker);
             }
-            (None, Some(input)) => need::wait_for(state, next.task, input),
+            // It does not wait as one of a group, so it must make way for the tasks behind it.
+            (None, Some(input)) => {
+                need::review_with(state, next.task, input);
+                state.set_queued(next.task, None);
+            }
             (None, None) => return false,
         }
         true
     }
 
     /// The least loaded worker with room that is the home of one of the job's tasks, and the first of those tasks.
-    fn next_at_home(&self, state: &State, head: QueuedTask) -> Option<(QueuedTask, WorkerId)> {
-        self.candidates(state, head).find_map(|Offer { worker: home, .. }| {
-            let next = *state.jobs[&head.task.job].queue.at_home(Some(home)).first()?;
-            let may_launch =
-                need::may_launch_blocked(state, next.task, home) || state.missing_input(next.task).is_none();
-            may_launch.then_some((next, home))
-        })
+    fn next_at_home(&mut self, state: &mut State, head: QueuedTask) -> Option<(QueuedTask, WorkerId)> {
+        let (job, may_queue_ahead) = (head.task.job, self.may_queue_ahead(state, head));
+        let hungry = self.hungry_homes.entry(job).or_default();
+        let changed = std::mem::take(&mut state.job_mut(job).queue.changed_homes);
+        hungry.extend(changed.into_iter().filter_map(|home| Some(self.offers.of(home)?.turn())));
+        while let Some(&turn @ (.., home)) = hungry.first() {
+            let offer = self.offers.of(home).filter(|offer| offer.turn() == turn);
+            if offer.is_some_and(|offer| !may_queue_ahead && !offer.is_free_slot()) {
+                break;
+            }
+            hungry.pop_first();
+            if let Some(&next) = offer.and_then(|_| state.jobs[&job].queue.group(Group::Home(home)).first())
+                && (need::may_launch_blocked(state, next.task, home) || state.missing_input(next.task).is_none())
+            {
+                return Some((next, home));
+            }
+        }
+        None
+    }
+
+    /// The job's first homeless task whose group need not wait. If there is none, the best worker tries to steal some.
+    fn next_without_home(&self, state: &mut State, head: QueuedTask) -> Option<QueuedTask> {
+        let (job, taker) = (head.task.job, self.candidates(state, &self.offers.all, head).next()?.worker);
+        let may_block = |state: &State, task| need::may_launch_blocked(state, task, taker);
+        let first_homeless = |state: &State| {
+            let firsts = state.jobs[&job].queue.homeless().filter_map(|group| group.first().copied());
+            firsts.filter(|first| may_block(state, first.task) || !state.lacks_wide_input(first.task)).min()
+        };
+        if let Some(next) = first_homeless(state) {
+            return Some(next);
+        }
+        // Small jobs may keep the express lane full for ever.
+        let is_open = |home| !self.lane.has(home);
+        if let Some(laggard) = homes::find_laggard(state, &self.steals, job, taker, is_open, |it| may_block(state, it))
+        {
+            homes::steal(state, &self.offers, taker, laggard);
+        }
+        // Tasks that lack an input stay queued, and may be waiting for the very backup behind them.
+        let backup = || state.jobs[&job].queue.first_backup().filter(|_| state.missing_input(head.task).is_some());
+        first_homeless(state).or_else(backup)
     }
 
     /// A small job does better to wait for a slot in the lane.
@@ -154,10 +201,11 @@ impl Dispatcher {
         !can_wait && !is_choosy && !self.lane.admits(state, task)
     }
 
-    /// The offers that a task like this one may take, from the least loaded worker.
-    fn candidates(&self, state: &State, next: QueuedTask) -> impl Iterator<Item = Offer> {
+    /// Those of the offers that a task like this one may take, from the best.
+    fn candidates(&self, state: &State, offers: &BTreeSet<Offer>, next: QueuedTask) -> impl Iterator<Item = Offer> {
         let may_queue_ahead = self.may_queue_ahead(state, next);
-        self.offers.iter().take_while(move |offer| may_queue_ahead || offer.is_free_slot())
+        let offers = offers.iter().copied().inspect(|_| state.count_look());
+        offers.take_while(move |offer| may_queue_ahead || offer.is_free_slot())
     }
 
     /// Chooses a worker for a task that has no home.
@@ -165,32 +213,37 @@ impl Dispatcher {
         let has_room = |id: &WorkerId| !is_blocked || need::may_launch_blocked(state, next.task, *id);
         let suits = retries::suits(state, next.task);
         // Only a rerun that readers wait for is worth a search for room. Any other blocked task waits in the queue.
-        let fits = |it: &Offer| (next.urgency != Urgency::Blocking || has_room(&it.worker)) && suits(it.worker);
+        let seeks_room = is_blocked && next.urgency == Urgency::Blocking;
+        let offers = if seeks_room { &self.offers.for_blocked } else { &self.offers.all };
+        let mut candidates = self.candidates(state, offers, next).filter(|it| suits(it.worker));
         // Workers that joined together have their turns together, and may share a fault. So a task that keeps failing,
         // and will not get to try them all, takes them in an order of its own.
         let keeps_failing = state.task(next.task).failures.failed_on.len() >= retries::FAILED_ON_MANY;
-        if keeps_failing && state.workers.len() > attempts::WITNESSES {
-            let mut offers: Vec<Offer> = self.candidates(state, next).collect();
-            offers.sort_by_key(|it| (!it.is_free_slot(), input_term(next.task.index, it.worker, next.task.job)));
-            return offers.into_iter().find(fits).map(|offer| offer.worker).filter(has_room);
-        }
-        let mut candidates = self.candidates(state, next).filter(fits);
-        // Retries take turns among the workers, however fast one is.
-        if state.task(next.task).failures.errors > 0 {
-            return candidates.next().map(|offer| offer.worker).filter(has_room);
-        }
-        // The worker that finished a task last is the least likely to hang on this one too.
-        if state.has_waiting_attempt(next.task) {
-            let best =
-                candidates.min_by_key(|it| (!it.is_free_slot(), Reverse(state.workers[&it.worker].last_success)));
-            return best.map(|offer| offer.worker).filter(has_room);
-        }
-        self.place_rerun(state, next, &suits).or_else(|| fastest(state, candidates).filter(has_room))
+        let best = if keeps_failing && state.workers.len() > attempts::WITNESSES {
+            candidates.min_by_key(|it| (!it.is_free_slot(), input_term(next.task.index, it.worker, next.task.job)))
+        } else if state.task(next.task).failures.errors > 0 {
+            // Retries take turns among the workers, so that each lands somewhere else.
+            candidates.min_by_key(Offer::turn)
+        } else if state.has_waiting_attempt(next.task) {
+            // The worker that finished a task last is the least likely to hang on this one too.
+            candidates.min_by_key(|it| (!it.is_free_slot(), Reverse(state.workers[&it.worker].last_success), it.turn()))
+        } else if let Some(worker) = self.place_rerun(state, offers, next, &suits) {
+            return Some(worker);
+        } else {
+            candidates.next()
+        };
+        best.map(|offer| offer.worker).filter(has_room)
     }
 
     /// Readers wait for the last of a lost worker's outputs. So each goes where it will finish first, which may be
     /// ahead of the queue on a fast worker that has no room, rather than on a slow one that is idle.
-    fn place_rerun(&self, state: &State, next: QueuedTask, suits: impl Fn(WorkerId) -> bool) -> Option<WorkerId> {
+    fn place_rerun(
+        &self,
+        state: &State,
+        offers: &BTreeSet<Offer>,
+        next: QueuedTask,
+        suits: impl Fn(WorkerId) -> bool,
+    ) -> Option<WorkerId> {
         let task = next.task;
         if next.urgency != Urgency::Blocking || !self.may_queue_ahead(state, next) || state.task(task).was_taken_back {
             return None;
@@ -202,12 +255,17 @@ impl Dispatcher {
                 && !self.lane.has(id)
                 && need::may_launch_blocked(state, task, id)
         };
-        let best =
-            state.schedulable_workers().filter(|&(id, _)| suits(id)).filter(has_room).min_by_key(|&(id, worker)| {
+        let finishes_first = |handful: &[WorkerId]| {
+            let least_loaded = offers.iter().take(HANDFUL).map(|offer| offer.worker);
+            let workers = handful.iter().copied().chain(least_loaded).map(|id| (id, &state.workers[&id]));
+            let best = workers.filter(has_room).filter(|&(id, _)| suits(id)).min_by_key(|&(id, worker)| {
                 let finish_ms = time_to_free_slot_ms(state, worker) + fetch_and_compute_ms(state, worker, task);
                 (finish_ms, worker.attempts.len(), self.offers.last_launch(id))
             });
-        best.map(|(id, _)| id)
+            best.map(|(id, _)| id)
+        };
+        let schedulable = |first| state.workers.range(first..).filter(|(_, it)| it.is_schedulable()).map(|(&id, _)| id);
+        self.reruns.search(schedulable, finishes_first)
     }
 
     fn launch(&mut self, state: &mut State, next: QueuedTask, worker: WorkerId) {
@@ -229,27 +287,25 @@ impl Dispatcher {
         attempt
     }
 
-    /// Of the waiting tasks that an idle worker would finish sooner, takes back the one that would finish last. A task
+    /// Of the waiting tasks that an idle worker would finish sooner, takes back one that would finish late. A task
     /// that moves must fetch anew, which with hundreds of sources can take longer than the wait that it spares.
     fn take_back_a_waiting_task(&self, state: &mut State) -> bool {
-        if self.offers.backlogged().is_empty() {
-            return false;
-        }
-        let Some(fastest) = fastest(state, self.offers.iter()) else { return false };
         let worth_moving = |id: &WorkerId| {
             let attempt = state.workers[id].next_to_start()?;
             let (task, busy) = (attempt.id.task, &state.workers[id]);
             // Unless an idle worker suits the task, it would come back here for ever.
-            let others = self.offers.iter().take_while(Offer::is_free_slot).map(|offer| offer.worker);
             let suits = retries::suits(state, task);
-            let idle = std::iter::once(fastest).chain(others).find(|&idle| suits(idle))?;
-            let idle = &state.workers[&idle];
+            let mut idle = self.offers.all.iter().take_while(|offer| offer.is_free_slot()).map(|offer| offer.worker);
+            let idle = &state.workers[&idle.find(|&idle| suits(idle))?];
             let left_ms = time_to_free_slot_ms(state, busy) + compute_ms(state, busy, task);
             let is_worthwhile =
                 fetch_and_compute_ms(state, idle, task) <= left_ms && state.missing_input(task).is_none();
             is_worthwhile.then_some((Reverse(left_ms), attempt))
         };
-        let latest = self.offers.backlogged().iter().filter_map(worth_moving).min_by_key(|(left_ms, _)| *left_ms);
+        let latest = self.take_backs.search(
+            |first| self.offers.backlogged.range(first..).copied(),
+            |busy| busy.iter().filter_map(worth_moving).min_by_key(|(left_ms, _)| *left_ms),
+        );
         let Some((_, attempt)) = latest else { return false };
         state.task_mut(attempt.id.task).was_taken_back = true;
         attempts::withdraw(state, attempt);

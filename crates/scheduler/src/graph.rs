@@ -9,7 +9,7 @@ use std::sync::Arc;
 use crate::api::Reason;
 use crate::home_map::{CommonInputs, HomeMap};
 use crate::locations::LocationTable;
-use crate::queue::{Queue, Urgency};
+use crate::queue::{Queue, Urgency, WideInputs};
 use crate::sums::{Demand, Sums};
 use crate::vocabulary::*;
 
@@ -58,6 +58,7 @@ pub(crate) struct Stage {
     pub locations: LocationTable,
     pub homes: HomeMap,
     pub common_inputs: CommonInputs,
+    pub wide_inputs: WideInputs,
 }
 
 /// Totals over a stage's finished attempts, from which the time of its other tasks is estimated.
@@ -163,6 +164,7 @@ impl Stage {
         let len = shape.tasks.len();
         Stage {
             common_inputs: CommonInputs::of(&shape),
+            wide_inputs: WideInputs::of(&shape),
             shape,
             tasks: (0..len).map(|_| Task::default()).collect(),
             finished: 0,

@@ -12,13 +12,15 @@
 //! no homes. So a mistake here costs time, and never an answer.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::config::REQUEST_BYTES;
 use crate::estimates::{DECODED_PER_FETCHED_BYTE, compute_ms, fetch_and_compute_ms, time_to_finish_ms};
 use crate::graph::Stage;
-use crate::queue::QueuedTask;
+use crate::offers::Offers;
+use crate::queue::Group;
+use crate::round::Round;
 use crate::state::State;
 use crate::vocabulary::*;
 
@@ -66,10 +68,6 @@ fn could_get_homes_early(stage: &Stage) -> bool {
     !stage.has_readers && stage.homes.workers().is_empty() && expected_bytes(stage).is_some()
 }
 
-fn cluster_capacity(state: &State) -> f64 {
-    state.schedulable_workers().map(|(_, worker)| worker.capacity()).sum()
-}
-
 /// Gives homes to the output of this task's stage, if that is going to be large.
 fn assign_homes_early(state: &mut State, task: TaskId) {
     let stage = state.stage(task);
@@ -102,7 +100,8 @@ fn divide_by_speed(state: &State, stage: &Stage) -> Vec<(Range<u32>, WorkerId)> 
     if !is_large || state.workers.len() < LEAST_WORKERS || buckets < 2 * workers {
         return Vec::new();
     }
-    let (mut ranges, mut passed, all) = (Vec::new(), 0.0, cluster_capacity(state));
+    let (mut ranges, mut passed) = (Vec::new(), 0.0);
+    let all: f64 = state.schedulable_workers().map(|(_, worker)| worker.capacity()).sum();
     let bound = |passed: f64| (passed / all * buckets as f64).round() as u32;
     for (id, worker) in state.schedulable_workers() {
         let start = bound(passed);
@@ -149,65 +148,88 @@ fn prefetch(state: &mut State, home: WorkerId, job: JobId, inputs: Vec<Dependenc
 }
 
 /// Called before a task that has no home is launched. Its worker becomes the home of the next few tasks as well, which
-/// are called a *bundle*. `idle_workers` is how many workers have a free slot.
-pub(crate) fn assign_bundle(state: &mut State, first: TaskId, worker: WorkerId, idle_workers: usize) {
+/// are called a *bundle*.
+pub(crate) fn assign_bundle(state: &mut State, offers: &Offers, first: TaskId, worker: WorkerId) {
     let stage = state.stage(first);
-    let may_join = |task: &TaskId| {
-        task.stage == first.stage && state.task(*task).launches == 0 && stage.own_inputs(task.index).next().is_some()
-    };
+    let may_join = |task: &TaskId| state.task(*task).launches == 0 && stage.own_inputs(task.index).next().is_some();
     if state.workers.len() < LEAST_WORKERS || !may_join(&first) {
         return;
     }
     // The tasks are spread over the workers that will soon want some, so that a lost home's few tasks do not all queue
     // on one link. If nobody is idle, that is everybody.
-    let homeless = state.jobs[&first.job].queue.at_home(None);
-    let each = homeless.len().div_ceil(if idle_workers > 0 { idle_workers } else { state.workers.len() });
+    let queue = &state.jobs[&first.job].queue;
+    let takers = if offers.idle_workers > 0 { offers.idle_workers } else { state.workers.len() };
+    let each = queue.homeless().map(|group| group.len()).sum::<usize>().div_ceil(takers);
     let by_speed = (each as f64 * state.workers[&worker].speed.factor()).ceil() as usize;
-    let size = bundle_size(state, first, worker).min(by_speed);
-    let bundle: Vec<TaskId> = homeless.iter().map(|entry| entry.task).take(size).filter(may_join).collect();
+    let size = bundle_size(state, offers, first, worker).min(by_speed);
+    let neighbours = queue.group(state.group(first));
+    let bundle: Vec<TaskId> = neighbours.iter().map(|entry| entry.task).take(size).filter(may_join).collect();
     if bundle.first() == Some(&first) && (bundle.len() > 1 || stage.shape.is_preliminary) {
         assign_tasks(state, worker, &bundle);
     }
 }
 
 /// Enough tasks like this one to fill a request to each source, but no more than this slot's part of what is left.
-fn bundle_size(state: &State, task: TaskId, worker: WorkerId) -> usize {
+fn bundle_size(state: &State, offers: &Offers, task: TaskId, worker: WorkerId) -> usize {
     let (job, worker) = (&state.jobs[&task.job], &state.workers[&worker]);
     let unfinished = job.queue.len() + job.active_attempts as usize;
-    let fair = unfinished as f64 * worker.speed.factor() / cluster_capacity(state);
+    let fair = unfinished as f64 * worker.speed.factor() / offers.capacity();
     let fair = (fair.ceil() as usize).saturating_sub((worker.load() / worker.slots.count) as usize);
     let full_requests = REQUEST_BYTES * state.workers.len() as u64 * DECODED_PER_FETCHED_BYTE;
     let filling = full_requests.div_ceil(state.shape(task).input_bytes.max(1)) as usize;
     filling.min(fair).max(1)
 }
 
-/// Takes the last tasks from the home that is furthest behind, if the thief would finish them sooner. They then have no
-/// home. Returns whether it took any. `is_open` says whether the job can count on a worker's slots.
-pub(crate) fn steal(state: &mut State, job: JobId, thief_id: WorkerId, is_open: impl Fn(WorkerId) -> bool) -> bool {
-    let last_of = |tasks: &BTreeSet<QueuedTask>| tasks.last().expect("no home's group is empty").task;
-    let home_ms = |id: WorkerId, tasks: &BTreeSet<QueuedTask>| match state.workers.get(&id) {
-        Some(home) if home.is_schedulable() && is_open(id) => {
-            time_to_finish_ms(state, home, last_of(tasks), tasks.len())
-        }
-        _ => Millis::MAX,
-    };
-    let homes = state.jobs[&job].queue.homes().filter(|&(home, _)| home != thief_id);
-    let homes = homes.map(|(home, tasks)| (home_ms(home, tasks), tasks));
-    let Some((home_ms, tasks)) = homes.min_by_key(|&(home_ms, _)| Reverse(home_ms)) else { return false };
+/// A home from which tasks may be stolen.
+pub(crate) struct Laggard {
+    home: WorkerId,
+    last_task: TaskId,
+    /// When it would finish that task, which is never if it takes no work.
+    finish_ms: Millis,
+}
 
-    let (last, thief) = (last_of(tasks), &state.workers[&thief_id]);
+/// A home that is far behind, and whose last task the thief would finish sooner. `is_open` says whether the job can count
+/// on a worker's slots, and `may_block` whether the thief would take a task that lacks an input.
+pub(crate) fn find_laggard(
+    state: &State,
+    round: &Round,
+    job: JobId,
+    thief_id: WorkerId,
+    is_open: impl Fn(WorkerId) -> bool,
+    may_block: impl Fn(TaskId) -> bool,
+) -> Option<Laggard> {
+    let (queue, thief) = (&state.jobs[&job].queue, &state.workers[&thief_id]);
+    let measure = |&id: &WorkerId| {
+        let tasks = queue.group(Group::Home(id));
+        let last_task = tasks.last().expect("no home's group is empty").task;
+        let home = state.workers.get(&id).filter(|home| home.is_schedulable() && is_open(id));
+        let finish_ms = home.map_or(Millis::MAX, |home| time_to_finish_ms(state, home, last_task, tasks.len()));
+        Laggard { home: id, last_task, finish_ms }
+    };
+    // While a producer is lost, the home may hold the only prefetched copy of its output, so a thief would have to wait.
+    let is_worthwhile = |&Laggard { last_task, finish_ms, .. }: &Laggard| match state.missing_input(last_task) {
+        None => {
+            finish_ms > time_to_finish_ms(state, thief, last_task, 0) + fetch_and_compute_ms(state, thief, last_task)
+        }
+        Some(_) => finish_ms == Millis::MAX && may_block(last_task),
+    };
+    round.search(
+        |first| queue.homes_from(first).filter(|&home| home != thief_id),
+        |homes| homes.iter().map(measure).min_by_key(|it| Reverse(it.finish_ms)).filter(is_worthwhile),
+    )
+}
+
+/// Takes the last tasks from a home. They then have none.
+pub(crate) fn steal(state: &mut State, offers: &Offers, thief_id: WorkerId, laggard: Laggard) {
+    let Laggard { home, last_task: last, finish_ms: home_ms } = laggard;
+    let (tasks, thief) = (state.jobs[&last.job].queue.group(Group::Home(home)), &state.workers[&thief_id]);
     let each_ms = fetch_and_compute_ms(state, thief, last);
     let thief_ms = time_to_finish_ms(state, thief, last, 0) + each_ms;
-    // While a producer is lost, the home may hold the only prefetched copy of its output, so a thief would have to wait.
-    if home_ms != Millis::MAX && (home_ms <= thief_ms || state.missing_input(last).is_some()) {
-        return false;
-    }
     // Each further task makes the thief later and the home earlier.
     let more = (home_ms.saturating_sub(thief_ms) / (each_ms + compute_ms(state, thief, last)).max(1)) as usize;
-    let count = bundle_size(state, last, thief_id).min(tasks.len().div_ceil(2)).min(more.saturating_add(1));
+    let count = bundle_size(state, offers, last, thief_id).min(tasks.len().div_ceil(2)).min(more.saturating_add(1));
     let stolen: Vec<TaskId> = tasks.iter().rev().take(count).map(|entry| entry.task).collect();
     stolen.into_iter().for_each(|task| state.set_home(task, None));
-    true
 }
 
 /// Releases what was prefetched for a finished task, so that a home's disk empties of one shuffle as the next fills it.
@@ -225,7 +247,7 @@ fn release_own_inputs(state: &mut State, worker: WorkerId, task: TaskId) {
 pub(crate) fn release_worker(state: &mut State, worker: WorkerId) {
     let (mut releases, mut orphans) = (Vec::new(), Vec::new());
     for (&id, job) in &mut state.jobs {
-        orphans.extend(job.queue.at_home(Some(worker)).iter().map(|entry| entry.task));
+        orphans.extend(job.queue.group(Group::Home(worker)).iter().map(|entry| entry.task));
         for (stage, Stage { homes, .. }) in (0..).zip(&mut job.stages) {
             if homes.remove(worker) {
                 releases.push(Order::Release { job: id, stage, buckets: None });

@@ -62,6 +62,7 @@ mod offers;
 mod queue;
 mod results;
 mod retries;
+mod round;
 mod shares;
 mod speed;
 mod stagnation;
@@ -77,14 +78,16 @@ pub use api::*;
 pub use config::*;
 pub use vocabulary::*;
 
-/// The scheduler's own clock advances by no more than this between two events. A longer gap means that the coordinator
-/// was paused, and no worker should be blamed for that time.
+/// The scheduler's own clock advances by no more than this from one tick to the next. A longer gap means that the
+/// coordinator was paused or has fallen behind, and no worker should be blamed for that time.
 const LONGEST_GAP_MS: Millis = 5 * TICK_MS;
 
 #[derive(Default)]
 pub struct Scheduler {
     /// The caller's time at the last event.
     last_event: Millis,
+    /// Its own time at the last tick.
+    last_tick: Millis,
     state: state::State,
     health: health::Health,
     stragglers: stragglers::Stragglers,
@@ -111,10 +114,10 @@ impl Scheduler {
         scheduler
     }
 
-    /// Applies one event. Events about unknown jobs, attempts and workers are ignored.
+    /// Applies one event, which reached the coordinator at `now`. Events about unknown jobs, attempts and workers are ignored.
     pub fn step(&mut self, now: Millis, event: Event) -> Vec<Command> {
         let state = &mut self.state;
-        state.now += now.saturating_sub(self.last_event).min(LONGEST_GAP_MS);
+        state.now = (state.now + now.saturating_sub(self.last_event)).min(self.last_tick + LONGEST_GAP_MS);
         self.last_event = self.last_event.max(now);
         match event {
             Event::JobSubmitted { job, user, priority }
@@ -191,6 +194,7 @@ impl Scheduler {
     }
 
     fn handle_tick(&mut self) {
+        self.last_tick = self.state.now;
         for (worker, evidence) in self.health.handle_tick(&mut self.state) {
             self.lose(worker, evidence);
         }
@@ -288,6 +292,11 @@ impl Scheduler {
     /// How often it has looked at a task. That is most of its work, and tests hold it in proportion to the tasks.
     pub fn reviews(&self) -> u64 {
         self.state.reviews
+    }
+
+    /// How often it has looked up a task or an offer. This stands for its time, in tests that must not read a clock.
+    pub fn looks(&self) -> u64 {
+        self.state.looks.get()
     }
 
     /// Whether no worker can take work. Full disks are another matter: a job fails if they stay full.

@@ -7,6 +7,7 @@
 //! Whatever changes a fact marks the task as stale, and [`review_stale_tasks`] applies the rule until none is left.
 //! A review may make other tasks stale: need flows from readers to producers, and readiness from producers to readers.
 
+use crate::config::TICK_MS;
 use crate::queue::Urgency;
 use crate::state::State;
 use crate::vocabulary::*;
@@ -24,11 +25,11 @@ pub(crate) fn review_stale_tasks(state: &mut State) {
         }
         fallback::take_turns(state);
         // A queued task finds out about a missing input when its turn comes, but all attempts on workers must be
-        // reviewed. That is done at most once a millisecond, so that a burst of bad outputs does not repeat it.
-        if !state.has_stale_attempts || state.attempts_reviewed_at == Some(state.now) {
+        // reviewed. Further losses in a stage block few more, so those cause at most one such review for each tick.
+        if !state.has_stale_attempts || state.now < state.next_attempt_review {
             return;
         }
-        (state.has_stale_attempts, state.attempts_reviewed_at) = (false, Some(state.now));
+        (state.has_stale_attempts, state.next_attempt_review) = (false, state.now + TICK_MS);
         state.stale_tasks.extend(state.workers.values().flat_map(|worker| worker.attempts.keys()));
     }
 }
@@ -70,8 +71,8 @@ fn review(state: &mut State, id: TaskId) {
         }
     }
 
-    if let Some(input) = missing_input {
-        wait_for(state, id, input);
+    if let Some(input) = missing_input.filter(|_| !attempts.is_empty()) {
+        review_with(state, id, input);
     }
     let urgency = if !must_run || state.task(id).is_backing_off {
         None
@@ -87,10 +88,9 @@ fn review(state: &mut State, id: TaskId) {
     state.set_queued(id, urgency);
 }
 
-/// Takes the task out of the queue until this input can be read.
-pub(crate) fn wait_for(state: &mut State, id: TaskId, input: TaskId) {
+/// Has the task reviewed when this input can be read again.
+pub(crate) fn review_with(state: &mut State, id: TaskId, input: TaskId) {
     state.stage_mut(input).waiters.entry(input.index).or_default().insert(id);
-    state.set_queued(id, None);
 }
 
 /// Chooses the holder from which readers should fetch the output, and returns how well that can be reached.
@@ -103,13 +103,21 @@ fn locate_output(state: &mut State, id: TaskId) -> Reachability {
     let stage = state.stage_mut(id);
     stage.locations.set(id.index, location);
     if reachability != Reachability::Reachable {
-        state.has_stale_attempts |= stage.missing.insert(id.index) && stage.has_readers;
+        let was_whole = stage.missing.is_empty();
+        if stage.missing.insert(id.index) && stage.has_readers {
+            state.has_stale_attempts = true;
+            if was_whole {
+                state.next_attempt_review = state.now;
+            }
+        }
     } else if stage.missing.remove(&id.index) {
         let waiters = stage.waiters.remove(&id.index).unwrap_or_default();
         let is_whole = stage.missing.is_empty();
         state.stale_tasks.extend(waiters);
+        state.is_dispatch_due = true;
         if is_whole {
             state.publish_locations(id.job, id.stage);
+            state.job_mut(id.job).queue.mark_all_homes();
         }
     }
     reachability

@@ -1,9 +1,16 @@
 //! The tasks of one job that should be launched, in the order in which they should be.
+//!
+//! After a shuffle nearly every task reads every producer, so one missing output holds up all of them. They stay queued
+//! meanwhile, and wait as a [`Group`]: one look tells that none of them can run, and none is touched when the output is back.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
-use crate::vocabulary::{TaskId, WorkerId};
+use crate::vocabulary::*;
+
+/// An input is wide if one task in this many of a stage reads it.
+const WIDE_ONE_IN: usize = 16;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct QueuedTask {
@@ -25,25 +32,71 @@ pub(crate) enum Urgency {
     Backup,
 }
 
+/// Tasks of ordinary urgency that wait for the same thing.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Group {
+    /// They are for any worker, and of their stage's [`WideInputs`] they read those whose bits are set.
+    Homeless { stage: StageId, inputs: u64 },
+    /// They are kept for this worker.
+    Home(WorkerId),
+}
+
+/// The ranges of producers that many of a stage's tasks read.
+pub(crate) struct WideInputs(Vec<(StageId, Range<u32>)>);
+
+impl WideInputs {
+    pub fn of(shape: &StageShape) -> Self {
+        let mut readers = BTreeMap::<_, usize>::new();
+        for Dependency { stage, producers, .. } in shape.tasks.iter().flat_map(|task| &task.dependencies) {
+            *readers.entry((*stage, producers.start, producers.end)).or_default() += 1;
+        }
+        let wide = readers.into_iter().filter(|&(_, count)| count > 1 && count * WIDE_ONE_IN >= shape.tasks.len());
+        Self(wide.map(|((stage, start, end), _)| (stage, start..end)).take(u64::BITS as usize).collect())
+    }
+
+    /// The bits of those that the task reads.
+    pub fn read_by(&self, task: &TaskShape) -> u64 {
+        let position =
+            |input: &Dependency| self.0.iter().position(|it| (it.0, &it.1) == (input.stage, &input.producers));
+        task.dependencies.iter().filter_map(position).fold(0, |bits, position| bits | 1 << position)
+    }
+
+    pub fn select(&self, bits: u64) -> impl Iterator<Item = &(StageId, Range<u32>)> {
+        self.0.iter().enumerate().filter(move |(position, _)| bits >> position & 1 == 1).map(|(_, input)| input)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Queue {
     all: BTreeSet<QueuedTask>,
-    /// The tasks of ordinary urgency again, grouped by their home. No group is empty.
-    by_home: BTreeMap<Option<WorkerId>, BTreeSet<QueuedTask>>,
+    /// The tasks of ordinary urgency again. No group is empty.
+    groups: BTreeMap<Group, BTreeSet<QueuedTask>>,
+    /// The homes that have new room or a new first task since `dispatch` last looked.
+    pub changed_homes: BTreeSet<WorkerId>,
 }
 
 impl Queue {
-    pub fn insert(&mut self, entry: QueuedTask, home: Option<WorkerId>) {
+    pub fn insert(&mut self, entry: QueuedTask, group: Group) {
         assert!(self.all.insert(entry), "a task is queued only once");
         if entry.urgency == Urgency::Ordinary {
-            self.by_home.entry(home).or_default().insert(entry);
+            self.groups.entry(group).or_default().insert(entry);
+            self.note_if_first(entry, group);
         }
     }
 
-    pub fn remove(&mut self, entry: QueuedTask, home: Option<WorkerId>) {
+    pub fn remove(&mut self, entry: QueuedTask, group: Group) {
         assert!(self.all.remove(&entry), "a task that is marked as queued is in the queue");
-        if self.by_home.get_mut(&home).is_some_and(|group| group.remove(&entry) && group.is_empty()) {
-            self.by_home.remove(&home);
+        self.note_if_first(entry, group);
+        if self.groups.get_mut(&group).is_some_and(|tasks| tasks.remove(&entry) && tasks.is_empty()) {
+            self.groups.remove(&group);
+        }
+    }
+
+    fn note_if_first(&mut self, entry: QueuedTask, group: Group) {
+        if let Group::Home(home) = group
+            && self.group(group).first() == Some(&entry)
+        {
+            self.changed_homes.insert(home);
         }
     }
 
@@ -60,13 +113,26 @@ impl Queue {
         self.all.range(QueuedTask { urgency: Urgency::Replacement, size, task }..).next().copied()
     }
 
-    /// The tasks of ordinary urgency that are kept for this worker, or with `None` those that have no home.
-    pub fn at_home(&self, home: Option<WorkerId>) -> &BTreeSet<QueuedTask> {
-        self.by_home.get(&home).unwrap_or(const { &BTreeSet::new() })
+    pub fn group(&self, group: Group) -> &BTreeSet<QueuedTask> {
+        self.groups.get(&group).unwrap_or(const { &BTreeSet::new() })
     }
 
-    /// Each worker for which tasks are kept, with those tasks.
-    pub fn homes(&self) -> impl Iterator<Item = (WorkerId, &BTreeSet<QueuedTask>)> {
-        self.by_home.iter().filter_map(|(&home, group)| Some((home?, group)))
+    pub fn homeless(&self) -> impl Iterator<Item = &BTreeSet<QueuedTask>> {
+        self.groups.range(..Group::Home(0)).map(|(_, tasks)| tasks)
+    }
+
+    /// The workers for which tasks are kept, from this id on.
+    pub fn homes_from(&self, first: WorkerId) -> impl Iterator<Item = WorkerId> {
+        let home = |(&group, _)| if let Group::Home(home) = group { Some(home) } else { None };
+        self.groups.range(Group::Home(first)..).filter_map(home)
+    }
+
+    /// Has `dispatch` look at the worker again, if it is a home.
+    pub fn mark_home(&mut self, worker: WorkerId) {
+        self.changed_homes.extend(self.groups.contains_key(&Group::Home(worker)).then_some(worker));
+    }
+
+    pub fn mark_all_homes(&mut self) {
+        self.changed_homes = self.homes_from(0).collect();
     }
 }

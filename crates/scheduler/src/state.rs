@@ -2,6 +2,7 @@
 //!
 //! Nothing here decides anything. The methods are look-ups, and setters that keep two tables in agreement.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -9,7 +10,7 @@ use crate::api::Command;
 use crate::config::Config;
 use crate::fallback::Fallback;
 use crate::graph::{Job, Stage, Task};
-use crate::queue::{QueuedTask, Urgency};
+use crate::queue::{Group, QueuedTask, Urgency};
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability, Worker};
 
@@ -32,14 +33,18 @@ pub(crate) struct State {
     /// How many attempts this scheduler has launched, and how often it has reviewed a task.
     pub launches: u64,
     pub reviews: u64,
+    /// See [`Scheduler::looks`](crate::Scheduler::looks).
+    pub looks: Cell<u64>,
 
     /// The tasks whose facts have changed since `need` last reviewed them.
     pub stale_tasks: BTreeSet<TaskId>,
-    /// Whether an output that has readers has gone missing since all attempts were last reviewed, and when that was.
+    /// Whether an output that has readers has gone missing since all attempts were last reviewed, and when they next may be.
     pub has_stale_attempts: bool,
-    pub attempts_reviewed_at: Option<Millis>,
+    pub next_attempt_review: Millis,
     /// The workers that have changed since `offers` last looked at them.
     pub stale_workers: BTreeSet<WorkerId>,
+    /// Whether a queue or an offer has changed since `dispatch` last found nothing more to launch.
+    pub is_dispatch_due: bool,
 
     /// The jobs that will fail at the end of this step, with their errors.
     pub failed_jobs: BTreeMap<JobId, String>,
@@ -68,7 +73,12 @@ impl State {
         self.jobs.get_mut(&id).expect("the job is live")
     }
 
+    pub fn count_look(&self) {
+        self.looks.update(|looks| looks + 1);
+    }
+
     pub fn stage(&self, id: TaskId) -> &Stage {
+        self.count_look();
         &self.jobs[&id.job].stages[id.stage as usize]
     }
 
@@ -166,6 +176,21 @@ impl State {
         })
     }
 
+    /// Whether the task lacks one of its wide inputs, as the rest of a homeless group then does too.
+    pub fn lacks_wide_input(&self, id: TaskId) -> bool {
+        let wide = &self.stage(id).wide_inputs;
+        wide.select(wide.read_by(self.shape(id))).any(|&(stage, ref producers)| {
+            self.stage(TaskId { stage, ..id }).missing.range(producers.clone()).next().is_some()
+        })
+    }
+
+    /// The group that the task is in while it is queued.
+    pub fn group(&self, id: TaskId) -> Group {
+        let homeless =
+            || Group::Homeless { stage: id.stage, inputs: self.stage(id).wide_inputs.read_by(self.shape(id)) };
+        self.task(id).home.map_or_else(homeless, Group::Home)
+    }
+
     /// The job to end when the disks are full: of those that hold enough to matter, the one of lowest priority, and
     /// then the one that holds the most.
     pub fn job_that_makes_room(&self) -> Option<JobId> {
@@ -219,13 +244,17 @@ impl State {
     /// Puts the task in its job's queue, moves it there, or with `None` takes it out.
     pub fn set_queued(&mut self, task: TaskId, urgency: Option<Urgency>) {
         let old = std::mem::replace(&mut self.task_mut(task).queued, urgency);
-        let (size, home) = (Reverse(self.shape(task).input_bytes.checked_ilog2()), self.task(task).home);
+        if old == urgency {
+            return;
+        }
+        self.is_dispatch_due = true;
+        let (size, group) = (Reverse(self.shape(task).input_bytes.checked_ilog2()), self.group(task));
         let queue = &mut self.job_mut(task.job).queue;
         if let Some(urgency) = old {
-            queue.remove(QueuedTask { urgency, size, task }, home);
+            queue.remove(QueuedTask { urgency, size, task }, group);
         }
         if let Some(urgency) = urgency {
-            queue.insert(QueuedTask { urgency, size, task }, home);
+            queue.insert(QueuedTask { urgency, size, task }, group);
         }
     }
 
@@ -239,7 +268,7 @@ impl State {
 
 /// Sends what each stage's `LocationTable` has to tell its subscribers.
 impl State {
-    /// Brings the worker's tables up to date for every stage that `reader` reads.
+    /// Has the worker follow the table of every stage that `reader` reads.
     pub fn subscribe_to_inputs(&mut self, worker: WorkerId, reader: TaskId) {
         let shape = self.stage(reader).shape.clone();
         for input in &shape.tasks[reader.index as usize].dependencies {
@@ -248,7 +277,9 @@ impl State {
     }
 
     pub fn subscribe(&mut self, worker: WorkerId, job: JobId, stage: StageId) {
-        self.publish_locations(job, stage);
+        if self.jobs[&job].stages[stage as usize].locations.has_full_batch() {
+            self.publish_locations(job, stage);
+        }
         for changes in self.job_mut(job).stages[stage as usize].locations.subscribe(worker) {
             self.order(worker, Order::Locations { job, stage, changes });
         }

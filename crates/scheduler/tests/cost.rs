@@ -1,0 +1,156 @@
+//! An event costs in proportion to what it changed, however large the cluster is. The cost is [`Scheduler::looks`].
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use reweave_scheduler::*;
+
+const TASKS_PER_WORKER: u32 = 12;
+const TASK_MS: Millis = 1_000;
+
+/// One shuffle on one-slot workers. A reader finishes only while every map output has a holder.
+#[derive(Default)]
+struct Cluster {
+    scheduler: Scheduler,
+    now: Millis,
+    log: Vec<Record>,
+    workers: BTreeMap<WorkerId, Inventory>,
+    tasks: u32,
+    /// The looks and the commands of all steps.
+    work: u64,
+    most_looks_for_a_heartbeat: u64,
+}
+
+impl Cluster {
+    /// The readers have just been launched. They have homes if the map outputs are large.
+    fn reading(workers: u32, output_bytes: u64) -> Self {
+        let tasks = workers * TASKS_PER_WORKER;
+        let workers = (0..workers).map(|id| (id, Inventory::default())).collect();
+        let mut cluster = Cluster { workers, tasks, ..Cluster::default() };
+        cluster.connect();
+        cluster.tell(Event::JobSubmitted { job: 0, user: "ann".into(), priority: 0 });
+        cluster.plan(0, |_| Vec::new());
+        cluster.finish_stage(0, output_bytes);
+        cluster.plan(1, |index| vec![Dependency { stage: 0, producers: 0..tasks, buckets: index..index + 1 }]);
+        cluster
+    }
+
+    fn connect(&mut self) {
+        for (worker, inventory) in self.workers.clone() {
+            self.tell(Event::Connected { worker, slots: 1, memory: 1 << 30, inventory });
+        }
+    }
+
+    fn plan(&mut self, stage: StageId, reads: impl Fn(u32) -> Vec<Dependency>) {
+        let tasks = (0..self.tasks).map(|index| TaskShape { dependencies: reads(index), input_bytes: 1 }).collect();
+        let shape = Arc::new(StageShape { tasks, durable: stage == 1, buckets: self.tasks, is_preliminary: false });
+        self.tell(Event::StagePlanned { job: 0, stage, shape });
+    }
+
+    fn tell(&mut self, event: Event) {
+        let (before, is_heartbeat) = (self.scheduler.looks(), matches!(event, Event::News(_, News::Heartbeat(_))));
+        let commands = self.scheduler.step(self.now, event);
+        let looks = self.scheduler.looks() - before;
+        self.work += looks + commands.len() as u64;
+        if is_heartbeat {
+            self.most_looks_for_a_heartbeat = self.most_looks_for_a_heartbeat.max(looks);
+        }
+        for command in commands {
+            match command {
+                Command::Record(record) => self.log.push(record),
+                Command::Order(worker, order) => self.obey(worker, order),
+                _ => {}
+            }
+        }
+    }
+
+    fn obey(&mut self, worker: WorkerId, order: Order) {
+        let Some(worker) = self.workers.get_mut(&worker) else { return };
+        match order {
+            Order::Launch { attempt, .. } => worker.running.push(attempt),
+            Order::Abort(attempt) => worker.running.retain(|&other| other != attempt),
+            Order::Prefetch { job, inputs, .. } => worker.prefetched.extend(inputs.into_iter().map(|it| (job, it))),
+            _ => {}
+        }
+    }
+
+    fn finish_stage(&mut self, stage: StageId, bytes: u64) {
+        let all_maps = (0..self.tasks).map(|index| input_term(0, index, 1)).fold(0, u64::wrapping_add);
+        while !self.scheduler.is_finished(0, stage) {
+            assert!(self.now < 100 * TASK_MS, "stage {stage} does not end");
+            self.wait_for_tasks();
+            let is_whole = self.workers.values().map(|it| it.outputs.len()).sum::<usize>() >= self.tasks as usize;
+            for id in self.workers.keys().copied().collect::<Vec<_>>() {
+                let worker = self.workers.get_mut(&id).unwrap();
+                let Some(&attempt) = worker.running.iter().find(|it| it.task.stage == 0 || is_whole) else { continue };
+                let is_map = attempt.task.stage == 0;
+                worker.running.retain(|&other| other != attempt);
+                worker.outputs.extend(is_map.then_some((attempt.task, 1)));
+                let input_digest = if is_map { 0 } else { all_maps };
+                let product = Product { digest: 1, input_digest, bytes, compute_ms: TASK_MS, shrinks: 0 };
+                self.tell(Event::News(id, News::Finished(attempt, product)));
+                if let Some(&next) = self.workers[&id].running.iter().find(|it| it.task.stage == 0 || is_whole) {
+                    self.tell(Event::News(id, News::Computing(next)));
+                }
+            }
+        }
+    }
+
+    fn wait_for_tasks(&mut self) {
+        for _ in 0..2 {
+            self.now += TASK_MS / 2;
+            self.tell(Event::Tick);
+            for worker in self.workers.keys().copied().collect::<Vec<_>>() {
+                self.tell(Event::News(worker, News::Heartbeat(Heartbeat::default())));
+            }
+        }
+    }
+
+    fn lose_a_worker(&mut self) {
+        let (worker, _) = self.workers.pop_first().unwrap();
+        self.tell(Event::Probe(worker, Probe::Gone));
+    }
+
+    fn take_over(&mut self) {
+        self.scheduler = Scheduler::restore(Config::default(), self.now, self.log.clone());
+        self.connect();
+    }
+}
+
+/// Plays the faults on 100 workers and on 1,600, with homes and without.
+fn assert_in_proportion(faults: impl Fn(&mut Cluster)) {
+    for output_bytes in [10 << 20, 1 << 30] {
+        let [small, large] = [100, 1_600].map(|workers| {
+            let mut cluster = Cluster::reading(workers, output_bytes * u64::from(workers) / 1_600);
+            faults(&mut cluster);
+            cluster.finish_stage(1, 0);
+            assert!(cluster.most_looks_for_a_heartbeat <= 20, "{} looks", cluster.most_looks_for_a_heartbeat);
+            cluster.work / u64::from(cluster.tasks)
+        });
+        println!("{small} and {large} looks or commands for each reader");
+        assert!(large * 2 <= small * 3);
+    }
+}
+
+#[test]
+fn a_calm_job_costs_the_same_for_each_task_in_any_cluster() {
+    assert_in_proportion(|_| {});
+}
+
+#[test]
+fn so_does_one_with_a_loss() {
+    assert_in_proportion(Cluster::lose_a_worker);
+}
+
+#[test]
+fn so_does_one_that_loses_a_tenth_of_its_workers() {
+    assert_in_proportion(|cluster| (0..cluster.workers.len() / 10).for_each(|_| cluster.lose_a_worker()));
+}
+
+#[test]
+fn so_does_one_with_a_takeover_after_a_loss() {
+    assert_in_proportion(|cluster| {
+        cluster.lose_a_worker();
+        cluster.take_over();
+    });
+}
