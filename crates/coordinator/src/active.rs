@@ -1,12 +1,11 @@
 //! One term as the active coordinator, which lasts from a claim on the job log until the log is lost.
 //!
 //! The event loop that writes the log is also the only way out for decisions. While a batch is being written the next
-//! one gathers, so a busy coordinator writes large batches and an idle one writes at once. Records that nobody waits
-//! for linger a moment, since a write of their own would hold up the next one that matters.
+//! one gathers, so a busy coordinator writes large batches and an idle one writes at once. It never waits for a
+//! decision: see [`Desk`].
 
-use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -15,8 +14,8 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use reweave_protocol::api::unix_ms;
 use reweave_scheduler::{JobId, TICK_MS, WorkerId};
-use tokio::sync::{Notify, oneshot};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -29,21 +28,25 @@ use crate::log::snapshot::Snapshot;
 use crate::log::{LEASE_INTERVAL, Log, TAKEOVER_AFTER};
 use crate::options::CommitStep;
 use crate::process::{Process, STATE_FOLDERS};
-use crate::state::{BrokenInvariant, CoordinatorState, Outbox, first_job_of};
+use crate::state::desk::Desk;
+use crate::state::{CoordinatorState, Outbox, Peers, first_job_of};
 use crate::workers::probe;
 
-const LINGER: Duration = Duration::from_millis(20);
+/// A scheduler that takes this long to get to a tick is stuck rather than slow, so its term ends.
+const LONGEST_LAG: Duration = Duration::from_secs(60);
 
-/// The coordinator while it is the active one. Code that needs both of its locks must take `state` before `ledger`.
+/// The coordinator while it is the active one. The ledger may be locked within a decision, but not around one.
 pub struct Active {
     pub process: Arc<Process>,
-    state: Mutex<CoordinatorState>,
+    pub desk: Arc<Desk>,
+    pub peers: Peers,
     pub ledger: Mutex<Ledger>,
     pub history: History,
     /// Cancelled when the term ends, which stops every task that belongs to it.
     pub term_ended: CancellationToken,
-    has_outbox_work: Notify,
-    is_awaited: Notify,
+    /// [`CoordinatorState::is_alone`], at the last tick.
+    is_alone: AtomicBool,
+    is_stuck: AtomicBool,
     last_write: Mutex<Instant>,
     /// The newest entry that this term has made durable.
     pub newest_entry: AtomicU64,
@@ -62,17 +65,17 @@ impl Active {
             let is_archived = |progress: &JobProgress| progress.is_damaged && history.has(&progress.status.id);
             ledger.jobs.retain(|_, job| !is_archived(&job.borrow()));
             let state = tokio::task::block_in_place(|| replay::restore_state(&process, term, &ledger, &decisions));
-            let (state, ledger, term_ended) = (Mutex::new(state), Mutex::new(ledger), process.stopped.child_token());
-            let (has_outbox_work, is_awaited, last_write) = (Notify::new(), Notify::new(), Mutex::new(Instant::now()));
+            let term_ended = process.stopped.child_token();
             let active = Active {
                 process,
-                state,
-                ledger,
+                peers: state.peers.clone(),
+                desk: Desk::open(state, term_ended.clone())?,
+                ledger: Mutex::new(ledger),
                 history,
                 term_ended,
-                has_outbox_work,
-                is_awaited,
-                last_write,
+                is_alone: false.into(),
+                is_stuck: false.into(),
+                last_write: Mutex::new(Instant::now()),
                 newest_entry: term.epoch.into(),
             };
             anyhow::Ok((Arc::new(active), marked))
@@ -107,21 +110,16 @@ impl Active {
     /// Appends each batch of records to the log, and then sends its messages. It returns only when the log is lost.
     pub async fn write_log(&self, log: &mut Log) -> Result<std::convert::Infallible> {
         let mut compaction = Compaction::default();
-        let earlier_terms = self.process.terms.fetch_add(1, Ordering::Relaxed);
         loop {
             let lease_due = *self.last_write.lock() + LEASE_INTERVAL;
-            if timeout_at(lease_due, self.has_outbox_work.notified()).await.is_ok() {
-                let _ = timeout(LINGER, self.is_awaited.notified()).await;
-            }
-            let Outbox { records, messages, confirmations, is_outdated, .. } = {
-                let mut state = self.state.lock();
-                if let Some(panic) = state.broken {
-                    self.process.panics.lock().push((Instant::now(), panic));
-                    return Err(panic.into());
-                }
-                log.set_alone(state.is_alone(earlier_terms));
-                std::mem::take(&mut state.outbox)
-            };
+            let outbox = self.desk.take_outbox(lease_due).await;
+            let Outbox { records, messages, confirmations, is_outdated, .. } =
+                outbox.inspect_err(|&panic| self.process.panics.lock().push((Instant::now(), panic)))?;
+            anyhow::ensure!(
+                !self.is_stuck.load(Ordering::Relaxed),
+                "the scheduler has not answered for {LONGEST_LAG:?}"
+            );
+            log.set_alone(self.is_alone.load(Ordering::Relaxed));
             if is_outdated {
                 self.set_inherited_jobs_aside(log).await?;
                 anyhow::bail!("--state is older than it has been, so the jobs that it held are set aside");
@@ -198,26 +196,7 @@ impl Active {
 
     /// The same as [`Active::decide`], for a decision that names the job to blame if it breaks an invariant.
     pub fn decide_about<T>(&self, job: Option<JobId>, decide: impl FnOnce(&mut CoordinatorState) -> T) -> T {
-        let mut state = self.state.lock();
-        let decided = catch_unwind(AssertUnwindSafe(|| decide(&mut state))).unwrap_or_else(|panic| {
-            // The state may be half changed. So its outbox is never logged, and the term ends.
-            state.broken.get_or_insert(BrokenInvariant { job });
-            self.has_outbox_work.notify_one();
-            resume_unwind(panic)
-        });
-        let Outbox { records, messages, confirmations, is_outdated, .. } = &state.outbox;
-        if !records.is_empty()
-            || !messages.is_empty()
-            || !confirmations.is_empty()
-            || *is_outdated
-            || state.broken.is_some()
-        {
-            self.has_outbox_work.notify_one();
-        }
-        if state.outbox.is_awaited {
-            self.is_awaited.notify_one();
-        }
-        decided
+        self.desk.decide(job, decide)
     }
 
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
@@ -225,20 +204,37 @@ impl Active {
     }
 
     /// Probes the worker's host until the worker is lost, unless that is being done.
-    pub fn probe(self: &Arc<Self>, worker: WorkerId) {
-        let Some((address, stop)) = self.decide(|state| state.start_probe(worker)) else { return };
-        let active = self.clone();
+    pub fn probe(&self, worker: WorkerId) {
+        let desk = self.desk.clone();
         self.spawn(async move {
-            let report =
-                |finding| active.decide(|state| (!stop.is_cancelled()).then(|| state.handle_probe(worker, finding)));
-            stop.run_until_cancelled(probe::watch(&address, |finding| _ = report(finding))).await;
+            let Some((address, stop)) = desk.ask(move |state| state.start_probe(worker)).await else { return };
+            let report = |finding| {
+                let stop = stop.clone();
+                desk.post(move |state| _ = (!stop.is_cancelled()).then(|| state.handle_probe(worker, finding)));
+            };
+            stop.run_until_cancelled(probe::watch(&address, report)).await;
         });
     }
 
+    /// Only one tick is in the inbox at a time, so they do not pile up before a scheduler that is behind.
     async fn tick(self: Arc<Self>) {
+        let (earlier_terms, interval) =
+            (self.process.terms.fetch_add(1, Ordering::Relaxed), Duration::from_millis(TICK_MS));
         loop {
-            sleep(Duration::from_millis(TICK_MS)).await;
-            self.decide(CoordinatorState::tick);
+            sleep(interval).await;
+            let mut tick = std::pin::pin!(self.desk.ask(move |state| {
+                state.tick();
+                state.is_alone(earlier_terms)
+            }));
+            // The lag is counted in steps, so that a pause of the whole process is only one.
+            let mut lag = Duration::ZERO;
+            loop {
+                match timeout(interval, &mut tick).await {
+                    Ok(is_alone) => break self.is_alone.store(is_alone, Ordering::Relaxed),
+                    Err(_) if lag >= LONGEST_LAG => return self.is_stuck.store(true, Ordering::Relaxed),
+                    Err(_) => lag += interval,
+                }
+            }
         }
     }
 
@@ -323,7 +319,9 @@ impl Compaction {
             let may_commit = !progress.status.state.has_ended() && (progress.has_intent || progress.is_damaged);
             let target = may_commit.then(|| progress.target()).flatten().map(|it| (progress.request(), it));
             drop(progress);
-            target.into_iter().for_each(|(request, it)| active.decide(|state| state.record_target(id, request, it)));
+            target
+                .into_iter()
+                .for_each(|(request, it)| active.desk.post(move |state| state.record_target(id, request, it)));
         }
     }
 }

@@ -47,7 +47,7 @@ use reweave_protocol::{Gate, Listener};
 use reweave_storage::Stores;
 use tokio::net::UdpSocket;
 use tokio::signal::unix::{SignalKind, signal};
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, mpsc, oneshot, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::block_store::BlockStore;
@@ -172,9 +172,12 @@ async fn work(
     let name = options.name.clone().unwrap_or_else(|| address.clone());
     let _server = AbortOnDropHandle::new(tokio::spawn(server::serve(worker.clone(), listener)));
     let session = Session::new(worker, Identity { name, address, coordinators: options.coordinator.clone() });
-    // The session is spawned because, from one of the runtime's own tasks, starting an attempt need not wake another
-    // thread.
-    AbortOnDropHandle::new(tokio::spawn(session.run(events))).await?
+    // Hundreds of transfers can keep the other threads busy for seconds, and a heartbeat must not queue behind them.
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let session = AbortOnDropHandle::new(runtime.spawn(session.run(events)));
+    let (_keeps_the_thread, ended) = oneshot::channel::<()>();
+    std::thread::Builder::new().name("session".into()).spawn(move || runtime.block_on(ended))?;
+    session.await?
 }
 
 /// For a listener on all interfaces, the address of the one that faces a coordinator.

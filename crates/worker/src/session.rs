@@ -1,7 +1,7 @@
 //! The worker's one loop: it obeys the coordinator, starts attempts and copies, and passes on what they find.
 //!
 //! Only this loop changes the block store, so an output appears or goes in a definite order with the coordinator's orders.
-//! It never waits for a disk or a peer, so heartbeats go out on time.
+//! It has a thread to itself, and never waits for a disk or a peer, so heartbeats go out on time.
 //!
 //! Work outlasts connections. Without a coordinator, attempts run on and outputs are served; results are kept until
 //! they are logged, and told again to each new coordinator.
@@ -22,6 +22,7 @@ use reweave_scheduler::{
     Allowance, AttemptId, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News, Order, StageId, TaskId,
     WorkerId,
 };
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -77,6 +78,8 @@ struct Connection {
 
 pub struct Session {
     worker: Arc<Worker>,
+    /// The threads on which attempts, prefetches and copies run.
+    transfers: Handle,
     identity: Identity,
     connection: Option<Connection>,
     /// The search for a coordinator. It runs while there is none, or while the present one is silent.
@@ -95,6 +98,7 @@ impl Session {
     pub fn new(worker: Arc<Worker>, identity: Identity) -> Self {
         Self {
             worker,
+            transfers: Handle::current(),
             identity,
             connection: None,
             dialling: None,
@@ -185,7 +189,16 @@ impl Session {
     async fn greet(&mut self, mut link: Link) -> anyhow::Result<()> {
         (self.connection, self.dialling) = (None, None);
         link.send(FromWorker::Hello(self.hello()));
-        match timeout(WELCOME_DEADLINE, link.receive()).await {
+        // The coordinator counts silence from the hello on, and its welcome waits for the job log.
+        let answer = async {
+            loop {
+                match timeout(HEARTBEAT, link.receive()).await {
+                    Ok(answer) => break answer,
+                    Err(_) => link.send(FromWorker::News(News::Heartbeat(self.measure()))),
+                }
+            }
+        };
+        match timeout(WELCOME_DEADLINE, answer).await {
             Ok(Some(ToWorker::Refused(reason))) => bail!("the coordinator at {} refused: {reason}", link.address),
             Ok(Some(ToWorker::Welcome { term, .. })) if self.has_outlived(term) => {
                 tracing::warn!("ignoring the coordinator at {}, which has been replaced", link.address);
@@ -268,6 +281,8 @@ impl Session {
     }
 
     fn handle_message(&mut self, message: ToWorker) -> anyhow::Result<ControlFlow<()>> {
+        let transfers = self.transfers.clone();
+        let _spawns_there = transfers.enter();
         let connection = self.connection.as_mut().expect("the message came over it");
         connection.last_heard = Instant::now();
         self.dialling = None;

@@ -3,6 +3,8 @@
 //! This state runs ahead of the log. Whatever it decides goes into an [`Outbox`], whose messages leave only once its
 //! records are durable. Nothing here waits, so a slow worker or store never holds it up.
 
+pub(crate) mod desk;
+
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::iter::repeat_n;
@@ -11,6 +13,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use itertools::Itertools;
+use parking_lot::RwLock;
 use reweave_planner::Settings;
 use reweave_protocol::User;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, WorkerStatus, unix_ms};
@@ -46,11 +49,30 @@ pub struct Outbox {
     pub is_outdated: bool,
 }
 
+impl Outbox {
+    fn is_empty(&self) -> bool {
+        self.records.is_empty() && self.messages.is_empty() && !self.is_awaited
+    }
+
+    fn append(&mut self, Outbox { records, messages, confirmations, is_awaited, is_outdated }: Outbox) {
+        self.records.extend(records);
+        self.messages.extend(messages);
+        self.confirmations.extend(confirmations);
+        self.is_awaited |= is_awaited;
+        self.is_outdated |= is_outdated;
+    }
+}
+
+/// Where each worker of the roster can be reached. Connections read it without waiting for a decision.
+pub type Peers = Arc<RwLock<HashMap<WorkerId, Peer>>>;
+
 pub struct CoordinatorState {
     scheduler: Scheduler,
     options: Arc<Options>,
     term: Term,
     clock: Instant,
+    /// When the message that is being decided on reached the coordinator.
+    arrival: Option<Instant>,
     pub outbox: Outbox,
     /// This is set once an invariant is broken. Nothing more is then logged or sent, and a new state is restored from
     /// the log.
@@ -58,6 +80,7 @@ pub struct CoordinatorState {
     jobs: BTreeMap<JobId, LiveJob>,
     next_job: JobId,
     workers: HashMap<WorkerId, Worker>,
+    pub peers: Peers,
     next_worker: WorkerId,
     /// The incarnations of the workers that have joined in this term.
     welcomed: HashSet<u64>,
@@ -175,11 +198,13 @@ impl CoordinatorState {
             options,
             term,
             clock: Instant::now(),
+            arrival: None,
             outbox: Outbox::default(),
             broken: None,
             jobs,
             next_job: first_job_of(term),
             workers: ledger.workers.iter().map(|(&id, identity)| (id, worker(identity))).collect(),
+            peers: Arc::new(RwLock::new(ledger.workers.iter().map(|(&id, it)| (id, peer(id, it))).collect())),
             next_worker: ledger.workers.keys().max().map_or(0, |last| last + 1),
             welcomed: HashSet::new(),
             logged_workers: HashSet::new(),
@@ -194,7 +219,13 @@ impl CoordinatorState {
     }
 
     fn now(&self) -> Millis {
-        self.clock.elapsed().as_millis() as Millis
+        (self.arrival.unwrap_or_else(Instant::now) - self.clock).as_millis() as Millis
+    }
+
+    fn as_of(&mut self, arrival: Instant, decision: impl FnOnce(&mut Self)) {
+        self.arrival = Some(arrival);
+        decision(self);
+        self.arrival = None;
     }
 
     fn send(&mut self, worker: WorkerId, message: ToWorker) {
@@ -557,6 +588,7 @@ impl CoordinatorState {
         self.welcomed.insert(incarnation);
         let identity =
             Arc::new(WorkerIdentity { name: name.into(), incarnation, address, slot_memory, joined_ms: unix_ms() });
+        self.peers.write().entry(id).or_insert_with(|| peer(id, &identity));
         self.workers.entry(id).or_insert(Worker { identity, link: None, probe: None }).link = Some(link);
         self.wait_for_workers_until = self.wait_for_workers_until.min(self.now() + WAIT_FOR_WORKERS_MS);
 
@@ -629,11 +661,6 @@ impl CoordinatorState {
         Some((worker.identity.address.clone(), stop))
     }
 
-    pub fn peer(&self, id: WorkerId) -> Peer {
-        let identity = &self.workers[&id].identity;
-        Peer { id, incarnation: identity.incarnation, address: identity.address.clone() }
-    }
-
     /// Every worker that is not lost.
     pub fn workers(&self) -> Vec<(WorkerId, WorkerStatus)> {
         let describe = |worker: scheduler::WorkerStatus| {
@@ -653,6 +680,10 @@ impl CoordinatorState {
         };
         self.scheduler.workers().into_iter().map(describe).collect()
     }
+}
+
+fn peer(id: WorkerId, identity: &WorkerIdentity) -> Peer {
+    Peer { id, incarnation: identity.incarnation, address: identity.address.clone() }
 }
 
 /// The epoch is the number of a log entry, and no entry holds a million submissions, so no id is ever reused.

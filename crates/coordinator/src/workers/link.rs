@@ -46,7 +46,8 @@ pub async fn serve(active: Arc<Active>, mut connection: CoordinatorEnd) -> Resul
     }
     let ((sender, receiver), closed) = (unbounded_channel(), CancellationToken::new());
     let link = Link { sender: sender.clone(), _open: closed.clone().drop_guard() };
-    let worker = active.decide(|state| state.connect(hello, link)).map_err(anyhow::Error::msg).context(name.clone())?;
+    let worker =
+        active.desk.ask(|state| state.connect(hello, link)).await.map_err(anyhow::Error::msg).context(name.clone())?;
     tracing::info!(worker = name, "worker connected");
     active.probe(worker);
 
@@ -57,7 +58,7 @@ pub async fn serve(active: Arc<Active>, mut connection: CoordinatorEnd) -> Resul
         ending = outgoing.write(receiver) => ending,
         () = closed.cancelled() => Ok(()),
     };
-    active.decide(|state| state.disconnect(worker, &sender));
+    active.desk.post(move |state| state.disconnect(worker, &sender));
     tracing::info!(worker = name, error = ending.err().map(|error| error.to_string()), "worker disconnected");
     Ok(())
 }
@@ -85,7 +86,8 @@ async fn read(
                     }
                     _ => None,
                 };
-                active.decide(|state| state.handle_news(worker, sender, news, report));
+                let sender = sender.clone();
+                active.desk.post(move |state| state.handle_news(worker, &sender, news, report));
             }
         }
     }
@@ -165,7 +167,10 @@ impl Outgoing<'_> {
         if unknown.is_empty() {
             return Ok(());
         }
-        let peers = self.active.decide(|state| unknown.into_iter().map(|id| state.peer(id)).collect());
+        let peers = {
+            let peers = self.active.peers.read();
+            unknown.iter().map(|id| peers[id].clone()).collect()
+        };
         self.sink.feed(ToWorker::Peers(peers)).await
     }
 }

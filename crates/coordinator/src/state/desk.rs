@@ -1,0 +1,121 @@
+//! Keeps the time that decisions take away from the sockets, the lease and the log.
+//!
+//! ```text
+//!  workers, probes, ticks --post--> inbox --> its thread --+
+//!                                                          +--> state --> outbox --> the log's writer
+//!  drivers, clients ------------------------decide---------+
+//! ```
+//!
+//! Whoever reads a worker's socket only stamps each message and posts it. Ticks queue among the messages, so the scheduler
+//! judges silence by when they arrived, however late it gets to them. A coordinator that is overloaded therefore launches
+//! tasks later, which also slows the news of them, and blames nobody.
+//!
+//! Invariant: neither the inbox nor the outbox is ever locked for the length of a decision.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use reweave_scheduler::JobId;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::{Notify, oneshot};
+use tokio::task::block_in_place;
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::state::{BrokenInvariant, CoordinatorState, Outbox};
+
+/// Records that nobody waits for stay this long, since a write of their own would hold up the next one that matters.
+const LINGER: Duration = Duration::from_millis(20);
+
+type Decision = Box<dyn FnOnce(&mut CoordinatorState) + Send>;
+
+pub struct Desk {
+    inbox: UnboundedSender<(Instant, Decision)>,
+    state: Mutex<CoordinatorState>,
+    outbox: Mutex<Result<Outbox, BrokenInvariant>>,
+    has_outbox_work: Notify,
+    is_awaited: Notify,
+}
+
+impl Desk {
+    /// Starts the thread that works through the inbox, until the term has ended.
+    pub fn open(state: CoordinatorState, term_ended: CancellationToken) -> io::Result<Arc<Desk>> {
+        let (inbox, mut posted) = unbounded_channel();
+        let desk = Arc::new(Desk {
+            inbox,
+            state: Mutex::new(state),
+            outbox: Mutex::new(Ok(Outbox::default())),
+            has_outbox_work: Notify::new(),
+            is_awaited: Notify::new(),
+        });
+        let (weak, runtime) = (Arc::downgrade(&desk), tokio::runtime::Handle::current());
+        std::thread::Builder::new().name("scheduler".into()).spawn(move || {
+            let _runtime = runtime.enter();
+            while let Some((arrival, decision)) = posted.blocking_recv()
+                && let Some(desk) = weak.upgrade().filter(|_| !term_ended.is_cancelled())
+            {
+                desk.decide(None, |state| state.as_of(arrival, decision));
+            }
+        })?;
+        Ok(desk)
+    }
+
+    /// Has a decision made as of now, after all that were posted before it. This never waits.
+    pub fn post(&self, decision: impl FnOnce(&mut CoordinatorState) + Send + 'static) {
+        let _ = self.inbox.send((Instant::now(), Box::new(decision)));
+    }
+
+    /// Posts a decision, and waits for it. If the term ends first, it never returns.
+    pub async fn ask<T: Send + 'static>(
+        &self,
+        decision: impl FnOnce(&mut CoordinatorState) -> T + Send + 'static,
+    ) -> T {
+        let (answer, answered) = oneshot::channel();
+        self.post(|state| _ = answer.send(decision(state)));
+        match answered.await {
+            Ok(decided) => decided,
+            Err(_) => std::future::pending().await,
+        }
+    }
+
+    /// Makes a decision on this thread, ahead of the inbox. `job` is to blame if it breaks an invariant.
+    pub fn decide<T>(&self, job: Option<JobId>, decision: impl FnOnce(&mut CoordinatorState) -> T) -> T {
+        // A few clients' questions must not take all the threads that serve the sockets.
+        let mut state =
+            self.state.try_lock_for(Duration::from_millis(1)).unwrap_or_else(|| block_in_place(|| self.state.lock()));
+        let decided = catch_unwind(AssertUnwindSafe(|| decision(&mut state)));
+        if decided.is_err() {
+            state.broken.get_or_insert(BrokenInvariant { job });
+        }
+        self.fill_outbox(&mut state);
+        decided.unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
+    fn fill_outbox(&self, state: &mut CoordinatorState) {
+        if state.outbox.is_empty() && state.broken.is_none() {
+            return;
+        }
+        let (new, mut outbox) = (std::mem::take(&mut state.outbox), self.outbox.lock());
+        if new.is_awaited {
+            self.is_awaited.notify_one();
+        }
+        match (state.broken, &mut *outbox) {
+            // The state may be half changed. So nothing more is logged, and the term ends.
+            (Some(broken), outbox) => *outbox = Err(broken),
+            (None, Ok(outbox)) => outbox.append(new),
+            (None, Err(_)) => unreachable!("a broken state stays broken"),
+        }
+        self.has_outbox_work.notify_one();
+    }
+
+    /// Takes what there is to log and to send, as soon as there is any, and at the deadline in any case.
+    pub async fn take_outbox(&self, deadline: Instant) -> Result<Outbox, BrokenInvariant> {
+        if timeout_at(deadline, self.has_outbox_work.notified()).await.is_ok() {
+            let _ = timeout(LINGER, self.is_awaited.notified()).await;
+        }
+        self.outbox.lock().as_mut().map(std::mem::take).map_err(|broken| *broken)
+    }
+}
