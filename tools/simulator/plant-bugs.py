@@ -25,7 +25,7 @@ BUGS = [
     ("a reader that leaves is counted as staying", "sums.rs", "self.count(1, range, -1);", ""),
     ("a started rerun is stopped when its last reader ends", "need.rs", "if is_missing && attempt.has_started()", "if must_run && attempt.has_started()"),
     ("a stalled worker is treated as a silent one", "health.rs", "Some(_) => Reachability::Awaited", "Some(_) => Reachability::Unreachable"),
-    ("the coordinator blames workers for its own pause", "lib.rs", ".min(LONGEST_GAP_MS)", ""),
+    ("the coordinator blames workers for its own pause", "lib.rs", ".min(self.last_tick + LONGEST_GAP_MS)", ""),
     ("waiting readers keep their worker's room", "need.rs", "state.set_blocked(attempt.worker, id, is_blocked);", ""),
     ("waiting readers pile up on a worker", "need.rs", "BLOCKED_PER_SLOT: u32 = 3;", "BLOCKED_PER_SLOT: u32 = 300;"),
     ("partial partitions are ignored", "lib.rs", "stragglers.handle_tick(state, health);", ""),
@@ -34,7 +34,7 @@ BUGS = [
     ("a reconnected worker is not sent locations again", "lib.rs", "self.state.unsubscribe(worker);", ""),
     ("a successor does not wait for workers", "worker.rs", "Worker { liveness, last", "Worker { liveness: Liveness { reachability: Reachability::Unreachable, ..liveness }, last"),
     ("speculation ignores input size", "graph.rs", "self.mean_ms().max(self.ms_for(input_bytes))", "self.mean_ms()"),
-    ("a home is not told where outputs are", "homes.rs", "state.subscribe(home, job, *stage);", ""),
+    ("a home is not told where outputs are", "homes.rs", "state.subscribe(home, job, stage);", ""),
     ("a home keeps a version that was replaced", "results.rs", "homes::release_worker(state, worker);", ""),
     ("a worker that only prefetched is not told that the job ended", "homes.rs", "state.job_mut(job).workers.insert(home);", ""),
 ]

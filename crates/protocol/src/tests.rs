@@ -71,7 +71,12 @@ fn control_messages_survive_fuzzing() {
             slot_memory: 1 << 30,
             term: Some(term),
             newest_entry: 0,
-            inventory: Inventory { running: vec![ATTEMPT], outputs: vec![(TASK, 5)], draining: true },
+            inventory: Inventory {
+                running: vec![ATTEMPT],
+                outputs: vec![(TASK, 5)],
+                prefetched: Vec::new(),
+                draining: true,
+            },
         }),
         FromWorker::Report { attempt: ATTEMPT, report: Bytes::from_static(b"report") },
         FromWorker::News(News::Failed(ATTEMPT, Failure::Query("no".into()))),

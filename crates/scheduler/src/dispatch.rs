@@ -169,7 +169,8 @@ impl Dispatcher {
     /// The job's first homeless task whose group need not wait. If there is none, the best worker tries to steal some.
     fn next_without_home(&self, state: &mut State, head: QueuedTask) -> Option<QueuedTask> {
         let (job, taker) = (head.task.job, self.candidates(state, &self.offers.all, head).next()?.worker);
-        let may_block = |state: &State, task| need::may_launch_blocked(state, task, taker);
+        let may_block =
+            |state: &State, task| !homes::are_unknown(state) && need::may_launch_blocked(state, task, taker);
         let first_homeless = |state: &State| {
             let firsts = state.jobs[&job].queue.homeless().filter_map(|group| group.first().copied());
             firsts.filter(|first| may_block(state, first.task) || !state.lacks_wide_input(first.task)).min()

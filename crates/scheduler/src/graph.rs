@@ -3,11 +3,12 @@
 //! Each has *facts*, which only `ledger` changes and a successor therefore learns from the job log, and *conclusions*,
 //! which are drawn anew from the facts and from the workers' health. In each struct the facts come first.
 
+use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use crate::api::Reason;
-use crate::home_map::{CommonInputs, HomeMap};
+use crate::home_map::{CommonInputs, HomeMap, ReadersByBucket};
 use crate::locations::LocationTable;
 use crate::queue::{Queue, Urgency, WideInputs};
 use crate::sums::{Demand, Sums};
@@ -40,8 +41,9 @@ pub(crate) struct Stage {
     pub tasks: Vec<Task>,
     /// How many tasks have a result, whether or not their output still exists.
     finished: usize,
-    /// Whether a stage that reads this one has been planned.
+    /// Whether a stage that reads this one has been planned, and which those are.
     pub has_readers: bool,
+    pub readers: Vec<StageId>,
     /// The [`input_term`] of each finished task.
     pub terms: Sums,
     pub totals: Totals,
@@ -59,6 +61,8 @@ pub(crate) struct Stage {
     pub homes: HomeMap,
     pub common_inputs: CommonInputs,
     pub wide_inputs: WideInputs,
+    /// It is built when a worker first connects with some of this stage's input.
+    pub tasks_by_bucket: OnceCell<ReadersByBucket>,
 }
 
 /// Totals over a stage's finished attempts, from which the time of its other tasks is estimated.
@@ -169,6 +173,7 @@ impl Stage {
             tasks: (0..len).map(|_| Task::default()).collect(),
             finished: 0,
             has_readers: false,
+            readers: Vec::new(),
             terms: Sums::new(len),
             totals: Totals::default(),
             lineage_ms,
@@ -178,6 +183,7 @@ impl Stage {
             waiters: BTreeMap::new(),
             locations: LocationTable::new(len),
             homes: HomeMap::default(),
+            tasks_by_bucket: OnceCell::new(),
         }
     }
 

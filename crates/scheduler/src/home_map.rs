@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use crate::graph::Stage;
 use crate::vocabulary::{Dependency, StageId, StageShape, WorkerId};
 
 /// Where a stage's output is being prefetched.
@@ -50,6 +51,21 @@ impl HomeMap {
             ranges.extend(run[0].map(|home| (start..end, home)));
         }
         ranges
+    }
+}
+
+/// A stage's tasks, by the stage and the middle bucket of each of their own inputs. Only the home of that bucket can be theirs.
+pub(crate) struct ReadersByBucket(BTreeSet<(StageId, u32, u32)>);
+
+impl ReadersByBucket {
+    pub fn of(stage: &Stage) -> Self {
+        let keys =
+            |index| stage.own_inputs(index).map(move |it| (it.stage, it.buckets.start.midpoint(it.buckets.end), index));
+        Self((0..stage.tasks.len() as u32).flat_map(keys).collect())
+    }
+
+    pub fn readers(&self, Dependency { stage, buckets, .. }: &Dependency) -> impl Iterator<Item = u32> {
+        self.0.range((*stage, buckets.start, 0)..(*stage, buckets.end, 0)).map(|&(.., index)| index)
     }
 }
 

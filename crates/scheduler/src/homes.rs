@@ -10,6 +10,11 @@
 //!
 //! A home is only a cache. It is not logged, any worker can run any task, and `need` decides reruns as if there were
 //! no homes. So a mistake here costs time, and never an answer.
+//!
+//! It is a dear cache, though: to fetch it all again takes as long as the stage that made it. So a worker stays a home
+//! while it is suspected, excluded or disconnected, and loses only the tasks that idle workers steal meanwhile. A successor
+//! learns the homes from the workers' inventories. Nobody asks which version of an output a home has: each result proves what
+//! it was computed from, and `results` has the home release everything if that was out of date.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -18,6 +23,7 @@ use std::ops::Range;
 use crate::config::REQUEST_BYTES;
 use crate::estimates::{DECODED_PER_FETCHED_BYTE, compute_ms, fetch_and_compute_ms, time_to_finish_ms};
 use crate::graph::Stage;
+use crate::home_map::ReadersByBucket;
 use crate::offers::Offers;
 use crate::queue::Group;
 use crate::round::Round;
@@ -30,6 +36,48 @@ const LEAST_WORKERS: usize = 4;
 const SAMPLE_ONE_IN: u64 = 5;
 /// With less than this for each pair of workers, fetching early would only divide one small request into several.
 const LEAST_PAIR_BYTES: u64 = REQUEST_BYTES / 2;
+/// A successor expects more inventories for this long after the last one of a worker that it has inherited.
+const INVENTORY_WAIT_MS: Millis = 3_000;
+
+/// Whether a task may yet turn out to have a home. To give it another would fetch its input twice.
+pub(crate) fn are_unknown(state: &State) -> bool {
+    state.now < state.homes_unknown_until
+}
+
+pub(crate) fn expect_inventories(state: &mut State) {
+    state.homes_unknown_until = state.now + INVENTORY_WAIT_MS;
+}
+
+/// Makes a worker that has just connected the home of what it says that it has, and of nothing else.
+pub(crate) fn handle_inventory(state: &mut State, worker: WorkerId, prefetched: &[(JobId, Dependency)]) {
+    forget_worker(state, worker);
+    let mut readers = Vec::new();
+    for &(job, ref input @ Dependency { stage, ref buckets, .. }) in prefetched {
+        let stages = state.jobs.get(&job).map_or(&[][..], |job| &job.stages);
+        let Some(producer) = stages.get(stage as usize).filter(|producer| will_be_read(stages, producer)) else {
+            state.order(worker, Order::Release { job, stage, buckets: None });
+            continue;
+        };
+        for &stage in &producer.readers {
+            let reader = &stages[stage as usize];
+            let tasks = reader.tasks_by_bucket.get_or_init(|| ReadersByBucket::of(reader)).readers(input);
+            readers.extend(tasks.map(|index| TaskId { job, stage, index }));
+        }
+        add_home(state, worker, job, stage, buckets);
+    }
+    for id in readers {
+        let task = state.task(id);
+        if task.product.is_none() && task.attempt_workers.is_empty() && home_of_input(state, id) == Some(worker) {
+            state.set_home(id, Some(worker));
+        }
+    }
+}
+
+/// Whether a stage that reads this one is unfinished, or has yet to be planned.
+fn will_be_read(stages: &[Stage], producer: &Stage) -> bool {
+    let readers = || producer.readers.iter().map(|&reader| &stages[reader as usize]);
+    readers().any(|reader| !reader.is_finished()) || readers().all(|reader| reader.shape.is_preliminary)
+}
 
 /// Keeps each of the new stage's tasks for the home of its largest input, if that has one.
 pub(crate) fn handle_stage_planned(state: &mut State, job: JobId, stage: StageId) {
@@ -71,7 +119,7 @@ fn could_get_homes_early(stage: &Stage) -> bool {
 /// Gives homes to the output of this task's stage, if that is going to be large.
 fn assign_homes_early(state: &mut State, task: TaskId) {
     let stage = state.stage(task);
-    if !could_get_homes_early(stage) {
+    if !could_get_homes_early(stage) || are_unknown(state) {
         return;
     }
     // The two sides of a join have the same buckets. They must have the same homes, however small one of them is.
@@ -98,6 +146,10 @@ fn divide_by_speed(state: &State, stage: &Stage) -> Vec<(Range<u32>, WorkerId)> 
     let (workers, buckets) = (state.workers.len() as u64, u64::from(stage.shape.buckets));
     let is_large = expected_bytes(stage) >= Some(LEAST_PAIR_BYTES * workers * workers);
     if !is_large || state.workers.len() < LEAST_WORKERS || buckets < 2 * workers {
+        return Vec::new();
+    }
+    // The few that are left in some common trouble would have no room for it all.
+    if state.schedulable_workers().count() * 2 <= state.workers.len() {
         return Vec::new();
     }
     let (mut ranges, mut passed) = (Vec::new(), 0.0);
@@ -136,12 +188,14 @@ fn assign_tasks(state: &mut State, home: WorkerId, tasks: &[TaskId]) {
     tasks.iter().for_each(|&task| state.set_home(task, Some(home)));
 }
 
-fn prefetch(state: &mut State, home: WorkerId, job: JobId, inputs: Vec<Dependency>, expected_bytes: Option<u64>) {
+fn add_home(state: &mut State, home: WorkerId, job: JobId, stage: StageId, buckets: &Range<u32>) {
     state.job_mut(job).workers.insert(home);
-    for Dependency { stage, buckets, .. } in &inputs {
-        state.subscribe(home, job, *stage);
-        state.job_mut(job).stages[*stage as usize].homes.insert(buckets, home);
-    }
+    state.subscribe(home, job, stage);
+    state.job_mut(job).stages[stage as usize].homes.insert(buckets, home);
+}
+
+fn prefetch(state: &mut State, home: WorkerId, job: JobId, inputs: Vec<Dependency>, expected_bytes: Option<u64>) {
+    inputs.iter().for_each(|input| add_home(state, home, job, input.stage, &input.buckets));
     // It ranks after every attempt, so that a small query's input never waits behind a large job's.
     let rank = 3 << 62 | state.launches;
     state.order(home, Order::Prefetch { job, inputs, rank, expected_bytes });
@@ -243,17 +297,22 @@ fn release_own_inputs(state: &mut State, worker: WorkerId, task: TaskId) {
     }
 }
 
-/// Makes the worker the home of nothing, because what it prefetched is gone, out of date or in the way.
+/// Has the worker delete all that it has prefetched, because that is out of date or in the way.
 pub(crate) fn release_worker(state: &mut State, worker: WorkerId) {
-    let (mut releases, mut orphans) = (Vec::new(), Vec::new());
+    for (job, stage) in forget_worker(state, worker) {
+        state.order(worker, Order::Release { job, stage, buckets: None });
+    }
+}
+
+/// Makes the worker the home of nothing, and returns the stages whose output it was told to prefetch.
+pub(crate) fn forget_worker(state: &mut State, worker: WorkerId) -> Vec<(JobId, StageId)> {
+    let (mut stages, mut orphans) = (Vec::new(), Vec::new());
     for (&id, job) in &mut state.jobs {
         orphans.extend(job.queue.group(Group::Home(worker)).iter().map(|entry| entry.task));
         for (stage, Stage { homes, .. }) in (0..).zip(&mut job.stages) {
-            if homes.remove(worker) {
-                releases.push(Order::Release { job: id, stage, buckets: None });
-            }
+            stages.extend(homes.remove(worker).then_some((id, stage)));
         }
     }
-    releases.into_iter().for_each(|order| state.order(worker, order));
     orphans.into_iter().for_each(|task| state.set_home(task, None));
+    stages
 }

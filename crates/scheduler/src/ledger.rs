@@ -65,9 +65,11 @@ fn add_stage(state: &mut State, job: JobId, stage: StageId, shape: &Arc<StageSha
     let inputs: BTreeSet<StageId> =
         shape.tasks.iter().flat_map(|task| &task.dependencies).map(|input| input.stage).collect();
     let mut lineage_ms = 0;
+    let reader = stage;
     for stage in inputs {
         let input = &mut stages[stage as usize];
         input.has_readers = true;
+        input.readers.push(reader);
         lineage_ms = lineage_ms.max(input.lineage_ms + input.totals.mean_ms());
         state.stale_tasks.extend(input.missing.iter().map(|&index| TaskId { job, stage, index }));
     }

@@ -107,7 +107,14 @@ impl Scheduler {
     /// had just disconnected. `StageFinished` is not repeated: ask [`Scheduler::is_finished`].
     pub fn restore(config: Config, now: Millis, records: impl IntoIterator<Item = Record>) -> Self {
         let mut scheduler = Self::new(config, now);
-        records.into_iter().for_each(|record| ledger::apply(&mut scheduler.state, &record));
+        for record in records {
+            ledger::apply(&mut scheduler.state, &record);
+            // Homes are divided by speed, and the next ones may be due at once.
+            if let Record::TaskFinished { attempt, worker, product, .. } = record {
+                let usual_ms = estimates::usual_ms(&scheduler.state, attempt.task);
+                scheduler.state.worker_mut(worker).speed.handle_task_finished(usual_ms, product.compute_ms);
+            }
+        }
         scheduler.state.workers.retain(|_, worker| worker.has_work());
         need::review_stale_tasks(&mut scheduler.state);
         scheduler.state.jobs.keys().for_each(|&job| scheduler.dispatcher.handle_job_submitted(&scheduler.state, job));
@@ -234,9 +241,13 @@ impl Scheduler {
     fn handle_connection(&mut self, worker: WorkerId, slots: u32, memory: u64, inventory: Inventory) {
         self.forget_connection(worker);
         let Scheduler { state, health, copier, .. } = self;
+        if state.workers.get(&worker).is_some_and(|inherited| inherited.slots.count == 0) {
+            homes::expect_inventories(state);
+        }
         health.handle_connection(state, worker, slots, memory);
         attempts::handle_inventory(state, worker, &inventory.running);
         copier.handle_inventory(state, worker, &inventory.outputs);
+        homes::handle_inventory(state, worker, &inventory.prefetched);
         if inventory.draining {
             copier.handle_drain_notice(state, worker);
         }
@@ -262,7 +273,6 @@ impl Scheduler {
     fn forget_connection(&mut self, worker: WorkerId) {
         self.state.unsubscribe(worker);
         self.stragglers.forget_reports(worker);
-        homes::release_worker(&mut self.state, worker);
         self.copier.cancel_copies_to(worker);
     }
 
@@ -271,6 +281,7 @@ impl Scheduler {
         self.backoff.forget_failures(worker);
         attempts::handle_loss(&mut self.state, worker, evidence);
         self.forget_connection(worker);
+        homes::forget_worker(&mut self.state, worker);
         ledger::record(&mut self.state, Record::WorkerLost { worker, evidence });
     }
 

@@ -30,6 +30,8 @@ pub(crate) struct State {
     pub first_ids: BTreeMap<WorkerId, WorkerId>,
     pub last_loss: Option<Millis>,
     pub fallback: Fallback,
+    /// Until when a successor expects more workers to come back and say what they have prefetched.
+    pub homes_unknown_until: Millis,
     /// How many attempts this scheduler has launched, and how often it has reviewed a task.
     pub launches: u64,
     pub reviews: u64,

@@ -28,7 +28,7 @@ use crate::speed::Rates;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Exclusion, Reachability, Worker};
-use crate::{attempts, estimates, fallback, holdups, homes, ledger, retries};
+use crate::{attempts, estimates, fallback, holdups, ledger, retries};
 
 /// How often the workers are compared.
 const CHECK_MS: Millis = 200;
@@ -691,7 +691,6 @@ impl Stragglers {
         // The verdict may have hardened on the same evidence, which must be logged too.
         worker.liveness.logged_evidence.take_if(|evidence| *evidence != Evidence::Silent);
         health.update(state, id);
-        homes::release_worker(state, id);
         if matches!(symptom, Symptom::Fetching { .. } | Symptom::OrdersDelayed) {
             let waiting = state.attempts_on(id).into_iter().filter(|attempt| !attempt.has_started());
             waiting.for_each(|attempt| retries::note_holdup(state, attempt));

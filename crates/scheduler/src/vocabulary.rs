@@ -183,6 +183,8 @@ pub enum News {
 pub struct Inventory {
     pub running: Vec<AttemptId>,
     pub outputs: Vec<(TaskId, Digest)>,
+    /// What it still has, or is still fetching, of each [`Order::Prefetch`].
+    pub prefetched: Vec<(JobId, Dependency)>,
     pub draining: bool,
 }
 
@@ -204,7 +206,7 @@ pub enum Order {
         changes: std::sync::Arc<[(u32, Option<WorkerId>)]>,
     },
     /// Fetch these inputs in the background, and keep them for the attempts that will read them. They are kept until
-    /// they are released, the job ends or the connection does.
+    /// they are released or the job ends, whatever becomes of the connection.
     Prefetch {
         job: JobId,
         inputs: Vec<Dependency>,

@@ -74,6 +74,18 @@ impl Prefetches {
         self.0.extend((0..staging.inputs.len()).map(prefetch));
     }
 
+    /// What is here or on its way. The rest is dropped, since a coordinator that is not told of it would never release it.
+    pub fn take_inventory(&mut self) -> Vec<(JobId, Dependency)> {
+        let mut inventory = Vec::new();
+        self.0.retain(|Prefetch { job, staging, input, .. }| {
+            let (ranges, whole) = (staging.buckets(*input), &staging.inputs[*input]);
+            inventory
+                .extend(ranges.iter().map(|buckets| (*job, Dependency { buckets: buckets.clone(), ..whole.clone() })));
+            !ranges.is_empty()
+        });
+        inventory
+    }
+
     pub fn retain(&mut self, is_wanted: impl Fn(JobId, StageId) -> bool) {
         self.0.retain(|prefetch| is_wanted(prefetch.job, prefetch.staging.inputs[prefetch.input].stage));
     }

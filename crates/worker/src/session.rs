@@ -3,8 +3,8 @@
 //! Only this loop changes the block store, so an output appears or goes in a definite order with the coordinator's orders.
 //! It has a thread to itself, and never waits for a disk or a peer, so heartbeats go out on time.
 //!
-//! Work outlasts connections. Without a coordinator, attempts run on and outputs are served; results are kept until
-//! they are logged, and told again to each new coordinator.
+//! Work outlasts connections. Without a coordinator, attempts and prefetches run on and outputs are served; results
+//! are kept until they are logged, and told again to each new coordinator.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io;
@@ -73,7 +73,6 @@ struct Connection {
     plans: HashMap<(JobId, StageId), Bytes>,
     /// The tasks that have been sent, but whose order to launch has not yet come.
     tasks: HashMap<AttemptId, Bytes>,
-    prefetches: Prefetches,
 }
 
 pub struct Session {
@@ -86,6 +85,7 @@ pub struct Session {
     dialling: Option<BoxFuture<'static, anyhow::Result<Link>>>,
     attempts: BTreeMap<AttemptId, Attempt>,
     copies: HashMap<TaskId, AbortOnDropHandle<()>>,
+    prefetches: Prefetches,
     /// These are not part of the connection, so that a source's failures are remembered across a change of coordinator.
     sources: HashMap<Incarnation, Arc<Source>>,
     /// See [`Hello::newest_entry`].
@@ -104,6 +104,7 @@ impl Session {
             dialling: None,
             attempts: BTreeMap::new(),
             copies: HashMap::new(),
+            prefetches: Prefetches::default(),
             sources: HashMap::new(),
             newest_entry: 0,
             draining_since: None,
@@ -225,7 +226,7 @@ impl Session {
         self.term().is_some_and(|known| known.log == term.log && known.epoch > term.epoch)
     }
 
-    fn hello(&self) -> Hello {
+    fn hello(&mut self) -> Hello {
         Hello {
             version: reweave_protocol::VERSION.into(),
             name: self.identity.name.clone(),
@@ -238,6 +239,7 @@ impl Session {
             inventory: Inventory {
                 running: self.attempts.keys().copied().collect(),
                 outputs: self.worker.block_store.inventory(),
+                prefetched: self.prefetches.take_inventory(),
                 draining: self.draining_since.is_some(),
             },
         }
@@ -261,7 +263,6 @@ impl Session {
             reported: HashSet::new(),
             plans: HashMap::new(),
             tasks: HashMap::new(),
-            prefetches: Prefetches::default(),
         });
         self.meet(Peer { id, incarnation: self.worker.incarnation, address: self.identity.address.clone() });
         for (&id, attempt) in &self.attempts {
@@ -309,13 +310,13 @@ impl Session {
             }
             ToWorker::Order(Order::Prefetch { job, inputs, rank, expected_bytes }) => {
                 let log = self.worker.coordinator.borrow().term.expect("orders follow a welcome").log;
-                connection.prefetches.start(&self.worker, FetchContext { log, job, rank }, &inputs, expected_bytes);
+                self.prefetches.start(&self.worker, FetchContext { log, job, rank }, &inputs, expected_bytes);
             }
             ToWorker::Order(Order::Release { job, stage, buckets: Some(buckets) }) => {
-                connection.prefetches.release(&self.worker, job, stage, buckets);
+                self.prefetches.release(&self.worker, job, stage, buckets);
             }
             ToWorker::Order(Order::Release { job, stage, buckets: None }) => {
-                connection.prefetches.retain(|other_job, other_stage| (other_job, other_stage) != (job, stage));
+                self.prefetches.retain(|other_job, other_stage| (other_job, other_stage) != (job, stage));
             }
             ToWorker::Order(Order::Copy { task, from }) => match connection.peers.get(&from).cloned() {
                 Some(source) => self.start_copy(task, source),
@@ -349,7 +350,7 @@ impl Session {
             fetch_context: FetchContext { log: term.log, job, rank },
             plan,
             task,
-            prefetches: connection.prefetches.clone(),
+            prefetches: self.prefetches.clone(),
             allowance,
         };
         let worker = self.worker.clone();
@@ -374,11 +375,11 @@ impl Session {
     fn retain_jobs(&mut self, is_live: impl Fn(JobId) -> bool) {
         self.attempts.retain(|attempt, _| is_live(attempt.task.job));
         self.copies.retain(|task, _| is_live(task.job));
+        self.prefetches.retain(|job, _| is_live(job));
         self.worker.block_store.retain_jobs(&is_live);
         self.worker.locations.send_modify(|locations| locations.retain_jobs(&is_live));
         if let Some(connection) = &mut self.connection {
             connection.plans.retain(|(job, _), _| is_live(*job));
-            connection.prefetches.retain(|job, _| is_live(job));
             connection.tasks.retain(|attempt, _| is_live(attempt.task.job));
         }
     }

@@ -11,6 +11,16 @@ use crate::locations::Want;
 use crate::machines::{Gathering, Prefetch, SharedPrefetch};
 use crate::world::World;
 
+impl Prefetch {
+    /// The buckets that have not been released.
+    pub fn inventory(&self) -> Vec<(JobId, Dependency)> {
+        let is_kept = |&bucket: &u32| !self.is_released && !self.has_released_any_of(&(bucket..bucket + 1));
+        let kept: Vec<u32> = self.input.buckets.clone().filter(is_kept).collect();
+        let input = |run: &[u32]| Dependency { buckets: run[0]..run[0] + run.len() as u32, ..self.input.clone() };
+        kept.chunk_by(|bucket, next| bucket + 1 == *next).map(|run| (self.job, input(run))).collect()
+    }
+}
+
 impl World<'_> {
     pub fn prefetch(&mut self, id: WorkerId, job: JobId, inputs: &[Dependency], is_early: bool) {
         let mut is_first = true;

@@ -210,13 +210,11 @@ impl Player {
             ["joins" | "reconnects", ref size @ ..] => {
                 let memory = if size == ["small"] { MEMORY / 2 } else { MEMORY };
                 self.talking.insert(id);
-                self.prefetched.retain(|it| it.0 != id);
-                Event::Connected {
-                    worker: id,
-                    slots: 1,
-                    memory,
-                    inventory: self.inventories.entry(id).or_default().clone(),
-                }
+                let own = self.prefetched.iter().filter(|it| it.0 == id);
+                let input = |stage, bucket| Dependency { stage, producers: 0..0, buckets: bucket..bucket + 1 };
+                let prefetched = own.map(|&(_, job, stage, bucket)| (job, input(stage, bucket))).collect();
+                let inventory = Inventory { prefetched, ..self.inventories.entry(id).or_default().clone() };
+                Event::Connected { worker: id, slots: 1, memory, inventory }
             }
             ["returns"] => {
                 self.talking.insert(id);

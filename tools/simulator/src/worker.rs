@@ -61,7 +61,6 @@ impl World<'_> {
     fn connect(&mut self, id: WorkerId) {
         self.serial += 1;
         let link = Link { number: self.serial, ..Link::default() };
-        self.release(id, |_| true);
         let worker = self.worker(id);
         worker.link = Some(link);
         worker.tables.clear();
@@ -69,6 +68,7 @@ impl World<'_> {
         let inventory = Inventory {
             running: worker.attempts.keys().chain(worker.unlogged.keys()).copied().collect(),
             outputs: worker.disk.iter().map(|(&task, output)| (task, output.product.digest)).collect(),
+            prefetched: worker.prefetches.iter().flat_map(|prefetch| prefetch.borrow().inventory()).collect(),
             draining: worker.draining,
         };
         let computing = worker.attempts.iter().filter(|(_, attempt)| attempt.started_at.is_some());

@@ -13,7 +13,7 @@ use reweave_operators::{StagePlan, Task};
 use reweave_protocol::control::{FromWorker, Hello, Term, ToWorker};
 use reweave_protocol::http::open_control;
 use reweave_protocol::{Gate, VERSION};
-use reweave_scheduler::{AttemptId, Heartbeat, Inventory, News, Order, StageId, TaskId};
+use reweave_scheduler::{AttemptId, Dependency, Heartbeat, Inventory, JobId, News, Order, StageId, TaskId};
 use reweave_shuffle::Read;
 use tokio::net::TcpListener;
 use tokio::time::{interval, sleep, sleep_until};
@@ -42,6 +42,7 @@ pub struct StandIn {
     task_ms: u64,
     term: Option<Term>,
     outputs: BTreeSet<TaskId>,
+    prefetched: Vec<(JobId, Dependency)>,
     waiting: Vec<Attempt>,
     /// The attempt that has the slot, and when it will be done.
     computing: Option<(Attempt, Instant)>,
@@ -77,6 +78,7 @@ impl StandIn {
         let inventory = Inventory {
             running: unfinished.map(|attempt| attempt.id).chain(self.unlogged.keys().copied()).collect(),
             outputs: self.outputs.iter().map(|&task| (task, DIGEST)).collect(),
+            prefetched: self.prefetched.clone(),
             draining: false,
         };
         Hello {
@@ -140,6 +142,12 @@ impl StandIn {
                         None => self.unlocated.insert((stage, producer)),
                     };
                 }
+            }
+            ToWorker::Order(Order::Prefetch { job, inputs, .. }) => {
+                self.prefetched.extend(inputs.into_iter().map(|input| (job, input)))
+            }
+            ToWorker::Order(Order::Release { stage, buckets: None, .. }) => {
+                self.prefetched.retain(|(_, input)| input.stage != stage)
             }
             ToWorker::Order(Order::Copy { task, .. }) => {
                 self.outputs.insert(task);

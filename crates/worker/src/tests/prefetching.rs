@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use reweave_protocol::control::Term;
 use reweave_scheduler::{Dependency, News, Order, input_term};
 use reweave_shuffle::Read;
 
@@ -65,6 +66,37 @@ async fn what_was_prefetched_as_it_was_produced_outlasts_its_source() {
         reader.expect_numbers(0..20);
         reader.locate(0..2, None);
     }
+}
+
+#[tokio::test]
+async fn a_prefetch_goes_on_under_a_successor_and_ends_with_its_job_log() {
+    let other = Coordinator::start().await;
+    let (lost_node, mut lost, lost_peer) = other.hire(0, &[]).await;
+    let (_b, mut kept, kept_peer) = other.hire(1, &[]).await;
+    let coordinator = Coordinator::start().await;
+    let (node, mut reader, _) = coordinator.hire(2, &[]).await;
+    lost.run(first(map(0)), Work::Make(0..10)).await;
+    kept.run(first(map(1)), Work::Make(10..20)).await;
+    reader.locate(0..2, None);
+    reader.locate(0..1, Some(&lost_peer));
+    reader.order(prefetch(0..2, 0..BUCKETS, None));
+    reader.run(first(reduce(0)), Work::read_all(0..1)).await;
+    reader.expect_quiet(2).await;
+    drop((lost_node, reader));
+
+    let held = |buckets| [(JOB, Dependency { stage: MAPS, producers: 0..2, buckets })];
+    let (hello, mut reader) = coordinator.welcome(Term { epoch: 3, ..TERM }, 2).await;
+    assert_eq!(hello.inventory.prefetched, held(0..BUCKETS));
+    reader.locate(1..2, Some(&kept_peer));
+    reader.run(first(reduce(1)), Work::read_all(0..2)).await;
+    reader.expect_numbers(0..20);
+
+    reader.order(Order::Release { job: JOB, stage: MAPS, buckets: Some(0..1) });
+    reader.run(first(map(2)), Work::Make(0..1)).await;
+    drop(reader);
+    let (hello, _reader) = coordinator.welcome(Term { log: TERM.log + 1, ..TERM }, 2).await;
+    assert_eq!(hello.inventory.prefetched, held(1..BUCKETS));
+    eventually(|| node.worker.prefetch_bytes.available_permits() == node.worker.budget.prefetch_bytes).await;
 }
 
 #[tokio::test]

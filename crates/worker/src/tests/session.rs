@@ -20,13 +20,25 @@ async fn a_result_is_told_to_each_coordinator_until_it_is_logged() {
     drop(control);
     let (hello, mut control) = coordinator.welcome(TERM, 3).await;
     assert_eq!(hello.term, Some(TERM));
-    assert_eq!(hello.inventory, Inventory { running: vec![attempt], outputs: outputs.clone(), draining: false });
+    assert_eq!(hello.inventory, Inventory { running: vec![attempt], outputs: outputs.clone(), ..Inventory::default() });
     assert_eq!(control.expect_finished(attempt).await, product);
     control.send(ToWorker::Logged(attempt));
     control.expect_quiet(2).await;
 
     drop(control);
     assert_eq!(coordinator.welcome(TERM, 3).await.0.inventory, Inventory { outputs, ..Inventory::default() });
+}
+
+/// The test's own thread is the one on which the worker fetches and serves.
+#[tokio::test]
+async fn heartbeats_go_out_while_the_thread_of_the_transfers_is_busy() {
+    let elsewhere = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let coordinator = elsewhere.spawn(Coordinator::start()).await.unwrap();
+    let _node = Node::start(&coordinator.address, &[]);
+    let (_, mut control) = elsewhere.spawn(async move { coordinator.welcome(TERM, 0).await }).await.unwrap();
+    let heard = futures::executor::block_on(elsewhere.spawn(async move { control.expect_quiet(4).await }));
+    elsewhere.shutdown_background();
+    heard.unwrap();
 }
 
 #[tokio::test]
