@@ -1,6 +1,7 @@
 """What workers have prefetched outlasts their connections and their coordinator, and never mixes two versions.
 
-The job has one large shuffle. Each fault strikes once every worker has finished a reader, and so has all of its part.
+The job has one large shuffle, of which a few buckets are repartitioned. Each fault strikes once every worker has
+finished a reader of the rest, and so has all of its part.
 """
 
 import contextlib
@@ -49,7 +50,8 @@ def start_reading(trial):
     trial.start()
 
     def all_have_read():
-        return len({event["worker"] for event in trial.events.of("task_finished", stage=1)}) == WORKERS
+        merges = [event["stage"] for event in trial.events.of("stage_planned") if event["title"].startswith("merge")]
+        return merges and len({it["worker"] for it in trial.events.of("task_finished", stage=merges[0])}) == WORKERS
 
     trial.advance_until(all_have_read, "every worker to finish a reader")
 

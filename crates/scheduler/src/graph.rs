@@ -44,6 +44,8 @@ pub(crate) struct Stage {
     /// Whether a stage that reads this one has been planned, and which those are.
     pub has_readers: bool,
     pub readers: Vec<StageId>,
+    /// For each bucket, whether a stage that is not preliminary reads it.
+    pub is_read: Vec<bool>,
     /// The [`input_term`] of each finished task.
     pub terms: Sums,
     pub totals: Totals,
@@ -168,6 +170,7 @@ impl Stage {
         let len = shape.tasks.len();
         Stage {
             common_inputs: CommonInputs::of(&shape),
+            is_read: vec![false; shape.buckets as usize],
             wide_inputs: WideInputs::of(&shape),
             shape,
             tasks: (0..len).map(|_| Task::default()).collect(),

@@ -73,10 +73,13 @@ pub(crate) fn handle_inventory(state: &mut State, worker: WorkerId, prefetched: 
     }
 }
 
-/// Whether a stage that reads this one is unfinished, or has yet to be planned.
+/// Whether a stage that reads this one is unfinished, or has yet to be planned. A repartition of a few
+/// buckets leaves the rest to a later stage.
 fn will_be_read(stages: &[Stage], producer: &Stage) -> bool {
     let readers = || producer.readers.iter().map(|&reader| &stages[reader as usize]);
-    readers().any(|reader| !reader.is_finished()) || readers().all(|reader| reader.shape.is_preliminary)
+    readers().any(|reader| !reader.is_finished())
+        || readers().all(|reader| reader.shape.is_preliminary)
+        || producer.is_read.iter().filter(|&&is_read| is_read).count() * 2 < producer.is_read.len()
 }
 
 /// Keeps each of the new stage's tasks for the home of its largest input, if that has one.
@@ -96,12 +99,14 @@ pub(crate) fn handle_task_finished(state: &mut State, worker: WorkerId, task: Ta
     assign_homes_early(state, task);
 }
 
-/// Releases all that was prefetched for the stage. Its reruns, if there are any, will read from the producers.
-pub(crate) fn handle_stage_finished(state: &mut State, job: JobId, stage: StageId) {
-    let shape = state.jobs[&job].stages[stage as usize].shape.clone();
-    for input in shape.tasks.iter().flat_map(|task| &task.dependencies).filter(|_| !shape.is_preliminary) {
-        for &home in std::mem::take(&mut state.job_mut(job).stages[input.stage as usize].homes).workers() {
-            state.order(home, Order::Release { job, stage: input.stage, buckets: None });
+/// Releases what was prefetched for the stage and for no other. Its reruns, if there are any, will read from the producers.
+pub(crate) fn handle_stage_finished(state: &mut State, job: JobId, reader: StageId) {
+    for stage in 0..reader {
+        let stages = &mut state.job_mut(job).stages;
+        if stages[stage as usize].readers.contains(&reader) && !will_be_read(stages, &stages[stage as usize]) {
+            for &home in std::mem::take(&mut stages[stage as usize].homes).workers() {
+                state.order(home, Order::Release { job, stage, buckets: None });
+            }
         }
     }
 }

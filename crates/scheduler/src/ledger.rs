@@ -73,6 +73,10 @@ fn add_stage(state: &mut State, job: JobId, stage: StageId, shape: &Arc<StageSha
         lineage_ms = lineage_ms.max(input.lineage_ms + input.totals.mean_ms());
         state.stale_tasks.extend(input.missing.iter().map(|&index| TaskId { job, stage, index }));
     }
+    for input in shape.tasks.iter().flat_map(|task| &task.dependencies).filter(|_| !shape.is_preliminary) {
+        let buckets = stages[input.stage as usize].is_read.iter_mut().skip(input.buckets.start as usize);
+        buckets.take(input.buckets.len()).for_each(|is_read| *is_read = true);
+    }
     stages.push(Stage::new(shape.clone(), lineage_ms));
     state.stale_tasks.extend((0..shape.tasks.len() as u32).map(|index| TaskId { job, stage, index }));
 }
