@@ -180,13 +180,13 @@ fn a_sound_source_is_not_blamed_for_a_sick_reader() {
 #[test]
 #[should_panic(expected = "reran the output of a sound worker")]
 fn the_sound_one_of_the_last_two_workers_is_not_blamed_for_their_slow_link() {
-    run(&seeds::setup(1_244_008)).unwrap();
+    run(&seeds::setup(1_071_013)).unwrap();
 }
 
 /// These showed that known issue until other changes to the scheduler made them play differently.
 #[test]
 fn the_seeds_that_once_blamed_a_sound_worker_for_a_slow_link_keep_their_promises() {
-    for seed in [1_102_196, 1_105_077, 1_168_428] {
+    for seed in [1_102_196, 1_105_077, 1_168_428, 1_244_008] {
         run(&seeds::setup(seed)).unwrap();
     }
 }
