@@ -90,7 +90,19 @@ class Scene:
         """Takes one of the job's files, which a test may put back from `vacuumed`."""
         (away := self.cluster.folder / "vacuumed").mkdir()
         file = min(self.table.glob("reweave.*"))
-        file.rename(away / file.name)
+        return file.rename(away / file.name)
+
+    def fail_for_a_file(self):
+        """A successor misses it, and dies once it has told the table. Then the file is back."""
+        self.cluster.coordinator.process.kill()
+        is_told = (self.table / f"_delta_log/{len(list(self.table.glob('_delta_log/*.json'))):020}.json").exists
+        self.rule = lambda method, path: 503 if is_told() else None
+        away = self.vacuum()
+        self.cluster.coordinator.start()
+        wait_for(is_told, "the next version")
+        self.cluster.coordinator.process.kill()
+        self.rule = lambda method, path: None
+        away.rename(self.table / away.name)
 
     def idle(self, *ids):
         def newest_entry():
@@ -128,18 +140,14 @@ def cancelled(scene):
 
 
 def aborted(scene):
-    commit_sent(scene)
-    scene.cluster.coordinator.process.kill()
-    scene.rule = lambda method, path: None
-    scene.vacuum()
+    after_abort(scene)
     scene.cluster.coordinator.start()
     scene.job.wait(1)
     scene.idle()
 
 
 def undone(scene):
-    after_commit(scene)
-    scene.vacuum()
+    after_undo(scene)
     scene.cluster.coordinator.start()
     assert "undone" in scene.job.wait(1).stderr
     scene.idle()
@@ -181,6 +189,16 @@ def after_log(scene):
     scene.run_until_crash("after_log")
 
 
+def after_abort(scene):
+    commit_sent(scene)
+    scene.fail_for_a_file()
+
+
+def after_undo(scene):
+    after_commit(scene)
+    scene.fail_for_a_file()
+
+
 def broken(scene):
     """The commit lacks a file, and was never undone."""
     after_commit(scene)
@@ -204,7 +222,7 @@ def backup_before_cancel(scene):
 
 
 SCENES = [committed, failed, cancelled, aborted, undone, queued, running, before_intent, after_intent, commit_sent]
-SCENES += [after_commit, after_log, broken, cancelling, backup_before_cancel]
+SCENES += [after_commit, after_log, after_abort, after_undo, broken, cancelling, backup_before_cancel]
 
 
 def play(root, scene, table):

@@ -15,7 +15,7 @@ from upgrade.make_fixtures import ID, QUERIES, ROWS, SCRIPT, TABLES, date_the_in
 
 JOB = SimpleNamespace(id=ID)
 ENDED = {"committed": "succeeded", "failed": "failed", "cancelled": "cancelled"}
-ENDED_SCENES = [(release, *scene) for release in ("31a55ce",) for scene in ENDED.items()]
+ENDED_SCENES = [(release, *scene) for release in ("63ed452", "31a55ce") for scene in ENDED.items()]
 ENDED_SCENES += [("31a55ce", "aborted", "failed"), ("31a55ce", "undone", "failed")]
 LIVE_SCENES = ["queued", "running", "before_intent", "after_intent", "commit_sent", "after_commit", "after_log"]
 

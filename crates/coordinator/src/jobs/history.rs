@@ -37,6 +37,7 @@ use crate::jobs::ledger::Job;
 /// How many clients can fetch their rows side by side, without a list of parts being read again for each part.
 const RECENT_RESULTS: usize = 8;
 const END_OF_ROWS: &str = "query-ended-";
+const END_OF_STREAM: [u8; 8] = [0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0];
 
 #[derive(Clone)]
 pub struct Folder {
@@ -79,7 +80,7 @@ impl Folder {
         let room = budget.map(|budget| budget.try_acquire_many_owned(size)).transpose();
         let _room = room.ok().context("too many rows are on their way to you: read or close your other results")?;
         let stored = Bytes::from_owner(Counted { bytes: found.bytes().await?, _room });
-        Ok(stored.slice_ref(checked(name, &stored).ok_or(DamagedRows)?))
+        Ok(stored.slice_ref(checked(kind, name, &stored).ok_or(DamagedRows)?))
     }
 
     async fn delete(&self, kind: &str, name: &str) -> Result<()> {
@@ -100,7 +101,7 @@ impl Folder {
         Ok(match kind {
             "jobs" | "jobs-copy" => serde_json::from_slice::<JobStatus>(&bytes).is_ok_and(|status| status.id == name),
             "events" => matches!(first_event(), Some(Ok(Event { .. }))),
-            _ => checked(name, &bytes).is_some(),
+            _ => checked(kind, name, &bytes).is_some(),
         })
     }
 
@@ -135,8 +136,18 @@ fn with_checksum(name: &str, bytes: &[u8]) -> Vec<u8> {
     [bytes, &checksum(name, bytes)].concat()
 }
 
-fn checked<'a>(name: &str, stored: &'a [u8]) -> Option<&'a [u8]> {
-    stored.split_last_chunk().filter(|(bytes, sum)| **sum == checksum(name, bytes)).map(|(bytes, _)| bytes)
+fn checked<'a>(kind: &str, name: &str, stored: &'a [u8]) -> Option<&'a [u8]> {
+    let (bytes, sum) = stored.split_last_chunk()?;
+    if *sum == checksum(name, bytes) { Some(bytes) } else { is_from_before_checksums(kind, stored).then_some(stored) }
+}
+
+/// Such a file ends just where its Arrow stream or its list of parts does. A later one has eight bytes more.
+fn is_from_before_checksums(kind: &str, stored: &[u8]) -> bool {
+    let is_stream = |bytes: &[u8]| bytes.ends_with(&END_OF_STREAM);
+    match postcard::take_from_bytes::<Parts>(stored) {
+        Ok((list, [])) => matches!(list.parts.first(), Some(Rows::Inline(schema)) if is_stream(schema)),
+        _ => kind == "rows" && is_stream(stored),
+    }
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -384,7 +384,9 @@ fn is_intact(bytes: &[u8]) -> bool {
 fn decode(number: u64, bytes: &[u8]) -> Result<Option<Entry>> {
     // Format 2 had no checksum, and this layout.
     let is_format_2 = || matches!(postcard::from_bytes::<(u32, u64, Holder, u64, Content)>(bytes), Ok((2, ..)));
-    match is_intact(bytes).then(|| postcard::from_bytes::<Entry>(bytes)) {
+    // The earliest formats with a checksum end before `is_alone`. They take the zero for it, and later ones ignore that.
+    let padded = || [&bytes[..bytes.len() - size_of::<u64>()], &[0]].concat();
+    match is_intact(bytes).then(|| postcard::from_bytes::<Entry>(&padded())) {
         Some(Ok(entry)) if entry.format == FORMAT => Ok(Some(entry)),
         Some(Ok(entry @ Entry { content: Content::Claim(_), snapshot: None, .. })) => Ok(Some(entry)),
         Some(Ok(entry @ Entry { content: Content::Part { .. }, snapshot: None, .. })) if entry.floor == number => {
