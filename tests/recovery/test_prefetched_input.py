@@ -17,7 +17,8 @@ from faults.relay import Relay
 
 FILES, ROWS, WORKERS = 40, 12_000, 4
 SCRIPT = """CREATE EXTERNAL TABLE t (file INT, version INT, id VARCHAR) STORED AS CSV LOCATION '${input}/';
-    COPY (SELECT file, version, count(*) AS n FROM (SELECT min(file) AS file, min(version) AS version FROM t GROUP BY id)
+    COPY (SELECT file, version, count(*) AS n
+          FROM (SELECT min(file) AS file, min(version) AS version FROM t GROUP BY id)
           GROUP BY file, version) TO '${output}' STORED AS DELTA"""
 
 
