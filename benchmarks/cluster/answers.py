@@ -17,10 +17,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import duckdb
+from spare import ONE_FILE_SHARDS
 
 JOBS = Path(__file__).resolve().parents[2] / "jobs"
-# With this many shards, shard N is just the scan file N and the parcel file N.
-ONE_FILE_SHARDS = 10**9
 FILES_AT_ONCE = 16
 SUMS = ("lines", "rows", "delays", "total_delay_ms")
 
@@ -151,7 +150,8 @@ def reference_rows(options):
         keep("scans", f"SELECT {needed} FROM {files} WHERE hub_id IN {tuple(options.hubs)}")
     db.execute("CREATE TABLE scanned AS SELECT DISTINCT parcel_id FROM scans")
     for folder in generator.batches(range(ONE_FILE_SHARDS)):
-        if not any((folder / "parcels").iterdir()):
+        # A shard past the last file gets one without rows, named `part-empty-N`.
+        if not any(folder.glob("parcels/part-[0-9]*")):
             break
         keep("parcels", f"FROM '{folder}/parcels/*.parquet' SEMI JOIN scanned USING (parcel_id)")
     for view in re.findall(r"CREATE VIEW[^;]*", tables):

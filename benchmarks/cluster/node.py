@@ -1,6 +1,6 @@
 """Generates the input and runs a list of trials. Every machine of the cluster runs it with the same arguments.
 
-Machine 0 is the head, with the coordinator, its log and the output. The stores come next, and the workers are the last.
+Machine 0 is the head, with the coordinator, its log and the output. Then come the stores, the workers and any spare.
 Each machine works through its own part of the list. They keep in step by marker objects in S3, which hold only times and
 measurements. Every trial has a new coordinator and new workers.
 """
@@ -11,51 +11,30 @@ import itertools
 import json
 import os
 import random
+import re
 import shutil
 import signal
 import subprocess
 import sys
 import time
-import urllib.request
-from contextlib import ExitStack, contextmanager
-from http.client import HTTPException
+from contextlib import ExitStack
 from pathlib import Path
 
 from machine import Sampler, Worker
+from spare import StoreNames, settle, watch_stores
 from trials import Trial
+from waiting import PATIENCE_S, S3_PORT, put, request, running, say, wait_for
 
 HERE = Path(__file__).resolve().parent
 JOBS = HERE.parents[1] / "jobs"
-S3_PORT = 9000
 FIRST_COORDINATOR_PORT = 7000
 # All machines together ask the head for a marker at most this often.
 POLLS_PER_S = 250
 # The unit in which machines share out the generation: about 400 MB of files.
 SCANS_PER_PART = 12_000_000
-# How long a machine waits for another that it needs, and a store for a part that a worker has claimed.
-PATIENCE_S = 60
 # Once most machines have reported and no further one does for this long, the rest are taken to be gone.
 STRAGGLERS_S = 8
-
-
-def request(url, method="GET", data=None, headers=()):
-    """The body of the answer, or None if there is none or it is a refusal."""
-    headers = {"Content-Type": "application/octet-stream", **dict(headers)}
-    try:
-        with urllib.request.urlopen(urllib.request.Request(url, data, headers, method=method), timeout=10) as answer:
-            return answer.read()
-    except (OSError, HTTPException):
-        return None
-
-
-def wait_for(condition, period_s=0.2, timeout_s=float("inf")):
-    """The first value that is neither None nor False, or None after the timeout."""
-    deadline = time.time() + timeout_s
-    while (value := condition()) in (None, False):
-        if time.time() > deadline:
-            return None
-        time.sleep(period_s)
-    return value
+PROGRESS_EVERY_S = 30
 
 
 def wait_for_most(count, expected):
@@ -63,24 +42,6 @@ def wait_for_most(count, expected):
     wait_for(lambda: count() >= 0.8 * expected, timeout_s=PATIENCE_S)
     while (seen := count()) < expected and wait_for(lambda: count() > seen, timeout_s=STRAGGLERS_S):
         pass
-
-
-def put(url, data):
-    if wait_for(lambda: request(url, "PUT", data), 1, PATIENCE_S) is None:
-        raise OSError(f"cannot write {url}")
-
-
-def say(text):
-    print(time.strftime("%H:%M:%S"), text, flush=True)
-
-
-@contextmanager
-def running(command, **options):
-    with subprocess.Popen(command, **options) as process:
-        try:
-            yield process
-        finally:
-            process.kill()
 
 
 class Node:
@@ -94,12 +55,23 @@ class Node:
         self.data_set = f"{options.scans}-{options.seed}"
         self.parts_per_store = max(1, options.scans // options.stores // SCANS_PER_PART)
         self.markers = f"http://{self.head}:{S3_PORT}/markers/{options.run}"
+        self.spare = options.hosts.format(self.first_worker + options.workers)
+        self.gone_stores = f"http://{self.spare}:{S3_PORT}/markers/{options.run}/gone"
+        self.generator = [self.program(options.generator), "generate", f"--scans={options.scans}", f"--seed={options.seed}"]
 
     def store(self, store):
         return f"http://{self.options.hosts.format(1 + store)}:{S3_PORT}"
 
+    def follow_the_spare(self):
+        if self.options.spare:
+            hosts = [self.options.hosts.format(1 + store) for store in range(self.options.stores)]
+            StoreNames(self.folder / "hosts", hosts, self.spare, self.gone_stores, self.poll_s).start()
+
+    def endpoint(self, store):
+        return f"http://{StoreNames.of(store)}:{S3_PORT}" if self.options.spare else self.store(store)
+
     def environment(self, trial):
-        stores = [f"in{store}={self.store(store)}" for store in range(self.options.stores)]
+        stores = [f"in{store}={self.endpoint(store)}" for store in range(self.options.stores)]
         settings = {"REWEAVE_S3_ENDPOINT": ",".join([*stores, f"out=http://{self.head}:{S3_PORT}"])}
         settings |= {"AWS_ACCESS_KEY_ID": "x", "AWS_SECRET_ACCESS_KEY": "x", "AWS_REGION": "us-east-1"}
         return os.environ | settings | {"AWS_ALLOW_HTTP": "true", "REWEAVE_INSECURE": "true"} | trial.environment
@@ -110,11 +82,11 @@ class Node:
     def coordinator(self, number):
         return f"{self.head}:{FIRST_COORDINATOR_PORT + number}"
 
-    def serve(self, *buckets):
+    def serve(self, *buckets, maker=()):
         for bucket in buckets:
             (self.root / bucket).mkdir(parents=True, exist_ok=True)
         command = [self.options.builds / "test-s3", "--listen", f"0.0.0.0:{S3_PORT}", "--root", self.root]
-        return running(command, stdout=subprocess.DEVNULL)
+        return running([*command, "--", *maker], stdout=subprocess.DEVNULL)
 
     def read_marker(self, name):
         return json.loads(wait_for(lambda: request(f"{self.markers}/{name}"), self.poll_s))
@@ -132,10 +104,8 @@ class Node:
     def generate(self, store, part, folder):
         """Makes one part of a store's files, and returns their totals. File N belongs to store N modulo the stores."""
         stores, totals = self.options.stores, self.folder / "totals.csv"
-        command = [self.program(self.options.generator), "generate", folder, "--totals", totals]
-        command += ["--scans", str(self.options.scans), "--seed", str(self.options.seed)]
         shard = f"{store + stores * part}/{stores * self.parts_per_store}"
-        subprocess.run([*command, "--shard", shard], check=True, capture_output=True)
+        subprocess.run([*self.generator, folder, "--totals", totals, "--shard", shard], check=True, capture_output=True)
         return totals.read_bytes()
 
 
@@ -159,25 +129,43 @@ class StoreNode(Node):
         def missing():
             return [part for part in range(self.parts_per_store) if not (done / str(part)).exists()]
 
+        self.write_marker(f"unclaimed/{store}")
         for part in missing():
             if self.claim(store, part):
                 (done / str(part)).write_bytes(self.generate(store, part, folder))
-        wait_for(lambda: not missing(), timeout_s=PATIENCE_S)
+        request(f"{self.markers}/unclaimed/{store}", "DELETE")
+        while (left := missing()) and wait_for(lambda: missing() != left, timeout_s=PATIENCE_S):
+            pass
         while parts := missing():
             (done / str(parts[0])).write_bytes(self.generate(store, parts[0], folder))
+        for file in folder.glob("*/part-*"):
+            settle(file)
         # Otherwise the first trial would share the disk with the writing back.
         os.sync()
         lines = [line for file in done.iterdir() for line in file.read_bytes().splitlines(keepends=True)[1:]]
         put(f"{self.markers}/totals/{store}.csv", b"".join(lines))
 
 
+class SpareNode(Node):
+    def run(self):
+        stores = range(self.options.stores)
+        maker = [sys.executable, HERE / "spare.py", *self.generator]
+        with self.serve("markers", *(f"in{store}" for store in stores), maker=maker):
+            for gone in watch_stores([self.store(store) for store in stores]):
+                put(self.gone_stores, json.dumps(gone).encode())
+                if request(f"{self.markers}/{len(self.options.trials) - 1}/ended"):
+                    return
+
+
 class WorkerNode(Node):
     def run(self):
+        self.follow_the_spare()
         me = self.index - self.first_worker
         self.help_to_fill(me % self.options.stores)
         # Machines differ in speed, and a store that was replaced begins empty.
-        while unfilled := self.unfilled_stores():
-            self.help_to_fill(random.choice(unfilled))
+        while (stores := self.read_marker("filling"))["unfilled"]:
+            if stores["unclaimed"]:
+                self.help_to_fill(random.choice(stores["unclaimed"]))
             time.sleep(self.poll_s)
         self.touch_memory()
         for number, trial in enumerate(self.options.trials):
@@ -200,21 +188,21 @@ class WorkerNode(Node):
                 worker.stop()
             self.hand_in(number, samples=samples, faults=worker.faults, log=worker.log.read_text()[-4000:])
 
-    def unfilled_stores(self):
-        return self.read_marker("unfilled")["stores"]
-
     def help_to_fill(self, store):
-        """Makes the parts that nobody else has claimed."""
+        """Makes the parts that nobody else has claimed, and then spares the store any further offers of help."""
         made = self.folder / "generated"
-        if wait_for(lambda: request(f"{self.store(store)}/_faults"), timeout_s=PATIENCE_S) is None:
+        claims = f"{self.store(store)}/markers?list-type=2&prefix={self.data_set}/claims/"
+        if (listing := wait_for(lambda: request(claims), timeout_s=PATIENCE_S)) is None:
             return
+        claimed = set(map(int, re.findall(rb"claims/(\d+)", listing)))
         for part in reversed(range(self.parts_per_store)):
-            if self.claim(store, part):
+            if part not in claimed and self.claim(store, part):
                 totals = self.generate(store, part, made)
                 for file in made.glob("*/part-*"):
                     put(f"{self.store(store)}/in{store}/{self.data_set}/{file.relative_to(made)}", file.read_bytes())
                     file.unlink()
                 put(f"{self.store(store)}/markers/{self.data_set}/totals/{part}", totals)
+        request(f"{self.markers}/unclaimed/{store}", "DELETE")
 
     def touch_memory(self):
         """A virtual machine's first use of each page is slow, which would count against the first trial alone."""
@@ -228,6 +216,7 @@ class HeadNode(Node):
             sys.exit(f"there has been a run named {self.options.run}, whose markers would mislead the other machines")
         self.results = self.options.results / self.options.run
         self.results.mkdir(parents=True, exist_ok=True)
+        self.follow_the_spare()
         with ExitStack() as reports, self.serve("out", "markers"):
             self.wait_for_input()
             walls_s = []
@@ -245,7 +234,8 @@ class HeadNode(Node):
         for second in itertools.count():
             totals = self.received / "totals"
             unfilled = [store for store in range(self.options.stores) if not (totals / f"{store}.csv").exists()]
-            self.write_marker("unfilled", stores=unfilled)
+            unclaimed = [store for store in unfilled if (self.received / "unclaimed" / str(store)).exists()]
+            self.write_marker("filling", unfilled=unfilled, unclaimed=unclaimed)
             if not unfilled:
                 return
             if second % 30 == 0:
@@ -279,8 +269,10 @@ class HeadNode(Node):
             say(f"trial {number} ended after {wall_s:.1f} s with exit code {exit_code}")
             self.write_marker(f"{number}/ended")
             self.hand_in(number, samples=sampler.stop())
-            events = request(f"http://{address}/api/jobs/{name}/events") or b""
-            (self.received / str(number) / "events").write_bytes(events)
+            # A coordinator that has stood down has them again once it is active.
+            url = f"http://{address}/api/jobs/{name}/events"
+            events = wait_for(lambda: request(url, timeout_s=PATIENCE_S), 1, PATIENCE_S if statuses else 0)
+            (self.received / str(number) / "events").write_bytes(events or b"")
         wait_for_most(lambda: self.count(f"{number}/samples"), self.machines)
         facts = {"trial": trial.text, "job": trial.job, "start": start, "wall_s": wall_s, "baseline": baseline}
         facts |= {"scans": self.options.scans, "stores": self.options.stores, "workers": self.options.workers}
@@ -297,16 +289,28 @@ class HeadNode(Node):
         command += ["--coordinator", address, "--job-id", name, "--set", f"output=s3://out/{name}/table"]
         command += ["--set", f"input=s3://in{{0..{self.options.stores - 1}}}/{self.data_set}"]
         command += [f"--option={option}={value}" for option, value in trial.options.items()]
-        statuses, deadline = [], time.time() + self.options.timeout
+        statuses, start, stop = [], time.time(), self.results / "stop"
         with running(command, env=self.environment(trial), stdout=log, stderr=log) as client:
-            while time.time() < deadline:
+            while time.time() < start + self.options.timeout and not stop.exists():
                 try:
                     return client.wait(1), statuses
                 except subprocess.TimeoutExpired:
                     status = json.loads(request(f"http://{address}/api/jobs/{name}") or "{}")
                     numbers = {field: value for field, value in status.items() if isinstance(value, int)}
                     statuses.append(numbers | {"time": time.time()})
-        return "timeout", statuses
+                    if len(statuses) % PROGRESS_EVERY_S == 0:
+                        say(f"after {time.time() - start:.0f} s: {describe_progress(status)}")
+        stop.unlink(missing_ok=True)
+        return "stopped", statuses
+
+
+def describe_progress(status):
+    if not status:
+        return "the coordinator does not answer"
+    stages = status["stages"]
+    done = [f"stage {s['stage']} at {s['finished']} of {s['tasks']}" for s in stages if s["finished"] < s["tasks"]]
+    reruns, lost = sum(stage["rerun"] for stage in stages), len(status["lost_workers"])
+    return ", ".join([*done, f"{reruns} tasks rerun, {lost} workers lost, {status['resumed']} takeovers"])
 
 
 def main():
@@ -316,6 +320,7 @@ def main():
     parser.add_argument("--network", required=True, help="the cluster's addresses, such as 10.0.0.0/16")
     parser.add_argument("--stores", type=int, required=True)
     parser.add_argument("--workers", type=int, required=True)
+    parser.add_argument("--spare", action="store_true", help="one more machine serves for stores that are lost")
     parser.add_argument("--unused", type=int, default=0, help="how many machines after the stores take no part")
     parser.add_argument("--scans", type=lambda text: int(float(text)), required=True, help="such as 16e9")
     parser.add_argument("--seed", type=int, default=0, help="of the data")
@@ -326,7 +331,7 @@ def main():
     parser.add_argument("--dir", type=Path, required=True, help="for the data, which a later run will use again")
     parser.add_argument("--results", type=Path, required=True, help="where the head leaves reports and events")
     parser.add_argument("--run", required=True, help="a name that no earlier run on these machines had")
-    parser.add_argument("--timeout", type=float, default=900, help="seconds after which a trial is given up")
+    parser.add_argument("--timeout", type=float, default=float("inf"), help="seconds after which a trial is stopped")
     parser.add_argument("trials", nargs="+", type=Trial, metavar="BUILD[,NAME=VALUE]...", help="see trials.py")
     options = parser.parse_args()
     for number, trial in enumerate(options.trials):
@@ -340,7 +345,8 @@ def main():
         return
     options.dir.mkdir(parents=True, exist_ok=True)
     role = HeadNode if options.index == 0 else StoreNode if options.index <= options.stores else WorkerNode
-    role(options).run()
+    is_spare = options.index > options.stores + options.unused + options.workers
+    (SpareNode if is_spare else role)(options).run()
 
 
 if __name__ == "__main__":

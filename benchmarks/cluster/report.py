@@ -214,6 +214,22 @@ class Measurements:
         without_cause = len(Lineage(self.events).violations())
         return f"Reruns: {counts(reasons)}; {without_cause} without cause. Suspected: {suspected}"
 
+    def reactions(self):
+        """What the engine did about workers that were alive all along."""
+        gone = {fault["worker"] for fault in self.faults if fault["kind"] not in ("freeze", "stall")}
+        gone |= {event["worker"] for event in self.of("worker_lost")}
+        makers, redone = {}, 0
+        for event in self.events:
+            if event["event"] == "task_finished":
+                makers[event["stage"], event["task"]] = event["worker"]
+            elif event["event"] == "task_started" and event["reason"] == "output_lost":
+                redone += makers.get((event["stage"], event["task"])) not in gone
+        reports = self.of("source_reported")
+        return (
+            f"Outputs of living workers redone: {redone}, {redone / max(1, len(makers)):.2%} of tasks. Source reports: "
+            f"{len(reports)}, of {len({e['source'] for e in reports})} sources. Takeovers: {len(self.of('job_resumed'))}"
+        )
+
     def warnings(self):
         lines = [line for worker in self.workers for line in worker.log.splitlines()]
         lines = [re.sub(r"\d+", "#", line.split(None, 1)[-1])[:140] for line in lines if re.search("WARN|ERR|panic", line)]
@@ -274,6 +290,7 @@ def describe(trial, summary):
         wasted_s = sum(core_s for _, core_s in trial.wasted_work()) / len(workers)
         yield f"Work redone or discarded: {wasted_s:.1f} s of the cluster"
     yield trial.reruns()
+    yield trial.reactions()
 
 
 def summarize(results):

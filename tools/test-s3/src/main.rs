@@ -47,12 +47,15 @@ struct Options {
     secret_key: Option<String>,
     #[command(flatten)]
     faults: faults::Plan,
+    /// Is run when a missing object is read, with the object's path as one more argument, and may make it
+    #[arg(last = true, value_name = "COMMAND")]
+    maker: Vec<String>,
 }
 
 #[tokio::main]
 async fn main() -> Result<(), Box<dyn Error>> {
     let options = Options::parse();
-    let mut builder = S3ServiceBuilder::new(objects::Objects::new(&options.root)?);
+    let mut builder = S3ServiceBuilder::new(objects::Objects::new(&options.root, options.maker)?);
     let is_open = options.access_key.is_none();
     if let Some((access_key, secret_key)) = options.access_key.zip(options.secret_key) {
         builder.set_auth(SimpleAuth::from_single(access_key, secret_key));

@@ -7,6 +7,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
@@ -25,15 +26,17 @@ type Reply<T> = S3Result<S3Response<T>>;
 pub struct Objects {
     root: PathBuf,
     library: s3s_fs::FileSystem,
+    /// The command that makes a missing object, if any.
+    maker: Vec<String>,
     /// Folders as they were last read, with the times of their last changes. Otherwise each page would cost a whole folder.
     folders: Mutex<HashMap<PathBuf, (SystemTime, Names)>>,
 }
 
 impl Objects {
-    pub fn new(root: &Path) -> io::Result<Objects> {
+    pub fn new(root: &Path, maker: Vec<String>) -> io::Result<Objects> {
         fs::create_dir_all(root)?;
         let library = s3s_fs::FileSystem::new(root).map_err(|error| io::Error::other(format!("{error:?}")))?;
-        Ok(Objects { root: root.to_owned(), library, folders: Mutex::default() })
+        Ok(Objects { root: root.to_owned(), library, maker, folders: Mutex::default() })
     }
 
     fn path(&self, bucket: &str, key: &str) -> S3Result<PathBuf> {
@@ -83,7 +86,13 @@ impl Objects {
     }
 
     fn open(&self, bucket: &str, key: &str, if_match: Option<&ETagCondition>) -> S3Result<(File, Metadata)> {
-        let file = File::open(self.path(bucket, key)?).map_err(|error| match error.kind() {
+        let path = self.path(bucket, key)?;
+        if let [program, arguments @ ..] = &self.maker[..]
+            && !path.exists()
+        {
+            block_in_place(|| Command::new(program).args(arguments).arg(&path).status()).map_err(internal)?;
+        }
+        let file = File::open(path).map_err(|error| match error.kind() {
             io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => s3_error!(NoSuchKey),
             _ => internal(error),
         })?;
