@@ -6,13 +6,13 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::api::{Ending, Record};
+use crate::api::Record;
 use crate::config::Copies;
 use crate::estimates::{TRANSFER_BYTES_PER_MS, redo_output_ms};
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::worker::{Attempt, Drain, Reachability, Worker};
-use crate::{attempts, homes, ledger, need};
+use crate::worker::{Drain, Reachability, Worker};
+use crate::{attempts, checkpoints, ledger, need};
 
 /// Few outputs are ever lost, so a copy must be this many times cheaper than a rerun.
 const COPY_ADVANTAGE: u64 = 20;
@@ -105,6 +105,27 @@ impl Copier {
         for worker in state.workers_where(|worker| worker.drain.is_some()) {
             self.continue_drain(state, worker);
         }
+        self.copy_checkpoints(state);
+    }
+
+    /// Orders as many copies as the receivers will take.
+    fn copy_checkpoints(&mut self, state: &mut State) {
+        need::review_stale_tasks(state);
+        for (job, stage) in checkpoints::worth_copying(state) {
+            let mut task = TaskId { job, stage, index: 0 };
+            while let Some(&index) = state.stage(task).lone.range(task.index..).next() {
+                task.index = index;
+                let holder = state.stage(task).locations.get(index).expect("it can be read");
+                if self.may_copy(state, task) && !self.copy(state, task, holder) {
+                    return;
+                }
+                task.index += 1;
+            }
+        }
+    }
+
+    fn may_copy(&self, state: &State, task: TaskId) -> bool {
+        !self.transfers.contains_key(&task) && state.task(task).failures.failed_copies < MAX_FAILED_COPIES
     }
 
     pub fn cancel_copies_to(&mut self, worker: WorkerId) {
@@ -160,9 +181,7 @@ impl Copier {
         let mut at_risk: Vec<TaskId> = outputs.filter(|&task| !state.task(task).holders.iter().any(is_safe)).collect();
         let is_needed = |task: TaskId| state.stage(task).needs(task.index);
         let holds_needed = at_risk.iter().any(|&task| is_needed(task));
-        at_risk.retain(|task| {
-            !self.transfers.contains_key(task) && state.task(*task).failures.failed_copies < MAX_FAILED_COPIES
-        });
+        at_risk.retain(|&task| self.may_copy(state, task));
         at_risk.sort_by_cached_key(|&task| Reverse((is_needed(task), redo_output_ms(state, task))));
         for task in at_risk.into_iter().take(DRAIN_WINDOW - in_flight) {
             in_flight += usize::from(self.copy(state, task, id));
@@ -190,28 +209,6 @@ pub(crate) fn drop_copy(state: &mut State, task: TaskId, worker: WorkerId) {
         let bytes = state.task(task).product.map_or(0, |product| product.bytes);
         ledger::record(state, Record::OutputDropped { task, worker, bytes });
         state.order(worker, Order::Drop(task));
-    }
-}
-
-/// Outputs that nobody needs are kept because they shorten reruns, but they are deleted to make room on a full disk.
-pub(crate) fn handle_disk_state(state: &mut State, id: WorkerId, is_full: bool) {
-    if state.workers[&id].disk_full_since.is_some() != is_full {
-        state.worker_mut(id).disk_full_since = is_full.then_some(state.now);
-    }
-    if is_full {
-        // An attempt's own input may be what filled the disk. Uncounted, it could be fetched and dropped for ever.
-        let fetches = |it: &Attempt| !it.has_started() && !state.shape(it.id.task).dependencies.is_empty();
-        for attempt in state.attempts_on(id).into_iter().filter(fetches).collect::<Vec<_>>() {
-            attempts::end(state, attempt, Ending::Failed(Failure::DiskFull));
-            state.order(id, Order::Abort(attempt.id));
-        }
-        attempts::withdraw_unstarted(state, id);
-        homes::release_worker(state, id);
-        need::review_stale_tasks(state);
-        let outputs = state.workers[&id].outputs.iter().copied();
-        for task in outputs.filter(|&task| !state.stage(task).needs(task.index)).collect::<Vec<_>>() {
-            drop_copy(state, task, id);
-        }
     }
 }
 

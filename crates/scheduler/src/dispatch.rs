@@ -23,7 +23,7 @@ use crate::shares::Shares;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::Worker;
-use crate::{attempts, homes, ledger, need, retries};
+use crate::{attempts, disks, homes, ledger, need, retries};
 
 #[derive(Default)]
 pub(crate) struct Dispatcher {
@@ -126,6 +126,10 @@ impl Dispatcher {
             }
             let Some(homeless) = self.next_without_home(state, head) else { return false };
             next = homeless;
+        }
+        if disks::awaits_its_turn(state, next.task) {
+            state.set_queued(next.task, None);
+            return true;
         }
         let missing_input = state.missing_input(next.task);
         match (self.place(state, next, missing_input.is_some()), missing_input) {

@@ -44,8 +44,9 @@ pub(crate) struct Stage {
     /// Whether a stage that reads this one has been planned, and which those are.
     pub has_readers: bool,
     pub readers: Vec<StageId>,
-    /// For each bucket, whether a stage that is not preliminary reads it.
+    /// For each bucket, whether a stage that is not preliminary reads it, and for how many that holds.
     pub is_read: Vec<bool>,
+    pub read_buckets: usize,
     /// The [`input_term`] of each finished task.
     pub terms: Sums,
     pub totals: Totals,
@@ -55,6 +56,14 @@ pub(crate) struct Stage {
     pub last_succeeded: BTreeMap<WorkerId, bool>,
 
     pub demand: Demand,
+    /// Like `demand`, but with the readers that are computing too.
+    pub unfinished_readers: Demand,
+    /// How many of its tasks must run.
+    pub must_run: u32,
+    /// Whether `disks` has deleted any of its outputs.
+    pub is_evicted: bool,
+    /// The outputs that can be read, but from only one worker.
+    pub lone: BTreeSet<u32>,
     /// The outputs that cannot be read now.
     pub missing: BTreeSet<u32>,
     /// For some of the missing outputs, the readers to review when the output can be read again.
@@ -96,6 +105,7 @@ pub(crate) struct Task {
     pub rerun_reason: Option<Reason>,
     pub failures: Failures,
 
+    pub must_run: bool,
     /// Whether it must run and has not started computing, so that it counts in its producers' `demand`.
     pub needs_input: bool,
     /// Whether `backoff` keeps it out of the queue for now.
@@ -152,6 +162,11 @@ impl Job {
         })
     }
 
+    /// Whether the stage's output is being read, or has yet to be.
+    pub fn is_in_use(&self, stage: &Stage) -> bool {
+        stage.awaits_a_reader() || stage.readers.iter().any(|&reader| self.stages[reader as usize].must_run > 0)
+    }
+
     /// Whether a stage of this shape reads only outputs that the job has.
     pub fn has_inputs_of(&self, shape: &StageShape) -> bool {
         shape.tasks.iter().flat_map(|task| &task.dependencies).all(|Dependency { stage, producers, buckets }| {
@@ -171,6 +186,7 @@ impl Stage {
         Stage {
             common_inputs: CommonInputs::of(&shape),
             is_read: vec![false; shape.buckets as usize],
+            read_buckets: 0,
             wide_inputs: WideInputs::of(&shape),
             shape,
             tasks: (0..len).map(|_| Task::default()).collect(),
@@ -182,6 +198,10 @@ impl Stage {
             lineage_ms,
             last_succeeded: BTreeMap::new(),
             demand: Demand::new(len),
+            unfinished_readers: Demand::new(len),
+            must_run: 0,
+            is_evicted: false,
+            lone: BTreeSet::new(),
             missing: BTreeSet::new(),
             waiters: BTreeMap::new(),
             locations: LocationTable::new(len),
@@ -192,6 +212,16 @@ impl Stage {
 
     pub fn is_finished(&self) -> bool {
         self.finished == self.tasks.len()
+    }
+
+    /// Whether some of its buckets are left for a stage that is not yet planned.
+    pub fn awaits_a_reader(&self) -> bool {
+        !self.has_readers || self.read_buckets < self.is_read.len()
+    }
+
+    /// The size of its whole output, judged by the tasks that have finished.
+    pub fn bytes(&self) -> u64 {
+        self.totals.output_bytes / self.totals.attempts.max(1) * self.tasks.len() as u64
     }
 
     /// Whether a reader of this output has yet to start. Until a stage has readers, the planner may want any of it.
@@ -220,6 +250,10 @@ impl Stage {
 const MOST_SHRINKS: u8 = 2;
 
 impl Task {
+    pub fn output_bytes(&self) -> u64 {
+        self.product.map_or(0, |product| product.bytes)
+    }
+
     /// Each overrun makes the next attempt's parts smaller. A rerun should give the same bytes as before, and may only
     /// have had greedier neighbours this time, so it gets a second try with the same parts.
     pub fn allowance(&self) -> Allowance {

@@ -21,6 +21,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::config::REQUEST_BYTES;
+use crate::disks;
 use crate::estimates::{DECODED_PER_FETCHED_BYTE, compute_ms, fetch_and_compute_ms, time_to_finish_ms};
 use crate::graph::Stage;
 use crate::home_map::ReadersByBucket;
@@ -79,7 +80,7 @@ fn will_be_read(stages: &[Stage], producer: &Stage) -> bool {
     let readers = || producer.readers.iter().map(|&reader| &stages[reader as usize]);
     readers().any(|reader| !reader.is_finished())
         || readers().all(|reader| reader.shape.is_preliminary)
-        || producer.is_read.iter().filter(|&&is_read| is_read).count() * 2 < producer.is_read.len()
+        || producer.read_buckets * 2 < producer.is_read.len()
 }
 
 /// Keeps each of the new stage's tasks for the home of its largest input, if that has one.
@@ -114,7 +115,7 @@ pub(crate) fn handle_stage_finished(state: &mut State, job: JobId, reader: Stage
 /// The size of the stage's whole output, judged by the tasks that have finished.
 fn expected_bytes(stage: &Stage) -> Option<u64> {
     let (finished, tasks) = (stage.totals.attempts, stage.tasks.len() as u64);
-    (finished > 0 && finished * SAMPLE_ONE_IN >= tasks).then(|| stage.totals.output_bytes / finished * tasks)
+    (finished > 0 && finished * SAMPLE_ONE_IN >= tasks).then(|| stage.bytes())
 }
 
 fn could_get_homes_early(stage: &Stage) -> bool {
@@ -154,7 +155,7 @@ fn divide_by_speed(state: &State, stage: &Stage) -> Vec<(Range<u32>, WorkerId)> 
         return Vec::new();
     }
     // The few that are left in some common trouble would have no room for it all.
-    if state.schedulable_workers().count() * 2 <= state.workers.len() {
+    if state.schedulable_workers().count() * 2 <= state.workers.len() || !disks::have_room_for(state, stage.bytes()) {
         return Vec::new();
     }
     let (mut ranges, mut passed) = (Vec::new(), 0.0);

@@ -44,7 +44,8 @@ pub(crate) fn apply(state: &mut State, record: &Record) {
             state.stale_tasks.insert(task);
         }
         Record::OutputCopied { task, worker, .. } => add_holder(state, task, worker),
-        Record::OutputDropped { task, worker, .. } => {
+        Record::OutputDropped { task, worker, bytes } => {
+            state.worker_mut(worker).count_output(-(bytes as i64));
             state.worker_mut(worker).outputs.remove(&task);
             remove_holder(state, task, worker);
         }
@@ -74,8 +75,9 @@ fn add_stage(state: &mut State, job: JobId, stage: StageId, shape: &Arc<StageSha
         state.stale_tasks.extend(input.missing.iter().map(|&index| TaskId { job, stage, index }));
     }
     for input in shape.tasks.iter().flat_map(|task| &task.dependencies).filter(|_| !shape.is_preliminary) {
-        let buckets = stages[input.stage as usize].is_read.iter_mut().skip(input.buckets.start as usize);
-        buckets.take(input.buckets.len()).for_each(|is_read| *is_read = true);
+        let Stage { is_read, read_buckets, .. } = &mut stages[input.stage as usize];
+        let buckets = is_read.iter_mut().skip(input.buckets.start as usize).take(input.buckets.len());
+        buckets.for_each(|is_read| *read_buckets += usize::from(!std::mem::replace(is_read, true)));
     }
     stages.push(Stage::new(shape.clone(), lineage_ms));
     state.stale_tasks.extend((0..shape.tasks.len() as u32).map(|index| TaskId { job, stage, index }));
@@ -207,6 +209,8 @@ fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bo
 
 fn add_holder(state: &mut State, task: TaskId, worker: WorkerId) {
     if add_worker_to_job(state, worker, task).outputs.insert(task) {
+        let bytes = state.task(task).output_bytes();
+        state.worker_mut(worker).count_output(bytes as i64);
         state.task_mut(task).holders.push(worker);
     }
 }

@@ -16,7 +16,9 @@
 //! | `stragglers`           | Which workers hold the others up, and are excluded           | Each worker's delay  |
 //! | `holdups`              | Which attempts are no longer counted on, whoever is at fault |                      |
 //! | `health`               | Which workers are suspected or lost                          | Mass silence         |
+//! | `disks`                | Which outputs make room on a disk                            |                      |
 //! | `copies`               | Which outputs are copied or deleted                          | Copies under way     |
+//! | `checkpoints`          | Which stages are worth a second copy of every output         |                      |
 //! | `homes`                | Which worker prefetches which part of a shuffle              |                      |
 //! | `need`                 | Which tasks must run, first or again. **Read this first**    |                      |
 //! | `attempts`, `ledger`   | Nothing: they change the facts, and log each change          |                      |
@@ -43,8 +45,10 @@
 mod api;
 mod attempts;
 mod backoff;
+mod checkpoints;
 mod config;
 mod copies;
+mod disks;
 mod dispatch;
 mod estimates;
 mod express;
@@ -114,6 +118,10 @@ impl Scheduler {
                 let usual_ms = estimates::usual_ms(&scheduler.state, attempt.task);
                 scheduler.state.worker_mut(worker).speed.handle_task_finished(usual_ms, product.compute_ms);
             }
+            // The log does not say why an output went, and to take a corrupt one for evicted costs little.
+            if let Record::OutputDropped { task, .. } = record {
+                scheduler.state.stage_mut(task).is_evicted = true;
+            }
         }
         scheduler.state.workers.retain(|_, worker| worker.has_work());
         need::review_stale_tasks(&mut scheduler.state);
@@ -158,7 +166,7 @@ impl Scheduler {
         health.handle_sign_of_life(state, worker);
         match news {
             News::Heartbeat(heartbeat) => {
-                copies::handle_disk_state(state, worker, heartbeat.disk_full);
+                disks::handle_heartbeat(state, worker, &heartbeat);
                 stragglers.handle_heartbeat(state, health, worker, heartbeat);
             }
             News::Ready(attempt) => attempts::handle_ready(state, worker, attempt),
@@ -195,6 +203,7 @@ impl Scheduler {
             holdups::handle_task_finished(state, backoff, task, product.compute_ms);
             dispatcher.shares.handle_attempt_ended(state, worker, attempt, product.compute_ms);
             homes::handle_task_finished(state, worker, task);
+            disks::make_room(state, worker);
             copier.handle_task_finished(state, worker, task, product);
         }
         copier.continue_drain(state, worker);

@@ -12,7 +12,7 @@ use crate::queue::Urgency;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
-use crate::{attempts, fallback};
+use crate::{attempts, disks, fallback};
 
 /// How many attempts may wait on a worker for an output that cannot be read.
 pub(crate) const BLOCKED_PER_SLOT: u32 = 3;
@@ -50,6 +50,7 @@ fn review(state: &mut State, id: TaskId) {
     let can_deliver = |it: &Attempt| !it.is_held_up && state.reachability(it.worker) != Reachability::Unreachable;
     let viable: Vec<Attempt> = attempts.iter().copied().filter(can_deliver).collect();
     let is_computing = viable.iter().any(Attempt::has_started);
+    set_must_run(state, id, must_run);
     set_needs_input(state, id, must_run && !is_computing);
     fallback::review(state, id);
 
@@ -99,8 +100,14 @@ fn locate_output(state: &mut State, id: TaskId) -> Reachability {
     let rank = |&it: &WorkerId| (state.reachability(it), state.workers[&it].drain.is_some(), Some(it) != current);
     let location = state.task(id).holders.iter().copied().min_by_key(rank);
     let reachability = location.map_or(Reachability::Unreachable, |holder| state.reachability(holder));
+    let copies = state.task(id).holders.iter().filter(|&&it| state.reachability(it) != Reachability::Unreachable);
+    let is_lone = reachability == Reachability::Reachable && copies.count() == 1;
 
     let stage = state.stage_mut(id);
+    match is_lone {
+        true => stage.lone.insert(id.index),
+        false => stage.lone.remove(&id.index),
+    };
     stage.locations.set(id.index, location);
     if reachability != Reachability::Reachable {
         let was_whole = stage.missing.is_empty();
@@ -121,6 +128,21 @@ fn locate_output(state: &mut State, id: TaskId) -> Reachability {
         }
     }
     reachability
+}
+
+fn set_must_run(state: &mut State, id: TaskId, must_run: bool) {
+    if std::mem::replace(&mut state.task_mut(id).must_run, must_run) == must_run {
+        return;
+    }
+    let (earlier, later) = state.job_mut(id.job).stages.split_at_mut(id.stage as usize);
+    let stage = &mut later[0];
+    for input in &stage.shape.tasks[id.index as usize].dependencies {
+        earlier[input.stage as usize].unfinished_readers.count_reader(&input.producers, must_run);
+    }
+    stage.must_run = if must_run { stage.must_run + 1 } else { stage.must_run - 1 };
+    if stage.is_evicted && stage.must_run == 0 {
+        disks::give_next_turn(state, id.job);
+    }
 }
 
 /// Adds the task to the demand on its producers or takes it out, and marks the producers whose need that changes.

@@ -11,7 +11,7 @@ use crate::backoff::Backoff;
 use crate::copies::{self, Copier};
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::{attempts, fallback, homes, ledger, retries};
+use crate::{attempts, disks, fallback, homes, ledger, retries};
 
 /// Returns whether the result is accepted.
 pub(crate) fn handle_result(
@@ -103,7 +103,7 @@ pub(crate) fn handle_failure(
     };
     match failure {
         Failure::Query(error) => state.fail_job(id.task.job, error),
-        Failure::DiskFull => copies::handle_disk_state(state, worker, true),
+        Failure::DiskFull => disks::handle_disk_state(state, worker, true),
         _ if is_repeat => backoff.delay(state, id.task, task.failures.failed_on.len()),
         Failure::NeedsMemory(_) | Failure::Overrun(_) | Failure::Access(_) => {}
         Failure::Transient(_) => {

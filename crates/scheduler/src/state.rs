@@ -196,7 +196,7 @@ impl State {
     /// The job to end when the disks are full: of those that hold enough to matter, the one of lowest priority, and
     /// then the one that holds the most.
     pub fn job_that_makes_room(&self) -> Option<JobId> {
-        let bytes = |task: &Task| task.product.map_or(0, |product| product.bytes) * task.holders.len() as u64;
+        let bytes = |task: &Task| task.output_bytes() * task.holders.len() as u64;
         let held = |(&id, job): (&JobId, &Job)| (job.tasks(id).map(|(_, task)| bytes(task)).sum::<u64>(), id);
         let held: Vec<(u64, JobId)> = self.jobs.iter().map(held).collect();
         let most = held.iter().max()?.0;

@@ -72,6 +72,11 @@ impl Demand {
         affected
     }
 
+    /// Adds or removes a reader.
+    pub fn count_reader(&mut self, range: &Range<u32>, adding: bool) {
+        self.count(1, range, if adding { 1 } else { -1 });
+    }
+
     /// The part of the range that is in the node's span, and whether that is all of the span.
     fn overlap(&self, node: usize, range: &Range<u32>) -> Option<(Range<u32>, bool)> {
         let leaves = self.0.len() / 2;

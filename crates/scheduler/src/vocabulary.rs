@@ -119,10 +119,19 @@ pub enum Probe {
     Gone,
 }
 
+/// The room that a worker's outputs have is the sum of the two.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpace {
+    pub free_bytes: u64,
+    pub output_bytes: u64,
+}
+
 /// What a worker says of itself at regular intervals.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub disk_full: bool,
+    /// `None` if its file system does not say.
+    pub disk: Option<DiskSpace>,
     /// The time since its last heartbeat, which the next three fields cover.
     pub elapsed_ms: Millis,
     /// For how long its slots had work and did not wait for a store, all together.

@@ -19,6 +19,8 @@ pub(crate) struct Worker {
     pub liveness: Liveness,
     pub exclusion: Option<Exclusion>,
     pub drain: Option<Drain>,
+    /// What it last said of its disk, with the outputs that have come and gone since.
+    pub disk: Option<DiskSpace>,
     pub disk_full_since: Option<Millis>,
     /// Whether `backoff` keeps work from it for now.
     pub is_resting: bool,
@@ -166,6 +168,14 @@ impl Worker {
     /// Whether it may be given new work.
     pub fn is_schedulable(&self) -> bool {
         self.hindrance().is_none()
+    }
+
+    /// Counts an output that it has gained, or with a negative size lost.
+    pub fn count_output(&mut self, bytes: i64) {
+        if let Some(DiskSpace { free_bytes, output_bytes }) = &mut self.disk {
+            *free_bytes = free_bytes.saturating_add_signed(-bytes);
+            *output_bytes = output_bytes.saturating_add_signed(bytes);
+        }
     }
 
     pub fn joined_since(&self, time: Option<Millis>) -> bool {

@@ -128,6 +128,10 @@ impl BlockStore {
         self.outputs.read().is_empty()
     }
 
+    pub fn bytes(&self) -> u64 {
+        self.outputs.read().values().map(|held| held.bytes).sum()
+    }
+
     pub fn inventory(&self) -> Vec<(TaskId, Digest)> {
         self.outputs.read().iter().map(|(task, held)| (*task, held.digest)).collect()
     }

@@ -14,7 +14,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rustix::fs::{StatVfs, fstatvfs};
+use rustix::fs::fstatvfs;
 use tokio::sync::Semaphore;
 
 use crate::meter::{Calls, Meter};
@@ -22,6 +22,8 @@ use crate::meter::{Calls, Meter};
 const LOCK: &str = "reweave.lock";
 /// The disk counts as full when less than this is free. On a small disk the reserve is a twentieth of its size.
 const RESERVE_BYTES: u64 = 128 << 20;
+/// Elastic file systems claim exbibytes, and a sum over many workers must not overflow.
+const MOST_BYTES: u64 = 1 << 48;
 /// After a write has found no room, the disk counts as full for this long. Free space proves nothing then, because the
 /// task that failed has just deleted its files.
 const FULL_AT_LEAST: Duration = Duration::from_secs(2);
@@ -109,11 +111,15 @@ impl Folder {
         *self.last_overflow.lock() = Some(Instant::now());
     }
 
+    /// What may be written before the disk counts as full, if the file system says.
+    pub fn free_bytes(&self) -> Option<u64> {
+        let disk = fstatvfs(&self.lock).ok().filter(|disk| disk.f_blocks > 0)?;
+        let [free, size] = [disk.f_bavail, disk.f_blocks].map(|it| it.saturating_mul(disk.f_frsize).min(MOST_BYTES));
+        Some(free.saturating_sub(RESERVE_BYTES.min(size / 20)))
+    }
+
     pub fn is_full(&self) -> bool {
-        let is_short_of_space =
-            |disk: StatVfs| disk.f_bavail * disk.f_frsize < RESERVE_BYTES.min(disk.f_blocks * disk.f_frsize / 20);
-        self.last_overflow.lock().is_some_and(|time| time.elapsed() < FULL_AT_LEAST)
-            || fstatvfs(&self.lock).is_ok_and(is_short_of_space)
+        self.last_overflow.lock().is_some_and(|time| time.elapsed() < FULL_AT_LEAST) || self.free_bytes() == Some(0)
     }
 }
 

@@ -19,8 +19,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use reweave_protocol::control::{FromWorker, Hello, Incarnation, Peer, Term, ToWorker};
 use reweave_scheduler::{
-    Allowance, AttemptId, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News, Order, StageId, TaskId,
-    WorkerId,
+    Allowance, AttemptId, DiskSpace, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News, Order, StageId,
+    TaskId, WorkerId,
 };
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -161,13 +161,14 @@ impl Session {
     }
 
     fn measure(&mut self) -> Heartbeat {
-        let Worker { folder, slots, meter, .. } = &*self.worker;
+        let Worker { folder, block_store, slots, meter, .. } = &*self.worker;
         let elapsed = std::mem::replace(&mut self.last_measured, Instant::now()).elapsed();
         let (usage, overdue) = (slots.take_usage(elapsed), meter.overdue_sources());
         let id_of = |source| self.connection.as_ref()?.ids.get(source).copied();
         let ms = |duration: Duration| duration.as_millis() as u64;
         Heartbeat {
             disk_full: folder.is_full(),
+            disk: folder.free_bytes().map(|free_bytes| DiskSpace { free_bytes, output_bytes: block_store.bytes() }),
             elapsed_ms: ms(elapsed),
             computing_ms: ms(usage.busy),
             cpu_ms: ms(usage.cpu),

@@ -84,6 +84,8 @@ struct Task {
     holders: Vec<WorkerId>,
     /// Where the current result was first kept.
     maker: WorkerId,
+    /// Whether a small disk has shed a copy. That excuses its rerun, but only once some fault has struck.
+    was_evicted: bool,
     /// Each live attempt's worker, and whether it has started.
     attempts: BTreeMap<u32, (WorkerId, bool)>,
     last_attempt: u32,
@@ -306,7 +308,10 @@ impl<'a> Oracle<'a> {
                 outcome.copied_bytes += bytes;
                 self.add_holder(task, worker);
             }
-            Record::OutputDropped { task, worker, .. } => self.task_mut(task).holders.retain(|&it| it != worker),
+            Record::OutputDropped { task, worker, .. } => {
+                self.task_mut(task).holders.retain(|&it| it != worker);
+                self.task_mut(task).was_evicted |= self.setup.disk_bytes.is_some();
+            }
             Record::SourceReported { .. } => outcome.source_reports += 1,
             Record::WorkerSuspected { evidence: Evidence::Silent, .. } if self.setup.config.wait_out_silence => {}
             Record::WorkerSuspected { worker, evidence: Evidence::Silent, .. } => {
@@ -351,7 +356,7 @@ impl<'a> Oracle<'a> {
             self.require(self.is_needed(id, &self.doubted), "precise: reran what nobody needs", attempt);
             self.require(!self.is_at_hand(id, &self.doubted), "precise: reran what has a copy", attempt);
             let has_excuse = task.holders.iter().chain([&task.maker]).all(|&worker| self.is_excused(worker));
-            self.require(has_excuse, "precise: reran the output of a sound worker", attempt);
+            self.require(has_excuse || task.was_evicted, "precise: reran the output of a sound worker", attempt);
         }
         for (number, (worker, started)) in task.attempts {
             let is_slow = self.slow.contains(&worker) || self.slow_attempts.contains(&AttemptId { number, ..attempt });

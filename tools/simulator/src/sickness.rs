@@ -97,6 +97,7 @@ impl World<'_> {
         }
         let (now, sickness, one_in) = (self.now, self.sickness(id), self.core_one_in(id));
         let bytes_per_ms = sickness.map_or(self.setup.bytes_per_ms, Sickness::bytes_per_ms);
+        let disk = self.disk_space(id);
         let worker = &mut self.workers[id as usize];
         let computing = worker.attempts.values().filter(|attempt| attempt.started_at.is_some()).count() as u64;
         let stalled_ms = worker.condition.hung_since.filter(|_| sickness.is_some()).map_or(0, |since| now - since);
@@ -116,6 +117,7 @@ impl World<'_> {
         worker.condition.transferred_bytes = 0;
         Heartbeat {
             disk_full: now < worker.full_until,
+            disk,
             elapsed_ms: PULSE_MS,
             computing_ms: if has_hung_mount { 0 } else { computing * PULSE_MS },
             cpu_ms: if stalled_ms > 0 || has_hung_mount { 0 } else { computing * PULSE_MS / one_in },

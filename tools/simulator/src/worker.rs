@@ -218,7 +218,7 @@ impl World<'_> {
             return self.fail(id, attempt, Failure::Query("division by zero".into()));
         } else if now < self.storage_errs_until && self.random.random_bool(0.5) {
             return self.fail(id, attempt, Failure::Transient("slow down".into()));
-        } else if now < self.worker(id).full_until && !stage.shape.durable {
+        } else if !stage.shape.durable && !self.finds_room(id, work.output_bytes) {
             return self.fail(id, attempt, Failure::DiskFull);
         }
         let chance = if work.flaw == Some(Flaw::DoesNotRepeat) { self.random.random() } else { 0 };
@@ -241,7 +241,7 @@ impl World<'_> {
     }
 
     fn complete_copy(&mut self, id: WorkerId, task: TaskId, from: WorkerId) {
-        let works = self.reaches(id, from) && self.now >= self.worker(id).full_until;
+        let works = self.reaches(id, from) && self.finds_room(id, self.setup.work(task).output_bytes);
         let Some(&output) = self.worker(from).disk.get(&task).filter(|output| works && !output.corrupt) else {
             return self.say(id, News::CopyFailed { task });
         };

@@ -1,0 +1,88 @@
+//! What a fleet of spot machines meets: small disks, waves of reclaims, and churn.
+
+use reweave_scheduler::*;
+
+use crate::workload::{PACKING, Stage, Work};
+use crate::{Fault, Job, Setup};
+
+/// The most that [`chain`] holds at once, if each stage's output goes as soon as it has been read.
+pub const CHAIN_LEAST_BYTES: u64 = 48 * (60 + 10 + 25) * MB;
+const MB: u64 = 1_000_000;
+
+/// A job of many shuffles on 12 workers. Each hop scans a large table, joins it to the last hop's result, and aggregates.
+pub fn chain(hops: u32) -> Setup {
+    const TASKS: u32 = 48;
+    let stage = |inputs: &[StageId], input_mb: u64, output_mb: u64| {
+        let task = |index: u32| {
+            let input = |&stage: &StageId| Dependency { stage, producers: 0..TASKS, buckets: index..index + 1 };
+            let dependencies = inputs.iter().map(input).collect();
+            let compute_ms = 20 * input_mb + u64::from(index) * 37 % 200;
+            let work = Work { compute_ms, output_bytes: output_mb * MB, ..Work::default() };
+            (TaskShape { dependencies, input_bytes: input_mb * MB * PACKING }, work)
+        };
+        let mut stage = Stage::new(output_mb == 0, (0..TASKS).map(task));
+        stage.shape_mut().buckets = TASKS;
+        stage
+    };
+    let mut stages = vec![stage(&[], 30, 10)];
+    for last in (0..hops).map(|hop| 3 * hop) {
+        let scan = Stage { awaits: [last].into(), ..stage(&[], 60, 60) };
+        stages.extend([scan, stage(&[last, last + 1], 70, 25), stage(&[last + 2], 25, 10)]);
+    }
+    stages.push(stage(&[3 * hops], 10, 0));
+    Setup::calm(12, vec![Job { packing: PACKING, ..Job::new(stages) }])
+}
+
+impl Setup {
+    /// One worker after another is lost, for as long as the run may last, and each is replaced at once.
+    pub fn with_churn(mut self, every_ms: Millis, loss: Fault) -> Self {
+        let times = (every_ms / 2..self.deadline_ms).step_by(every_ms as usize);
+        self.faults.extend(times.flat_map(|time| [(time, loss.clone()), (time, Fault::Join)]));
+        self
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::run;
+
+    /// Its disks are so many tenths of the least that it needs.
+    fn chain_on_small_disks(seed: u64, tenths: u64) -> Setup {
+        Setup { seed, disk_bytes: Some(CHAIN_LEAST_BYTES / 12 * tenths / 10), ..chain(6) }
+    }
+
+    fn calm_ms() -> Millis {
+        run(&chain(6)).unwrap().wall_ms[&0]
+    }
+
+    #[test]
+    fn small_disks_rerun_nothing() {
+        for tenths in [15, 20, 30] {
+            let outcome = run(&Setup { checks_invariants: true, ..chain_on_small_disks(0, tenths) }).unwrap();
+            assert!(outcome.starts.keys().eq([&Reason::First]), "{tenths}: {:?}", outcome.starts);
+        }
+    }
+
+    #[test]
+    fn one_loss_on_small_disks_redoes_no_whole_stage() {
+        let calm_ms = calm_ms();
+        for seed in 0..20 {
+            let time = calm_ms * (20 + seed) / 40;
+            let outcome = run(&chain_on_small_disks(seed, 34).with_losses_at([time].into_iter(), Fault::Vanish));
+            let redone = outcome.unwrap().starts.get(&Reason::OutputLost).copied();
+            assert!(redone < Some(48), "seed {seed}: {redone:?}");
+        }
+    }
+
+    #[test]
+    fn a_job_that_fits_is_redone_within_the_same_disks() {
+        let calm_ms = calm_ms();
+        for seed in 0..20 {
+            let wave = std::iter::repeat_n(calm_ms * (20 + seed) / 40, 1 + seed as usize % 6);
+            let outcome = run(&chain_on_small_disks(seed, 15).with_losses_at(wave, Fault::Vanish));
+            let wall_ms = outcome.unwrap_or_else(|violation| panic!("seed {seed}: {violation}")).wall_ms[&0];
+            assert!(wall_ms < 3 * calm_ms, "seed {seed}: {wall_ms} ms against {calm_ms}");
+        }
+    }
+}
