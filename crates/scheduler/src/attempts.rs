@@ -8,7 +8,7 @@ use crate::config::{HEARTBEAT_MS, MAX_DEATHS};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
-use crate::{fallback, ledger, retries};
+use crate::{deaths, fallback, ledger, retries};
 
 /// A task fails its job when it has met this many errors of storage or disk, over this long. A new coordinator counts
 /// the time from its own start.
@@ -87,13 +87,13 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
     let failures = &state.task(id.task).failures;
     let excused_too_often = failures.excused >= 3 * MAX_ERRORS;
     let errors_have_lasted = failures.first_error.is_some_and(|time| state.now >= time + ERROR_PATIENCE_MS);
-    let deaths = failures.deaths - failures.shared_deaths.div_ceil(2);
+    let is_killer = || deaths::kills_its_workers(state, id.task);
     let has_failed_on = |enough| retries::has_failed_widely(state, id.task, enough);
     // The worker that has just gone may have been the only sound one, so its replacement is waited for.
     let expects_worker = state.expects_a_replacement() && !retries::waits_for_nobody(state, id.task, WITNESSES);
     let kills = || format!("keeps killing its workers: {} died while it ran", failures.deaths);
     let complaint = match ending {
-        Ending::Died if deaths >= MAX_DEATHS && has_failed_on(MAX_DEATHS as usize) => kills(),
+        Ending::Died if is_killer() && has_failed_on(MAX_DEATHS as usize) => kills(),
         Ending::Failed(Failure::Transient(error))
             if failures.errors >= MAX_ERRORS && errors_have_lasted && !expects_worker && has_failed_on(WITNESSES) =>
         {
@@ -122,7 +122,7 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
         _ => return,
     };
     // A task that kills the sound workers has its last failure on a broken one.
-    let complaint = if deaths >= MAX_DEATHS { kills() } else { complaint };
+    let complaint = if is_killer() { kills() } else { complaint };
     // A backup's failures say nothing against an attempt that is getting on.
     if state.attempts_of(id.task).iter().any(|other| state.gets_on(other)) {
         return;

@@ -9,7 +9,7 @@ pub const HEARTBEAT_MS: Millis = 1_000;
 /// Keeps a heartbeat small, however large the cluster is.
 pub const MOST_OVERDUE_SOURCES: usize = 8;
 /// A task fails its job when this many worker processes have died under it, on as many different workers or on all. A
-/// death counts half if the worker was running other tasks too.
+/// death counts half if the worker was running other tasks too. It takes more while other workers die as well.
 pub const MAX_DEATHS: u32 = 5;
 /// A prefetch waits until a source has about this much for it, so that a request costs little beside its bytes.
 pub const REQUEST_BYTES: u64 = 1 << 20;

@@ -12,7 +12,7 @@ use crate::graph::{Failures, Job, Stage};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Worker};
-use crate::{fallback, invariants};
+use crate::{deaths, fallback, invariants};
 
 /// Applies a new record, and has it appended to the job log.
 pub(crate) fn record(state: &mut State, record: Record) {
@@ -49,12 +49,7 @@ pub(crate) fn apply(state: &mut State, record: &Record) {
             state.worker_mut(worker).outputs.remove(&task);
             remove_holder(state, task, worker);
         }
-        Record::WorkerLost { worker, .. } => {
-            state.stale_workers.insert(worker);
-            for task in state.workers.remove(&worker).map(|lost| lost.outputs).unwrap_or_default() {
-                remove_holder(state, task, worker);
-            }
-        }
+        Record::WorkerLost { worker, evidence } => remove_worker(state, worker, evidence),
         Record::WorkerSuspected { worker, evidence, .. } => set_logged_evidence(state, worker, Some(evidence)),
         Record::WorkerReturned { worker } => set_logged_evidence(state, worker, None),
         Record::SourceReported { .. } => {}
@@ -95,6 +90,16 @@ fn remove_job(state: &mut State, id: JobId) {
             state.worker_mut(worker).attempts.remove(&task_id);
         }
     }
+}
+
+fn remove_worker(state: &mut State, id: WorkerId, evidence: Evidence) {
+    state.stale_workers.insert(id);
+    let Some(Worker { outputs, liveness, .. }) = state.workers.remove(&id) else { return };
+    // One that never got to any work may only be failing to start, again and again.
+    if evidence == Evidence::Gone && !(outputs.is_empty() && liveness.died_under.is_empty()) {
+        deaths::note_death(state, liveness.died_under);
+    }
+    outputs.into_iter().for_each(|task| remove_holder(state, task, id));
 }
 
 fn add_attempt(state: &mut State, id: AttemptId, worker: WorkerId) {
@@ -143,6 +148,7 @@ fn remove_attempt(state: &mut State, task: TaskId, worker: WorkerId) {
 }
 
 fn add_product(state: &mut State, id: TaskId, worker: WorkerId, product: Product) {
+    deaths::note_success(state, id);
     let task = state.task_mut(id);
     let is_new = task.product.is_none();
     (task.rerun_reason, task.failures) = (Some(Reason::OutputLost), Failures::default());
@@ -193,8 +199,9 @@ fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bo
             failures.likely_restarts.extend(may_be_restart.then_some(worker));
             // A dead worker's attempts end one by one, so the last of them must be told that there were others.
             let worker = state.worker_mut(worker);
-            worker.liveness.died_under_several |= worker.busy_slots() > 1;
-            state.task_mut(id).failures.shared_deaths += u32::from(worker.liveness.died_under_several);
+            let is_shared = worker.busy_slots() > 1 || !worker.liveness.died_under.is_empty();
+            worker.liveness.died_under.push(id);
+            state.task_mut(id).failures.shared_deaths += u32::from(is_shared);
         }
         Ending::InputChanged | Ending::Failed(Failure::DiskFull) => failures.excused += 1,
         Ending::Failed(Failure::NeedsMemory(bytes)) => failures.needed_memory = *bytes,

@@ -23,6 +23,7 @@
 //! | `need`                 | Which tasks must run, first or again. **Read this first**    |                      |
 //! | `attempts`, `ledger`   | Nothing: they change the facts, and log each change          |                      |
 //! | `retries`              | Where a retry may go, and when a task is itself at fault     |                      |
+//! | `deaths`               | Whether a task kills its workers, or they die by chance      | The latest deaths    |
 //! | `fallback`             | Which one worker takes the tasks that never end elsewhere    | Whose turn it is     |
 //! | `state`                | Nothing: it holds the jobs (`graph`) and the `worker`s       | What all parts share |
 //!
@@ -48,6 +49,7 @@ mod backoff;
 mod checkpoints;
 mod config;
 mod copies;
+mod deaths;
 mod disks;
 mod dispatch;
 mod estimates;

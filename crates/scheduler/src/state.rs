@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::Command;
 use crate::config::Config;
+use crate::deaths::Deaths;
 use crate::fallback::Fallback;
 use crate::graph::{Job, Stage, Task};
 use crate::queue::{Group, QueuedTask, Urgency};
@@ -29,6 +30,7 @@ pub(crate) struct State {
     /// For each worker that is a restart of another, lost or not, the id of the first.
     pub first_ids: BTreeMap<WorkerId, WorkerId>,
     pub last_loss: Option<Millis>,
+    pub deaths: Deaths,
     pub fallback: Fallback,
     /// Until when a successor expects more workers to come back and say what they have prefetched.
     pub homes_unknown_until: Millis,

@@ -55,8 +55,8 @@ pub(crate) struct Liveness {
     pub reachability: Reachability,
     /// The evidence that the job log last gave against it.
     pub logged_evidence: Option<Evidence>,
-    /// Whether it has died while it was running several attempts.
-    pub died_under_several: bool,
+    /// The tasks that it was computing when it died, as far as their attempts have been ended.
+    pub died_under: Vec<TaskId>,
 }
 
 /// Whether a worker's outputs and attempts count, from best to worst.

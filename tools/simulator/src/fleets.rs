@@ -46,6 +46,7 @@ impl Setup {
 mod tests {
     use super::*;
     use crate::run;
+    use crate::workload::Flaw;
 
     /// Its disks are so many tenths of the least that it needs.
     fn chain_on_small_disks(seed: u64, tenths: u64) -> Setup {
@@ -54,6 +55,31 @@ mod tests {
 
     fn calm_ms() -> Millis {
         run(&chain(6)).unwrap().wall_ms[&0]
+    }
+
+    /// A worker lives for 5 s on average, and a task of the scan takes 2.5 s.
+    fn amid_kills(seed: u64) -> Setup {
+        let mut setup = Setup { seed, deadline_ms: 120_000, ..chain(1) }.with_churn(400, Fault::Kill);
+        setup.jobs[0].stages[1].work.iter_mut().for_each(|work| work.compute_ms *= 2);
+        Setup { deadline_ms: 600_000, size_predicts_time: false, ..setup }
+    }
+
+    #[test]
+    fn random_deaths_are_blamed_on_no_task() {
+        for seed in 0..20 {
+            run(&amid_kills(seed)).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        }
+    }
+
+    /// The oracle checks that the error names a task which has the flaw.
+    #[test]
+    fn tasks_that_kill_are_named_while_random_deaths_go_on() {
+        for (seed, killers) in (0..12).zip([1, 3, 24, 48].into_iter().cycle()) {
+            let mut setup = Setup { seed, deadline_ms: 600_000, ..chain(1) }.with_churn(2_000, Fault::Kill);
+            setup.jobs[0].stages[0].work[..killers].iter_mut().for_each(|it| it.flaw = Some(Flaw::KillsItsWorker));
+            let outcome = run(&setup).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+            assert!(outcome.wall_ms.is_empty());
+        }
     }
 
     #[test]

@@ -1,0 +1,56 @@
+"""Sound jobs end on a fleet of spot machines: with small disks, and while workers keep dying or get notice."""
+
+import itertools
+
+import pytest
+from faults import Lineage, Network, Trial, catalog, disks
+from harness import Cluster, assert_same_rows, chain, read_delta, wait_for
+
+namespaces = pytest.mark.skipif(bool(Network.why_unavailable()), reason=str(Network.why_unavailable()))
+ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) FROM generate_series(1, 1000000000000)"
+
+
+@namespaces
+def test_a_job_that_shuffles_more_than_the_disks_hold_reruns_nothing(tmp_path):
+    chain.generate(tmp_path, 1_000_000)
+    with Cluster(tmp_path, workers=0) as cluster:
+        for _ in range(4):
+            node = cluster.add_worker(start=False)
+            node.prefix = disks.for_one_process(node.folder, "6m")
+            node.start()
+        cluster.wait_for_workers()
+        parameters = {"input": tmp_path, "output": tmp_path / "out"}
+        options = {"broadcast_limit": 0, "task_bytes": 1_000_000}
+        events = cluster.run(chain.SCRIPT, parameters=parameters, options=options).events
+    assert_same_rows(chain.answer(tmp_path), read_delta(tmp_path / "out"))
+    assert sum(event["bytes_out"] for event in events.of("task_finished")) > 2 * 4 * 6 << 20
+    assert not events.of("task_started", reason="output_lost")
+
+
+def test_deaths_that_strike_every_worker_alike_are_not_blamed_on_a_task_but_further_ones_are(tmp_path):
+    with Cluster(tmp_path, workers=4) as cluster:
+        job, deaths = cluster.submit(ENDLESS), 0
+
+        def replace(name):
+            cluster.workers[name].process.kill()
+            wait_for(lambda: cluster.events(job).of("worker_lost", worker=name) or not job.client.running, "the loss")
+            cluster.add_worker()
+            cluster.wait_for_workers()
+
+        def computing():
+            wait_for(lambda: cluster.events(job).of("task_started")[deaths:] or not job.client.running, "the task")
+            return cluster.events(job).of("task_started")[-1]["worker"]
+
+        while deaths < 7:
+            busy = computing()
+            cluster.query("SELECT count(*) FROM generate_series(1, 10000000)", options={"task_bytes": 1_000_000})
+            for name in [*(it.name for it in cluster.workers.values() if it.running and it.name != busy), busy]:
+                replace(name)
+            deaths += 1
+            assert job.client.running, job.client.output()
+
+        while (busy := computing()) and job.client.running:
+            assert deaths < 40
+            replace(busy)
+            deaths += 1
+        assert "task 0 of stage 0 keeps killing its workers" in job.wait(code=1).stderr
