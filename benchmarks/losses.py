@@ -8,6 +8,7 @@ import contextlib
 import heapq
 import itertools
 import json
+import math
 import os
 import random
 import shutil
@@ -33,11 +34,15 @@ LAST_FAULTS = "last-faults"
 
 
 class Run:
-    """A cluster, and the faults that are due to strike it. Only the named victims can be lost silently or be sick."""
+    """A cluster, and the faults that are due to strike it. Only the named victims can be lost silently or be sick.
 
-    def __init__(self, bench, workers, victims=(), fallible_disks=False, **cluster):
-        self.bench, self.data = bench, bench.dataset()
-        self.expected = bench.answer(self.data, "nightly")
+    `work` is a script, the folder of its input and its answer. By default it is the nightly job.
+    """
+
+    def __init__(self, bench, workers, victims=(), fallible_disks=False, work=None, **cluster):
+        self.bench = bench
+        work = work or (job_files("nightly"), bench.dataset().folder, bench.answer(bench.dataset(), "nightly"))
+        self.script, self.input, self.expected = work
         self.struck = 0
         self._setting = workers, set(victims), fallible_disks, cluster
         self._due, self._numbers, self._cpu_s = [], itertools.count(), {}
@@ -46,6 +51,8 @@ class Run:
         workers, victims, fallible_disks, settings = self._setting
         with contextlib.ExitStack() as stack:
             self.scratch = stack.enter_context(self.bench.scratch())
+            self.output = self.scratch / "out"
+            self.parameters = {"input": self.input, "output": self.output}
             self.network = None
             if not Network.why_unavailable():
                 self.network = stack.enter_context(Network(lambda name: name.startswith("c") or name in victims))
@@ -67,16 +74,18 @@ class Run:
     def after(self, seconds, action, *arguments):
         heapq.heappush(self._due, (time.monotonic() + seconds, next(self._numbers), action, arguments))
 
-    def job(self, **options):
-        """Runs the job while the faults come due, checks it, and returns its figures."""
+    def job(self, patience_s=math.inf, **options):
+        """Runs the job while the faults come due, checks it, and returns its figures.
+
+        With `patience_s`, a job that has failed or not ended by then is no error, and its wall time is infinite.
+        """
         workers_before, coordinators_before = (
             self._cpu_of(self.cluster.workers.values()),
             self._cpu_of(self.cluster.coordinators),
         )
-        parameters = {"input": self.data.folder, "output": self.scratch / "out"}
         start = time.monotonic()
-        job = self.cluster.submit(job_files("nightly"), parameters=parameters, options=NO_BROADCAST | options)
-        while job.client.running:
+        job = self.cluster.submit(self.script, parameters=self.parameters, options=NO_BROADCAST | options)
+        while job.client.running and time.monotonic() < start + patience_s:
             while self._due and self._due[0][0] <= time.monotonic():
                 *_, action, arguments = heapq.heappop(self._due)
                 action(*arguments)
@@ -88,8 +97,13 @@ class Run:
             "struck": self.struck,
         }
 
-        events = self.events = job.wait().events
-        assert_same_rows(self.expected, read_delta(self.scratch / "out"))
+        if patience_s < math.inf and (job.client.running or job.client.wait()):
+            print(job.client.output()[-300:], file=sys.stderr)
+            figures["wall"] = math.inf
+            events = self.events = self.cluster.events(job)
+        else:
+            events = self.events = job.wait().events
+            assert_same_rows(self.expected, read_delta(self.output))
         assert not (violations := Lineage(events).violations()), violations[:3]
         figures["tasks"] = sum(len(stage["tasks"]) for stage in events.stages().values())
         figures["reruns"] = len(events.reruns())

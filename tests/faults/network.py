@@ -85,32 +85,32 @@ class Network:
         self._cables[name] = [([], f"port{number}"), (enter, "eth0")]
         return f"{host}:{PORT}", enter
 
-    def cut(self, senders=None, receivers=None, only_calls=False):
+    def cut(self, senders=None, receivers=None, only_calls=False, only=""):
         """Drops what these nodes send to those, without a word to either. `None` is everybody.
 
-        With `only_calls`, the connections that the receivers open to the senders still work.
+        With `only_calls`, the connections that the receivers open to the senders still work. `only` is as in `isolate`.
         """
         match = [
             f"ip {side} {{ {', '.join(self._hosts[node.name] for node in nodes)} }}"
             for side, nodes in (("saddr", senders), ("daddr", receivers))
             if nodes is not None
         ]
-        return Cut(f"cut{next(self._cut_numbers)}", [" ".join(match + [f"tcp dport {PORT}"] * only_calls)])
+        return Cut(f"cut{next(self._cut_numbers)}", [" ".join(match + [f"tcp dport {PORT}"] * only_calls + [only])])
 
     def isolate(self, *nodes, only=""):
         """Drops what these nodes send and what is sent to them, or `only` what matches that rule of nftables."""
         hosts = ", ".join(self._hosts[node.name] for node in nodes)
         return Cut(f"cut{next(self._cut_numbers)}", [f"ip {side} {{ {hosts} }} {only}" for side in ("saddr", "daddr")])
 
-    def throttle(self, node, rate):
+    def throttle(self, node, rate, burst="32kb"):
         """Limits the node's link, each way, to a rate such as `8mbit`."""
-        return Throttle(self._cables[node.name], rate)
+        return Throttle(self._cables[node.name], rate, burst)
 
 
 class Throttle:
-    def __init__(self, ends, rate):
+    def __init__(self, ends, rate, burst):
         self._ends = ends
-        self._qdisc("add", "root", "tbf", "rate", rate, "burst", "32kb", "latency", "100ms")
+        self._qdisc("add", "root", "tbf", "rate", rate, "burst", burst, "latency", "100ms")
 
     def _qdisc(self, verb, *arguments):
         command = ["tc", "-json", "-statistics", "qdisc", verb]
