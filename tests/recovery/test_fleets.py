@@ -1,9 +1,10 @@
 """Sound jobs end on a fleet of spot machines: with small disks, and while workers keep dying or get notice."""
 
-import itertools
+import os
 
+import psutil
 import pytest
-from faults import Lineage, Network, Trial, catalog, disks
+from faults import Network, disks
 from harness import Cluster, assert_same_rows, chain, read_delta, wait_for
 
 namespaces = pytest.mark.skipif(bool(Network.why_unavailable()), reason=str(Network.why_unavailable()))
@@ -54,3 +55,17 @@ def test_deaths_that_strike_every_worker_alike_are_not_blamed_on_a_task_but_furt
             replace(busy)
             deaths += 1
         assert "task 0 of stage 0 keeps killing its workers" in job.wait(code=1).stderr
+
+
+def test_a_workers_slots_and_memory_follow_its_machine(tmp_path):
+    cores = sorted(os.sched_getaffinity(0))[:2]
+    with Cluster(tmp_path, workers=0) as cluster:
+        node = cluster.add_worker(start=False)
+        node.prefix = ["taskset", "--cpu-list", ",".join(map(str, cores))]
+        del node.arguments[node.arguments.index("--slots") :]
+        node.start()
+        cluster.wait_for_workers()
+        (worker,) = cluster.records("workers")
+    assert worker["slots"] <= len(cores)
+    # Operators get half of the memory. A cgroup may allow less than the machine has.
+    assert 2 << 30 != worker["slots"] * worker["slot_memory"] <= 0.4 * psutil.virtual_memory().total

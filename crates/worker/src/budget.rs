@@ -8,6 +8,8 @@ use anyhow::ensure;
 use bytesize::{ByteSize, MIB};
 use reweave_protocol::fetch::CHUNK_BYTES;
 
+use crate::machine;
+
 /// The memory that is set aside for code, stacks, and the buffers of storage clients.
 const PROGRAM_BYTES: u64 = 160 * MIB;
 /// The part of that which is pages of the program's file, and so in no process's private memory.
@@ -56,8 +58,7 @@ pub struct Budget {
 impl Budget {
     pub fn new(memory: ByteSize, slots: Option<u32>) -> anyhow::Result<Self> {
         let half = memory.as_u64() / 2;
-        let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get() as u64);
-        let slots = slots.unwrap_or((half / USUAL_SLOT_BYTES).clamp(1, cores) as u32);
+        let slots = slots.unwrap_or((half / USUAL_SLOT_BYTES).clamp(1, machine::cores()) as u32);
         let slot_memory = half / u64::from(slots);
         ensure!(
             slot_memory >= MIN_SLOT_BYTES,

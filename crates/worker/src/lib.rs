@@ -7,7 +7,7 @@
 //! | Keep that input until the task runs | `staging`, `scratch` |
 //! | Run the task in a child process | `slots`, `task_process` |
 //! | Keep its output, and serve it | `block_store`, `server`, `copy` |
-//! | Divide the memory, and own a folder | `budget`, `folder` |
+//! | Divide the memory, and own a folder | `machine`, `budget`, `folder` |
 //!
 //! A worker decides nothing about recovery. It does as it is told, waits where it must, and reports each thing that it
 //! observes once. All that it keeps can be recomputed, so it starts with an empty folder and never syncs a file.
@@ -22,6 +22,7 @@ mod event;
 mod folder;
 mod gather;
 mod locations;
+mod machine;
 mod meter;
 mod options;
 mod prefetch;
@@ -127,7 +128,7 @@ impl Worker {
         options: &Options,
         slot_arguments: &'static [&'static str],
     ) -> anyhow::Result<(Arc<Self>, mpsc::UnboundedReceiver<Event>)> {
-        let budget = Budget::new(options.memory, options.slots)?;
+        let budget = Budget::new(options.memory(), options.slots)?;
         // Only the slots' processes open stores, but a mistake in their options should end the worker at once.
         Stores::new(&options.storage)?;
         let (events, receiver) = Events::channel();

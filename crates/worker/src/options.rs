@@ -7,6 +7,7 @@ use reweave_protocol::Security;
 use reweave_storage::StorageOptions;
 
 use crate::budget::Budget;
+use crate::machine;
 
 #[derive(Clone, clap::Args)]
 #[group(id = "worker")]
@@ -30,9 +31,10 @@ pub struct Options {
     /// How many tasks compute at once [default: one for each core, as far as --memory allows]
     #[arg(long, env = "REWEAVE_SLOTS", value_parser = clap::value_parser!(u32).range(1..=1024))]
     pub slots: Option<u32>,
-    /// The most memory that the worker and its slots' processes may use together
-    #[arg(long, env = "REWEAVE_MEMORY", value_name = "SIZE", default_value = "4GiB")]
-    pub memory: ByteSize,
+    /// The most memory that the worker and its slots' processes may use together [default: 80% of the machine's or
+    /// container's. With --slots, their share of that by cores, but 4GiB if there is as much]
+    #[arg(long, env = "REWEAVE_MEMORY", value_name = "SIZE")]
+    memory: Option<ByteSize>,
     #[command(flatten)]
     pub storage: StorageOptions,
     #[command(flatten)]
@@ -40,13 +42,18 @@ pub struct Options {
 }
 
 impl Options {
+    pub(crate) fn memory(&self) -> ByteSize {
+        self.memory.unwrap_or_else(|| machine::default_memory(self.slots))
+    }
+
     /// Up to this size, the worker's own process may keep freed memory.
     pub fn usual_bytes(&self) -> u64 {
-        Budget::new(self.memory, self.slots).map_or(0, |budget| budget.staging_bytes as u64) + self.memory.as_u64() / 8
+        Budget::new(self.memory(), self.slots).map_or(0, |budget| budget.staging_bytes as u64)
+            + self.memory().as_u64() / 8
     }
 
     /// How many threads its runtime should have. One keeps up with several slots, and more spend time waking each other.
     pub fn io_threads(&self) -> usize {
-        Budget::new(self.memory, self.slots).map_or(1, |budget| budget.slots.div_ceil(4) as usize)
+        Budget::new(self.memory(), self.slots).map_or(1, |budget| budget.slots.div_ceil(4) as usize)
     }
 }
