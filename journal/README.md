@@ -50,6 +50,8 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [What 600 real machines showed](at-scale.md)
 - [Tiny shares: a shuffle in two hops](shuffles-in-two-hops.md)
 - [What a storm of losses costs](waiting-out-a-storm-of-losses.md)
+- [Small disks: what to evict, and when](small-disks.md)
+- [Deaths by chance, and tasks that kill](deaths-by-chance.md)
 
 **Right answers, from input to output**
 

@@ -16,6 +16,8 @@ use crate::vocabulary::*;
 const CHANCE_OF_ERROR: f64 = 1e-6;
 /// In a small fleet, chance may strike one task several times in a row. So a few deaths from this long before count too.
 const LOOK_BACK_MS: Millis = 600_000;
+/// No churn excuses this many, or a worker that keeps crashing at its start could shield a task for ever.
+const MOST_DEATHS: u32 = 40;
 const REMEMBERED: usize = 4096;
 
 /// The latest deaths of worker processes, in their order. A successor learns them from the job log.
@@ -49,7 +51,7 @@ pub(crate) fn note_success(state: &mut State, task: TaskId) {
 pub(crate) fn kills_its_workers(state: &State, task: TaskId) -> bool {
     let failures = &state.task(task).failures;
     let own = failures.deaths - failures.shared_deaths.div_ceil(2);
-    own >= MAX_DEATHS && is_beyond_chance(own, share_by_chance(state, task))
+    own >= MOST_DEATHS || (own >= MAX_DEATHS && is_beyond_chance(own, share_by_chance(state, task)))
 }
 
 /// How many of the fleet's deaths by chance came to one worker, from a little before the task's first.

@@ -95,8 +95,7 @@ fn remove_job(state: &mut State, id: JobId) {
 fn remove_worker(state: &mut State, id: WorkerId, evidence: Evidence) {
     state.stale_workers.insert(id);
     let Some(Worker { outputs, liveness, .. }) = state.workers.remove(&id) else { return };
-    // One that never got to any work may only be failing to start, again and again.
-    if evidence == Evidence::Gone && !(outputs.is_empty() && liveness.died_under.is_empty()) {
+    if evidence == Evidence::Gone {
         deaths::note_death(state, liveness.died_under);
     }
     outputs.into_iter().for_each(|task| remove_holder(state, task, id));
