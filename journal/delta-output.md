@@ -2,11 +2,12 @@
 
 Nothing here was decided by timing. The reasons are about what can go wrong.
 
-**Who writes the commit.** It must land at exactly the logged version, be safe to repeat from a successor, and never
-move on to a later version. `deltalake-core` replays the log, checkpoints included, and writes checkpoints. The commit
+**Who writes the commit.** It must be safe to repeat from a successor, and must move on to a later version only after our
+own checks. `deltalake-core` replays the log, checkpoints included, and writes checkpoints. The commit
 itself is a few JSON lines that we put by create-if-absent, the same call that the job log uses, with its reading back
-after an uncertain write. The job's tag is in `commitInfo`, not in a `txn` action, which every later checkpoint would
-carry for ever.
+after an uncertain write. At first the job's tag was only in `commitInfo`, because every later checkpoint would carry a `txn`
+action for ever. That was the wrong way round: an id must outlive the cleaning of the log. Commits and aborts are now
+[`txn` actions](one-verdict.md).
 
 **Removes use the log's own spelling.** The library's `remove_action` decodes a path and encodes it again. If the
 table's earlier writer escaped other characters (`a%3Ab` for `a:b`), the remove would name no file, and the old rows

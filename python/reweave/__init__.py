@@ -58,16 +58,17 @@ class Connection:
         # Settings travel in the environment, because other users can read a token on a command line.
         self._settings = {f"REWEAVE_{name.upper()}": str(it) for name, it in settings.items() if it is not None}
 
-    def sql(self, script, *, parameters=None, options=None, job_id=None, progress=True):
+    def sql(self, script, *, parameters=None, options=None, job_id=None, retry=False, progress=True):
         """Runs a script and returns its rows as a `pyarrow.Table`, which is empty for a `COPY`.
 
-        `parameters`, `options` and `job_id` are the command's `--set`, `--option` and `--job-id`.
+        `parameters`, `options`, `job_id` and `retry` are the command's `--set`, `--option`, `--job-id` and `--retry`.
         """
         command = [_PROGRAM, "run", "-", "--format=arrow"]
         command += [f"--set={name}={value}" for name, value in (parameters or {}).items()]
         command += [f"--option={name}={value}" for name, value in (options or {}).items()]
         command += [f"--job-id={job_id}"] if job_id is not None else []
-        ours = ("REWEAVE_COORDINATOR", "REWEAVE_JOB_ID", "REWEAVE_LOG_JSON")
+        command += ["--retry"] if retry else []
+        ours = ("REWEAVE_COORDINATOR", "REWEAVE_JOB_ID", "REWEAVE_RETRY", "REWEAVE_LOG_JSON")
         environment = {name: value for name, value in os.environ.items() if name not in ours} | self._settings
         with tempfile.TemporaryFile() as text, tempfile.TemporaryFile() as rows:
             # The program refuses a script that is no UTF-8, as one with a lone surrogate then is.

@@ -16,7 +16,18 @@ import pytest
 from faults import FailingCalls
 from faults.proxy import proxy_before
 from harness import REWEAVE, S3, Cluster, Process, free_address, read_delta, reweave, run_local, wait_for
-from harness.commits import append, append_as_another_program, crash_at, overwrite, wait_for_state, who_is_in
+from harness.commits import (
+    RETRY,
+    append,
+    append_as_another_program,
+    crash_at,
+    overwrite,
+    status,
+    strays_in,
+    versions_of,
+    wait_for_state,
+    who_is_in,
+)
 
 SHORT_LOG = {"delta.logRetentionDuration": "interval 0 seconds", "delta.checkpointInterval": "2"}
 
@@ -202,19 +213,19 @@ def vacuum(table):
     assert deltalake.DeltaTable(table).vacuum(0, dry_run=False, enforce_retention_duration=False, full=True)
 
 
-def test_a_vacuum_while_the_intent_is_being_logged_fails_the_job(tmp_path, s3):
+def test_a_vacuum_between_the_check_of_the_files_and_the_commit_fails_the_job(tmp_path, s3):
     table, checked, vacuumed = s3.bucket("out") / "t", threading.Event(), threading.Event()
     s3.bucket("state")
     append_as_another_program(table)
 
-    def hold_the_job_log_once_the_files_are_checked(method, path, _):
+    def hold_all_once_the_files_are_checked(method, path, _):
         if method == "HEAD" and "/reweave." in path:
             checked.set()
-        if method == "PUT" and path.startswith("/state/") and checked.is_set():
+        elif checked.is_set():
             vacuumed.wait(120)
 
     with (
-        proxy_before(s3, hold_the_job_log_once_the_files_are_checked) as env,
+        proxy_before(s3, hold_all_once_the_files_are_checked) as env,
         Cluster(tmp_path, workers=1, env=env, state="s3://state/cluster") as cluster,
     ):
         job = cluster.submit(append("s3://out/t"))
@@ -234,34 +245,36 @@ def vacuum_in_silence(table):
 
 
 @pytest.mark.parametrize("write", [append, overwrite])
-@pytest.mark.parametrize("harm", [vacuum, vacuum_in_silence])
-def test_a_vacuum_while_the_commit_is_on_its_way_does_not_break_the_table(tmp_path, s3, harm, write):
-    """The job fails, the table has its earlier rows, and the id has not committed."""
+def test_a_vacuum_while_the_commit_is_on_its_way_does_not_break_the_table(tmp_path, s3, write):
+    """The VACUUM takes the version. The job fails, the table has its earlier rows, and the id has not committed."""
     table, held = s3.bucket("out") / "t", HeldCommit()
     append_as_another_program(table)
     with proxy_before(s3, held) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
         job = cluster.submit(write("s3://out/t"))
         assert held.reached.wait(120)
-        harm(table)
+        vacuum(table)
         held.go_on.set()
         assert "VACUUM" in job.wait(1).stderr
         assert who_is_in(table) == ["other"]
         cluster.run(write("s3://out/t"), id=job.id, code=1)
     deltalake.DeltaTable(table).create_checkpoint()
     with Cluster(tmp_path / "another", workers=1, env=s3.env) as cluster:
-        cluster.run(write("s3://out/t"), id=job.id)
+        cluster.run(write("s3://out/t"), id=job.id, code=1)
+        cluster.run(write("s3://out/t"), id=job.id, arguments=RETRY)
     assert who_is_in(table) == (["job", "other"] if write is append else ["job"])
 
 
 @pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])
-@pytest.mark.parametrize("held_at", [".tried", ".json"])
+@pytest.mark.parametrize("held_at", ["the step before", "the commit"])
 def test_a_job_that_a_successor_has_failed_is_not_committed_by_a_late_request(tmp_path, s3, held_at, is_new):
-    """Only a commit that is already on its way takes an empty version to bar."""
+    """Only a commit that is already on its way takes an empty table to bar."""
     table, reached, go_on = s3.bucket("out") / "t", threading.Event(), threading.Event()
     append_as_another_program(table, times=not is_new)
+    step_before = ("PUT", "/_reweave/gate-") if is_new else ("GET", f"{1:020}.json")
+    held_method, held_path = ("PUT", ".json") if held_at == "the commit" else step_before
 
     def hold(method, path, _):
-        if method == "PUT" and path.endswith(held_at):
+        if method == held_method and held_path in path:
             reached.set()
             go_on.wait(120)
 
@@ -277,25 +290,21 @@ def test_a_job_that_a_successor_has_failed_is_not_committed_by_a_late_request(tm
         go_on.set()
         cluster.coordinator.process.resume()
         wait_for(lambda: "standing by" in cluster.coordinator.process.output(), "it to find out")
-    versions = len(list(table.glob("_delta_log/*.json")))
-    assert versions == (not is_new) + (held_at == ".json")
+    versions = versions_of(table)
+    assert versions == (["abort"] * (held_at == "the commit") if is_new else ["write", "abort"])
     assert not versions or who_is_in(table) == ["other"] * (not is_new)
 
 
-@pytest.mark.parametrize("marker_comes_back", [False, True])
-def test_a_replaced_coordinator_does_not_commit_a_job_that_failed_for_a_passing_feature(
-    tmp_path, s3, marker_comes_back
-):
-    """The successor cannot write an abort under that feature. The old coordinator reaches its table before its `--state`."""
-    table, markers = s3.bucket("out") / "t", []
+def test_a_replaced_coordinator_does_not_commit_a_job_that_failed_for_a_passing_feature(tmp_path, s3):
+    """The successor cannot write an abort under that feature, and so tells of no failure yet. The old coordinator reaches
+    its table before its `--state`."""
+    table = s3.bucket("out") / "t"
     reached, table_is_back, state_is_back, wrote_commit = (threading.Event() for _ in range(4))
     s3.bucket("state")
     append_as_another_program(table)
 
     def cut_off(method, path, _):
-        if method == "PUT" and path.endswith(".tried"):
-            markers.append(table / path.rsplit("/", 1)[1].removesuffix(".tried"))
-        if markers and method == "GET" and path.endswith(f"{1:020}.json"):
+        if method == "GET" and path.endswith(f"{1:020}.json"):
             reached.set()
         if reached.is_set():
             (state_is_back if path.startswith("/state") else table_is_back).wait(120)
@@ -313,11 +322,9 @@ def test_a_replaced_coordinator_does_not_commit_a_job_that_failed_for_a_passing_
         job = cluster.submit("COPY (SELECT 'job' AS who WHERE false) TO 's3://out/t' STORED AS DELTA")
         assert reached.wait(120)
         set_protocol(1, minWriterVersion=7, writerFeatures=["inCommitTimestamp"])
-        assert "inCommitTimestamp" in job.wait(1).stderr
-        if marker_comes_back:
-            wait_for(lambda: not markers[0].exists(), "the marker to go")
-            markers[0].touch()
+        assert "inCommitTimestamp" in job.wait(75).stderr
         set_protocol(2, minWriterVersion=2)
+        wait_for_state(cluster, job, "failed")
         append_as_another_program(table, "later")
         table_is_back.set()
         wrote_commit.wait(2)
@@ -326,37 +333,41 @@ def test_a_replaced_coordinator_does_not_commit_a_job_that_failed_for_a_passing_
     assert who_is_in(table) == ["later", "other"]
 
 
-def test_a_table_that_is_made_anew_while_the_term_is_confirmed_again_stays_readable(tmp_path, s3):
+def test_a_table_that_is_made_anew_while_it_is_read_again_stays_readable(tmp_path, s3):
     """Another writer's protocol makes the job read its table a second time."""
-    table, reached, state_is_back, seen = s3.bucket("out") / "t", threading.Event(), threading.Event(), {}
-    s3.bucket("state")
+    table, changed, replaced = s3.bucket("out") / "t", threading.Lock(), threading.Lock()
     append_as_another_program(table)
 
-    def hold(method, path, _):
-        if path.startswith("/state"):
-            if reached.is_set() and method == "PUT":
-                state_is_back.wait(120)
-            return
-        seen["table"] = time.monotonic()
-        if method == "PUT" and path.endswith(".tried"):
-            seen["tried"] = True
-        if "tried" in seen and path.endswith(f"{1:020}.json") and not reached.is_set():
+    def meddle(method, path, _):
+        if path.endswith(f"{1:020}.json") and changed.acquire(blocking=False):
             action = {"protocol": {"minReaderVersion": 1, "minWriterVersion": 2}}
             (table / f"_delta_log/{1:020}.json").write_text(f"{json.dumps(action)}\n")
-            reached.set()
+        elif changed.locked() and "list-type" in path and replaced.acquire(blocking=False):
+            shutil.rmtree(table)
+            append_as_another_program(table, "anew")
 
-    with (
-        proxy_before(s3, hold) as env,
-        Cluster(tmp_path, 1, state="s3://state/s", env=s3.env, coordinator_env=env) as cluster,
-    ):
-        job = cluster.submit("COPY (SELECT 'job' AS who WHERE false) TO 's3://out/t' STORED AS DELTA")
-        assert reached.wait(120)
-        wait_for(lambda: time.monotonic() > seen["table"] + 1, "the second reading to end")
-        shutil.rmtree(table)
+    with proxy_before(s3, meddle) as env, Cluster(tmp_path, 1, env=s3.env, coordinator_env=env) as cluster:
+        cluster.run("COPY (SELECT 'job' AS who WHERE false) TO 's3://out/t' STORED AS DELTA", code=75)
+    assert (who_is_in(table), versions_of(table)) == (["anew"], ["write"])
+
+
+@pytest.mark.parametrize("old_one", ["deleted", "moved"])
+@pytest.mark.parametrize("call", ["stat", "sync"], ids=["last look", "write"])
+def test_a_folder_that_is_made_anew_during_the_write_of_a_commit_stays_readable(tmp_path, call, old_one):
+    append_as_another_program(table := tmp_path / "t", times=2)
+    calls = FailingCalls(tmp_path, hold=f"{call} */t/_delta_log/*{2:020}.json*")
+    with Cluster(tmp_path, 1, coordinator_env=calls.env) as cluster:
+        job = cluster.submit(append(table))
+        job.client.wait_until(lambda: calls.struck, "the commit")
+        shutil.rmtree(table) if old_one == "deleted" else table.rename(tmp_path / "old")
         append_as_another_program(table, "anew")
-        state_is_back.set()
-        code = job.wait(None).code
-    assert (code, who_is_in(table)) in [(0, []), (1, ["anew"])]
+        calls.heal()
+        job.wait(75)
+        assert (who_is_in(table), versions_of(table)) == (["anew"], ["write"])
+        if old_one == "moved":
+            table.rename(tmp_path / "new"), (tmp_path / "old").rename(table)
+            wait_for_state(cluster, job, "succeeded")
+            assert who_is_in(table) == ["job", "other", "other"]
 
 
 @pytest.mark.xfail(reason="a commit's write can be conditional only on its own name", strict=False)
@@ -379,17 +390,15 @@ def test_a_table_that_is_made_anew_during_the_write_of_a_commit_stays_readable(t
         assert who_is_in(table) == ["anew"]
 
 
-def test_a_replaced_coordinator_does_not_commit_a_failed_job_whose_marker_has_come_back(tmp_path, s3):
-    """A store may apply a write long after it has answered it with an error. The job has no file for its successor to delete,
-    and the old coordinator reaches its table before its `--state`."""
-    table, markers = s3.bucket("out") / "t", []
+def test_a_replaced_coordinator_does_not_commit_a_job_that_failed_for_a_passing_constraint(tmp_path, s3):
+    """The job has no file for its successor to delete, and the old coordinator reaches its table before its `--state`."""
+    table = s3.bucket("out") / "t"
     reached, table_is_back, state_is_back, wrote_commit = (threading.Event() for _ in range(4))
     s3.bucket("state")
     append_as_another_program(table)
 
     def cut_off(method, path, _):
-        if method == "PUT" and path.endswith(".tried"):
-            markers.append(table / path.rsplit("/", 1)[1].removesuffix(".tried"))
+        if method == "GET" and path.endswith(f"{1:020}.json"):
             reached.set()
         if reached.is_set():
             (state_is_back if path.startswith("/state") else table_is_back).wait(120)
@@ -404,7 +413,6 @@ def test_a_replaced_coordinator_does_not_commit_a_failed_job_whose_marker_has_co
         assert reached.wait(120)
         deltalake.DeltaTable(table).alter.add_constraint({"named": "who <> ''"})
         assert "is new" in job.wait(1).stderr
-        markers[0].touch()
         deltalake.DeltaTable(table).alter.drop_constraint("named")
         append_as_another_program(table, "later")
         table_is_back.set()
@@ -413,20 +421,6 @@ def test_a_replaced_coordinator_does_not_commit_a_failed_job_whose_marker_has_co
         wait_for(lambda: "standing by" in cluster.coordinator.process.output(), "it to find out")
     assert not wrote_commit.is_set()
     assert who_is_in(table) == ["later", "other"]
-
-
-def test_a_commit_that_is_undone_gives_back_the_tables_columns_and_partitions(tmp_path):
-    table = tmp_path / "t"
-    deltalake.write_deltalake(table, pa.table({"day": ["a b%", None], "n": [1, 2]}), partition_by=["day"])
-    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
-        job = cluster.submit(overwrite(table) + " OPTIONS ('overwrite_schema' 'true')")
-        cluster.coordinator.process.wait()
-        vacuum_in_silence(table)
-        cluster.coordinator.start()
-        assert "undone" in job.wait(1).stderr
-        rows = [{"day": "a b%", "n": 1}, {"day": None, "n": 2}]
-        assert cluster.query(f"SELECT day, n FROM '{table}' ORDER BY n").rows.to_pylist() == rows
-    assert read_delta(table).sort_by("n").to_pylist() == rows
 
 
 def test_a_broken_commit_that_others_have_built_on_is_no_success_until_its_file_is_back(tmp_path):
@@ -473,76 +467,6 @@ def test_a_commit_whose_files_are_replaced_and_vacuumed_as_they_are_checked_is_a
     assert compactions and who_is_in(table) == ["job", "other"]
 
 
-@contextlib.contextmanager
-def undo_on_its_way(tmp_path, s3, coordinators=1, also=lambda *_: None):
-    """Yields a cluster, a job whose file was moved to `away` during its commit, and the held write that undoes it."""
-    table, commit, undo = s3.bucket("out") / "t", HeldCommit(1), HeldCommit(2)
-    append_as_another_program(table)
-    with (
-        proxy_before(s3, lambda *request: commit(*request) or undo(*request) or also(*request)) as env,
-        Cluster(tmp_path / "a", workers=1, coordinators=coordinators, env=s3.env, coordinator_env=env) as cluster,
-    ):
-        job = cluster.submit(append("s3://out/t"))
-        assert commit.reached.wait(120)
-        (file,) = table.glob("reweave.*")
-        (tmp_path / "away").mkdir()
-        file.rename(tmp_path / "away" / file.name)
-        commit.go_on.set()
-        assert undo.reached.wait(120)
-        yield cluster, job, undo
-
-
-def test_another_run_of_an_id_does_not_confirm_a_commit_that_is_about_to_be_undone(tmp_path, s3):
-    with undo_on_its_way(tmp_path, s3) as (_, job, undo), Cluster(tmp_path / "b", workers=0, env=s3.env) as other:
-        assert "lacks its file" in other.run(append("s3://out/t"), id=job.id, code=75).stderr
-        undo.go_on.set()
-        job.wait(1)
-        other.add_worker()
-        wait_for_state(other, job, "succeeded")
-    assert who_is_in(s3.root / "out/t") == ["job", "other"]
-
-
-def test_an_undo_does_not_take_back_the_commit_of_another_run_of_its_id(tmp_path, s3):
-    """That run finds the id free, and commits before the first has read the table again."""
-    table, is_free = s3.bucket("out") / "t", threading.Event()
-    is_undone = (table / f"_delta_log/{2:020}.json").exists
-
-    def stall(*_):
-        if is_undone():
-            is_free.wait(120)
-
-    with undo_on_its_way(tmp_path, s3, also=stall) as (_, job, undo), Cluster(tmp_path / "b", 1, env=s3.env) as other:
-        undo.go_on.set()
-        wait_for(is_undone, "the undo")
-        other.run(append("s3://out/t"), id=job.id)
-        is_free.set()
-        job.wait()
-    assert (who_is_in(table), deltalake.DeltaTable(table).version()) == (["job", "other"], 3)
-
-
-@pytest.mark.parametrize("teller", ["successor", "another_run"])
-def test_an_undo_that_is_on_its_way_does_not_take_back_a_commit_that_is_confirmed_meanwhile(tmp_path, s3, teller):
-    """The file is back."""
-    table = s3.bucket("out") / "t"
-    with undo_on_its_way(tmp_path, s3, coordinators=1 + (teller == "successor")) as (cluster, job, undo):
-        cluster.coordinator.process.pause()
-        (file,) = (tmp_path / "away").iterdir()
-        file.rename(table / file.name)
-        # Only the write that is held already stays so.
-        undo.version = 0
-        if teller == "another_run":
-            with Cluster(tmp_path / "b", workers=0, env=s3.env) as other:
-                other.run(append("s3://out/t"), id=job.id)
-        else:
-            job.wait()
-        undo.go_on.set()
-        cluster.coordinator.process.resume()
-        job.wait()
-        if teller == "successor":
-            wait_for(lambda: "standing by" in cluster.coordinator.process.output(), "it to find out")
-    assert who_is_in(table) == ["job", "other"]
-
-
 def test_a_commit_that_another_run_of_its_id_has_confirmed_is_not_undone(tmp_path):
     """One of its files is away, as while a table is being restored from a backup."""
     table = tmp_path / "t"
@@ -559,107 +483,6 @@ def test_a_commit_that_another_run_of_its_id_has_confirmed_is_not_undone(tmp_pat
         (tmp_path / "away").rename(file)
         wait_for_state(cluster, job, "succeeded")
     assert who_is_in(table) == ["job", "other"]
-
-
-def test_a_run_without_a_cluster_undoes_a_broken_commit_too(tmp_path, s3):
-    table = s3.bucket("out") / "t"
-    append_as_another_program(table)
-
-    def harm(method, path, _):
-        if method == "PUT" and path.endswith(f"{1:020}.json"):
-            for file in table.glob("reweave.*"):
-                file.unlink(missing_ok=True)
-
-    with proxy_before(s3, harm) as env:
-        assert "undone" in run_local(tmp_path, overwrite("s3://out/t"), id="monday", env=env, code=1).stderr
-    assert who_is_in(table) == ["other"]
-    run_local(tmp_path, overwrite("s3://out/t"), id="monday", env=s3.env)
-    assert who_is_in(table) == ["job"] and [file.suffix for file in table.glob(".*")] == [".broken"]
-
-
-def test_an_undo_does_not_bring_back_rows_that_a_later_job_was_to_remove(tmp_path):
-    """That job found them gone, so its commit changes no file."""
-    table = tmp_path / "t"
-    deltalake.write_deltalake(table, pa.table({"who": ["other"], "day": [1]}), partition_by=["day"])
-    copy = f"COPY (SELECT 'job' AS who, 2 AS day WHERE {{}}) TO '{table}' STORED AS DELTA"
-    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
-        job = cluster.submit(copy.format("true"))
-        cluster.coordinator.process.wait()
-        run_local(tmp_path, copy.format("false") + " OPTIONS ('replace_where' 'day = 1')")
-        vacuum_in_silence(table)
-        cluster.coordinator.start()
-        job.wait(75)
-    assert "other" not in who_is_in(table)
-
-
-@pytest.mark.parametrize("later", ["reads", "merges", "appends", "replaces_another_day", "another_program"])
-def test_an_append_is_not_undone_once_a_later_writer_may_have_read_its_rows(tmp_path, later):
-    table = tmp_path / "t"
-    first = pa.table({"who": ["other"], "day": [0]})
-    deltalake.write_deltalake(table, first, partition_by=["day"])
-    copy = f"COPY (SELECT {{}}) TO '{table}' STORED AS DELTA OPTIONS ('mode' '{{}}')"
-    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
-        job = cluster.submit(copy.format("'job' AS who, value AS day FROM range(1, 3)", "append"))
-        cluster.coordinator.process.wait()
-        match later:
-            case "reads":
-                run_local(tmp_path, copy.format(f"who, 9 AS day FROM '{table}' WHERE day = 1", "append"))
-            case "merges":
-                rows = pa.table({"who": ["later"] * 2, "day": [1, 9]})
-                merge = deltalake.DeltaTable(table).merge(rows, "s.day = t.day", source_alias="s", target_alias="t")
-                merge.when_not_matched_insert_all().execute()
-            case "another_program":
-                deltalake.write_deltalake(table, first, mode="append")
-            case _:
-                mode = "append" if later == "appends" else "overwrite_partitions"
-                run_local(tmp_path, copy.format("'later' AS who, 0 AS day", mode))
-        vacuum_in_silence(table / "day=2")
-        cluster.coordinator.start()
-        has_read = later in ("reads", "merges")
-        job.wait(75 if has_read else 1)
-    assert ("job" in who_is_in(table)) == has_read
-
-
-def assert_not_undone_after(tmp_path, table, read):
-    """An append loses the file of one partition after the other was read."""
-    deltalake.write_deltalake(table, pa.table({"who": ["other"], "day": [0]}), partition_by=["day"])
-    rows = "SELECT 'job' AS who, value AS day FROM range(1, 3)"
-    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
-        job = cluster.submit(f"COPY ({rows}) TO '{table}' STORED AS DELTA OPTIONS ('mode' 'append')")
-        cluster.coordinator.process.wait()
-        read(f"SELECT who || '-read' AS who, 9 AS day FROM '{table}' WHERE day = 1")
-        vacuum_in_silence(table / "day=2")
-        cluster.coordinator.start()
-        job.wait(75)
-
-
-def test_an_append_is_not_undone_once_an_earlier_release_may_have_read_its_rows(tmp_path):
-    table = tmp_path / "t"
-
-    def read(query):
-        run_local(tmp_path, f"COPY ({query}) TO '{table}' STORED AS DELTA OPTIONS ('mode' 'append')")
-        commit = max(table.glob("_delta_log/*.json"))
-        info, *others = map(json.loads, commit.read_text().splitlines())
-        known = ["timestamp", "operation", "operationParameters", "isBlindAppend", "engineInfo", "reweaveMarker"]
-        info = {"commitInfo": {name: info["commitInfo"][name] for name in known}}
-        commit.write_text("".join(json.dumps(action) + "\n" for action in [info, *others]))
-
-    assert_not_undone_after(tmp_path, table, read)
-
-
-@pytest.mark.xfail(reason="such a reader leaves no trace in the table's log", strict=True)
-@pytest.mark.parametrize("reader", ["writes_another_table", "appends_with_deltalake"])
-def test_an_append_is_not_undone_once_anybody_has_read_its_rows(tmp_path, reader):
-    table = tmp_path / "t"
-
-    def read(query):
-        if reader == "writes_another_table":
-            run_local(tmp_path, f"COPY ({query}) TO '{tmp_path}/report' STORED AS DELTA")
-        else:
-            rows = deltalake.DeltaTable(table).to_pyarrow_table(filters=[("day", "=", 1)])
-            deltalake.write_deltalake(table, pa.table({"who": rows["who"], "day": [9]}), mode="append")
-
-    assert_not_undone_after(tmp_path, table, read)
 
 
 def test_a_broken_commit_is_no_success_once_its_lost_file_is_struck_from_the_log(tmp_path):
@@ -712,7 +535,7 @@ def test_a_new_table_gives_way_to_one_that_was_made_just_before_its_first_write(
     out, made = s3.bucket("out"), []
 
     def make_the_other_table(method, path, _):
-        if method == "PUT" and "_delta_log" in path and not made:
+        if method == "PUT" and "/_reweave/gate-" in path and not made:
             made.append(append_as_another_program(out / other))
 
     with proxy_before(s3, make_the_other_table) as env:
@@ -738,6 +561,7 @@ def test_no_table_is_made_inside_one_that_an_abort_may_yet_make(tmp_path, s3):
 
 @pytest.mark.parametrize("writer", ["reweave", "another_program"])
 def test_the_log_marker_of_a_killed_run_does_not_keep_its_table_from_being_made(tmp_path, writer):
+    """Earlier releases left these."""
     (tmp_path / "t/_delta_log").mkdir(parents=True)
     (tmp_path / "t/_delta_log" / f".reweave-{0:032}").touch()
     if writer == "another_program":
@@ -748,12 +572,12 @@ def test_the_log_marker_of_a_killed_run_does_not_keep_its_table_from_being_made(
 
 def test_the_empty_table_of_an_abort_does_not_let_a_job_write_round_another_table(tmp_path):
     outer = tmp_path / "out"
-    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_intent")) as cluster:
+    calls = FailingCalls(tmp_path, hold=f"sync */out/_delta_log/*{0:020}.json*")
+    with Cluster(tmp_path, workers=1, coordinator_env=calls.env) as cluster:
         job = cluster.submit(append(outer))
-        cluster.coordinator.process.wait()
-        # The first coordinator seems to have begun its try, so only a commit can abort the job.
-        (marker,) = outer.glob(".reweave-*")
-        marker.with_suffix(".tried").touch()
+        # The first coordinator has begun to write its commit, so only a version can abort the job.
+        job.client.wait_until(lambda: calls.struck, "the commit")
+        cluster.coordinator.process.kill()
         append_as_another_program(outer / "rejects")
         cluster.coordinator.start()
         job.wait(1)
@@ -769,7 +593,8 @@ def make_anew(table):
     deltalake.write_deltalake(table, pa.table({"day": [1]}))
 
 
-def test_a_job_that_waits_while_its_table_is_made_anew_commits_to_the_new_one(tmp_path):
+def test_a_job_that_waits_while_its_table_is_made_anew_leaves_the_new_one_alone(tmp_path):
+    """Its verdict may be in the old one."""
     table = tmp_path / "t"
     append_as_another_program(table)
     with Cluster(tmp_path, workers=0) as cluster:
@@ -778,8 +603,8 @@ def test_a_job_that_waits_while_its_table_is_made_anew_commits_to_the_new_one(tm
         shutil.rmtree(table)
         append_as_another_program(table, "anew")
         cluster.add_worker()
-        job.wait()
-    assert who_is_in(table) == ["anew", "job"] and not list(table.glob(".*"))
+        assert "replaced" in job.wait(75).stderr
+    assert who_is_in(table) == ["anew"] and versions_of(table) == ["write"] and not strays_in(table)
 
 
 @pytest.mark.parametrize("harm", [shutil.rmtree, make_anew])
@@ -876,18 +701,23 @@ def test_an_append_commits_beside_a_writer_that_is_faster_than_the_job_log(tmp_p
 
 
 @pytest.mark.long
-def test_a_job_ends_beside_a_writer_that_wins_every_race(tmp_path, s3):
-    table = s3.bucket("out") / "t"
+def test_a_job_lets_its_client_go_beside_a_writer_that_wins_every_race(tmp_path, s3):
+    """Its abort needs a version too."""
+    table, has_paused = s3.bucket("out") / "t", threading.Event()
     append_as_another_program(table)
 
     def get_there_first(method, path, _):
-        if method == "PUT" and "_delta_log" in path:
+        if method == "PUT" and "_delta_log" in path and not has_paused.is_set():
             time.sleep(0.5)
             (draft := tmp_path / f"draft-{threading.get_ident()}").write_text('{"commitInfo": {}}')
             draft.rename(s3.root / path[1:])
 
     with proxy_before(s3, get_there_first) as env, Cluster(tmp_path, workers=1, env=env) as cluster:
-        assert "other writers" in cluster.submit(append("s3://out/t")).wait(1, patience_s=150).stderr
+        job = cluster.submit(append("s3://out/t"))
+        assert "other writers" in job.wait(75, patience_s=150).stderr
+        has_paused.set()
+        wait_for_state(cluster, job, "failed")
+        assert "other writers" in status(cluster, job)["error"]
     assert who_is_in(table) == ["other"]
 
 

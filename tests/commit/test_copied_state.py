@@ -1,4 +1,4 @@
-"""A copy of `--state` has the same jobs, under the same markers, and no job log fences its coordinator."""
+"""A copy of `--state` has the same jobs, and no job log fences its coordinator."""
 
 import contextlib
 import shutil
@@ -8,7 +8,7 @@ import threading
 import pytest
 from faults.proxy import proxy_before
 from harness import Cluster, wait_for
-from harness.commits import append, append_as_another_program, status, wait_for_state, who_is_in
+from harness.commits import append, append_as_another_program, status, strays_in, wait_for_state, who_is_in
 from harness.backups import copy_state, restart_on_the_copy
 
 
@@ -38,7 +38,7 @@ def test_a_cancel_does_not_deny_the_commit_that_the_other_cluster_has_made(tmp_p
             idle.coordinator.process.kill()
             idle.coordinator.start()
             wait_for_state(idle, job, "succeeded")
-    assert who_is_in(table) == ["job"] + ["other"] * (not is_new) and not list(table.glob(".reweave-*"))
+    assert who_is_in(table) == ["job"] + ["other"] * (not is_new) and not strays_in(table)
 
 
 def holding(is_wanted):
@@ -61,36 +61,33 @@ def test_a_cancel_bars_the_commit_that_the_other_cluster_is_writing(tmp_path, s3
         with cluster_on_a_copy(original, job, s3.env) as copy:
             original.add_worker()
             assert reached.wait(120)
-            # A copy that is slow to ask the table sees the try by itself, and fails the job before the cancel does.
-            copy.command("cancel", job.id, check=False)
-            wait_for_state(copy, job, "cancelled", "failed")
+            copy.command("cancel", job.id)
+            wait_for_state(copy, job, "cancelled")
             go_on.set()
             job.wait(1)
     assert who_is_in(table) == ["other"]
 
 
-@pytest.mark.xfail(
-    reason="a marker that was there just before is no sign of another", raises=AssertionError, strict=True
-)
-def test_a_cancel_does_not_deny_a_commit_that_a_copy_makes_while_the_marker_is_being_removed(tmp_path, s3):
+def test_a_cancel_does_not_deny_a_commit_that_a_copy_makes_while_the_abort_is_being_written(tmp_path, s3):
     append_as_another_program(s3.bucket("out") / "t")
-    hold, reached, go_on = holding(lambda method, _: method in ("DELETE", "POST"))
+    hold, reached, go_on = holding(lambda method, path: method == "PUT" and path.endswith(".json"))
     with proxy_before(s3, hold) as env, Cluster(tmp_path, 0, env=env) as original:
         job = original.submit(append("s3://out/t"))
         with cluster_on_a_copy(original, job, s3.env) as copy:
             job.client.signal(signal.SIGTERM)
-            reached.wait(120)
+            assert reached.wait(120)
             copy.add_worker()
             wait_for_state(copy, job, "succeeded")
-            wait_for(lambda: not list(s3.root.glob("out/t/.reweave-*")), "the markers to be removed")
             go_on.set()
             wait_for_state(original, job, "succeeded", "cancelled")
             assert status(original, job)["state"] == "succeeded"
+            job.wait()
+    assert who_is_in(s3.root / "out/t") == ["job", "other"]
 
 
-@pytest.mark.xfail(reason="only the marker's absence records the cancel", raises=AssertionError, strict=True)
-def test_a_backup_that_is_unpacked_over_its_table_does_not_let_a_cancelled_job_commit(tmp_path):
-    append_as_another_program(table := tmp_path / "t")
+@pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])
+def test_a_backup_that_is_unpacked_over_its_table_does_not_let_a_cancelled_job_commit(tmp_path, is_new):
+    append_as_another_program(table := tmp_path / "t", times=not is_new)
     with Cluster(tmp_path, 0) as cluster:
         job = cluster.submit(append(table))
         wait_for_state(cluster, job, "queued")
@@ -102,4 +99,4 @@ def test_a_backup_that_is_unpacked_over_its_table_does_not_let_a_cancelled_job_c
         restart_on_the_copy(cluster)
         cluster.add_worker()
         wait_for(lambda: cluster.records("status", job.id)[0]["ended_ms"], "the job to end")
-    assert who_is_in(table) == ["other"]
+    assert not (table / "_delta_log").exists() if is_new else who_is_in(table) == ["other"]

@@ -198,21 +198,21 @@ def test_a_signal_that_is_too_late_for_one_file_stops_the_shell_before_the_next(
     (tmp_path / "first.sql").write_text(append_to("s3://out/t"))
     reached, go_on = threading.Event(), threading.Event()
 
-    def hold_the_commit(method, path, _):
-        if method == "PUT" and path.endswith(".json"):
+    def hold_all_after_the_commit(*_):
+        if (s3.root / f"out/t/_delta_log/{0:020}.json").exists():
             reached.set()
             go_on.wait(120)
 
     command = [REWEAVE, "sql", "--workers=1", "first.sql", "-c", append_to("next")]
     with (
-        proxy_before(s3, hold_the_commit) as env,
+        proxy_before(s3, hold_all_after_the_commit) as env,
         Process(command, tmp_path / "shell.log", env=env, cwd=tmp_path) as shell,
     ):
         assert reached.wait(120)
         shell.signal(signal.SIGTERM)
-        wait_for(lambda: "too late" in shell.output(), "the cancel to be refused")
+        wait_for(lambda: "cancelling" in shell.output(), "the cancel")
         go_on.set()
-        assert shell.wait() == 75
+        assert shell.wait() == 75 and "too late" in shell.output()
     assert not (tmp_path / "next/_delta_log").exists()
 
 

@@ -18,7 +18,18 @@ from faults import FailingCalls
 from faults.proxy import proxy_before
 from harness import REWEAVE, Cluster, Job, Process, free_address, reweave, run_local, wait_for
 from harness.backups import copy_state, restart_on_the_copy
-from harness.commits import append, append_as_another_program, crash_at, overwrite, status, wait_for_state, who_is_in
+from harness.commits import (
+    RETRY,
+    append,
+    append_as_another_program,
+    crash_at,
+    overwrite,
+    status,
+    strays_in,
+    versions_of,
+    wait_for_state,
+    who_is_in,
+)
 
 lost_copies = pytest.mark.parametrize("folders", [["log"], ["log", "log-copy"]], ids=["one-copy", "both-copies"])
 
@@ -113,7 +124,7 @@ def test_a_cluster_does_not_repeat_a_failure_of_an_id_that_has_committed(tmp_pat
             wait_for_state(a, job, "queued")
             a.command("cancel", job.id)
             job.wait(1)
-        b.run(script, id="monday")
+        b.run(script, id="monday", arguments=RETRY if first == "is_cancelled" else [])
         assert "had already committed" in a.run(script, id="monday").stderr
     assert who_is_in(table) == ["job", "other"]
 
@@ -295,7 +306,10 @@ def test_a_run_that_ends_does_not_deny_the_commit_of_another_before_the_table_ha
         b.run(script, id="monday")
         has_trouble.set()
         (tmp_path / "in.csv").unlink()
-        a.add_worker() if end == "fails" else a.command("cancel", late.id)
+        if end == "fails":
+            a.add_worker()
+        else:
+            assert a.command("cancel", late.id, check=False).returncode != 0
         late.wait(code)
 
 
@@ -338,7 +352,7 @@ def test_a_cancel_is_not_repeated_while_the_table_that_the_job_saw_is_missing(tm
         wait_for_state(cluster, job, "queued")
         cluster.command("cancel", job.id)
         job.wait(1)
-        other.run(append(table), id=job.id)
+        other.run(append(table), id=job.id, arguments=RETRY)
         moved = table / {"table_away": "", "log_away": "_delta_log", "commit_loops": f"_delta_log/{1:020}.json"}[harm]
         moved.rename(tmp_path / "away")
         if harm == "commit_loops":
@@ -416,7 +430,7 @@ def test_a_cancelled_run_reports_the_commit_that_another_run_of_its_id_has_made(
         late = a.submit(append(table), id="monday")
         wait_for_state(a, late, "queued")
         b.run(append(table), id="monday")
-        a.command("cancel", late.id)
+        assert "too late to cancel" in a.command("cancel", late.id, check=False).stderr
         assert "had already committed" in late.wait().stderr
     assert who_is_in(table) == ["job", "other"]
 
@@ -553,14 +567,18 @@ def test_no_answer_denies_the_commit_of_an_id_that_was_cancelled_before_its_tabl
         assert "committed nothing" not in answers_about_monday(cluster, table.with_name("other"), id)
 
 
-@pytest.mark.xfail(reason="only a run of the same script has the table asked again", raises=AssertionError, strict=True)
 def test_no_answer_denies_a_commit_that_another_cluster_made_after_the_cancel(tmp_path, table):
+    """It takes a retry to make that commit, and the first cluster speaks only of its own run."""
     with Cluster(tmp_path / "a", workers=0) as cluster:
         wait_for_state(cluster, cluster.submit(append(table), id="monday"), "queued")
         cluster.command("cancel", "monday")
         with Cluster(tmp_path / "b", workers=1) as other:
-            other.run(append(table), id="monday")
+            other.run(append(table), id="monday", code=1)
+            assert who_is_in(table) == ["other"]
+            other.run(append(table), id="monday", arguments=RETRY)
         assert "committed nothing" not in answers_about_monday(cluster, tmp_path / "other")
+        cluster.run(append(table), id="monday")
+    assert who_is_in(table) == ["job", "other"]
 
 
 def test_the_list_of_jobs_does_not_silently_lack_one_whose_record_cannot_be_read(tmp_path):
@@ -677,7 +695,7 @@ def test_an_older_state_does_not_replay_an_overwrite_over_newer_rows(tmp_path, t
 
 @pytest.mark.parametrize("worker", ["remembering", "forgetful"])
 def test_an_older_state_does_not_run_a_job_that_was_cancelled_since(tmp_path, table, worker):
-    """No table's log knows of a cancel. But the job's marker is gone, and a worker may have heard of later entries."""
+    """The table has the job's abort, and a worker may have heard of later entries."""
     with Cluster(tmp_path, workers=1, coordinator_arguments=["--max-running", 1]) as cluster:
         blocker = cluster.submit("SELECT max(md5(CAST(value AS VARCHAR))) FROM range(10000000000)")
         wait_for_state(cluster, blocker, "running")
@@ -702,7 +720,7 @@ def test_an_older_state_does_not_run_a_job_that_was_cancelled_since(tmp_path, ta
 @pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])
 @pytest.mark.parametrize("store", ["folder", "bucket", "bucket-without-deletes"])
 def test_an_older_state_does_not_run_a_job_that_has_failed_since(tmp_path, s3, store, is_new):
-    """Its user has been told to run it again under a new id. It leaves neither a version nor a table behind."""
+    """Its user may have run it again under a new id. It leaves only its abort behind, and makes no table for that."""
     table = s3.bucket("out") / "t"
     append_as_another_program(table, times=not is_new)
     (s3.bucket("input") / "0.csv").write_text("who\njob\n")
@@ -723,12 +741,13 @@ def test_an_older_state_does_not_run_a_job_that_has_failed_since(tmp_path, s3, s
         restart_on_the_copy(cluster)
         worker.start()
         cluster.run(script, id=job.id, code=1)
-    assert len(list(table.glob("_delta_log/*.json"))) == (not is_new)
+    assert versions_of(table) == ([] if is_new else ["write", "abort"])
+    assert is_new or who_is_in(table) == ["other"]
 
 
 @pytest.mark.parametrize("is_rolled_back", [False, True])
 def test_a_cancel_is_not_confirmed_while_an_older_state_could_run_the_job(tmp_path, s3, is_rolled_back):
-    """The table is down, so the job's marker stays."""
+    """The table is down, so it takes no abort."""
     table, is_down = s3.bucket("out") / "t", threading.Event()
     append_as_another_program(table)
     with (
@@ -766,12 +785,12 @@ def test_a_cancel_that_is_not_final_is_never_listed_as_one(tmp_path, s3):
     assert "cancelled" not in states
 
 
-def test_a_marker_that_is_slow_to_remove_does_not_make_a_cancel_unknown(tmp_path, s3):
+def test_an_abort_that_is_slow_to_write_does_not_make_a_cancel_unknown(tmp_path, s3):
     is_slow = threading.Event()
     s3.bucket("out")
 
     def delay(method, *_):
-        if is_slow.is_set() and method in ("DELETE", "POST"):
+        if is_slow.is_set() and method == "PUT":
             is_slow.clear()
             time.sleep(5)
 
@@ -817,12 +836,12 @@ def test_a_job_that_ends_while_its_table_is_out_of_reach_is_unknown_until_no_old
         restart_on_the_copy(cluster) if is_rolled_back else cluster.coordinator.start()
         worker.start()
         cluster.run(script, id=job.id, code=0 if is_rolled_back else 1)
-    assert not list(table.glob(".reweave-*"))
+    assert not (versions_of(table) and strays_in(table))
     assert (who_is_in(table) if (table / "_delta_log").exists() else []) == ["job"] * is_rolled_back + before
 
 
 @pytest.mark.parametrize("trouble", ["bare_mount_point", "first_records_lost"])
-def test_a_cancel_stays_unknown_while_a_new_tables_marker_is_under_an_absent_mount(tmp_path, trouble):
+def test_a_cancel_stays_unknown_while_a_new_tables_folder_is_under_an_absent_mount(tmp_path, trouble):
     table = tmp_path / "t"
     with Cluster(tmp_path, workers=0) as cluster:
         job = cluster.submit(append(table))
@@ -842,7 +861,7 @@ def test_a_cancel_stays_unknown_while_a_new_tables_marker_is_under_an_absent_mou
         assert status(cluster, job)["state"] == "unknown"
         (tmp_path / "disk").rename(table)
         wait_for_state(cluster, job, "cancelled")
-    assert not list(table.iterdir())
+    assert all(name.startswith("_reweave") for name in os.listdir(table))
 
 
 @pytest.mark.parametrize("trouble", ["older_state", "crash_after_commit"])
@@ -872,26 +891,26 @@ def test_a_bare_mount_point_does_not_fail_a_resumed_job_that_has_made_its_table(
     assert deltalake.DeltaTable(table).version() == 0
 
 
-def test_a_successor_confirms_an_end_whose_marker_its_predecessor_removed_from_a_new_tables_folder(tmp_path):
+def test_a_successor_confirms_an_end_whose_abort_its_predecessor_wrote_in_a_new_tables_folder(tmp_path):
     table = tmp_path / "t"
     with Cluster(tmp_path, workers=0) as cluster:
         job = cluster.submit(append(table))
         wait_for_state(cluster, job, "queued")
-        # This holds the coordinator between the end's record and the marker's removal, which the test then does for it.
+        # This holds the coordinator between the cancel's record and the abort, and the successor knows no more than that.
         table.rename(tmp_path / "disk")
         assert cluster.command("cancel", job.id, check=False).returncode == 75
-        cluster.coordinator.process.kill()
+        copy_state(cluster)
         (tmp_path / "disk").rename(table)
-        (marker,) = table.iterdir()
-        marker.unlink()
-        cluster.coordinator.start()
         wait_for_state(cluster, job, "cancelled")
+        restart_on_the_copy(cluster)
+        wait_for_state(cluster, job, "cancelled")
+    assert all(name.startswith("_reweave") for name in os.listdir(table))
 
 
 @pytest.mark.parametrize("then", ["made_anew", "left_deleted"])
 def test_a_job_that_failed_for_a_deleted_table_is_not_kept_for_ever(tmp_path, table, then):
-    retention = ["--retention", "8s"] if then == "left_deleted" else []
-    with Cluster(tmp_path, workers=0, coordinator_arguments=retention) as cluster:
+    """Another table in its place cannot speak for it, since the first may yet be mounted again."""
+    with Cluster(tmp_path, workers=0, coordinator_arguments=["--retention", "8s"]) as cluster:
         job = cluster.submit(append(table))
         wait_for_state(cluster, job, "queued")
         shutil.rmtree(table)
@@ -899,16 +918,15 @@ def test_a_job_that_failed_for_a_deleted_table_is_not_kept_for_ever(tmp_path, ta
         assert "it was deleted" in job.wait(75).stderr
         if then == "made_anew":
             append_as_another_program(table)
-            wait_for_state(cluster, job, "failed")
-        else:
-            wait_for(lambda: not cluster.records("jobs"), "the job to be forgotten")
+        wait_for(lambda: not cluster.records("jobs"), "the job to be forgotten")
+    assert versions_of(table) == ["write"] * (then == "made_anew")
 
 
-def test_a_coordinator_that_dies_before_it_has_logged_a_job_leaves_no_marker(tmp_path, s3):
+def test_a_coordinator_that_dies_before_it_has_logged_a_job_leaves_no_stake(tmp_path, s3):
     table, reached, go_on = s3.bucket("out") / "t", threading.Event(), threading.Event()
 
     def hold(method, path, _):
-        if method == "PUT" and "/.reweave-" in path and not reached.is_set():
+        if method == "PUT" and "/_reweave.stake-" in path and not reached.is_set():
             reached.set()
             go_on.wait(120)
 
@@ -917,11 +935,12 @@ def test_a_coordinator_that_dies_before_it_has_logged_a_job_leaves_no_marker(tmp
         assert reached.wait(120)
         cluster.coordinator.process.pause()
         go_on.set()
-        (first,) = wait_for(lambda: list(table.glob(".reweave-" + "?" * 32)), "the marker")
+        (first,) = wait_for(lambda: list(table.glob("_reweave.stake-*-1")), "the stake")
         cluster.coordinator.process.kill()
         cluster.coordinator.start()
         job.wait()
-        wait_for(lambda: not first.exists(), "the marker to be removed", patience_s=20)
+        wait_for(lambda: not first.exists(), "the stake to be removed", patience_s=20)
+    assert who_is_in(table) == ["job"]
 
 
 def refuse_each_key(request):
@@ -930,12 +949,14 @@ def refuse_each_key(request):
     return b"<DeleteResult>%b</DeleteResult>" % b"".join(error % key for key in re.findall(b"<Key>.*?</Key>", request))
 
 
-TAKEN_FOR_AN_OUTAGE = pytest.mark.xfail(reason="every 5xx is an outage", raises=AssertionError, strict=True)
+def fail_each_key(request):
+    return refuse_each_key(request).replace(b"AccessDenied", b"MethodNotAllowed")
 
 
-@pytest.mark.parametrize("refusal", [refuse_each_key, 403, pytest.param(501, marks=TAKEN_FOR_AN_OUTAGE)])
-def test_jobs_end_in_a_bucket_that_deletes_nothing(tmp_path, s3, refusal):
-    append_as_another_program(table := s3.bucket("out") / "t")
+@pytest.mark.parametrize("refusal", [refuse_each_key, fail_each_key, 403, 501])
+@pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])
+def test_jobs_end_in_a_bucket_that_deletes_nothing(tmp_path, s3, refusal, is_new):
+    append_as_another_program(table := s3.bucket("out") / "t", times=not is_new)
     with (
         proxy_before(s3, lambda _, path, __: refusal if "?delete" in path else None) as env,
         Cluster(tmp_path, 0, env=env) as cluster,
@@ -947,40 +968,44 @@ def test_jobs_end_in_a_bucket_that_deletes_nothing(tmp_path, s3, refusal):
         cluster.add_worker()
         for _ in range(2):
             cluster.run(append("s3://out/t"), id="monday")
-    assert who_is_in(table) == ["job", "other"]
+    assert who_is_in(table) == ["job"] + ["other"] * (not is_new)
 
 
-@pytest.mark.xfail(reason="only the marker's absence records the cancel", raises=AssertionError, strict=True)
-def test_a_late_write_of_its_marker_does_not_let_a_cancelled_job_commit(tmp_path, s3):
-    """A store may apply a write long after it has answered it with an error."""
-    append_as_another_program(table := s3.bucket("out") / "t")
-    refused = []
+@pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])
+def test_a_late_write_from_its_start_does_not_let_a_cancelled_job_commit(tmp_path, s3, is_new):
+    """A store may apply a write long after it has answered it with an error. Here all do that a job makes before it waits."""
+    append_as_another_program(table := s3.bucket("out") / "t", times=not is_new)
+    refused, is_queued = set(), threading.Event()
 
     def refuse_once(method, path, _):
-        if method == "PUT" and "/.reweave-" in path and not refused:
-            refused.append(path.rsplit("/", 1)[1])
+        if method == "PUT" and path not in refused and not is_queued.is_set():
+            refused.add(path)
             return 500
         return None
 
     with proxy_before(s3, refuse_once) as env, Cluster(tmp_path, 0, env=env) as cluster:
         job = cluster.submit(append("s3://out/t"))
         wait_for_state(cluster, job, "queued")
+        is_queued.set()
         copy_state(cluster)
         cluster.command("cancel", job.id)
         job.wait(1)
-        (table / refused[0]).touch()
+        assert refused
+        for path in refused:
+            (s3.root / path[1:]).write_bytes(b"")
         restart_on_the_copy(cluster)
         cluster.add_worker()
-        wait_for(lambda: cluster.records("status", job.id)[0]["ended_ms"], "the job to end")
-    assert who_is_in(table) == ["other"]
+        cluster.run(append("s3://out/t"), id=job.id, code=1)
+    assert not versions_of(table) if is_new else who_is_in(table) == ["other"]
 
 
-@pytest.mark.xfail(reason="nobody outlives it, and its marker looks like that of a live job", strict=True)
-def test_a_run_without_a_cluster_that_is_killed_as_it_commits_leaves_no_marker(tmp_path, s3):
+@pytest.mark.parametrize("is_new", [False, True], ids=["old-table", "new-table"])
+def test_a_run_without_a_cluster_that_is_killed_as_it_commits_leaves_only_data_and_its_gate(tmp_path, s3, is_new):
     table, reached, go_on = s3.bucket("out") / "t", threading.Event(), threading.Event()
+    append_as_another_program(table, times=not is_new)
 
     def hold(method, path, _):
-        if method == "PUT" and path.endswith(f"{0:020}.json"):
+        if method == "PUT" and path.endswith(".json"):
             reached.set()
             go_on.wait(120)
             return 503
@@ -990,7 +1015,15 @@ def test_a_run_without_a_cluster_that_is_killed_as_it_commits_leaves_no_marker(t
             assert reached.wait(120)
         go_on.set()
     run_local(tmp_path, append("s3://out/t"), env=s3.env)
-    assert not list(table.glob(".reweave-*"))
+    assert who_is_in(table).count("job") == 1 and len(strays_in(table)) == is_new
+
+
+@pytest.mark.xfail(reason="its gate looks like that of a commit which may yet land", raises=AssertionError, strict=True)
+def test_a_run_that_is_killed_as_it_makes_its_table_does_not_keep_the_folder(tmp_path):
+    calls = FailingCalls(tmp_path, hold=f"stat */t/_delta_log/{0:020}.json")
+    with Job(tmp_path, append(tmp_path / "t"), env=calls.env).client as client:
+        client.wait_until(lambda: calls.struck, "the commit")
+    run_local(tmp_path, append(tmp_path / "t/inner"))
 
 
 @pytest.mark.long
@@ -1303,8 +1336,8 @@ def test_a_copy_that_was_live_when_the_job_log_was_damaged_ends_without_another_
         code, rows = (0, ["job", *before]) if len(folders) == 1 else (1, before)
         job.wait(code, patience_s=60)
         assert (who_is_in(table) if rows else []) == rows
-        # No try of its commit had begun, so its failure takes neither a version nor a table.
-        assert len(list(table.glob("_delta_log/*.json"))) == len(rows)
+        # No commit had been sent, so its failure makes no table.
+        assert versions_of(table) == ["write"] * len(rows) + ["abort"] * (code == 1 and not is_new)
 
 
 @pytest.mark.parametrize("lost", ["first_record", "all_records"])
@@ -1334,10 +1367,7 @@ def test_a_cancelled_id_stays_cancelled_although_both_copies_of_its_first_record
     assert who_is_in(table) == ["other"]
 
 
-@pytest.mark.parametrize(
-    "full",
-    ["jobs", pytest.param("jobs*", marks=pytest.mark.xfail(reason="only --state can know of a cancel", strict=True))],
-)
+@pytest.mark.parametrize("full", ["jobs", "jobs*"])
 def test_a_cancelled_id_stays_cancelled_although_every_file_that_names_it_is_lost(tmp_path, table, full):
     """That is, every file of the job log. The history's copy is left if it had room."""
     no_history = FailingCalls(tmp_path, fail=f"open */state/{full}/*", error=errno.ENOSPC)
@@ -1352,7 +1382,7 @@ def test_a_cancelled_id_stays_cancelled_although_every_file_that_names_it_is_los
         no_history.heal()
         cluster.coordinator.start()
         cluster.add_worker()
-        cluster.run(append(table), id=job.id, code=None)
+        cluster.run(append(table), id=job.id, code=1)
     assert who_is_in(table) == ["other"]
 
 
@@ -1360,9 +1390,6 @@ def test_a_job_that_was_aborted_just_before_a_crash_still_says_why(tmp_path, tab
     with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_intent")) as cluster:
         job = cluster.submit(f"COPY (SELECT * FROM '{table}') TO '{table}' STORED AS DELTA")
         cluster.coordinator.process.wait()
-        # The first coordinator seems to have begun its try, so only a commit can abort the job.
-        (marker,) = table.glob(".reweave-*")
-        marker.with_suffix(".tried").touch()
         append_as_another_program(table)
         cluster.coordinator.start(crash_at("after_commit")).process.wait()
         cluster.coordinator.start()

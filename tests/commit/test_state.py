@@ -3,7 +3,6 @@
 import base64
 import contextlib
 import errno
-import itertools
 import os
 import random
 import shutil
@@ -19,8 +18,9 @@ from faults import FailingCalls, disks
 from faults.proxy import proxy_before
 from faults.sickness import SickFiles
 from harness import REWEAVE, Cluster, Process, free_address, reweave, wait_for
-from harness.commits import append, append_as_another_program, status, wait_for_state, who_is_in
+from harness.commits import append, append_as_another_program, status, strays_in, versions_of, wait_for_state, who_is_in
 from harness.backups import copy_state, restart_on_the_copy
+from harness.delta import commit
 
 # A cancel of a job that was resumed
 
@@ -51,25 +51,78 @@ def test_a_cancel_on_an_older_state_neither_denies_a_commit_nor_deletes_its_file
         assert cancel.returncode == 75
 
 
-@pytest.mark.xfail(reason="a table that lacks its newest commits looks whole", strict=True)
-@pytest.mark.parametrize("late", ["_delta_log", "_delta_log/00000000000000000001.json"], ids=["log", "commit"])
-def test_an_older_state_does_not_deny_the_commit_of_a_table_that_is_half_restored(tmp_path, late):
-    table = tmp_path / "t"
-    if late != "_delta_log":
-        append_as_another_program(table)
+@contextlib.contextmanager
+def half_restored(tmp_path, late, worker_remembers):
+    """Yields a cluster on a state from before its job committed, and a function that gives the table back its `late` versions."""
+    append_as_another_program(table := tmp_path / "t", times=min(late))
     with Cluster(tmp_path, workers=0) as cluster:
         job = cluster.submit(append(table))
         wait_for_state(cluster, job, "queued")
         copy_state(cluster)
+        append_as_another_program(table, times=len(late) - 1)
         worker = cluster.add_worker()
         job.wait()
-        worker.process.kill()
-        (table / late).rename(tmp_path / "late")
+        if not worker_remembers:
+            worker.process.kill()
+        cluster.coordinator.process.kill()
+        shutil.copytree(table, tmp_path / "backup")
+        for version in late:
+            (table / f"_delta_log/{version:020}.json").unlink()
+        if 0 in late:
+            shutil.rmtree(table / "_delta_log")
         restart_on_the_copy(cluster)
-        wait_for_state(cluster, job, "failed", "unknown")
-        (tmp_path / "late").rename(table / late)
+        wait_for(lambda: status(cluster, job).get("resumed"), "the job to be resumed")
+
+        def copy_if_absent(source, target):
+            return os.path.exists(target) or os.link(source, target)
+
+        def restore_the_rest():
+            shutil.copytree(tmp_path / "backup", table, copy_function=copy_if_absent, dirs_exist_ok=True)
+
+        yield cluster, job, restore_the_rest
+
+
+@pytest.mark.parametrize("late", [[0], [1]], ids=["log", "commit"])
+def test_an_older_state_does_not_deny_the_commit_of_a_table_that_is_half_restored(tmp_path, late):
+    """No worker is there yet."""
+    with half_restored(tmp_path, late, worker_remembers=False) as (cluster, job, restore_the_rest):
+        # The coordinator looks at least every 5 s.
+        time.sleep(6)
+        restore_the_rest()
+        cluster.add_worker()
         wait_for_state(cluster, job, "failed", "succeeded")
-        assert status(cluster, job)["state"] == "succeeded"
+        assert (status(cluster, job)["state"], who_is_in(tmp_path / "t").count("job")) == ("succeeded", 1)
+
+
+@pytest.mark.parametrize("late", [[0], [1], [0, 1], [1, 2]], ids=str)
+def test_a_state_that_is_known_to_be_old_writes_no_rows_to_a_table_that_is_half_restored(tmp_path, late):
+    table = tmp_path / "t"
+    with half_restored(tmp_path, late, worker_remembers=True) as (cluster, job, restore_the_rest):
+        files = set(table.glob("*.parquet"))
+        wait_for_state(cluster, job, "failed", "unknown", "succeeded")
+        if status(cluster, job)["state"] != "unknown":
+            wait_for((cluster.state / "jobs" / job.id).exists, "the job to be put away")
+        assert versions_of(table).count("write") == min(late) and set(table.glob("*.parquet")) == files
+        restore_the_rest()
+        wait_for(lambda: cluster.run(append(table), id=job.id, code=None).code == 0, "the commit to be found", 60)
+    assert who_is_in(table) == ["job"] + ["other"] * max(late)
+
+
+def test_a_state_that_nobody_knows_to_be_old_does_not_double_the_rows_of_a_table_that_is_half_restored(tmp_path):
+    with half_restored(tmp_path, [1, 2], worker_remembers=False) as (cluster, job, restore_the_rest):
+        cluster.add_worker()
+        wait_for_state(cluster, job, "failed", "unknown", "succeeded")
+        restore_the_rest()
+    assert who_is_in(tmp_path / "t").count("job") == 1
+
+
+@pytest.mark.xfail(reason="a log without its newest versions is a valid older log", raises=AssertionError, strict=True)
+def test_a_new_run_does_not_double_the_rows_of_a_table_that_is_half_restored(tmp_path):
+    with half_restored(tmp_path, [1, 2], worker_remembers=False) as (_, job, restore_the_rest):
+        with Cluster(tmp_path / "another", workers=1) as cluster:
+            cluster.run(append(tmp_path / "t"), id=job.id, code=None)
+        restore_the_rest()
+    assert who_is_in(tmp_path / "t").count("job") == 1
 
 
 def test_a_cancel_on_an_older_state_waits_for_a_table_that_is_slow(tmp_path, s3):
@@ -95,7 +148,7 @@ def test_a_cancel_on_an_older_state_waits_for_a_table_that_is_slow(tmp_path, s3)
         wait_for_state(cluster, job, "succeeded")
 
 
-@pytest.mark.parametrize("then", ["table_returns", "restart", "marker_is_gone"])
+@pytest.mark.parametrize("then", ["table_returns", "restart", "abort_is_there"])
 def test_a_cancel_that_waits_for_the_table_holds(tmp_path, then):
     append_as_another_program(table := tmp_path / "t")
     with Cluster(tmp_path, workers=0) as cluster:
@@ -109,13 +162,13 @@ def test_a_cancel_that_waits_for_the_table_holds(tmp_path, then):
         if then == "restart":
             cluster.coordinator.process.kill()
             cluster.coordinator.start()
-        if then == "marker_is_gone":
-            next((tmp_path / "disk").glob(".reweave-*")).unlink()
+        if then == "abort_is_there":
+            commit(tmp_path / "disk", {"txn": {"appId": f"reweave/{job.id}/aborted", "version": 1}})
         (tmp_path / "disk").rename(table)
         wait_for_state(cluster, job, "cancelled")
         assert not cluster.events(job).of("task_started")
         cluster.run(append(table), id=job.id, code=1)
-    assert who_is_in(table) == ["other"] and not list(table.glob(".reweave-*"))
+    assert who_is_in(table) == ["other"] and len(versions_of(table)) == 2 and not strays_in(table)
 
 
 # An end that waits for the table
@@ -158,17 +211,17 @@ def test_an_ended_job_whose_store_stays_down_is_forgotten(tmp_path, s3):
         wait_for(lambda: not cluster.records("jobs"), "the job to be forgotten", patience_s=150)
 
 
-def test_a_job_that_is_cancelled_as_its_marker_is_made_is_forgotten_although_its_store_stays_down(tmp_path, s3):
+def test_a_job_that_is_cancelled_as_its_stake_is_made_is_forgotten_although_its_store_stays_down(tmp_path, s3):
     is_down = threading.Event()
     s3.bucket("out")
 
-    def fail_from_the_marker_on(method, path, _):
-        if method == "PUT" and "/.reweave-" in path:
+    def fail_from_the_stake_on(method, path, _):
+        if method == "PUT" and "/_reweave.stake-" in path:
             is_down.set()
         return 503 if is_down.is_set() else None
 
     with (
-        proxy_before(s3, fail_from_the_marker_on) as env,
+        proxy_before(s3, fail_from_the_stake_on) as env,
         Cluster(tmp_path, workers=0, env=env, coordinator_arguments=["--retention", "2s"]) as cluster,
     ):
         job = cluster.submit(append("s3://out/t"))
@@ -241,7 +294,7 @@ def test_a_bare_mount_point_without_a_time_of_birth_does_not_make_a_cancel_final
         assert cluster.command("cancel", job.id, check=False).returncode == 75
 
 
-def test_a_marker_that_could_not_be_removed_is_not_taken_for_gone_once_its_volume_is_unmounted(tmp_path):
+def test_a_cancel_whose_abort_was_refused_does_not_become_final_once_its_volume_is_unmounted(tmp_path):
     (table := tmp_path / "t").mkdir()
     with small_disk(tmp_path / "volume", "size=1m") as volume, Cluster(tmp_path, workers=0) as cluster:
         subprocess.run(["mount", "--bind", volume, table], check=True)
@@ -257,45 +310,36 @@ def test_a_marker_that_could_not_be_removed_is_not_taken_for_gone_once_its_volum
         assert status(cluster, job)["state"] == "unknown"
         table.rmdir(), table.symlink_to(volume)
         wait_for_state(cluster, job, "cancelled")
-        assert not list(volume.iterdir())
+        assert all(name.startswith("_reweave") for name in os.listdir(volume))
 
 
 @pytest.mark.parametrize("name", ["t", "."], ids=["inside the volume", "the volume's root"])
-def test_a_new_tables_volume_that_goes_as_the_intent_is_logged_gives_no_false_end(tmp_path, s3, name):
+def test_a_new_tables_volume_that_goes_once_its_files_are_checked_gives_no_false_end(tmp_path, name):
     """A log's folder on the bare mount point would pass for the table at each later unmount."""
-    s3.bucket("state")
     (mount := tmp_path / "mount").mkdir()
-    writes = itertools.count(1)
-
-    def unmount_at_the_intent(method, path, _):
-        # The first write after the job's file is that of its result.
-        if method == "PUT" and "/log/" in path and any(volume.rglob("*.parquet")) and next(writes) == 2:
-            subprocess.run(["umount", "--lazy", mount], check=True)
-
+    calls = FailingCalls(tmp_path, after="stat */reweave.*.parquet", hold="* *gate-*")
     with (
         small_disk(tmp_path / "volume", "size=1m") as volume,
-        proxy_before(s3, unmount_at_the_intent) as env,
-        Cluster(tmp_path, workers=1, env=env, state="s3://state/cluster") as cluster,
+        Cluster(tmp_path, workers=1, coordinator_env=calls.env) as cluster,
     ):
         subprocess.run(["mount", "--bind", volume, mount], check=True)
         try:
             job = cluster.submit(append(mount / name))
-            code = job.wait(None).code
+            job.client.wait_until(lambda: calls.struck, "the first write of the commit")
         finally:
-            subprocess.run(["umount", "--lazy", mount], check=False, capture_output=True)
-        assert (code, list(mount.iterdir())) == (75, [])
+            subprocess.run(["umount", "--lazy", mount], check=True)
+            calls.heal()
+        assert (job.wait(None).code, list(mount.iterdir())) == (75, [])
         mount.rmdir(), mount.symlink_to(volume)
-        wait_for_state(cluster, job, "failed")
-        assert not list(volume.rglob(".reweave-*"))
+        wait_for_state(cluster, job, "succeeded")
+        assert who_is_in(volume / name) == ["job"]
+        wait_for(lambda: not strays_in(volume), "the stake and the gate to be removed", patience_s=20)
 
 
-MAKES_A_LOG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a table's first commit may make its folder")
-
-
-@pytest.mark.parametrize("version", [pytest.param(0, marks=MAKES_A_LOG), 1])
+@pytest.mark.parametrize("version", [0, 1])
 def test_an_unmount_just_before_the_commits_write_leaves_no_log_on_the_mount_point(tmp_path, version):
     (mount := tmp_path / "mount").mkdir()
-    calls = FailingCalls(tmp_path, after="open */t/*.tried.*", hold=f"stat */t/_delta_log/{version:020}.json")
+    calls = FailingCalls(tmp_path, after="stat */t/reweave.*", hold=f"stat */t/_delta_log/{version:020}.json")
     with (
         small_disk(tmp_path / "volume", "size=1m") as volume,
         Cluster(tmp_path, workers=1, coordinator_env=calls.env) as cluster,

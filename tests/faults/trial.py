@@ -18,6 +18,7 @@ from pathlib import Path
 import deltalake
 import pyarrow as pa
 from harness import S3, Cluster, Events, assert_same_rows, job_files
+from harness.commits import versions_of
 from harness.processes import PATIENCE_S
 
 from . import disks
@@ -259,11 +260,11 @@ class Trial:
     def check_table(self, commits):
         """Exact and atomic: the reader saw the whole previous table, then each whole new one, and nothing else."""
         assert not self.reader.errors, self.reader.errors[:3]
-        assert deltalake.DeltaTable(self.output).version() == commits
+        assert versions_of(self.output) == ["write", "write" if commits else "abort"]
         versions = [version for version, _ in self.reader.seen]
-        assert versions == sorted(versions) and versions[-1] == commits
+        assert versions == sorted(versions) and versions[-1] == 1
         for version, table in self.reader.seen:
-            if version == 0:
+            if version == 0 or not commits:
                 assert_same_rows(self.previous, table)
             else:
                 self.check(table)

@@ -9,6 +9,8 @@ import pyarrow.parquet as pq
 
 from .processes import wait_for
 
+RETRY = ["--retry"]
+
 
 def append(table, who="job"):
     return overwrite(table, who) + " OPTIONS ('mode' 'append')"
@@ -28,6 +30,17 @@ def who_is_in(table):
     files = deltalake.DeltaTable(table).file_uris()
     rows = (pq.read_table(file)["who"].to_pylist() if os.path.exists(file) else ["LOST"] for file in files)
     return sorted(who for of_file in rows for who in of_file)
+
+
+def versions_of(table):
+    """Says of each version in the log whether it is an `abort` or a `write`."""
+    commits = sorted(table.glob("_delta_log/*.json"))
+    return ["abort" if '"operation":"ABORT"' in commit.read_text() else "write" for commit in commits]
+
+
+def strays_in(table):
+    """The files that are neither data nor a version."""
+    return [file for file in table.rglob("*") if file.is_file() and file.suffix not in (".parquet", ".json")]
 
 
 def status(cluster, job):

@@ -8,6 +8,7 @@ import pyarrow as pa
 import pyarrow.parquet
 import pytest
 from harness import Cluster, Dataset, assert_same_rows, job_files, read_delta, reweave
+from harness.commits import versions_of
 
 BAD_SCRIPT, FAILED = 2, 1
 PREVIOUS = pa.table({"previous": [1, 2, 3]})
@@ -24,7 +25,7 @@ def refused(cluster, tmp_path):
         deltalake.write_deltalake(output, PREVIOUS)
         result = cluster.run(f"{tables}\nCOPY ({query}) TO '{output}' STORED AS DELTA {REDEFINE};", code=code, **how)
         assert "panicked" not in result.stderr and not result.events.of("job_committed")
-        assert deltalake.DeltaTable(output).version() == 0
+        assert versions_of(output) in (["write"], ["write", "abort"])
         assert_same_rows(PREVIOUS, read_delta(output))
 
         assert cluster.query("SELECT 1 AS one").rows.to_pylist() == [{"one": 1}]

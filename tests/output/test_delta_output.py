@@ -12,6 +12,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 from faults import FailingCalls, make_older
 from harness import Cluster, run_local
+from harness.commits import wait_for_state
 from harness.delta import actions, commit, commit_file, copy, set_property
 from harness.parquet import INT64, column, group, parquet
 
@@ -472,10 +473,14 @@ def test_a_forged_checkpoint_fails_only_the_job_that_writes_its_table(tmp_path, 
     with Cluster(tmp_path, workers=0) as cluster:
         job = cluster.submit(copy("SELECT 2 AS n", table))
         job.client.wait_until(lambda: cluster.events(job), "the job to be accepted")
-        (table / "_delta_log" / f"{0:020}.checkpoint.parquet").write_bytes(forge())
+        (checkpoint := table / "_delta_log" / f"{0:020}.checkpoint.parquet").write_bytes(forge())
         cluster.add_worker()
-        assert "its checkpoint cannot be decoded" in job.wait(FAILED).stderr
+        # A log that cannot be read takes no abort.
+        assert "its checkpoint cannot be decoded" in job.wait(75).stderr
         assert values(cluster, "SELECT 1") == [1]
+        checkpoint.unlink()
+        wait_for_state(cluster, job, "failed")
+        assert values(cluster, f"SELECT n FROM '{table}'") == [1]
 
 
 def test_a_forged_commit_costs_the_coordinator_little_more_than_its_size(tmp_path):

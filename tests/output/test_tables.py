@@ -16,6 +16,7 @@ import polars
 import pyarrow as pa
 import pytest
 from harness import Cluster, assert_same_rows, free_address, read_delta, wait_for
+from harness.commits import versions_of
 from harness.delta import copy
 
 FAILED, BAD_SCRIPT = 1, 2
@@ -45,9 +46,10 @@ def table(tmp_path):
 
 
 def refusal(cluster, script, table, code=FAILED, before_any_work=True):
-    version = deltalake.DeltaTable(table).version()
+    versions, files = versions_of(table), sorted(deltalake.DeltaTable(table).file_uris())
     result = cluster.run(script, code=code)
-    assert deltalake.DeltaTable(table).version() == version
+    assert versions_of(table) == versions + ["abort"] * (not before_any_work)
+    assert sorted(deltalake.DeltaTable(table).file_uris()) == files
     assert bool(result.events.of("task_started")) != before_any_work
     return result.stderr
 
@@ -315,10 +317,10 @@ def test_a_job_fails_only_if_the_table_changed_under_what_it_read(cluster, table
     append(2)(table)
     with held(cluster, copy(query.format(table), table, **options), code=0 if expected else FAILED) as result:
         other(table)
-    assert deltalake.DeltaTable(table).version() == (3 if expected else 2)
-    if expected:
-        assert contents(table) == expected
-    else:
+        before = contents(table)
+    assert versions_of(table)[3:] == ["write" if expected else "abort"]
+    assert contents(table) == (expected or before)
+    if not expected:
         assert "the table was changed while the job ran: version 2" in result[0].stderr
 
 

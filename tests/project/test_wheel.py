@@ -123,6 +123,25 @@ def test_results_errors_and_credentials(home, tmp_path):
         assert [job["user"] for job in cluster.records("jobs")] == ["bob"]
 
 
+def test_a_failed_id_runs_anew_only_with_retry(home, cluster, tmp_path):
+    program = f"""if True:
+        import os, pathlib, pytest, reweave
+
+        cluster = reweave.connect({cluster.address!r})
+        script = "COPY (SELECT * FROM 'late.csv') TO 't' STORED AS DELTA OPTIONS ('mode' 'append')"
+        with pytest.raises(reweave.Error, match="late.csv"):
+            cluster.sql(script, job_id="late", retry=True)
+        pathlib.Path("late.csv").write_text("n\\n7\\n")
+        os.environ["REWEAVE_RETRY"] = "true"
+        with pytest.raises(reweave.Error, match="late.csv"):
+            cluster.sql(script, job_id="late")
+        for _ in range(2):
+            cluster.sql(script, job_id="late", retry=True)
+        assert cluster.sql("SELECT n FROM 't/'", retry=True).to_pylist() == [{{"n": 7}}]
+    """
+    python(home, program, tmp_path)
+
+
 def test_a_parameter_that_no_command_can_hold_raises_our_error(home, tmp_path):
     program = r"""if True:
         import pytest, reweave

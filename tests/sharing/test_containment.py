@@ -24,6 +24,7 @@ import pytest
 from faults import FailingCalls, disks
 from harness import REWEAVE, ROOT, S3, Cluster, Process, assert_same_rows, job_files, read_delta, run_local, wait_for
 from harness.clients import TOKENS, as_user, flight, guarded_cluster
+from harness.commits import wait_for_state
 from harness.delta import commit, commit_file, copy
 
 NO_TIME_LIMIT = ["--planning-time", "1h"]
@@ -274,8 +275,11 @@ def test_a_forged_commit_kills_no_coordinator(tmp_path, kind):
         job = append_over(cluster, tmp_path / "t", FORGED_COMMITS[kind]())
         wait_for(lambda: not job.client.running or not coordinator.running, "either to end")
         assert coordinator.running
-        assert "a file of its log cannot be decoded" in job.wait(1).stderr
+        # A log that cannot be read takes no abort.
+        assert "a file of its log cannot be decoded" in job.wait(75).stderr
         assert_serves(cluster)
+        (tmp_path / "t" / "_delta_log" / f"{1:020}.json").unlink()
+        wait_for_state(cluster, job, "failed")
     shutil.rmtree(tmp_path / "t")
 
 

@@ -44,7 +44,9 @@ def with_sas(azure, permissions):
 def test_a_copy_ends_on_azure_without_the_right_to_delete(tmp_path, azure):
     env = with_sas(azure, "racwl")
     run_local(tmp_path, append("az://data/t"), env=env)
-    assert run_local(tmp_path, "SELECT * FROM 'az://data/t'", env=env).rows.to_pylist() == [{"who": "job"}]
+    with Cluster(tmp_path, workers=1, env=env) as cluster:
+        cluster.run(append("az://data/t"))
+    assert run_local(tmp_path, "SELECT * FROM 'az://data/t'", env=env).rows.to_pylist() == [{"who": "job"}] * 2
 
 
 def busy_for_deletions(request):

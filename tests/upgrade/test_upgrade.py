@@ -10,14 +10,14 @@ from types import SimpleNamespace
 
 import pytest
 from harness import Cluster, wait_for
-from harness.commits import append, wait_for_state, who_is_in
+from harness.commits import RETRY, append, wait_for_state, who_is_in
 from upgrade.make_fixtures import ID, QUERIES, ROWS, SCRIPT, TABLES, date_the_input
 
 JOB = SimpleNamespace(id=ID)
 ENDED = {"committed": "succeeded", "failed": "failed", "cancelled": "cancelled"}
 ENDED_SCENES = [(release, *scene) for release in ("63ed452", "31a55ce") for scene in ENDED.items()]
 ENDED_SCENES += [("31a55ce", "aborted", "failed"), ("31a55ce", "undone", "failed")]
-LIVE_SCENES = ["queued", "running", "before_intent", "after_intent", "commit_sent", "after_commit", "after_log"]
+LIVE_SCENES = ["before_intent", "after_intent", "commit_sent", "after_commit", "after_log"]
 
 pytestmark = pytest.mark.parametrize("table", TABLES)
 
@@ -77,8 +77,19 @@ def test_a_live_job_goes_on_and_commits_once(tmp_path, s3, unpack, new_rows, sce
     assert new_rows() == ROWS
 
 
-@pytest.mark.parametrize("scene", ["cancelling", "backup_before_cancel"])
-def test_a_live_job_that_was_cancelled_does_not_commit(tmp_path, s3, unpack, new_rows, scene):
+@pytest.mark.parametrize("scene", ["queued", "running"])
+def test_a_job_with_an_unfinished_plan_fails_and_its_retry_commits(tmp_path, s3, unpack, new_rows, scene):
+    """Another release's plan may mean something else."""
+    unpack(scene)
+    with Cluster(tmp_path, 1, env=s3.env) as cluster:
+        assert "another release" in cluster.run(SCRIPT, id=ID, code=1).stderr
+        assert new_rows() == []
+        cluster.run(SCRIPT, id=ID, arguments=RETRY)
+    assert new_rows() == ROWS
+
+
+@pytest.mark.parametrize("scene", ["cancelling", "backup_before_cancel", "after_abort", "after_undo"])
+def test_a_live_job_that_was_stopped_does_not_commit(tmp_path, s3, unpack, new_rows, scene):
     unpack(scene)
     with Cluster(tmp_path, 1, env=s3.env) as cluster:
         wait_for_state(cluster, JOB, "succeeded", "failed", "cancelled")
@@ -86,7 +97,7 @@ def test_a_live_job_that_was_cancelled_does_not_commit(tmp_path, s3, unpack, new
     assert new_rows() == []
 
 
-@pytest.mark.parametrize("keeps_state", [False], ids=["new-state"])
+@pytest.mark.parametrize("keeps_state", [True, False], ids=["same-state", "new-state"])
 def test_a_commit_that_lacks_a_file_gives_75_until_that_is_back(tmp_path, s3, unpack, new_rows, keeps_state):
     unpack("broken")
     with Cluster(tmp_path if keeps_state else tmp_path / "another", 1, env=s3.env) as cluster:
@@ -105,3 +116,20 @@ def test_a_table_alone_knows_that_an_id_has_committed(tmp_path, s3, unpack, new_
         cluster.run(append("s3://data/t"), id=ID, code=2)
         assert "had already committed" in cluster.run(SCRIPT, id=ID).stderr
     assert new_rows() == ROWS
+
+
+@pytest.mark.parametrize("keeps_state", [True, False], ids=["same-state", "new-state"])
+@pytest.mark.parametrize("scene", ["committed", "failed", "cancelled", "aborted", "undone"])
+def test_a_retry_leaves_each_id_with_one_commit(tmp_path, s3, unpack, new_rows, scene, keeps_state):
+    unpack(scene)
+    with Cluster(tmp_path if keeps_state else tmp_path / "another", 1, env=s3.env) as cluster:
+        for _ in range(2):
+            cluster.run(SCRIPT, id=ID, arguments=RETRY)
+    assert new_rows() == ROWS
+
+
+def test_a_table_alone_knows_that_an_id_was_undone(tmp_path, s3, unpack, new_rows):
+    unpack("undone")
+    with Cluster(tmp_path / "another", 1, env=s3.env) as cluster:
+        cluster.run(SCRIPT, id=ID, code=1)
+    assert new_rows() == []

@@ -194,11 +194,8 @@ pub fn summary(status: &JobStatus) -> Vec<String> {
         JobState::Failed if status.could_not_ask_table() => {
             format!("job {id} {state} after {elapsed}, without learning whether another run of that id has committed")
         }
-        JobState::Failed => format!("job {id} {state} after {elapsed}, and committed nothing"),
-        JobState::Cancelled if status.was_cancelled_unprepared() => {
-            format!("job {id} was {state} after {elapsed}, perhaps before it had learned whether another run of that id has committed")
-        }
-        JobState::Cancelled => format!("job {id} was {state} after {elapsed}, and committed nothing"),
+        JobState::Failed => format!("job {id} {state} after {elapsed}, and this run made no commit"),
+        JobState::Cancelled => format!("job {id} was {state} after {elapsed}, and this run made no commit"),
         _ => format!("job {id} is {state}, {elapsed} after it was submitted"),
     });
     lines.extend(time_left(status));

@@ -32,6 +32,11 @@ pub struct Arguments {
     /// The same id again attaches to that job or returns its result. With another script, it is an error
     #[arg(long, env = "REWEAVE_JOB_ID", value_name = "ID")]
     job_id: Option<String>,
+    // This lets a scheduler repeat a task that has failed, and has no gain to measure. It is off because the same command
+    // would otherwise undo a cancel. Turn it on where another try is always wanted. See journal/one-verdict.md.
+    /// If this id has failed or been cancelled, run it anew. An id still commits at most once
+    #[arg(long, env = "REWEAVE_RETRY", value_parser = clap::builder::FalseyValueParser::new())]
+    retry: bool,
     /// Save the job's events here, one JSON object a line
     #[arg(long, value_name = "FILE")]
     events: Option<PathBuf>,
@@ -63,10 +68,10 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn run_script(arguments: Arguments) -> Result<()> {
-    let Arguments { script, job_id, events, format, patience, embedded, target } = arguments;
+    let Arguments { script, job_id, retry, events, format, patience, embedded, target } = arguments;
     let (mut submission, note) = script.read()?;
     if let Some(id) = job_id {
-        (submission.id, submission.has_new_id) = (id, false);
+        (submission.id, submission.has_new_id, submission.retry) = (id, false, retry.then_some(0));
     }
     api::check_job_id(&submission.id)?;
     // The file is opened first, so that a wrong path is not found out after the job has committed.
@@ -150,6 +155,11 @@ pub async fn follow(
         Ok(status)
     };
     let outcome = async {
+        let submission = &tokio::select! {
+            biased;
+            named = name_failed_job(client, submission) => named?,
+            () = interrupts.next() => return Err(Problem::new(ProblemKind::Unavailable, "interrupted")),
+        };
         let mut first_run = None;
         let submit = async {
             let status = client.submit(submission).await?;
@@ -197,9 +207,27 @@ pub async fn follow(
     })
 }
 
+/// Has a retry name the job that it is to replace. One that fails only later is not run anew.
+async fn name_failed_job(client: &Client, submission: &Submission) -> Result<Submission, Problem> {
+    let mut named = submission.clone();
+    if let Some(failed_ms) = &mut named.retry {
+        match client.status(&submission.id, Duration::ZERO).await {
+            Ok(known) if known.state.is_failed_or_cancelled() => *failed_ms = known.submitted_ms,
+            Ok(_) | Err(Problem { kind: ProblemKind::NotFound, .. }) => {}
+            Err(problem) => return Err(problem),
+        }
+    }
+    Ok(named)
+}
+
 fn already_submitted(status: &JobStatus) -> String {
     let (id, age) = (&status.id, api::duration(api::unix_ms().saturating_sub(status.submitted_ms)));
-    format!("note: job {id} was already submitted {age} ago, and this is its outcome. A new --job-id would run it anew")
+    let advice = match status.state {
+        JobState::Failed | JobState::Cancelled => ". --retry would run it anew",
+        JobState::Unknown => "",
+        _ => ". A new --job-id would run it anew",
+    };
+    format!("note: job {id} was already submitted {age} ago, and this is its outcome{advice}")
 }
 
 /// `first_run` is when the job was submitted, if it is certain that its id had no run before. The status `is_repeat` if it is
@@ -217,16 +245,22 @@ async fn wait(
         progress.show(&status);
         // A submission has the table asked about other runs of the id, and about what a lost part of the job log knew.
         let is_in_doubt = again.may_have_committed() && (first_run != Some(status.submitted_ms) || status.resumed > 0);
-        let has_failed = matches!(status.state, JobState::Failed | JobState::Cancelled);
-        if has_failed && is_in_doubt && !std::mem::replace(&mut has_asked_table, true) {
-            status = client.submit(&again).await?;
+        if status.state.is_failed_or_cancelled() && is_in_doubt && !std::mem::replace(&mut has_asked_table, true) {
+            status = client.submit(&Submission { retry: None, ..again.clone() }).await?;
         }
         if status.state.has_ended() {
             return Ok(JobStatus { is_repeat: has_attached, ..status });
         }
         has_attached |= status.is_repeat;
         status.check_outcome_is_knowable()?;
-        status = match client.status(&submission.id, progress.refresh_interval()).await {
+        let answer = match client.status(&submission.id, progress.refresh_interval()).await {
+            // A coordinator that lacks the retry shows the job that it replaced.
+            Ok(replaced) if submission.retry == Some(replaced.submitted_ms) => {
+                Err(Problem::new(ProblemKind::NotFound, ""))
+            }
+            answer => answer,
+        };
+        status = match answer {
             // The coordinator changed before the job was in the log.
             Err(Problem { kind: ProblemKind::NotFound, .. }) if status.state == JobState::Preparing => {
                 client.submit(&again).await?

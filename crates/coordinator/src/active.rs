@@ -14,14 +14,12 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use reweave_protocol::api::unix_ms;
 use reweave_scheduler::{JobId, TICK_MS, WorkerId};
-use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::jobs::commit;
 use crate::jobs::history::History;
-use crate::jobs::ledger::{JobProgress, Ledger};
+use crate::jobs::ledger::Ledger;
 use crate::log::record::{self, Outcome, Record, StoredBatch};
 use crate::log::replay;
 use crate::log::snapshot::Snapshot;
@@ -60,10 +58,8 @@ impl Active {
         let restoring = tokio::spawn(async move {
             let history = History::open(process.state.clone(), process.rows.clone());
             let (history, (mut ledger, decisions)) = tokio::try_join!(history, replay::replay(batches))?;
-            let marked = ledger.forget_unprepared();
-            // The record that such a job was archived may be among those that are lost.
-            let is_archived = |progress: &JobProgress| progress.is_damaged && history.has(&progress.status.id);
-            ledger.jobs.retain(|_, job| !is_archived(&job.borrow()));
+            ledger.forget_unprepared();
+            replay::forget_archived(&mut ledger, &history).await;
             let state = tokio::task::block_in_place(|| replay::restore_state(&process, term, &ledger, &decisions));
             let term_ended = process.stopped.child_token();
             let active = Active {
@@ -78,11 +74,11 @@ impl Active {
                 last_write: Mutex::new(Instant::now()),
                 newest_entry: term.epoch.into(),
             };
-            anyhow::Ok((Arc::new(active), marked))
+            anyhow::Ok(Arc::new(active))
         });
         let mut restoring = AbortOnDropHandle::new(restoring);
         // A long replay must not look like a death to the other standbys.
-        let (active, marked) = loop {
+        let active = loop {
             match timeout(LEASE_INTERVAL, &mut restoring).await {
                 Ok(active) => break active??,
                 Err(_) => log.append(Bytes::new(), Some(0)).await?,
@@ -97,10 +93,6 @@ impl Active {
         for (worker, _) in active.decide(|state| state.workers()) {
             active.probe(worker);
         }
-        for table in marked {
-            let remover = active.clone();
-            active.spawn(async move { commit::remove_markers(&remover, &table).await });
-        }
         active.spawn(active.clone().tick());
         active.spawn(active.clone().expire_history());
         active.spawn(active.clone().count_inodes());
@@ -113,7 +105,7 @@ impl Active {
         loop {
             let lease_due = *self.last_write.lock() + LEASE_INTERVAL;
             let outbox = self.desk.take_outbox(lease_due).await;
-            let Outbox { records, messages, confirmations, is_outdated, .. } =
+            let Outbox { records, messages, is_outdated, .. } =
                 outbox.inspect_err(|&panic| self.process.panics.lock().push((Instant::now(), panic)))?;
             anyhow::ensure!(
                 !self.is_stuck.load(Ordering::Relaxed),
@@ -124,8 +116,8 @@ impl Active {
                 self.set_inherited_jobs_aside(log).await?;
                 anyhow::bail!("--state is older than it has been, so the jobs that it held are set aside");
             }
-            if !records.is_empty() || !confirmations.is_empty() || Instant::now() >= lease_due {
-                compaction.adopt_finished(self, log);
+            if !records.is_empty() || Instant::now() >= lease_due {
+                compaction.adopt_finished(log);
                 let (began, batch) = (Instant::now(), record::encode(&records)?);
                 let (bytes, oldest_needed) = (batch.len(), self.ledger.lock().oldest_needed_entry());
                 let renew_lease = || *self.last_write.lock() = Instant::now();
@@ -144,9 +136,6 @@ impl Active {
             }
             for (connection, message) in messages {
                 let _ = connection.send(message);
-            }
-            for confirmation in confirmations {
-                let _ = confirmation.send(());
             }
         }
     }
@@ -174,19 +163,6 @@ impl Active {
     /// workers until its next write fails.
     pub fn has_lease(&self) -> bool {
         !self.term_ended.is_cancelled() && self.last_write.lock().elapsed() < TAKEOVER_AFTER
-    }
-
-    /// Returns once a write of the log that began after this call has succeeded, which proves that no successor had claimed the
-    /// log before the call. If the write fails it never returns, and the term ends.
-    pub async fn confirm_term(&self) {
-        let (confirmation, confirmed) = oneshot::channel();
-        self.decide(|state| {
-            state.outbox.confirmations.push(confirmation);
-            state.outbox.is_awaited = true;
-        });
-        if confirmed.await.is_err() {
-            std::future::pending().await
-        }
     }
 
     /// Lets `decide` use the coordinator's state, and wakes the event loop if it left anything to log or send.
@@ -303,7 +279,7 @@ impl Compaction {
         }
     }
 
-    fn adopt_finished(&mut self, active: &Active, log: &mut Log) {
+    fn adopt_finished(&mut self, log: &mut Log) {
         let Some(Ok(written)) = self.writing.take_if(|it| it.is_finished()).and_then(FutureExt::now_or_never) else {
             return;
         };
@@ -312,16 +288,5 @@ impl Compaction {
             Err(error) => tracing::warn!("cannot take a snapshot of the job log: {error:#}"),
         }
         self.swept_for = None;
-        // One part may now hold both a job's first records and its intent, so what would settle it is logged again.
-        let jobs = active.ledger.lock().jobs.clone();
-        for (id, job) in jobs {
-            let progress = job.borrow();
-            let may_commit = !progress.status.state.has_ended() && (progress.has_intent || progress.is_damaged);
-            let target = may_commit.then(|| progress.target()).flatten().map(|it| (progress.request(), it));
-            drop(progress);
-            target
-                .into_iter()
-                .for_each(|(request, it)| active.desk.post(move |state| state.record_target(id, request, it)));
-        }
     }
 }

@@ -106,9 +106,13 @@ impl PlannerOptions {
 #[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 #[value(rename_all = "snake_case")]
 pub enum CommitStep {
+    /// The job's result is logged, and its table has yet to be read.
     BeforeIntent,
+    /// Every check has passed, and nothing has been sent.
     AfterIntent,
+    /// A version has been created, and not yet read back.
     AfterCommit,
+    /// The success is logged, and nobody has been told.
     AfterLog,
     /// The job's driver panics, and the process lives on.
     PanicAfterIntent,

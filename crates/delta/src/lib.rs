@@ -1,6 +1,7 @@
-//! The log of a Delta table. This crate touches no row.
+//! The [`log`] of a Delta table, and the [`commit`] of a job to it. This crate touches no row.
 
 pub mod column_mapping;
+pub mod commit;
 mod error;
 pub mod log;
 

@@ -42,6 +42,9 @@ pub struct Submission {
     pub has_new_id: bool,
     /// A random number, which tells a client's repeats of this request from other clients' requests.
     pub nonce: u64,
+    /// Run the id anew if it has failed or been cancelled. This is the `submitted_ms` of that job, or any number if the
+    /// cluster has none on record, so that a request which is repeated does not start yet another run.
+    pub retry: Option<u64>,
 }
 
 impl Submission {
@@ -82,7 +85,7 @@ pub enum JobState {
     Preparing,
     Queued,
     Running,
-    /// It has logged its intent to commit, so it cannot be cancelled.
+    /// Its files are written, and it is racing for a version of its table.
     Committing,
     /// It may have committed, and its table cannot be asked or is missing. It takes no place among the running jobs, and
     /// ends once its table shows that it has committed or that it never can.
@@ -95,6 +98,10 @@ pub enum JobState {
 impl JobState {
     pub fn has_ended(self) -> bool {
         matches!(self, Self::Succeeded | Self::Failed | Self::Cancelled)
+    }
+
+    pub fn is_failed_or_cancelled(self) -> bool {
+        matches!(self, Self::Failed | Self::Cancelled)
     }
 
     pub fn name(self) -> &'static str {
@@ -187,11 +194,6 @@ impl JobStatus {
     /// Whether the job has failed without learning if another run of its id has committed, so that nobody may deny that.
     pub fn could_not_ask_table(&self) -> bool {
         self.error.as_ref().is_some_and(|error| error.starts_with(TABLE_NOT_ASKED))
-    }
-
-    /// Whether the job was cancelled so early that its table may not have answered about other runs of its id.
-    pub fn was_cancelled_unprepared(&self) -> bool {
-        self.state == JobState::Cancelled && self.script.is_empty()
     }
 
     /// Fails if waiting for the job would not tell its outcome.

@@ -193,9 +193,9 @@ impl Prepared {
         self.copy_target().filter(|_| self.explain.is_none())
     }
 
-    /// See [`Destination::require_marker`].
-    pub fn require_marker(&mut self) {
-        self.destination.iter_mut().for_each(Destination::require_marker);
+    /// See [`Destination::begin_run`].
+    pub fn begin_run(&mut self, job_id: &str, run: u32, may_have_successor: bool) {
+        self.destination.iter_mut().for_each(|it| it.begin_run(job_id, run, may_have_successor));
     }
 
     /// The table that the script's COPY names, even if it is only explained.

@@ -12,6 +12,7 @@ use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,6 +24,8 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat};
+use rustix::io::Errno;
 
 use crate::disk::{self, Walk, forbidden};
 use crate::location::{Allowed, Held, on_disk};
@@ -41,11 +44,32 @@ pub(crate) struct Folders {
     disk: LocalFileSystem,
     allowed: Arc<Allowed>,
     is_input: bool,
+    opened: Option<Arc<Opened>>,
+}
+
+/// A folder as it was at some time. Its path may lead to another by now.
+#[derive(Debug)]
+struct Opened {
+    path: PathBuf,
+    folder: File,
 }
 
 impl Folders {
     pub fn new(allowed: Arc<Allowed>, is_input: bool) -> Folders {
-        Folders { disk: LocalFileSystem::new(), allowed, is_input }
+        Folders { disk: LocalFileSystem::new(), allowed, is_input, opened: None }
+    }
+
+    /// See [`crate::Stores::open_folder`].
+    pub fn opened_at(self, folder: &Path) -> Result<Folders> {
+        for path in on_disk(folder).ancestors().take(2) {
+            let opened = match rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()) {
+                Err(Errno::NOENT) => continue,
+                opened => File::from(opened.map_err(|error| disk::failure(path, error.into()))?),
+            };
+            self.allowed.check_opened(folder, &opened).map_err(forbidden)?;
+            return Ok(Folders { opened: Some(Arc::new(Opened { path: path.to_owned(), folder: opened })), ..self });
+        }
+        Ok(self)
     }
 
     fn check(&self, path: &Path) -> Result<()> {
@@ -114,7 +138,7 @@ impl ObjectStore for Folders {
             PutMode::Update(_) => return self.unsupported("a conditional update"),
         };
         let (this, target) = (self.clone(), path.clone());
-        let put = move || this.check(&target).and_then(|()| put_durably(&this.allowed, &target, &payload, overwrite));
+        let put = move || this.check(&target).and_then(|()| put_durably(&this, &target, &payload, overwrite));
         match tokio::task::spawn_blocking(put).await?? {
             true => Ok(PutResult { e_tag: None, version: None }),
             false => Err(Error::AlreadyExists { path: format!("/{path}"), source: "it exists".into() }),
@@ -170,32 +194,53 @@ impl ObjectStore for Folders {
 }
 
 /// Returns false if the name was taken.
-fn put_durably(allowed: &Allowed, path: &Path, payload: &PutPayload, overwrite: bool) -> Result<bool> {
+fn put_durably(
+    Folders { allowed, opened, .. }: &Folders,
+    path: &Path,
+    payload: &PutPayload,
+    overwrite: bool,
+) -> Result<bool> {
     let target = on_disk(path);
     let failure = |error| disk::failure(&target, error);
     let (folder, name) =
         target.parent().zip(target.file_name()).ok_or_else(|| failure(io::ErrorKind::IsADirectory.into()))?;
     let hold = |above: &std::path::Path| allowed.hold(above, target.strip_prefix(above).expect("it is above"), path);
-    // Only a marker or the first commit begins a Delta log. If the log's folder is missing for a later file, its volume may
-    // have gone, and a folder made on the mount point would pass for the table.
-    let begins_log = path.filename().is_some_and(|name| name.starts_with('.') || name == "00000000000000000000.json");
-    let may_make = begins_log || !folder.ends_with("_delta_log");
-    let held = create_folder_durably(folder, may_make, &hold).and_then(|()| hold(folder)).map_err(failure)?;
-    put_in(&held.name, name, payload, overwrite).map_err(failure)
+    // Only a first commit begins a Delta log. If the log's folder is missing for a later file, its volume may have gone.
+    let may_make = !folder.ends_with("_delta_log") || name == "00000000000000000000.json";
+    if let Some(opened) = opened.as_ref().filter(|opened| may_make && opened.path != folder) {
+        let made = mkdirat(&opened.folder, folder.file_name().unwrap_or_default(), Mode::from_raw_mode(0o777));
+        made.or_else(|error| if error == Errno::EXIST { Ok(()) } else { Err(failure(error.into())) })?;
+    }
+    let made = create_folder_durably(folder, may_make && opened.is_none(), &hold);
+    let held = made.and_then(|()| hold(folder)).map_err(failure)?;
+    let give_name = |temporary: &str| match opened {
+        _ if overwrite => fs::rename(held.name.join(temporary), held.name.join(name)),
+        None => fs::hard_link(held.name.join(temporary), held.name.join(name)),
+        // The temporary file is made by its path. So if that leads elsewhere by now, the opened folder lacks it.
+        Some(opened) => {
+            let below = folder.strip_prefix(&opened.path).map_err(io::Error::other)?;
+            Ok(linkat(&opened.folder, below.join(temporary), &opened.folder, below.join(name), AtFlags::empty())?)
+        }
+    };
+    put_in(&held.name, name, payload, give_name).map_err(failure)
 }
 
 /// The temporary file's name holds the target's, so that whoever cleans up after a killed writer can tell whose it is.
-fn put_in(folder: &std::path::Path, name: &OsStr, payload: &PutPayload, overwrite: bool) -> io::Result<bool> {
-    let target = &folder.join(name);
+fn put_in(
+    folder: &std::path::Path,
+    name: &OsStr,
+    payload: &PutPayload,
+    give_name: impl FnOnce(&str) -> io::Result<()>,
+) -> io::Result<bool> {
     let start = if name.as_encoded_bytes().starts_with(b"reweave.") { DATA_DRAFT_PREFIX } else { "." };
-    let temporary = folder.join(format!("{start}{}.{:016x}.tmp", name.display(), rand::random::<u64>()));
-    let mut file = File::create_new(&temporary)?;
+    let temporary = format!("{start}{}.{:016x}.tmp", name.display(), rand::random::<u64>());
+    let mut file = File::create_new(folder.join(&temporary))?;
     let named = payload
         .iter()
         .try_for_each(|bytes| file.write_all(bytes))
         .and_then(|()| file.sync_all())
-        .and_then(|()| if overwrite { fs::rename(&temporary, target) } else { fs::hard_link(&temporary, target) });
-    let _ = fs::remove_file(&temporary);
+        .and_then(|()| give_name(&temporary));
+    let _ = fs::remove_file(folder.join(&temporary));
     let is_ours = match named {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => false,
         named => named.map(|()| true)?,
@@ -240,7 +285,7 @@ fn create_folder_durably(
     may_make: bool,
     hold: &impl Fn(&std::path::Path) -> io::Result<Held>,
 ) -> io::Result<()> {
-    type Identity = (std::path::PathBuf, u64, Option<std::time::SystemTime>);
+    type Identity = (PathBuf, u64, Option<std::time::SystemTime>);
     static SYNCED: parking_lot::Mutex<BTreeSet<Identity>> = parking_lot::Mutex::new(BTreeSet::new());
     const MAX_REMEMBERED: usize = 10_000;
 

@@ -148,6 +148,17 @@ impl Stores {
         self.runtime.spawn_blocking(open).await.map_err(object_store::Error::from)?
     }
 
+    /// A store for creating files in the folder at `url`. On a disk they go into the folder that is there now, or that will be
+    /// made in its present parent. They never go into one that is made anew, or that an unmount lays bare.
+    pub async fn open_folder(&self, url: &Url) -> Result<Arc<dyn ObjectStore>> {
+        if url.has_host() {
+            return Ok(self.open(url, Access::Write)?.0);
+        }
+        let (disk, folder) = (Folders::new(self.writable.clone(), false), location::path_of(url)?);
+        let opened = tokio::task::spawn_blocking(move || disk.opened_at(&folder));
+        Ok(Arc::new(opened.await.map_err(object_store::Error::from)??))
+    }
+
     /// Deletes what killed writers left half written in the folder at `url`. On S3 they leave nothing.
     pub async fn sweep(&self, url: &Url, access: Access) -> Result<()> {
         let (allowed, path) = (self.allowed(access), self.open_async(url, access).await?.1);

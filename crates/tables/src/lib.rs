@@ -42,12 +42,10 @@ mod text_options;
 mod types;
 
 pub use file::{File, FilePart, Format};
-pub use output::{
-    CommitCheck, ConditionKind, Destination, FoundCommit, JobIdentity, PendingCommit, Verdict, WriteOptions,
-    WrittenFile, find_commit, may_have_committed, write,
-};
+pub use output::{ConditionKind, Destination, WriteOptions, write};
 pub use read::{Reading, read};
 use reweave_delta::column_mapping;
+pub use reweave_delta::commit::{JobIdentity, Verdict, WrittenFile, find_commit, may_have_committed};
 pub use reweave_delta::{Error, Result, is_inaccessible, is_transient};
 pub use sample::ValueRange;
 pub use scan::{Layout, Scan};

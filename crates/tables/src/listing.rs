@@ -279,6 +279,16 @@ fn in_delta_table(location: &Url, table: &Url) -> Error {
 
 /// The Delta table in a folder above this location, if there is one. A folder that may not be listed is taken for none.
 pub(crate) async fn enclosing_table(location: &Url, stores: &Stores) -> Result<Option<Url>> {
+    enclosing_folder(location, LOG_FOLDER, |_| true, stores).await
+}
+
+/// The nearest folder above this location whose `subfolder` has a file that `is_sign`.
+pub(crate) async fn enclosing_folder(
+    location: &Url,
+    subfolder: &str,
+    is_sign: fn(&ObjectMeta) -> bool,
+    stores: &Stores,
+) -> Result<Option<Url>> {
     // The allowed prefixes may start inside the table. All that a script learns of what is outside is that it is one.
     let (store, path) = stores.open(location, Access::Internal)?;
     let names: Vec<_> = path.parts().collect();
@@ -286,7 +296,8 @@ pub(crate) async fn enclosing_table(location: &Url, stores: &Stores) -> Result<O
     let first = names.iter().rposition(|name| is_hidden(name.as_ref())).map_or(0, |hidden| hidden + 1);
     let table_at = async |depth: usize| {
         let folder: Path = names[..depth].iter().cloned().collect();
-        match store.list(Some(&folder.clone().join(LOG_FOLDER))).try_next().await {
+        let files = store.list(Some(&folder.clone().join(subfolder)));
+        match files.try_filter(|file| std::future::ready(is_sign(file))).try_next().await {
             Err(error) if is_transient(&error) => Err(Error::caused(location, &error)),
             entry => Ok(entry.ok().flatten().map(|_| url_of(location, &folder))),
         }

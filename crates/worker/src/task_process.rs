@@ -161,7 +161,7 @@ impl Process {
     ) -> Result<(Computed, Bytes), Failure> {
         let ((plan, task), process) = (self.decode(&plan, &task)?, self.clone());
         if let Some(Sink::Table { destination, .. }) = plan.branches.get(task.branch as usize).map(|it| &it.sink) {
-            let mounted = reweave_storage::wait_for(destination.check_mount(&self.stores));
+            let mounted = reweave_storage::wait_for(destination.site().check_mount(&self.stores));
             mounted.map_err(|error| Failure::Access(error.to_string()))?;
         }
         let store_rows = move |name, rows| process.ask(Request::StoreRows(name), rows).map(|it| it.map(drop)).boxed();

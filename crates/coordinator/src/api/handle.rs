@@ -1,6 +1,7 @@
 //! What can be asked of a coordinator. The JSON routes are one user of this, and other protocols may be added beside
 //! them.
 
+use std::collections::HashSet;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::panic::AssertUnwindSafe;
@@ -24,13 +25,13 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::active::Active;
 use crate::jobs::driver;
-use crate::jobs::event::{Event, EventKind};
+use crate::jobs::event::Event;
 use crate::jobs::history::{DamagedRows, Forgotten, History};
-use crate::jobs::ledger::{Job, JobProgress, Waiters, wait_for};
+use crate::jobs::ledger::{End, Job, JobProgress, Waiters, wait_for};
 use crate::jobs::lookups;
 use crate::jobs::submission::{read_options, script_hash};
 use crate::log::holder::Holder;
-use crate::log::record::JobRequest;
+use crate::log::record::{JobRequest, Outcome};
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
 use crate::planning::{Asker, Question};
 use crate::process::Process;
@@ -39,8 +40,10 @@ use crate::process::Process;
 const LISTED_JOBS: usize = 200;
 /// Users are not told why a job waits until it has waited this long.
 const NOTICEABLE_WAIT_MS: u64 = 900;
-/// A job whose table is slower than this to answer can be cancelled all the same.
+/// A cancel waits this long for the table to tell of earlier runs, and as long for its verdict. Its client then asks again.
 const CANCEL_WAITS_FOR_TABLE: Duration = Duration::from_secs(3);
+/// How long a submission waits for the job that has its id to read its table again, or to leave for the history.
+const REPEAT_WAITS_FOR_DRIVER: Duration = Duration::from_millis(500);
 /// A client takes a coordinator for stalled if its submission is not answered within a little more than this.
 const REPEAT_WAITS_FOR_TABLE: Duration = Duration::from_secs(4);
 
@@ -207,19 +210,41 @@ impl Coordinator {
             submitted_ms,
             needs_waiter,
         };
+        look_again_if_unknown(&active, &name).await;
         // A job that its table has refused for using another's id must not keep that id from its owner.
         let is_impostor = |known: &JobStatus| {
             known.id_was_taken && (&known.user, &known.script_hash) != (&request.user, &request.script_hash)
         };
-        let replaces = match self.status(&name).await {
-            Ok(known) => is_impostor(&known) || self.has_committed_despite(&known, &submission, &request, user).await?,
-            Err(Problem { kind: ProblemKind::NotFound, .. }) => false,
+        let is_retried = |known: &JobStatus| {
+            known.state.is_failed_or_cancelled()
+                && known.user == request.user
+                && submission.retry == Some(known.submitted_ms)
+        };
+        let replaced_ms = match self.status(&name).await {
+            Ok(known) => (is_impostor(&known)
+                || self.has_committed_despite(&known, &submission, &request, user).await?
+                || is_retried(&known))
+            .then_some(known.submitted_ms),
+            Err(Problem { kind: ProblemKind::NotFound, .. }) => None,
             Err(problem) => return Err(problem),
         };
+        // Another request may have replaced the same job first, and this one then attaches to the new run.
+        let is_replaced = |job: &Job| Some(job.borrow().status.submitted_ms) == replaced_ms;
+        let freeing = async {
+            while let Ok(Found::Live(_, job)) = find(&active, &name)
+                && is_replaced(&job)
+            {
+                job.borrow().nudge.notify_waiters();
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let still_held = |_| Problem::new(ProblemKind::Unavailable, "the id is being freed");
+        timeout(REPEAT_WAITS_FOR_DRIVER, freeing).await.map_err(still_held)?;
         let room = self.check_room(&submission, user).await;
-        let opened = active.decide(|state| match (find(&active, &name), replaces) {
-            (Ok(Found::Live(..)), true) => Err(Problem::new(ProblemKind::Unavailable, "the id is being freed")),
-            (Ok(_), false) => Ok(None),
+        let replaces =
+            replaced_ms.is_some() && status_in(&active, &name).await.ok().map(|it| it.submitted_ms) == replaced_ms;
+        let opened = active.decide(|state| match find(&active, &name) {
+            Ok(found) if !replaces || matches!(found, Found::Live(..)) => Ok(None),
             _ => room
                 .and_then(|()| state.submit(&request, user))
                 .map(|id| Some((id, active.ledger.lock().open(id, &request).clone()))),
@@ -251,10 +276,10 @@ impl Coordinator {
             JobState::Failed if status.could_not_ask_table() => {
                 "Its table could not be asked whether that id has committed, so a job under another id may be a second one".into()
             }
-            JobState::Cancelled if status.was_cancelled_unprepared() => {
-                "It was cancelled early, and another run of that id may have committed: see its table before you take a new id".into()
+            JobState::Failed | JobState::Cancelled if status.user != request.user => {
+                "Its last run here made no commit: use a new --job-id".into()
             }
-            JobState::Failed | JobState::Cancelled => "It committed nothing: use a new --job-id".into(),
+            JobState::Failed | JobState::Cancelled => "Its last run here made no commit: add --retry, or use a new --job-id for other work".into(),
             state => format!("Its state is {}, and a job under another id would be a second one", state.name()),
         };
         Err(Problem::new(ProblemKind::BadRequest, format!("{conflict}, so nothing new was run. {advice}")))
@@ -311,8 +336,7 @@ impl Coordinator {
         request: &JobRequest,
         user: &User,
     ) -> Result<bool, Problem> {
-        let has_failed = matches!(known.state, JobState::Failed | JobState::Cancelled);
-        if !has_failed || known.user != request.user || !submission.may_have_committed() {
+        if !known.state.is_failed_or_cancelled() || known.user != request.user || !submission.may_have_committed() {
             return Ok(false);
         }
         let (coordinator, user) = (self.clone(), user.clone());
@@ -367,7 +391,7 @@ impl Coordinator {
         if let Found::Live(_, job) = find(&active, name)? {
             let _waiter = job.borrow().waiters.as_ref().filter(|_| !limit.is_zero()).map(Waiters::join);
             let is_over = |state: JobState| state.has_ended() || state == JobState::Unknown;
-            let ended = wait_for(&job, |it| is_over(it.shown_as.unwrap_or(it.status.state)).then_some(()));
+            let ended = wait_for(&job, |it| is_over(it.status.state).then_some(()));
             let _ = active.term_ended.run_until_cancelled(timeout(limit, ended)).await.ok_or_else(standby)?;
         }
         self.status(name).await
@@ -376,25 +400,19 @@ impl Coordinator {
     /// Returns once the job is cancelled for good. Cancelling twice, or cancelling a failed job, is no error.
     pub async fn cancel(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
         let active = self.active()?;
-        let status = self.own_status(name, user).await?;
+        self.own_status(name, user).await?;
         if let Found::Live(id, job) = find(&active, name)? {
-            // Without a target it is only an earlier run of its id that is in doubt.
-            if job.borrow().target().is_some() {
-                status.check_outcome_is_knowable()?;
-            }
             // A job that the log has forgotten may have committed, which its table is about to show.
-            let is_checked = wait_for(&job, |it| (it.has_asked_table || it.status.state.has_ended()).then_some(()));
-            let _ = timeout(CANCEL_WAITS_FOR_TABLE, is_checked).await;
-            let is_cancelled = |it: &JobProgress| it.status.state.has_ended() || it.cancelled_by.is_some();
-            let (was_cancelled, must_ask_table) = {
-                let progress = job.borrow();
-                (is_cancelled(&progress), progress.must_ask_table())
-            };
-            if !was_cancelled && !active.decide(|state| state.cancel(id, user.name.clone(), must_ask_table)) {
-                return Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} is committing")));
+            let is_checked = |it: &JobProgress| it.has_asked_table || it.status.state != JobState::Preparing;
+            let _ = timeout(CANCEL_WAITS_FOR_TABLE, wait_for(&job, |it| is_checked(it).then_some(()))).await;
+            let is_open = |it: &JobProgress| matches!(it.end, End::Open);
+            if is_open(&job.borrow()) {
+                active.decide(|state| state.stop(id, Outcome::Cancelled { by: user.name.clone() }));
             }
-            let logged = wait_for(&job, |progress| is_cancelled(progress).then_some(()));
-            active.term_ended.run_until_cancelled(logged).await.ok_or_else(standby)?;
+            let ended = wait_for(&job, |it| it.status.state.has_ended().then_some(()));
+            if timeout(CANCEL_WAITS_FOR_TABLE, ended).await.is_err() && is_open(&job.borrow()) {
+                return Err(Problem::new(ProblemKind::Busy, "--state is slow to log the cancel"));
+            }
         }
         match self.status(name).await? {
             JobStatus { state: JobState::Succeeded, .. } => {
@@ -432,19 +450,15 @@ impl Coordinator {
     pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
         let active = self.active()?;
         let lacks_workers = active.decide(|state| state.is_waiting_for_workers());
-        let summary = |progress: &JobProgress| {
-            let has_failed = matches!(progress.status.state, JobState::Failed | JobState::Cancelled);
-            (progress.may_tell_end || !has_failed || progress.target().is_none())
-                .then(|| with_reason_to_wait(without_pending_end(progress, progress.status.summary()), lacks_workers))
-        };
-        let live: Vec<_> = active.ledger.lock().jobs.values().cloned().collect();
-        let summaries = futures::future::join_all(live.iter().map(|job| wait_for(job, summary)));
-        let mut jobs = active.term_ended.run_until_cancelled(summaries).await.ok_or_else(standby)?;
+        let summary = |job: &Job| with_reason_to_wait(job.borrow().status.summary(), lacks_workers);
+        let mut jobs: Vec<_> = active.ledger.lock().jobs.values().map(summary).collect();
         // The two kinds are counted apart, or a few minutes of queries would push last night's job off the list.
         jobs.extend(active.history.newest(LISTED_JOBS, api::is_generated_id).await.map_err(unavailable)?);
         jobs.extend(active.history.newest(LISTED_JOBS, |id| !api::is_generated_id(id)).await.map_err(unavailable)?);
+        // A live job comes first, and hides an earlier run of its id.
+        let mut ids = HashSet::new();
+        jobs.retain(|job| ids.insert(job.id.clone()));
         jobs.sort_by(|a, b| (b.submitted_ms, &b.id).cmp(&(a.submitted_ms, &a.id)));
-        jobs.dedup_by(|a, b| a.id == b.id);
         Ok(jobs)
     }
 
@@ -456,12 +470,7 @@ impl Coordinator {
     pub async fn events(&self, name: &str, skip: usize) -> Result<Vec<Event>, Problem> {
         let active = self.active()?;
         match find(&active, name)? {
-            Found::Live(_, job) => {
-                let progress = job.borrow();
-                let is_told =
-                    |it: &&Event| progress.shown_as.is_none() || !matches!(it.kind, EventKind::JobFailed { .. });
-                Ok(progress.events.get(skip..).unwrap_or_default().iter().take_while(is_told).cloned().collect())
-            }
+            Found::Live(_, job) => Ok(job.borrow().events.get(skip..).unwrap_or_default().to_vec()),
             Found::Past => Ok(active.history.events(name).await.map_err(unavailable)?.into_iter().skip(skip).collect()),
         }
     }
@@ -534,32 +543,26 @@ impl Coordinator {
     }
 }
 
+/// Whoever sends an id again may just have mended its table, and should not get the answer from before that.
+async fn look_again_if_unknown(active: &Active, name: &str) {
+    if let Ok(Found::Live(_, job)) = find(active, name)
+        && job.borrow().status.state == JobState::Unknown
+    {
+        job.borrow().nudge.notify_waiters();
+        let is_known = wait_for(&job, |it| (it.status.state != JobState::Unknown).then_some(()));
+        let _ = timeout(REPEAT_WAITS_FOR_DRIVER, is_known).await;
+    }
+}
+
 /// It does not ask for the lease. A job that was just accepted may go on after a lapse, so its client must not be told that
 /// this is a standby, which would be leave to send it again under a new id.
 async fn status_in(active: &Active, name: &str) -> Result<JobStatus, Problem> {
     match find(active, name)? {
         Found::Past => active.history.status(name).await.map_err(unavailable),
         Found::Live(_, job) => {
-            let status = wait_for(&job, |it| {
-                (it.may_tell_end || !it.status.state.has_ended()).then(|| without_pending_end(it, it.full_status()))
-            });
-            let status = active.term_ended.run_until_cancelled(status).await.ok_or_else(standby)?;
+            let status = job.borrow().full_status();
             Ok(with_reason_to_wait(status, active.decide(|state| state.is_waiting_for_workers())))
         }
-    }
-}
-
-/// Nobody is told of a failure or a cancel that might yet be forgotten.
-fn without_pending_end(progress: &JobProgress, status: JobStatus) -> JobStatus {
-    let Some(state) = progress.shown_as else { return status };
-    let end = if status.state == JobState::Cancelled { "cancel" } else { "failure" };
-    let waiting_for = Some(format!("the output's table to be within reach, without which its {end} is not final"));
-    JobStatus {
-        state,
-        waiting_for,
-        ended_ms: None,
-        error: status.error.filter(|_| state == JobState::Unknown),
-        ..status
     }
 }
 

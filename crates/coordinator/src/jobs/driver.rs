@@ -10,17 +10,18 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use reweave_delta::commit::{OUTAGE_PATIENCE, Role, Verdict, Wish, next_run};
 use reweave_planner::Settings;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission, TABLE_NOT_ASKED};
 use reweave_scheduler::{JobId, StageId};
 use reweave_tables::{Destination, WrittenFile};
 use serde::de::DeserializeOwned;
-use tokio::sync::{Mutex, OwnedSemaphorePermit};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::{Instant, sleep};
 
 use crate::active::Active;
-use crate::jobs::commit;
-use crate::jobs::ledger::{self, Job, wait_for};
+use crate::jobs::commit::{self, Ending};
+use crate::jobs::ledger::{self, Job, JobProgress, wait_for};
 use crate::jobs::lookups;
 use crate::jobs::submission::{failed, read_options};
 use crate::jobs::time_left;
@@ -36,13 +37,6 @@ const ROOM_PAUSE: Duration = Duration::from_millis(100);
 /// Errors of storage fail a job that is being prepared only once they are this many, over this long, as they do a task.
 const STORAGE_ERRORS: u32 = 8;
 const STORAGE_PATIENCE: Duration = Duration::from_secs(60);
-/// A table that was without the job's commit when the job began may hold up its failure for this long. A client whose id may
-/// have other runs asks again afterwards, and waits for the answer.
-const LAST_LOOK: Duration = Duration::from_secs(5);
-/// How long an answer about an ended job waits for its marker to be removed.
-const MARKER_WAIT: Duration = Duration::from_secs(3);
-/// How much longer the clients of a failed or cancelled job are kept for that, before it is shown as `unknown`.
-const MARKER_PATIENCE: Duration = Duration::from_secs(15);
 /// The coordinator, its log and the workers keep a job's plans until it ends. Jobs whose plans are large share a budget.
 const LARGE_PLANS_BYTES: usize = 16 << 20;
 const SHARED_PLANS_BYTES: usize = 384 << 20;
@@ -52,8 +46,6 @@ struct Driver {
     active: Arc<Active>,
     id: JobId,
     job: Job,
-    /// The table that may have the job's marker. It is locked while the marker is being made.
-    marked: Arc<Mutex<Option<Arc<Destination>>>>,
     /// The room that the job's prepared script takes, if that is large.
     room: parking_lot::Mutex<Option<OwnedSemaphorePermit>>,
     /// The room in `--state` for the rows in its reports, which is kept until they are in the history.
@@ -62,40 +54,33 @@ struct Driver {
 
 /// A resumed job has no submission, since its script is in the ledger.
 pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submission>) {
-    let (priority, script, marked) = {
-        let progress = job.borrow();
-        let marked = progress.target().or_else(|| progress.marking.clone());
-        (progress.status.priority, progress.script.clone(), Arc::new(Mutex::new(marked)))
-    };
+    let priority = job.borrow().status.priority;
+    let script = job.borrow().script.clone();
     // A resumed job has its script in memory already, whether or not there is room.
     let room = script.and_then(|it| active.process.file_lists.take(priority, it.prepared.len()).now_or_never()?);
-    let driver = Driver { active: active.clone(), id, job, marked, room: room.into(), inline_room: None.into() };
+    let driver = Driver { active: active.clone(), id, job, room: room.into(), inline_room: None.into() };
     active.spawn(active.process.drivers.track_future(async move {
         let run = async {
             // Without its driver the job would never end, so a broken invariant here fails this job, and no other.
-            let outcome = AssertUnwindSafe(driver.run(submission)).catch_unwind().await;
-            let outcome = outcome.unwrap_or_else(|_| Outcome::failure(PANICKED));
-            if !driver.active.decide(|state| state.end(id, outcome)) {
-                let outcome = commit::abort(&driver.active, id, &driver.job, PANICKED).await;
-                driver.active.decide(|state| state.end(id, outcome));
+            let ending = match AssertUnwindSafe(driver.run(submission)).catch_unwind().await {
+                Ok(ending) => ending,
+                Err(_) => driver.stop(Outcome::failure(PANICKED), Role::Successor).await,
+            };
+            match ending {
+                Ending::Outcome(outcome) => driver.decide(|state| state.end(id, outcome)),
+                Ending::Forgotten => return,
             }
             std::future::pending().await
         };
-        // A user may end the job first.
+        // A job without a table may be ended first, by its last report or by a user.
         tokio::select! {
             biased;
             () = wait_for(&driver.job, |progress| progress.status.state.has_ended().then_some(())) => {}
-            () = wait_for(&driver.job, |progress| progress.is_past_retention.then_some(())) => {
-                return driver.decide(|state| state.forget(id));
-            }
-            () = run => {}
+            () = run => return driver.decide(|state| state.forget(id)),
             () = driver.cancel_if_abandoned() => {}
-            () = driver.finish_cancel() => {}
             () = time_left::keep_estimating(&driver.active, id, &driver.job) => {}
         }
-        if driver.confirm_end().await {
-            driver.archive().await;
-        }
+        driver.archive().await;
         driver.decide(|state| state.record(Record::Archived(id)));
     }));
 }
@@ -109,56 +94,99 @@ impl Driver {
         Asker { user: self.job.borrow().status.user.clone(), job: Some((self.id, self.job.clone())) }
     }
 
-    async fn run(&self, submission: Option<Submission>) -> Outcome {
+    async fn run(&self, submission: Option<Submission>) -> Ending {
+        let is_alone = self.active.process.options.throwaway && submission.is_some();
+        let role = match self.job.borrow().computed {
+            Some(_) => Role::Successor,
+            None if is_alone => Role::Alone,
+            None => Role::First,
+        };
+        match submission {
+            Some(submission) => match self.begin(submission).await {
+                Ok(None) => {}
+                Ok(Some(known)) => return Ending::Outcome(known),
+                Err(problem) => return Ending::Outcome(self.failure(problem)),
+            },
+            // A job log that has lost its end looks whole, so the table is asked before a resumed job goes on.
+            None if role == Role::First => {
+                if let Some(ending) = self.ask_table(Wish::Compute, Role::Successor).await {
+                    return ending;
+                }
+            }
+            None => {}
+        }
         let computing = async {
-            let known = match &submission {
-                Some(submission) => self.find_commit(submission).await?,
-                None => commit::resume(&self.active, self.id, &self.job).await,
-            };
-            match (known, self.job.borrow().cancelled_by.clone()) {
-                (Some(Outcome::Failed { .. }), Some(by)) => return Ok(Outcome::Cancelled { by }),
-                (Some(outcome), _) => return Ok(outcome),
-                (None, _) => {}
-            }
-            self.job.send_modify(|progress| progress.has_asked_table = true);
-            if let Some(submission) = submission {
-                self.enqueue(submission).await?;
-            }
             let (script, settings) =
                 wait_for(&self.job, |progress| progress.script.clone().zip(progress.settings.clone())).await;
-            let computed = tokio::select! {
+            tokio::select! {
                 biased;
-                error = wait_for(&self.job, |progress| progress.stopped_by.clone()) => Err(failed(error)),
                 problem = self.too_many_files(), if script.destination.is_some() => Err(problem),
                 // The last report may have come since the files were last weighed.
                 computed = self.compute(&script, &settings) => self.too_many_files().now_or_never().map_or(computed, Err),
-            };
-            if let Err(problem) = computed {
-                // Another run of this id may have committed since the table was first asked.
-                let look = timeout(LAST_LOOK, commit::settle(&self.active, self.id, &self.job)).await;
-                return look.ok().flatten().ok_or(problem);
             }
-            Ok(match &script.destination {
-                Some(_) => commit::commit(&self.active, self.id, &self.job).await,
-                None => Outcome::Succeeded(None),
-            })
         };
-        match computing.await {
-            Ok(outcome) => outcome,
-            Err(Problem { kind: ProblemKind::BadRequest, message }) if self.job.borrow().script.is_none() => {
-                let error = self.active.process.refusals.keep(&self.job.borrow().status, message);
-                Outcome::Failed { error, bad_script: true }
-            }
-            Err(Problem { kind, message: error }) => {
-                Outcome::Failed { error, bad_script: kind == ProblemKind::BadRequest }
-            }
+        let computed = tokio::select! {
+            biased;
+            _ = wait_for(&self.job, JobProgress::cause_to_stop) => Ok(()),
+            computed = computing => computed,
+        };
+        match computed {
+            Ok(()) => self.conclude(role).await,
+            Err(problem) => self.stop(self.failure(problem), role).await,
         }
+    }
+
+    /// How the job ends, unless it is to compute. One that has been stopped is aborted, whatever the wish.
+    async fn ask_table(&self, wish: Wish, role: Role) -> Option<Ending> {
+        let Some(table) = self.job.borrow().target() else {
+            return self.job.borrow().cause_to_stop().map(Ending::Outcome);
+        };
+        commit::decide(&self.active, self.id, &self.job, &table, wish, role).await
+    }
+
+    async fn conclude(&self, role: Role) -> Ending {
+        self.ask_table(Wish::Commit, role).await.unwrap_or(Ending::Outcome(Outcome::Succeeded(None)))
+    }
+
+    async fn stop(&self, failure: Outcome, role: Role) -> Ending {
+        commit::stop(&self.active, self.id, &self.job, failure).await;
+        self.conclude(role).await
+    }
+
+    fn failure(&self, Problem { kind, message }: Problem) -> Outcome {
+        let (progress, bad_script) = (self.job.borrow(), kind == ProblemKind::BadRequest);
+        let is_refused = bad_script && progress.script.is_none();
+        let error = if is_refused { self.active.process.refusals.keep(&progress.status, message) } else { message };
+        Outcome::Failed { error, bad_script }
+    }
+
+    /// Starts the id's next run, unless its table has the outcome that is to be given.
+    async fn begin(&self, submission: Submission) -> Result<Option<Outcome>, Problem> {
+        let (table, aborted_runs) = match self.find_commit(&submission).await? {
+            Some((table, Verdict::Committed(found))) => {
+                return Ok(Some(Outcome::FoundCommitted(commit::shown(found, table))));
+            }
+            Some((table, Verdict::IdTaken)) => return Ok(Some(Outcome::IdTaken { table })),
+            Some((table, Verdict::Barred(run))) if submission.retry.is_none() => {
+                let failure = commit::found_aborted(&submission.id, run, &table);
+                self.enqueue(submission, run).await?;
+                commit::stop(&self.active, self.id, &self.job, failure).await;
+                return Ok(None);
+            }
+            Some((table, Verdict::Aborted(runs) | Verdict::Barred(runs))) => (table, runs),
+            None => Default::default(),
+        };
+        let Some(run) = next_run(aborted_runs, submission.retry.is_some()) else {
+            return Ok(Some(commit::found_aborted(&submission.id, aborted_runs, &table)));
+        };
+        self.job.send_modify(|progress| progress.has_asked_table = true);
+        self.enqueue(submission, run).await.map(|()| None)
     }
 
     /// Returns once the job has written more files than a commit can list. The coordinator holds them all until then.
     async fn too_many_files(&self) -> Problem {
         // Reports wake nobody, since they are too many.
-        while self.job.borrow().files_weight <= WrittenFile::MAX_WEIGHT || self.job.borrow().has_intent {
+        while self.job.borrow().files_weight <= WrittenFile::MAX_WEIGHT {
             sleep(Duration::from_millis(100)).await;
         }
         failed("the job writes more files than one commit can list; use PARTITIONED BY a column with fewer values")
@@ -169,30 +197,15 @@ impl Driver {
         let Some(waiters) = self.job.borrow().waiters.clone() else { return std::future::pending().await };
         waiters.none_for(ABANDONED_AFTER).await;
         let by = "the coordinator, since no client is waiting for it".into();
-        let must_ask_table = self.job.borrow().must_ask_table();
-        self.decide(|state| state.cancel(self.id, by, must_ask_table));
+        self.decide(|state| state.stop(self.id, Outcome::Cancelled { by }));
         std::future::pending().await
     }
 
-    /// Ends a job that was cancelled before its table had answered, if that turns out to lack its commit. It never returns.
-    async fn finish_cancel(&self) {
-        let by = wait_for(&self.job, |progress| progress.cancelled_by.clone()).await;
-        let answered = || wait_for(&self.job, |progress| progress.has_asked_table.then_some(()));
-        if timeout(MARKER_PATIENCE, answered()).await.is_err() {
-            self.job.send_modify(|it| {
-                it.status.state = if it.status.state.has_ended() { it.status.state } else { JobState::Unknown }
-            });
-            answered().await;
-        }
-        self.decide(|state| state.cancel(self.id, by, false));
-        std::future::pending().await
-    }
-
-    /// The outcome that the script's table already has for this id. The log may have forgotten it, or never have known.
+    /// The script's table and its verdict on this id, if it has one. The log may have forgotten that, or never have known.
     ///
     /// This comes before all else, and outlasts any outage or denial, since a failure would say that the id has not
-    /// committed. The job's clients are let go meanwhile, as they are after an intent.
-    async fn find_commit(&self, submission: &Submission) -> Result<Option<Outcome>, Problem> {
+    /// committed. The job's clients are let go meanwhile.
+    async fn find_commit(&self, submission: &Submission) -> Result<Option<(String, Verdict)>, Problem> {
         if !submission.may_have_committed() {
             return Ok(None);
         }
@@ -218,7 +231,7 @@ impl Driver {
             }
         };
         let letting_go = async {
-            sleep(commit::OUTAGE_PATIENCE).await;
+            sleep(OUTAGE_PATIENCE).await;
             // A job that only waits for its turn, or for a large log, is in no outage.
             while self.job.borrow().status.waiting_for.is_none() {
                 sleep(Duration::from_secs(1)).await;
@@ -231,7 +244,7 @@ impl Driver {
             never = letting_go => never,
         };
         change_state(JobState::Unknown, JobState::Preparing);
-        Ok(answer?.map(|(table, verdict)| commit::outcome_of(verdict, table)))
+        answer
     }
 
     /// Asks a planner process, and asks again while the storage fails.
@@ -265,10 +278,10 @@ impl Driver {
     }
 
     /// Prepares the script, and puts the job in the queue.
-    async fn enqueue(&self, submission: Submission) -> Result<(), Problem> {
+    async fn enqueue(&self, submission: Submission, run: u32) -> Result<(), Problem> {
         let (priority, options) = read_options(&submission)?;
-        let needs_marker = !self.active.process.options.throwaway;
-        let question = Question::Prepare { submission: submission.clone(), needs_marker };
+        let may_have_successor = !self.active.process.options.throwaway;
+        let question = Question::Prepare { submission: submission.clone(), run, may_have_successor };
         let prepare = || self.ask::<PreparedScript>(question.clone(), &submission, STORAGE_PATIENCE);
         let mut answer = prepare().await?;
         let room = loop {
@@ -290,101 +303,23 @@ impl Driver {
         };
         let (PreparedScript { text, notices, destination }, prepared) = answer;
         *self.room.lock() = room;
-        let mut script = Script { text, options, notices, destination: destination.map(Arc::new), prepared };
-        if let Some(destination) = script.destination.as_mut().filter(|_| needs_marker) {
-            self.decide(|state| state.record(Record::Marking(self.id, destination.clone())));
-            wait_for(&self.job, |progress| progress.marking.as_ref().map(drop)).await;
-            *destination = Arc::new(self.put_marker(destination).await?);
+        if let Some(destination) = destination.as_ref().filter(|_| may_have_successor) {
+            self.claim_site(destination).await?;
         }
+        let script = Script { text, options, notices, destination: destination.map(Arc::new), prepared };
         self.decide(|state| state.enqueue(self.id, Arc::new(script)));
         Ok(())
     }
 
-    async fn put_marker(&self, destination: &Arc<Destination>) -> Result<Destination, Problem> {
-        let (began, mut pause) = (Instant::now(), commit::Backoff::default());
+    async fn claim_site(&self, destination: &Destination) -> Result<(), Problem> {
+        let (job, began, mut pause) =
+            (self.job.borrow().request().identity(), Instant::now(), commit::Backoff::default());
         loop {
-            let (mut marked, stores) = (self.marked.clone().lock_owned().await, self.active.process.stores.clone());
-            *marked = Some(destination.clone());
-            // A cancel drops this future, and must not remove the marker before it has arrived.
-            let put = tokio::spawn(async move { marked.as_ref().expect("it was just set").put_marker(&stores).await });
-            match put.await.map_err(failed)? {
+            match destination.site().claim(&job, &self.active.process.stores).await {
                 Err(error) if error.is_transient() && began.elapsed() < STORAGE_PATIENCE => {
                     self.job.send_modify(|it| it.status.waiting_for = Some(format!("the output's storage: {error}")));
                 }
-                put => return put.map_err(failed),
-            }
-            pause.wait().await;
-        }
-    }
-
-    /// Makes the job's end outlast an older or damaged state, and then lets clients hear of it. Returns false if its table
-    /// stayed out of reach for as long as jobs are remembered.
-    async fn confirm_end(&self) -> bool {
-        let has_failed = self.job.borrow().status.state != JobState::Succeeded;
-        let target = self.job.borrow().target().filter(|_| has_failed);
-        let confirming = async {
-            match (target, self.marked.lock().await.clone()) {
-                (Some(target), _) if !self.job.borrow().is_barred => {
-                    if !self.bar_commit(&target).await {
-                        return false;
-                    }
-                    self.decide(|state| state.record(Record::Barred(self.id)));
-                    wait_for(&self.job, |progress| progress.is_barred.then_some(())).await;
-                }
-                (None, Some(marked)) => commit::remove_markers(&self.active, &marked).await,
-                _ => {}
-            }
-            self.job.send_modify(|progress| progress.shown_as = None);
-            // A table knows only of a success. If this fails, the job is added again when it is archived.
-            if self.job.borrow().status.state != JobState::Succeeded {
-                let status = self.job.borrow().full_status();
-                let _ = self.active.history.add_copy(&status).await;
-            }
-            true
-        };
-        let letting_go = async {
-            sleep(MARKER_WAIT).await;
-            self.job.send_modify(|progress| progress.may_tell_end = true);
-            sleep(MARKER_PATIENCE).await;
-            self.job.send_modify(|progress| progress.shown_as = progress.shown_as.and(Some(JobState::Unknown)));
-            std::future::pending().await
-        };
-        let is_confirmed = tokio::select! {
-            is_confirmed = confirming => is_confirmed,
-            never = letting_go => never,
-        };
-        self.job.send_modify(|progress| progress.may_tell_end = true);
-        is_confirmed
-    }
-
-    /// Removes the marker of a job that has not committed, so that a coordinator on an older state will not run it again.
-    /// If one on a copy of the state has committed it, the job succeeds instead. Nobody has heard of its first end yet.
-    async fn bar_commit(&self, target: &Destination) -> bool {
-        let (process, began, mut pause) = (&self.active.process, Instant::now(), commit::Backoff::default());
-        // A job that was aborted has lost its marker to that, in a place that was checked.
-        let mut was_there = self.job.borrow().is_aborted;
-        was_there |= self.job.borrow().is_damaged;
-        loop {
-            was_there = was_there || target.has_marker(&process.stores).await;
-            let removed = match commit::abort_elsewhere(&self.active, &self.job, target).await {
-                Ok(Some(committed)) => {
-                    self.decide(|state| state.record(Record::Ended(self.id, committed)));
-                    wait_for(&self.job, |progress| progress.status.commit.as_ref().map(drop)).await;
-                    commit::remove_markers(&self.active, target).await;
-                    return true;
-                }
-                Ok(None) => target.remove_markers(&process.stores).await,
-                Err(error) => Err(error),
-            };
-            // A marker that would not go may be on a volume that is unmounted by the next round.
-            was_there &= removed.is_ok();
-            match (removed, target.is_barred(was_there, &process.stores).await) {
-                (Err(error), _) | (_, Err(error)) if error.is_transient() => {}
-                (_, Ok(true)) => return true,
-                _ => self.job.send_modify(|progress| progress.shown_as = Some(JobState::Unknown)),
-            }
-            if began.elapsed() > process.options.retention {
-                return false;
+                claimed => return claimed.map_err(failed),
             }
             pause.wait().await;
         }
@@ -528,7 +463,12 @@ impl Driver {
         let status = self.job.borrow().status.clone();
         tracing::info!(job = status.id, user = status.user, error = status.error, "job {}", status.state.name());
         self.active.process.room.forget(self.id);
-        // This comes first, since the history may need the room.
+        // No table knows why a job has failed, nor of one that was never prepared. If this fails, it is done again below.
+        if status.state != JobState::Succeeded {
+            let status = self.job.borrow().full_status();
+            let _ = self.active.history.add_copy(&status).await;
+        }
+        // The history may need this room.
         let has_run_as_query = {
             let progress = self.job.borrow();
             !progress.stages.is_empty() && progress.script.as_ref().is_some_and(|script| script.destination.is_none())
@@ -539,11 +479,7 @@ impl Driver {
         {
             tracing::warn!(job = status.id, "cannot delete the job's rows, so they are left to expire: {error:#}");
         }
-        // Nobody knows which of a damaged job's files were committed, so none is deleted.
-        let has_unknown_files = self.job.borrow().may_have_unknown_files;
-        if !has_unknown_files && !self.job.borrow().is_damaged {
-            commit::clean_up(&self.active, &self.job).await;
-        }
+        commit::clean_up(&self.active, &self.job).await;
         let on_error = |error| tracing::warn!(job = status.id, "cannot archive the job: {error:#}");
         commit::retry_forever(|| self.active.history.add(self.id, &self.job), on_error).await;
     }

@@ -18,12 +18,13 @@ use reweave_planner::{CostModel, Finished, Settings, Split};
 use reweave_protocol::api::{JobState, JobStatus, OperatorStatus, StageStatus};
 use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, WorkerId};
 use reweave_tables::Destination;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::jobs::event::{Event, EventKind};
 use crate::log::record::{JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in};
 
-pub const DAMAGED: &str = "some of its records in the job log were damaged or missing; run it again with a new id";
+pub const DAMAGED: &str =
+    "some of its records in the job log were damaged or missing; run it again, with --retry or a new id";
 
 /// An outage of storage fails tasks on every worker, so only the first few are named.
 const MAX_WORKERS_WITH_ERRORS: usize = 5;
@@ -51,6 +52,16 @@ pub async fn wait_for<T>(job: &Job, mut find: impl FnMut(&JobProgress) -> Option
     found.expect("the channel stays open while it is borrowed")
 }
 
+/// How far a job has got towards its end.
+#[derive(Default)]
+pub enum End {
+    #[default]
+    Open,
+    /// See [`Record::Stopping`]. Clients are not told of this outcome yet.
+    Stopping(Outcome),
+    Final(Outcome),
+}
+
 /// All that the durable records say about one job.
 #[derive(Default)]
 pub struct JobProgress {
@@ -67,33 +78,17 @@ pub struct JobProgress {
     pub costs: Option<Arc<CostModel>>,
     /// The stage that holds the result, and the result's schema.
     pub computed: Option<(StageId, Bytes)>,
-    pub has_intent: bool,
-    /// Whether this coordinator has aborted the job in its table's folder, or has found it aborted there.
-    pub is_aborted: bool,
-    /// See [`Record::Stopped`].
-    pub stopped_by: Option<String>,
-    /// See [`Record::Cancelling`].
-    pub cancelled_by: Option<String>,
-    /// Whether this coordinator knows that the job's table, if it writes one, did not have its commit already.
+    pub end: End,
+    /// Whether the table has answered about earlier runs of the id, which is asked before a job is prepared.
     pub has_asked_table: bool,
-    /// The table that may have its marker, from before its script is logged.
-    pub marking: Option<Arc<Destination>>,
-    /// Whether clients may be answered about the ended job, since its marker is gone or the storage is slow to remove it.
-    pub may_tell_end: bool,
-    /// What clients see in place of a failure or a cancel while its marker is there, since an older state would still run it.
-    pub shown_as: Option<JobState>,
-    /// See [`Record::Barred`].
-    pub is_barred: bool,
-    /// Whether its table has been missing or broken for so long that the job is to be forgotten without an outcome.
-    pub is_past_retention: bool,
-    /// Whether its table may hold files of this run that the log does not know as its result. None may then be deleted.
-    pub may_have_unknown_files: bool,
+    /// Ends its driver's pause, since the id has been sent again.
+    pub nudge: Arc<Notify>,
     /// How many [`Record::Replan`]s it has had.
     pub replans: u32,
     /// Whether some of its records are lost or made no sense. Its stages and files are then unknown, and only its end
     /// still applies.
     pub is_damaged: bool,
-    /// The commit target that was logged with an intent. It outlasts damage to the job's first records.
+    /// Its table, as it was logged when the job was stopped or set aside. This outlasts damage to the job's first records.
     target: Option<Arc<Destination>>,
     /// The parts of a finished query's result. The first holds only the schema.
     pub rows: Vec<Rows>,
@@ -164,12 +159,10 @@ impl Ledger {
     }
 
     /// Drops the jobs that were still preparing. Their scripts were never logged, so their clients must submit them
-    /// again. Returns the tables that may have their markers.
-    pub fn forget_unprepared(&mut self) -> Vec<Arc<Destination>> {
-        let is_unprepared =
-            |progress: &JobProgress| progress.status.state == JobState::Preparing && progress.target.is_none();
-        let forgotten = self.jobs.extract_if(.., |_, job| is_unprepared(&job.borrow()));
-        forgotten.filter_map(|(_, job)| job.borrow().marking.clone()).collect()
+    /// again.
+    pub fn forget_unprepared(&mut self) {
+        let is_unprepared = |it: &JobProgress| it.status.state == JobState::Preparing && it.target.is_none();
+        self.jobs.retain(|_, job| !is_unprepared(&job.borrow()));
     }
 
     pub fn oldest_needed_entry(&self) -> Option<u64> {
@@ -200,11 +193,13 @@ impl Ledger {
     fn try_apply(&mut self, entry: u64, time_ms: u64, record: Record) -> Result<()> {
         let is_damaged = record.job().and_then(|job| self.jobs.get(&job)).is_some_and(|job| job.borrow().is_damaged);
         match record {
-            Record::Target(job, request, target) => self.open(job, &request).send_modify(|progress| {
-                progress.is_damaged |= progress.first_entry.is_none() || progress.settings.is_none();
-                progress.first_entry.get_or_insert(entry);
-                progress.target = Some(target);
-            }),
+            Record::Intent(_) | Record::Marking(..) | Record::Barred(_) => {}
+            Record::Target(job, request, table) => {
+                self.try_apply(entry, time_ms, Record::Ending(job, request, Some(table)))?
+            }
+            Record::Stopped(job, error) => self.change(job, |progress| progress.stop(Outcome::failure(error))),
+            Record::Cancelling(job, by) => self.change(job, |progress| progress.stop(Outcome::Cancelled { by })),
+            Record::Stopping(job, outcome) => self.change(job, |progress| progress.stop(outcome)),
             Record::SetAside(job, request, target) => self.open(job, &request).send_modify(|progress| {
                 (progress.is_damaged, progress.first_entry, progress.target) = (true, Some(entry), target);
             }),
@@ -217,7 +212,6 @@ impl Ledger {
                 progress.first_entry.get_or_insert(entry);
                 progress.target = progress.target.take().or(target);
             }),
-            Record::Barred(job) => self.change(job, |progress| (progress.is_barred, progress.shown_as) = (true, None)),
             Record::Archived(job) => drop(self.jobs.remove(&job)),
             _ if is_damaged => {}
             Record::Replan(job, stage) => self.change(job, |progress| {
@@ -225,7 +219,6 @@ impl Ledger {
                 progress.stages[stage as usize].finished = None;
             }),
             Record::Submitted(job, request) => self.open(job, &request).send_modify(|it| it.first_entry = Some(entry)),
-            Record::Marking(job, table) => self.change(job, |progress| progress.marking = Some(table)),
             Record::Prepared(job, script) => self.change(job, |progress| {
                 progress.status.state = JobState::Queued;
                 progress.add_first_event();
@@ -255,13 +248,10 @@ impl Ledger {
                 let last = &progress.stages[stage as usize];
                 assert!(last.finished.is_some() && last.planned.durable, "a result is a finished, durable stage");
                 assert!(progress.computed.replace((stage, schema)).is_none(), "a job has only one result");
+                if progress.target().is_some() {
+                    progress.status.state = JobState::Committing;
+                }
             }),
-            Record::Intent(job) => self.change(job, |progress| {
-                assert!(progress.computed.is_some(), "a job intends to commit only once its result is fixed");
-                (progress.status.state, progress.has_intent) = (JobState::Committing, true);
-            }),
-            Record::Stopped(job, error) => self.change(job, |progress| progress.stopped_by = Some(error)),
-            Record::Cancelling(job, by) => self.change(job, |progress| progress.cancelled_by = Some(by)),
             // An estimate may have been made while the job's end was on its way to the log.
             Record::TimeLeft(job, remaining_ms) => self.change(job, |progress| {
                 if !progress.status.state.has_ended() {
@@ -321,7 +311,7 @@ impl JobProgress {
     pub fn slots_wanted(&self) -> u32 {
         let unfinished = self.stages.iter().map(|stage| stage.status.tasks - stage.status.finished).sum::<u32>();
         let needs_workers = matches!(self.status.state, JobState::Preparing | JobState::Queued | JobState::Running);
-        if needs_workers { unfinished.max(1) } else { 0 }
+        if needs_workers && matches!(self.end, End::Open) { unfinished.max(1) } else { 0 }
     }
 
     pub fn request(&self) -> JobRequest {
@@ -334,9 +324,20 @@ impl JobProgress {
         self.target.clone().or_else(|| self.script.as_ref()?.destination.clone())
     }
 
-    /// Whether its table may have a commit of this very run that the log does not know of, since the log may be an older one.
-    pub fn must_ask_table(&self) -> bool {
-        !self.has_asked_table && self.target().is_some()
+    /// The outcome that it is to have unless it has committed, if it must not go on.
+    pub fn cause_to_stop(&self) -> Option<Outcome> {
+        match &self.end {
+            End::Stopping(outcome) => Some(outcome.clone()),
+            End::Open if self.is_damaged => Some(Outcome::failure(DAMAGED)),
+            End::Open | End::Final(_) => None,
+        }
+    }
+
+    /// The first cause stands.
+    fn stop(&mut self, outcome: Outcome) {
+        if let End::Open = self.end {
+            self.end = End::Stopping(outcome);
+        }
     }
 
     /// The reports that hold the job's files or rows, in task order.
@@ -423,13 +424,10 @@ impl JobProgress {
     fn end(&mut self, time_ms: u64, outcome: Outcome) {
         self.add_first_event();
         let job = self.status.id.clone();
-        let (state, error) = match outcome {
+        let (state, error) = match outcome.clone() {
             Outcome::Succeeded(commit) => {
-                let is_due = self.computed.is_some() && self.has_intent == commit.is_some();
-                assert!(
-                    is_due || self.is_damaged,
-                    "a job succeeds only with its result, and commits only after its intent"
-                );
+                let is_due = self.computed.is_some() && self.target().is_some() == commit.is_some();
+                assert!(is_due || self.is_damaged, "a job succeeds only with its result, and a COPY with its commit");
                 if let (None, Some((_, schema))) = (&commit, &self.computed) {
                     let parts = self.results().flat_map(|report| report.rows.iter().cloned());
                     self.rows = std::iter::once(Rows::Inline(schema.clone())).chain(parts).collect();
@@ -439,13 +437,11 @@ impl JobProgress {
                 (JobState::Succeeded, None)
             }
             Outcome::FoundCommitted(commit) => {
-                if !self.has_intent {
-                    self.status.notices.push(format!("job {job} had already committed, and was not committed again"));
-                }
-                // This may replace a failure or a cancel that was logged but never shown.
+                self.status.notices.push(format!("job {job} had already committed, and was not committed again"));
+                // In format 9 this may follow a failure or a cancel that was never shown.
                 self.events.pop_if(|event| matches!(event.kind, EventKind::JobFailed { .. }));
                 self.status.bad_script = false;
-                (self.status.commit, self.may_have_unknown_files) = (Some(commit), true);
+                self.status.commit = Some(commit);
                 (JobState::Succeeded, None)
             }
             Outcome::Failed { error, bad_script } => {
@@ -460,7 +456,7 @@ impl JobProgress {
             Outcome::Cancelled { by } => (JobState::Cancelled, Some(format!("cancelled by {by}"))),
         };
         self.may_have_orphans |= error.is_some();
-        self.shown_as = (error.is_some() && self.target().is_some()).then_some(JobState::Running);
+        self.end = End::Final(outcome);
         let event = match error.clone() {
             None => EventKind::JobCommitted { job, version: self.status.commit.as_ref().map(|commit| commit.version) },
             Some(error) => EventKind::JobFailed { job, error },
@@ -528,7 +524,6 @@ mod tests {
         for record in [
             Record::Stage(1, 2, stage()),
             Record::Computed(1, 0, Bytes::new()),
-            Record::Intent(1),
             Record::Ended(1, Outcome::Succeeded(None)),
             Record::Ended(1, Outcome::Succeeded(Some(commit))),
         ] {
@@ -539,7 +534,7 @@ mod tests {
             }
             assert!(ledger.apply(1, 0, record).is_err());
             let (own, other) = (ledger.jobs[&1].borrow(), ledger.jobs[&2].borrow());
-            assert!(own.is_damaged && !own.status.state.has_ended() && !own.has_intent && !other.is_damaged);
+            assert!(own.is_damaged && !own.status.state.has_ended() && !other.is_damaged);
         }
     }
 

@@ -49,8 +49,9 @@ const ENTRY_TIME: Duration = Duration::from_secs(3);
 /// The newest entries outlive the floor, so that a listing made during deletions still finds some.
 const ENTRIES_SPARED: u64 = 32;
 const PARALLEL_REQUESTS: usize = 64;
-/// This must be raised whenever an older coordinator's records can no longer be read.
-const FORMAT: u32 = 9;
+/// This must be raised whenever an older coordinator could not read our records, and the next whenever we cannot read its.
+pub(crate) const FORMAT: u32 = 10;
+const OLDEST_READABLE_FORMAT: u32 = 9;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
@@ -387,7 +388,7 @@ fn decode(number: u64, bytes: &[u8]) -> Result<Option<Entry>> {
     // The earliest formats with a checksum end before `is_alone`. They take the zero for it, and later ones ignore that.
     let padded = || [&bytes[..bytes.len() - size_of::<u64>()], &[0]].concat();
     match is_intact(bytes).then(|| postcard::from_bytes::<Entry>(&padded())) {
-        Some(Ok(entry)) if entry.format == FORMAT => Ok(Some(entry)),
+        Some(Ok(entry)) if (OLDEST_READABLE_FORMAT..=FORMAT).contains(&entry.format) => Ok(Some(entry)),
         Some(Ok(entry @ Entry { content: Content::Claim(_), snapshot: None, .. })) => Ok(Some(entry)),
         Some(Ok(entry @ Entry { content: Content::Part { .. }, snapshot: None, .. })) if entry.floor == number => {
             Ok(Some(Entry { content: Content::Part { bytes: Bytes::new(), last: true }, ..entry }))

@@ -1,4 +1,4 @@
-//! What the job log holds. A job's records come in the order of the variants here.
+//! What the job log holds. Records are stored by the position of their variant, so those that only format 9 wrote keep theirs.
 
 use std::sync::Arc;
 
@@ -26,10 +26,11 @@ pub enum Record {
     /// The latest reports of this stage are the job's result, and can no longer change. The bytes are an Arrow IPC
     /// stream with the result's schema and no rows.
     Computed(JobId, StageId, Bytes),
-    /// Any coordinator may now commit the result. The job cannot fail until it is certain that none has, or ever can.
+    /// Format 9 only.
     Intent(JobId),
-    /// The job runs nothing more. It fails with this error, unless its table has a commit of its id.
+    /// Format 9 only: `Stopping`, for a failure.
     Stopped(JobId, String),
+    /// This is final. For a job with a table, it repeats what was read there.
     Ended(JobId, Outcome),
     /// The history has the job, so the log need not keep it.
     Archived(JobId),
@@ -42,23 +43,22 @@ pub enum Record {
     Priority(JobId, i32),
     /// A differing rerun has voided the rows of this stage, which the planner may have used. The job is planned again.
     Replan(JobId, StageId),
-    /// This comes with the intent, so that the job can be settled even if its first records are damaged.
+    /// Format 9 only: as `Ending`.
     Target(JobId, JobRequest, Arc<Destination>),
     /// Some of the job's records are lost or unusable, so it runs nothing more. Its earlier records are not needed.
     SetAside(JobId, JobRequest, Option<Arc<Destination>>),
     /// The milliseconds that the job was said to have left. It is logged only so that estimates can be judged later.
     TimeLeft(JobId, u64),
-    /// The job's marker is about to be made. This comes before `Prepared`, so that a successor which forgets the job can
-    /// remove the marker.
+    /// Format 9 only.
     Marking(JobId, Arc<Destination>),
-    /// This comes with an end that no table knows of, so that it holds even if the job's first records are damaged.
+    /// This comes with a failure or a cancel, so that it holds even if the job's first records are damaged.
     Ending(JobId, JobRequest, Option<Arc<Destination>>),
-    /// This user has cancelled a resumed job whose table has not answered yet. It runs nothing more, and is cancelled unless
-    /// the table has its commit.
+    /// Format 9 only: `Stopping`, for a cancel.
     Cancelling(JobId, String),
-    /// The marker of a job that has failed or been cancelled is gone. Only now are clients told, so a successor need not
-    /// reach the table to say the same.
+    /// Format 9 only.
     Barred(JobId),
+    /// The job runs nothing more. This is its outcome if its abort wins in its table, which cannot tell a successor the cause.
+    Stopping(JobId, Outcome),
 }
 
 impl Record {
@@ -71,7 +71,7 @@ impl Record {
             }
             Computed(job, ..) | Intent(job) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
             Stopped(job, _) | Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
-            Marking(job, _) | Ending(job, ..) | Cancelling(job, _) | Barred(job) => Some(*job),
+            Marking(job, _) | Ending(job, ..) | Cancelling(job, _) | Barred(job) | Stopping(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | Resumed => None,
         }
@@ -106,12 +106,7 @@ impl JobRequest {
     /// Tables keep this for ever, so it must not change between versions.
     pub fn identity(&self) -> JobIdentity {
         let hash = twox_hash::XxHash3_64::oneshot(format!("{} {}", self.script_hash, self.user).as_bytes());
-        JobIdentity {
-            id: self.name.clone(),
-            fingerprint: (hash >> 1) as i64,
-            submission: self.submitted_ms,
-            had_table: false,
-        }
+        JobIdentity { id: self.name.clone(), fingerprint: (hash >> 1) as i64, had_table: false }
     }
 }
 

@@ -1,8 +1,7 @@
 //! Resumes from a job log that may be damaged, or that holds a job which the scheduler cannot handle.
 //!
-//! The jobs concerned are *set aside*, and the rest are served. A lost record may have been an intent, and its commit
-//! may have been made, or may yet be by a coordinator that was paused. So only the job's table can tell its outcome,
-//! which `commit::settle` asks it for.
+//! The jobs concerned are *set aside*, and the rest are served. Such a job may have committed, or may yet be by a
+//! coordinator that was paused. So its driver aborts it in its table, and reports what it reads there.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -14,7 +13,8 @@ use reweave_protocol::api::JobState;
 use reweave_protocol::control::Term;
 use reweave_scheduler::{self as scheduler, JobId};
 
-use crate::jobs::ledger::{Job, Ledger};
+use crate::jobs::history::History;
+use crate::jobs::ledger::{End, Job, Ledger};
 use crate::log::record::{self, Outcome, Record, StoredBatch};
 use crate::process::Process;
 use crate::state::CoordinatorState;
@@ -48,6 +48,19 @@ pub async fn replay(batches: impl Stream<Item = Result<StoredBatch>>) -> Result<
     Ok((ledger, decisions))
 }
 
+/// Drops the damaged jobs that the history has, since the record that they were archived may be among those that are lost. An
+/// earlier run of the id does not count.
+pub async fn forget_archived(ledger: &mut Ledger, history: &History) {
+    for (id, job) in ledger.jobs.clone().into_iter().filter(|(_, job)| job.borrow().is_damaged) {
+        let request = job.borrow().request();
+        if history.has(&request.name)
+            && history.summary(&request.name).await.is_ok_and(|past| past.submitted_ms >= request.submitted_ms)
+        {
+            ledger.jobs.remove(&id);
+        }
+    }
+}
+
 /// Restores the state without the damaged jobs, and fails those that keep making the scheduler panic.
 pub fn restore_state(
     process: &Process,
@@ -58,8 +71,8 @@ pub fn restore_state(
     let config = process.options.scheduler_config();
     let is_running = |job: &Job| {
         let progress = job.borrow();
-        let is_computing = progress.computed.is_none() && progress.stopped_by.is_none();
-        progress.status.state == JobState::Running && is_computing && !progress.is_damaged
+        let is_computing = progress.computed.is_none() && progress.cause_to_stop().is_none();
+        progress.status.state == JobState::Running && is_computing
     };
     let running = || ledger.jobs.iter().filter(|(_, job)| is_running(job)).map(|(&id, _)| id);
     let panics_alone = |&job: &JobId| {
@@ -82,10 +95,10 @@ pub fn restore_state(
         suspect = running().find(panics_alone);
     }
     let mut blamed = Vec::new();
+    let blame = || Outcome::failure("the scheduler kept failing while this job ran; please report this bug");
     let mut state = loop {
         if let Some(job) = suspect {
-            // It was still computing, so it had no intent. Without its script it has no table to be settled by.
-            ledger.jobs[&job].send_modify(|progress| (progress.is_damaged, progress.script) = (true, None));
+            ledger.jobs[&job].send_modify(|it| (it.is_damaged, it.end) = (true, End::Stopping(blame())));
             blamed.push(job);
         }
         match catch_unwind(AssertUnwindSafe(|| {
@@ -107,7 +120,7 @@ pub fn restore_state(
         }
     }
     for job in blamed {
-        state.end(job, Outcome::failure("the scheduler kept failing while this job ran; please report this bug"));
+        state.stop(job, blame());
     }
     state
 }

@@ -143,7 +143,7 @@ async fn another_versions_log_is_taken_over_only_if_it_was_idle() {
     for (is_idle, standbys) in [(false, 0), (true, 0), (false, 2), (true, 2)] {
         let entries = store();
         let mut old = acquire(&entries, "a").await;
-        old.header.format = FORMAT - 1;
+        old.header.format = OLDEST_READABLE_FORMAT - 1;
         let start = old.append("job".into(), None).await.unwrap();
         old.append("worker lost".into(), Some(start).filter(|_| !is_idle)).await.unwrap();
         // Each takes over, and is stopped before it has written anything more.

@@ -41,6 +41,8 @@ const MAX_BYTES_OF_ALL_PLANS: ByteSize = ByteSize::mib(160);
 const MAX_TASKS_OF_ALL_STAGES: usize = 4_000_000;
 /// An error may quote a huge constant, and goes into the job log too.
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
+/// A prepared script begins with this. Its encoding names no field, so another release's could be read as a different query.
+const SCRIPT_TAG: [u8; 8] = [0, 0, 0, b'p', b'l', b'a', b'n', crate::log::FORMAT as u8];
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Serves the parent's requests until it is gone.
@@ -122,15 +124,15 @@ impl Server {
         };
         let mut payload = Vec::new();
         let answer = match question {
-            Question::Prepare { submission, needs_marker } => {
+            Question::Prepare { submission, run, may_have_successor } => {
                 let mut prepared = prepare(&submission).await.map_err(rejected_for_now)?;
-                if needs_marker && prepared.destination().is_some() {
-                    prepared.require_marker();
-                }
+                prepared.begin_run(&submission.id, run, may_have_successor);
                 let (text, destination) = (prepared.text(), prepared.destination().cloned());
-                let answer = json(PreparedScript { text, notices: prepared.notices(), destination });
+                let mut notices = prepared.notices();
+                notices.extend(destination.as_ref().and_then(|it| it.notice.clone()));
+                let answer = json(PreparedScript { text, notices, destination });
                 self.limit_stages(serialized_size(&prepared).map_err(failed)?);
-                let encoded = Bytes::from(postcard::to_stdvec(&prepared).map_err(failed)?);
+                let encoded = Bytes::from(postcard::to_stdvec(&(SCRIPT_TAG, &prepared)).map_err(failed)?);
                 payload.push(encoded.clone());
                 self.last_prepared = Some((encoded, prepared));
                 answer
@@ -190,8 +192,8 @@ impl Server {
         self.limit_stages(input_bytes);
         let prepared = match self.last_prepared.take() {
             Some((last, prepared)) if last == encoded => prepared,
-            _ => postcard::from_bytes(&encoded)
-                .map_err(|_| failed("the job's script is damaged, or was stored by another version"))?,
+            _ => (encoded.strip_prefix(&SCRIPT_TAG).and_then(|script| postcard::from_bytes(script).ok()))
+                .ok_or_else(|| failed("the job was planned by another release of Reweave; --retry runs it anew"))?,
         };
         let runner = RemoteRunner { sender: self.sender.clone(), stages: Default::default() };
         let mut planning = std::pin::pin!(reweave_planner::drive(&prepared, settings, &runner));

@@ -29,7 +29,8 @@ pub enum Question {
     /// The answer is a [`PreparedScript`], and its payload is the encoded [`reweave_sql::Prepared`].
     Prepare {
         submission: Submission,
-        needs_marker: bool,
+        run: u32,
+        may_have_successor: bool,
     },
     /// The answer is the table that the script commits to and its verdict on the job, if it has one.
     FindCommit(Submission, JobIdentity),

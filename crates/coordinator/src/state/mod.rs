@@ -23,7 +23,6 @@ use reweave_scheduler::{
 };
 use reweave_tables::Destination;
 use tokio::sync::mpsc::UnboundedSender;
-use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
@@ -41,8 +40,6 @@ pub struct Outbox {
     pub records: Batch,
     /// Each goes to the connection that was current when it was written, or nowhere.
     pub messages: Vec<(UnboundedSender<ToWorker>, ToWorker)>,
-    /// Each is told once the log has been written, which is then done even if there are no records.
-    pub confirmations: Vec<oneshot::Sender<()>>,
     /// Whether anybody is held up by what is here.
     pub is_awaited: bool,
     /// Whether a worker has heard of more of the log than this term inherited. Nothing here may then be acted on.
@@ -54,10 +51,9 @@ impl Outbox {
         self.records.is_empty() && self.messages.is_empty() && !self.is_awaited
     }
 
-    fn append(&mut self, Outbox { records, messages, confirmations, is_awaited, is_outdated }: Outbox) {
+    fn append(&mut self, Outbox { records, messages, is_awaited, is_outdated }: Outbox) {
         self.records.extend(records);
         self.messages.extend(messages);
-        self.confirmations.extend(confirmations);
         self.is_awaited |= is_awaited;
         self.is_outdated |= is_outdated;
     }
@@ -135,12 +131,9 @@ enum Phase {
     Running {
         stages: HashMap<u128, StageId>,
     },
-    /// See [`Record::Stopped`].
-    Stopped,
-    /// See [`Record::Cancelling`].
-    Cancelling,
+    /// See [`Record::Stopping`].
+    Stopping,
     Computed,
-    Committing,
     /// Only its table can tell its outcome, which may take any time. So it counts against no limit.
     SetAside,
 }
@@ -166,12 +159,10 @@ impl CoordinatorState {
             let fingerprints = progress.stages.iter().map(|stage| stage.planned.fingerprint);
             let phase = match (progress.status.state, &progress.script) {
                 (state, _) if progress.is_damaged && !state.has_ended() => Phase::SetAside,
-                (JobState::Queued | JobState::Running, _) if progress.cancelled_by.is_some() => Phase::Cancelling,
+                _ if progress.cause_to_stop().is_some() => Phase::Stopping,
                 (JobState::Queued, Some(script)) => Phase::Queued(script.clone()),
-                (JobState::Running, _) if progress.stopped_by.is_some() => Phase::Stopped,
-                (JobState::Running, _) if progress.computed.is_some() => Phase::Computed,
+                (JobState::Running | JobState::Committing, _) if progress.computed.is_some() => Phase::Computed,
                 (JobState::Running, _) => Phase::Running { stages: fingerprints.zip(0..).collect() },
-                (JobState::Committing, _) => Phase::Committing,
                 _ => continue,
             };
             let inputs = (0..).zip(&progress.stages).filter(|(_, stage)| stage.planned.feeds_planner).map(|(id, _)| id);
@@ -252,7 +243,7 @@ impl CoordinatorState {
             self.scheduler.step(now, event)
         });
         let Ok(commands) = catch_unwind(step) else { return self.broken = Some(BrokenInvariant { job }) };
-        let mut advanced = Vec::new();
+        let (mut advanced, mut failed) = (Vec::new(), Vec::new());
         for command in commands {
             match command {
                 Command::Record(decision) => {
@@ -264,9 +255,14 @@ impl CoordinatorState {
                     advanced.push(job);
                     self.record(Record::StageFinished(job, stage))
                 }
-                Command::JobFailed { job, error } => self.stop(job, error),
+                Command::JobFailed { job, error } => {
+                    // The scheduler has ended the job itself.
+                    self.jobs.entry(job).and_modify(|job| job.phase = Phase::Stopping);
+                    failed.push((job, Outcome::failure(error)))
+                }
             }
         }
+        failed.into_iter().for_each(|(job, outcome)| self.stop(job, outcome));
         advanced.into_iter().for_each(|job| self.take_result(job));
     }
 
@@ -347,7 +343,7 @@ impl CoordinatorState {
     fn running(&self) -> impl Iterator<Item = &LiveJob> {
         self.jobs.values().filter(|job| {
             !job.waits_for_table
-                && !matches!(job.phase, Phase::Preparing | Phase::Queued(_) | Phase::Cancelling | Phase::SetAside)
+                && !matches!(job.phase, Phase::Preparing | Phase::Queued(_) | Phase::Stopping | Phase::SetAside)
         })
     }
 
@@ -435,7 +431,7 @@ impl CoordinatorState {
 
     /// Fixes the job's result and frees its workers, if its last stage is finished.
     fn take_result(&mut self, id: JobId) {
-        let Some(job) = self.jobs.get_mut(&id).filter(|job| !matches!(job.phase, Phase::Stopped | Phase::Cancelling))
+        let Some(job) = self.jobs.get_mut(&id).filter(|job| !matches!(job.phase, Phase::Stopping | Phase::SetAside))
         else {
             return;
         };
@@ -452,46 +448,12 @@ impl CoordinatorState {
         }
     }
 
-    /// Does nothing if the job has ended, since a record after its last would bring it back.
-    pub fn record_target(&mut self, id: JobId, request: JobRequest, target: Arc<Destination>) {
-        if self.jobs.contains_key(&id) {
-            self.record(Record::Target(id, request, target));
-        }
-    }
-
-    /// Does nothing if the job was cancelled first.
-    pub fn record_intent(&mut self, id: JobId) {
-        if let Some(job) = self.jobs.get_mut(&id).filter(|job| !matches!(job.phase, Phase::Cancelling)) {
-            let is_computed = matches!(job.phase, Phase::Computed);
-            assert!(is_computed, "a job intends to commit only once its result is fixed");
-            job.phase = Phase::Committing;
-            self.record(Record::Intent(id));
-        }
-    }
-
-    /// Lets the job fail. It must be certain that no coordinator has committed it, and that none ever can.
-    pub fn withdraw_intent(&mut self, id: JobId) {
-        if let Some(job) = self.jobs.get_mut(&id).filter(|job| matches!(job.phase, Phase::Committing)) {
-            job.phase = Phase::Computed;
-        }
-    }
-
-    /// Gives the place of a committing job to the next in the queue.
+    /// Gives the place of a job that only awaits its verdict to the next in the queue.
     pub fn free_place(&mut self, id: JobId) {
-        if let Some(job) = self.jobs.get_mut(&id).filter(|job| matches!(job.phase, Phase::Committing)) {
+        if let Some(job) = self.jobs.get_mut(&id).filter(|job| matches!(job.phase, Phase::Computed | Phase::Stopping)) {
             job.phase = Phase::SetAside;
             self.admit();
         }
-    }
-
-    /// Runs nothing more of a job that has got further than the log shows.
-    pub fn set_aside(&mut self, id: JobId, request: JobRequest, target: Arc<Destination>) {
-        let Some(job) = self.jobs.get_mut(&id) else { return };
-        if let Phase::Running { .. } = std::mem::replace(&mut job.phase, Phase::SetAside) {
-            self.step(Event::JobEnded(id));
-        }
-        self.record(Record::SetAside(id, request, Some(target)));
-        self.admit();
     }
 
     /// Drops a job whose outcome nobody can tell any more. Its id is then as one that has expired.
@@ -501,29 +463,22 @@ impl CoordinatorState {
         self.admit();
     }
 
-    /// Returns false if it is too late. A job that `must_ask_table` is only stopped, and its driver ends it.
-    pub fn cancel(&mut self, id: JobId, by: String, must_ask_table: bool) -> bool {
-        let Some(job) = self.jobs.get_mut(&id) else { return true };
-        match job.phase {
-            Phase::Committing | Phase::SetAside => return false,
-            _ if !must_ask_table => return self.end(id, Outcome::Cancelled { by }),
-            Phase::Cancelling => return true,
-            _ => {}
-        }
-        if let Phase::Running { .. } = std::mem::replace(&mut job.phase, Phase::Cancelling) {
+    /// Fails or cancels a job. One that has a table only runs no more, and its driver ends it as that table decides.
+    pub fn stop(&mut self, id: JobId, outcome: Outcome) {
+        let Some(job) = self.jobs.get_mut(&id).filter(|job| job.target.is_some()) else { return self.end(id, outcome) };
+        let ending = Record::Ending(id, job.request.clone(), job.target.clone());
+        if let Phase::Running { .. } = std::mem::replace(&mut job.phase, Phase::Stopping) {
             self.step(Event::JobEnded(id));
         }
-        self.record(Record::Cancelling(id, by));
+        self.record(ending);
+        self.record(Record::Stopping(id, outcome));
         self.admit();
-        true
     }
 
-    /// The first outcome stands. While an intent holds only success is possible, and anything else returns false.
-    pub fn end(&mut self, id: JobId, outcome: Outcome) -> bool {
-        match (self.jobs.get(&id).map(|job| &job.phase), &outcome) {
-            (Some(Phase::Committing), Outcome::Failed { .. } | Outcome::Cancelled { .. }) => return false,
-            (Some(Phase::Running { .. }), _) => self.step(Event::JobEnded(id)),
-            _ => {}
+    /// The first outcome stands. That of a job with a table must be its verdict.
+    pub fn end(&mut self, id: JobId, outcome: Outcome) {
+        if let Some(Phase::Running { .. }) = self.jobs.get(&id).map(|job| &job.phase) {
+            self.step(Event::JobEnded(id));
         }
         if let Some(job) = self.jobs.remove(&id) {
             if let Outcome::Failed { .. } | Outcome::Cancelled { .. } = outcome {
@@ -532,15 +487,6 @@ impl CoordinatorState {
             self.record(Record::Ended(id, outcome));
         }
         self.admit();
-        true
-    }
-
-    /// Notes that the scheduler has given the job up. Its driver ends it.
-    fn stop(&mut self, id: JobId, error: String) {
-        if let Some(job) = self.jobs.get_mut(&id) {
-            job.phase = Phase::Stopped;
-            self.record(Record::Stopped(id, error));
-        }
     }
 }
 

@@ -45,7 +45,7 @@ fn submit(state: &mut CoordinatorState, user: &str, priority: i32) -> Result<Job
 fn transcript(state: &mut CoordinatorState) -> Vec<String> {
     let words = |(_, record)| match record {
         Record::Started(job, _) => Some(format!("start {job}")),
-        Record::Intent(job) => Some(format!("intend {job}")),
+        Record::Stopping(job, _) => Some(format!("abort {job}")),
         Record::Ended(job, Outcome::Succeeded(_)) => Some(format!("succeed {job}")),
         Record::Ended(job, _) => Some(format!("stop {job}")),
         Record::Worker(id, identity) => Some(format!("{id} is {}", identity.name)),
@@ -60,8 +60,8 @@ fn two_tasks() -> PlannedStage {
     PlannedStage { outline, ..Default::default() }
 }
 
-fn cancel(state: &mut CoordinatorState, job: JobId) -> bool {
-    state.end(job, Outcome::Cancelled { by: String::new() })
+fn cancel(state: &mut CoordinatorState, job: JobId) {
+    state.stop(job, Outcome::Cancelled { by: String::new() })
 }
 
 #[test]
@@ -203,26 +203,22 @@ fn the_last_report_of_a_query_ends_it_and_nothing_before_that_hurries_the_log() 
     assert_eq!(transcript(&mut state), ["succeed 0"]);
 }
 
-#[test]
-fn of_a_cancel_and_an_intent_the_first_wins() {
-    let mut state = state(2, 0);
-    let [early, late] = [(); 2].map(|()| submit(&mut state, "ann", 0).unwrap());
-    state.jobs.values_mut().for_each(|job| job.phase = Phase::Computed);
-    assert!(cancel(&mut state, early));
-    state.record_intent(early);
-    state.end(early, Outcome::Succeeded(None));
-    state.record_intent(late);
-    assert!(!cancel(&mut state, late));
-    state.end(late, Outcome::Succeeded(None));
-    assert_eq!(transcript(&mut state), ["stop 0", "intend 1", "succeed 1"]);
-}
+#[tokio::test]
+async fn a_cancel_ends_a_query_but_leaves_the_end_of_a_copy_to_its_table() {
+    use arrow::datatypes::{DataType, Field, Schema};
+    let (folder, stores) = (tempfile::tempdir().unwrap(), reweave_storage::Stores::new(&Default::default()).unwrap());
+    let location = url::Url::from_file_path(folder.path()).unwrap();
+    let (rows, options) = (Schema::new(vec![Field::new("n", DataType::Int64, true)]), Default::default());
+    let table = Destination::prepare(&location, &rows, &[], &options, |_, _, _| unreachable!(), &stores).await;
 
-#[test]
-#[should_panic(expected = "only once its result is fixed")]
-fn a_job_cannot_intend_to_commit_before_it_has_a_result() {
-    let mut state = state(1, 0);
-    let job = submit(&mut state, "ann", 0).unwrap();
-    state.record_intent(job);
+    let mut state = state(2, 0);
+    let [query, copy] = [(); 2].map(|()| submit(&mut state, "ann", 0).unwrap());
+    state.jobs.get_mut(&copy).unwrap().target = Some(Arc::new(table.unwrap()));
+    for job in [query, copy] {
+        cancel(&mut state, job);
+        state.end(job, Outcome::Succeeded(None));
+    }
+    assert_eq!(transcript(&mut state), ["stop 0", "abort 1", "succeed 1"]);
 }
 
 #[test]

@@ -9,20 +9,12 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::{FILE_BYTES, LiveFile, Log, LogCache, Protocol, ROWS_AT_ONCE, VALUE_BYTES};
-use crate::Result;
-
-/// The key in a `commitInfo` under which a job names its marker.
-pub const MARKER_TAG: &str = "reweaveMarker";
-/// Says whether the job has read the table. `isBlindAppend` is also false for one that only replaces partitions.
-pub const HAS_READ_TAG: &str = "reweaveHasRead";
+use crate::{Error, Result};
 
 /// What a later commit must know of an earlier one. Each file comes with whether it changes rows.
 #[derive(Default)]
 pub struct Commit {
     pub operation: Option<String>,
-    pub marker: Option<String>,
-    /// Whether it shows that it depends on none of the rows that the table had.
-    pub is_blind: bool,
     /// The `appId` of each `txn` action.
     pub transactions: Vec<String>,
     pub removed: Vec<(String, bool)>,
@@ -45,8 +37,6 @@ impl Commit {
         };
         if let Some(info) = take("commitInfo") {
             self.operation = self.operation.take().or_else(|| text(&info["operation"]));
-            self.marker = self.marker.take().or_else(|| text(&info[MARKER_TAG]));
-            self.is_blind = is_blind(&info);
         }
         self.transactions.extend(take("txn").and_then(|txn| text(&txn["appId"])));
         if let Some(remove) = take("remove") {
@@ -72,17 +62,6 @@ impl Commit {
     }
 }
 
-/// A write of `deltalake` has not read the table, and gives no `isBlindAppend`.
-fn is_blind(info: &Value) -> bool {
-    match info["operation"].as_str().unwrap_or_default() {
-        _ if info["isBlindAppend"] == true => true,
-        "WRITE" if info[HAS_READ_TAG] == false => true,
-        "WRITE" => info["isBlindAppend"].is_null(),
-        "OPTIMIZE" | "SET TBLPROPERTIES" | "UNDO" => true,
-        operation => operation.starts_with("VACUUM"),
-    }
-}
-
 fn weigh(value: &Value) -> usize {
     match value {
         Value::String(text) => text.len(),
@@ -98,6 +77,14 @@ impl Log {
     /// The commit at that version, if there is one. All that are read through one `cache` share its limit.
     pub async fn commit_at(&self, version: u64, cache: &LogCache) -> Result<Option<Commit>> {
         self.in_turn(|| self.try_commit_at(version, cache)).await
+    }
+
+    /// The same, but one that is damaged or too large counts as cleaned away.
+    pub(crate) async fn sound_commit_at(&self, version: u64) -> Result<Option<Commit>> {
+        match self.commit_at(version, &self.new_cache()).await {
+            Err(Error::Data(_)) => Ok(None),
+            commit => commit,
+        }
     }
 
     async fn try_commit_at(&self, version: u64, cache: &LogCache) -> Result<Option<Commit>> {

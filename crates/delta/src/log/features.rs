@@ -15,7 +15,9 @@ const LEGACY_FEATURES: [(u32, &str); 7] = [
     (6, "identityColumns"),
 ];
 /// Later features that ask nothing of a commit that only adds and removes whole files.
-const HARMLESS_FEATURES: [&str; 7] = [
+const HARMLESS_FEATURES: [&str; 8] = [
+    // It concerns only the cleaning of the log, and checkpoints of old versions.
+    "checkpointProtection",
     "deletionVectors",
     "domainMetadata",
     WITHOUT_ZONE,

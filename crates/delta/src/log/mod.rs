@@ -20,7 +20,7 @@ use deltalake_core::logstore::{LogStoreRef, StorageConfig, default_logstore};
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectMeta, ObjectStore};
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use reweave_storage::{Access, Stores, parse_location, url_of};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -30,7 +30,7 @@ use crate::column_mapping::ColumnMapping;
 use crate::{Error, Result};
 pub use checkpoint::check as check_decoding;
 pub use checkpoint::{Decoding, guard_logs, try_decoding};
-pub use commit_file::{Commit, HAS_READ_TAG, MARKER_TAG};
+pub use commit_file::Commit;
 pub use features::WITHOUT_ZONE;
 use log_cache::LogCache;
 pub use log_cache::MAX_BYTES as MAX_REPLAY_BYTES;
@@ -140,6 +140,21 @@ impl Log {
 
     pub fn commit_path(&self, version: u64) -> Path {
         self.root.clone().join(LOG_FOLDER).join(format!("{version:020}.json"))
+    }
+
+    pub async fn head(&self, file: &Path) -> Result<Option<ObjectMeta>> {
+        match self.store.head(file).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            found => found.map(Some).map_err(|error| self.explain(error)),
+        }
+    }
+
+    /// Syncs a folder within the table's. Whoever wrote a file there may have died between naming it and doing so.
+    pub(crate) async fn sync_folder(&self, name: &'static str) -> Result<()> {
+        let Some(table) = self.folder() else { return Ok(()) };
+        let sync = tokio::task::spawn_blocking(move || std::fs::File::open(table.join(name))?.sync_all());
+        let synced = sync.await.map_err(|error| self.explain(error))?;
+        synced.map_err(|error| Error::Transient(self.explain(error).to_string()))
     }
 
     /// No writer makes one. It is what a crash leaves of a commit that was not synced, and the library would pass over it.

@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use deltalake_core::kernel::StructType;
 use deltalake_core::kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use itertools::Itertools;
@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use super::options::{Mode, WriteOptions};
 use super::schema::{check_partitioning, contains, for_delta, is_same_kind, nearest};
 use crate::delta::{Header, Protocol, WITHOUT_ZONE};
-use crate::types::{find, plain};
+use crate::types::{find, is_same_name, plain};
 
 /// Keys in a column's metadata that ask something of every writer, and the features that they belong to.
 const COLUMN_FEATURES: [(&str, &str); 3] = [
@@ -47,6 +47,20 @@ pub(super) fn after_write(
         Some(feature) => Err(format!("this Delta table uses {feature}, so Reweave cannot write it in this way")),
         None => Ok(header),
     }
+}
+
+/// Without column mapping Spark takes none of these characters in a name. Other programs do, so such a column is not refused.
+pub(super) fn notice_of_names(table: Option<&Header>, columns: &Schema) -> Option<String> {
+    fn is_odd(field: &FieldRef) -> bool {
+        field.name().contains([' ', ',', ';', '{', '}', '(', ')', '=', '\n', '\t'])
+    }
+    let has_odd_field = |it: &DataType| matches!(it, DataType::Struct(fields) if fields.iter().any(is_odd));
+    let known = table.and_then(|table| schema(table).ok()).unwrap_or_else(Schema::empty);
+    let new = columns.fields().iter().filter(|field| find(known.fields(), field.name()).is_none());
+    let odd = new.filter(|field| is_odd(field) || contains(field.data_type(), has_odd_field));
+    let names = odd.map(|field| format!("{:?}", field.name())).take(5).join(", ");
+    let rule = "Spark cannot alter a table that has a space or any of ,;{}()= in the name of a column or field";
+    (!names.is_empty()).then(|| format!("{rule}, as in {names}: rename it with AS"))
 }
 
 fn of_new_table() -> Header {
@@ -96,7 +110,7 @@ pub(super) fn constraints(table: &Header) -> impl Iterator<Item = (String, Strin
 
 fn extended_for(table: &Header, rows: &Schema, partition_by: &[String], may_add: bool) -> Result<Header, String> {
     let [kept, given] = [&table.partition_columns(), partition_by].map(|names| names.join(", "));
-    if !given.is_empty() && !given.eq_ignore_ascii_case(&kept) {
+    if !given.is_empty() && !is_same_name(&given, &kept) {
         let kept = if kept.is_empty() { "not partitioned".into() } else { format!("partitioned by ({kept})") };
         return Err(format!("the table is {kept}, but the COPY says PARTITIONED BY ({given}); {REDEFINE}"));
     }

@@ -3,37 +3,35 @@
 //! Workers [`write`] files whose names say which job and attempt made them. No reader sees a file until a commit
 //! lists it, so an attempt may die or be repeated freely, and what it leaves can be found by name and deleted.
 
+mod change;
 mod cleanup;
-mod commit;
 mod condition;
 mod header;
-mod marker;
+mod nesting;
 mod options;
 mod schema;
 mod statistics;
-mod undo;
-mod witness;
 mod write;
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::logical_expr::Expr;
 use itertools::Itertools;
-use object_store::{ObjectMeta, ObjectStoreExt};
-use reweave_storage::{Access, Stores, is_hidden, show_location};
+use object_store::ObjectStoreExt;
+use reweave_delta::commit::{LOG_RETENTION, PartitionDigests, Site, WrittenFile, check_writable, stake_name};
+use reweave_storage::{Access, Stores, show_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-pub use commit::{CommitCheck, PendingCommit};
 pub use condition::ConditionKind;
 pub use options::WriteOptions;
-pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit, may_have_committed};
 pub use write::write;
 
 use crate::delta::{LOG_FOLDER, Log, PinnedVersion};
-use crate::listing::{enclosing_table, objects_at};
+use crate::listing::enclosing_table;
 use crate::types::find;
 use crate::{Error, Result, Table};
 use condition::Condition;
@@ -50,10 +48,9 @@ pub struct Destination {
     table_id: Option<String>,
     /// Whether the table may keep its commits for less than the usual month.
     has_own_log_retention: bool,
-    /// The name of the job's [marker], if it has one.
-    marker: Option<String>,
-    /// The folder that the marker was made in. It tells a folder without a table from a bare mount point.
-    folder_id: Option<marker::FolderId>,
+    /// See [`Site::stake`].
+    stake: Option<String>,
+    run: Run,
     replace_where: Option<Condition>,
     /// The table's CHECK constraints, which the workers enforce.
     constraints: Vec<Condition>,
@@ -62,34 +59,18 @@ pub struct Destination {
     /// For each scan of that table, the partitions that it reads.
     read_partitions: Vec<Condition>,
     /// The table's files at `read_version`, since its log may lose that version while the job runs.
-    read_files: Option<commit::PartitionDigests>,
+    read_files: Option<PartitionDigests>,
+    /// What the user should know of the table. It is told when the job is prepared, and so is not stored.
+    #[serde(skip)]
+    pub notice: Option<String>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct WrittenFile {
-    /// The path relative to the table's folder.
-    pub path: String,
-    pub bytes: u64,
-    pub rows: u64,
-    pub partition_values: Vec<Option<String>>,
-    /// The JSON that the log is to hold.
-    pub statistics: String,
-}
-
-impl WrittenFile {
-    /// The most that a job's files may [weigh](Self::weight). Nobody here could replay a log with more.
-    pub const MAX_WEIGHT: u64 = crate::delta::MAX_REPLAY_BYTES;
-
-    /// About what its entry adds to a replay of the log.
-    pub fn weight(&self) -> u64 {
-        let values: usize = self.partition_values.iter().flatten().map(String::len).sum();
-        (crate::delta::FILE_BYTES + 2 * (self.path.len() + values) + self.statistics.len()) as u64
-    }
-
-    /// The log holds URIs, and this is the only character of our paths that a URI escapes.
-    fn uri(&self) -> String {
-        self.path.replace('%', "%25")
-    }
+/// Which run of its id a job is. Job logs hold this, and the first two variants are those that format 9 wrote in its place.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+enum Run {
+    First,
+    FirstWithInode(u64, Option<Duration>),
+    Numbered(u32),
 }
 
 impl Destination {
@@ -118,7 +99,7 @@ impl Destination {
         }
         let table = log.load(None).await?.map(|version| version.header);
         if table.is_none() {
-            check_empty(&log).await?;
+            nesting::check_empty(&log).await?;
         }
 
         let refuse = |problem: String| Error::about(location, problem);
@@ -144,16 +125,18 @@ impl Destination {
         let replace_where = replace_where.map(|text| {
             Condition::of_replace_where(text, plan(text, ConditionKind::ReplaceWhere, &schema), &partition_by)
         });
+        let notice = header::notice_of_names(table.as_ref(), &schema);
         Ok(Destination {
             location: location.clone(),
             replace_where: replace_where.transpose().map_err(Error::Script)?,
             schema: Arc::new(schema),
             partition_by,
             options: options.clone(),
-            has_own_log_retention: header.property(commit::LOG_RETENTION).is_some(),
+            has_own_log_retention: header.property(LOG_RETENTION).is_some(),
             table_id: table.and_then(|table| Some(table.metadata["id"].as_str()?.to_owned())),
-            marker: None,
-            folder_id: None,
+            stake: None,
+            run: Run::First,
+            notice,
             constraints,
             read_version: None,
             read_partitions: Vec::new(),
@@ -164,6 +147,16 @@ impl Destination {
     /// Whether there was a table when the job was prepared.
     pub fn had_table(&self) -> bool {
         self.table_id.is_some()
+    }
+
+    pub fn site(&self) -> Site<'_> {
+        let run = if let Run::Numbered(run) = self.run { run } else { 1 };
+        Site { location: &self.location, table_id: self.table_id.as_deref(), stake: self.stake.as_deref(), run }
+    }
+
+    /// Numbers the run. One that `may_have_successor` gets a stake, which [`Site::claim`] must then make.
+    pub fn begin_run(&mut self, job_id: &str, run: u32, may_have_successor: bool) {
+        (self.run, self.stake) = (Run::Numbered(run), may_have_successor.then(|| stake_name(job_id, run)));
     }
 
     /// Notes that the job reads `table` with these filters. If that is the table which it writes, the commit will check
@@ -205,96 +198,9 @@ impl Destination {
         let name = format!(".probe-{}", uuid::Uuid::new_v4());
         let probe = output.root.clone().join(name.as_str());
         output.store.put(&probe, "".into()).await.map_err(|error| output.explain(error))?;
-        let found = commit::head(&input, &input.root.clone().join(name)).await;
+        let found = input.head(&input.root.clone().join(name)).await;
         // A policy may allow writing but not deleting.
         let _ = output.store.delete(&probe).await;
         Ok(found?.is_some())
     }
-}
-
-/// Refuses to make a table of a folder that holds anything but the files of jobs that are making one.
-async fn check_empty(log: &Log) -> Result<()> {
-    let files = objects_at(&log.store, &log.location, &log.root).await?.unwrap_or_default();
-    let is_foreign = |file: &&ObjectMeta| {
-        let name = file.location.filename().unwrap_or_default();
-        // A first job that runs beside this one may have committed since the log was listed.
-        let is_commit = file.location.prefix_matches(&log.root.clone().join(LOG_FOLDER));
-        let is_marker = file.size == 0 && file.location == log.root && log.location.has_host();
-        (cleanup::job_of(name).is_none() && !is_hidden(name) && !is_commit && !is_marker)
-            || is_of_inner_table(log, file)
-    };
-    let Some(file) = files.iter().find(is_foreign) else { return Ok(()) };
-    let problem = format!("it is not a Delta table, and not empty: it holds /{}; write to a new folder", file.location);
-    Err(Error::about(&log.location, problem))
-}
-
-/// Why a new table cannot be made after all, if another has been made above or below it since its job was prepared, or is being
-/// made below it. A VACUUM of the outer one would delete the inner.
-async fn nesting(log: &Log, stores: &Stores) -> Result<Option<String>> {
-    let (outer, files) =
-        tokio::try_join!(enclosing_table(&log.location, stores), objects_at(&log.store, &log.location, &log.root))?;
-    let outer = outer.map(|outer| show_location(&outer));
-    let inner = files.into_iter().flatten().find(|file| is_of_inner_table(log, file)).map(|file| file.location);
-    Ok(outer
-        .map(|outer| format!("it is inside the Delta table {outer}, which was made while the job ran"))
-        .or(inner.map(|file| format!("another table was begun inside it while the job ran: it holds /{file}"))))
-}
-
-/// Whether a file below a table's folder is in the log of another table, or shows that a job is making one.
-fn is_of_inner_table(log: &Log, file: &ObjectMeta) -> bool {
-    let names = file.location.prefix_match(&log.root).into_iter().flatten().collect_vec();
-    let Some((name, folders)) = names.split_last() else { return false };
-    match folders.iter().position(|folder| is_hidden(folder.as_ref())) {
-        Some(hidden) => hidden > 0 && folders[hidden].as_ref() == LOG_FOLDER,
-        None if marker::is_live(file) => !folders.is_empty(),
-        None => cleanup::job_of(name.as_ref()).is_some() && folders.iter().any(|it| !it.as_ref().contains('=')),
-    }
-}
-
-/// Tries the kind of write that a commit needs, so that a store which lacks it is refused before any work.
-async fn check_writable(log: &Log) -> Result<()> {
-    let refuse = |why: String| Error::about(&log.location, format!("it cannot take a Delta table's commits: {why}"));
-    let Some(folder) = log.folder() else {
-        return match reweave_storage::probe_create_if_absent(&*log.store, &log.root).await {
-            Err(reweave_storage::Error::Invalid(why)) => Err(refuse(why)),
-            probed => probed.map_err(|error| log.explain(error)),
-        };
-    };
-    // It has a thread of its own, so that its caller can still tell of a mount that hangs.
-    let probe = tokio::task::spawn_blocking(move || {
-        // The probe must not make the table's folder, so it takes the nearest one that exists.
-        let existing = nearest_existing(&folder);
-        let link = existing.join(format!(".probe-{}", uuid::Uuid::new_v4()));
-        let file = tempfile::Builder::new().prefix(".probe-").tempfile_in(&existing);
-        file.map(|file| std::fs::hard_link(&file, &link).map(|()| drop(std::fs::remove_file(&link))))
-    });
-    match probe.await.map_err(|error| log.explain(error))?.map_err(|error| unwritable(log, error))? {
-        Ok(()) => Ok(()),
-        Err(error) if may_pass(&error) => Err(unwritable(log, error)),
-        Err(error) => Err(refuse(format!("its file system has no hard links ({error})"))),
-    }
-}
-
-async fn check_log_folder(log: &Log) -> Result<()> {
-    let Some(table) = log.folder() else { return Ok(()) };
-    let probe = tokio::task::spawn_blocking(move || tempfile::tempfile_in(nearest_existing(&table)).map(drop));
-    probe.await.map_err(|error| log.explain(error))?.map_err(|error| unwritable(log, error))
-}
-
-fn nearest_existing(table: &std::path::Path) -> std::path::PathBuf {
-    let folder = table.join(LOG_FOLDER);
-    folder.ancestors().find(|ancestor| ancestor.exists()).unwrap_or(&folder).to_owned()
-}
-
-fn unwritable(log: &Log, error: std::io::Error) -> Error {
-    let refusal = Error::about(&log.location, format!("it is not writable: {}", error.kind()));
-    if may_pass(&error) { Error::Transient(format!("{}: {error}", show_location(&log.location))) } else { refusal }
-}
-
-/// Whether the error is one of a disk that is failing or full, and no refusal.
-fn may_pass(error: &std::io::Error) -> bool {
-    use std::io::ErrorKind::*;
-    let refusals =
-        [PermissionDenied, ReadOnlyFilesystem, NotADirectory, NotFound, Unsupported, InvalidInput, InvalidFilename];
-    !refusals.contains(&error.kind())
 }

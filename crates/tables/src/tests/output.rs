@@ -1,5 +1,11 @@
 //! Writing, committing and cleaning up. That other programs read the result is tested from Python.
 
+use std::time::Duration;
+
+use reweave_delta::commit::{
+    Change, Command, Decision, End, Event, FoundCommit, PendingCommit, Race, Reading, Role, Side, Standing, Wish,
+};
+use reweave_delta::log::LiveFile;
 use serde_json::{Value, json};
 
 use super::*;
@@ -8,13 +14,19 @@ fn identity(job: &str) -> JobIdentity {
     JobIdentity { id: job.into(), ..Default::default() }
 }
 
-async fn decide(mut pending: PendingCommit<'_>) -> Verdict {
+/// Does as a coordinator does, on storage that does not fail.
+async fn decide(mut pending: PendingCommit<'_>, run: u32, wish: Wish) -> End {
+    let (mut decision, mut command) =
+        (Decision::new(run, wish, Role::First, Duration::ZERO, Duration::ZERO), Command::Read);
     loop {
-        match pending.read_table().await.unwrap() {
-            CommitCheck::Open => pending.try_commit(async {}).await.unwrap(),
-            CommitCheck::Decided(verdict) => return verdict,
+        let event = match command {
+            Command::Read => pending.read(wish).await.map(Event::Read),
+            Command::CreateGate(side) => pending.create_gate(side).await.map(Event::Raced),
+            Command::CreateVersion(side) => pending.create_version(side).await.map(Event::Raced),
+            Command::End(end) => return end,
             other => panic!("{other:?}"),
-        }
+        };
+        command = decision.step(Duration::ZERO, event.unwrap());
     }
 }
 
@@ -41,11 +53,15 @@ impl Place {
         to
     }
 
-    /// Commits as a coordinator does, and returns the job's version.
+    fn pending<'a>(&'a self, to: &'a Destination, job: &'a JobIdentity, files: &'a [WrittenFile]) -> PendingCommit<'a> {
+        PendingCommit::new(to.site(), job, to.change(files), &self.stores)
+    }
+
+    /// Commits, and returns the job's version.
     pub(super) async fn commit(&self, to: &Destination, job: &str, files: &[WrittenFile]) -> u64 {
         let job = identity(job);
-        match decide(PendingCommit::new(to, &job, files, &self.stores)).await {
-            Verdict::Committed(found) => found.version,
+        match decide(self.pending(to, &job, files), to.site().run, Wish::Commit).await {
+            End::Committed(found) => found.version,
             other => panic!("{other:?}"),
         }
     }
@@ -115,22 +131,73 @@ async fn a_job_has_one_version_however_many_try_at_once() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_abort_bars_a_try_that_was_ready_but_not_a_new_submission() {
+async fn an_abort_bars_a_try_that_was_ready_but_not_the_next_run() {
     let place = Place::new();
-    let to = place.replace("first", numbers(0..1), &[]).await;
+    let mut to = place.replace("first", numbers(0..1), &[]).await;
     let (job, files) = (identity("job"), place.write(&to, "job", "1", &[numbers(1..2)]).await);
-    let [mut late, mut successor] = [(); 2].map(|()| PendingCommit::new(&to, &job, &files, &place.stores));
-    assert!(matches!(late.read_table().await, Ok(CommitCheck::Open)));
-    successor.abort();
-    assert_eq!(decide(successor).await, Verdict::Aborted);
+    let [mut late, successor] = [(); 2].map(|()| place.pending(&to, &job, &files));
+    assert!(matches!(late.read(Wish::Commit).await, Ok(Reading::Uncommitted(Standing { obstacle: None, .. }))));
+    assert_eq!(decide(successor, 1, Wish::Abort).await, End::Aborted);
 
-    late.try_commit(async {}).await.unwrap();
-    assert_eq!(decide(late).await, Verdict::Aborted);
+    assert_ne!(late.create_version(Side::Commit).await.unwrap(), Race::Won);
+    assert_eq!(decide(late, 1, Wish::Commit).await, End::Aborted);
     assert_eq!(place.contents("t").await, ["0"]);
+    assert_eq!(find_commit(&to.location, &job, &place.stores).await.unwrap(), Some(Verdict::Aborted(1)));
 
-    let again = JobIdentity { submission: 1, ..job };
-    decide(PendingCommit::new(&to, &again, &files, &place.stores)).await;
+    to.begin_run("job", 2, false);
+    place.commit(&to, "job", &files).await;
     assert_eq!(place.contents("t").await, ["1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_folder_that_is_made_anew_does_not_get_the_commit_that_was_meant_for_the_old_one() {
+    for gone in ["t", "t/_delta_log"] {
+        let place = Place::new();
+        place.replace("first", numbers(0..1), &[]).await;
+        let to = place.replace("second", numbers(1..2), &[]).await;
+        let (job, files) = (identity("job"), place.write(&to, "job", "1", &[numbers(2..3)]).await);
+        let mut pending = place.pending(&to, &job, &files);
+        pending.read(Wish::Commit).await.unwrap();
+        std::fs::remove_dir_all(place.path(gone)).unwrap();
+        place.replace("anew", numbers(3..4), &[]).await;
+
+        pending.create_version(Side::Commit).await.unwrap_err();
+        assert!(matches!(pending.read(Wish::Commit).await, Ok(Reading::Missing(_))));
+        assert_eq!(place.contents("t").await, ["3"]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_compaction_conflicts_with_a_change_that_has_rewritten_one_of_its_files() {
+    for (compacted, rows) in [(0, &["0", "1"]), (1, &["1", "7"])] {
+        let place = Place::new();
+        let to = place.destination("t", &numbers(0..1), &[]).await.unwrap();
+        let write = async |n: i64, attempt| place.write(&to, "job", attempt, &[numbers(n..n + 1)]).await.remove(0);
+        let old = [write(0, "a").await, write(1, "b").await];
+        place.commit(&to, "first", &old).await;
+        let options = WriteOptions::parse([("mode", "append".into())]).unwrap();
+        let update =
+            Destination::prepare(&to.location, &to.schema, &[], &options, |_, _, _| unreachable!(), &place.stores);
+        let (update, job, new) = (update.await.unwrap(), identity("update"), [write(7, "c").await]);
+        let rewritten = &[LiveFile { path: old[0].path.clone(), ..Default::default() }];
+        let change = Change { rewritten, ..update.change(&new) };
+        let mut pending = PendingCommit::new(update.site(), &job, change, &place.stores);
+        assert!(matches!(pending.read(Wish::Commit).await, Ok(Reading::Uncommitted(Standing { obstacle: None, .. }))));
+
+        let (from, copy) = (&old[compacted], write(compacted as i64, "d").await);
+        let remove = json!({"remove": {"path": from.path, "dataChange": false}});
+        let add = json!({"path": copy.path, "size": copy.bytes, "partitionValues": {}, "modificationTime": 0, "dataChange": false});
+        place.put("t/_delta_log/00000000000000000001.json", format!("{remove}\n{}\n", json!({"add": add})));
+
+        pending.create_version(Side::Commit).await.unwrap();
+        match pending.read(Wish::Commit).await.unwrap() {
+            Reading::Uncommitted(Standing { obstacle, .. }) => {
+                assert_has(obstacle.unwrap(), "which the job rewrote, was removed")
+            }
+            reading => assert!(matches!(reading, Reading::Committed(_)) && compacted == 1),
+        }
+        assert_eq!(place.contents("t").await, rows);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -144,7 +211,10 @@ async fn a_table_outlives_its_early_commits() {
 
     let table = place.destination("t", &numbers(0..1), &[]).await.unwrap().location;
     let verdict = async |job| find_commit(&table, &job, &place.stores).await.unwrap();
-    assert_eq!(verdict(identity("3")).await, Some(Verdict::Committed(FoundCommit { version: 3, files: 1, rows: 1 })));
+    assert_eq!(
+        verdict(identity("3")).await,
+        Some(Verdict::Committed(FoundCommit { version: 3, files: 1, rows: 1, has_own_files: false }))
+    );
     assert_eq!(verdict(JobIdentity { fingerprint: 1, ..identity("3") }).await, Some(Verdict::IdTaken));
     assert_eq!(verdict(identity("35")).await, None);
 }

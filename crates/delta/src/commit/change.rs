@@ -1,0 +1,216 @@
+//! What a commit does to a table, as data: the files that it has read, removes and adds.
+//!
+//! Files that are read or replaced are named by their partitions, so that a compaction of them is no conflict: the commit
+//! then removes the compacted files. Files that are *rewritten* are named one by one. Their rows live on in the added
+//! files, and would be there twice if anybody else had moved them. So any removal of one conflicts.
+
+use std::collections::BTreeMap;
+
+use arrow::buffer::BooleanBuffer;
+use async_trait::async_trait;
+use itertools::Itertools;
+use reweave_storage::Stores;
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use twox_hash::XxHash3_64;
+
+use super::witness::{JOB_TAG, JobIdentity};
+use crate::Result;
+use crate::log::{Commit, FILE_BYTES, Header, LiveFile, Log, MAX_REPLAY_BYTES, PinnedVersion};
+
+const ENGINE: &str = concat!("Reweave ", env!("CARGO_PKG_VERSION"));
+pub(super) const ABORT: &str = "ABORT";
+
+pub struct Change<'a> {
+    /// What the table's history shows of it.
+    pub operation: &'static str,
+    pub parameters: Value,
+    /// The version that the job read, if it reads the table that it writes.
+    pub read_version: Option<&'a PinnedVersion>,
+    /// The table's files at that version, since its log may lose the version while the job runs.
+    pub read_files: Option<&'a PartitionDigests>,
+    /// Whether it removes the files that [`Rules::replaces`] chooses, from the table as it is by then.
+    pub replaces_partitions: bool,
+    /// It removes these files too, each of which must be just as it was read.
+    pub rewritten: &'a [LiveFile],
+    pub added: &'a [WrittenFile],
+    pub rules: &'a dyn Rules,
+}
+
+/// The parts of a change that take a knowledge of types and conditions.
+#[async_trait]
+pub trait Rules: Sync {
+    /// The table's header after the commit, or why the added files no longer suit it.
+    fn header_after(&self, table: Option<&Header>) -> Result<Header, String>;
+    /// Which of the table's files lie in the partitions that are replaced.
+    fn replaces(&self, files: &[&LiveFile], added: &[WrittenFile]) -> Result<BooleanBuffer, String>;
+    /// Whether any of them may lie in a partition that was read.
+    fn has_read(&self, files: &[&LiveFile]) -> bool;
+    /// Why a new table cannot be made in this place after all.
+    async fn obstacle_to_new_table(&self, log: &Log, stores: &Stores) -> Result<Option<String>>;
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WrittenFile {
+    /// The path relative to the table's folder.
+    pub path: String,
+    pub bytes: u64,
+    pub rows: u64,
+    pub partition_values: Vec<Option<String>>,
+    /// The JSON that the log is to hold.
+    pub statistics: String,
+}
+
+impl WrittenFile {
+    /// The most that a job's files may [weigh](Self::weight). Nobody here could replay a log with more.
+    pub const MAX_WEIGHT: u64 = MAX_REPLAY_BYTES;
+
+    /// About what its entry adds to a replay of the log.
+    pub fn weight(&self) -> u64 {
+        let values: usize = self.partition_values.iter().flatten().map(String::len).sum();
+        (FILE_BYTES + 2 * (self.path.len() + values) + self.statistics.len()) as u64
+    }
+
+    /// The log holds URIs, and this is the only character of our paths that a URI escapes.
+    pub(super) fn uri(&self) -> String {
+        self.path.replace('%', "%25")
+    }
+}
+
+/// For the values of each partition, as JSON, a digest of the files that hold its rows.
+pub type PartitionDigests = BTreeMap<String, u64>;
+
+pub fn digests<'a>(files: impl IntoIterator<Item = &'a LiveFile>) -> PartitionDigests {
+    let mut digests = PartitionDigests::new();
+    for file in files {
+        let digest = digests.entry(json!(file.partition_values).to_string()).or_default();
+        *digest =
+            digest.wrapping_add(XxHash3_64::oneshot(json!([file.path, file.deletion_vector]).to_string().as_bytes()));
+    }
+    digests
+}
+
+/// The table as it is just before `next_version`.
+#[derive(Default)]
+pub(super) struct TableState {
+    pub next_version: u64,
+    pub header: Option<Header>,
+    /// The table's files, by path. Neither an abort nor a blind append loads them.
+    pub files: BTreeMap<String, LiveFile>,
+}
+
+impl TableState {
+    /// Follows another writer's commit, and returns the files whose rows it changed. A compaction changes none, and says so.
+    pub fn follow(&mut self, commit: Commit) -> Result<Vec<LiveFile>, String> {
+        if let Some(flaw) = commit.flaw {
+            return Err(flaw.to_string());
+        }
+        let mut changed = Vec::new();
+        for (path, changes_rows) in commit.removed {
+            changed.extend(self.files.remove(&path).filter(|_| changes_rows));
+        }
+        for (file, changes_rows) in commit.added {
+            changed.extend(changes_rows.then(|| file.clone()));
+            self.files.insert(file.path.clone(), file);
+        }
+        let (protocol, metadata) = self.header.take().map(|header| (header.protocol, header.metadata)).unzip();
+        let (protocol, metadata) = (commit.protocol.or(protocol), commit.metadata.or(metadata));
+        self.header = protocol.zip(metadata).map(|(protocol, metadata)| Header { protocol, metadata });
+        self.next_version += 1;
+        Ok(changed)
+    }
+
+    /// The first actions of the next version. The header's two are written only if they change, because either makes every
+    /// other writer's open transaction fail.
+    fn opening(&self, mut info: Value, header: &Header, now: i64) -> Vec<Value> {
+        (info["timestamp"], info["engineInfo"]) = (now.into(), ENGINE.into());
+        let mut actions = vec![json!({"commitInfo": info})];
+        if self.header.as_ref().is_none_or(|old| old.protocol != header.protocol) {
+            actions.push(json!({"protocol": header.protocol}));
+        }
+        if self.header.as_ref().is_none_or(|old| old.metadata != header.metadata) {
+            actions.push(json!({"metaData": header.metadata}));
+        }
+        actions
+    }
+}
+
+impl Change<'_> {
+    pub(super) fn is_blind_append(&self) -> bool {
+        !self.replaces_partitions && self.read_version.is_none() && self.rewritten.is_empty()
+    }
+
+    /// Whether a job that read the table has read, or would replace, the partition of any of these files.
+    pub(super) fn conflicts_with(&self, changed: &[LiveFile]) -> bool {
+        let changed = changed.iter().collect_vec();
+        self.read_version.is_some()
+            && !changed.is_empty()
+            && (self.rules.replaces(&changed, self.added).ok().is_none_or(|replaced| replaced.count_set_bits() > 0)
+                || self.rules.has_read(&changed))
+    }
+
+    /// Whether the partitions that the job read or would replace are known to have the very files that it saw.
+    pub(super) fn has_same_files(&self, table: &TableState) -> bool {
+        let Some(before) = self.read_files else { return false };
+        let now = digests(table.files.values());
+        let changed = before.keys().chain(now.keys()).filter(|values| before.get(*values) != now.get(*values));
+        let values = changed.map(|values| serde_json::from_str(values).unwrap_or_default());
+        !self.conflicts_with(
+            &values.map(|partition_values| LiveFile { partition_values, ..Default::default() }).collect_vec(),
+        )
+    }
+
+    pub(super) fn commit_actions(&self, table: &TableState, job: &JobIdentity, now: i64) -> Result<Vec<Value>, String> {
+        let changed = |problem| format!("the table was changed while the job ran: {problem}");
+        let header = self.rules.header_after(table.header.as_ref()).map_err(changed)?;
+        let is_as_read =
+            |file: &LiveFile| table.files.get(&file.path).is_some_and(|it| it.deletion_vector == file.deletion_vector);
+        if let Some(file) = self.rewritten.iter().find(|file| !is_as_read(file)) {
+            return Err(changed(format!("{}, which the job rewrote, was removed; run it again", file.path)));
+        }
+        let info = json!({
+            "operation": self.operation,
+            "operationParameters": self.parameters,
+            "isBlindAppend": self.is_blind_append(),
+            JOB_TAG: job.id,
+        });
+        let mut actions = table.opening(info, &header, now);
+        actions.extend(job.commit_actions(table.next_version, self.added));
+        let live = table.files.values().collect_vec();
+        let replaced = self.rules.replaces(&live, self.added)?;
+        let removed = replaced.set_indices().map(|index| live[index]).chain(self.rewritten);
+        actions.extend(removed.unique_by(|file| &file.path).map(|file| {
+            json!({"remove": {
+                "path": file.path,
+                "deletionTimestamp": now,
+                "dataChange": true,
+                "extendedFileMetadata": true,
+                "partitionValues": file.partition_values.clone().unwrap_or_default(),
+                "size": file.size,
+                "deletionVector": file.deletion_vector,
+            }})
+        }));
+        let partition_by = header.partition_columns();
+        actions.extend(self.added.iter().map(|file| {
+            let values = partition_by.iter().cloned().zip(file.partition_values.iter().map(|value| json!(value)));
+            json!({"add": {
+                "path": file.uri(),
+                "partitionValues": Value::Object(values.collect()),
+                "size": file.bytes,
+                "modificationTime": now,
+                "dataChange": true,
+                "stats": file.statistics,
+            }})
+        }));
+        Ok(actions)
+    }
+
+    /// A version that changes no row, and holds only this `txn` action. If there is no table yet, it makes an empty one.
+    pub(super) fn abort_actions(&self, table: &TableState, abort: Value, now: i64) -> Result<Vec<Value>, String> {
+        let header = table.header.clone().map_or_else(|| self.rules.header_after(None), Ok)?;
+        if let Some(feature) = header.unknown_feature() {
+            return Err(format!("this Delta table now uses {feature}"));
+        }
+        Ok([table.opening(json!({"operation": ABORT, "isBlindAppend": true}), &header, now), vec![abort]].concat())
+    }
+}

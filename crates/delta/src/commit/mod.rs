@@ -1,0 +1,30 @@
+//! One verdict: the table's own log decides whether a job has committed.
+//!
+//! An id has *runs*, numbered from 1. Each ends in the id's one commit or in its own abort, and the next starts only after
+//! that abort has been read. Both are versions of the table, which are created only if absent, and only on top of versions
+//! that have neither. So late, doubled and lost writes change no verdict, and no verdict rests on a file's absence.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `decision` | What to do next, as a pure state machine, and the model that checks it |
+//! | `pending` | Carries out its commands: reads the table, and races for a version |
+//! | `witness` | How a table records a verdict |
+//! | `change` | What a commit does to a table, and which other commits it conflicts with |
+//! | `site` | The table that a run is for, and the two files that it may have beside the log |
+//!
+//! It cannot prevent what no writer of Delta can: a VACUUM that deletes a new file, a log that has lost its newest
+//! versions, or a late write to a bucket in which the table was made anew. See journal/one-verdict.md.
+
+mod change;
+mod decision;
+mod pending;
+mod site;
+mod witness;
+
+pub use change::{Change, PartitionDigests, Rules, WrittenFile, digests};
+pub use decision::{
+    Command, Decision, End, Event, OUTAGE_PATIENCE, Race, Reading, Role, Side, Standing, Trouble, Wish, next_run,
+};
+pub use pending::{LOG_RETENTION, PendingCommit};
+pub use site::{SITE_FOLDER, Site, check_writable, gate_of_stake, is_passed_gate, stake_name};
+pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit, may_have_committed};

@@ -1,0 +1,305 @@
+//! Carries out the commands of a [decision](super::decision): reads the table, and races for a gate or a version.
+//!
+//! Invariant: a version is tried only on top of the last reading, and of later commits that do not name the job.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use object_store::{ObjectMeta, ObjectStore};
+use reweave_storage::{Access, Stores, create_if_absent, show_location, url_of};
+
+use super::change::{ABORT, TableState};
+use super::site::{Gates, check_log_folder, store_time_ms};
+use super::witness::look_for;
+use super::{Change, JobIdentity, Race, Reading, SITE_FOLDER, Side, Site, Standing, Wish};
+use crate::log::{LOG_FOLDER, Log, MAX_REPLAY_BYTES, Version, check_decoding};
+use crate::{Error, Result};
+
+const VERSIONS_BETWEEN_CHECKPOINTS: u64 = 32;
+/// A commit of this size gets a checkpoint at once, so that our own commits never add up to a log too heavy to replay.
+const LARGE_COMMIT_BYTES: usize = 8 << 20;
+/// A commit of ours that is smaller than this is never too heavy to decode.
+const SAFE_COMMIT_BYTES: usize = 32 << 20;
+const COMMITS_READ_AT_ONCE: u64 = 32;
+/// How many times others' new commits are read before a try, which is then made even if it is likely to lose.
+const CATCH_UP_ROUNDS: u32 = 12;
+/// How long lost races are repeated on the strength of one reading of the table.
+const RACE_TIME: Duration = Duration::from_secs(5);
+pub const LOG_RETENTION: &str = "delta.logRetentionDuration";
+
+/// A run whose verdict is not yet known.
+pub struct PendingCommit<'a> {
+    site: Site<'a>,
+    job: &'a JobIdentity,
+    change: Change<'a>,
+    stores: &'a Stores,
+    /// What the next try builds on. There is none while the table must be read again.
+    base: Option<Base>,
+    is_known_to_decode: bool,
+    /// The latest time that the store has shown. This machine's clock is behind if it shows an earlier one.
+    store_ms: i64,
+    is_checkpoint_due: bool,
+}
+
+struct Base {
+    /// This holds the job's turn, if the table's files are so many that it needed one.
+    log: Log,
+    /// The stores for a version and for a gate. Their folders were [opened](Stores::open_folder) before the table was read.
+    versions: Arc<dyn ObjectStore>,
+    gates: Arc<dyn ObjectStore>,
+    table: TableState,
+    anchor: Anchor,
+}
+
+/// What shows that the commits after a version that was loaded are the table's own.
+///
+/// A late writer may fill a name that was cleaned away, with a commit that no reader sees. Whoever follows that one misses
+/// the true one. A log is cleaned from its oldest commit on, so nothing after a commit that is still there has gone.
+enum Anchor {
+    /// The table keeps its commits for the usual month.
+    Needless,
+    Commit(ObjectMeta),
+    Missing,
+}
+
+impl Base {
+    async fn start_at(&mut self, version: Option<&Version>, with_files: bool) -> Result<()> {
+        let Some(version) = version else { return Ok(()) };
+        let (log, number) = (&self.log, version.snapshot.version());
+        let files = if with_files { log.files(version).await? } else { Vec::new() };
+        let files = files.into_iter().map(|file| (file.path.clone(), file)).collect();
+        self.table = TableState { next_version: number + 1, header: Some(version.header.clone()), files };
+        self.anchor = match version.header.property(LOG_RETENTION) {
+            None => Anchor::Needless,
+            Some(_) => log.head(&log.commit_path(number)).await?.map_or(Anchor::Missing, Anchor::Commit),
+        };
+        Ok(())
+    }
+
+    async fn is_anchored(&self) -> Result<bool> {
+        Ok(match &self.anchor {
+            Anchor::Needless => true,
+            Anchor::Commit(commit) => self.log.head(&commit.location).await?.as_ref() == Some(commit),
+            Anchor::Missing => false,
+        })
+    }
+}
+
+impl<'a> PendingCommit<'a> {
+    pub fn new(site: Site<'a>, job: &'a JobIdentity, change: Change<'a>, stores: &'a Stores) -> Self {
+        let (base, is_known_to_decode, is_checkpoint_due) = (None, false, false);
+        PendingCommit { site, job, change, stores, base, is_known_to_decode, store_ms: 0, is_checkpoint_due }
+    }
+
+    /// Reads the table afresh, and makes every check that the wish needs. What it shows of a verdict is durable.
+    pub async fn read(&mut self, wish: Wish) -> Result<Reading> {
+        self.base = None;
+        let log = Log::open(self.site.location, Access::Write, self.stores).await?;
+        let open = async |name| self.stores.open_folder(&url_of(&log.location, &log.root.clone().join(name))).await;
+        let (versions, gates) = (open(LOG_FOLDER).await?, open(SITE_FOLDER).await?);
+        if wish != Wish::Compute {
+            self.site.free_room(&log, self.job).await;
+        }
+        if std::mem::take(&mut self.is_checkpoint_due) {
+            // A version is valid whether or not its checkpoint is written.
+            let _ = log.write_checkpoint().await;
+        }
+        let newest = log.load(None).await?;
+        let aborted_runs = match self.job.read(&log, newest.as_ref(), self.change.added).await? {
+            Reading::Uncommitted(standing) => standing.aborted_runs,
+            other => return Ok(other),
+        };
+        let (known_gates, has_stake) = tokio::try_join!(Gates::list(&log), self.site.has_stake(&log))?;
+        let table_id = newest.as_ref().map(|newest| newest.snapshot.metadata().id());
+        // A job of format 9 has a marker in place of a stake, whose removal was its abort. Only an absent mount imitates that.
+        let has_lost_marker = !has_stake && self.site.stake.is_some_and(|name| !name.starts_with(SITE_FOLDER));
+        let is_mounted = has_stake || (has_lost_marker && (table_id.is_some() || log.folder().is_none()));
+        if !self.site.table_id.map_or(is_mounted, |ours| Some(ours) == table_id) {
+            return Ok(Reading::Missing(show_location(&log.location)));
+        }
+        if has_lost_marker {
+            return Ok(Reading::Uncommitted(Standing { aborted_runs: Some(self.site.run), ..Standing::default() }));
+        }
+
+        let mut base = Base { log, versions, gates, table: TableState::default(), anchor: Anchor::Missing };
+        let obstacle = match wish {
+            Wish::Commit => self.check_commit(&mut base, newest.as_ref(), &known_gates).await?,
+            Wish::Abort | Wish::Compute => {
+                base.start_at(newest.as_ref(), false).await?;
+                self.lines(Side::Abort, &base.table).err()
+            }
+        };
+        self.base = Some(base);
+        let obstacle = obstacle.map(|problem| Error::about(self.site.location, problem).to_string());
+        let lost_stake = self.site.stake.filter(|_| !has_stake);
+        let lost_stake = lost_stake.map(|name| format!("{}/{name}", show_location(self.site.location)));
+        Ok(Reading::Uncommitted(Standing {
+            aborted_runs,
+            gate: known_gates.winner(self.job, self.site.run),
+            lost_stake,
+            obstacle,
+        }))
+    }
+
+    /// Brings `base` to the newest version, and returns what stands in the way of a commit there.
+    async fn check_commit(
+        &mut self,
+        base: &mut Base,
+        newest: Option<&Version>,
+        gates: &Gates,
+    ) -> Result<Option<String>> {
+        // The search for a verdict has read all of the log, as the one after the commit will.
+        let room = newest.map_or(MAX_REPLAY_BYTES, Version::room);
+        let end = newest.map_or(0, |newest| newest.snapshot.version() + 1);
+        if (end <= 1 || gates.is_any_passed())
+            && has_only_aborts(&base.log, end).await?
+            && let Some(problem) = self.change.rules.obstacle_to_new_table(&base.log, self.stores).await?
+        {
+            return Ok(Some(problem));
+        }
+        check_log_folder(&base.log).await?;
+        if let Some(conflict) = self.follow_from_read_version(base, newest, end).await? {
+            return Ok(Some(conflict));
+        }
+        let lines = match self.lines(Side::Commit, &base.table) {
+            Ok(lines) => lines,
+            Err(unsuitable) => return Ok(Some(unsuitable)),
+        };
+        // Only a reading can confirm a commit. One that cannot be read would leave the job unknown, and the table closed to all.
+        if lines.len() as u64 > room {
+            let remedy = "compact its files and write a checkpoint, or write fewer files";
+            return Ok(Some(format!("its log would be too large to replay with this commit; {remedy}")));
+        }
+        if lines.len() >= SAFE_COMMIT_BYTES && !self.is_known_to_decode {
+            match check_decoding("the job's own commit, which was not made", lines.into()).await {
+                Err(Error::Data(problem)) => return Ok(Some(problem)),
+                checked => self.is_known_to_decode = checked.map(|_| true)?,
+            }
+        }
+        // This comes last, so that a VACUUM has little time to go unnoticed.
+        let (lost, written_ms) = look_for(&base.log, self.change.added).await?;
+        self.store_ms = self.store_ms.max(written_ms);
+        if self.store_ms == 0 && !base.table.files.is_empty() {
+            self.store_ms = store_time_ms(&base.log).await?;
+        }
+        let loss = "was deleted or changed before the commit, as by a VACUUM";
+        Ok(lost.first().map(|file| format!("the job's new file {} {loss}", file.path)))
+    }
+
+    /// Returns the conflict, if the rows that the job depends on may have changed since it read them.
+    async fn follow_from_read_version(
+        &self,
+        base: &mut Base,
+        newest: Option<&Version>,
+        end: u64,
+    ) -> Result<Option<String>> {
+        let table_id = newest.map(|newest| newest.snapshot.metadata().id());
+        let read = match self.change.read_version {
+            Some(read) if Some(read.table_id.as_str()) != table_id => {
+                return Ok(Some("the table was deleted and made again after the job read it".into()));
+            }
+            Some(read) if read.number + 1 != end => read.number,
+            _ => return base.start_at(newest, !self.change.is_blind_append()).await.map(|()| None),
+        };
+        match base.log.load(Some(read)).await {
+            Err(Error::Data(_)) => {}
+            loaded => base.start_at(loaded?.as_ref(), true).await?,
+        }
+        let cache = base.log.new_cache();
+        while (read + 1..end).contains(&base.table.next_version)
+            && let Some(mut commit) = base.log.commit_at(base.table.next_version, &cache).await?
+            // The table has no commit of the job, so this one only stands in for one that was cleaned away.
+            && !self.job.is_committed_by(&commit)
+        {
+            let (version, operation) = (base.table.next_version, commit.operation.take().unwrap_or("a commit".into()));
+            match base.table.follow(commit) {
+                Ok(changed) if !self.change.conflicts_with(&changed) => {}
+                Ok(_) => {
+                    return Ok(Some(format!(
+                        "the table was changed while the job ran: version {version} ({operation}) conflicts with the rows \
+                         that the job read or replaces; run it again"
+                    )));
+                }
+                Err(flaw) => return Ok(Some(flaw)),
+            }
+        }
+        if base.table.next_version == end && base.is_anchored().await? {
+            return Ok(None);
+        }
+        base.table = TableState::default();
+        base.start_at(newest, true).await?;
+        let doubt =
+            format!("its log no longer has version {read} and all since, which may have changed what the job read");
+        Ok((!self.change.has_same_files(&base.table)).then_some(doubt))
+    }
+
+    fn lines(&self, side: Side, table: &TableState) -> Result<String, String> {
+        // A VACUUM counts the retention of the files that are replaced from this time.
+        let now = chrono::Utc::now().timestamp_millis().max(self.store_ms);
+        let actions = match side {
+            Side::Commit => self.change.commit_actions(table, self.job, now)?,
+            Side::Abort => self.change.abort_actions(table, self.job.abort_action(self.site.run), now)?,
+        };
+        Ok(actions.iter().map(|action| format!("{action}\n")).collect())
+    }
+
+    pub async fn create_gate(&mut self, side: Side) -> Result<Race> {
+        let base = self.base.take().expect("each write follows a reading");
+        let is_won = Gates::create(&*base.gates, &base.log, self.job, self.site.run, side).await?;
+        Ok(if is_won { Race::Won } else { Race::Lost })
+    }
+
+    /// Tries for the table's next version, a few times if others get there first.
+    pub async fn create_version(&mut self, side: Side) -> Result<Race> {
+        let mut base = self.base.take().expect("each write follows a reading");
+        let (began, mut race, mut lost) = (Instant::now(), Race::Lost, None);
+        while self.catch_up(side, &mut base, &mut race).await? && lost != Some(base.table.next_version) {
+            let Ok(lines) = self.lines(side, &base.table) else { break };
+            let (version, is_large) = (base.table.next_version, lines.len() >= LARGE_COMMIT_BYTES);
+            if create_if_absent(&*base.versions, &base.log.commit_path(version), lines.into()).await? {
+                self.is_checkpoint_due =
+                    is_large || (version > 0 && version.is_multiple_of(VERSIONS_BETWEEN_CHECKPOINTS));
+                return Ok(Race::Won);
+            }
+            lost = Some(version);
+            if began.elapsed() > RACE_TIME {
+                break;
+            }
+        }
+        Ok(race)
+    }
+
+    /// Follows the commits that have been made since `base`. Returns false if one of them calls for a fresh reading. It reads
+    /// several at once, or a busy writer would outrun it on a slow store.
+    async fn catch_up(&self, side: Side, base: &mut Base, race: &mut Race) -> Result<bool> {
+        let start = base.table.next_version;
+        'rounds: for round in 0..CATCH_UP_ROUNDS {
+            let (first, cache) = (base.table.next_version, base.log.new_cache());
+            let versions = first..first + COMMITS_READ_AT_ONCE.min(4_u64.pow(round));
+            for commit in futures::future::try_join_all(versions.map(|it| base.log.commit_at(it, &cache))).await? {
+                let Some(commit) = commit else { break 'rounds };
+                if JobIdentity::is_any_named_in(&commit) {
+                    *race = Race::LostInCrowd;
+                }
+                // A VACUUM may have taken the job's files.
+                let is_vacuum = commit.operation.as_ref().is_some_and(|name| name.starts_with("VACUUM"));
+                let is_harmless =
+                    |changed: Vec<_>| side == Side::Abort || !(is_vacuum || self.change.conflicts_with(&changed));
+                if self.job.is_named_in(&commit) || !base.table.follow(commit).is_ok_and(is_harmless) {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(base.table.next_version == start || base.is_anchored().await?)
+    }
+}
+
+/// Whether there is no table, or only the empty one that aborts have made.
+async fn has_only_aborts(log: &Log, end: u64) -> Result<bool> {
+    for version in 0..end {
+        if log.sound_commit_at(version).await?.and_then(|commit| commit.operation).as_deref() != Some(ABORT) {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

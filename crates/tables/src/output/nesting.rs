@@ -1,0 +1,62 @@
+//! Keeps a new table from taking in other files, and from lying inside another table or round one. A VACUUM of the outer one
+//! would delete the inner.
+//!
+//! A job passes its [gate](reweave_delta::commit), and then looks for tables and passed gates above and below. So of two jobs that
+//! would make nested tables, at least one sees the other. The outer one also gives way to a stake, so that both seldom fail.
+
+use itertools::Itertools;
+use object_store::ObjectMeta;
+use reweave_delta::commit::{SITE_FOLDER, gate_of_stake, is_passed_gate};
+use reweave_storage::{Stores, is_hidden, show_location};
+
+use super::cleanup;
+use crate::delta::{LOG_FOLDER, Log};
+use crate::listing::{enclosing_folder, enclosing_table, objects_at};
+use crate::{Error, Result};
+
+/// Refuses to make a table of a folder that holds anything but the files of jobs that are making one.
+pub(super) async fn check_empty(log: &Log) -> Result<()> {
+    let files = objects_at(&log.store, &log.location, &log.root).await?.unwrap_or_default();
+    let is_foreign = |file: &&ObjectMeta| {
+        let name = file.location.filename().unwrap_or_default();
+        // A first job that runs beside this one may have committed since the log was listed.
+        let is_commit =
+            [LOG_FOLDER, SITE_FOLDER].iter().any(|it| file.location.prefix_matches(&log.root.clone().join(*it)));
+        let is_marker = file.size == 0 && file.location == log.root && log.location.has_host();
+        (cleanup::job_of(name).is_none() && !is_hidden(name) && !is_commit && !is_marker)
+            || is_of_inner_table(log, file)
+    };
+    let Some(file) = files.iter().find(is_foreign) else { return Ok(()) };
+    let problem = format!("it is not a Delta table, and not empty: it holds /{}; write to a new folder", file.location);
+    Err(Error::about(&log.location, problem))
+}
+
+/// Why a new table cannot be made after all, if another has been begun above or below it since its job was prepared.
+pub(super) async fn find(log: &Log, stores: &Stores) -> Result<Option<String>> {
+    // A gate is deleted only once its table is made, so it is looked for first.
+    let begun = enclosing_folder(&log.location, SITE_FOLDER, is_passed_gate, stores).await?;
+    let (outer, files) =
+        tokio::try_join!(enclosing_table(&log.location, stores), objects_at(&log.store, &log.location, &log.root))?;
+    let outer = outer.or(begun).map(|outer| show_location(&outer));
+    let files = files.unwrap_or_default();
+    let is_inner_stake = |file: &ObjectMeta| {
+        let gate = gate_of_stake(&file.location).filter(|it| !it.prefix_matches(&log.root.clone().join(SITE_FOLDER)));
+        gate.is_some_and(|gate| files.iter().all(|it| it.location != gate))
+    };
+    let inner =
+        files.iter().find(|file| is_of_inner_table(log, file) || is_inner_stake(file)).map(|file| &file.location);
+    Ok(outer
+        .map(|outer| format!("it is inside the Delta table {outer}, which was begun while the job ran"))
+        .or(inner.map(|file| format!("another table was begun inside it while the job ran: it holds /{file}"))))
+}
+
+/// Whether a file below a table's folder is in the log of another table, or shows that a job is making one.
+fn is_of_inner_table(log: &Log, file: &ObjectMeta) -> bool {
+    let names = file.location.prefix_match(&log.root).into_iter().flatten().collect_vec();
+    let Some((name, folders)) = names.split_last() else { return false };
+    match folders.iter().position(|folder| is_hidden(folder.as_ref())) {
+        Some(hidden) if folders[hidden].as_ref() == SITE_FOLDER => hidden > 0 && is_passed_gate(file),
+        Some(hidden) => hidden > 0 && folders[hidden].as_ref() == LOG_FOLDER,
+        None => cleanup::job_of(name.as_ref()).is_some() && folders.iter().any(|it| !it.as_ref().contains('=')),
+    }
+}
