@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import ROOT
 
-from . import jobs, losses, operators, overruns, parquet, queries, sharing, sickness, stores
+from . import jobs, losses, operators, overruns, parquet, queries, rough, sharing, sickness, stores
 from .bench import Bench
 
 BENCHMARKS = [
@@ -38,7 +38,7 @@ BENCHMARKS = [
     parquet.selective,
     sharing.sharing,
 ]
-ON_REQUEST = [losses.soak]
+ON_REQUEST = [losses.soak, rough.rough]
 
 
 def main():
@@ -51,12 +51,13 @@ def main():
         formatter_class=argparse.RawTextHelpFormatter,
     )
     option = parser.add_argument
-    option("names", nargs="*", metavar="BENCHMARK", help="default: all but soak")
+    option("names", nargs="*", metavar="BENCHMARK", help="default: all but soak and rough")
     option("--scans", type=int, default=100_000_000, help="the size of the input (%(default)s)")
     option("--cores", type=int, default=min(16, len(os.sched_getaffinity(0))), help="and workers (%(default)s)")
     option("--repeats", type=int, default=3, help="runs of each thing compared (%(default)s)")
     option("--seeds", type=int, default=5, help="runs of each fault (%(default)s)")
     option("--crowd", type=int, nargs="+", default=[600, 1000], metavar="N", help="workers of crowd (600 1000)")
+    option("--rough", type=int, default=300, metavar="N", help="workers of rough (%(default)s)")
     option("--stress", type=int, default=100, metavar="N", help="workers of stress and soak (%(default)s)")
     option("--soak-minutes", type=float, default=60, help="(%(default)s)")
     option("--tpc-scale", type=float, default=10, help="(%(default)s)")

@@ -19,6 +19,10 @@ pub enum Fault {
     /// The whole machine stops.
     Freeze(Millis),
     Cut(Cut, Millis),
+    /// Nothing passes between this worker and its peers, while it still talks to the coordinator.
+    StallLink(WorkerId, Millis),
+    /// What this worker and the coordinator say to each other is held up, while it works on and its host answers.
+    Unheard(WorkerId, Millis),
     BreakConnection,
     /// Its cores are ten times slower, for good.
     Slow,

@@ -49,6 +49,14 @@ impl World<'_> {
                 self.cut_off(id, Cut::Everyone, ms, &living);
             }
             (Fault::Cut(cut, ms), Some(id)) => self.cut_off(id, cut, ms, &living),
+            (Fault::StallLink(id, ms), _) => {
+                self.worker(id).link_stalled_until = now + ms;
+                self.oracle.excuse_reruns(id);
+            }
+            (Fault::Unheard(id, ms), _) => {
+                self.worker(id).unheard_until = now + ms;
+                self.oracle.note_absence(id, ms);
+            }
             (Fault::BreakConnection, Some(id)) => self.break_link(id),
             (Fault::Slow, Some(id)) => {
                 self.worker(id).slowdown = 10;

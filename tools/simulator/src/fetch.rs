@@ -94,7 +94,9 @@ impl World<'_> {
 
     pub fn reaches(&self, reader: WorkerId, source: WorkerId) -> bool {
         let is_too_large = reader != source && (self.drops_large_packets(reader) || self.drops_large_packets(source));
-        self.is_awake(source) && self.passes(reader, source) && !is_too_large
+        let has_stalled = |id: WorkerId| self.now < self.workers[id as usize].link_stalled_until;
+        let is_stalled = reader != source && (has_stalled(reader) || has_stalled(source));
+        self.is_awake(source) && self.passes(reader, source) && !is_too_large && !is_stalled
     }
 
     /// Reads what can be read for each prefetch and each attempt, and reports the sources that fail.

@@ -18,8 +18,11 @@ pub struct Coordinator {
     /// `None` between a crash and the successor.
     pub scheduler: Option<Scheduler>,
     pub paused_until: Millis,
+    /// When the scheduler will have worked through the events that have arrived.
+    pub busy_until_ns: u64,
     pub epoch: u32,
-    pub batch: Vec<Entry>,
+    /// What is on its way to the log, and when each batch will be there.
+    pub batches: VecDeque<(Millis, Vec<Entry>)>,
     pub links: BTreeMap<WorkerId, u64>,
     pub probes: BTreeMap<WorkerId, Probe>,
     pub ended: BTreeSet<JobId>,
@@ -50,6 +53,8 @@ pub struct Worker {
     pub stalled_until: Millis,
     /// The started attempts that were stalled, and for how long. The oracle hears of them only once that time has passed.
     pub stalls: Vec<(AttemptId, Millis)>,
+    pub link_stalled_until: Millis,
+    pub unheard_until: Millis,
     pub full_until: Millis,
     pub slowdown: Millis,
     pub condition: Condition,
@@ -87,6 +92,8 @@ pub struct Condition {
     /// When something first waited for its hung disk.
     pub hung_since: Option<Millis>,
     pub transferred_bytes: u64,
+    /// The time of the transfers that share its core, and that no heartbeat has covered yet.
+    pub transfer_ms: Millis,
 }
 
 impl Condition {

@@ -208,6 +208,10 @@ impl<'a> Oracle<'a> {
         self.task(id).result.is_some()
     }
 
+    pub fn holders(&self, id: TaskId) -> &[WorkerId] {
+        &self.task(id).holders
+    }
+
     pub fn results_of_stage(&self, of: TaskId) -> Vec<(TaskId, Vec<WorkerId>)> {
         let tasks = (0..).zip(&self.tasks[of.job as usize][of.stage as usize]).filter(|(_, it)| it.result.is_some());
         tasks.map(|(index, task)| (TaskId { index, ..of }, task.holders.clone())).collect()

@@ -98,6 +98,8 @@ impl World<'_> {
         let (now, sickness, one_in) = (self.now, self.sickness(id), self.core_one_in(id));
         let bytes_per_ms = sickness.map_or(self.setup.bytes_per_ms, Sickness::bytes_per_ms);
         let disk = self.disk_space(id);
+        // A slow core is mostly one that its hypervisor shares out, which the worker's own counters show.
+        let speed = (100 * PULSE_MS / self.on_core(id, PULSE_MS)).min(100);
         let worker = &mut self.workers[id as usize];
         let computing = worker.attempts.values().filter(|attempt| attempt.started_at.is_some()).count() as u64;
         let stalled_ms = worker.condition.hung_since.filter(|_| sickness.is_some()).map_or(0, |since| now - since);
@@ -115,13 +117,18 @@ impl World<'_> {
         let is_saturated = sickness.is_some() && worker.condition.busy_until > now;
         let wanted_bytes = if is_saturated { u64::MAX } else { worker.condition.transferred_bytes };
         worker.condition.transferred_bytes = 0;
+        let transfer_ms = worker.condition.transfer_ms.min(PULSE_MS);
+        worker.condition.transfer_ms -= transfer_ms;
+        let core_ms = PULSE_MS - transfer_ms * self.setup.transfer_cpu_percent / 100;
+        let is_moving = now >= worker.link_stalled_until;
+        let moved_bytes = wanted_bytes.max(transfer_ms * speed / 100 * bytes_per_ms).min(bytes_per_ms * PULSE_MS);
         Heartbeat {
             disk_full: now < worker.full_until,
             disk,
             elapsed_ms: PULSE_MS,
             computing_ms: if has_hung_mount { 0 } else { computing * PULSE_MS },
-            cpu_ms: if stalled_ms > 0 || has_hung_mount { 0 } else { computing * PULSE_MS / one_in },
-            transferred_bytes: wanted_bytes.min(bytes_per_ms * PULSE_MS),
+            cpu_ms: if stalled_ms > 0 || has_hung_mount { 0 } else { computing * core_ms * speed / 100 / one_in },
+            transferred_bytes: if is_moving { moved_bytes } else { 0 },
             stalled_ms,
             idle_attempts,
             silence_ms: now - worker.heard_at,

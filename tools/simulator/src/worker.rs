@@ -38,7 +38,8 @@ impl World<'_> {
             return;
         }
         let now = self.now;
-        if self.coordinator_runs() && self.passes(COORDINATOR, id) && !self.is_clogged(id) {
+        let is_held_up = self.is_clogged(id) || now < self.worker(id).unheard_until;
+        if self.coordinator_runs() && self.passes(COORDINATOR, id) && !is_held_up {
             self.worker(id).heard_at = now;
             if self.worker(id).link.is_none() && self.passes(id, COORDINATOR) {
                 self.connect(id);
@@ -149,7 +150,9 @@ impl World<'_> {
         let start = now.max(self.worker(id).prefetching_until);
         self.share_core(id, start..start + takes_ms);
         self.outcome.fetched_bytes += bytes;
+        let shares_core = self.setup.transfer_cpu_percent > 0;
         let worker = self.worker(id);
+        worker.condition.transfer_ms += if shares_core { takes_ms } else { 0 };
         worker.prefetching_until = start + takes_ms;
         if !is_prefetch {
             worker.network_free_at = now.max(worker.network_free_at) + takes_ms;

@@ -136,7 +136,7 @@ struct Spread {
 
 const SCANS: StageId = 0;
 const SAMPLE: StageId = 2;
-const JOIN: StageId = 3;
+pub const JOIN: StageId = 3;
 const SUMMARIES: StageId = 4;
 const CONDENSED: StageId = 5;
 /// How many neighbouring summaries are condensed into one.

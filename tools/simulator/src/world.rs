@@ -86,7 +86,8 @@ impl<'a> World<'a> {
 
     fn arrival(&mut self, id: WorkerId) -> Millis {
         let is_late = self.setup.rough_network && self.random.random_bool(0.02);
-        self.now + self.retransmission_ms(id) + if is_late { self.random.random_range(1..700) } else { 1 }
+        let sent_at = self.now.max(self.worker(id).unheard_until);
+        sent_at + self.retransmission_ms(id) + if is_late { self.random.random_range(1..700) } else { 1 }
     }
 
     pub fn send_up(&mut self, id: WorkerId, message: Up) {
