@@ -213,15 +213,15 @@ pub(crate) fn drop_copy(state: &mut State, task: TaskId, worker: WorkerId) {
 }
 
 /// When every disk stays full, but for those that hang, only ending a job can make room.
-pub(crate) fn fail_a_job_if_all_disks_stay_full(state: &mut State, hangs: impl Fn(&State, WorkerId) -> bool) {
+pub(crate) fn fail_a_job_if_all_disks_stay_full(state: &mut State) {
     // What a worker said before an absence may no longer hold, so only the time during which it keeps saying so counts.
     let stays_full = |worker: &Worker| {
         let since = worker.disk_full_since.map(|since| since.max(worker.liveness.steady_since));
         since.is_some_and(|since| worker.liveness.last_heard >= since + state.config.grace_ms)
     };
-    let has_no_room = |(&id, worker): (&WorkerId, &Worker)| stays_full(worker) || hangs(state, id);
+    let has_no_room = |worker: &Worker| stays_full(worker) || worker.reported_stall_ms() >= state.config.grace_ms;
     if state.expects_a_replacement()
-        || !state.workers.iter().all(has_no_room)
+        || !state.workers.values().all(has_no_room)
         || !state.workers.values().any(stays_full)
     {
         return;

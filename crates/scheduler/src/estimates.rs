@@ -72,10 +72,13 @@ pub(crate) fn redo_output_ms(state: &State, task: TaskId) -> Millis {
     state.stage(task).lineage_ms + state.task(task).product.map_or(0, |product| product.compute_ms)
 }
 
-/// How long the other workers would take to make this worker's needed outputs again.
-pub(crate) fn redo_worker_ms(state: &State, worker: WorkerId) -> Millis {
+/// The same for each of the worker's outputs that is needed.
+pub(crate) fn redo_needed_ms(state: &State, worker: WorkerId) -> Vec<Millis> {
     let needed = state.workers[&worker].outputs.iter().filter(|&&task| state.stage(task).needs(task.index));
-    let (longest, total) =
-        needed.map(|&task| redo_output_ms(state, task)).fold((0, 0), |(max, sum), ms| (ms.max(max), sum + ms));
-    longest.max(total / state.schedulable_slots().max(1))
+    needed.map(|&task| redo_output_ms(state, task)).collect()
+}
+
+/// How long this many slots take for tasks of these times.
+pub(crate) fn wall_ms(tasks_ms: &[Millis], slots: u64) -> Millis {
+    tasks_ms.iter().copied().fold(tasks_ms.iter().sum::<Millis>() / slots.max(1), Millis::max)
 }

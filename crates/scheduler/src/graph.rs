@@ -32,7 +32,7 @@ pub(crate) struct Job {
     pub active_attempts: u32,
     /// The most [`Task::launches_in_vain`] of any of its tasks.
     pub most_launches_in_vain: u32,
-    /// When one of its attempts was last overtaken while it did nothing but wait for a store.
+    /// When it last turned out to have waited in vain, for a mount that hangs or for a worker that is stuck.
     pub last_hang: Option<Millis>,
 }
 

@@ -12,7 +12,7 @@
 
 use crate::api::{Evidence, Record};
 use crate::config::HEARTBEAT_MS;
-use crate::estimates::redo_worker_ms;
+use crate::estimates::{redo_needed_ms, wall_ms};
 use crate::graph::Job;
 use crate::ledger;
 use crate::state::State;
@@ -155,7 +155,8 @@ fn suspicion(state: &State, id: WorkerId) -> Option<Evidence> {
 /// A silent machine may only be frozen. Redoing its work can be put off while the others have plenty to do without it,
 /// in every job that it has a part in.
 fn waiting_is_free(state: &State, id: WorkerId) -> bool {
-    let (redo_ms, slots) = (redo_worker_ms(state, id), state.schedulable_slots());
+    let slots = state.schedulable_slots();
+    let redo_ms = wall_ms(&redo_needed_ms(state, id), slots);
     let has_backlog = |job: &Job| {
         let task_ms = job.queue.first().map_or(0, |next| state.stage(next.task).totals.mean_ms());
         job.queue.len() as u64 * task_ms > BACKLOG_FACTOR * (redo_ms + task_ms) * slots

@@ -9,17 +9,79 @@
 //! accused of anything, since an outage of the store that has just ended looks the same.
 
 use crate::backoff::Backoff;
+use crate::speed::SLOW_FACTOR;
 use crate::state::State;
-use crate::stragglers::SLOW_FACTOR;
 use crate::vocabulary::*;
+use crate::waits::Waits;
 use crate::worker::Attempt;
-use crate::{attempts, retries};
+use crate::{attempts, fallback, retries};
 
 /// When a store is slow for everybody, one task must not come to take a slot on every worker.
 const MOST_ATTEMPTS: usize = 3;
 
-/// Called for each stretch of time in which the attempt has made no progress.
-pub(crate) fn charge(state: &mut State, Attempt { id: AttemptId { task, .. }, worker, .. }: Attempt, ms: Millis) {
+/// Asks for a speculative attempt to race this one, which has started.
+pub(crate) fn speculate(state: &mut State, attempt: Attempt) {
+    state.attempt_mut(attempt.worker, attempt.id.task).is_slow = true;
+    state.stale_tasks.insert(attempt.id.task);
+}
+
+/// Called on a heartbeat and not on a tick, so that time which a worker spends stalled is never held against it.
+pub(crate) fn look_for_slow_attempts(state: &mut State, id: WorkerId) {
+    let worker = &state.workers[&id];
+    let steady_since = worker.liveness.steady_since.max(worker.vitals.recovered_at);
+    let is_all_but_idle = worker.vitals.heartbeat.cpu_ms * 10 < worker.vitals.heartbeat.elapsed_ms;
+    for attempt in state.attempts_on(id).into_iter().filter(|attempt| attempt.has_started() && !attempt.is_slow) {
+        let (task, stage) = (attempt.id.task, state.stage(attempt.id.task));
+        let limit_ms = if stage.totals.attempts * 4 >= stage.tasks.len() as u64 {
+            stage.totals.expected_ms(state.shape(task).input_bytes).saturating_mul(SLOW_FACTOR)
+        } else if is_all_but_idle {
+            // Too few tasks have finished to compare it with.
+            state.config.stall_ms()
+        } else {
+            Millis::MAX
+        };
+        if state.now - attempt.started_at.max(steady_since) > limit_ms.max(state.config.speculation_floor_ms) {
+            speculate(state, attempt);
+        }
+    }
+}
+
+/// Charges the time since the last check to each attempt that is making no progress.
+pub(crate) fn handle_check(state: &mut State, waits: &Waits, silence_counts: bool, elapsed_ms: Millis) {
+    let (now, fallback, mut held_up) = (state.now, fallback::worker(state), Vec::new());
+    for (&id, worker) in &mut state.workers {
+        let (vitals, heartbeat) = (&worker.vitals, &worker.vitals.heartbeat);
+        let is_cut = heartbeat.overdue_sources.iter().any(|&source| waits.is_cut(id, source));
+        let is_inert = heartbeat.elapsed_ms > 0
+            && heartbeat.transferred_bytes == 0
+            && heartbeat.computing_ms == 0
+            && worker.busy_slots() == 0;
+        // The fallback worker's sources make way, so its attempts need not.
+        let is_excused = fallback == Some(id) && !heartbeat.overdue_sources.is_empty();
+        let cannot_start = match worker.has_idle_slot() {
+            true => ((is_cut || is_inert) && !is_excused) || heartbeat.stalled_ms > 0,
+            false => worker.attempts.values().all(|it| !it.has_started() || (it.is_held_up && vitals.is_idle(it))),
+        };
+        let (is_quiet, is_stalled) = (worker.is_quiet(now), worker.stall_ms(now) > 0);
+        for attempt in worker.attempts.values_mut() {
+            let is_idle = vitals.is_idle(attempt);
+            attempt.store_wait_ms = if is_idle && !is_stalled { attempt.store_wait_ms + elapsed_ms } else { 0 };
+            let is_held_up = match attempt.has_started() {
+                _ if is_quiet => silence_counts,
+                true => is_idle,
+                false => cannot_start,
+            };
+            if is_held_up && !attempt.is_blocked {
+                held_up.push(*attempt);
+            } else if attempt.has_started() && !is_quiet {
+                attempt.last_progress = now;
+            }
+        }
+    }
+    held_up.into_iter().for_each(|attempt| charge(state, attempt, elapsed_ms));
+}
+
+fn charge(state: &mut State, Attempt { id: AttemptId { task, .. }, worker, .. }: Attempt, ms: Millis) {
     let Some(attempt) = state.workers.get_mut(&worker).and_then(|worker| worker.attempts.get_mut(&task)) else {
         return;
     };
@@ -61,4 +123,9 @@ pub(crate) fn handle_task_finished(state: &mut State, backoff: &mut Backoff, tas
             }
         }
     }
+}
+
+/// The worker's tasks may move to one whose mount hangs, and its jobs must not wait as long again.
+pub(crate) fn handle_stuck_worker(state: &mut State, id: WorkerId) {
+    state.jobs.values_mut().filter(|job| job.workers.contains(&id)).for_each(|job| job.last_hang = Some(state.now));
 }

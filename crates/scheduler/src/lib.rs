@@ -13,7 +13,8 @@
 //! | `results`              | Whether a result counts, and what a failure leads to         |                      |
 //! | `backoff`              | How long a task or a worker waits after an error             | The waits            |
 //! | `stagnation`           | Whether a standby's workers should have the jobs instead     | The time lost        |
-//! | `stragglers`           | Which workers hold the others up, and are excluded           | Each worker's delay  |
+//! | `stragglers`           | Which workers hold the others up, and what is done about it  | Each one's `account` |
+//! | `waits`                | Which end of a slow or failing fetch is at fault             | Who waited for whom  |
 //! | `holdups`              | Which attempts are no longer counted on, whoever is at fault |                      |
 //! | `health`               | Which workers are suspected or lost                          | Mass silence         |
 //! | `disks`                | Which outputs make room on a disk                            |                      |
@@ -43,6 +44,7 @@
 //! - To finish a job, check [`Scheduler::is_finished`] for its last stage, take the latest accepted reports, and
 //!   send [`Event::JobEnded`], with no other event in between.
 
+mod account;
 mod api;
 mod attempts;
 mod backoff;
@@ -75,7 +77,9 @@ mod stagnation;
 mod state;
 mod stragglers;
 mod sums;
+mod vitals;
 mod vocabulary;
+mod waits;
 mod worker;
 
 use std::sync::Arc;
@@ -169,7 +173,7 @@ impl Scheduler {
         match news {
             News::Heartbeat(heartbeat) => {
                 disks::handle_heartbeat(state, worker, &heartbeat);
-                stragglers.handle_heartbeat(state, health, worker, heartbeat);
+                stragglers.handle_heartbeat(state, worker, heartbeat);
             }
             News::Ready(attempt) => attempts::handle_ready(state, worker, attempt),
             News::Computing(attempt) => _ = attempts::handle_start(state, worker, attempt),
@@ -177,7 +181,7 @@ impl Scheduler {
             News::Failed(attempt, failure) => {
                 results::handle_failure(state, &mut self.backoff, worker, attempt, failure)
             }
-            News::SourceUnreachable { source, retries } => stragglers.handle_cut(state, worker, source, retries),
+            News::SourceUnreachable { source, retries } => stragglers.waits.handle_cut(state, worker, source, retries),
             News::SourceReachable { source } => stragglers.handle_healed_cut(state, health, worker, source),
             News::OutputBad { task, holder } => {
                 results::handle_bad_copy(state, &mut self.backoff, worker, task, holder)
@@ -218,10 +222,10 @@ impl Scheduler {
         }
         let Scheduler { state, health, stragglers, copier, dispatcher, .. } = self;
         stragglers.handle_tick(state, health);
-        self.stagnation.handle_tick(state, stragglers);
+        self.stagnation.handle_tick(state);
         state.workers.values_mut().filter(|it| it.is_schedulable()).for_each(|it| it.last_schedulable = state.now);
         self.backoff.handle_tick(state);
-        copies::fail_a_job_if_all_disks_stay_full(state, |state, id| stragglers.hangs(state, id));
+        copies::fail_a_job_if_all_disks_stay_full(state);
         copier.handle_tick(state);
         dispatcher.handle_tick(state);
         state.publish_due_locations();
@@ -283,12 +287,13 @@ impl Scheduler {
     /// Forgets what was said on the worker's last connection. Whatever still holds will be said again on the next.
     fn forget_connection(&mut self, worker: WorkerId) {
         self.state.unsubscribe(worker);
-        self.stragglers.forget_reports(worker);
+        self.stragglers.waits.forget_connection(worker);
+        self.state.workers.entry(worker).and_modify(|it| it.vitals.forget_connection());
         self.copier.cancel_copies_to(worker);
     }
 
     fn lose(&mut self, worker: WorkerId, evidence: Evidence) {
-        self.stragglers.handle_loss(worker);
+        self.stragglers.handle_loss(&self.state, worker);
         self.backoff.forget_failures(worker);
         attempts::handle_loss(&mut self.state, worker, evidence);
         self.forget_connection(worker);

@@ -3,8 +3,12 @@
 //! There are two kinds of evidence. The time that its finished tasks took says how much work it should be given. The
 //! [`Rates`] in its heartbeats are coarser, but they also come from a worker that is too sick to finish anything.
 
+use crate::estimates::TRANSFER_BYTES_PER_MS;
 use crate::vocabulary::{Heartbeat, Millis};
 
+/// A worker is behind when its peers make this many times its progress, and an attempt is slow when it takes this many
+/// times what its input size leads one to expect.
+pub(crate) const SLOW_FACTOR: u64 = 3;
 /// A worker's speed is mostly that of its last tasks, this many of them.
 const REMEMBERED_TASKS: f64 = 16.0;
 /// A worker is taken to have worked this long at the usual speed, so that a few short tasks prove nothing.
@@ -18,7 +22,7 @@ pub(crate) struct Speed {
     usual_ms: f64,
     own_ms: f64,
     /// What it has shown that it can do.
-    rates: Rates,
+    pub rates: Rates,
 }
 
 #[derive(Clone, Copy)]
@@ -35,12 +39,33 @@ impl Default for Rates {
     }
 }
 
+/// The part of the time that is lost at this rate: 1 with no progress, and below 0 while it catches up.
+fn lag(rate: f64, peers_rate: f64) -> f64 {
+    if rate == 0.0 { 1.0 } else { 1.0 - rate * SLOW_FACTOR as f64 / peers_rate }
+}
+
 impl Rates {
     pub fn of(heartbeat: &Heartbeat) -> Self {
         Rates {
             transfer_bytes_per_ms: heartbeat.transferred_bytes as f64 / heartbeat.elapsed_ms.max(1) as f64,
             cpu_fraction: heartbeat.cpu_ms as f64 / heartbeat.computing_ms.max(1) as f64,
         }
+    }
+
+    /// The [`lag`] of a worker's transfers behind these rates.
+    pub fn transfer_lag(self, heartbeat: &Heartbeat) -> f64 {
+        lag(Rates::of(heartbeat).transfer_bytes_per_ms, self.transfer_bytes_per_ms)
+    }
+
+    /// The [`lag`] of its cores. Moving bytes is work too, and may leave a task little of its core.
+    pub fn cpu_lag(self, heartbeat: &Heartbeat) -> f64 {
+        let cpu_ms = heartbeat.cpu_ms + heartbeat.transferred_bytes / TRANSFER_BYTES_PER_MS;
+        lag(cpu_ms as f64 / heartbeat.computing_ms.max(1) as f64, self.cpu_fraction)
+    }
+
+    /// With under a tenth of a core each, it is chance which worker is kept waiting.
+    pub fn are_starved(self) -> bool {
+        self.cpu_fraction > 0.0 && self.cpu_fraction < 0.1
     }
 
     /// The median of each rate, over the workers for which it has been measured. Of two values it is the greater.
@@ -58,10 +83,6 @@ impl Rates {
 }
 
 impl Speed {
-    pub fn rates(&self) -> Rates {
-        self.rates
-    }
-
     pub fn handle_heartbeat(&mut self, heartbeat: &Heartbeat) {
         let (rates, latest) = (&mut self.rates, Rates::of(heartbeat));
         // Unless somebody waits for it, what it moved says only what it can do at the least.
@@ -79,7 +100,7 @@ impl Speed {
 
     /// Whether several peers have waited for it while it moved little, and it has never done better since.
     pub fn has_proved_slow_to_transfer(&self) -> bool {
-        self.rates.transfer_bytes_per_ms * 3.0 < Rates::default().transfer_bytes_per_ms
+        lag(self.rates.transfer_bytes_per_ms, Rates::default().transfer_bytes_per_ms) > 0.0
     }
 
     pub fn handle_task_finished(&mut self, usual_ms: Millis, own_ms: Millis) {

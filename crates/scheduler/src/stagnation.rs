@@ -4,7 +4,6 @@
 //! mount, a failing disk and a process that hardly runs all look alike here.
 
 use crate::state::State;
-use crate::stragglers::Stragglers;
 use crate::vocabulary::Millis;
 
 #[derive(Default)]
@@ -15,12 +14,12 @@ pub(crate) struct Stagnation {
 }
 
 impl Stagnation {
-    pub fn handle_tick(&mut self, state: &State, stragglers: &Stragglers) {
+    pub fn handle_tick(&mut self, state: &State) {
         let elapsed_ms = state.now - std::mem::replace(&mut self.last_tick, state.now);
         let has_work = state.jobs.values().any(|job| job.stages.iter().any(|stage| !stage.is_finished()));
         self.ms = match has_work {
             false => 0,
-            true if state.workers.keys().any(|&id| stragglers.is_working(state, id)) => {
+            true if state.workers.values().any(|worker| worker.is_working(state.now)) => {
                 self.ms.saturating_sub(elapsed_ms)
             }
             true => self.ms + elapsed_ms,

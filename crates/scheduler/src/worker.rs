@@ -2,8 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crate::account::Symptom;
 use crate::api::{Evidence, WorkerStatus};
 use crate::speed::Speed;
+use crate::vitals::Vitals;
 use crate::vocabulary::*;
 
 #[derive(Default)]
@@ -15,6 +17,7 @@ pub(crate) struct Worker {
     pub memory: u64,
     pub joined_at: Millis,
     pub speed: Speed,
+    pub vitals: Vitals,
 
     pub liveness: Liveness,
     pub exclusion: Option<Exclusion>,
@@ -72,7 +75,8 @@ pub(crate) enum Reachability {
 
 /// The verdict of `stragglers` that a worker gets no new work.
 pub(crate) struct Exclusion {
-    pub evidence: Evidence,
+    pub symptom: Symptom,
+    pub until: Millis,
     /// What was measured and what follows from it, in words for users.
     pub detail: String,
     /// Whether its outputs and its running attempts also count as unreachable.
@@ -96,8 +100,6 @@ pub(crate) struct Attempt {
     /// When it was launched, if a slot was free for it, so that it has only its input to wait for.
     pub fetching_since: Option<Millis>,
     pub started_at: Millis,
-    /// The longest stall of its worker's disk or slots while it has computed, which is not held against it.
-    pub stalled_ms: Millis,
     /// It waits for an output that cannot be read now, so it does not count against its worker or its job.
     pub is_blocked: bool,
     /// Its worker has said that it has all its input, so it is not blocked whatever is lost.
@@ -135,7 +137,7 @@ impl Worker {
     /// The gravest evidence against it.
     pub fn evidence(&self) -> Option<Evidence> {
         let exclusion = self.exclusion.as_ref().filter(|_| self.liveness.suspicion != Some(Evidence::Silent));
-        exclusion.map(|exclusion| exclusion.evidence).or(self.liveness.suspicion)
+        exclusion.map(|exclusion| exclusion.symptom.evidence()).or(self.liveness.suspicion)
     }
 
     /// Why it gets no work, in the word that users see.

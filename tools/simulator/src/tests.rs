@@ -178,24 +178,21 @@ fn a_sound_source_is_not_blamed_for_a_sick_reader() {
 
 /// A known issue, so this is expected to fail. Both ends of the link give the same heartbeats.
 #[test]
-#[should_panic(expected = "reran the output of a sound worker")]
-fn the_sound_one_of_the_last_two_workers_is_not_blamed_for_their_slow_link() {
-    run(&seeds::setup(1_071_013)).unwrap();
-}
-
-/// These showed that known issue until other changes to the scheduler made them play differently.
-#[test]
-fn the_seeds_that_once_blamed_a_sound_worker_for_a_slow_link_keep_their_promises() {
-    for seed in [1_102_196, 1_105_077, 1_168_428, 1_244_008] {
-        run(&seeds::setup(seed)).unwrap();
+#[should_panic(expected = "the sound worker was excluded")]
+fn the_sound_one_of_the_last_two_workers_is_not_blamed_for_their_bad_link() {
+    for sick in 0..2 {
+        let faults = vec![(100, Fault::Break(sick, Defect::Sick(Sickness::SlowLink)))];
+        let outcome = run(&Setup { faults, ..Setup::calm(2, vec![fixed_nightly(20_000_000, 20, 10)]) }).unwrap();
+        assert!(!outcome.verdicts.contains_key(&(1 - sick)), "the sound worker was excluded");
     }
 }
 
-/// A known issue, so this is expected to fail. The peers' usual rate has sunk to that of the slow link, so its worker does not stand out.
+/// In each, a sound worker among two to four once had its outputs redone.
 #[test]
-#[should_panic(expected = "reran the output of a sound worker")]
-fn a_sound_worker_of_four_is_not_blamed_for_the_slow_link_of_another() {
-    run(&seeds::setup(1_178_279)).unwrap();
+fn the_seeds_that_once_blamed_a_sound_worker_for_a_slow_link_keep_their_promises() {
+    for seed in [1_102_196, 1_105_077, 1_113_661, 1_168_428, 1_178_279, 1_244_008] {
+        run(&seeds::setup(seed)).unwrap();
+    }
 }
 
 /// The worker is ten times too slow, and is excluded for the second time.
@@ -214,28 +211,16 @@ fn lost_input_may_be_redone_although_an_attempt_that_was_frozen_has_it() {
 #[test]
 #[should_panic(expected = "the sound worker was excluded")]
 fn the_only_worker_that_can_be_reached_is_not_called_partitioned() {
-    let faults = (0..4).map(|id| (100, Fault::Break(id, Defect::Unreachable))).collect();
-    let outcome = run(&Setup { faults, ..Setup::calm(5, vec![fixed_nightly(20_000_000, 20, 10)]) }).unwrap();
-    assert!(!outcome.verdicts.contains_key(&4), "the sound worker was excluded");
+    for seed in 0..20 {
+        let sound = 4 - seed as WorkerId % 5;
+        let faults = (0..5).filter(|&id| id != sound).map(|id| (100, Fault::Break(id, Defect::Unreachable))).collect();
+        let outcome = run(&Setup { seed, faults, ..Setup::calm(5, vec![fixed_nightly(20_000_000, 20, 10)]) }).unwrap();
+        assert!(!outcome.verdicts.contains_key(&sound), "the sound worker was excluded, with seed {seed}");
+    }
 }
 
-/// Three clients each send one job of about a second after another. Returns the longest that any took, when four workers of five
-/// get these defects. The outside check allows the grace.
 fn longest_job_ms(seed: u64, defects: [&[Defect]; 4]) -> Millis {
-    let job = |id: u64| {
-        let (maps, reducers) = [(12, 6), (4, 2), (3, 1)][id as usize % 3];
-        Job { follows: id.checked_sub(3), ..fixed_nightly(1_500_000, maps, reducers) }
-    };
-    let break_one = |(id, defects): (u64, &[Defect])| {
-        defects
-            .iter()
-            .map(|&it| (4_000 + 150 * seed, Fault::Break(((id + seed) % 5) as WorkerId, it)))
-            .collect::<Vec<_>>()
-    };
-    let faults = (0..).zip(defects).flat_map(break_one).collect();
-    let setup = Setup { seed, faults, size_predicts_time: false, ..Setup::calm(5, (0..120).map(job).collect()) };
-    let ends = run(&setup).unwrap().wall_ms;
-    ends.iter().map(|(id, end)| end - id.checked_sub(3).map_or(0, |earlier| ends[&earlier])).max().unwrap()
+    sick_clusters::longest_job_ms(seed, defects).unwrap()
 }
 
 #[test]
@@ -246,6 +231,12 @@ fn the_waits_for_four_sick_workers_of_five_do_not_add_up() {
         let times_ms = seeds::in_parallel(0..10, |seed| longest_job_ms(seed, defects));
         assert!(times_ms.iter().all(|&ms| ms < Config::default().grace_ms), "{defects:?}: {times_ms:?}");
     }
+}
+
+#[test]
+fn the_waits_do_not_add_up_when_each_of_four_workers_is_sick_in_its_own_way() {
+    let times_ms = seeds::in_parallel(0..400, |seed| longest_job_ms(seed % 20, sick_clusters::mixed_defects(seed)));
+    assert!(times_ms.iter().all(|&ms| ms < Config::default().grace_ms), "{times_ms:?}");
 }
 
 #[test]
@@ -297,15 +288,10 @@ fn a_stall_on_probation_is_not_waited_out() {
 /// The sickness never ends. The second job follows at once, and the third when the worker has been readmitted.
 #[test]
 fn a_sick_worker_costs_one_job_some_seconds_and_later_jobs_hardly_any() {
-    let (mut setup, later_ms) = (local(), 100_000);
-    let calm_ms = run(&setup).unwrap().wall_ms[&0];
-    let job = setup.jobs[0].clone();
-    setup.jobs.extend([Job { follows: Some(0), ..job.clone() }, Job { submit_at: later_ms, ..job }]);
+    let calm_ms = run(&local()).unwrap().wall_ms[&0];
     for (sickness, seed) in Sickness::ALL.into_iter().flat_map(|it| (0..10).map(move |seed| (it, seed))) {
-        let faults = vec![(calm_ms * seed / 15, Fault::Sicken(sickness, 1 << 40))];
-        let Outcome { wall_ms, verdicts, .. } = run(&Setup { seed, faults, ..setup.clone() }).unwrap();
-        let extra_ms =
-            [wall_ms[&0], wall_ms[&1] - wall_ms[&0], wall_ms[&2]].map(|ms| ms.saturating_sub(calm_ms * 5 / 4));
+        let (times_ms, Outcome { verdicts, .. }) = sick_clusters::one_sick(sickness, seed, calm_ms).unwrap();
+        let extra_ms = times_ms.map(|ms| ms.saturating_sub(calm_ms * 5 / 4));
         let is_met = extra_ms[0] <= 30_000 && extra_ms[1] <= 3_000 && extra_ms[2] <= 3_000;
         // A lone reader of the sick worker may be asked to make way first.
         assert!(is_met && (1..=2).contains(&verdicts.len()), "{sickness:?}, seed {seed}: {extra_ms:?} {verdicts:?}");
@@ -370,6 +356,18 @@ fn at_the_real_size_30_losses_an_hour_add_at_most_3_percent_and_120_at_most_10()
         wall_ms <= limit_ms
     };
     assert!(seeds::in_parallel(0..2 * SEEDS, check).into_iter().all(|is_met| is_met));
+}
+
+/// A quarter of the real size. `simulate night real 3` plays the whole.
+#[test]
+fn the_reactions_to_a_rough_night_do_not_feed_each_other() {
+    let calm_ms = run(&night::calm(long(), 0)).unwrap().wall_ms[&0];
+    for outcome in seeds::in_parallel(0..3, |seed| run(&night::rough(long(), seed)).unwrap()) {
+        assert!(outcome.needless_reruns * 200 < outcome.starts[&Reason::First], "{outcome:?}");
+        assert!(outcome.verdicts.len() <= 15, "{outcome:?}");
+        assert!(outcome.fetched_bytes * 4 < outcome.shuffle_bytes * 5, "{outcome:?}");
+        assert!(outcome.wall_ms[&0] * 10 < calm_ms * 13, "{outcome:?}");
+    }
 }
 
 #[test]

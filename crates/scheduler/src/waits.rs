@@ -1,0 +1,168 @@
+//! Says which readers are kept waiting by which sources, and which end of each such wait is at fault.
+//!
+//! Both ends of a bad link tell the same story. So the blame goes to the one that has lately had trouble with more of
+//! its peers. One reader's word is not enough against a source, so then it is the reader, whose tasks can move without
+//! anything being redone. If the next reader waits too, the source has had trouble with two.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::account::Symptom;
+use crate::api::Record;
+use crate::health::QUIET_MS;
+use crate::state::State;
+use crate::vocabulary::*;
+use crate::worker::{Attempt, Reachability};
+use crate::{estimates, fallback, ledger, retries};
+
+/// For how long trouble with a peer is remembered.
+const MEMORY_MS: Millis = 30_000;
+
+#[derive(Default)]
+pub(crate) struct Waits {
+    /// For each (reader, source) whose fetches have failed since the source last answered that reader: since when.
+    cuts: BTreeMap<(WorkerId, WorkerId), Millis>,
+    /// For each worker, the peers that it has waited for or has kept waiting, and when that last was.
+    troubles: BTreeMap<WorkerId, BTreeMap<WorkerId, Millis>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Wait {
+    pub reader: WorkerId,
+    pub source: WorkerId,
+    pub is_cut: bool,
+}
+
+/// What speaks against one end of a wait, from the weightiest reason.
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Blame {
+    /// A stall explains any wait.
+    is_stalled: bool,
+    /// The last worker that gets on cannot make way, and the fallback worker need not.
+    can_make_way: bool,
+    /// A slow link shows with few peers while its worker has little to move.
+    has_proved_slow: bool,
+    /// One counts as none, since trouble with one peer may as well be that peer's fault.
+    troubled_peers: usize,
+}
+
+/// After an absence, fetches that are backing off need time to find out that it is over.
+fn is_steady(state: &State, id: WorkerId) -> bool {
+    state.now >= state.workers[&id].liveness.steady_since + QUIET_MS
+}
+
+fn is_in_use(state: &State, id: WorkerId) -> bool {
+    state.workers.get(&id).is_some_and(|it| it.liveness.reachability != Reachability::Unreachable)
+}
+
+impl Waits {
+    pub fn handle_heartbeat(&mut self, state: &State, reader: WorkerId, heartbeat: &Heartbeat) {
+        // An excluded worker goes on prefetching, and would make all its sources look troubled.
+        let is_credible = state.workers[&reader].exclusion.is_none();
+        let is_peer = |source: &&WorkerId| is_credible && **source != reader && state.workers.contains_key(source);
+        for &source in heartbeat.overdue_sources.iter().filter(is_peer) {
+            self.troubles.entry(reader).or_default().insert(source, state.now);
+            self.troubles.entry(source).or_default().insert(reader, state.now);
+        }
+    }
+
+    pub fn handle_cut(&mut self, state: &mut State, reader: WorkerId, source: WorkerId, retries: u32) {
+        // The cut is kept even if the source is lost, since that may come back, and the reader will not say it again.
+        if self.cuts.insert((reader, source), state.now).is_none() && state.workers.contains_key(&source) {
+            ledger::record(state, Record::SourceReported { worker: reader, source, retries });
+        }
+    }
+
+    pub fn is_cut(&self, reader: WorkerId, source: WorkerId) -> bool {
+        self.cuts.contains_key(&(reader, source))
+    }
+
+    /// Returns whether there was such a cut.
+    pub fn heal(&mut self, reader: WorkerId, source: WorkerId) -> bool {
+        self.cuts.remove(&(reader, source)).is_some()
+    }
+
+    /// The reader will report again the cuts that still hold.
+    pub fn forget_connection(&mut self, reader: WorkerId) {
+        self.cuts.extract_if((reader, 0)..=(reader, WorkerId::MAX), |_, _| true).for_each(drop);
+    }
+
+    /// Trouble with a worker that is absent or stalled says nothing about its peers.
+    pub fn forget_trouble_with(&mut self, id: WorkerId) {
+        for peer in self.troubles.remove(&id).unwrap_or_default().into_keys() {
+            self.troubles.entry(peer).and_modify(|peers| _ = peers.remove(&id));
+        }
+    }
+
+    pub fn has_trouble_with_several(&self, id: WorkerId) -> bool {
+        self.troubles.get(&id).is_some_and(|peers| peers.len() > 1)
+    }
+
+    /// The waits that hold up a job. A prefetch that is behind while its worker computes is none.
+    pub fn current(&self, state: &State) -> Vec<Wait> {
+        let is_there = |id: WorkerId| is_steady(state, id) && state.workers[&id].stall_ms(state.now) == 0;
+        let is_fetching = |it: &Attempt| {
+            !(it.has_started() || it.is_blocked || it.is_ready || state.shape(it.id.task).dependencies.is_empty())
+        };
+        let (mut waits, fallback) = (Vec::new(), fallback::worker(state));
+        for (&reader, worker) in state.workers.iter().filter(|(_, it)| !it.vitals.heartbeat.overdue_sources.is_empty())
+        {
+            let sources = worker.vitals.heartbeat.overdue_sources.iter().filter(|&&it| is_in_use(state, it));
+            let all = sources.map(|&source| Wait { reader, source, is_cut: self.is_cut(reader, source) });
+            // A cut holds up a job even while other jobs keep the slots busy, and may hide behind a source that stalls.
+            let lacks_input = is_in_use(state, reader) && is_there(reader) && worker.attempts.values().any(is_fetching);
+            let cuts: Vec<Wait> = all.clone().filter(|it| it.is_cut && lacks_input && is_there(it.source)).collect();
+            if cuts.is_empty() && worker.has_idle_slot() && worker.next_to_start().is_some() && is_steady(state, reader)
+            {
+                waits.extend(all.take(1).filter(|it| is_steady(state, it.source) || fallback == Some(reader)));
+            }
+            waits.extend(cuts);
+        }
+        waits
+    }
+
+    /// Blames one end of each wait, and returns the gravest symptom of each worker that is blamed.
+    pub fn attribute(&mut self, state: &State, waits: &[Wait]) -> BTreeMap<WorkerId, Symptom> {
+        let ends: BTreeSet<WorkerId> = waits.iter().flat_map(|wait| [wait.reader, wait.source]).collect();
+        let blame = |id: WorkerId| {
+            let peers = self.troubles.entry(id).or_default();
+            peers.retain(|_, last| state.now < *last + MEMORY_MS);
+            let blame = Blame {
+                is_stalled: state.workers[&id].stall_ms(state.now) > crate::HEARTBEAT_MS,
+                can_make_way: !state.is_last(id) && fallback::worker(state) != Some(id),
+                troubled_peers: peers.len().max(1),
+                has_proved_slow: state.workers[&id].speed.has_proved_slow_to_transfer(),
+            };
+            (id, blame)
+        };
+        let blames: BTreeMap<WorkerId, Blame> = ends.into_iter().map(blame).collect();
+        let mut symptoms = BTreeMap::new();
+        for &wait @ Wait { reader, source, is_cut } in waits {
+            let against_source = &blames[&source];
+            let is_source = source == reader
+                || *against_source > blames[&reader]
+                || (against_source.can_make_way && self.clears_reader(state, wait, against_source));
+            let (end, symptom) = match is_source {
+                true => (source, Symptom::Serving { is_cut }),
+                false => (reader, Symptom::Fetching { is_cut, source }),
+            };
+            let gravest = symptoms.entry(end).or_insert(symptom);
+            *gravest =
+                std::cmp::max_by_key(*gravest, symptom, |it| (it.is_cut(), matches!(it, Symptom::Serving { .. })));
+        }
+        symptoms
+    }
+
+    /// Whether it would be no cure to move the reader's task. Counting peers would blame each reader in turn, when a
+    /// whole rack is cut off and only one task reads from it.
+    fn clears_reader(&self, state: &State, Wait { reader, is_cut, .. }: Wait, source: &Blame) -> bool {
+        let Some(task) = state.workers[&reader].next_to_start().map(|it| it.id.task) else { return false };
+        let reaches_most = || {
+            let cuts = self.cuts.range((reader, 0)..=(reader, WorkerId::MAX));
+            let mut cuts = cuts.filter(|((_, source), _)| state.workers.contains_key(source));
+            // A reader that reaches nobody takes some time to find that out.
+            cuts.clone().count() * 2 + 1 < estimates::sources(state, task)
+                && cuts.all(|(_, &since)| state.now >= since + QUIET_MS)
+        };
+        (is_cut && source.troubled_peers > 1 && reaches_most()) || retries::has_been_everywhere(state, task)
+    }
+}
