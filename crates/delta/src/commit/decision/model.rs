@@ -15,7 +15,8 @@ const TRUE: &str = "what was told stays true";
 const READABLE: &str = "the table can be read";
 const NO_TABLE: &str = "only a run that began its commit makes a table";
 const NO_ROWS: &str = "a stopped run sends no commit";
-const NO_WRITE: &str = "a log that lacks a verdict which was told gets no version";
+const NO_WRITE: &str = "a log that lacks a verdict which its run has told gets no version";
+const NO_DOUBLES: &str = "no rewrite of a file is committed after its removal";
 const ENDS: &str = "each run ends once faults stop";
 
 /// The position of a submission in [`Scene::submissions`].
@@ -61,6 +62,8 @@ struct World {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Run {
     number: u32,
+    /// A submission that is answered from the table is not, and so cannot be resumed.
+    is_prepared: bool,
     has_lost_files: bool,
     was_told_committed: bool,
     was_told_aborted: bool,
@@ -110,6 +113,7 @@ enum Twist {
     SubmissionTrustsGate,
     AbortBarsOneRun,
     AbortDeletesAllFiles,
+    PassesCompaction,
     Vacuum,
     LogLosesItsEnd,
     MadeAnewInBucket,
@@ -122,6 +126,8 @@ struct Scene {
     /// Two that have one submission are a coordinator and its successor, or one on a copy of its state.
     coordinators: &'static [Submission],
     other_commits: usize,
+    /// Whether the change rewrites a file of version 0, which the other writers' commits compact.
+    rewrites: bool,
     twist: Option<Twist>,
 }
 
@@ -211,7 +217,9 @@ impl Scene {
             let has_stake = world.stakes[run.number as usize] || self.is_local(who) || self.has(Twist::IgnoresStake);
             *lost_stake = (!has_stake).then(String::new);
             *gate = world.gates[run.number as usize];
-            *obstacle = (run.has_lost_files && coordinator.decision.wish == Wish::Commit).then(String::new);
+            let conflicts = self.rewrites && world.log[1..coordinator.next_version].contains(&Entry::Other);
+            *obstacle =
+                ((run.has_lost_files || conflicts) && coordinator.decision.wish == Wish::Commit).then(String::new);
             match self.twist {
                 Some(Twist::CommitSkipsGate) if coordinator.decision.wish == Wish::Commit => {
                     *gate = gate.or(Some(Side::Commit))
@@ -285,7 +293,7 @@ impl Scene {
                     aborted_runs.is_none_or(|logged| logged == aborted) || self.has(Twist::SubmissionTrustsGate);
                 let was_told_aborted = next.is_none() && is_final;
                 world.runs[self.coordinators[who]] =
-                    Some(Run { number, was_told_aborted, has_lost_files: was_told_aborted, ..Run::default() });
+                    Some(Run { number, was_told_aborted, is_prepared: !was_told_aborted, ..Run::default() });
                 if !was_told_aborted {
                     world.stakes[number as usize] |= !self.is_local(who);
                     let is_alone = self.is_local(who) || self.has(Twist::CancelWritesNothing);
@@ -303,8 +311,9 @@ impl Scene {
                 self.feed(world, who, Event::Stopped, Duration::ZERO)?
             }
             Act::CatchUp(who) => {
-                let Write::Version(version, _) = self.write_of(world, who)? else { return None };
-                world.log.get(version).filter(|entry| **entry == Entry::Other)?;
+                let Write::Version(version, own) = self.write_of(world, who)? else { return None };
+                let conflicts = self.rewrites && matches!(own, Entry::Commit(_)) && !self.has(Twist::PassesCompaction);
+                world.log.get(version).filter(|entry| **entry == Entry::Other && !conflicts)?;
                 world.coordinators[who].as_mut()?.next_version += 1;
             }
             Act::ReadBareMountPoint(who) if self.has(Twist::TrustsAnotherTable) => {
@@ -380,7 +389,7 @@ impl Model for Scene {
         for (who, &submission) in self.coordinators.iter().enumerate() {
             if world.runs[submission].is_none() {
                 acts.push(Act::Submit(who));
-            } else if !self.is_local(who) {
+            } else if !self.is_local(who) && world.run(submission).is_prepared {
                 acts.extend([Wish::Compute, Wish::Commit, Wish::Abort].map(|wish| Act::Restart(who, wish)));
             }
             if world.coordinators[who].is_some() {
@@ -435,6 +444,9 @@ impl Model for Scene {
             }),
             Property::<Self>::always(NO_ROWS, |_, world| !world.has_stopped_run_sent_rows),
             Property::<Self>::always(NO_WRITE, |_, world| !world.has_written_to_older_log),
+            Property::<Self>::always(NO_DOUBLES, |scene, world| {
+                !scene.rewrites || !matches!(world.log[..], [_, .., Entry::Other, Entry::Commit(_)])
+            }),
             Property::<Self>::always(ENDS, |scene, world| {
                 let mut world = world.clone();
                 (0..scene.coordinators.len()).all(|who| (0..20).any(|_| scene.step(&mut world, who).is_none()))
@@ -461,7 +473,7 @@ fn broken_in(scene: Scene) -> Vec<&'static str> {
     let is_broken = |promise: &&'static str| {
         checked.discovery(promise).map(|path| println!("  {promise}: {:?}", path.into_actions())).is_some()
     };
-    [ONCE, TRUE, READABLE, NO_TABLE, NO_ROWS, NO_WRITE, ENDS].into_iter().filter(is_broken).collect()
+    [ONCE, TRUE, READABLE, NO_TABLE, NO_ROWS, NO_WRITE, NO_DOUBLES, ENDS].into_iter().filter(is_broken).collect()
 }
 
 const SMALL: Scene = Scene {
@@ -469,6 +481,7 @@ const SMALL: Scene = Scene {
     submissions: &[Kind::Plain, Kind::Retry],
     coordinators: &[0, 1],
     other_commits: 1,
+    rewrites: false,
     twist: None,
 };
 const WITH_LOCAL_RUN: &[Kind] = &[Kind::Plain, Kind::RetryWithoutCluster];
@@ -498,6 +511,13 @@ fn so_do_runs_without_a_cluster() {
 }
 
 #[test]
+fn so_does_a_rewrite_beside_a_compaction() {
+    assert!(
+        broken_in(Scene { rewrites: true, submissions: &[Kind::Plain], coordinators: &[0, 0], ..SMALL }).is_empty()
+    );
+}
+
+#[test]
 fn each_weakening_breaks_a_promise() {
     let new_table = Scene { has_table: false, ..SMALL };
     for (twist, scene, promise) in [
@@ -521,6 +541,7 @@ fn each_weakening_breaks_a_promise() {
             TRUE,
         ),
         (Twist::AbortDeletesAllFiles, SMALL, READABLE),
+        (Twist::PassesCompaction, Scene { rewrites: true, ..SMALL }, NO_DOUBLES),
     ] {
         assert_breaks(Scene { twist: Some(twist), ..scene }, promise);
     }
