@@ -15,7 +15,7 @@ DECLARE = "CREATE EXTERNAL TABLE t {} STORED AS CSV LOCATION 'r.csv' {}; SELECT 
 @pytest.mark.parametrize(
     ("query", "code", "words"),
     [
-        ("SELECT max(delay) FROM 'r.csv'", 0, "NA makes text of delay; if it means a missing value"),
+        ("SELECT max(delay) FROM 'r.csv'", 1, "OPTIONS ('null_value' 'NA')"),
         (DECLARE.format("(delay TEXT, name TEXT)", ""), 1, "in the header's order: name, delay"),
         (DECLARE.format("(who TEXT, name TEXT)", ""), 1, "in the header's order: name, delay"),
         (DECLARE.format("(who TEXT, late TEXT)", ""), 0, "succeeded"),

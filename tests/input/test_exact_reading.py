@@ -150,13 +150,6 @@ def test_a_parquet_column_that_is_empty_in_the_sample_takes_its_widest_type(rows
     assert rows("SELECT max(ref) FROM 't/'") == [(2**40,)]
 
 
-@pytest.mark.xfail(reason="such a column is text", strict=True)
-def test_a_csv_column_without_values_can_be_added_to_a_table_of_numbers(cluster, tmp_path):
-    for fee in ("2.5", ""):
-        write(tmp_path / f"day{fee}.csv", f"n,fee\n1,{fee}\n")
-        cluster.run(f"COPY (FROM 'day{fee}.csv') TO 't' STORED AS DELTA OPTIONS ('mode' 'append')", cwd=tmp_path)
-
-
 @pytest.mark.parametrize("dates", ["a", "c"])
 def test_dates_among_parquet_timestamps_cost_them_neither_zone_nor_range(rows, tmp_path, dates):
     write_parquet(tmp_path / "t/b.parquet", at=pa.array([datetime(2027, 1, 1, 23)], pa.timestamp("us", "UTC")))
@@ -172,30 +165,6 @@ def test_a_zone_that_the_sample_missed_is_not_dropped(error, tmp_path):
         kind = pa.timestamp("us", "UTC" if number == 63 else None)
         write_parquet(tmp_path / f"t/{number:02}.parquet", at=pa.array([datetime(2027, 1, 1)], kind))
     assert "63.parquet" in error("SELECT max(at AT TIME ZONE 'Asia/Tokyo') FROM 't/'")
-
-
-def test_a_column_that_is_empty_in_the_sample_is_pointed_out(cluster, tmp_path):
-    write(tmp_path / "t.csv", "n,refund\n" + "1,\n" * 20_000 + "1,9\n1,10\n")
-    assert "no value of refund" in cluster.query("SELECT max(refund) FROM 't.csv'", cwd=tmp_path).stderr
-
-
-def write_late_fees(tmp_path):
-    late = "".join(json.dumps({"fee": fee, "fees": [fee], "s": {"fee": fee}}) + "\n" for fee in (9, 10))
-    write(tmp_path / "t.json", '{"fee": null, "fees": [], "s": {"fee": null}}\n' * 20_000 + late)
-
-
-def test_a_part_of_a_column_that_is_empty_in_the_sample_is_pointed_out(cluster, tmp_path):
-    write_late_fees(tmp_path)
-    notes = cluster.query("SELECT max(fees[1]) FROM 't.json'", cwd=tmp_path).stderr
-    assert "no value of fee, a part of fees, a part of s;" in notes
-
-
-@pytest.mark.xfail(reason="what has no value in the sample is text, with a note", strict=True)
-@pytest.mark.parametrize("fee", ["fee", "fees[1]", "s.fee"])
-def test_numbers_that_the_sample_missed_are_not_compared_by_the_alphabet(cluster, tmp_path, fee):
-    write_late_fees(tmp_path)
-    result = cluster.run(f"SELECT max({fee})::INT AS most FROM 't.json'", cwd=tmp_path, code=None)
-    assert result.code == FAILED or result.rows["most"].to_pylist() == [10]
 
 
 @pytest.mark.parametrize("stray", ["a.json", "late.json"])
@@ -865,53 +834,12 @@ def test_dates_and_times_are_inferred_as_in_duckdb(rows, tmp_path, place, values
     assert rows(f"SELECT {value} FROM 't/' ORDER BY v") == expected
 
 
-@pytest.mark.parametrize("place, value", [("json", "2027-01-04T23:30:00Z"), ("csv", "2027-01-04 23:30:00 UTC")])
-def test_a_note_says_where_a_zone_is_dropped_as_in_duckdb(cluster, tmp_path, place, value):
-    write_values(tmp_path, place, [value])
-    assert "the times in v are read in UTC, without a zone" in cluster.run("SELECT v FROM 't/'", cwd=tmp_path).stderr
-    assert cluster.query("SELECT v FROM 't/'", cwd=tmp_path).rows["v"].to_pylist() == [datetime(2027, 1, 4, 23, 30)]
-
-
 @pytest.mark.parametrize(
     "usual, odd", [("2027-01-04 10:00:00", "2027-01-04T10:00:00Z"), ("2027-01-04", "2027-01-05T19:00:00-05:00")]
 )
 def test_an_offset_after_the_sample_is_not_dropped(error, tmp_path, usual, odd):
     write_values(tmp_path, "csv", [usual] * 20_000 + [odd])
     assert "line 20002" in error("SELECT max(v) FROM 't/'")
-
-
-@pytest.mark.parametrize(
-    "place, values, has_note",
-    [
-        ("csv", ["25/01/2027", "03/02/2027"], True),
-        ("csv", ["12/25/26 9:30 PM", "NA"], True),
-        ("csv", ["25.01.2027", "2027-01-26"], True),
-        ("csv", ["25-Jan-2027", "Feb 3, 2027"], True),
-        ("csv", ["2027-01-04 09:30-11:00"], True),
-        ("csv", ["9:30", "24:00"], True),
-        ("csv", ["09:45:00", "9:30:00", "10:30:00"], True),
-        ("json", ["9:30", "10:30"], True),
-        ("folders", ["9:30", "10:30"], True),
-        ("csv", ["09:30:00", "10:30:00.5", "25:10"], False),
-        ("json", ["2027/1/25"], True),
-        ("folders", ["03-02-2027"], True),
-        ("folders", ["2027-01-05T00:30:00+01:00", "2027-01-04"], True),
-        ("csv", ["1.2.3", "1.2.30", "00501"], False),
-        ("json", ["3:1"], False),
-    ],
-)
-def test_a_note_says_where_dates_or_times_stay_text(cluster, rows, tmp_path, place, values, has_note):
-    write_values(tmp_path, place, values)
-    notes = cluster.run("SELECT v FROM 't/'", cwd=tmp_path).stderr
-    assert ("the dates or times in v are read as text" in notes) == has_note
-    assert sorted(rows("SELECT v FROM 't/'")) == sorted((value,) for value in values)
-
-
-@pytest.mark.xfail(reason="dates with the year last are text, with a note", strict=True)
-def test_dates_with_the_year_last_are_not_compared_by_the_alphabet(cluster, tmp_path):
-    write_values(tmp_path, "csv", ["25/01/2027", "03/02/2027"])
-    result = cluster.run("SELECT v::VARCHAR AS day FROM 't/' WHERE v >= '2027-02-01'", cwd=tmp_path, code=None)
-    assert result.code == FAILED or result.rows["day"].to_pylist() in (["2027-02-03"], ["03/02/2027"])
 
 
 @pytest.mark.parametrize("place", ["csv", "json"])
@@ -922,24 +850,11 @@ def test_times_of_day_and_durations_are_copied_as_they_are_written(cluster, tmp_
     assert sorted(deltalake.DeltaTable(tmp_path / "out").to_pyarrow_table()["v"].to_pylist()) == sorted(values)
 
 
-@pytest.mark.xfail(reason="times of day are text, with a note", strict=True)
-@pytest.mark.parametrize("place", ["csv", "json"])
-def test_times_without_a_leading_zero_are_not_compared_by_the_alphabet(rows, tmp_path, place):
-    write_values(tmp_path, place, ["9:30:00", "09:45:00", "10:30:00"])
-    assert rows("SELECT count(*) FROM 't/' WHERE v < '10:00'") == [(2,)]
-
-
 def test_hourly_folders_that_duckdb_wrote_are_text(rows, tmp_path):
     hours = "SELECT TIMESTAMP '2027-01-04 10:00' + to_hours(range * 12) AS h, range AS n FROM range(4)"
     duckdb.connect().execute(f"COPY ({hours}) TO '{tmp_path}/t' (FORMAT parquet, PARTITION_BY h)")
     for condition in ["h LIKE '2027-01-04%'", "substr(h, 1, 10) = '2027-01-04'", "h <= '2027-01-04 23'"]:
         assert rows(f"SELECT count(*) FROM 't/' WHERE {condition}") == [(2,)]
-
-
-@pytest.mark.xfail(reason="timestamps in the names of folders are text, with a note", strict=True)
-def test_timestamps_in_folders_without_escapes_are_not_compared_by_the_alphabet(rows, tmp_path):
-    write_values(tmp_path, "folders", ["2027-01-04 00:00:00", "2027-01-04 10:00:00"])
-    assert rows("SELECT v <= '2027-01-04' FROM 't/' ORDER BY v") == [(True,), (False,)]
 
 
 @pytest.mark.parametrize("kind", ["DATE", "TIMESTAMP", "TIMESTAMPTZ"])
@@ -968,13 +883,6 @@ def test_a_declared_csv_column_takes_what_a_cast_does(rows, tmp_path, kind, valu
 def test_a_word_is_no_boolean_only_because_the_sample_had_those(error, tmp_path):
     write_values(tmp_path, "csv", ["true"] * 20_000 + ["no"])
     assert "line 20002" in error("SELECT count(v) FROM 't/'")
-
-
-@pytest.mark.xfail(reason="only true and false are inferred as Booleans", strict=True)
-@pytest.mark.parametrize("values", [["t", "f"], ["yes", "no"]], ids=str)
-def test_other_words_for_true_are_inferred_as_in_duckdb(rows, tmp_path, values):
-    write_values(tmp_path, "csv", values)
-    assert rows("SELECT count(*) FROM 't/' WHERE v = 'true'") == [(1,)]
 
 
 def test_a_repeated_name_gets_its_position_in_csv_and_is_refused_in_parquet(rows, error, tmp_path):

@@ -9,12 +9,13 @@ pub mod blame;
 pub mod casts;
 pub mod intervals;
 mod json;
+pub mod lookalikes;
 mod markers;
 mod min_max;
 mod moments;
 pub mod nested;
 pub mod numbers;
-mod parsing;
+pub mod parsing;
 pub mod patterns;
 mod percentiles;
 mod periods;
@@ -68,6 +69,7 @@ fn build() -> Result<SessionState> {
         &periods::ALL,
         &parsing::ALL,
         &casts::ALL,
+        &lookalikes::checks::ALL,
         &[blame::CAST, precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
         &[uncopied::FIRST_KNOWN, uncopied::IS_BETWEEN, nested::FLOAT_BITS, nested::FROM_FLOAT_BITS],
     ]

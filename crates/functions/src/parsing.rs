@@ -108,7 +108,7 @@ fn by_formats(values: &[ArrayRef], tick: i128, choose: fn(ShownAndUtc) -> NaiveD
 /// A time as it is written, and in UTC.
 type ShownAndUtc = (NaiveDateTime, NaiveDateTime);
 
-fn by_format(text: &str, format: &str) -> Result<ShownAndUtc> {
+pub fn by_format(text: &str, format: &str) -> Result<ShownAndUtc> {
     let failed = |cause: &dyn std::fmt::Display| {
         exec_datafusion_err!("Error parsing timestamp from '{text}' using format '{format}': {cause}")
     };

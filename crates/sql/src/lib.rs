@@ -16,6 +16,7 @@ mod error;
 mod fixes;
 mod information_schema;
 pub mod limits;
+mod lookalikes;
 mod macros;
 mod optimizer;
 mod path_table;
@@ -98,7 +99,8 @@ pub async fn prepare(
         None => None,
         Some(output) => {
             let location = parse_unambiguous(&scope::locate(&output.location, folder))?;
-            let (rows, Output { partition_by, options, .. }) = (plan.schema().as_arrow(), output);
+            let rows = &lookalikes::offered_columns(&plan, &state).map_err(|it| scope.diagnose(&it))?;
+            let Output { partition_by, options, .. } = output;
             let plan_condition =
                 |text: &str, kind, schema: &_| limits::restored_for(|| conditions::plan(text, kind, schema, &state));
             let destination = Destination::prepare(&location, rows, partition_by, options, plan_condition, stores);

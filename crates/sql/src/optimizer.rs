@@ -17,7 +17,7 @@ use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingF
 use datafusion::optimizer::{AnalyzerRule, Optimizer, OptimizerConfig, OptimizerRule};
 
 use crate::plans::edit_expressions;
-use crate::{dialect, fixes, placeholders, rules, splitting, subqueries};
+use crate::{dialect, fixes, lookalikes, placeholders, rules, splitting, subqueries};
 
 /// Rewrites one operator of a plan.
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
@@ -138,6 +138,7 @@ pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let plan = dialect::coercion::coerce(ResolveGroupingFunction::new().analyze(plan, state.config_options())?)?;
     let plan = apply(BETWEEN_COERCIONS, plan, state)?;
     subqueries::refuse_leftovers(&plan)?;
+    let plan = lookalikes::check(plan, state)?;
     state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})
 }
 
@@ -147,14 +148,14 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     if let Some(part) = fixes::copied_ctes::varying_and_used_twice(&plan)? {
         let (part, plan) = dialect::subquery_order::sort_at_each_use(part, plan, state)?;
         let analyzed = analyze(part.clone(), state)?;
-        return fixes::copied_ctes::optimize_apart(&part, analyzed.schema(), plan, state, optimize);
+        return fixes::copied_ctes::optimize_apart(&part, &analyzed, plan, state, optimize);
     }
     optimize_analyzed(analyze(plan, state)?, state)
 }
 
 fn optimize_analyzed(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     if let Some(part) = subqueries::varying_and_read_twice(&plan)? {
-        return fixes::copied_ctes::optimize_apart(&part, part.schema(), plan, state, optimize_analyzed);
+        return fixes::copied_ctes::optimize_apart(&part, &part, plan, state, optimize_analyzed);
     }
     let plan = apply(BEFORE_OPTIMIZER, plan, state)?;
     let plan = apply(&[Operators(rules::simplify::refuse_bad_literals)], repeat(FOLD, plan, state)?, state)?;
@@ -164,7 +165,7 @@ fn optimize_analyzed(plan: LogicalPlan, state: &SessionState) -> Result<LogicalP
 
 fn finish(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     if let Some(part) = splitting::whole_partitions::varying_input(&plan)? {
-        return fixes::copied_ctes::optimize_apart(&part, part.schema(), plan, state, finish);
+        return fixes::copied_ctes::optimize_apart(&part, &part, plan, state, finish);
     }
     apply(LAST, repeat(TIDY, apply(AFTER_OPTIMIZER, plan, state)?, state)?, state)
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use arrow::datatypes::{Field, FieldRef, Schema};
 use itertools::Itertools;
+use reweave_functions::lookalikes::Lookalike;
 use serde::{Deserialize, Serialize};
 
 use crate::File;
@@ -25,6 +26,7 @@ pub(crate) struct Inferred {
     pub value_ranges: BTreeMap<String, ValueRange>,
     pub duration_units: BTreeMap<String, String>,
     pub notices: Vec<String>,
+    pub lookalikes: Vec<Lookalike>,
 }
 
 impl Inferred {

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use arrow::datatypes::{Field, Schema, SchemaRef};
 use datafusion::physical_expr::PhysicalExpr;
 use itertools::Itertools;
+use reweave_functions::lookalikes::Lookalike;
 use serde::{Deserialize, Serialize};
 
 use crate::delta::{FileStatistics, PinnedVersion};
@@ -56,6 +57,8 @@ pub struct Table {
     pub skipped_files: usize,
     /// Notes for the user, where the inferred columns are probably not what they expect.
     pub notices: Vec<String>,
+    #[serde(default)]
+    pub lookalikes: Vec<Lookalike>,
 }
 
 impl Table {
@@ -72,6 +75,7 @@ impl Table {
             bounds: BTreeMap::new(),
             skipped_files: 0,
             notices: Vec::new(),
+            lookalikes: inferred.lookalikes.clone(),
         }
     }
 

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use chrono::format::StrftimeItems;
 use serde::{Deserialize, Serialize};
 
+use crate::text::Spelling;
 use crate::{Error, Format, Result};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +49,9 @@ pub(crate) struct TextOptions {
     pub null_regex: Option<String>,
     /// How many records of each sampled file the columns are inferred from.
     pub inference_records: usize,
+    /// How numbers and dates are written, unless that is the usual way.
+    #[serde(default)]
+    pub spelling: Option<Spelling>,
 }
 
 impl TextOptions {
@@ -68,6 +73,7 @@ impl TextOptions {
             truncated_rows: false,
             null_regex: None,
             inference_records: 10_000,
+            spelling: None,
         };
         for (key, value) in given {
             let name = key.to_ascii_lowercase();
@@ -75,6 +81,9 @@ impl TextOptions {
             let set = options.set(format, name, value);
             // The value is not repeated: under an unknown name it may be a credential.
             set.map_err(|problem| Error::Script(format!("the option '{name}' {problem}")))?;
+        }
+        if options.spelling.as_ref().is_some_and(|it| it.thousands_separator == it.decimal_separator.or(Some('.'))) {
+            return Err(Error::Script("'thousands_separator' needs another 'decimal_separator'".into()));
         }
         Ok(options)
     }
@@ -111,16 +120,37 @@ impl TextOptions {
                 regex::Regex::new(&whole).map_err(|_| "must be a regular expression")?;
                 self.null_regex = Some(whole);
             }
+            (Csv, "decimal_separator") => {
+                let mark =
+                    value.parse().ok().filter(|it| matches!(it, '.' | ',')).ok_or("must be a point or a comma")?;
+                self.spelling.get_or_insert_default().decimal_separator = Some(mark);
+            }
+            (Csv, "thousands_separator") => {
+                let mark = value.parse().ok().filter(|it: &char| !it.is_alphanumeric() && *it != '-');
+                self.spelling.get_or_insert_default().thousands_separator =
+                    Some(mark.ok_or("must be one mark or space")?);
+            }
+            (Json | Csv, "date_format" | "timestamp_format") => {
+                // What looks like ISO's spelling is always read as that.
+                if !value.contains('%') || value.starts_with("%Y-%d") || StrftimeItems::new(value).parse().is_err() {
+                    return Err("must be a format such as '%d/%m/%Y' or '%m/%d/%Y %H:%M'");
+                }
+                self.spelling.get_or_insert_default().formats.push(value.into());
+            }
             // A Parquet file says how it is compressed.
             (Parquet, "compression") => {}
             (Csv, _) => {
                 return Err(
                     "is not known for this format, which takes has_header, delimiter, skip_rows, repeats_header, \
-                    quote, escape, comment, null_value, null_regex, newlines_in_values, truncated_rows, \
-                    compression and schema_infer_max_rec",
+                    quote, escape, comment, null_value, null_regex, decimal_separator, thousands_separator, \
+                    date_format, timestamp_format, newlines_in_values, truncated_rows, compression \
+                    and schema_infer_max_rec",
                 );
             }
-            (Json, _) => return Err("is not known for this format, which takes compression and schema_infer_max_rec"),
+            (Json, _) => {
+                return Err("is not known for this format, which takes date_format, timestamp_format, compression \
+                    and schema_infer_max_rec");
+            }
             _ => return Err("is not known for this format, which needs none"),
         }
         Ok(())

@@ -7,26 +7,25 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::Schema;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, DataFusionError, Result};
-use datafusion::datasource::empty::EmptyTable;
-use datafusion::datasource::provider_as_source;
+use datafusion::common::{Column, DataFusionError, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{conjunction, disjunction, find_out_reference_exprs};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
 use itertools::Itertools;
 
+use crate::lookalikes;
 use crate::plans::{columns_of, find_node, fresh_column, is_materialized, may_vary, project_as};
 use crate::rules::failures::{lenient, may_fail};
+use crate::scan::PinnedTable;
 
-/// Runs `optimize` on `part`, and on the rest of the plan. `types` has the types that the part's columns will have.
+/// Runs `optimize` on `part`, and on the rest of the plan. `typed` is the part with the types that its columns will have.
 ///
 /// The part gives only the columns and the rows that some use of it wants, so that its scans can still skip the others.
 /// One that is MATERIALIZED gives all its rows.
 pub fn optimize_apart(
     part: &LogicalPlan,
-    types: &DFSchema,
+    typed: &LogicalPlan,
     plan: LogicalPlan,
     state: &SessionState,
     optimize: fn(LogicalPlan, &SessionState) -> Result<LogicalPlan>,
@@ -34,12 +33,13 @@ pub fn optimize_apart(
     let name = fresh_column("once", state).name;
     // A table's columns need names that differ without their qualifiers.
     let numbered = |position: usize| format!("{name}_{position}");
-    let fields = types
+    let fields = typed
+        .schema()
         .fields()
         .iter()
         .zip(0..)
         .map(|(field, position)| field.as_ref().clone().with_name(numbered(position)).with_nullable(true));
-    let table = provider_as_source(Arc::new(EmptyTable::new(Schema::new(fields.collect_vec()).into())));
+    let table = Arc::new(PinnedTable(lookalikes::stand_in(fields.collect(), typed, state)?.into()));
     let table = LogicalPlanBuilder::scan(name.as_str(), table, None)?;
     let stand_in = project_as(table.clone(), columns_of(table.schema()).collect(), part.schema())?.data;
 

@@ -375,6 +375,7 @@ pub(crate) async fn infer(
     let row_group_bytes = (largest_group as f64 * expansion) as u64;
     let value_ranges = ranges.into_iter().filter_map(|(name, groups)| Some((name, ValueRange::of(&groups)?))).collect();
     Ok(Inferred {
+        lookalikes: Vec::new(),
         notices,
         fields,
         weights: bytes.iter().map(|bytes| bytes / total).collect(),

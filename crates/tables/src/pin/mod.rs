@@ -10,6 +10,7 @@ use arrow::compute::cast;
 use arrow::datatypes::{DataType, Field};
 use datafusion::physical_expr::PhysicalExprRef;
 use itertools::Itertools;
+use reweave_functions::lookalikes::{Lookalike, Origin};
 use reweave_storage::{Stores, show_location};
 use url::Url;
 
@@ -17,7 +18,7 @@ use self::cache::Listing;
 use crate::fetch::note_checksums;
 use crate::listing::{self, Listed};
 use crate::pruning::Pruner;
-use crate::text::InferredType;
+use crate::text::{InferredType, SampledTexts};
 use crate::text_options::{Compression, TextOptions};
 use crate::types::{find, plain};
 use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, partitions, text};
@@ -113,7 +114,7 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
 
     let mut files: Vec<File> = found.iter().map(|found| found.file.clone()).collect();
     note_checksums(&mut files, stores).await;
-    let inferred = match format {
+    let mut inferred = match format {
         Format::Json | Format::Csv => text::infer(format, &mut options, stored, &mut files, stores).await?,
         Format::Parquet | Format::Delta => columnar::infer(stored, None, &mut files, stores).await?,
     };
@@ -151,8 +152,8 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
     }
 
     let undeclared = partition_names.iter().filter(|name| find(&fields, name).is_none());
-    let guesses = undeclared.map(|name| (name.clone(), guess_partition_type(name, found))).collect_vec();
-    fields.extend(guesses.iter().map(|(name, guess)| Field::new(name, guess.data_type(), true)));
+    let guesses = undeclared.map(|name| guess_partition_column(name, found, &mut inferred.lookalikes)).collect_vec();
+    fields.extend(guesses);
     let partition_columns = partition_names
         .iter()
         .map(|name| add_partition_column(name, &fields, found, &mut files))
@@ -161,8 +162,7 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
         file.partition_values.extend(repeated_names.iter().map(|name| found.label(name).cloned().flatten()));
     }
     let repeated_columns = repeated_names.iter().filter_map(|name| find(&fields, name)).collect();
-    let notices = inferred.notices.iter().cloned().chain(text::notices_of_times(&guesses));
-    let notices = notices.map(|notice| format!("{}: {notice}", show_location(location))).collect();
+    let notices = inferred.notices.iter().map(|notice| format!("{}: {notice}", show_location(location))).collect();
     let (location, (schema, not_null)) = (listing.definition.locations.join(", "), Layout::schema_of(fields));
     let layout = Layout {
         location,
@@ -193,16 +193,21 @@ fn partition_names(definition: &Definition, declared: &[Field], found: &[Listed]
     }
 }
 
-fn guess_partition_type(name: &str, found: &[Listed]) -> InferredType {
+fn guess_partition_column(name: &str, found: &[Listed], lookalikes: &mut Vec<Lookalike>) -> Field {
     let values = found.iter().filter_map(|file| file.label(name)?.as_deref()).unique();
     let values = values.filter(|value| !partitions::is_null_unless_text(value));
-    let guesses = values.map(|value| InferredType::of_text(value).outside_csv(value));
-    match guesses.fold(InferredType::Unknown, InferredType::or) {
-        guess @ (InferredType::Integer | InferredType::Date | InferredType::TimeAsText) => guess,
-        // Writers escape the colons of a timestamp, and DuckDB reads such a name as text.
-        guess if guess.has_date() => InferredType::TimeAsText,
-        _ => InferredType::Text,
+    let (mut guess, mut texts) = (InferredType::Unknown, SampledTexts::default());
+    for value in values {
+        let own = InferredType::of_text(value).outside_csv(value);
+        texts.add(value, &own);
+        guess = guess.or(own);
     }
+    // Writers escape the colons of a timestamp, and DuckDB reads such a name as text.
+    if !matches!(guess, InferredType::Integer | InferredType::Date) {
+        guess = InferredType::Text;
+    }
+    lookalikes.extend(texts.lookalikes(name, &guess, Origin::Folder));
+    Field::new(name, guess.data_type(), true)
 }
 
 /// Gives each file its value, and returns the column's index.

@@ -19,6 +19,7 @@ use arrow::error::ArrowError;
 use chrono::{DateTime, NaiveTime, TimeZone, Utc};
 use reweave_functions::texts::{in_full, with_seconds};
 
+use super::Spelling;
 use crate::types::strictly;
 use crate::{Error, Result};
 
@@ -73,6 +74,7 @@ pub(super) struct Column {
     pub width: usize,
     null_rows: Vec<usize>,
     zone: Tz,
+    spelling: Option<Box<Spelling>>,
 }
 
 impl Column {
@@ -130,8 +132,15 @@ impl Column {
             width: 1 + children.iter().map(|child| child.width).sum::<usize>(),
             children,
             null_rows: Vec::new(),
+            spelling: None,
             zone: zone.parse().map_err(|_| unsupported())?,
         })
+    }
+
+    pub fn read_as(&mut self, spelling: &Spelling) {
+        self.children.iter_mut().for_each(|child| child.read_as(spelling));
+        let is_time = matches!(self.kind, Kind::Date { .. } | Kind::Timestamp { .. });
+        self.spelling = (is_time || self.field.data_type().is_numeric()).then(|| spelling.clone().into());
     }
 
     /// How many values it holds, with those of its children.
@@ -175,7 +184,17 @@ impl Column {
     }
 
     /// Returns `None` if the text is not a value of this column's type.
+    #[inline]
     pub fn push_text(&mut self, text: &str) -> Option<()> {
+        let Some(spelling) = &self.spelling else { return self.push_usual_text(text) };
+        let usual = match self.field.data_type().is_numeric() {
+            true => spelling.number(text.trim_ascii())?,
+            false => spelling.time(text.trim_ascii()).unwrap_or_else(|| text.into()),
+        };
+        self.push_usual_text(&usual)
+    }
+
+    fn push_usual_text(&mut self, text: &str) -> Option<()> {
         let trimmed = text.trim_ascii();
         if self.is_guessed_non_text && !self.keeps_meaning_of(trimmed) {
             return None;

@@ -1,77 +1,53 @@
-//! The columns of a table of text, from the values in its sample.
+//! The columns of a table of text, from the values in its sample: their types, and which are [`Lookalike`]s.
 
-use std::collections::BTreeMap;
-
-use arrow::datatypes::{DataType, Field};
+use arrow::datatypes::Field;
 use itertools::Itertools;
 use jiter::{Jiter, Peek};
+use reweave_functions::lookalikes::{Lookalike, Origin};
 
 use super::TextOptions;
 use super::inference::Sample;
-use super::inferred_type::{InferredType, notices_of_times};
+use super::inferred_type::InferredType;
+use super::sampled_texts::SampledTexts;
 use crate::Format;
 use crate::sample::MAX_COLUMNS;
-
-/// How other programs write a missing value. Each may also be meant as text, so we only point it out.
-const NULL_WORDS: [&str; 7] = ["NA", "N/A", "NULL", "null", "None", r"\N", "-"];
 
 /// Returns `None` if there are too many.
 pub(super) fn columns(
     format: Format,
     sample: &Sample,
     options: &TextOptions,
-    notices: &mut Vec<String>,
+    lookalikes: &mut Vec<Lookalike>,
 ) -> Option<Vec<Field>> {
-    let guesses = match format {
-        Format::Csv => infer_csv(sample, options, notices),
-        _ => infer_json(sample, options)?,
+    let mut texts = SampledTexts::default();
+    let (guesses, origin) = match format {
+        Format::Csv => (infer_csv(sample, options, &mut texts), Origin::Csv),
+        _ => (infer_json(sample, options, &mut texts)?, Origin::Json),
     };
-    notices.extend(notices_of_times(&guesses));
-    let unseen = guesses.iter().filter(|(_, guess)| guess.contains(&InferredType::Unknown));
-    let unseen = unseen
-        .map(|(name, guess)| if *guess == InferredType::Unknown { name.clone() } else { format!("a part of {name}") })
-        .join(", ");
-    if sample.is_partial && !unseen.is_empty() {
-        notices
-            .push(format!("the sample has no value of {unseen}; any is read as text, unless the columns are declared"));
-    }
+    lookalikes.extend(guesses.iter().flat_map(|(name, guess)| texts.field(name).lookalikes(name, guess, origin)));
     Some(InferredType::fields(&guesses))
 }
 
-fn infer_csv(sample: &Sample, options: &TextOptions, notices: &mut Vec<String>) -> Vec<(String, InferredType)> {
+fn infer_csv(sample: &Sample, options: &TextOptions, texts: &mut SampledTexts) -> Vec<(String, InferredType)> {
     let mut columns = sample.csv_names(options).into_iter().map(|name| (name, InferredType::Unknown)).collect_vec();
-    let mut null_words = BTreeMap::new();
-    sample.each_csv_value(options, |index, value, _delimiter| {
-        let guess = &mut columns[index].1;
-        match NULL_WORDS.into_iter().find(|&word| word == value) {
-            Some(word) => _ = null_words.insert(index, word),
-            None => *guess = std::mem::take(guess).or(InferredType::of_text(value)),
-        }
-    });
-    let mut spoiled = BTreeMap::<&str, Vec<String>>::new();
-    for (index, word) in null_words {
+    sample.each_csv_value(options, |index, value| {
         let (name, guess) = &mut columns[index];
-        if guess.data_type() != DataType::Utf8 {
-            spoiled.entry(word).or_default().push(name.clone());
-        }
-        if *guess != InferredType::TimeAsText {
-            *guess = InferredType::Text;
-        }
-    }
-    let remedy = |option, value| format!("use CREATE EXTERNAL TABLE with OPTIONS ('{option}' '{value}')");
-    for (word, names) in spoiled {
-        let (names, remedy) = (names.join(", "), remedy("null_value", word));
-        notices.push(format!("{word} makes text of {names}; if it means a missing value, {remedy}"));
-    }
+        let own = options
+            .spelling
+            .as_ref()
+            .map_or_else(|| InferredType::of_text(value), |it| InferredType::of_spelled(value, it));
+        texts.field(name).add(value, &own);
+        *guess = std::mem::take(guess).or(own);
+    });
     columns
 }
 
 /// Returns the columns, or `None` if there are too many.
-fn infer_json(sample: &Sample, options: &TextOptions) -> Option<Vec<(String, InferredType)>> {
+fn infer_json(sample: &Sample, options: &TextOptions, texts: &mut SampledTexts) -> Option<Vec<(String, InferredType)>> {
     let objects = sample.json_lines(options).filter_map(|line| {
-        let mut parser = Jiter::new(line);
+        let mut parser = Jiter::new(line).with_allow_inf_nan();
         (parser.peek().ok()? == Peek::Object).then_some(())?;
-        InferredType::of_json(&mut parser, 0).ok().filter(|_| parser.finish().is_ok())
+        InferredType::of_json(&mut parser, 0, options.spelling.as_ref(), texts).ok().filter(|_| parser.finish().is_ok())
     });
     match objects.fold(InferredType::Unknown, InferredType::or) {
         InferredType::Unknown => Some(Vec::new()),

@@ -112,13 +112,10 @@ pub(crate) async fn infer(
     let mut heads: Vec<Head> = heads.into_iter().filter(matters).collect::<Result<_>>()?;
 
     let csv_names = if format == Format::Csv { lay_out(&mut heads, options, &fields)? } else { Vec::new() };
-    let mut notices = Vec::from_iter(check_empty_zstd(files, options.compression)?);
+    let notices = Vec::from_iter(check_empty_zstd(files, options.compression)?);
+    let mut lookalikes = Vec::new();
     if fields.is_empty() {
-        let is_all_seen =
-            |head: &Head| head.is_whole && memchr_iter(b'\n', &head.text).count() <= options.inference_records;
-        let is_partial =
-            heads.len() < files.iter().filter(|file| file.size > 0).count() || !heads.iter().all(is_all_seen);
-        fields = guess::columns(format, &Sample { heads: &heads, csv_names, is_partial }, options, &mut notices)
+        fields = guess::columns(format, &Sample { heads: &heads, csv_names }, options, &mut lookalikes)
             .ok_or_else(|| Error::about(&files[0].url, too_many_columns()))?;
     }
 
@@ -137,6 +134,7 @@ pub(crate) async fn infer(
         value_ranges: Default::default(),
         duration_units: Default::default(),
         notices,
+        lookalikes,
     })
 }
 
@@ -251,8 +249,6 @@ fn has_values_that_span_lines(head: &Head, options: &TextOptions, declared: &[Fi
 pub(super) struct Sample<'a> {
     heads: &'a [Head],
     csv_names: Vec<String>,
-    /// Whether the table has records that are not in it.
-    pub is_partial: bool,
 }
 
 impl Sample<'_> {
@@ -265,7 +261,7 @@ impl Sample<'_> {
     }
 
     /// Gives `visit` each value that is neither empty nor null, with its column's index and its file's delimiter.
-    pub fn each_csv_value(&self, options: &TextOptions, mut visit: impl FnMut(usize, &str, u8)) {
+    pub fn each_csv_value(&self, options: &TextOptions, mut visit: impl FnMut(usize, &str)) {
         let width = self.csv_names.len();
         for head in self.heads {
             let mut records = 0;
@@ -274,7 +270,7 @@ impl Sample<'_> {
                 if record.is_some() && csv.has_width(width) && records <= options.inference_records {
                     for (index, value) in csv.values().take(width).enumerate() {
                         if let Some(value) = value.filter(|value| !value.trim_ascii().is_empty()) {
-                            visit(index, value, csv.layout.delimiter);
+                            visit(index, value);
                         }
                     }
                 }

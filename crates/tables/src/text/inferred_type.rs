@@ -1,34 +1,19 @@
 //! The type that a column of text gets from the values in a sample.
 
-use std::sync::LazyLock;
-
 use arrow::datatypes::{DataType, Field, TimeUnit};
-use itertools::Itertools;
 use jiter::{Jiter, JiterResult, Peek};
-use regex::Regex;
 use reweave_functions::times::UTC;
 
 use super::column::{clock_and_zone, timestamp};
+use super::sampled_texts::SampledTexts;
+use super::spelling::Spelling;
 use crate::sample::MAX_COLUMNS;
 use crate::types::is_same_name;
 
 /// An object with more keys than this is data in its keys, and stays text.
-const MAX_NESTED_FIELDS: usize = 256;
+pub(super) const MAX_NESTED_FIELDS: usize = 256;
 /// Anything nested deeper stays text.
 const DEEPEST_FIELD: usize = 64;
-
-/// Points out the columns whose times do not behave as they look.
-pub(crate) fn notices_of_times(guesses: &[(String, InferredType)]) -> impl Iterator<Item = String> {
-    let as_text = "are read as text, and so compared by the alphabet; convert them with their format, as in \
-        to_date(x, '%d/%m/%Y') or to_timestamp(x, '%m/%d/%Y %H:%M'), or cast a time of day to TIME";
-    let in_utc = "are read in UTC, without a zone; cast them to TIMESTAMPTZ before AT TIME ZONE";
-    [(InferredType::TimeAsText, "dates or times", as_text), (InferredType::TimestampInUtc, "times", in_utc)]
-        .into_iter()
-        .filter_map(|(kind, values, advice)| {
-            let names = guesses.iter().filter(|(_, guess)| guess.contains(&kind)).map(|(name, _)| name).join(", ");
-            (!names.is_empty()).then(|| format!("the {values} in {names} {advice}"))
-        })
-}
 
 /// The narrowest type that holds the values seen so far.
 #[derive(Debug, Default, PartialEq)]
@@ -44,11 +29,7 @@ pub(crate) enum InferredType {
     /// Times that are written with a zone, which the type drops, as DuckDB's does for the same text.
     TimestampInUtc,
     TimestampWithZone,
-    /// Dates or times that only the user can read. Nothing says whether `03/02/2027` is in March or in February.
-    TimeAsText,
-    /// Text such as `09:30`, which the alphabet puts in the right order. No time of day is inferred as `TIME`, since a
-    /// Delta table cannot hold one, and a later row may be a duration such as `25:10`.
-    PaddedTime,
+    /// No time of day is inferred as `TIME`, since a Delta table cannot hold one, and a later row may be a duration such as `25:10`.
     Text,
     List(Box<InferredType>),
     Object(Vec<(String, InferredType)>),
@@ -77,34 +58,23 @@ impl InferredType {
     }
 
     fn of_string(text: &str) -> InferredType {
-        static LIKE_A_TIME: LazyLock<Regex> = LazyLock::new(|| {
-            let month = "(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*";
-            let days = [
-                r"\d{4}[-/.]\d\d?[-/.]\d\d?",
-                r"\d\d?[-/]\d\d?[-/](\d\d|\d{4})",
-                r"\d\d?\. ?\d\d?\. ?\d{4}|\d\d\.\d\d\.\d\d",
-                &format!(r"\d\d?[-/ ]?{month}[-/ ]?(\d\d|\d{{4}})|{month} \d\d?,? \d{{4}}"),
-            ];
-            let (day, clock) = (days.join("|"), r"\d\d?:\d\d?(:\d\d?([.,]\d+)?)?");
-            let pattern = format!(r"(?i-u)^(({day})([t,: ]+{clock}[ -~]*)?|{clock}( ?[ap]m|z|\+[\d:]+)?)$");
-            Regex::new(&pattern).expect("a valid pattern")
-        });
-        static PADDED_TIME: LazyLock<Regex> =
-            LazyLock::new(|| Regex::new(r"(?-u)^\d\d:\d\d(:\d\d([.,]\d+)?)?$").expect("a valid pattern"));
-        if text.trim() == text && timestamp(&chrono::Utc, text).is_some() {
-            return match clock_and_zone(text) {
-                ("", _) => InferredType::Date,
-                (_, "") => InferredType::Timestamp,
-                (_, "UTC") => InferredType::TimestampInUtc,
-                _ => InferredType::TimestampWithZone,
-            };
+        if text.trim() != text || timestamp(&chrono::Utc, text).is_none() {
+            return InferredType::Text;
         }
-        match text {
-            _ if PADDED_TIME.is_match(text) => InferredType::PaddedTime,
-            // These are rather scores or ratios.
-            _ if matches!(text.as_bytes(), [_, b':', _] | [_, _, b':', _]) => InferredType::Text,
-            _ if LIKE_A_TIME.is_match(text) => InferredType::TimeAsText,
-            _ => InferredType::Text,
+        match clock_and_zone(text) {
+            ("", _) => InferredType::Date,
+            (_, "") => InferredType::Timestamp,
+            (_, "UTC") => InferredType::TimestampInUtc,
+            _ => InferredType::TimestampWithZone,
+        }
+    }
+
+    /// The same as [`InferredType::of_text`], for a table whose options say how it spells its values.
+    pub(super) fn of_spelled(text: &str, spelling: &Spelling) -> InferredType {
+        let text = text.trim_ascii();
+        match spelling.time(text).or_else(|| spelling.number(text)).map(|usual| InferredType::of_text(&usual)) {
+            Some(guess) if guess != InferredType::Text => guess,
+            _ => InferredType::of_string(text),
         }
     }
 
@@ -112,7 +82,7 @@ impl InferredType {
     /// A query that is written for its types would silently get other times from `AT TIME ZONE` if ours differed.
     pub fn outside_csv(self, text: &str) -> InferredType {
         match self {
-            _ if self.has_date() && text.bytes().take(8).any(|byte| byte == b'/') => InferredType::TimeAsText,
+            _ if self.has_date() && text.bytes().take(8).any(|byte| byte == b'/') => InferredType::Text,
             InferredType::TimestampWithZone => InferredType::TimestampInUtc,
             other => other,
         }
@@ -123,30 +93,28 @@ impl InferredType {
         matches!(self, Date | Timestamp | TimestampInUtc | TimestampWithZone)
     }
 
-    fn looks_like_time(&self) -> bool {
-        self.has_date() || matches!(self, InferredType::PaddedTime | InferredType::TimeAsText)
-    }
-
-    pub(super) fn contains(&self, kind: &InferredType) -> bool {
-        match self {
-            InferredType::List(item) => item.contains(kind),
-            InferredType::Object(fields) => {
-                fields.len() <= MAX_NESTED_FIELDS && fields.iter().any(|(_, guess)| guess.contains(kind))
-            }
-            _ => self == kind,
-        }
-    }
-
-    pub(super) fn of_json(parser: &mut Jiter, depth: usize) -> JiterResult<InferredType> {
+    pub(super) fn of_json(
+        parser: &mut Jiter,
+        depth: usize,
+        spelling: Option<&Spelling>,
+        texts: &mut SampledTexts,
+    ) -> JiterResult<InferredType> {
         Ok(match parser.peek()? {
             Peek::Null => parser.known_null().map(|()| InferredType::Unknown)?,
             Peek::True | Peek::False => parser.next_bool().map(|_| InferredType::Boolean)?,
-            Peek::String => parser.known_str().map(|text| InferredType::of_string(text).outside_csv(text))?,
+            Peek::String => {
+                let text = parser.known_str()?;
+                let usual = spelling.and_then(|it| it.time(text));
+                let usual = usual.as_deref().unwrap_or(text);
+                let guess = InferredType::of_string(usual).outside_csv(usual);
+                texts.add(text, &guess);
+                guess
+            }
             Peek::Array | Peek::Object if depth > DEEPEST_FIELD => parser.next_skip().map(|()| InferredType::Text)?,
             Peek::Array => {
                 let (mut items, mut item) = (InferredType::Unknown, parser.known_array()?);
                 while item.is_some() {
-                    items = items.or(InferredType::of_json(parser, depth + 1)?);
+                    items = items.or(InferredType::of_json(parser, depth + 1, spelling, texts)?);
                     item = parser.array_step()?;
                 }
                 InferredType::List(Box::new(items))
@@ -154,7 +122,7 @@ impl InferredType {
             Peek::Object => {
                 let (mut fields, mut key) = (Vec::new(), parser.known_object()?.map(str::to_owned));
                 while let Some(name) = key {
-                    let guess = InferredType::of_json(parser, depth + 1)?;
+                    let guess = InferredType::of_json(parser, depth + 1, spelling, texts.field(&name))?;
                     if fields.len() <= MAX_COLUMNS {
                         fields.push((name, guess));
                     }
@@ -163,13 +131,16 @@ impl InferredType {
                 // This joins a key that is there twice.
                 InferredType::Object(Vec::new()).or(InferredType::Object(fields))
             }
-            _ => match std::str::from_utf8(parser.next_number_bytes()?).unwrap_or_default() {
-                digits if digits.parse::<i64>().is_ok() => InferredType::Integer,
-                digits if digits.parse::<i128>().is_ok_and(|number| number.unsigned_abs() < 10_u128.pow(38)) => {
-                    InferredType::HugeInteger
-                }
-                _ => InferredType::Float,
-            },
+            _ => {
+                let digits = std::str::from_utf8(parser.next_number_bytes()?).unwrap_or_default();
+                let guess = match digits.parse::<i128>() {
+                    Ok(number) if i64::try_from(number).is_ok() => InferredType::Integer,
+                    Ok(number) if number.unsigned_abs() < 10_u128.pow(38) => InferredType::HugeInteger,
+                    _ => InferredType::Float,
+                };
+                texts.add(digits, &guess);
+                guess
+            }
         })
     }
 
@@ -208,7 +179,6 @@ impl InferredType {
             (Date | Timestamp, Date | Timestamp) => Timestamp,
             (Date | Timestamp | TimestampInUtc, Date | Timestamp | TimestampInUtc) => TimestampInUtc,
             (a, b) if a.has_date() && b.has_date() => TimestampWithZone,
-            (a, b) if a.looks_like_time() && b.looks_like_time() => TimeAsText,
             _ => Text,
         }
     }
@@ -227,11 +197,7 @@ impl InferredType {
             InferredType::Object(fields) if (1..=MAX_NESTED_FIELDS).contains(&fields.len()) => {
                 DataType::Struct(InferredType::fields(fields).into())
             }
-            InferredType::Unknown
-            | InferredType::TimeAsText
-            | InferredType::PaddedTime
-            | InferredType::Text
-            | InferredType::Object(_) => DataType::Utf8,
+            InferredType::Unknown | InferredType::Text | InferredType::Object(_) => DataType::Utf8,
         }
     }
 

@@ -99,7 +99,7 @@ impl Json {
             Err(Problem::TooLarge) => Record::Fatal(format!("its lists hold more than {MAX_VALUES} values")),
             Err(Problem::UnknownKey(name)) => {
                 let problem = format!("it has the key {name}, which the sampled lines lack");
-                let mut parser = Jiter::new(line);
+                let mut parser = Jiter::new(line).with_allow_inf_nan();
                 // The fault is the sample's, and skipping would drop every good line of a kind that it missed.
                 match parser.next_skip().and_then(|()| parser.finish()) {
                     Ok(()) => Record::Fatal(format!("{problem}: declare the columns")),

@@ -14,7 +14,9 @@ mod json;
 mod lines;
 mod pattern;
 mod quick;
+mod sampled_texts;
 mod shape;
+mod spelling;
 mod value;
 
 use std::sync::{Arc, Mutex};
@@ -29,7 +31,9 @@ use memchr::{memchr, memchr_iter};
 use reweave_storage::show_location;
 
 pub(crate) use inference::infer;
-pub(crate) use inferred_type::{InferredType, notices_of_times};
+pub(crate) use inferred_type::InferredType;
+pub(crate) use sampled_texts::SampledTexts;
+pub(crate) use spelling::Spelling;
 
 use crate::fetch::{ReadAhead, Source};
 use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, Sections};
@@ -87,6 +91,9 @@ impl Rows {
     ) -> Rows {
         for column in columns.iter_mut().filter(|column| csv_layout.is_some() && column.is_inferred) {
             column.is_guessed_zoneless = matches!(column.field.data_type(), DataType::Timestamp(_, None));
+        }
+        if let Some(spelling) = &options.spelling {
+            columns.iter_mut().for_each(|column| column.read_as(spelling));
         }
         let syntax = match csv_layout {
             Some(layout) => Syntax::Csv(Box::new(Csv::new(options, layout))),

@@ -134,7 +134,7 @@ fn read_quickly(window: &Window, text: &[u8], column: &mut Column) -> Option<usi
 /// Gives one value to the full parser: a null, an escape or a nested value need not cost the whole line its shape.
 #[inline(never)]
 fn read_slowly(text: &[u8], column: Option<&mut Column>) -> Option<usize> {
-    let mut parser = Jiter::new(text);
+    let mut parser = Jiter::new(text).with_allow_inf_nan();
     match column {
         Some(column) => read_value(&mut parser, column).ok()?,
         None => parser.next_skip().ok()?,

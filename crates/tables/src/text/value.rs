@@ -3,6 +3,7 @@
 //! Whether a line is malformed does not depend on the query: the whole line must be valid JSON, and every column of
 //! the table must have a value of its type, once. A missing field is null. An unknown one is ignored only if the
 //! columns are declared. As in DuckDB, a number may be in quotes if its column is declared, and a text column takes any value, as it is written.
+//! `NaN` and `Infinity`, which Python writes, are numbers.
 //! A key may differ from its column's name in case, since SQL lowers names, unless the object has the exact one too.
 
 use std::ops::Range;
@@ -32,7 +33,7 @@ impl From<JiterError> for Problem {
 pub(super) fn read_line(line: &[u8], columns: &mut [Column], gaps: &mut Vec<Gap>) -> Result<(), Problem> {
     // The parser does not look at the encoding of what it skips.
     std::str::from_utf8(line).map_err(|_| Problem::Other(super::NOT_UTF8.into()))?;
-    let mut parser = Jiter::new(line);
+    let mut parser = Jiter::new(line).with_allow_inf_nan();
     if parser.peek()? != Peek::Object {
         return Err(Problem::Other(
             "not a JSON object (if the file is one array, `jq -c '.[]'` makes lines of it)".into(),

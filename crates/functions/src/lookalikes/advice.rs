@@ -1,0 +1,145 @@
+//! The error for a lookalike whose text and values give different answers. It spells out the cast, and the table's
+//! options, that read the texts which were sampled and those which failed.
+
+use itertools::Itertools;
+
+use super::reading::Value;
+use super::{Kind, Lookalike, Origin, Reading};
+
+/// One way to read a column.
+struct Remedy {
+    cast: String,
+    /// `None` if no options can say the same.
+    options: Option<Vec<(&'static str, String)>>,
+}
+
+pub(super) fn for_disagreement(lookalike: &Lookalike, compared: &[&str]) -> String {
+    let name = &lookalike.name;
+    let sampled = lookalike.examples.iter().map(String::as_str);
+    // What was compared may be a constant, whose spelling says nothing of the column's.
+    let is_news = |text: &&str| lookalike.kind == Kind::Unseen || Value::of(text).is_none() && super::is_missing(text);
+    let texts = sampled.chain(compared.iter().copied().filter(is_news).take(4)).unique().collect_vec();
+    let fitting = |reading: &Reading| texts.iter().filter(|text| reading.read(text).is_some()).count();
+    let readings = lookalike.readings.iter().copied().max_set_by_key(fitting);
+    let remedies = readings.into_iter().map(|reading| remedy(lookalike, reading, &texts)).collect_vec();
+
+    let culprits =
+        if compared.is_empty() { lookalike.missing_words().map(String::as_str).collect() } else { compared.to_vec() };
+    let culprits = culprits.iter().unique().take(3).map(|it| quoted(&it[..it.floor_char_boundary(64)])).join(" and ");
+    let mut message = format!(
+        "{name} was inferred as text, which for {culprits} gives another answer than its values may. In its place, write{}\n  {}",
+        if remedies.iter().map(|it| &it.cast).all_equal() { "" } else { " the one that you mean of" },
+        remedies.iter().map(|it| &it.cast).unique().join("\n  "),
+    );
+    let options = remedies.iter().filter_map(|it| it.options.as_ref().filter(|options| !options.is_empty()));
+    let options = options.map(|it| it.iter().map(|(name, value)| format!("'{name}' {}", quoted(value))).join(", "));
+    let options = options.unique().map(|options| format!("\n  OPTIONS ({options})")).join("");
+    if !options.is_empty() {
+        message += &format!("\nor read the table by CREATE EXTERNAL TABLE with{options}");
+    }
+    message + &format!("\nIf it is meant as text, write CAST({name} AS VARCHAR), or declare the columns.")
+}
+
+pub(super) fn for_foreign_date(name: &str, text: &str) -> String {
+    format!(
+        "{name} was inferred as text, and {} looks like a date, but no format reads its month. Put the month's number in \
+        its place with replace(), and call to_date. If it is meant as text, write CAST({name} AS VARCHAR).",
+        quoted(&text[..text.floor_char_boundary(64)])
+    )
+}
+
+/// Texts for which this is equal need the same remedy.
+pub(super) fn spelling_of(text: &str) -> [Option<String>; 3] {
+    Reading::ALL.map(|reading| match reading.read(text)? {
+        Value::Date { format, .. } => Some(format),
+        Value::Clock { seconds: SECONDS_IN_A_DAY.., .. } => Some(String::new()),
+        _ => Some(text.chars().filter(|it| !it.is_ascii_digit()).unique().collect()),
+    })
+}
+
+const SECONDS_IN_A_DAY: u32 = 86_400;
+
+fn remedy(lookalike: &Lookalike, reading: Reading, texts: &[&str]) -> Remedy {
+    let (texts, words): (Vec<&str>, Vec<&str>) = texts.iter().partition(|text| Value::of(text).is_some());
+    let column =
+        words.iter().fold(lookalike.name.clone(), |column, word| format!("nullif({column}, {})", quoted(word)));
+    let values = texts.iter().filter_map(|text| reading.prefer(text)).collect_vec();
+    let formats = values.iter().filter_map(|it| if let Value::Date { format, .. } = it { Some(format) } else { None });
+    // `%Y` would take two digits too.
+    let formats = formats.sorted_by_key(|format| format.contains("%Y"));
+    let longest =
+        values.iter().filter_map(|it| if let Value::Clock { seconds, .. } = it { Some(*seconds) } else { None });
+    let Remedy { cast, mut options } = match (formats.unique().collect_vec(), longest.max()) {
+        (formats, _) if !formats.is_empty() => for_dates(&column, &formats),
+        (_, Some(_)) if reading == Reading::Stopwatch => {
+            Remedy { cast: format!("CAST(if({column} LIKE '%:%:%', '', '0:') || {column} AS INTERVAL)"), options: None }
+        }
+        (_, Some(SECONDS_IN_A_DAY..)) => {
+            Remedy { cast: format!("CAST({column} AS INTERVAL)"), options: Some(Vec::new()) }
+        }
+        (_, Some(_)) => Remedy { cast: format!("CAST({column} AS TIME)"), options: Some(Vec::new()) },
+        _ => for_numbers(&column, reading, &texts),
+    };
+    match (&mut options, &words[..]) {
+        (None, _) | (_, []) => {}
+        (Some(options), [word]) => options.push(("null_value", word.to_string())),
+        (Some(options), _) => options.push(("null_regex", words.iter().map(|word| regex::escape(word)).join("|"))),
+    }
+    let is_taken = |(option, _): &(&str, String)| match lookalike.origin {
+        _ if lookalike.kind == Kind::Unseen => false,
+        Origin::Csv => true,
+        Origin::Json => option.ends_with("_format"),
+        Origin::Folder => false,
+    };
+    Remedy { cast, options: options.filter(|options| options.iter().all(is_taken)) }
+}
+
+fn for_dates(column: &str, formats: &[&String]) -> Remedy {
+    let option = |format: &str| if format.contains("%M") { "timestamp_format" } else { "date_format" };
+    let function = if formats.iter().any(|format| format.contains("%M")) { "to_timestamp" } else { "to_date" };
+    // A table reads ISO's spelling without being told.
+    let options = formats.iter().filter(|it| !it.starts_with("%Y-%m-%d") || it.contains("%p"));
+    let options = options.map(|format| (option(format), format.to_string())).collect_vec();
+    Remedy {
+        cast: format!("{function}({column}, {})", formats.iter().map(|format| quoted(format)).join(", ")),
+        options: Some(options).filter(|options| options.iter().map(|(name, _)| name).all_unique()),
+    }
+}
+
+fn for_numbers(column: &str, reading: Reading, texts: &[&str]) -> Remedy {
+    let marks = texts.iter().flat_map(|text| text.trim().chars()).filter(|it| !matches!(it, '0'..='9' | '-'));
+    let (decimal, others): (Vec<_>, Vec<_>) = marks.unique().partition(|mark| *mark == reading.decimal_mark());
+    if reading != Reading::European && texts.iter().all(|text| text.trim().parse::<f64>().is_ok()) || decimal == others
+    {
+        // A double would merge long ids, and an integer would round a fraction that the sample missed.
+        let are_long = decimal == others && texts.iter().any(|text| text.len() > 15);
+        let cast = format!("CAST({column} AS {})", if are_long { "DECIMAL(38, 0)" } else { "DOUBLE" });
+        return Remedy { cast, options: (!others.contains(&'+')).then(Vec::new) };
+    }
+    let (signs, dropped): (Vec<char>, Vec<char>) = others.iter().partition(|mark| matches!(mark, '(' | '−'));
+    let is_comma = reading == Reading::European;
+    let from: String = signs
+        .iter()
+        .chain(is_comma.then_some(&','))
+        .chain(&dropped)
+        .chain([&reading.thousands_mark()])
+        .unique()
+        .collect();
+    let to = "-".repeat(signs.len()) + if is_comma { "." } else { "" };
+    let thousands = match others[..] {
+        [] => Some(reading.thousands_mark()),
+        [mark] if mark == reading.thousands_mark() || mark.is_whitespace() || matches!(mark, '\'' | '’') => {
+            Some(mark)
+        }
+        _ => None,
+    };
+    let decimal = is_comma.then(|| ("decimal_separator", ",".to_owned()));
+    Remedy {
+        cast: format!("CAST(translate({column}, {}, '{to}') AS DOUBLE)", quoted(&from)),
+        options: thousands.map(|mark| decimal.into_iter().chain([("thousands_separator", mark.into())]).collect()),
+    }
+}
+
+fn quoted(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}

@@ -1,0 +1,219 @@
+//! The functions by which a plan asks its question of a lookalike's values, and compares the answers.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{
+    Array, ArrayRef, AsArray, BooleanArray, StringBuilder, UInt32Array, make_array, make_comparator,
+};
+use datafusion::arrow::compute::kernels::zip::zip;
+use datafusion::arrow::compute::{SortOptions, take};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Result, ScalarValue, exec_datafusion_err, exec_err};
+use datafusion::logical_expr::{ColumnarValue, Expr, Operator, ScalarFunctionArgs, binary_expr, lit};
+use itertools::Itertools;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::reading::{Value, is_foreign_date};
+use super::{Kind, Lookalike, Reading, advice, is_missing};
+use crate::simple::{Body, Naming, Simple, are_constants, as_first, cast};
+
+pub(crate) const ALL: [Simple; 3] = [VALUE_KEY, LOOSE_KEY, AGREED];
+
+/// A text that stands for a value. The alphabet orders keys as their values are ordered.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Key {
+    /// It is NULL for a text that has no value.
+    Bare,
+    /// The same, followed by the text, which [`Key::BackToText`] gets out again.
+    WithText,
+    BackToText,
+    /// A text that has no value comes before all that have.
+    WordsFirst,
+    WordsLast,
+}
+
+impl Key {
+    pub fn of(self, text: Expr, reading: Reading, lookalike: &Lookalike) -> Expr {
+        VALUE_KEY.call([text, setting(&(self, reading, &lookalike.name))])
+    }
+}
+
+/// A key that is equal for any two texts that some reading finds equal, and for few others. A join can pair rows by it.
+pub fn loose_key(text: Expr) -> Expr {
+    LOOSE_KEY.call([text])
+}
+
+/// What an answer is used for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Use {
+    Result,
+    /// NULL is as good as false.
+    Condition,
+    /// The same, and only the text's answer will do, since rows have been sorted or grouped by the text.
+    Proof,
+}
+
+/// The first of the answers, which is the text's, if those of the lookalike's readings agree. `texts` are what was compared.
+pub fn agreed(answers: Vec<Expr>, texts: Vec<Expr>, lookalike: &Lookalike, used_as: Use) -> Expr {
+    let setting = setting(&(answers.len(), used_as, lookalike));
+    AGREED.call([answers, texts, vec![setting]].concat())
+}
+
+/// One call of [`agreed`] for `left op right`, if both are such calls for the same lookalike and use.
+pub fn agreed_together(left: &Expr, op: Operator, right: &Expr) -> Option<Expr> {
+    let [left, right] = [left, right].map(|side| match side {
+        Expr::ScalarFunction(call) if AGREED.is_called_by(side) => call.args.split_last(),
+        _ => None,
+    });
+    let ((setting, left), (_, right)) = left.zip(right).filter(|(left, right)| left.0 == right.0)?;
+    let (count, used_as, lookalike) = serde_json::from_str(&setting.as_literal()?.to_string()).ok()?;
+    let answers = left.iter().zip(right).take(count).map(|(left, right)| binary_expr(left.clone(), op, right.clone()));
+    let texts = left.iter().skip(count).chain(right.iter().skip(count)).unique().cloned();
+    Some(agreed(answers.collect(), texts.collect(), &lookalike, used_as))
+}
+
+const VALUE_KEY: Simple = Simple {
+    name: "value_key",
+    naming: Naming::Call,
+    result: as_first,
+    body: Body::Call(|call| {
+        with_setting(call, |values, (form, reading, name): (Key, Reading, String)| {
+            map_texts(&values[0], &|text, key| {
+                if form == Key::BackToText {
+                    key.push_str(text.split_once('\0').map_or(text, |(_, text)| text));
+                    return Ok(true);
+                }
+                match (reading.prefer(text), form) {
+                    (Some(value), _) => value.write_key(key),
+                    (None, _) if is_foreign_date(text) => {
+                        return exec_err!("{}", advice::for_foreign_date(&name, text));
+                    }
+                    (None, Key::WordsFirst) => key.extend([" ", text]),
+                    (None, Key::WordsLast) => key.extend(["\u{ffff}", text]),
+                    (None, _) => return Ok(false),
+                }
+                if form == Key::WithText {
+                    key.extend(["\0", text]);
+                }
+                Ok(true)
+            })
+        })
+    }),
+};
+
+const LOOSE_KEY: Simple = Simple {
+    name: "loose_key",
+    naming: Naming::Call,
+    result: as_first,
+    body: Body::Arrays(|values, _| {
+        map_texts(&values[0], &|text, key| {
+            match Value::of(text) {
+                Some(value) => value.write_loose_key(key),
+                None => key.push_str(text),
+            }
+            Ok(true)
+        })
+    }),
+};
+
+const AGREED: Simple = Simple {
+    name: "agreed",
+    naming: Naming::Argument,
+    result: as_first,
+    body: Body::Call(|call| with_setting(call, compare_answers)),
+};
+
+fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use, Lookalike)) -> Result<ArrayRef> {
+    let Some((answers @ [of_text, of_values, ..], compared)) = values.split_at_checked(count) else {
+        return exec_err!("agreed needs two answers");
+    };
+    let comparable = |answer: &ArrayRef| match (answer.as_boolean_opt(), answer.nulls()) {
+        (Some(flags), Some(nulls)) if used_as != Use::Result => {
+            Arc::new(BooleanArray::from(flags.values() & nulls.inner()))
+        }
+        _ => answer.clone(),
+    };
+    let comparators =
+        answers[1..].iter().map(|it| make_comparator(&comparable(of_text), &comparable(it), SortOptions::default()));
+    let comparators: Vec<_> = comparators.try_collect()?;
+    let may_take_values = used_as != Use::Proof && !lookalike.readings.contains(&Reading::Stopwatch);
+    let mut takes_values = vec![false; of_text.len()];
+    let mut plainness = HashMap::new();
+    for row in (0..of_text.len()).filter(|&row| comparators.iter().any(|compare| compare(row, row).is_ne())) {
+        let texts = compared.iter().flat_map(|values| texts_in(values, row..row + 1)).collect_vec();
+        // `None` is for a text that has no value.
+        let are_plain =
+            texts.iter().map(|&it| *plainness.entry(it).or_insert_with(|| Value::of(it).map(|it| it.is_plain())));
+        let are_plain = are_plain.collect_vec();
+        let is_ordinary_text = || {
+            let mut words = texts.iter().zip(&are_plain).filter(|(_, is_plain)| is_plain.is_none());
+            words.clone().count() == texts.len() || words.any(|(word, _)| !is_missing(word))
+        };
+        if may_take_values && !texts.is_empty() && are_plain.iter().all(|it| *it == Some(true)) {
+            takes_values[row] = true;
+        } else if !(lookalike.kind == Kind::Unseen && is_ordinary_text()) {
+            return exec_err!("{}", advice::for_disagreement(&lookalike, &texts));
+        }
+    }
+    if !takes_values.contains(&true) {
+        return Ok(of_text.clone());
+    }
+    Ok(zip(&BooleanArray::from(takes_values), of_values, of_text)?)
+}
+
+/// The texts in these rows, which may hold lists.
+fn texts_in(values: &ArrayRef, rows: std::ops::Range<usize>) -> Vec<&str> {
+    let in_row = |row: usize| match values.data_type() {
+        DataType::Utf8 => vec![values.as_string::<i32>().value(row)],
+        DataType::LargeUtf8 => vec![values.as_string::<i64>().value(row)],
+        DataType::Utf8View => vec![values.as_string_view().value(row)],
+        DataType::List(_) => {
+            let lists = values.as_list::<i32>();
+            texts_in(lists.values(), lists.offsets()[row] as usize..lists.offsets()[row + 1] as usize)
+        }
+        _ => Vec::new(),
+    };
+    rows.filter(|&row| values.is_valid(row)).flat_map(in_row).collect()
+}
+
+/// Replaces each text, in lists too, by what `write` writes, or by NULL if it returns false. Each different text is read once.
+fn map_texts(values: &ArrayRef, write: &dyn Fn(&str, &mut String) -> Result<bool>) -> Result<ArrayRef> {
+    if values.data_type().is_list() {
+        let lists = values.to_data();
+        let items = map_texts(&make_array(lists.child_data()[0].clone()), write)?;
+        return Ok(make_array(lists.into_builder().child_data(vec![items.to_data()]).build()?));
+    }
+    let texts = cast(values, &DataType::Utf8)?;
+    let (mut known, mut keys, mut key) = (datafusion::common::HashMap::new(), StringBuilder::new(), String::new());
+    let mut place_of = |text| -> Result<u32> {
+        let next = known.len() as u32;
+        let place = *known.entry(text).or_insert(next);
+        if place == next {
+            key.clear();
+            keys.append_option(write(text, &mut key)?.then_some(&key));
+        }
+        Ok(place)
+    };
+    let places: UInt32Array =
+        texts.as_string::<i32>().iter().map(|it| it.map(&mut place_of).transpose()).try_collect()?;
+    cast(&take(&keys.finish(), &places, None)?, values.data_type())
+}
+
+/// A task finds a function by its name, so all else that it must know is a constant in its last argument.
+fn setting(value: &impl Serialize) -> Expr {
+    lit(serde_json::to_string(value).expect("a setting is plain data"))
+}
+
+fn with_setting<Setting: DeserializeOwned>(
+    call: ScalarFunctionArgs,
+    body: fn(&[ArrayRef], Setting) -> Result<ArrayRef>,
+) -> Result<ColumnarValue> {
+    let Some((ColumnarValue::Scalar(setting), values @ [_, ..])) = call.args.split_last() else {
+        return exec_err!("this function is only for the planner");
+    };
+    let setting = serde_json::from_str(&setting.to_string()).map_err(|error| exec_datafusion_err!("{error}"))?;
+    let result = body(&ColumnarValue::values_to_arrays(values)?, setting)?;
+    Ok(if are_constants(values) { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })
+}

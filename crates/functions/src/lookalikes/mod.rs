@@ -1,0 +1,201 @@
+//! A *lookalike* is a column that was inferred as text, although its values look like numbers, dates or times.
+//!
+//! It stays text, so that what a query does with its spelling keeps working, whatever values the next night's file has.
+//! But whatever orders or compares it is asked once of the text, and once for each [`Reading`] of its values. If the
+//! answers differ the job fails, unless the values can mean only one thing. See journal/text-that-looks-like-values.md.
+//!
+//! This file judges a sample. [`reading`] says what a text means, [`checks`] has the functions that compare the answers,
+//! and [`advice`] words their error. `reweave-sql` puts those functions into a plan.
+
+mod advice;
+pub mod checks;
+mod reading;
+
+use chrono::NaiveDate;
+use itertools::Itertools;
+pub use reading::{Reading, is_whole_number};
+use reading::{Value, has_digit, is_foreign_date};
+use serde::{Deserialize, Serialize};
+
+/// How other programs write a missing value. Each may also be meant as text, as `NA` is for Namibia.
+const MISSING: &str = "na n/a n.a. null none nil nan nat <na> (null) \\n - -- – — . ? inf -inf";
+/// The sample of a column with more spellings than this is not kept whole.
+const MAX_EXAMPLES: usize = 12;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Lookalike {
+    /// The column and the fields that lead to it. Lists are passed over.
+    pub path: Vec<String>,
+    /// As a query would write it.
+    pub name: String,
+    pub origin: Origin,
+    pub kind: Kind,
+    /// Those that the sample has not ruled out.
+    pub readings: Vec<Reading>,
+    /// One sampled text of each spelling.
+    examples: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Origin {
+    Csv,
+    Json,
+    Folder,
+}
+
+/// What the sample holds. Where two lookalikes meet, the later kind counts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Kind {
+    /// No text, but timestamps that look local because their type has dropped their zone.
+    InUtc,
+    /// Codes, or values in a spelling that no reading knows, such as `25.01.`. They only must not meet a date.
+    Codes,
+    /// No value, so it may yet be ordinary text.
+    Unseen,
+    /// Only dates or times that can mean nothing else, such as `9:30` and `25 Jan 2027`.
+    PlainTimes,
+    Numbers,
+    Dates,
+}
+
+impl Lookalike {
+    pub fn unseen(path: Vec<String>, name: String, origin: Origin) -> Lookalike {
+        Lookalike { path, name, origin, kind: Kind::Unseen, readings: Reading::ALL.into(), examples: Vec::new() }
+    }
+
+    /// What an unseen column is once these different texts have been seen, unless that is ordinary text.
+    pub fn with_sample(self, texts: &[&str]) -> Option<Lookalike> {
+        let (missing, texts): (Vec<&str>, Vec<&str>) = texts.iter().partition(|text| is_missing(text));
+        self.clone().with_values(&texts, missing).or_else(|| {
+            let are_codes = 2 * texts.iter().filter(|text| has_digit(text)).count() >= texts.len();
+            (are_codes && !texts.iter().any(|text| starts_as_iso_date(text)))
+                .then_some(Lookalike { kind: Kind::Codes, ..self })
+        })
+    }
+
+    fn with_values(mut self, texts: &[&str], missing: Vec<&str>) -> Option<Lookalike> {
+        let (mut values, mut foreign, mut words) = (Vec::new(), 0, Vec::new());
+        for &text in texts {
+            match Value::of(text) {
+                Some(Value::Number { .. }) if is_code(text) => return None,
+                Some(value) => values.push((text, value)),
+                None if is_foreign_date(text) => foreign += 1,
+                None if 2 * words.len() >= texts.len() => return None,
+                None => words.push(text),
+            }
+        }
+        // Titles may be numbers, and some versions look like dates. A full date is no such accident.
+        let (count, codes) = (values.len() + foreign, words.iter().filter(|word| has_digit(word)).count());
+        let are_values = match foreign > 0 || values.iter().any(|(_, value)| value.is_full_date()) {
+            true => count >= words.len(),
+            false if values.iter().any(|(_, it)| matches!(it, Value::Date { .. })) => {
+                count >= words.len().max(10 * codes)
+            }
+            false => count > words.len().max(10 * codes),
+        };
+        let numbers = values.iter().filter(|(_, value)| matches!(value, Value::Number { .. })).count();
+        let plain = values.iter().filter(|(_, value)| value.is_plain()).count();
+        if are_values && !values.is_empty() {
+            self.readings = readings_of(&values.iter().map(|(text, _)| *text).collect_vec());
+        }
+        self.kind = match are_values {
+            _ if texts.is_empty() => Kind::Unseen,
+            false => return None,
+            true if numbers == count => Kind::Numbers,
+            true if plain == texts.len() + missing.len() && self.readings.len() == 1 => Kind::PlainTimes,
+            true => Kind::Dates,
+        };
+        let values = values.iter().map(|(text, _)| *text).unique_by(|text| advice::spelling_of(text));
+        let others = missing.into_iter().chain(words).take(MAX_EXAMPLES);
+        self.examples = values.take(MAX_EXAMPLES).chain(others).filter(|it| it.len() <= 64).map_into().collect();
+        Some(self)
+    }
+
+    /// Whether it is text whose values can be asked.
+    pub fn is_readable(&self) -> bool {
+        self.kind >= Kind::Unseen
+    }
+
+    /// Whether its sample has no date that says which day of which year it is. `25-Jan` may lack either.
+    pub fn lacks_dates(&self) -> bool {
+        let is_partial = |text: &String| matches!(Value::of(text), Some(Value::Date { format, .. }) if !format.contains("%Y") && !format.contains("%d"));
+        matches!(self.kind, Kind::Numbers | Kind::Codes) || self.examples.iter().any(is_partial)
+    }
+
+    pub fn merged(mut self, other: Lookalike) -> Lookalike {
+        if other.kind > self.kind {
+            return other.merged(self);
+        }
+        self.readings = self.readings.into_iter().chain(other.readings).unique().collect();
+        self
+    }
+
+    /// The sampled words that probably stand for NULL.
+    pub fn missing_words(&self) -> impl Iterator<Item = &String> {
+        self.examples.iter().filter(|text| self.kind != Kind::Unseen && !text.is_empty() && is_missing(text))
+    }
+
+    /// Whether the sample has nothing but NULLs.
+    pub fn is_empty(&self) -> bool {
+        self.kind == Kind::Unseen && self.examples.is_empty()
+    }
+}
+
+/// What a constant that meets a lookalike is.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Constant {
+    Number,
+    /// As SQL writes a date.
+    IsoDate,
+    OtherTime,
+    /// It has digits, and may be the start of a date, as `2027-01-04 23` is.
+    Fragment,
+    Word,
+}
+
+impl Constant {
+    pub fn of(text: &str) -> Constant {
+        match Value::of(text) {
+            Some(Value::Number { .. }) => Constant::Number,
+            Some(_) if starts_as_iso_date(text) => Constant::IsoDate,
+            Some(_) => Constant::OtherTime,
+            None if has_digit(text) => Constant::Fragment,
+            None => Constant::Word,
+        }
+    }
+}
+
+/// The readings that fit the most texts. A point is a decimal point, as in any inferred column, unless some text says otherwise.
+fn readings_of(texts: &[&str]) -> Vec<Reading> {
+    let is_past_a_day =
+        |text: &&str| matches!(text.as_bytes(), [_, _, b':', _, _] | [_, _, b':', _, _, b'.', ..]) && **text > *"24:00";
+    if texts.iter().any(is_past_a_day) && texts.iter().any(|it| matches!(it.as_bytes(), [_, b':', _, _, b':', ..])) {
+        return vec![Reading::American, Reading::Stopwatch];
+    }
+    let has_one_reading = |text: &&str| text.parse::<f64>().is_ok() || Value::of(text).is_some_and(|it| it.is_plain());
+    if texts.iter().all(has_one_reading) {
+        return vec![Reading::American];
+    }
+    let fit = Reading::ALL.map(|reading| (reading, texts.iter().filter(|text| reading.read(text).is_some()).count()));
+    let least = if fit.iter().any(|(_, count)| *count == texts.len()) { texts.len() } else { 1 };
+    fit.into_iter().filter(|(_, count)| *count >= least).map(|(reading, _)| reading).collect()
+}
+
+fn starts_as_iso_date(text: &str) -> bool {
+    text.get(..10).is_some_and(|day| day.as_bytes()[4] == b'-' && day.parse::<NaiveDate>().is_ok())
+}
+
+fn is_missing(text: &str) -> bool {
+    let text = text.trim();
+    let is_spreadsheets_error = text.starts_with('#') && (text.ends_with(['!', '?', '#']) || text.starts_with("#N"));
+    text.is_empty() || is_spreadsheets_error || MISSING.split(' ').any(|word| word.eq_ignore_ascii_case(text))
+}
+
+/// Whether it is a postcode, a telephone number or the like.
+fn is_code(number: &str) -> bool {
+    match number.trim().as_bytes() {
+        [b'0', rest @ ..] if !rest.is_empty() => rest.iter().all(u8::is_ascii_digit),
+        [b'+', rest @ ..] => rest.len() >= 7 && rest.iter().all(|byte| matches!(byte, b'0'..=b'9' | b' ')),
+        _ => false,
+    }
+}

@@ -1,0 +1,142 @@
+//! Follows lookalikes from their scans through a plan, as long as their texts stay as they were written.
+//!
+//! A cast ends the trail, even one to text, and so does a function that makes another text.
+
+use std::collections::HashMap;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{Column, DFSchema, Result};
+use datafusion::logical_expr::utils::grouping_set_to_exprlist;
+use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Subquery};
+use itertools::Itertools;
+use reweave_functions::lookalikes::{Kind, Lookalike};
+
+use crate::scanned_table;
+
+/// The lookalikes in one value. Each has the path that leads to it from there.
+pub type Marks = Vec<Lookalike>;
+
+/// These give their first argument, or some of its items, and so do the functions of lists.
+const GIVE_FIRST: &str = "nullif btrim ltrim rtrim upper lower min max first_value last_value nth_value any_value mode lag \
+    lead percentile_disc flatten of_one_row sealed spelled_out nullable or_else agreed unchanged_by_cast";
+const GIVE_ANY: &str = "coalesce nvl greatest least make_array array_append array_prepend array_concat array_union";
+
+/// What the expressions of one operator can see.
+pub struct Lineage {
+    pub schema: DFSchema,
+    pub columns: HashMap<Column, Marks>,
+    pub subqueries: HashMap<Subquery, Marks>,
+}
+
+impl Lineage {
+    /// The lookalike that this text is, or that the items of this list are.
+    pub fn lookalike(&self, value: &Expr) -> Option<Lookalike> {
+        self.marks(value).into_iter().filter(|it| it.path.is_empty() && it.is_readable()).reduce(Lookalike::merged)
+    }
+
+    pub fn marks(&self, value: &Expr) -> Marks {
+        match value {
+            Expr::Column(column) => {
+                let in_full = self.schema.qualified_field_from_column(column).map(Column::from);
+                in_full.ok().and_then(|it| self.columns.get(&it)).cloned().unwrap_or_default()
+            }
+            Expr::ScalarSubquery(subquery) => self.subqueries.get(subquery).cloned().unwrap_or_default(),
+            Expr::Alias(alias) => self.marks(&alias.expr),
+            // Only coercion casts text to another type of text.
+            Expr::Cast(cast) => {
+                let (mut marks, to) = (self.marks(&cast.expr), cast.field.data_type());
+                let is_coerced = || cast.expr.get_type(&self.schema).is_ok_and(|from| from != *to);
+                marks.retain(|it| it.kind != Kind::InUtc && has_text_at(&it.path, to) && is_coerced());
+                marks
+            }
+            Expr::Case(case) => {
+                let results = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
+                self.marks_of_any(results.map(|result| &**result))
+            }
+            Expr::ScalarFunction(call) => self.marks_of_call(value, call.name(), &call.args),
+            Expr::AggregateFunction(call) => self.marks_of_call(value, call.func.name(), &call.params.args),
+            Expr::WindowFunction(call) => self.marks_of_call(value, call.fun.name(), &call.params.args),
+            _ => Marks::new(),
+        }
+    }
+
+    fn marks_of_any<'a>(&self, values: impl IntoIterator<Item = &'a Expr>) -> Marks {
+        values.into_iter().flat_map(|value| self.marks(value)).unique().collect()
+    }
+
+    fn marks_of_call(&self, call: &Expr, name: &str, arguments: &[Expr]) -> Marks {
+        let is_among = |names: &str| names.split(' ').contains(&name);
+        let marks = match (name, arguments) {
+            ("get_field", [value, fields @ ..]) => {
+                fields.iter().filter_map(text_of).fold(self.marks(value), |it, field| inside(&it, field))
+            }
+            ("struct" | "named_struct", _) if let Ok(DataType::Struct(fields)) = call.get_type(&self.schema) => {
+                let values = arguments.chunks(if name == "struct" { 1 } else { 2 }).filter_map(<[_]>::last);
+                fields.iter().zip(values).flat_map(|(field, value)| within(self.marks(value), field.name())).collect()
+            }
+            ("nvl2", [_, results @ ..]) => self.marks_of_any(results),
+            ("array_to_string", _) => Marks::new(),
+            _ if is_among(GIVE_ANY) => self.marks_of_any(arguments),
+            (_, [first, ..]) if is_among(GIVE_FIRST) || name.starts_with("array_") => self.marks(first),
+            _ => Marks::new(),
+        };
+        let is_other_value = |it: DataType| it.is_numeric() || it == DataType::Boolean || name == "array_positions";
+        if marks.is_empty() || call.get_type(&self.schema).is_ok_and(is_other_value) { Marks::new() } else { marks }
+    }
+
+    /// The marks of each of the operator's columns, given those of each input's.
+    pub fn of_columns(&self, node: &LogicalPlan, inputs: &[Vec<Marks>]) -> Result<Vec<Marks>> {
+        let fields = node.schema().fields();
+        let each = |values: &[Expr]| values.iter().map(|value| self.marks(value)).collect_vec();
+        Ok(match node {
+            LogicalPlan::TableScan(scan) if let Some(table) = scanned_table(scan) => {
+                fields.iter().map(|field| inside(&table.lookalikes, field.name())).collect()
+            }
+            LogicalPlan::Projection(step) => each(&step.expr),
+            LogicalPlan::Distinct(Distinct::On(step)) => each(&step.select_expr),
+            LogicalPlan::Window(step) => [inputs[0].clone(), each(&step.window_expr)].concat(),
+            LogicalPlan::Aggregate(step) => {
+                let keys = grouping_set_to_exprlist(&step.group_expr)?.into_iter().map(|key| self.marks(key));
+                keys.pad_using(fields.len() - step.aggr_expr.len(), |_| Marks::new())
+                    .chain(each(&step.aggr_expr))
+                    .collect()
+            }
+            LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
+                let of_any = |at| inputs.iter().filter_map(|input| input.get(at)).flatten().unique().cloned().collect();
+                (0..fields.len()).map(of_any).collect()
+            }
+            LogicalPlan::Unnest(step) => {
+                let columns = fields.iter().zip(&step.dependency_indices).map(|(field, &source)| {
+                    let own_name = field.name().strip_prefix(&format!("{}.", step.input.schema().field(source).name()));
+                    own_name.map_or(inputs[0][source].clone(), |name| inside(&inputs[0][source], name))
+                });
+                columns.collect()
+            }
+            _ => node.schema().columns().iter().map(|it| self.columns.get(it).cloned().unwrap_or_default()).collect(),
+        })
+    }
+}
+
+pub fn inside(marks: &[Lookalike], field: &str) -> Marks {
+    let own = marks.iter().filter(|it| it.path.first().is_some_and(|first| first == field));
+    own.cloned().update(|it| drop(it.path.remove(0))).collect()
+}
+
+/// The marks of a field, as those of the struct or the table that has it.
+pub fn within(marks: Marks, field: &str) -> Marks {
+    marks.into_iter().update(|it| it.path.insert(0, field.into())).collect()
+}
+
+fn has_text_at(path: &[String], data_type: &DataType) -> bool {
+    match (data_type, path) {
+        (DataType::List(item), _) => has_text_at(path, item.data_type()),
+        (DataType::Struct(fields), [name, rest @ ..]) => {
+            fields.find(name).is_some_and(|(_, it)| has_text_at(rest, it.data_type()))
+        }
+        _ => path.is_empty() && data_type.is_string(),
+    }
+}
+
+pub fn text_of(constant: &Expr) -> Option<&str> {
+    constant.as_literal()?.try_as_str()?
+}

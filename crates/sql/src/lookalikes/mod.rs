@@ -1,0 +1,127 @@
+//! Keeps [lookalikes](reweave_functions::lookalikes), which are inferred text that looks like numbers, dates or times,
+//! from going by the alphabet.
+//!
+//! [`lineage`] finds where they are used. [`comparisons`] then checks what compares them within a row, and [`orders`]
+//! what orders rows by them. A plan whose tables have no lookalike is left as it is.
+
+mod comparisons;
+mod lineage;
+mod orders;
+
+use std::collections::{HashMap, HashSet};
+
+use comparisons::Checker;
+use datafusion::arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::utils::merge_schema;
+use itertools::Itertools;
+use lineage::{Lineage, Marks, text_of, within};
+use reweave_tables::Table;
+
+use crate::scan::{for_each_scan, scanned_table};
+
+/// Adds the checks. Types must have been coerced, and subqueries turned into joins.
+pub fn check(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    if !has_lookalikes(&plan) {
+        return Ok(plan);
+    }
+    Ok(Walk::new(&plan, state)?.visit(plan)?.0)
+}
+
+/// The lookalikes in each of the plan's columns.
+fn in_columns(plan: &LogicalPlan, state: &SessionState) -> Result<Vec<Marks>> {
+    if !has_lookalikes(plan) {
+        return Ok(vec![Marks::new(); plan.schema().fields().len()]);
+    }
+    Ok(Walk { adds_checks: false, ..Walk::new(plan, state)? }.visit(plan.clone())?.1)
+}
+
+/// A table that stands in for the rows, whose columns it calls as in `fields`.
+pub fn stand_in(fields: Vec<Field>, rows: &LogicalPlan, state: &SessionState) -> Result<Table> {
+    let lookalikes =
+        fields.iter().zip(in_columns(rows, state)?).flat_map(|(field, marks)| within(marks, field.name())).collect();
+    let mut table = Table::without_rows(fields);
+    table.lookalikes = lookalikes;
+    Ok(table)
+}
+
+/// The columns that a COPY offers to its table. One that is text only for want of any value fits every type, as NULL
+/// does. Should it have a value after all, that is stored exactly or fails the job.
+pub fn offered_columns(plan: &LogicalPlan, state: &SessionState) -> Result<Schema> {
+    let columns = plan.schema().fields().iter().zip(in_columns(plan, state)?).map(|(field, marks)| match &marks[..] {
+        [only] if only.is_empty() && field.data_type().is_string() => Field::new(field.name(), DataType::Null, true),
+        _ => (**field).clone(),
+    });
+    Ok(Schema::new(columns.collect_vec()))
+}
+
+fn has_lookalikes(plan: &LogicalPlan) -> bool {
+    let mut is_found = false;
+    for_each_scan(plan, |table, _| is_found |= !table.lookalikes.is_empty());
+    is_found
+}
+
+struct Walk<'a> {
+    state: &'a SessionState,
+    adds_checks: bool,
+    /// The texts that the query has as constants.
+    mentioned: HashSet<String>,
+    /// The marks of the first rows of each recursive query that is being visited.
+    work_tables: HashMap<String, Vec<Marks>>,
+}
+
+impl<'a> Walk<'a> {
+    fn new(plan: &LogicalPlan, state: &'a SessionState) -> Result<Self> {
+        let mut mentioned = HashSet::new();
+        plan.apply_with_subqueries(|node| {
+            node.apply_expressions(|expression| {
+                expression.apply(|part| {
+                    mentioned.extend(text_of(part).map(String::from));
+                    Ok(TreeNodeRecursion::Continue)
+                })
+            })
+        })?;
+        Ok(Walk { state, adds_checks: true, mentioned, work_tables: HashMap::new() })
+    }
+
+    fn visit(&mut self, node: LogicalPlan) -> Result<(LogicalPlan, Vec<Marks>)> {
+        let recursion = if let LogicalPlan::RecursiveQuery(query) = &node { Some(query.name.clone()) } else { None };
+        let (mut inputs, mut columns, mut subqueries) = (Vec::new(), HashMap::new(), HashMap::new());
+        let node = node.map_children(|input| {
+            let names = input.schema().columns();
+            let (input, marks) = self.visit(input)?;
+            self.work_tables.extend(recursion.clone().map(|name| (name, marks.clone())));
+            columns.extend(names.into_iter().zip(marks.clone()).filter(|(_, marks)| !marks.is_empty()));
+            inputs.push(marks);
+            Ok(Transformed::yes(input))
+        })?;
+        let node = node.data.map_subqueries(|subquery| {
+            let (subquery, marks) = self.visit(subquery)?;
+            if let (LogicalPlan::Subquery(subquery), Some(marks @ [_, ..])) =
+                (&subquery, marks.first().map(Vec::as_slice))
+            {
+                subqueries.insert(subquery.clone(), marks.to_vec());
+            }
+            Ok(Transformed::yes(subquery))
+        })?;
+        let node = node.data;
+        let lineage = Lineage { schema: merge_schema(&node.inputs()), columns, subqueries };
+        let marks = match &node {
+            LogicalPlan::TableScan(scan)
+                if scanned_table(scan).is_none()
+                    && let Some(marks) = self.work_tables.get(scan.table_name.table()) =>
+            {
+                marks.clone()
+            }
+            _ => lineage.of_columns(&node, &inputs)?,
+        };
+        if !self.adds_checks || lineage.columns.is_empty() && lineage.subqueries.is_empty() {
+            return Ok((node, marks));
+        }
+        let checker = Checker { lineage, state: self.state, mentioned: &self.mentioned };
+        Ok((orders::check(checker.in_operator(node)?, &checker)?, marks))
+    }
+}

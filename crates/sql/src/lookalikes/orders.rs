@@ -1,0 +1,157 @@
+//! Checks what orders rows by a lookalike.
+//!
+//! The alphabet gives the order of the values exactly if each text's value is greater than that of the text before it.
+//! So a window below the operator shows each row its neighbour, among the rows that earlier keys do not tell apart.
+//! `min` and `max` need no sort: they are computed for each reading too.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Column, Result};
+use datafusion::functions::core::expr_fn::{coalesce, get_field};
+use datafusion::functions_window::lead_lag::lag_udwf;
+use datafusion::logical_expr::expr_rewriter::NamePreserver;
+use datafusion::logical_expr::{
+    Aggregate, Distinct, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr,
+    Window, when,
+};
+use itertools::Itertools;
+use reweave_functions::lookalikes::checks::{Key, Use, agreed};
+use reweave_functions::lookalikes::{Kind, Lookalike, Reading};
+
+use super::comparisons::Checker;
+use crate::plans::{columns_of, named_as};
+
+pub fn check(mut node: LogicalPlan, checker: &Checker) -> Result<LogicalPlan> {
+    // Each order, with the keys whose rows it orders apart.
+    let mut orders: Vec<(Vec<Expr>, Vec<SortExpr>)> = Vec::new();
+    match &mut node {
+        LogicalPlan::Sort(sort) => orders.push((Vec::new(), by_plain_values(&mut sort.expr, checker))),
+        LogicalPlan::Distinct(Distinct::On(step)) => orders.extend(step.sort_expr.clone().map(|it| (Vec::new(), it))),
+        LogicalPlan::Window(step) => {
+            for column in &mut step.window_expr {
+                if let Expr::WindowFunction(mut call) = column.clone().unalias_nested().data {
+                    orders
+                        .push((call.params.partition_by.clone(), by_plain_values(&mut call.params.order_by, checker)));
+                    *column = NamePreserver::new_for_projection().save(column).restore(Expr::WindowFunction(call));
+                }
+            }
+        }
+        LogicalPlan::Aggregate(step) => {
+            let groups = step.group_expr.iter().filter(|key| !matches!(key, Expr::GroupingSet(_)));
+            let groups = groups.map(|key| key.clone().unalias()).collect_vec();
+            for column in &step.aggr_expr {
+                let Expr::AggregateFunction(call) = column.clone().unalias_nested().data else { continue };
+                let mut keys = call.params.order_by;
+                if call.func.name() == "percentile_disc" {
+                    keys = vec![call.params.args[0].clone().sort(true, true)];
+                }
+                for (key, filter) in keys.iter_mut().zip(call.params.filter.iter().cycle()) {
+                    key.expr = when((**filter).clone(), key.expr.clone()).end()?;
+                }
+                orders.push((groups.clone(), keys));
+            }
+        }
+        _ => {}
+    }
+    for (mut groups, keys) in orders.into_iter().unique() {
+        for key in keys {
+            for path in checker.lineage.marks(&key.expr).into_iter().map(|it| it.path).unique() {
+                let text = path.into_iter().fold(key.expr.clone(), get_field);
+                if !groups.contains(&key.expr)
+                    && text.get_type(&checker.lineage.schema).is_ok()
+                    && let Some(lookalike) = checker.lineage.lookalike(&text)
+                {
+                    let checked = |rows| check_neighbours(rows, &groups, &key.with_expr(text.clone()), &lookalike);
+                    node = node.map_children(|rows| checked(rows).map(Transformed::yes)).data()?;
+                }
+            }
+            groups.push(key.expr);
+        }
+    }
+    check_totals(node, checker)
+}
+
+/// Times that can mean nothing else are sorted by their values, which spares the window. Returns the new keys.
+fn by_plain_values(keys: &mut [SortExpr], checker: &Checker) -> Vec<SortExpr> {
+    for SortExpr { expr: text, .. } in keys.iter_mut() {
+        if let Some(lookalike) = checker.lineage.lookalike(text).filter(|it| it.kind == Kind::PlainTimes) {
+            // These two differ for a text after the sample that has no reading, or two.
+            let [one, other] =
+                [Reading::American, Reading::European].map(|it| Key::Bare.of(text.clone(), it, &lookalike));
+            *text = agreed(vec![one, coalesce(vec![other, text.clone()])], vec![text.clone()], &lookalike, Use::Proof);
+        }
+    }
+    keys.to_vec()
+}
+
+/// The same rows, unless two neighbours in the alphabet are out of order as values.
+fn check_neighbours(rows: LogicalPlan, groups: &[Expr], key: &SortExpr, lookalike: &Lookalike) -> Result<LogicalPlan> {
+    const BEFORE: &str = "__text_before";
+    let (text, before, schema) = (&key.expr, Expr::Column(Column::from_name(BEFORE)), rows.schema().clone());
+    let groups = groups.iter().filter(|key| key.any_column_refs()).unique().cloned().collect();
+    let neighbour =
+        lag_udwf().call(vec![text.clone()]).partition_by(groups).order_by(vec![text.clone().sort(true, false)]);
+    // A word stands for NULL, and is in order if the alphabet puts it where that would be.
+    let form = if key.asc == key.nulls_first { Key::WordsFirst } else { Key::WordsLast };
+    let rises = |&reading: &Reading| {
+        let [less, more] = [&before, text].map(|it| form.of(it.clone(), reading, lookalike));
+        less.lt(more)
+    };
+    let answers = [before.clone().lt(text.clone())].into_iter().chain(lookalike.readings.iter().map(rises)).collect();
+    let proof = agreed(answers, vec![before.clone(), text.clone()], lookalike, Use::Proof);
+    let keeps_all = when(before.not_eq(text.clone()), proof).end()?.is_not_false();
+    let checked = LogicalPlanBuilder::new(rows).window([neighbour.build()?.alias(BEFORE)])?.filter(keeps_all)?;
+    Projection::try_new(columns_of(&schema).collect(), checked.build()?.into()).map(LogicalPlan::Projection)
+}
+
+/// Computes each `min`, `max` and `count` of a lookalike for its values too, and compares the results.
+fn check_totals(node: LogicalPlan, checker: &Checker) -> Result<LogicalPlan> {
+    let (LogicalPlan::Aggregate(Aggregate { aggr_expr: calls, .. })
+    | LogicalPlan::Window(Window { window_expr: calls, .. })) = &node
+    else {
+        return Ok(node);
+    };
+    let (mut columns, mut all_calls) = (columns_of(node.schema()).collect_vec(), calls.clone());
+    for (call, column) in calls.iter().rev().zip(columns.iter_mut().rev()) {
+        let mut call = call.clone().unalias_nested().data;
+        let Some((name, text)) = only_argument(&mut call).map(|(name, text)| (name, text.clone())) else { continue };
+        let mut ask_of = |argument: Expr| {
+            let (mut call, alias) = (call.clone(), format!("__of_values_{}", all_calls.len()));
+            *only_argument(&mut call).expect("it is a copy").1 = argument;
+            all_calls.push(call.alias(&alias));
+            Expr::Column(Column::from_name(alias))
+        };
+        if name == "count"
+            && let Some((lookalike, known)) = checker.without_missing_words(&text)
+        {
+            *column = agreed(vec![column.clone(), ask_of(known)], Vec::new(), &lookalike, Use::Result);
+        } else if matches!(&*name, "min" | "max")
+            && let Some(lookalike) = checker.lineage.lookalike(&text)
+        {
+            let of_values = lookalike.readings.iter().map(|&reading| {
+                Key::BackToText.of(ask_of(Key::WithText.of(text.clone(), reading, &lookalike)), reading, &lookalike)
+            });
+            let answers = [column.clone()].into_iter().chain(of_values).collect_vec();
+            *column = agreed(answers.clone(), answers, &lookalike, Use::Result);
+        }
+    }
+    let wider = match &node {
+        _ if all_calls.len() == calls.len() => return Ok(node),
+        LogicalPlan::Aggregate(step) => {
+            LogicalPlan::Aggregate(Aggregate::try_new(step.input.clone(), step.group_expr.clone(), all_calls)?)
+        }
+        window => LogicalPlan::Window(Window::try_new(all_calls, Arc::new(window.inputs()[0].clone()))?),
+    };
+    Projection::try_new(named_as(columns, node.schema()), wider.into()).map(LogicalPlan::Projection)
+}
+
+/// The name and the argument of an aggregate or a window function that has just one.
+fn only_argument(call: &mut Expr) -> Option<(String, &mut Expr)> {
+    let (name, arguments) = match call {
+        Expr::AggregateFunction(call) => (call.func.name(), &mut call.params.args),
+        Expr::WindowFunction(call) => (call.fun.name(), &mut call.params.args),
+        _ => return None,
+    };
+    Some((name.into(), arguments.iter_mut().exactly_one().ok()?))
+}
