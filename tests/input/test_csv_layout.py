@@ -113,6 +113,7 @@ def test_every_part_of_a_large_file_has_the_layout_of_its_start(rows, tmp_path, 
         "city,amount\nLeeds,9\n  \nPorto,100\n",
         "Sales by city,,\n,,\n" + CLEAN,
         "Sales by city\n\namount\n9\n100\n",
+        "# Exported: 2027-01-08\n# By: the till\namount\n9\n100\n",
         "amount\n9\namount\n100\n",
     ],
 )
@@ -210,12 +211,17 @@ def test_a_file_of_semicolons_is_not_cut_at_its_decimal_commas(rows, error, tmp_
     assert rows(columns, f"{options}, 'delimiter' ';'", "SELECT a FROM t AS t (a, b)") == [("Leeds",), ("Porto",)]
 
 
+def test_a_semicolon_in_some_values_does_not_part_a_column_without_a_header(rows, tmp_path):
+    write(tmp_path / "t/a.csv", "a;b\nc\nd;e\n")
+    assert rows("", NO_HEADER) == [("a;b",), ("c",), ("d;e",)]
+
+
 def test_a_delimiter_that_the_script_gives_is_not_doubted(rows, tmp_path):
     write(tmp_path / "t/a.csv", "a;b\nc;d\n")
     assert rows("", "'delimiter' ','") == rows("line VARCHAR", HAS_HEADER) == [("c;d",)]
 
 
-@pytest.mark.parametrize("title", ["Staff\n\n", "Staff,\n,\n", ",\n"])
+@pytest.mark.parametrize("title", ["Staff\n\n", "Staff,\n,\n", ",\n", "# Staff\n# of today\n"])
 @pytest.mark.parametrize("columns", ["", TEXTS])
 def test_a_gap_or_a_known_header_shows_the_title_of_a_table_of_text(rows, tmp_path, title, columns):
     write(tmp_path / "t/a.csv", title + "name,city\nAnn,Leeds\n")
@@ -246,3 +252,19 @@ def test_a_malformed_line_under_a_title_is_named_by_its_number_in_the_file(clust
 def test_values_that_span_lines_are_noticed_in_any_layout(rows, tmp_path):
     write(tmp_path / "t/a.csv", 'Notes\n\nid;note\n1;"one\nid;note\ntwo"\nid;note\n2;x\n')
     assert rows() == [(1, "one\nid;note\ntwo"), (2, "x")]
+
+
+@pytest.mark.parametrize(
+    "text, columns, options, count",
+    [
+        ("Ann,Leeds\nBo,York\n", "", "", 1),
+        ("Leeds,9\nPorto,100\n", "city VARCHAR, n INT", HAS_HEADER, 1),
+        ("Staff\nname;city\nAnn;Leeds\n", "", "", 2),
+        ("error,token expired\n", "city VARCHAR, n INT", "", 0),
+        ("id,amount,note\n2,1,250,\n3,2,500,\n", "", "", 2),
+        ("city,n\n,EUR\nLeeds,9\nTotal,9\n", "", "", 3),
+    ],
+)
+def test_a_file_with_the_form_of_a_sound_one_is_read_as_the_guide_says(rows, tmp_path, text, columns, options, count):
+    write(tmp_path / "t/a.csv", text)
+    assert len(rows(columns, options)) == count

@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use memchr::{memchr, memchr2};
+use memchr::{memchr, memchr_iter, memchr2};
 
 use crate::sample::MAX_COLUMNS;
 use crate::text::lines::BYTE_ORDER_MARK;
@@ -27,7 +27,7 @@ pub(in crate::text) struct Fields {
     pub has_open_quote: bool,
     /// How many bytes have come since that line.
     pub bytes_in_quote: usize,
-    /// Without their quotes, end to end.
+    /// Without their quotes, and each with a delimiter after it.
     unquoted: Vec<u8>,
     /// Where each is in `unquoted`, and whether it had quotes.
     fields: Vec<(Range<usize>, bool)>,
@@ -55,7 +55,7 @@ impl Fields {
 
     /// The length of all the fields together.
     pub fn bytes(&self) -> usize {
-        self.unquoted.len()
+        self.unquoted.len() - self.fields.len()
     }
 
     pub fn first(&self) -> &[u8] {
@@ -69,7 +69,7 @@ impl Fields {
     }
 
     pub fn is_blank(&self) -> bool {
-        matches!(self.fields[..], [(_, false)]) && self.unquoted.trim_ascii().is_empty()
+        matches!(self.fields[..], [(_, false)]) && self.first().trim_ascii().is_empty()
     }
 
     /// Whether there are this many fields, and then a delimiter.
@@ -133,6 +133,9 @@ impl Fields {
         self.fields.clear();
         // Files that were joined bring their marks along.
         let mut at = if text.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
+        if self.split_plain(&text[at..line_length - 1]) {
+            return Record::Row(line_length);
+        }
         // A faulty record is followed to its end too, since a later value of it may open a quote.
         let mut fault = None;
         loop {
@@ -163,12 +166,29 @@ impl Fields {
             } else {
                 fault.get_or_insert_with(|| format!("there are more than {MAX_COLUMNS} fields"));
             }
+            self.unquoted.push(delimiter);
             at = end + 1;
             if text[end] == b'\n' {
                 let fault = fault.or_else(|| std::str::from_utf8(&text[..at]).err().map(|_| NOT_UTF8.into()));
                 return fault.map_or(Record::Row(at), |problem| Record::Malformed(at, problem));
             }
         }
+    }
+
+    /// Splits a line of ASCII without quotes, as most are. It is copied once, and not field by field.
+    fn split_plain(&mut self, line: &[u8]) -> bool {
+        if line.len() >= MAX_COLUMNS || !line.is_ascii() || memchr(self.quote, line).is_some() {
+            return false;
+        }
+        self.unquoted.extend_from_slice(line.strip_suffix(b"\r").unwrap_or(line));
+        self.unquoted.push(self.delimiter);
+        let mut start = 0;
+        for end in memchr_iter(self.delimiter, &line[..self.unquoted.len() - 1]) {
+            self.fields.push((start..end, false));
+            start = end + 1;
+        }
+        self.fields.push((start..self.unquoted.len() - 1, false));
+        true
     }
 
     /// Takes a value up to its closing quote, and returns how many bytes that was.

@@ -39,6 +39,9 @@ impl<'a> Expected<'a> {
 
     /// Whether the line has the names of all the columns, or those of the table's first header.
     pub fn is_known(&self, line: &Line) -> bool {
+        if !self.columns.is_empty() && line.fields.iter().eq(self.columns.iter().map(Field::name)) {
+            return true;
+        }
         let found = || column_names(&line.fields[..self.columns.len()]).into_iter().map(|name| letters(&name));
         !self.columns.is_empty()
             && line.fits(self.columns.len())

@@ -122,6 +122,10 @@ impl CsvLayout {
     /// Whether the lines end in a delimiter, as those of TPC's generators do. In any other file, such a line has a delimiter
     /// inside a value, and an empty last column.
     fn find_trailing_delimiters(&self, text: &[u8], options: &TextOptions, width: usize) -> bool {
+        let ends_so = |end: usize| text[..end].strip_suffix(b"\r").unwrap_or(&text[..end]).ends_with(&[self.delimiter]);
+        if !memchr_iter(b'\n', text).any(ends_so) {
+            return false;
+        }
         let (mut fields, mut at) = (Fields::new(options, self.delimiter), self.rows_start);
         let (mut with, mut without, mut complete, mut with_prose) = (0, 0, 0, 0);
         while with + without < START_ROWS
@@ -213,7 +217,10 @@ impl Reading {
         let at = self.lines.len() - self.table().len();
         // Rows that are all malformed make a table too, so that they are refused.
         let parts_every_line = expected.columns.is_empty() && rows.iter().all(|row| row.fields.len() > 1);
-        let has_rows = expected.lines_that_fit(self.table()) > rows.len().min(1) || parts_every_line;
+        // Without a header or a known width, the first line is only one row among others.
+        let has_width = expected.options.has_header != Some(false) || !expected.columns.is_empty();
+        let enough = if has_width || self.delimiter == usual { 1 } else { (rows.len() * 9).div_ceil(10) };
+        let has_rows = expected.lines_that_fit(self.table()) > rows.len().min(enough) || parts_every_line;
         let is_table = width > 1 && has_rows || expected.is_known(first);
         // What seems a title may be the header of one column, whose values have this character in them.
         let may_be_one_column = at > 0 && self.lines[0].fields.len() == 1 && expected.columns.is_empty();

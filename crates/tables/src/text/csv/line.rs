@@ -19,7 +19,7 @@ pub(super) struct Line {
     /// Without quotes, and without the spaces round them.
     pub fields: Vec<String>,
     pub fault: Option<String>,
-    /// Whether the line above is blank, or has only delimiters.
+    /// Whether the line above is blank, has only delimiters, or ends a comment such as `# Exported today`.
     pub follows_gap: bool,
     /// Whether a space follows each delimiter, as it does a comma in prose.
     pub is_spaced: bool,
@@ -50,15 +50,16 @@ impl Line {
                 Some(_) => raw.splitn(record.count() + 1, char::from(delimiter)).map(|text| (text, false)).collect(),
             };
             let is_stray = |(text, is_quoted): &&(&str, bool)| !is_quoted && text.contains(char::from(options.quote));
+            let is_comment = texts.len() == 1 && raw.starts_with("# ");
             let line = Line {
                 fields: texts.iter().map(|(text, _)| text.trim().to_owned()).collect(),
-                follows_gap: place.start > last_filled_end,
+                follows_gap: place.start > last_filled_end && !is_comment,
                 is_spaced: texts.len() > 1 && texts[1..].iter().all(|(text, _)| text.starts_with(' ')),
                 stray_quotes: texts.iter().filter(is_stray).count(),
                 place,
                 fault,
             };
-            if line.reach() > 0 {
+            if line.reach() > 0 && !is_comment {
                 last_filled_end = line.place.end;
             }
             Some(line)
