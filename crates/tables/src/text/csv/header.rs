@@ -90,7 +90,10 @@ impl<'a> Expected<'a> {
         for (index, line) in top.iter().enumerate() {
             if widest < usual && widest < line.reach() {
                 widest = line.reach();
-                if let found @ (Verdict::Header | Verdict::Unknown) = self.judge(line, &lines[index + 1..]) {
+                let found = self.judge(line, &lines[index + 1..]);
+                // A header seldom names only one of several columns, so even a line like a row may be the true one.
+                let may_follow_title = at == 0 && lines[0].filled() == 1 && (line.follows_gap || widest > 2);
+                if !found.is_like_row() || may_follow_title {
                     (at, verdict) = (index, found);
                 }
             }
@@ -100,6 +103,8 @@ impl<'a> Expected<'a> {
         let is_table = 2 * self.lines_that_fit(table) > table.len() && !is_odd_last_line;
         if at == 0 || !is_table {
             self.under_wide_title(lines).unwrap_or(Place::At(0))
+        } else if verdict.is_like_row() && known_names[at] == 0 {
+            Place::Perhaps(at)
         } else if verdict == Verdict::Header || table[0].follows_gap || known_names[at] > 0 {
             self.under_title(lines, at)
         } else if lines[0].filled() > 1 && lines[1].fits(lines[0].fields.len()) {
@@ -116,13 +121,16 @@ impl<'a> Expected<'a> {
         let gap = lines[1..].iter().take(MAX_TITLE_LINES).position(|line| line.follows_gap && line.reach() > 0);
         let at = 1 + gap.or(is_prose_over(&lines[1]).then_some(0))?;
         let verdicts = lines[1..=at].iter().map(|line| self.judge(line, &lines[at + 1..])).collect_vec();
-        let has_row = verdicts.contains(&Verdict::Row) || verdicts.contains(&Verdict::RowOrLabels);
+        if verdicts.iter().any(|verdict| verdict.is_like_row()) || lines[at].fields == lines[0].fields {
+            return None;
+        }
         let is_phrase = lines[0].filled() == 1 && lines[0].fields[0].contains(' ') || is_prose_over(&lines[at]);
-        (!has_row && verdicts[at - 1] == Verdict::Header).then_some(if is_phrase && gap.is_some() {
-            Place::At(at)
-        } else {
-            Place::Perhaps(at)
-        })
+        let is_like_title = is_phrase && gap.is_some();
+        match verdicts[at - 1] {
+            Verdict::Header if is_like_title => Some(Place::At(at)),
+            Verdict::Header => Some(Place::Perhaps(at)),
+            _ => is_like_title.then_some(Place::Perhaps(at)),
+        }
     }
 
     /// The header is at `at`, unless a line above it may be a row.

@@ -196,6 +196,11 @@ impl Reading {
         if tables.first().is_some_and(|first| first.delimiter == usual && first.has_values()) {
             tables.retain(Reading::has_values);
         }
+        // As in `city;day;amount, EUR`.
+        if matches!(&tables[..], [first, second] if first.table()[0].is_spaced && first.table()[0].reach() < second.table()[0].reach())
+        {
+            tables.remove(0);
+        }
         if let [first, second, ..] = &tables[..] {
             let [one, other] = [first, second].map(|reading| reading.delimiter.escape_ascii());
             let problem = format!("its fields may end at '{one}' or at '{other}': set 'delimiter' to one of them");

@@ -38,6 +38,12 @@ pub(super) enum Verdict {
     Unknown,
 }
 
+impl Verdict {
+    pub fn is_like_row(self) -> bool {
+        matches!(self, Verdict::Row | Verdict::RowOrLabels)
+    }
+}
+
 impl Line {
     /// The records from `at` on, but for blank ones.
     pub fn all(text: &[u8], mut at: usize, delimiter: u8, options: &TextOptions) -> impl Iterator<Item = Line> {
@@ -120,7 +126,12 @@ impl Line {
         let is_from_pandas = self.fields[0].is_empty()
             && self.fields[1..].iter().zip(0..).all(|(text, number)| text.parse() == Ok(number))
             && rows.iter().all(|row| !row.fields[0].is_empty());
-        let signs = usize::from(series.len() > 1) + usize::from(has_years || is_from_pandas) + names.min(1);
+        // Any two numbers rise or fall.
+        let is_series = match series[..] {
+            [first, second] => has_years || second == first + 1.0 || second == first * 2.0,
+            _ => series.len() > 2,
+        };
+        let signs = usize::from(is_series) + usize::from(has_years || is_from_pandas) + names.min(1);
         // Labels follow the names in a header, whereas a row often starts with its id.
         let starts_with_id = values[0] == 0 && values.len() < self.filled();
         if signs > 1 || names > values.len() {
@@ -151,7 +162,7 @@ enum Look {
     Word,
     Boolean,
     Number,
-    /// A code such as `A-17`, with what is left of it without the number.
+    /// A code such as `A-17` or a name such as `q1_2027`, with what is left of it without digits.
     Numbered(String),
     /// A date, a time, an address or an id: something with several numbers in it, or with an `@`.
     Compound,
@@ -168,7 +179,9 @@ impl Look {
             0 if ["true", "false"].iter().any(|word| word.eq_ignore_ascii_case(text)) => Look::Boolean,
             0 => Look::Word,
             _ if is_grouped() || bare.parse::<f64>().is_ok() => Look::Number,
-            1 => Look::Numbered(text.replace(is_digit, "")),
+            runs if runs == 1 || runs == 2 && text.starts_with(char::is_alphabetic) && !text.contains(' ') => {
+                Look::Numbered(text.replace(is_digit, ""))
+            }
             _ => Look::Compound,
         }
     }
