@@ -1,0 +1,37 @@
+# Text that looks like numbers or dates
+
+## The problem
+
+Inference falls back on text, and text goes by the alphabet. At 31a55ce one `#N/A` made 9 the greatest of 9 and 100. The daily job of the
+guide emptied its day once a spreadsheet had saved its input with `25/01/2027`: `day = '2027-01-25'` found no row, and `replace_where`
+committed that. Tests written from files as people save them showed eight such cases. Some had a note, which no scheduled job reads.
+
+## The options
+
+| Option | What happened |
+|---|---|
+| A note | What 31a55ce did. The answer stays wrong, and the exit code is 0 |
+| Infer more types | [Tried three times, and undone](bugs/inferred-times-lost-their-zone.md). `substr(day, 7, 4)` and appends were refused, an American file got its days and months swapped, and a daily file would be text until the 12th and dates from the 13th |
+| Refuse in the reader | [Tried, and undone](bugs/numbers-that-the-sample-missed.md). The reader cannot tell `max(v)` from `sum(v::INT)` |
+| Refuse every order and comparison of such a column when planning | Not built. It refuses sound queries: `day = '25/01/2027'`, times that all have their leading zero, and any ordinary text that the sample missed |
+| Keep the text, ask each question of the values too, and compare the answers | Chosen |
+
+## The design
+
+The sample marks a column as a *lookalike*, with the readings that it has not ruled out: American, European, or year first. The mark follows the column through the
+plan until a cast or a function makes another text of it. Types never change, so nothing that worked on the spelling is refused.
+
+- A comparison is computed for the text and for each reading. A row on which they differ fails the job.
+- `min` and `max` are computed for each reading, and only the results are compared.
+- An order is right exactly if each text's value is greater than its neighbour's in the alphabet. A `lag` window checks that.
+- A join pairs rows by a key that is equal wherever any reading finds them equal, and checks those pairs. So it is still a hash join.
+
+A time with one reading, such as `9:30`, takes its value's answer where that needs no other plan. A number never does, since `1.10` may be a version.
+
+## What it does not do
+
+- `GROUP BY` and `DISTINCT` go by the spelling, so `9,5` and `9,50` are two groups. Listing the spellings is how people look at a dirty column.
+- A `COPY` stores the text, and the mark ends there: a stored type is a declared one.
+- Versions that all have one point cannot be told from fractions, so sorting them takes `CAST(v AS VARCHAR)`.
+
+`tests/input/test_lookalikes.py` asks 55 kinds of query of values that mislead and of values that do not, and follows the advice of each error to the right answer.
