@@ -1,15 +1,15 @@
-//! What kind of server this is, by the numbers of `SqlInfo` in FlightSql.proto.
+//! What kind of server this is, by the numbers of `SqlInfo` in FlightSql.proto, and which types it has.
 //!
 //! The list is long because the JDBC driver throws an exception when a tool asks for a fact that is missing.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use arrow::array::{
-    ArrayRef, BooleanArray, Int32Array, Int64Array, StringArray, UInt32Array, UnionArray, make_array, new_empty_array,
-    new_null_array,
+use arrow_flight::error::Result;
+use arrow_flight::sql::XdbcDataType::{self, *};
+use arrow_flight::sql::metadata::{
+    SqlInfoData, SqlInfoDataBuilder, XdbcTypeInfo, XdbcTypeInfoData, XdbcTypeInfoDataBuilder,
 };
-use arrow::datatypes::{DataType, Field, UnionFields};
-use arrow::error::ArrowError;
+use arrow_flight::sql::{Nullable, Searchable};
 
 const TEXTS: &[(u32, &str)] = &[
     (0, "Reweave"),                 // the server's name
@@ -45,43 +45,48 @@ const CHOICES: &[(u32, i32)] = &[
 /// The conversions that CONVERT can do: none.
 const CONVERSIONS: u32 = 517;
 
-/// The types that a fact may have.
-pub fn kinds() -> UnionFields {
-    let list = |name, item| Field::new_list(name, Field::new_list_field(item, true), true);
-    let keys = Field::new("keys", DataType::Int32, false);
-    let kinds = [
-        Field::new("string_value", DataType::Utf8, false),
-        Field::new("bool_value", DataType::Boolean, false),
-        Field::new("bigint_value", DataType::Int64, false),
-        Field::new("int32_bitmask", DataType::Int32, false),
-        list("string_list", DataType::Utf8),
-        Field::new_map("int32_to_int32_list_map", "entries", keys, list("values", DataType::Int32), false, true),
-    ];
-    (0..).zip(kinds.map(Arc::new)).collect()
+/// The types that a tool may name in a CAST, and what goes before a quoted literal of each.
+const TYPES: &[(&str, XdbcDataType, Option<&str>)] = &[
+    ("BOOLEAN", XdbcBit, None),
+    ("TINYINT", XdbcTinyint, None),
+    ("SMALLINT", XdbcSmallint, None),
+    ("INTEGER", XdbcInteger, None),
+    ("BIGINT", XdbcBigint, None),
+    ("DECIMAL", XdbcDecimal, None),
+    ("REAL", XdbcReal, None),
+    ("DOUBLE", XdbcDouble, None),
+    ("VARCHAR", XdbcVarchar, Some("'")),
+    ("BYTEA", XdbcVarbinary, Some("X'")),
+    ("DATE", XdbcDate, Some("DATE '")),
+    ("TIME", XdbcTime, Some("TIME '")),
+    ("TIMESTAMP", XdbcTimestamp, Some("TIMESTAMP '")),
+];
+
+pub fn facts() -> Result<SqlInfoData> {
+    let mut facts = SqlInfoDataBuilder::new();
+    TEXTS.iter().for_each(|&(fact, text)| facts.append(fact, text));
+    TRUE.iter().for_each(|&fact| facts.append(fact, true));
+    FALSE.iter().for_each(|&fact| facts.append(fact, false));
+    ZERO.iter().for_each(|&fact| facts.append(fact, 0_i64));
+    CHOICES.iter().for_each(|&(fact, choice)| facts.append(fact, choice));
+    facts.append(CONVERSIONS, BTreeMap::new());
+    facts.build()
 }
 
-/// The numbers and values of the `wanted` facts, or of all.
-pub fn columns(wanted: &[u32]) -> Result<Vec<ArrayRef>, ArrowError> {
-    let types: Vec<_> = kinds().iter().map(|(_, kind)| kind.data_type().clone()).collect();
-    let flags = TRUE.iter().map(|_| true).chain(FALSE.iter().map(|_| false));
-    let empty_map = new_null_array(&types[5], 1).to_data().into_builder().nulls(None).build()?;
-    let facts: [(Vec<u32>, ArrayRef); 6] = [
-        (numbers(TEXTS), Arc::new(StringArray::from_iter_values(TEXTS.iter().map(|(_, text)| text)))),
-        ([TRUE, FALSE].concat(), Arc::new(BooleanArray::from(flags.collect::<Vec<_>>()))),
-        (ZERO.into(), Arc::new(Int64Array::from_value(0, ZERO.len()))),
-        (numbers(CHOICES), Arc::new(Int32Array::from_iter_values(CHOICES.iter().map(|(_, choice)| *choice)))),
-        (Vec::new(), new_empty_array(&types[4])),
-        (vec![CONVERSIONS], make_array(empty_map)),
-    ];
-    let (numbers, kind_of_each, rows): (Vec<u32>, Vec<i8>, Vec<i32>) = (facts.iter().zip(0..))
-        .flat_map(|((numbers, _), kind)| numbers.iter().zip(0..).map(move |(number, row)| (*number, kind, row)))
-        .filter(|(number, ..)| wanted.is_empty() || wanted.contains(number))
-        .collect();
-    let values = facts.map(|(_, values)| values).into();
-    let values = UnionArray::try_new(kinds(), kind_of_each.into(), Some(rows.into()), values)?;
-    Ok(vec![Arc::new(UInt32Array::from(numbers)), Arc::new(values)])
-}
-
-fn numbers<T>(facts: &[(u32, T)]) -> Vec<u32> {
-    facts.iter().map(|(number, _)| *number).collect()
+pub fn types() -> Result<XdbcTypeInfoData> {
+    let mut types = XdbcTypeInfoDataBuilder::new();
+    for &(name, data_type, prefix) in TYPES {
+        types.append(XdbcTypeInfo {
+            type_name: name.into(),
+            data_type,
+            sql_data_type: data_type,
+            literal_prefix: prefix.map(str::to_owned),
+            literal_suffix: prefix.map(|_| "'".into()),
+            nullable: Nullable::NullabilityNullable,
+            case_sensitive: data_type == XdbcVarchar,
+            searchable: if data_type == XdbcVarchar { Searchable::Full } else { Searchable::Basic },
+            ..Default::default()
+        });
+    }
+    types.build()
 }

@@ -3,14 +3,12 @@
 use arrow::array::RecordBatch;
 use arrow::datatypes::{FieldRef, Schema};
 use arrow::error::ArrowError;
-use arrow::ipc::writer::{
-    DictionaryTracker, EncodedData, IpcDataGenerator, IpcWriteContext, IpcWriteOptions, write_message,
-};
+use arrow::ipc::writer::{DictionaryTracker, EncodedData, IpcDataGenerator, IpcWriteContext, IpcWriteOptions};
+use arrow_flight::{FlightData, FlightInfo};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Streaming;
 
-use crate::messages::FlightData;
 use crate::replies::{LARGEST_MESSAGE, Replies, Result, internal, invalid};
 
 /// Many gRPC clients refuse a message of more than 4 MiB.
@@ -23,20 +21,18 @@ pub fn encode(batches: Replies<RecordBatch>) -> Replies<FlightData> {
         let (batch, mut messages) = (batch?, Vec::new());
         let encoder = encoder.get_or_insert_with(|| Encoder::start(batch.schema_ref(), &mut messages));
         encoder.add(batch, &mut messages).map_err(internal)?;
-        let message = |data: EncodedData| {
-            Ok(FlightData { descriptor: None, header: data.ipc_message.into(), body: data.arrow_data.into() })
-        };
-        Ok(stream::iter(messages).map(message))
+        Ok(stream::iter(messages).map(|message| Ok(message.into())))
     };
     batches.map(encode).try_flatten().boxed()
 }
 
 /// The types as a query's result has them.
-fn plain_schema(schema: &Schema) -> Schema {
+pub fn plain_schema(schema: &Schema) -> Schema {
     let plain = |field: &FieldRef| field.as_ref().clone().with_data_type(reweave_sql::unshared(field.data_type()));
     Schema::new_with_metadata(schema.fields().iter().map(plain).collect::<Vec<_>>(), schema.metadata().clone())
 }
 
+/// The library's encoder cuts a batch by the mean size of its rows, so a run of long ones would overfill a message.
 struct Encoder {
     dictionaries: DictionaryTracker,
     options: IpcWriteOptions,
@@ -71,16 +67,13 @@ impl Encoder {
 
 /// A schema as it stands in other messages.
 pub fn schema_bytes(schema: &Schema) -> Result<Bytes> {
-    let (mut messages, mut bytes) = (Vec::new(), Vec::new());
-    let options = Encoder::start(&plain_schema(schema), &mut messages).options;
-    write_message(&mut bytes, messages.remove(0), &options).map_err(internal)?;
-    Ok(bytes.into())
+    Ok(FlightInfo::new().try_with_schema(&plain_schema(schema)).map_err(internal)?.schema)
 }
 
 /// The values that a client binds, as an IPC stream, which only a planner process decodes.
 pub async fn read_parameters(first: FlightData, rest: Streaming<FlightData>) -> Result<Bytes> {
     let (mut messages, mut stream) = (stream::iter([Ok(first)]).chain(rest), Vec::new());
-    while let Some(FlightData { header, body, .. }) = messages.try_next().await? {
+    while let Some(FlightData { data_header: header, data_body: body, .. }) = messages.try_next().await? {
         if !header.is_empty() {
             check_claims(&header, &body)?;
             stream.extend([&[0xff; 4], &(header.len() as u32).to_le_bytes(), &header[..], &body[..]].concat());

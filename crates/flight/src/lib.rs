@@ -10,17 +10,22 @@
 mod browse;
 mod info;
 mod ipc;
-mod messages;
 mod query;
 mod replies;
 mod unsigned;
 
+use arrow_flight::sql::{
+    ActionCancelQueryResult, Command, DoPutPreparedStatementResult, DoPutUpdateResult, TicketStatementQuery,
+};
+use arrow_flight::{
+    Action, CancelFlightInfoRequest, CancelFlightInfoResult, FlightData, FlightDescriptor, FlightEndpoint, FlightInfo,
+    PutResult, SchemaResult, Ticket,
+};
 use axum::Router;
 use axum::extract::{Path, Request, State};
 use axum::http::header::{AUTHORIZATION, USER_AGENT};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
 use reweave_coordinator::Coordinator;
@@ -30,9 +35,10 @@ use tonic::Streaming;
 use tonic::server::Grpc;
 use tonic_prost::ProstCodec;
 
-use crate::messages::*;
 use crate::query::{Call, Handle, UnusedBindings};
-use crate::replies::{LARGEST_MESSAGE, Replies, Result, decode, one, status, unsupported};
+use crate::replies::{
+    LARGEST_MESSAGE, Replies, Result, decode, invalid, one, pack, status, unpack, unsupported, unsupported_command,
+};
 
 /// A header such as `reweave-option-on_malformed: skip` does what `run --option` does.
 const OPTION_HEADER: &str = "reweave-option-";
@@ -91,68 +97,75 @@ async fn handshake(request: Request) -> Response {
 }
 
 impl Call {
-    async fn flight_info(&self, descriptor: Descriptor) -> Result<Replies<FlightInfo>> {
-        let command: Any = decode(&descriptor.command)?;
-        // A query's schema is left to its stream, so that its tables need not be listed twice.
-        let (ticket, schema) = match query::statement_of(&command)? {
-            Some(statement) => (Any::pack("TicketStatementQuery", Text { text: self.submit(statement).await? }), None),
-            None => (descriptor.command.clone(), Some(browse::schema(&command)?)),
+    async fn flight_info(&self, descriptor: FlightDescriptor) -> Result<Replies<FlightInfo>> {
+        let (command, mut info) = (unpack(&descriptor.cmd)?, FlightInfo::new().with_ordered(true));
+        let ticket = match query::statement_of(&command)? {
+            // A query's schema is left to its stream, so that its tables need not be listed twice.
+            Some(statement) => pack(TicketStatementQuery { statement_handle: self.submit(statement).await?.into() }),
+            None => {
+                info.schema = ipc::schema_bytes(&*self.browsed_schema(command)?)?;
+                descriptor.cmd.clone()
+            }
         };
-        Ok(one(FlightInfo {
-            schema: schema.map(|schema| ipc::schema_bytes(&schema)).transpose()?.unwrap_or_default(),
-            descriptor: Some(descriptor),
-            endpoints: vec![Endpoint { ticket: Some(Blob { bytes: ticket }) }],
-            total_records: -1,
-            total_bytes: -1,
-            ordered: true,
-        }))
+        // It names no location, which means the connection that the client already has.
+        let endpoint = FlightEndpoint::new().with_ticket(Ticket { ticket });
+        Ok(one(info.with_descriptor(descriptor).with_endpoint(endpoint)))
     }
 
-    async fn schema(&self, descriptor: Descriptor) -> Result<Replies<Blob>> {
-        let command: Any = decode(&descriptor.command)?;
+    async fn schema(&self, descriptor: FlightDescriptor) -> Result<Replies<SchemaResult>> {
+        let command = unpack(&descriptor.cmd)?;
         let schema = match query::statement_of(&command)?.map(Handle::into_script) {
             Some(script) => self.sent_schema(self.coordinator.describe(script, &self.user).await.map_err(status)?.rows),
-            None => browse::schema(&command)?,
+            None => self.browsed_schema(command)?,
         };
-        Ok(one(Blob { bytes: ipc::schema_bytes(&schema)? }))
+        Ok(one(SchemaResult { schema: ipc::schema_bytes(&schema)? }))
     }
 
-    async fn get(&self, ticket: Blob) -> Result<Replies<FlightData>> {
-        let ticket: Any = decode(&ticket.bytes)?;
-        Ok(ipc::encode(match ticket.name() {
-            "TicketStatementQuery" => self.rows(&decode::<Text>(&ticket.value)?.text).await?,
-            _ => one(browse::answer(&ticket, self).await?),
+    async fn get(&self, ticket: Ticket) -> Result<Replies<FlightData>> {
+        Ok(ipc::encode(match unpack(&ticket.ticket)? {
+            Command::TicketStatementQuery(job) => {
+                self.rows(str::from_utf8(&job.statement_handle).map_err(invalid)?).await?
+            }
+            command => one(self.browse(command).await?),
         }))
     }
 
-    async fn put(&self, first: FlightData, rest: Streaming<FlightData>) -> Result<Replies<Blob>> {
-        let command: Any = decode(&first.descriptor.clone().unwrap_or_default().command)?;
+    async fn put(&self, first: FlightData, rest: Streaming<FlightData>) -> Result<Replies<PutResult>> {
+        let command = unpack(&first.flight_descriptor.clone().unwrap_or_default().cmd)?;
         let values = ipc::read_parameters(first, rest).await?;
-        let reply = match command.name() {
-            "CommandPreparedStatementQuery" => {
-                Blob { bytes: self.bind(&command, values).await?.encode_to_vec().into() }.encode_to_vec()
+        let reply = |message: Vec<u8>| Ok(one(PutResult { app_metadata: message.into() }));
+        let update = match command {
+            Command::CommandPreparedStatementQuery(query) => {
+                let handle = self.bind(&query.prepared_statement_handle, values).await?.encode_to_vec().into();
+                return reply(DoPutPreparedStatementResult { prepared_statement_handle: Some(handle) }.encode_to_vec());
             }
-            "CommandPreparedStatementUpdate" => self.update(self.bind(&command, values).await?).await?.encode_to_vec(),
-            "CommandStatementUpdate" => {
-                self.update(Handle::unbound(decode::<Text>(&command.value)?.text)).await?.encode_to_vec()
+            Command::CommandPreparedStatementUpdate(update) => {
+                self.bind(&update.prepared_statement_handle, values).await?
             }
-            other => return Err(unsupported(other)),
+            Command::CommandStatementUpdate(update) => Handle::unbound(update.query),
+            other => return Err(unsupported_command(&other)),
         };
-        Ok(one(Blob { bytes: reply.into() }))
+        reply(DoPutUpdateResult { record_count: self.update(update).await? }.encode_to_vec())
     }
 
-    async fn act(&self, action: Action) -> Result<Replies<Blob>> {
-        let unpacked = || decode::<Any>(&action.body).map(|any| any.value);
-        let reply: Bytes = match action.name.as_str() {
-            "CreatePreparedStatement" => {
-                let statement = self.prepare(decode::<Text>(&unpacked()?)?.text).await?;
-                Any::pack("ActionCreatePreparedStatementResult", statement)
+    async fn act(&self, action: Action) -> Result<Replies<arrow_flight::Result>> {
+        let body = match (action.r#type.as_str(), unpack(&action.body)) {
+            ("CreatePreparedStatement", Ok(Command::ActionCreatePreparedStatementRequest(request))) => {
+                pack(self.prepare(request.query).await?)
             }
-            "ClosePreparedStatement" => return Ok(stream::empty().boxed()),
-            "CancelFlightInfo" => self.cancel(&action.body).await?.encode_to_vec().into(),
-            "CancelQuery" => Any::pack("ActionCancelQueryResult", self.cancel(&unpacked()?).await?),
-            other => return Err(unsupported(other)),
+            ("ClosePreparedStatement", _) => return Ok(stream::empty().boxed()),
+            ("CancelFlightInfo", _) => {
+                let query = decode::<CancelFlightInfoRequest>(&action.body)?.info.unwrap_or_default();
+                CancelFlightInfoResult::new(self.cancel(query).await?).encode_to_vec().into()
+            }
+            ("CancelQuery", Ok(Command::ActionCancelQueryRequest(request))) => {
+                pack(ActionCancelQueryResult { result: self.cancel(decode(&request.info)?).await?.into() })
+            }
+            (name @ ("CreatePreparedStatement" | "CancelQuery"), _) => {
+                return Err(invalid(format!("a malformed {name}")));
+            }
+            (other, _) => return Err(unsupported(other)),
         };
-        Ok(one(Blob { bytes: reply }))
+        Ok(one(arrow_flight::Result { body }))
     }
 }

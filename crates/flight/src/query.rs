@@ -7,6 +7,8 @@ use std::time::Duration;
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
 use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use arrow::ipc::reader::StreamReader;
+use arrow_flight::sql::{ActionCreatePreparedStatementResult, Command};
+use arrow_flight::{CancelStatus, FlightInfo};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
@@ -18,14 +20,11 @@ use tokio::sync::oneshot;
 use tonic::Status;
 
 use crate::ipc;
-use crate::messages::{Any, Blob, FlightInfo, Number, PreparedStatement, Text};
-use crate::replies::{Replies, Result, decode, internal, invalid, one, status};
+use crate::replies::{Replies, Result, decode, internal, invalid, one, status, unpack};
 use crate::unsigned::signed_batch;
 
 /// The protocol has no warnings, so a job's notices are in the metadata of its result's schema, under this key.
 const NOTICES_KEY: &str = "reweave.notices";
-const CANCELLED: i64 = 1;
-const NOT_CANCELLABLE: i64 = 3;
 /// A driver runs its values as soon as it has bound them, so only abandoned ones grow this old.
 const MAX_UNUSED_BINDINGS: usize = 10_000;
 
@@ -44,10 +43,6 @@ pub struct Handle {
 }
 
 impl Handle {
-    fn of(command: &Any) -> Result<Self> {
-        decode(&decode::<Blob>(&command.value)?.bytes)
-    }
-
     pub fn unbound(script: String) -> Self {
         Handle { script, bound: None, job_id: None }
     }
@@ -78,10 +73,10 @@ impl UnusedBindings {
 }
 
 /// The SQL of a command, unless it asks for something else.
-pub fn statement_of(command: &Any) -> Result<Option<Handle>> {
-    Ok(match command.name() {
-        "CommandStatementQuery" => Some(Handle::unbound(decode::<Text>(&command.value)?.text)),
-        "CommandPreparedStatementQuery" => Some(Handle::of(command)?),
+pub fn statement_of(command: &Command) -> Result<Option<Handle>> {
+    Ok(match command {
+        Command::CommandStatementQuery(statement) => Some(Handle::unbound(statement.query.clone())),
+        Command::CommandPreparedStatementQuery(statement) => Some(decode(&statement.prepared_statement_handle)?),
         _ => None,
     })
 }
@@ -112,19 +107,19 @@ pub struct Call {
 }
 
 impl Call {
-    pub async fn prepare(&self, script: String) -> Result<PreparedStatement> {
+    pub async fn prepare(&self, script: String) -> Result<ActionCreatePreparedStatementResult> {
         let description = self.coordinator.describe(script.clone(), &self.user).await.map_err(status)?;
         let parameters = description.parameters.fields().iter().map(|it| as_bound(it, self.is_from_java));
         let parameters = Schema::new(parameters.collect::<Vec<_>>());
-        Ok(PreparedStatement {
-            handle: Handle::unbound(script).encode_to_vec().into(),
-            rows_schema: ipc::schema_bytes(&self.sent_schema(description.rows))?,
-            parameters_schema: ipc::schema_bytes(&parameters)?,
+        Ok(ActionCreatePreparedStatementResult {
+            prepared_statement_handle: Handle::unbound(script).encode_to_vec().into(),
+            dataset_schema: ipc::schema_bytes(&self.sent_schema(description.rows))?,
+            parameter_schema: ipc::schema_bytes(&parameters)?,
         })
     }
 
-    pub async fn bind(&self, command: &Any, values: Bytes) -> Result<Handle> {
-        let Handle { script, .. } = Handle::of(command)?;
+    pub async fn bind(&self, handle: &Bytes, values: Bytes) -> Result<Handle> {
+        let Handle { script, .. } = decode(handle)?;
         let bound = self.coordinator.bind(script.clone(), values, &self.user).await.map_err(status)?;
         Ok(Handle { job_id: (bound != script).then(|| self.unused_bindings.add()), script, bound: Some(bound) })
     }
@@ -188,19 +183,20 @@ impl Call {
         stream::iter(0..parts).map(read).buffered(2).try_flatten().boxed()
     }
 
-    pub async fn update(&self, statement: Handle) -> Result<Number> {
+    /// Returns how many rows it wrote.
+    pub async fn update(&self, statement: Handle) -> Result<i64> {
         let job = self.wait_for_success(&self.submit(statement).await?).await?;
-        Ok(Number { number: job.commit.map_or(0, |commit| commit.rows as i64) })
+        Ok(job.commit.map_or(0, |commit| commit.rows as i64))
     }
 
-    /// Both of the protocol's requests to cancel hold just the query's `FlightInfo`.
-    pub async fn cancel(&self, request: &Bytes) -> Result<Number> {
-        let info: FlightInfo = decode(&decode::<Blob>(request)?.bytes)?;
-        let ticket = info.endpoints.into_iter().find_map(|endpoint| endpoint.ticket).unwrap_or_default();
-        let job = decode::<Text>(&decode::<Any>(&ticket.bytes)?.value)?.text;
-        match self.coordinator.cancel(&job, &self.user).await {
-            Ok(_) => Ok(Number { number: CANCELLED }),
-            Err(too_late) if too_late.kind == ProblemKind::Failed => Ok(Number { number: NOT_CANCELLABLE }),
+    pub async fn cancel(&self, query: FlightInfo) -> Result<CancelStatus> {
+        let ticket = query.endpoint.into_iter().find_map(|endpoint| endpoint.ticket).unwrap_or_default();
+        let Command::TicketStatementQuery(job) = unpack(&ticket.ticket)? else {
+            return Err(Status::not_found("the ticket names no job"));
+        };
+        match self.coordinator.cancel(str::from_utf8(&job.statement_handle).map_err(invalid)?, &self.user).await {
+            Ok(_) => Ok(CancelStatus::Cancelled),
+            Err(too_late) if too_late.kind == ProblemKind::Failed => Ok(CancelStatus::NotCancellable),
             Err(problem) => Err(status(problem)),
         }
     }
