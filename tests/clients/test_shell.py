@@ -142,6 +142,7 @@ def test_sigterm_ends_the_session(cluster, tmp_path, is_busy):
         terminal.shell.expect_exact("error: interrupted")
         terminal.shell.expect(pexpect.EOF)
         assert terminal.shell.wait() == 1
+        assert terminal.shell.getecho(), "the terminal is left as it was found"
 
 
 def test_tab_completes_names_but_not_in_pasted_text(pets):
@@ -149,6 +150,11 @@ def test_tab_completes_names_but_not_in_pasted_text(pets):
         terminal.type("CREATE VIEW animals AS SELECT * FROM 'pets.csv';\r", "\r\n")
         terminal.type("SELECT count(*) + 40 FROM ani\t HAVING sum(animals.le\t) = 6;\r", "| 42 ", "succeeded")
         terminal.type("\x1b[200~SELECT 7 AS le\t, 8 AS x;\x1b[201~\r", "| le | x |", "succeeded")
+
+
+def test_nothing_is_lost_of_statements_that_are_typed_ahead(cluster, tmp_path):
+    with Terminal(tmp_path, "--coordinator", cluster.address) as terminal:
+        terminal.type("SELECT 100 + 1;\rSELECT ascii('\t') + 200;\rSELECT 300\r+ 3;\r", "| 101 ", "| 209 ", "| 303 ")
 
 
 def test_pasted_text_keeps_its_tabs_and_stops_at_an_error(cluster, tmp_path):

@@ -153,9 +153,8 @@ struct Session<'a> {
 impl Session<'_> {
     async fn interact(&mut self, mut terminate: Signal) -> Result<()> {
         println!("Reweave {}. Type .help for help.", reweave_protocol::VERSION);
-        let mut editor = editor::Editor::open();
-        let is_whole = |text: &str| steps(text).last().is_none_or(|last| is_meta(last) || is_ended(last));
-        while let Some(text) = editor.read(&mut terminate, is_whole, async |text| self.names(text).await).await? {
+        let mut editor = editor::Editor::open()?;
+        while let Some(text) = editor.read(&mut terminate, async |text| self.names(text).await).await? {
             self.was_interrupted = false;
             // The listener is new, so that a Ctrl-C that was meant for earlier text cannot cancel this.
             let mut interrupts = Interrupts::listen()?;
@@ -237,6 +236,10 @@ fn steps(text: &str) -> Vec<String> {
         }
     }
     steps
+}
+
+fn is_whole(text: &str) -> bool {
+    steps(text).last().is_none_or(|last| is_meta(last) || is_ended(last))
 }
 
 fn is_ended(sql: &str) -> bool {
