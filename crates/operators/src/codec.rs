@@ -18,24 +18,19 @@ use datafusion_proto::protobuf::physical_expr_node::ExprType;
 use datafusion_proto::protobuf::{PhysicalExprNode, PhysicalExtensionExprNode, PhysicalPlanNode};
 use prost::Message;
 
-use crate::first_known::FirstKnown;
-use crate::or_else::OrElse;
+use crate::lazy_calls::LazyCall;
 
 const CODEC: DefaultPhysicalExtensionCodec = DefaultPhysicalExtensionCodec {};
 
 pub(crate) fn encode(expression: &Arc<dyn PhysicalExpr>) -> Result<Vec<u8>> {
-    let expression = expression.downcast_ref().map_or(expression, |OrElse([call])| call);
-    let expression = expression.downcast_ref().map_or(expression, |FirstKnown([call])| call);
+    let expression = expression.downcast_ref().map_or(expression, |LazyCall([call])| call);
     Ok(serialize_physical_expr_with_converter(expression, &CODEC, &NestedCodec)?.encode_to_vec())
 }
 
 pub(crate) fn decode(bytes: &[u8], input: &Schema, functions: &TaskContext) -> Result<Arc<dyn PhysicalExpr>> {
     let node = PhysicalExprNode::decode(bytes).map_err(|error| internal_datafusion_err!("{error}"))?;
     let context = PhysicalPlanDecodeContext::new(functions, &CODEC);
-    NestedCodec
-        .default_proto_to_physical_expr(&node, input, &context)
-        .map(OrElse::in_place_of)
-        .map(FirstKnown::in_place_of)
+    NestedCodec.default_proto_to_physical_expr(&node, input, &context).map(LazyCall::in_place_of)
 }
 
 /// DataFusion calls this converter for each child of a node.
