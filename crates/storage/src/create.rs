@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use backon::{ExponentialBuilder, Retryable};
 use bytes::Bytes;
 use futures::TryStreamExt;
 use futures::future::select_ok;
@@ -14,7 +15,7 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 
 use crate::{Result, is_transient};
 
-const TRIES: u32 = 6;
+const TRIES: usize = 6;
 /// A write that has no answer after this long is hedged: it is sent again while the first request goes on. Every job
 /// waits for the write in progress, so an answer that is lost must not cost a whole request timeout.
 const HEDGE_AFTER: Duration = Duration::from_secs(2);
@@ -57,24 +58,16 @@ pub async fn probe_create_if_absent(store: &dyn ObjectStore, folder: &Path) -> R
 }
 
 async fn create_with_retries(store: &dyn ObjectStore, path: &Path, bytes: &Bytes) -> Result<bool> {
-    let mut tries = 0;
-    loop {
-        let error = match store.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
-            Ok(_) => return Ok(true),
-            Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => match get(store, path).await {
-                Ok(Some(held)) => return Ok(held == *bytes),
-                // S3 also reports a conflict while another write is under way, and that one may yet fail.
-                Ok(None) => Error::Generic { store: "S3", source: format!("{path} is still being written").into() },
-                Err(error) => error,
-            },
-            Err(error) => error,
-        };
-        tries += 1;
-        if tries == TRIES || !is_transient(&error) {
-            return Err(error.into());
-        }
-        tokio::time::sleep(Duration::from_millis(rand::random_range(10..20) << tries)).await;
-    }
+    let create = async || match store.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
+        Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => match get(store, path).await? {
+            Some(held) => Ok(held == *bytes),
+            // S3 also reports a conflict while another write is under way, and that one may yet fail.
+            None => Err(Error::Generic { store: "S3", source: format!("{path} is still being written").into() }),
+        },
+        created => created.map(|_| true),
+    };
+    let pauses = ExponentialBuilder::new().with_min_delay(Duration::from_millis(20)).with_jitter();
+    Ok(create.retry(pauses.with_max_times(TRIES - 1)).when(is_transient).await?)
 }
 
 async fn get(store: &dyn ObjectStore, path: &Path) -> object_store::Result<Option<Bytes>> {
