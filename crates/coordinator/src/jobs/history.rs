@@ -28,11 +28,12 @@ use reweave_operators::Rows;
 use reweave_protocol::api::{JobState, JobStatus, unix_ms};
 use reweave_scheduler::JobId;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use twox_hash::XxHash3_64;
 
 use crate::jobs::event::{self, Event};
 use crate::jobs::ledger::Job;
+use crate::rations::budgets::Share;
 
 /// How many clients can fetch their rows side by side, without a list of parts being read again for each part.
 const RECENT_RESULTS: usize = 8;
@@ -47,8 +48,11 @@ pub struct Folder {
 
 struct Counted {
     bytes: Bytes,
-    _room: Option<OwnedSemaphorePermit>,
+    _room: Option<Share>,
 }
+
+/// Takes room for so many bytes, if there is any.
+type Budget<'a> = &'a (dyn Fn(usize) -> Option<Share> + Sync);
 
 impl AsRef<[u8]> for Counted {
     fn as_ref(&self) -> &[u8] {
@@ -71,14 +75,13 @@ impl Folder {
     }
 
     /// The bytes take room from `budget` for as long as anybody holds them.
-    async fn get_checked(&self, kind: &str, name: &str, budget: Option<Arc<Semaphore>>) -> Result<Bytes> {
+    async fn get_checked(&self, kind: &str, name: &str, budget: Option<Budget<'_>>) -> Result<Bytes> {
         let found = match self.store.get(&self.path(kind, name)).await {
             Err(object_store::Error::NotFound { .. }) => return Err(DamagedRows.into()),
             found => found?,
         };
-        let size = u32::try_from(found.meta.size).unwrap_or(u32::MAX);
-        let room = budget.map(|budget| budget.try_acquire_many_owned(size)).transpose();
-        let _room = room.ok().context("too many rows are on their way to you: read or close your other results")?;
+        let too_many = "too many rows are on their way to you: read or close your other results";
+        let _room = budget.map(|take| take(found.meta.size as usize).context(too_many)).transpose()?;
         let stored = Bytes::from_owner(Counted { bytes: found.bytes().await?, _room });
         Ok(stored.slice_ref(checked(kind, name, &stored).ok_or(DamagedRows)?))
     }
@@ -330,12 +333,12 @@ impl History {
         stream::iter(deletions).buffer_unordered(32).try_collect().await
     }
 
-    pub async fn rows(&self, job: JobId, part: &Rows, budget: Arc<Semaphore>) -> Result<Bytes> {
+    pub async fn rows(&self, job: JobId, part: &Rows, budget: impl Fn(usize) -> Option<Share> + Sync) -> Result<Bytes> {
         match part {
             Rows::Inline(bytes) => Ok(bytes.clone()),
             Rows::Stored(part) => self
                 .rows
-                .get_checked("rows", &format!("{job}-{part}"), Some(budget))
+                .get_checked("rows", &format!("{job}-{part}"), Some(&budget))
                 .await
                 .context("cannot read the rows"),
         }
