@@ -102,6 +102,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [A fuse behind the forecasts](the-fuse.md)
 - [Tasks in child processes](tasks-in-child-processes.md)
 - [Planning in child processes](planning-in-child-processes.md)
+- [Which of the coordinator's rations are one idea](rationing.md)
 
 **Analysts**
 
@@ -109,6 +110,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Forty analysts beside the nightly job](forty-analysts.md)
 - [Sharing slots with two mechanisms in place of five](fair-queueing.md)
 - [Flight SQL and the shell](flight-sql.md)
+- [What libraries and a search for repetition saved](libraries-and-size.md)
 - [The Python package runs the program](a-thin-python-package.md)
 - [The time that a job has left](time-left.md)
 - [A web page for 400,000 tasks](a-web-page-for-400000-tasks.md)

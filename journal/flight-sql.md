@@ -20,7 +20,7 @@ and `tokio-stream`, which lie under DataFusion, for a server and a client that w
 own listener. Its trait also answers `GetSchema` with "unimplemented". The messages that we need are a dozen small
 structs. The price is that we build the answers about tables and the server ourselves. Likewise the shell edits with
 `redox_liner`, since `rustyline` and `reedline` both change features of crates under DataFusion. They are better kept,
-and swapping touches one file.
+and swapping touches one file. We [later took](libraries-and-size.md) both `arrow-flight` and `rustyline`.
 
 **What only the real drivers showed.**
 
