@@ -7,6 +7,7 @@ use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::FutureExt;
 use reweave_delta::commit::{
     Command, Decision, End, Event, FoundCommit, PendingCommit, Race, Role, Trouble, Wish, WrittenFile,
@@ -25,6 +26,12 @@ use crate::jobs::ledger::{self, Job, JobProgress, wait_for};
 use crate::log::record::Outcome;
 use crate::options::CommitStep;
 
+/// The pauses between tries of storage. Each is lengthened at random, up to twice.
+pub const PAUSES: ExponentialBuilder = ExponentialBuilder::new()
+    .with_min_delay(Duration::from_millis(50))
+    .with_max_delay(Duration::from_millis(2500))
+    .with_jitter()
+    .without_max_times();
 /// How long an aborted attempt is given to stop writing. Files that it writes later are left to a VACUUM.
 const ORPHAN_WAIT: Duration = Duration::from_secs(10);
 /// How long a job that waits for its table may keep other jobs in the queue.
@@ -93,7 +100,7 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let mut pending = PendingCommit::new(table.site(), &identity, table.change(&files), stores);
     let (silences, mut silence) = unbounded_channel();
     let mut watching = pin!(watch_storage(&table.location, stores, silences));
-    let (mut command, mut pause) = (Command::Read, Backoff::default());
+    let (mut command, mut pauses) = (Command::Read, PAUSES.build());
     loop {
         let wish = decision.wish();
         let crash_if_at = |step| (wish == Wish::Commit).then(|| options.crash_if_at(step));
@@ -104,7 +111,8 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
                     answer(pending.read(wish), Event::Read).await
                 }
                 Command::Wait(_) | Command::Doubt(_) => {
-                    futures::future::select(pin!(pause.wait()), pin!(nudge.notified())).await;
+                    let pause = sleep(pauses.next().expect("they never end"));
+                    futures::future::select(pin!(pause), pin!(nudge.notified())).await;
                     answer(pending.read(wish), Event::Read).await
                 }
                 &Command::CreateGate(side) => {
@@ -260,27 +268,4 @@ pub async fn clean_up(active: &Active, job: &Job) {
 
 fn files(job: &Job) -> Vec<WrittenFile> {
     job.borrow().results().flat_map(|report| report.files.iter().cloned()).collect()
-}
-
-/// Repeats `attempt`, with growing pauses, until it succeeds.
-pub async fn retry_forever<T, E, F: Future<Output = Result<T, E>>>(attempt: impl Fn() -> F, on_error: impl Fn(E)) -> T {
-    let mut pause = Backoff::default();
-    loop {
-        match attempt().await {
-            Ok(done) => return done,
-            Err(error) => on_error(error),
-        }
-        pause.wait().await;
-    }
-}
-
-/// Exponential backoff with jitter, up to a few seconds.
-#[derive(Default)]
-pub struct Backoff(Duration);
-
-impl Backoff {
-    pub async fn wait(&mut self) {
-        self.0 = (self.0 * 2).clamp(Duration::from_millis(100), Duration::from_secs(5));
-        sleep(self.0.mul_f64(rand::random_range(0.5..1.0))).await;
-    }
 }

@@ -7,6 +7,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use backon::Retryable;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -214,22 +215,11 @@ impl Driver {
         let change_state = |from, to| {
             self.job.send_modify(|it| it.status.state = if it.status.state == from { to } else { it.status.state });
         };
-        let asking = async {
-            let mut pause = commit::Backoff::default();
-            loop {
-                match lookups::find_commit(submission, &job, ask).await {
-                    Err(Problem { kind: ProblemKind::Forbidden, message }) => {
-                        self.job.send_modify(|it| it.status.waiting_for = Some(format!("the storage: {message}")));
-                        change_state(JobState::Preparing, JobState::Unknown);
-                    }
-                    Err(Problem { kind: ProblemKind::Busy, message }) => {
-                        return Err(failed(format!("{TABLE_NOT_ASKED}: {message}")));
-                    }
-                    answer => return answer,
-                }
-                pause.wait().await;
-            }
-        };
+        let asking = (|| lookups::find_commit(submission, &job, ask)).retry(commit::PAUSES);
+        let asking = asking.when(|problem| problem.kind == ProblemKind::Forbidden).notify(|problem, _| {
+            self.job.send_modify(|it| it.status.waiting_for = Some(format!("the storage: {}", problem.message)));
+            change_state(JobState::Preparing, JobState::Unknown);
+        });
         let letting_go = async {
             sleep(OUTAGE_PATIENCE).await;
             // A job that only waits for its turn, or for a large log, is in no outage.
@@ -244,7 +234,10 @@ impl Driver {
             never = letting_go => never,
         };
         change_state(JobState::Unknown, JobState::Preparing);
-        answer
+        answer.map_err(|problem| match problem.kind {
+            ProblemKind::Busy => failed(format!("{TABLE_NOT_ASKED}: {}", problem.message)),
+            _ => problem,
+        })
     }
 
     /// Asks a planner process, and asks again while the storage fails.
@@ -255,26 +248,24 @@ impl Driver {
         patience: Duration,
     ) -> Result<(T, Bytes), Problem> {
         let (process, (priority, _)) = (&self.active.process, read_options(submission)?);
-        let (mut errors, mut first_error, mut pause) = (0, None, commit::Backoff::default());
+        let (mut errors, mut first_error) = (0, None);
         let waiting_for =
             |server| ledger::update_without_waking(&self.job, |progress| progress.status.waiting_for = server);
-        loop {
+        let ask = || async {
             // An urgent job never waits for others' scripts, which may be slow to prepare.
-            let turn = if priority > 0 { None } else { Some(process.preparing.take(&self.asker().user, false).await) };
+            let _turn = if priority > 0 { None } else { Some(process.preparing.take(&self.asker().user, false).await) };
             let (catalog, fault) = process.catalog.current(&process.planners).await;
             self.job.send_modify(|progress| progress.status.notices = Vec::from_iter(fault));
-            let problem = match process.planners.ask(question.clone(), catalog, self.asker(), waiting_for).await {
-                Err(problem) if problem.kind == ProblemKind::Unavailable => problem,
-                answer => return answer,
-            };
-            drop(turn);
+            process.planners.ask(question.clone(), catalog, self.asker(), waiting_for).await
+        };
+        let may_pass = |problem: &Problem| {
             errors += 1;
-            if first_error.get_or_insert_with(Instant::now).elapsed() >= patience && errors >= STORAGE_ERRORS {
-                return Err(problem);
-            }
-            waiting_for(Some(format!("the storage: {problem}")));
-            pause.wait().await;
-        }
+            let is_patient =
+                first_error.get_or_insert_with(Instant::now).elapsed() < patience || errors < STORAGE_ERRORS;
+            problem.kind == ProblemKind::Unavailable && is_patient
+        };
+        let tell = |problem: &Problem, _| waiting_for(Some(format!("the storage: {problem}")));
+        ask.retry(commit::PAUSES).when(may_pass).notify(tell).await
     }
 
     /// Prepares the script, and puts the job in the queue.
@@ -312,17 +303,12 @@ impl Driver {
     }
 
     async fn claim_site(&self, destination: &Destination) -> Result<(), Problem> {
-        let (job, began, mut pause) =
-            (self.job.borrow().request().identity(), Instant::now(), commit::Backoff::default());
-        loop {
-            match destination.site().claim(&job, &self.active.process.stores).await {
-                Err(error) if error.is_transient() && began.elapsed() < STORAGE_PATIENCE => {
-                    self.job.send_modify(|it| it.status.waiting_for = Some(format!("the output's storage: {error}")));
-                }
-                claimed => return claimed.map_err(failed),
-            }
-            pause.wait().await;
-        }
+        let (job, began) = (self.job.borrow().request().identity(), Instant::now());
+        let claim = || async { destination.site().claim(&job, &self.active.process.stores).await };
+        let tries =
+            claim.retry(commit::PAUSES).when(|error| error.is_transient() && began.elapsed() < STORAGE_PATIENCE);
+        let waiting_for = |what| self.job.send_modify(|it| it.status.waiting_for = Some(what));
+        tries.notify(|error, _| waiting_for(format!("the output's storage: {error}"))).await.map_err(failed)
     }
 
     /// Returns once the job's result is fixed.
@@ -480,7 +466,8 @@ impl Driver {
             tracing::warn!(job = status.id, "cannot delete the job's rows, so they are left to expire: {error:#}");
         }
         commit::clean_up(&self.active, &self.job).await;
-        let on_error = |error| tracing::warn!(job = status.id, "cannot archive the job: {error:#}");
-        commit::retry_forever(|| self.active.history.add(self.id, &self.job), on_error).await;
+        let on_error = |error: &anyhow::Error, _| tracing::warn!(job = status.id, "cannot archive the job: {error:#}");
+        let add = || self.active.history.add(self.id, &self.job);
+        add.retry(commit::PAUSES).notify(on_error).await.expect("it is tried until it succeeds");
     }
 }
