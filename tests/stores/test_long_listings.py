@@ -1,5 +1,6 @@
 """A long listing is whole, wherever a server starts one that is asked to start in the middle."""
 
+import os
 import urllib.parse
 
 import pytest
@@ -58,3 +59,11 @@ def test_no_folder_is_left_out_by_a_server_that_starts_elsewhere(tmp_path, s3, i
     imitation.rule = start_elsewhere
     assert_all_are_read(tmp_path, "in", files, imitation.env)
     assert moved
+
+
+def test_our_server_lists_a_file_although_its_folders_time_is_put_back(tmp_path, s3):
+    (folder := s3.bucket("data") / "in").mkdir()
+    for count in (1, 2):
+        (folder / f"{count}.csv").write_text("n\n1\n")
+        os.utime(folder, (1, 1))
+        assert run_local(tmp_path, "SELECT n FROM 's3://data/in/'", env=s3.env).rows.num_rows == count

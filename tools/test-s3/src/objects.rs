@@ -51,7 +51,9 @@ impl Objects {
 
     /// What is in a folder, in the order of keys. The names of folders end in a slash.
     fn names_in(&self, folder: &Path) -> Names {
-        let Ok(changed) = fs::metadata(folder).and_then(|folder| folder.modified()) else { return Arc::default() };
+        let Ok(status) = fs::metadata(folder) else { return Arc::default() };
+        // Unpacking a backup puts a folder's time of modification back, but not this one.
+        let changed = SystemTime::UNIX_EPOCH + Duration::new(status.ctime() as u64, status.ctime_nsec() as u32);
         if let Some((_, names)) = self.folders.lock().unwrap().get(folder).filter(|(time, _)| *time == changed) {
             return names.clone();
         }
