@@ -91,13 +91,15 @@ impl Destination {
         if log.root.parts().any(|name| name.as_ref() == LOG_FOLDER) {
             return Err(Error::about(location, format!("a table cannot be in a folder named {LOG_FOLDER}")));
         }
-        check_writable(&log).await?;
-        if let Some(outer) = enclosing_table(location, stores).await? {
+        let (writable, outer, newest) =
+            tokio::join!(check_writable(&log), enclosing_table(location, stores), log.load(None));
+        writable?;
+        if let Some(outer) = outer? {
             let outer = show_location(&outer);
             let remedy = "to write some of its partitions, COPY to that table with the option replace_where";
             return Err(Error::about(location, format!("it is inside the Delta table {outer}; {remedy}")));
         }
-        let table = log.load(None).await?.map(|version| version.header);
+        let table = newest?.map(|version| version.header);
         if table.is_none() {
             nesting::check_empty(&log).await?;
         }
