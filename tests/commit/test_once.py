@@ -528,6 +528,11 @@ def test_an_id_whose_table_is_outside_the_prefixes_gives_75_until_they_are_mende
     assert who_is_in(table) == ["job", "other"]
 
 
+def denies_a_commit(text):
+    """Whether it says so of the id, and not only of one run."""
+    return re.search("committed nothing|no commit", re.sub("(this run|last run here) made no commit", "", text))
+
+
 @pytest.mark.parametrize("case", ["linked log", "linked commit", "cancel", "status", "other script"])
 def test_no_answer_denies_the_commit_of_an_id_whose_table_may_not_be_read(tmp_path, case):
     allowed = tmp_path / "allowed"
@@ -546,7 +551,7 @@ def test_no_answer_denies_the_commit_of_an_id_whose_table_may_not_be_read(tmp_pa
             answer = cluster.command(case, "monday", check=False)
         else:
             answer = cluster.run(append(allowed / "other"), id="monday", code=None)
-        assert "committed nothing" not in f"{answer.stdout} {answer.stderr}"
+        assert not denies_a_commit(f"{answer.stdout} {answer.stderr}")
 
 
 def answers_about_monday(cluster, other_table, id="monday"):
@@ -564,7 +569,7 @@ def test_no_answer_denies_the_commit_of_an_id_that_was_cancelled_before_its_tabl
     file.symlink_to(file.rename(tmp_path / "outside.parquet"))
     with Cluster(tmp_path / "a", workers=0, coordinator_arguments=["--allow-write", table.parent]) as cluster:
         cluster.run(append(table), id=id, code=75)
-        assert "committed nothing" not in answers_about_monday(cluster, table.with_name("other"), id)
+        assert not denies_a_commit(answers_about_monday(cluster, table.with_name("other"), id))
 
 
 def test_no_answer_denies_a_commit_that_another_cluster_made_after_the_cancel(tmp_path, table):
@@ -576,7 +581,7 @@ def test_no_answer_denies_a_commit_that_another_cluster_made_after_the_cancel(tm
             other.run(append(table), id="monday", code=1)
             assert who_is_in(table) == ["other"]
             other.run(append(table), id="monday", arguments=RETRY)
-        assert "committed nothing" not in answers_about_monday(cluster, tmp_path / "other")
+        assert not denies_a_commit(answers_about_monday(cluster, tmp_path / "other"))
         cluster.run(append(table), id="monday")
     assert who_is_in(table) == ["job", "other"]
 
@@ -781,7 +786,7 @@ def test_a_cancel_that_is_not_final_is_never_listed_as_one(tmp_path, s3):
         wait_for_state(cluster, job, "queued")
         is_down.set()
         job.client.signal(signal.SIGTERM)
-        wait_for(lambda: states.append(cluster.records("jobs")[0]["state"]) or "unknown" in states, "the cancel")
+        wait_for(lambda: states.append(cluster.records("jobs")[0]["state"]) or "unknown" in states, "the cancel", 35)
     assert "cancelled" not in states
 
 

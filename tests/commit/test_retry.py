@@ -3,6 +3,7 @@
 import contextlib
 import json
 import shutil
+import signal
 import threading
 from types import SimpleNamespace
 from urllib.request import Request, urlopen
@@ -111,6 +112,31 @@ def test_a_cancel_outlives_other_writers_and_the_cleaning_of_the_log(tmp_path, s
     run_local(tmp_path, append(table.location), id="monday", env=s3.env, code=1)
     run_local(tmp_path, append(table.location), id="monday", env=s3.env, arguments=RETRY)
     assert_gained(table, "job", "later", "later")
+
+
+@pytest.mark.parametrize("table", ["new-table"], indirect=True)
+def test_a_gate_that_lands_after_the_table_is_made_does_not_alone_fail_a_run(tmp_path, s3, table):
+    """One cluster's cancel and another's commit are both on their way when a third is sent the id."""
+    script = append(table.location)
+    with (
+        proxy_before(s3, gate := LateWrite("/_reweave/gate-")) as to_gate,
+        proxy_before(s3, commit := LateWrite(".json")) as to_commit,
+        Cluster(tmp_path / "a", 0, env=to_gate) as a,
+        Cluster(tmp_path / "b", 1, env=to_commit) as b,
+        Cluster(tmp_path / "c", 0, env=s3.env) as c,
+    ):
+        wait_for_state(a, cancelled := a.submit(script, id="monday"), "queued")
+        cancelled.client.signal(signal.SIGTERM)
+        assert gate.reached.wait(120)
+        a.coordinator.process.kill()
+        append_as_another_program(table.folder)
+        twin = b.submit(script, id="monday")
+        assert commit.reached.wait(120)
+        gate.arrive()
+        c.run(script, id="monday", code=1)
+        commit.arrive()
+        twin.wait(1)
+    assert_gained(table, "other")
 
 
 @stores

@@ -108,6 +108,7 @@ def test_a_state_that_is_known_to_be_old_writes_no_rows_to_a_table_that_is_half_
     assert who_is_in(table) == ["job"] + ["other"] * max(late)
 
 
+@pytest.mark.long
 def test_a_state_that_nobody_knows_to_be_old_does_not_double_the_rows_of_a_table_that_is_half_restored(tmp_path):
     with half_restored(tmp_path, [1, 2], worker_remembers=False) as (cluster, job, restore_the_rest):
         cluster.add_worker()

@@ -3,18 +3,18 @@
 //! The job log plays no part in the verdict. It only keeps the cause of a failure, which the table cannot tell.
 
 use std::panic::AssertUnwindSafe;
-use std::path::PathBuf;
 use std::pin::pin;
 use std::time::Duration;
 
 use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::FutureExt;
+use object_store::ObjectStoreExt;
 use reweave_delta::commit::{
-    Command, Decision, End, Event, FoundCommit, PendingCommit, Race, Role, Trouble, Wish, WrittenFile,
+    Command, Decision, End, Event, FoundCommit, PendingCommit, Race, Role, SITE_FOLDER, Trouble, Wish, WrittenFile,
 };
 use reweave_protocol::api::{Commit, JobState, unix_ms};
 use reweave_scheduler::JobId;
-use reweave_storage::{Stores, show_location};
+use reweave_storage::{Access, Stores, show_location};
 use reweave_tables::{self as tables, Destination};
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
@@ -101,6 +101,7 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let (silences, mut silence) = unbounded_channel();
     let mut watching = pin!(watch_storage(&table.location, stores, silences));
     let (mut command, mut pauses) = (Command::Read, PAUSES.build());
+    let mut outage: Option<String> = None;
     loop {
         let wish = decision.wish();
         let crash_if_at = |step| (wish == Wish::Commit).then(|| options.crash_if_at(step));
@@ -141,9 +142,10 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
                     biased;
                     _ = wait_for(job, JobProgress::cause_to_stop), if wish != Wish::Abort => (Event::Stopped, true),
                     event = &mut acting => (event, true),
-                    Some(why) = silence.recv() => (Event::Failed(Trouble::Outage, why), false),
+                    Some(why) = silence.recv() => (Event::Failed(Trouble::Outage, outage.clone().unwrap_or(why)), false),
                     never = &mut watching => match never {},
                 };
+                outage = if let Event::Failed(Trouble::Outage, error) = &event { Some(error.clone()) } else { None };
                 let next = decision.step(began.elapsed(), event);
                 match &next {
                     Command::End(end) => return *end,
@@ -175,20 +177,25 @@ async fn answer<T>(request: impl Future<Output = tables::Result<T>>, as_event: f
 async fn watch_storage(table: &Url, stores: &Stores, silences: UnboundedSender<String>) -> std::convert::Infallible {
     loop {
         sleep(STORAGE_CHECK).await;
-        let Some(folder) = table.to_file_path().ok().filter(|_| !table.has_host()) else {
-            stores.awaited().map(|server| silences.send(server));
-            continue;
-        };
-        let mut answer = pin!(probe(folder.clone()));
+        let mut answer = pin!(probe(table, stores));
         while timeout(STORAGE_CHECK, &mut answer).await.is_err() {
-            let _ = silences.send(format!("{} does not answer", folder.display()));
+            let _ = silences.send(
+                stores
+                    .awaited()
+                    .filter(|_| table.has_host())
+                    .unwrap_or(format!("{} does not answer", show_location(table))),
+            );
         }
     }
 }
 
-/// Returns once the folder has answered a write, if only with an error. The kernel's caches would answer a read while the
-/// volume is frozen or its disk hangs.
-async fn probe(folder: PathBuf) {
+/// Returns once the storage has answered, if only with a refusal.
+async fn probe(table: &Url, stores: &Stores) {
+    let Some(folder) = table.to_file_path().ok().filter(|_| !table.has_host()) else {
+        let Ok((store, root)) = stores.open(table, Access::Write) else { return };
+        return drop(store.head(&root.join(SITE_FOLDER)).await);
+    };
+    // The kernel's caches would answer a read while the volume is frozen or its disk hangs.
     let touch = move || {
         let folder = std::fs::File::open(folder)?;
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
