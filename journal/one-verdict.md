@@ -24,3 +24,103 @@ That was the wrong guess: it traded a harmless version for false answers.
 | A version 0 without columns, when the job is prepared | `deltalake` can neither append to that nor overwrite it, and Spark needs `mergeSchema` |
 | An abort makes an empty table | Readers see zero rows where a job has failed |
 | **Both sides first race to create one file, the gate** | The first rows are version 0. An abort that wins makes no table |
+
+## What the race alone did not give
+
+**Trying again.** An abort that bars an id for ever leaves a scheduler's task failed after its late file has come. An abort that
+bars one submission is too weak, since a cluster that has forgotten a cancel runs the id anew. So an id's runs are numbered, and
+the `txn` action `reweave/ID/aborted` = N bars all runs up to N. `--retry` starts run N + 1. Its request names the job that it
+replaces, so that a repeated request does not start a third run.
+
+**A half-restored table.** With only the log to go by, a job from an old `--state` would find no verdict, and write its rows again.
+So a cluster puts an empty *stake* beside the table, and deletes it after the verdict. A run that finds neither writes nothing.
+This uses an absence again, but only as a reason to wait. A stake that comes back changes no verdict. One that could not be
+deleted gives no such protection.
+
+**A file that a `VACUUM` took.** The undo could take back rows that somebody had read. Now the id gives 75 until the file is back.
+
+**A folder that is made anew.** The log's folder is opened before it is read, and the version is linked into that very folder.
+
+**Jobs of the last release.** Those that were committing finish, and a missing marker counts as their abort. Those that were still
+computing fail, and can be retried. Their stored plans name no fields, and the options of CSV files have changed since.
+
+## The model
+
+[`model.rs`](../crates/delta/src/commit/decision/model.rs) has `stateright` call the product's own `Decision::step` and `next_run`.
+Writes land late, twice or never. A coordinator may forget everything and come back with any wish. Other writers make the
+table, commit to it and clean its log. It leaves out time, which has transcripts of its own. It also leaves out the code that
+reads logs and finds conflicts, which the fault tests cover. All of it took 36 s on a busy machine.
+
+| Scene | States |
+|---|---|
+| Two coordinators of one run, and a retry | 255,039 |
+| Two coordinators of one run, on a new table | 113,522 |
+| Two clusters, while another writer makes the table | 1,233,110 |
+| Two clusters and a run without one | 168,051 |
+| A cluster and a run without one, on a new table | 187,468 |
+| A rewrite beside a compaction | 1,511 |
+
+**What it shows.** The gate is the subtle part, because a commit to an existing table passes none. If another writer makes the table,
+an abort can win the gate while a commit is on its way. Each of these three rules is needed, and the shortest failure without it
+takes 11 to 13 steps:
+
+- After seeing an abort at the gate, read the log again.
+- If there is a table by then, repeat the abort in its log.
+- A new submission must do the same before it reports the failure.
+
+**What it missed.** The third rule came from reading the code. The model had not counted a submission's answer as a report, and
+showed the failure as soon as it did. A first try at that also let such a submission be resumed, which the product cannot do.
+
+**It can fail.** Twelve weakenings of the protocol stay in the model as tests, and each breaks a promise. We also planted eight bugs
+in `Decision::step` itself, one at a time. It found all of them:
+
+| Planted bug | Broken promise |
+|---|---|
+| A run does not count its own abort | Each run ends |
+| One look at the gate is enough | What was told stays true |
+| A cluster's cancel writes nothing if it has sent nothing | What was told stays true |
+| A commit without an answer counts as lost | What was told stays true |
+| A bare mount point passes for the folder of a run without a cluster | What was told stays true |
+| There is no gate | Only a run that began its commit makes a table |
+| A commit ignores its obstacle | No rewrite of a file is committed after its removal |
+| A lost stake is ignored | A half-restored log gets no version |
+
+The first of them writes aborts for ever, and the search had taken 7 GB when we stopped it. It now ends at the first failure.
+
+## What no writer can prevent
+
+Each of these has two worlds that look alike to the writer, and call for different acts. They are among
+[what the guarantees rest on](../docs/guarantees.md#what-they-rest-on), and each has a test that is expected to fail. The model
+also fails under the first three.
+
+| Fault | Why |
+|---|---|
+| A `VACUUM` that listed the job's files before the commit | Until it deletes them, the store looks as if it never ran |
+| A new submission meets a half-restored table | A log without its end is a valid older log |
+| A table is made anew in a bucket during the commit | A write can test only its own name, and may arrive at any time |
+| An id is used for another table | That table is the same whether or not the first run happened |
+
+## What it gained and cost
+
+A `COPY` of one row with an id, on a cluster whose table and `--state` are in `test-s3`, behind a proxy that adds 30 ms. Round
+trips are the longest chain of requests that each began after the last one's delay. The job log's are counted too. Times are the range of three
+runs in a row, at a load of about 95 on 32 cores.
+
+| | Append: requests to the table | Round trips | Seconds | New table: requests to it | Round trips | Seconds |
+|---|---|---|---|---|---|---|
+| 31a55ce | 33 | 47 | 1.95 to 1.96 | 37 | 50 | 1.94 to 2.04 |
+| One verdict (counted at 100 ms) | 29 | 37 | | 39 | 43 | |
+| And three first checks of the table side by side | 29 | 33 | 1.33 to 1.46 | 39 | 40 | 1.63 to 1.77 |
+
+A new table takes two requests more, since it is checked both before the gate and after it.
+
+The files that hold the commit went from 2,875 lines to 2,666, without tests, comments and blanks. They are the coordinator's `commit.rs`,
+`driver.rs`, `handle.rs` and `lookups.rs`, the commit's files in `tables/src/output` with its `mod.rs`, and now `delta/src/commit`. Of the 2,875, the commit
+itself was 1,872, so it is now about 1,660. We had guessed that it would lose 500 lines, before the gate, the stake and `--retry`.
+
+Some jobs that used to end at once are now `unknown`: those whose table cannot be read, has a feature that we cannot write, or was
+replaced. They end when it takes their abort.
+
+**Mistakes on the way.** A cancel during a store's 503s took 38 to 75 s to become `unknown`, since the library's retries hid the
+outage. A probe beside the request brought that to about 20 s. And in a campaign, a job lost every race for 30 s with no other writer.
+`test-s3` cached listings by a folder's time of modification, which the unpacking of a backup had put back.

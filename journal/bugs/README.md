@@ -2,6 +2,7 @@
 
 Each page is one cause: how it showed, why, the fix, what that cost, and the tests. [What the fixes cost](../what-the-fixes-cost.md)
 in all has a page of its own. The bugs that are still open are among [the known issues](../../docs/known-issues.md).
+Markers, the intent and the undo have since given way to [one verdict](../one-verdict.md), and their tests have new names.
 
 - [`FETCH FIRST ? ROWS` was refused](fetch-refused-a-parameter.md)
 - [`GROUP BY ALL` had two meanings](group-by-all-had-two-meanings.md)

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::*;
 
@@ -465,7 +465,9 @@ impl Model for Scene {
 
 /// The promises that are broken in some state. The shortest way to each is printed.
 fn broken_in(scene: Scene) -> Vec<&'static str> {
-    let checked = scene.checker().threads(2).spawn_bfs().join();
+    // A bug may make the states endless, so the search stops at the first.
+    let end = if scene.twist.is_none() { HasDiscoveries::AnyFailures } else { HasDiscoveries::All };
+    let checked = scene.checker().finish_when(end).threads(2).spawn_bfs().join();
     println!("{scene:?}: {} states", checked.unique_state_count());
     if scene.twist.is_none() {
         checked.assert_properties();
@@ -548,7 +550,7 @@ fn each_weakening_breaks_a_promise() {
 }
 
 fn assert_breaks(scene: Scene, promise: &'static str) {
-    let found = stateright::HasDiscoveries::AnyOf([promise].into());
+    let found = HasDiscoveries::AnyOf([promise].into());
     let path = scene.checker().finish_when(found).spawn_bfs().join().assert_any_discovery(promise);
     println!("{:?} breaks \"{promise}\": {:?}", scene.twist, path.into_actions());
 }
