@@ -47,6 +47,8 @@ impl Copier {
         let is_worthwhile = match state.config.copies {
             Copies::None => false,
             Copies::All => true,
+            // Its input is kept, or redone, for a later stage in any case. So only its own short work is at stake.
+            Copies::Selective if state.stage(task).shape.is_preliminary => false,
             Copies::Selective => {
                 let least_redo_ms = TRIVIAL_REDO_MS.max(COPY_ADVANTAGE * product.bytes / TRANSFER_BYTES_PER_MS);
                 redo_output_ms(state, task) >= least_redo_ms
