@@ -16,11 +16,19 @@ use crate::{estimates, fallback, ledger, retries};
 
 /// For how long trouble with a peer is remembered.
 const MEMORY_MS: Millis = 30_000;
+/// A link that keeps failing and healing is shown to users only this often.
+const REPORT_EVERY_MS: Millis = 600_000;
+/// Nor are they shown a source that answers a retry within this time, since that was only busy.
+const RETRY_MS: Millis = 250;
 
 #[derive(Default)]
 pub(crate) struct Waits {
     /// For each (reader, source) whose fetches have failed since the source last answered that reader: since when.
     cuts: BTreeMap<(WorkerId, WorkerId), Millis>,
+    /// The cuts that are too young to be recorded, with their readers' retries.
+    young: BTreeMap<(WorkerId, WorkerId), u32>,
+    /// When a cut was last recorded for each (reader, source).
+    reported: BTreeMap<(WorkerId, WorkerId), Millis>,
     /// For each worker, the peers that it has waited for or has kept waiting, and when that last was.
     troubles: BTreeMap<WorkerId, BTreeMap<WorkerId, Millis>>,
 }
@@ -55,7 +63,8 @@ fn is_in_use(state: &State, id: WorkerId) -> bool {
 }
 
 impl Waits {
-    pub fn handle_heartbeat(&mut self, state: &State, reader: WorkerId, heartbeat: &Heartbeat) {
+    pub fn handle_heartbeat(&mut self, state: &mut State, reader: WorkerId, heartbeat: &Heartbeat) {
+        self.record_lasting_cuts(state, reader);
         // An excluded worker goes on prefetching, and would make all its sources look troubled.
         let is_credible = state.workers[&reader].exclusion.is_none();
         let is_peer = |source: &&WorkerId| is_credible && **source != reader && state.workers.contains_key(source);
@@ -65,10 +74,21 @@ impl Waits {
         }
     }
 
-    pub fn handle_cut(&mut self, state: &mut State, reader: WorkerId, source: WorkerId, retries: u32) {
+    pub fn handle_cut(&mut self, state: &State, reader: WorkerId, source: WorkerId, retries: u32) {
         // The cut is kept even if the source is lost, since that may come back, and the reader will not say it again.
-        if self.cuts.insert((reader, source), state.now).is_none() && state.workers.contains_key(&source) {
-            ledger::record(state, Record::SourceReported { worker: reader, source, retries });
+        self.cuts.insert((reader, source), state.now);
+        self.young.insert((reader, source), retries);
+    }
+
+    fn record_lasting_cuts(&mut self, state: &mut State, worker: WorkerId) {
+        let (cuts, now) = (&self.cuts, state.now);
+        let is_settled = |pair: &_, _: &mut u32| cuts.get(pair).is_none_or(|since| now >= since + RETRY_MS);
+        for (pair @ (_, source), retries) in self.young.extract_if((worker, 0)..=(worker, WorkerId::MAX), is_settled) {
+            let is_news = self.reported.get(&pair).is_none_or(|last| now >= last + REPORT_EVERY_MS);
+            if is_news && cuts.contains_key(&pair) && state.workers.contains_key(&source) {
+                self.reported.insert(pair, now);
+                ledger::record(state, Record::SourceReported { worker, source, retries });
+            }
         }
     }
 
@@ -83,7 +103,10 @@ impl Waits {
 
     /// The reader will report again the cuts that still hold.
     pub fn forget_connection(&mut self, reader: WorkerId) {
-        self.cuts.extract_if((reader, 0)..=(reader, WorkerId::MAX), |_, _| true).for_each(drop);
+        self.young.retain(|&(other, _), _| other != reader);
+        for pairs in [&mut self.cuts, &mut self.reported] {
+            pairs.extract_if((reader, 0)..=(reader, WorkerId::MAX), |_, _| true).for_each(drop);
+        }
     }
 
     /// Trouble with a worker that is absent or stalled says nothing about its peers.

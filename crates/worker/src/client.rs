@@ -32,6 +32,10 @@ pub trait Recipient {
     fn wants(&mut self) -> Vec<Want>;
     /// Takes the next chunk of what it last asked for.
     async fn take(&mut self, chunk: Chunk) -> io::Result<()>;
+    /// Whether it is in a hurry, so that a failure must soon be reported.
+    fn is_awaited(&self) -> bool {
+        true
+    }
 }
 
 /// On whose behalf segments are fetched.
@@ -145,7 +149,7 @@ pub async fn fetch(
             }
             Err(FetchError::Source(error)) => {
                 hangs += u32::from(error.kind() == io::ErrorKind::TimedOut);
-                source.failed(head_of_line.is_some(), &error);
+                source.failed(head_of_line.is_some(), recipient.is_awaited(), &error);
             }
             Err(FetchError::Ours(error)) => return Err(error),
         }

@@ -1,8 +1,8 @@
 //! Fetches all of some inputs into a [`Staging`], for one attempt or for a prefetch.
 //!
 //! The unit is a *segment*: the wanted buckets of one producer's output. Each segment that is still lacking is either
-//! in a fetch from its holder, or waiting. It waits while it has no holder, or while its holder has too few segments
-//! for a request to be worthwhile. A fetch ends when it has all its segments, or when one of them moves to another
+//! in a fetch from its holder, or waiting. It waits while it has no holder, or until it is its holder's
+//! [turn](crate::pace). A fetch ends when it has all its segments, or when one of them moves to another
 //! holder. What it still lacks is then looked up again.
 //!
 //! Invariant: a segment counts only once it is whole and verified, so each producer counts exactly once, in one
@@ -14,7 +14,6 @@ use std::sync::Arc;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use rand::seq::SliceRandom;
 use reweave_protocol::fetch::{End, MAX_SEGMENTS, Part, Want};
 use reweave_scheduler::TaskId;
 use reweave_shuffle::split_by_bucket;
@@ -23,6 +22,7 @@ use crate::Worker;
 use crate::block_store::Chunk;
 use crate::client::{self, FetchContext, Recipient};
 use crate::event::Finding;
+use crate::pace::{LONGEST_TURN, Round};
 use crate::source::{Source, SourceUse};
 use crate::staging::{Staging, Transfer};
 
@@ -42,32 +42,28 @@ struct Gathering<'a> {
 
 /// While producers are still running, a source is asked once it has about `batch` new segments. This fails only if
 /// this worker's own disk does.
-pub async fn gather(
-    worker: &Worker,
-    context: FetchContext,
-    staging: &Arc<Staging>,
-    mut batch: usize,
-) -> io::Result<()> {
+pub async fn gather(worker: &Worker, context: FetchContext, staging: &Arc<Staging>, batch: usize) -> io::Result<()> {
     let gathering = Gathering { worker, context, staging };
     let mut waiting = Vec::new();
     for (input, index) in staging.inputs.iter().zip(0..) {
         waiting.extend(input.producers.clone().map(|producer| Segment { input: index, producer }));
     }
     let mut locations = worker.locations.subscribe();
-    let mut fetches: FuturesUnordered<_> = gathering.assign(&mut waiting, batch).map(Fetch::run).collect();
+    let (mut round, mut is_paced) = (Round::new(batch), batch > 1);
+    let mut fetches: FuturesUnordered<_> = gathering.assign(&mut waiting, &mut round).map(Fetch::run).collect();
     while !waiting.is_empty() || !fetches.is_empty() {
         tokio::select! {
             Some(lacking) = fetches.next() => {
                 let mut lacking: Vec<Segment> = lacking?;
                 staging.progress.send_replace(());
-                fetches.extend(gathering.assign(&mut lacking, 1).map(Fetch::run));
+                fetches.extend(gathering.assign(&mut lacking, &mut Round::new(1)).map(Fetch::run));
                 waiting.append(&mut lacking);
                 continue;
             }
             _ = locations.changed(), if !waiting.is_empty() => {}
-            () = staging.awaited.notified(), if batch > 1 => batch = 1,
+            () = staging.pacing.cancelled(), if is_paced => (round, is_paced) = (Round::new(1), false),
         }
-        fetches.extend(gathering.assign(&mut waiting, batch).map(Fetch::run));
+        fetches.extend(gathering.assign(&mut waiting, &mut round).map(Fetch::run));
     }
     staging.finish(worker).await
 }
@@ -77,8 +73,8 @@ impl<'a> Gathering<'a> {
         TaskId { job: self.context.job, stage: self.staging.inputs[input as usize].stage, index: producer }
     }
 
-    /// Takes the segments that are worth a request out of `segments`, as one fetch for each holder.
-    fn assign(self, segments: &mut Vec<Segment>, batch: usize) -> std::vec::IntoIter<Fetch<'a>> {
+    /// Takes the segments that are due out of `segments`, as one fetch for each holder.
+    fn assign(self, segments: &mut Vec<Segment>, round: &mut Round) -> std::vec::IntoIter<Fetch<'a>> {
         let locations = self.worker.locations.borrow();
         let mut by_holder = HashMap::new();
         segments.retain(|&segment| {
@@ -86,20 +82,11 @@ impl<'a> Gathering<'a> {
             by_holder.entry(holder.incarnation).or_insert_with(|| (holder, Vec::new())).1.push(segment);
             false
         });
-        // Batches shrink as the producers come to an end, so that little is left to fetch when the readers begin.
-        let most = 1 + segments.len() / by_holder.len().max(1);
-        let mut fetches = Vec::new();
-        for (incarnation, (holder, mut held)) in by_holder {
-            // Each pair of workers has a batch size of its own, so that readers do not all come to a source at once.
-            let own_batch = batch / 2 + (incarnation ^ self.worker.incarnation) as usize % (batch + 1);
-            if held.len() < own_batch.min(most) {
-                segments.append(&mut held);
-            } else {
-                fetches.push(Fetch::new(self, holder.clone(), locations.version, held));
-            }
-        }
-        // Readers that all began with the same source would queue there.
-        fetches.shuffle(&mut rand::rng());
+        let waiting = by_holder.iter().map(|(&source, (_, held))| (source, held.len())).collect();
+        let due = round.due(waiting, segments.len()).into_iter().filter_map(|source| by_holder.remove(&source));
+        let fetches: Vec<_> =
+            due.map(|(holder, held)| Fetch::new(self, holder.clone(), locations.version, held)).collect();
+        segments.extend(by_holder.into_values().flat_map(|(_, held)| held));
         fetches.into_iter()
     }
 }
@@ -134,9 +121,21 @@ impl<'a> Fetch<'a> {
         let moved = locations.wait_for(|now| {
             now.version > version && segments.iter().any(|&it| now.has_moved_since(gathering.task(it), version))
         });
+        let turn = tokio::select! {
+            biased;
+            () = gathering.staging.pacing.cancelled() => None,
+            turn = gathering.worker.prefetch_turns.acquire() => turn.ok(),
+        };
+        let end_turn = async {
+            if let Some(_turn) = turn {
+                tokio::time::sleep(LONGEST_TURN).await;
+            }
+            std::future::pending().await
+        };
         tokio::select! {
             biased;
             _ = async { drop(moved.await) } => {}
+            () = end_turn => {}
             fetched = client::fetch(gathering.worker, gathering.context, &source, &mut self) => fetched?,
         }
         self.bad.extend(&self.segments[self.next..]);
@@ -205,5 +204,9 @@ impl Recipient for Fetch<'_> {
         }
         drop(data);
         if must_spill && entries > 0 { staging.spill(worker).await } else { Ok(()) }
+    }
+
+    fn is_awaited(&self) -> bool {
+        self.gathering.staging.pacing.is_cancelled()
     }
 }

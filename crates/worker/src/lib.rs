@@ -3,7 +3,7 @@
 //! | Step | Modules |
 //! |---|---|
 //! | Obey the coordinator, and report to it | `dial`, `session`, `meter` |
-//! | Fetch an attempt's input, or prefetch it | `attempt`, `prefetch`, `gather`, `locations`, `client`, `source` |
+//! | Fetch an attempt's input, or prefetch it | `attempt`, `prefetch`, `gather`, `pace`, `locations`, `client`, `source` |
 //! | Keep that input until the task runs | `staging`, `scratch` |
 //! | Run the task in a child process | `slots`, `task_process` |
 //! | Keep its output, and serve it | `block_store`, `server`, `copy` |
@@ -25,6 +25,7 @@ mod locations;
 mod machine;
 mod meter;
 mod options;
+mod pace;
 mod prefetch;
 mod priority_semaphore;
 mod scratch;
@@ -109,6 +110,7 @@ struct Worker {
     slots: Slots,
     staging_bytes: Arc<Semaphore>,
     prefetch_bytes: Arc<Semaphore>,
+    prefetch_turns: Semaphore,
     writers: DiskQueue,
     disk_checks: DiskQueue,
     meter: Meter,
@@ -147,6 +149,7 @@ impl Worker {
             slots: Slots::start(budget, options.storage.clone(), slot_arguments, &meter),
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
             prefetch_bytes: Arc::new(Semaphore::new(budget.prefetch_bytes)),
+            prefetch_turns: Semaphore::new(pace::TURNS),
             writers: DiskQueue::new(DISK_WRITERS, &meter),
             disk_checks: DiskQueue::new(1, &meter),
             meter,

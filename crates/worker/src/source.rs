@@ -13,11 +13,14 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use reweave_protocol::control::Incarnation;
 use tokio::sync::MutexGuard;
+use tokio::time::Instant;
 
 use crate::event::{Event, Events, Finding};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+/// A source that no attempt waits for may only be busy, and is reported once it has failed for this long.
+const UNHURRIED_GRACE: Duration = Duration::from_secs(8);
 
 pub struct Source {
     pub incarnation: Incarnation,
@@ -31,6 +34,8 @@ pub struct Source {
 struct Health {
     /// How many fetches have failed since it last answered, or since the last reader left.
     failures: u32,
+    /// When the first of them did.
+    failing_since: Option<Instant>,
     /// Whether it has been reported as unreachable, and has not answered since.
     is_reported: bool,
     /// How many readers want something from it.
@@ -60,16 +65,20 @@ impl Source {
 
     /// Counts a failed fetch. `is_retry` says that the caller had the head of the line. The other fetches that were
     /// under way at the first failure are not counted again.
-    pub fn failed(&self, is_retry: bool, error: &std::io::Error) {
+    pub fn failed(&self, is_retry: bool, is_awaited: bool, error: &std::io::Error) {
         let mut health = self.health.lock();
         if health.failures == 0 {
             tracing::info!("cannot fetch from {}: {error}", self.address);
+            health.failing_since = Some(Instant::now());
         } else if !is_retry {
             return;
         }
-        // The session sends only the first of these reports to each coordinator.
-        self.report(Finding::Unreachable { retries: health.failures });
-        (health.failures, health.is_reported) = (health.failures + 1, true);
+        if is_awaited || health.failing_since.is_some_and(|since| since.elapsed() >= UNHURRIED_GRACE) {
+            // The session sends only the first of these reports to each coordinator.
+            self.report(Finding::Unreachable { retries: health.failures });
+            health.is_reported = true;
+        }
+        health.failures += 1;
     }
 
     pub fn answered(&self) {
@@ -116,8 +125,6 @@ pub fn backoff(retries: u32) -> Duration {
 mod tests {
     use std::collections::BTreeMap;
 
-    use tokio::time::Instant;
-
     use super::*;
 
     /// When one worker tries again, in the ten seconds after its 20 readers all failed to reach a source.
@@ -125,14 +132,27 @@ mod tests {
         let (source, began) = (Source::new(0, "dark".into(), Events::channel().0), Instant::now());
         let (refusal, times) = (std::io::ErrorKind::ConnectionRefused.into(), Mutex::new(Vec::new()));
         let reader = |_| async {
-            source.failed(false, &refusal);
+            source.failed(false, true, &refusal);
             while let Some(_head) = source.wait_in_line().await {
                 times.lock().push(began.elapsed().as_millis());
-                source.failed(true, &refusal);
+                source.failed(true, true, &refusal);
             }
         };
         let _ = tokio::time::timeout(Duration::from_secs(10), futures::future::join_all((0..20).map(reader))).await;
         times.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_prefetch_reports_only_a_source_that_keeps_failing() {
+        let (events, reports) = Events::channel();
+        let (source, hang) = (Source::new(0, "busy".into(), events), std::io::ErrorKind::TimedOut.into());
+        for (silence, expected) in [(UNHURRIED_GRACE / 2, 0), (UNHURRIED_GRACE / 2, 0), (UNHURRIED_GRACE, 1)] {
+            source.answered();
+            source.failed(false, false, &hang);
+            tokio::time::sleep(silence).await;
+            source.failed(true, false, &hang);
+            assert_eq!(reports.len(), expected);
+        }
     }
 
     #[tokio::test(start_paused = true)]

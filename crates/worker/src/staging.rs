@@ -20,7 +20,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use reweave_scheduler::{Dependency, Digest, input_term};
 use reweave_shuffle::{Corrupt, Staged, verify};
-use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
+use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio_util::sync::CancellationToken;
 
 use crate::Worker;
 use crate::folder::TempPath;
@@ -52,8 +53,8 @@ pub struct Staging {
     state: Mutex<State>,
     /// Changes when more segments are whole, or it has failed.
     pub progress: watch::Sender<()>,
-    /// Tells the fetching that an attempt waits, so that it no longer holds back to make its requests large.
-    pub awaited: Notify,
+    /// The fetching is [paced](crate::pace) until this is cancelled, which an attempt does when it waits.
+    pub pacing: CancellationToken,
     /// This lock is held during a spill, so that only one runs at a time.
     spilling: Arc<tokio::sync::Mutex<()>>,
 }
@@ -110,6 +111,10 @@ impl Staging {
     pub fn new(inputs: Vec<Dependency>, is_prefetch: bool, expected_bytes: Option<u64>) -> Arc<Self> {
         let buckets: usize = inputs.iter().map(|input| input.buckets.len()).sum();
         let digests = inputs.iter().map(|input| vec![None; input.producers.len()]).collect();
+        let pacing = CancellationToken::new();
+        if expected_bytes.is_none() {
+            pacing.cancel();
+        }
         Arc::new(Self {
             inputs,
             is_prefetch,
@@ -117,7 +122,7 @@ impl Staging {
             max_bucket_bytes: expected_bytes.map_or(u64::MAX, |bytes| OVERSIZED * bytes / buckets.max(1) as u64),
             state: Mutex::new(State { digests, ..State::default() }),
             progress: watch::Sender::default(),
-            awaited: Notify::new(),
+            pacing,
             spilling: Arc::default(),
         })
     }
@@ -302,7 +307,7 @@ impl StagedRange {
             if lacking.is_empty() {
                 return Some(sum);
             }
-            self.staging.awaited.notify_one();
+            self.staging.pacing.cancel();
             progress.changed().await.expect("the staging has the sender");
         }
     }

@@ -196,8 +196,8 @@ async fn a_damaged_or_missing_output_is_reported_once_and_can_be_remade_in_place
         |node| std::fs::write(&node.files(".shuffle")[0], []).unwrap(),
         |node| std::fs::remove_file(&node.files(".shuffle")[0]).unwrap(),
     ];
-    let coordinator = Coordinator::start().await;
     for fault in faults {
+        let coordinator = Coordinator::start().await;
         let (node, mut source, peer) = coordinator.hire(0, &[]).await;
         let (_b, mut reader, _) = coordinator.hire(1, &[]).await;
         source.run(first(map(0)), Work::Make(0..MANY)).await;
