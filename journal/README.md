@@ -24,6 +24,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [The planner is a function that waits](planning-as-a-function-that-waits.md)
 - [Lineage, with a few copies](recovery-policies.md)
 - [The job log is also the lock](job-log-and-takeover.md)
+- [Running ahead of the job log](running-ahead-of-the-log.md)
 - [Setting jobs aside, and planning again](setting-jobs-aside.md)
 - [Which builds may meet](which-builds-may-meet.md)
 
@@ -39,6 +40,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 
 - [The shuffle transport](shuffle-transport.md)
 - [Homes against bundles: prefetching a shuffle](homes-or-bundles.md)
+- [Pacing prefetches](pacing-prefetches.md), and [keeping what they have fetched](keeping-prefetched-input.md)
 - [Waiting for a source](waiting-for-a-source.md)
 - [The ends of stages, and what a loss waits for](the-ends-of-stages.md)
 - [Where a real worker's core goes, and the last tasks of a stage](a-real-workers-profile.md)
@@ -46,6 +48,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Waiting for a frozen machine](waiting-for-a-frozen-machine.md)
 - [The worst moments for a loss](noticing-a-loss-sooner.md)
 - [The coordinator at 400,000 tasks](coordinator-at-the-real-size.md)
+- [A coordinator that cannot fall behind](a-coordinator-that-keeps-up.md)
 - [The real jobs' plans at 40 TB](plans-at-40-tb.md)
 - [What 600 real machines showed](at-scale.md)
 - [The first run at 40 TB](the-first-run-at-40-tb.md), and [why it collapsed](why-the-first-run-collapsed.md)

@@ -59,7 +59,8 @@ fetch outputs that are still in the page cache and bundles would not, but that i
   that several tasks share get no home. Otherwise one link would take 2% of all the rows.
 - **A prefetch can hold a version that was replaced.** The attempt's proof of input then fails, and the scheduler has
   that worker release all that it prefetched. No other invalidation is needed.
-- **Homes are not logged.** A new connection begins without any, and a successor assigns them anew.
+- **Homes are not logged.** A new connection begins without any, and a successor assigns them anew. That
+  [has changed](keeping-prefetched-input.md).
 - **A home frees each bucket when its task has finished**, by punching a hole in the scratch file. Long's peak on a disk
   rose from 6.3 to 7.4 GB.
 

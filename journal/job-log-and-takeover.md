@@ -19,7 +19,7 @@ coordinator's write counts. Nothing here was chosen by timing; these are argumen
 durable, with the code that replays them. Clients, the planner and workers hear only from the ledger. The alternative
 was one mutable job state with a "durable up to" mark checked at each reader; one missed check there reports a
 cancellation that a successor then commits. The price is two log writes between stages (the last report, then the next
-stage) where one would do.
+stage) where one would do. The planner and the workers have since been [let off that wait](running-ahead-of-the-log.md).
 
 **Resuming is running.** A successor runs the planner again, and stages that are in the log answer from it. So no
 planner state is logged, and there is no recovery code that runs only after a crash.

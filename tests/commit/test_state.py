@@ -608,9 +608,12 @@ def test_the_log_does_not_outrun_a_slow_snapshot_to_the_last_inode(tmp_path):
         with Cluster(tmp_path, 1, state=disk / "state", coordinator_env=slow.env("c1")) as cluster:
             job = cluster.submit(script, options={"task_bytes": 1})
             wait_for(slow.struck, "a snapshot to begin")
-            deadline = time.monotonic() + 60
-            wait_for(lambda: has_stood_by(cluster) or time.monotonic() > deadline, "the log to end or to wait")
-            assert not has_stood_by(cluster)
+            # The job stays live, and each change of its priority takes an entry, which is two inodes.
+            cluster.workers["w1"].process.pause()
+            for change in range(500):
+                cluster.command("priority", job.id, change % 2, "--patience", "5s", check=False)
+                assert not has_stood_by(cluster)
+            cluster.workers["w1"].process.resume()
             slow.heal()
             job.wait()
 

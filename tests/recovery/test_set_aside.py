@@ -38,8 +38,11 @@ def test_whichever_slot_is_damaged_the_job_ends_rightly(tmp_path, step, which, d
     output = tmp_path / "out"
     deltalake.write_deltalake(output, pa.table({"who": ["first"]}))
     script = f"COPY (SELECT 'job' AS who) TO '{output}' STORED AS DELTA"
-    with Cluster(tmp_path, workers=1, coordinator_env={"REWEAVE_CRASH_AT": step}) as cluster:
+    with Cluster(tmp_path, workers=0, coordinator_env={"REWEAVE_CRASH_AT": step}) as cluster:
         job = cluster.submit(script)
+        # Its start then has a slot of its own, between its first and its last.
+        wait_for(lambda: cluster.events(job), "the job to be queued")
+        cluster.add_worker()
         cluster.coordinator.process.wait()
         job.client.kill()
         for folder in (cluster.state, output):

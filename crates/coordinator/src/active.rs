@@ -32,6 +32,10 @@ use crate::workers::probe;
 
 /// A scheduler that takes this long to get to a tick is stuck rather than slow, so its term ends.
 const LONGEST_LAG: Duration = Duration::from_secs(60);
+/// Records that nobody waits for gather for this long. A large cluster always has some, and would keep its store writing.
+const LINGER_PER_WORKER: Duration = Duration::from_millis(1);
+const SHORTEST_LINGER: Duration = Duration::from_millis(20);
+const LONGEST_LINGER: Duration = Duration::from_millis(250);
 
 /// The coordinator while it is the active one. The ledger may be locked within a decision, but not around one.
 pub struct Active {
@@ -51,16 +55,16 @@ pub struct Active {
 }
 
 impl Active {
-    /// Replays the log, and starts to probe the workers that it names. No message is sent until [`Active::write_log`]
+    /// Replays the log, and starts to probe the workers that it names. No worker is welcomed until [`Active::write_log`]
     /// runs.
     pub async fn resume(process: Arc<Process>, log: &mut Log) -> Result<Arc<Active>> {
         let (term, batches) = (log.term(), all_batches(&process, log));
         let restoring = tokio::spawn(async move {
             let history = History::open(process.state.clone(), process.rows.clone());
-            let (history, (mut ledger, decisions)) = tokio::try_join!(history, replay::replay(batches))?;
+            let (history, (mut ledger, inherited)) = tokio::try_join!(history, replay::replay(batches))?;
             ledger.forget_unprepared();
             replay::forget_archived(&mut ledger, &history).await;
-            let state = tokio::task::block_in_place(|| replay::restore_state(&process, term, &ledger, &decisions));
+            let state = tokio::task::block_in_place(|| replay::restore_state(&process, term, &ledger, &inherited));
             let term_ended = process.stopped.child_token();
             let active = Active {
                 process,
@@ -87,7 +91,7 @@ impl Active {
 
         let jobs = active.ledger.lock().jobs.len();
         if jobs > 0 {
-            active.decide(|state| state.record(Record::Resumed));
+            active.decide(|state| state.record(Record::ResumedIn(term.epoch)));
         }
         tracing::info!(epoch = term.epoch, jobs, "active");
         for (worker, _) in active.decide(|state| state.workers()) {
@@ -99,12 +103,13 @@ impl Active {
         Ok(active)
     }
 
-    /// Appends each batch of records to the log, and then sends its messages. It returns only when the log is lost.
+    /// Appends each batch of records to the log, and then sends what waited for it. It returns only when the log is lost.
     pub async fn write_log(&self, log: &mut Log) -> Result<std::convert::Infallible> {
         let mut compaction = Compaction::default();
         loop {
             let lease_due = *self.last_write.lock() + LEASE_INTERVAL;
-            let outbox = self.desk.take_outbox(lease_due).await;
+            let linger = (LINGER_PER_WORKER * self.peers.read().len() as u32).clamp(SHORTEST_LINGER, LONGEST_LINGER);
+            let outbox = self.desk.take_outbox(lease_due, linger).await;
             let Outbox { records, messages, is_outdated, .. } =
                 outbox.inspect_err(|&panic| self.process.panics.lock().push((Instant::now(), panic)))?;
             anyhow::ensure!(

@@ -54,7 +54,7 @@ impl Planner<'_> {
         planner.run(rows, "return", |_| Sink::Discard).await?;
 
         let stages = recorder.stages.into_inner().expect("no one panicked");
-        let rows = stages.values().flat_map(|stage| stage.operators.iter().map(move |it| (stage, it))).collect_vec();
+        let rows = stages.values().flat_map(|(stage, sums)| sums.iter().map(move |it| (stage, it))).collect_vec();
         let numbers = |number: fn(&Finished, &OperatorStatus) -> u64| {
             Arc::new(Int64Array::from_iter_values(rows.iter().map(|(stage, it)| number(stage, it) as i64))) as ArrayRef
         };
@@ -72,14 +72,18 @@ impl Planner<'_> {
 /// Remembers the stages that another runner has run. One that is asked for twice counts once.
 struct Recorder<'a> {
     runner: &'a dyn Runner,
-    stages: Mutex<BTreeMap<u32, Arc<Finished>>>,
+    stages: Mutex<BTreeMap<u32, Profiled>>,
 }
+
+type Profiled = (Arc<Finished>, Vec<OperatorStatus>);
 
 #[async_trait]
 impl Runner for Recorder<'_> {
     async fn run(&self, stage: Stage) -> Arc<Finished> {
+        let (trees, mut sums) = (stage.operators.clone(), stage.operators.empty_sums());
         let finished = self.runner.run(stage).await;
-        self.stages.lock().expect("no one panicked").insert(finished.stage, finished.clone());
+        finished.reports.iter().for_each(|report| trees.add_profile(&mut sums, &report.profile));
+        self.stages.lock().expect("no one panicked").insert(finished.stage, (finished.clone(), sums));
         finished
     }
 }
@@ -135,6 +139,6 @@ impl Runner for DryRun {
                 ..Report::default()
             })
         });
-        Arc::new(Finished { stage: id as u32, reports: reports.collect(), operators: Vec::new() })
+        Arc::new(Finished { stage: id as u32, reports: reports.collect() })
     }
 }

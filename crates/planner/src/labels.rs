@@ -8,7 +8,8 @@ use std::collections::HashMap;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, ident};
 use itertools::Itertools;
-use reweave_operators::{Branch, Emit, Node, Operator, Task};
+use reweave_operators::{Branch, Emit, Node, Operator, Profile, Task};
+use reweave_protocol::api::OperatorStatus;
 use reweave_tables::{File, Table};
 use serde::{Deserialize, Serialize};
 
@@ -134,6 +135,20 @@ impl OperatorTrees {
             }));
         }
         trees
+    }
+
+    /// The sums of no profiles.
+    pub fn empty_sums(&self) -> Vec<OperatorStatus> {
+        self.labels.iter().map(|label| OperatorStatus { label: label.clone(), ..Default::default() }).collect()
+    }
+
+    pub fn add_profile(&self, sums: &mut [OperatorStatus], profile: &Profile) {
+        let start = self.starts.get(profile.branch as usize).copied().unwrap_or_default();
+        for (sum, metrics) in sums[start..].iter_mut().zip(&profile.operators) {
+            sum.rows += metrics.rows;
+            sum.time_us += metrics.time_us;
+            sum.spilled_bytes += metrics.spilled_bytes;
+        }
     }
 }
 

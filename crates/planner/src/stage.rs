@@ -10,7 +10,6 @@ use async_trait::async_trait;
 use bytesize::ByteSize;
 use datafusion::common::{Result, exec_err, internal_datafusion_err};
 use reweave_operators::{Branch, Report, Sink, StagePlan, Task};
-use reweave_protocol::api::OperatorStatus;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
@@ -58,13 +57,11 @@ impl Stage {
     }
 }
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub struct Finished {
     pub stage: u32,
     /// The first accepted report of each task.
     pub reports: Vec<Arc<Report>>,
-    /// The sums of those reports' profiles.
-    pub operators: Vec<OperatorStatus>,
 }
 
 /// A partition that was too large for one task.

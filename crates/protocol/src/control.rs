@@ -1,5 +1,7 @@
 //! The conversation between a worker and its coordinator: one ordered stream each way.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use reweave_scheduler::{AttemptId, Inventory, JobId, News, Order, StageId, WorkerId};
 use serde::{Deserialize, Serialize};
@@ -57,7 +59,7 @@ pub enum ToWorker {
     Welcome {
         term: Term,
         id: WorkerId,
-        live_jobs: Vec<JobId>,
+        live: LiveStages,
     },
     /// Answers `Hello`. The worker must not try again.
     Refused(String),
@@ -79,6 +81,25 @@ pub enum ToWorker {
     Heartbeat,
     /// The job log has durably reached this entry.
     LogReached(u64),
+}
+
+/// For each running job, how many of its first stages a worker may keep. It has the later ones from a coordinator that never
+/// logged them, so their numbers may now be those of other stages.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct LiveStages(pub BTreeMap<JobId, StageId>);
+
+impl LiveStages {
+    pub fn contains(&self, job: JobId, stage: StageId) -> bool {
+        self.0.get(&job).is_some_and(|&count| stage < count)
+    }
+
+    /// What will be left of the inventory, once its worker has been welcomed.
+    pub fn filter(&self, mut inventory: Inventory) -> Inventory {
+        inventory.running.retain(|attempt| self.contains(attempt.task.job, attempt.task.stage));
+        inventory.outputs.retain(|(task, _)| self.contains(task.job, task.stage));
+        inventory.prefetched.retain(|(job, input)| self.contains(*job, input.stage));
+        inventory
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

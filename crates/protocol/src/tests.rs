@@ -82,7 +82,7 @@ fn control_messages_survive_fuzzing() {
         FromWorker::News(News::Failed(ATTEMPT, Failure::Query("no".into()))),
     ]);
     fuzz(vec![
-        ToWorker::Welcome { term, id: 4, live_jobs: vec![1, 2] },
+        ToWorker::Welcome { term, id: 4, live: crate::control::LiveStages([(1, 2)].into()) },
         ToWorker::Peers(vec![Peer { id: 1, incarnation: 2, address: "host:1".into() }]),
         ToWorker::Task { attempt: ATTEMPT, task: Bytes::from_static(b"task") },
         ToWorker::Order(Order::Locations { job: 1, stage: 2, changes: [(0, Some(1)), (1, None)].into() }),

@@ -40,7 +40,7 @@ pub enum Event {
     Tick,
 }
 
-/// Carried out in order. Nothing may leave the coordinator until the records of the same step are durable.
+/// Carried out in order.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
     Record(Record),

@@ -60,6 +60,10 @@ pub(crate) fn handle_inventory(state: &mut State, worker: WorkerId, running: &[A
             Some(_) => state.subscribe_to_inputs(worker, attempt.task),
             None => state.order(worker, Order::Abort(attempt)),
         }
+        // A predecessor never logged this launch. News of it may still come, and must not pass for a later attempt's.
+        if state.find_task(attempt.task).is_some_and(|task| task.launches < attempt.number) {
+            state.task_mut(attempt.task).launches = attempt.number;
+        }
     }
 }
 

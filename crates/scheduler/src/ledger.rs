@@ -81,13 +81,13 @@ fn add_stage(state: &mut State, job: JobId, stage: StageId, shape: &Arc<StageSha
 fn remove_job(state: &mut State, id: JobId) {
     let Some(job) = state.jobs.remove(&id) else { return };
     fallback::handle_job_ended(state, id);
-    for (task_id, task) in job.tasks(id) {
-        state.stale_tasks.remove(&task_id);
-        for &holder in &task.holders {
-            state.worker_mut(holder).outputs.remove(&task_id);
-        }
-        for &worker in &task.attempt_workers {
-            state.worker_mut(worker).attempts.remove(&task_id);
+    let tasks = TaskId { job: id, stage: 0, index: 0 }..TaskId { job: id, stage: StageId::MAX, index: 0 };
+    state.stale_tasks.extract_if(tasks.clone(), |_| true).for_each(drop);
+    for worker in job.workers {
+        if state.workers.contains_key(&worker) {
+            let Worker { outputs, attempts, .. } = state.worker_mut(worker);
+            outputs.extract_if(tasks.clone(), |_| true).for_each(drop);
+            attempts.retain(|task, _| task.job != id);
         }
     }
 }

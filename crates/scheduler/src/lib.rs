@@ -32,8 +32,9 @@
 //!
 //! # What the coordinator around it must do
 //!
-//! - Append each [`Record`] to the job log, and hold back all other commands until the records before and beside
-//!   them are durable. Many steps may share one batch.
+//! - Append each [`Record`] to the job log. Many steps may share one batch. An order that [waits for the
+//!   log](Order::waits_for_log) is held back until the records before it are durable, and the others go at once.
+//! - Leave out of an inventory the stages that were never logged, and have the worker drop them.
 //! - Give each (name, incarnation) a [`WorkerId`] that is never reused, and log it with the worker's address before
 //!   any record uses it. A successor replays that map, so ids mean the same to every coordinator, and probes each
 //!   worker that [`Scheduler::workers`] lists after [`Scheduler::restore`]. When a new incarnation takes a name or

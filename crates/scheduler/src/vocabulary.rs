@@ -25,7 +25,7 @@ pub struct TaskId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AttemptId {
     pub task: TaskId,
-    /// Counts from 1, and is never reused for this task, even by another coordinator.
+    /// Counts from 1. A successor may reuse one that was never logged, but not on a worker that still has that attempt.
     pub number: u32,
 }
 
@@ -240,4 +240,11 @@ pub enum Order {
     Leave,
     /// Write and read a byte, so that a disk which hangs shows in the heartbeats before any task needs it.
     CheckDisk,
+}
+
+impl Order {
+    /// Whether it destroys work that a successor would need, if that lacked the records up to here.
+    pub fn waits_for_log(&self) -> bool {
+        matches!(self, Self::ForgetJob(_) | Self::Leave)
+    }
 }

@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use parking_lot::RwLock;
 use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Section, Want};
-use reweave_scheduler::{Digest, JobId, Product, TaskId};
+use reweave_scheduler::{Digest, JobId, Product, StageId, TaskId};
 use reweave_shuffle::{Corrupt, Output, whole_blocks};
 #[cfg(target_os = "linux")]
 use rustix::io::{ReadWriteFlags, preadv2};
@@ -120,8 +120,8 @@ impl BlockStore {
         self.outputs.write().remove(&task);
     }
 
-    pub fn retain_jobs(&self, is_live: impl Fn(JobId) -> bool) {
-        self.outputs.write().retain(|task, _| is_live(task.job));
+    pub fn retain_stages(&self, is_live: impl Fn(JobId, StageId) -> bool) {
+        self.outputs.write().retain(|task, _| is_live(task.job, task.stage));
     }
 
     pub fn is_empty(&self) -> bool {

@@ -47,8 +47,8 @@ impl Locations {
         }
     }
 
-    pub fn retain_jobs(&mut self, is_live: impl Fn(JobId) -> bool) {
-        self.tables.retain(|(job, _), _| is_live(*job));
+    pub fn retain_stages(&mut self, is_live: impl Fn(JobId, StageId) -> bool) {
+        self.tables.retain(|&(job, stage), _| is_live(job, stage));
     }
 
     fn entry(&self, task: TaskId) -> Option<&Entry> {

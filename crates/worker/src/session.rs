@@ -17,7 +17,7 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use reweave_protocol::control::{FromWorker, Hello, Incarnation, Peer, Term, ToWorker};
+use reweave_protocol::control::{FromWorker, Hello, Incarnation, LiveStages, Peer, Term, ToWorker};
 use reweave_scheduler::{
     Allowance, AttemptId, DiskSpace, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News, Order, StageId,
     TaskId, WorkerId,
@@ -206,7 +206,7 @@ impl Session {
                 tracing::warn!("ignoring the coordinator at {}, which has been replaced", link.address);
                 self.redial(Some(link.address));
             }
-            Ok(Some(ToWorker::Welcome { term, id, live_jobs })) => self.join(link, term, id, &live_jobs),
+            Ok(Some(ToWorker::Welcome { term, id, live })) => self.join(link, term, id, &live),
             Ok(None) if self.term().is_none() => {
                 tracing::warn!(
                     "{} hung up: if another worker has this --name or address, give a new one",
@@ -246,11 +246,11 @@ impl Session {
         }
     }
 
-    fn join(&mut self, link: Link, term: Term, id: WorkerId, live_jobs: &[JobId]) {
+    fn join(&mut self, link: Link, term: Term, id: WorkerId, live: &LiveStages) {
         tracing::info!("{} joined the coordinator at {}", self.identity.name, link.address);
         self.newest_entry = term.epoch;
         let is_same_log = self.term().is_some_and(|known| known.log == term.log);
-        self.retain_jobs(|job| is_same_log && live_jobs.contains(&job));
+        self.retain_stages(|job, stage| is_same_log && live.contains(job, stage));
         self.worker.coordinator.send_replace(Coordinator { term: Some(term), address: link.address.clone() });
         self.sources.retain(|_, source| Arc::strong_count(source) > 1);
         // The inventory said nothing of copies, so the coordinator does not expect them.
@@ -327,7 +327,7 @@ impl Session {
                 self.copies.remove(&task);
                 self.worker.block_store.remove(task);
             }
-            ToWorker::Order(Order::ForgetJob(forgotten)) => self.retain_jobs(|job| job != forgotten),
+            ToWorker::Order(Order::ForgetJob(forgotten)) => self.retain_stages(|job, _| job != forgotten),
             ToWorker::Order(Order::CheckDisk) => {
                 let worker = self.worker.clone();
                 self.worker.disk_checks.try_start(move || worker.folder.check_disk());
@@ -373,15 +373,15 @@ impl Session {
         self.copies.insert(task, AbortOnDropHandle::new(handle));
     }
 
-    fn retain_jobs(&mut self, is_live: impl Fn(JobId) -> bool) {
-        self.attempts.retain(|attempt, _| is_live(attempt.task.job));
-        self.copies.retain(|task, _| is_live(task.job));
-        self.prefetches.retain(|job, _| is_live(job));
-        self.worker.block_store.retain_jobs(&is_live);
-        self.worker.locations.send_modify(|locations| locations.retain_jobs(&is_live));
+    fn retain_stages(&mut self, is_live: impl Fn(JobId, StageId) -> bool) {
+        self.attempts.retain(|attempt, _| is_live(attempt.task.job, attempt.task.stage));
+        self.copies.retain(|task, _| is_live(task.job, task.stage));
+        self.prefetches.retain(&is_live);
+        self.worker.block_store.retain_stages(&is_live);
+        self.worker.locations.send_modify(|locations| locations.retain_stages(&is_live));
         if let Some(connection) = &mut self.connection {
-            connection.plans.retain(|(job, _), _| is_live(*job));
-            connection.tasks.retain(|attempt, _| is_live(attempt.task.job));
+            connection.plans.retain(|&(job, stage), _| is_live(job, stage));
+            connection.tasks.retain(|attempt, _| is_live(attempt.task.job, attempt.task.stage));
         }
     }
 

@@ -24,6 +24,10 @@ pub struct Coordinator {
     /// What is on its way to the log, and when each batch will be there.
     pub batches: VecDeque<(Millis, Vec<Entry>)>,
     pub links: BTreeMap<WorkerId, u64>,
+    /// The orders that follow a welcome which waits for the log, by their link.
+    pub early_orders: BTreeMap<u64, Vec<Down>>,
+    /// The stages that have finished, whether or not that is logged.
+    pub finished_ahead: BTreeSet<(JobId, StageId)>,
     pub probes: BTreeMap<WorkerId, Probe>,
     pub ended: BTreeSet<JobId>,
 

@@ -25,6 +25,24 @@ fn ten_thousand_seeds_with_prefetching_keep_the_promises() {
     assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
 }
 
+/// The log is up to 3 s behind, which in these jobs may be whole stages. The crashes come on top of each seed's own faults.
+#[test]
+fn a_crash_at_any_moment_may_lose_all_that_is_not_logged() {
+    const MOMENTS: u64 = 20;
+    let play = |seed: u64| {
+        let setup = Setup { runs_ahead: true, log_ms: [50, 500, 3_000][seed as usize % 3], ..seeds::setup(seed) };
+        let end_ms = run(&setup).map_err(|broken| (seed, 0, broken))?.stage_ends.last().map_or(0, |end| end.time);
+        (1..=MOMENTS).try_for_each(|moment| {
+            let mut setup = setup.clone();
+            setup.faults.push((end_ms * moment / MOMENTS, Fault::CrashCoordinator(500)));
+            run(&setup).map(drop).map_err(|broken| (seed, moment, broken))
+        })
+    };
+    let outcomes = seeds::in_parallel(seeds::FIRST_WITH_BUCKETS..seeds::FIRST_WITH_BUCKETS + 300, play);
+    let broken: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
+    assert!(broken.is_empty(), "{broken:#?}");
+}
+
 #[test]
 fn three_thousand_seeds_with_broken_workers_keep_the_promises() {
     let broken = seeds::check(seeds::FIRST_WITH_DEFECTS..seeds::FIRST_WITH_DEFECTS + 3_000);

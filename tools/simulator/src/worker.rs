@@ -90,7 +90,7 @@ impl World<'_> {
             && let Some((_, message)) = link.down.pop_front_if(|(arrival, _)| *arrival <= now)
         {
             match message {
-                Down::Welcome { live_jobs } => self.forget(id, |job| !live_jobs.contains(&job)),
+                Down::Welcome { live_jobs } => self.forget(id, |job, _| !live_jobs.contains(&job)),
                 Down::Logged(attempt) => _ = self.worker(id).unlogged.remove(&attempt),
                 Down::Order(order) => self.obey(id, order),
             }
@@ -134,7 +134,7 @@ impl World<'_> {
                 let worker = self.worker(id);
                 worker.deletions += u64::from(worker.disk.remove(&task).is_some());
             }
-            Order::ForgetJob(ended) => self.forget(id, |job| job == ended),
+            Order::ForgetJob(ended) => self.forget(id, |job, _| job == ended),
             Order::Leave => self.die(id, Death::Process),
             Order::CheckDisk => _ = self.disk_hangs(id),
         }
@@ -266,22 +266,24 @@ impl World<'_> {
         Some(attempt)
     }
 
-    fn forget(&mut self, id: WorkerId, has_ended: impl Fn(JobId) -> bool) {
-        let attempts = self.worker(id).attempts.keys().filter(|attempt| has_ended(attempt.task.job));
+    pub fn forget(&mut self, id: WorkerId, has_ended: impl Fn(JobId, StageId) -> bool) {
+        let attempts =
+            self.worker(id).attempts.keys().filter(|attempt| has_ended(attempt.task.job, attempt.task.stage));
         for attempt in attempts.copied().collect::<Vec<_>>() {
             self.stop(id, attempt);
         }
-        self.release(id, |prefetch| has_ended(prefetch.job));
+        self.release(id, |prefetch| has_ended(prefetch.job, prefetch.input.stage));
         let worker = self.worker(id);
-        worker.disk.retain(|task, _| !has_ended(task.job));
-        worker.copies.retain(|(_, task, _)| !has_ended(task.job));
-        worker.tables.retain(|&(job, _), _| !has_ended(job));
+        worker.disk.retain(|task, _| !has_ended(task.job, task.stage));
+        worker.copies.retain(|(_, task, _)| !has_ended(task.job, task.stage));
+        worker.tables.retain(|&(job, stage), _| !has_ended(job, stage));
+        worker.unlogged.retain(|attempt, _| !has_ended(attempt.task.job, attempt.task.stage));
         worker.deletions += 1;
     }
 
     pub fn die(&mut self, id: WorkerId, death: Death) {
         self.oracle.excuse_loss(id);
-        self.forget(id, |_| true);
+        self.forget(id, |_, _| true);
         self.worker(id).death = Some(death);
         if death == Death::Process {
             self.break_link(id);

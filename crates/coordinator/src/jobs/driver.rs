@@ -1,7 +1,8 @@
 //! Takes one job from its script to the history.
 //!
-//! Each step asks for a decision and waits until the ledger shows it. A successor's driver takes the same
-//! steps, and finds the early ones done: it even runs the planner again, whose stages answer from the log.
+//! Each step asks for a decision and waits until the ledger shows it, though one stage follows another without that wait. A
+//! successor's driver takes the same steps, and finds the early ones done: it
+//! even runs the planner again, whose stages answer from the log.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -29,6 +30,7 @@ use crate::jobs::time_left;
 use crate::log::record::{Outcome, PlannedStage, Record, Script};
 use crate::planning::{Asker, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind};
 use crate::rations::room::Promise;
+use crate::state::stages::{Reports, Stages};
 use crate::state::{CoordinatorState, LastStage};
 
 /// How long a job that was submitted with `needs_waiter` may run while no client waits for it.
@@ -347,7 +349,7 @@ impl Driver {
     async fn run_stages(&self, planner: &mut Planner) -> Result<(PlannedStage, ResultKind), PlannerError> {
         let mut running = FuturesUnordered::new();
         // A new planner has yet to ask for the stages that its predecessor started.
-        let has_new_stage = || self.job.borrow().stages.iter().any(|stage| stage.status.finished_ms.is_none());
+        let has_new_stage = || self.decide(|state| state.stages(self.id).is_some_and(Stages::any_is_unfinished));
         loop {
             tokio::select! {
                 reply = planner.receive() => match reply.map_err(|exit| PlannerError::exited(exit, !running.is_empty() || has_new_stage()))?.0 {
@@ -358,16 +360,16 @@ impl Driver {
                     Reply::Stage(last, Some(result)) => return Ok((*last, result)),
                     Reply::Stage(planned, None) => running.push(async move {
                         let fingerprint = planned.fingerprint;
-                        let stage = self.add_stage(*planned).await as usize;
-                        (fingerprint, wait_for(&self.job, |progress| progress.stages.get(stage)?.finished.clone()).await)
+                        let (stage, reports) = self.add_stage(*planned).await;
+                        (fingerprint, stage, reports.await)
                     }),
                     Reply::Costs(costs) => ledger::update_without_waking(&self.job, |progress| progress.costs = Some(Arc::new(costs))),
                     Reply::Failed(problem) => return Err(PlannerError::Refused(problem)),
                     Reply::Answer(_) | Reply::WaitingFor(_) => unreachable!("no question was asked"),
                 },
-                Some((fingerprint, finished)) = running.next() => {
-                    let payload = postcard::to_stdvec(&finished).expect("plain data always encodes");
-                    planner.sender.send_with(&Request::Finished(fingerprint), vec![payload.into()]);
+                Some((fingerprint, stage, reports)) = running.next() => {
+                    let payload = postcard::to_stdvec(&reports).expect("plain data always encodes");
+                    planner.sender.send_with(&Request::Finished(fingerprint, stage), vec![payload.into()]);
                 }
             }
         }
@@ -376,11 +378,9 @@ impl Driver {
     /// Whether a new stage would take the job past its share of a budget that is spent. Less urgent jobs do not count against
     /// one above the default priority. Below that they do, since anybody may move jobs among any number of priorities there.
     fn crowds_out_others(&self, planned: &PlannedStage) -> bool {
-        let bytes_of = |job: &Job| job.borrow().stages.iter().map(|stage| stage.planned.plan.len()).sum::<usize>();
-        let own = bytes_of(&self.job) + planned.plan.len();
-        if own <= LARGE_PLANS_BYTES
-            || self.job.borrow().stages.iter().any(|it| it.planned.fingerprint == planned.fingerprint)
-        {
+        let bytes_of = |&job: &JobId| self.decide(|state| state.stages(job).map_or(0, Stages::plan_bytes));
+        let own = bytes_of(&self.id) + planned.plan.len();
+        if own <= LARGE_PLANS_BYTES || self.decide(|state| state.stages(self.id)?.find(planned.fingerprint)).is_some() {
             return false;
         }
         let (priority, mut jobs) = (self.asker().priority(), self.active.ledger.lock().jobs.clone());
@@ -388,12 +388,12 @@ impl Driver {
             let status = &job.borrow().status;
             *id != self.id && status.priority.max(0) >= priority && !status.state.has_ended()
         });
-        let others: Vec<_> = jobs.values().map(bytes_of).filter(|&bytes| bytes > LARGE_PLANS_BYTES).collect();
+        let others: Vec<_> = jobs.keys().map(bytes_of).filter(|&bytes| bytes > LARGE_PLANS_BYTES).collect();
         own + others.iter().sum::<usize>() > SHARED_PLANS_BYTES && own > SHARED_PLANS_BYTES / (others.len() + 1)
     }
 
     /// Never returns if the job has ended, since this future is then about to be dropped.
-    async fn add_stage(&self, planned: PlannedStage) -> StageId {
+    async fn add_stage(&self, planned: PlannedStage) -> (StageId, impl Future<Output = Reports> + use<>) {
         match self.decide(|state| state.add_stage(self.id, planned)) {
             Some(stage) => stage,
             None => std::future::pending().await,
@@ -410,10 +410,10 @@ impl Driver {
         if !result.is_table {
             self.keep_inline_room(reweave_planner::most_inline_bytes(planned.outline.len() as u64)).await?;
         }
-        let stage = self.add_stage(planned).await;
+        let (stage, _) = self.add_stage(planned).await;
         if settings.options.skip_malformed {
             // The last stage may read files too, so the share of bad lines is known only when it has finished.
-            wait_for(&self.job, |progress| progress.stages.get(stage as usize)?.finished.clone()).await;
+            wait_for(&self.job, |progress| progress.stages.get(stage as usize)?.status.finished_ms).await;
             self.job.borrow().skipped_lines.check(settings.options.max_malformed()).map_err(failed)?;
         }
         let last = LastStage { stage, schema: result.schema, needs_commit: result.is_table };

@@ -1,7 +1,7 @@
 //! What the durable records add up to.
 //!
-//! Records are applied only once they are in the log, by the same code on a first run and on a replay. Clients, drivers
-//! and workers are told only what is here, so nobody hears anything that a successor could take back.
+//! Records are applied only once they are in the log, by the same code on a first run and on a replay. Clients
+//! are told only what is here, and only that is committed, so a successor takes none of it back.
 //!
 //! This is also the last check before an answer is published. A record that breaks an assertion here marks its own job
 //! as damaged, which can then only fail, or be settled by what its table holds.
@@ -14,8 +14,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use reweave_operators::{Report, Rows};
-use reweave_planner::{CostModel, Finished, Settings, Split};
-use reweave_protocol::api::{JobState, JobStatus, OperatorStatus, StageStatus};
+use reweave_planner::{CostModel, Settings, Split};
+use reweave_protocol::api::{JobState, JobStatus, StageStatus};
 use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, WorkerId};
 use reweave_tables::Destination;
 use tokio::sync::{Notify, watch};
@@ -132,15 +132,13 @@ pub struct StageProgress {
     pub status: StageStatus,
     /// What its finished tasks wrote to the shuffle, as it would be in memory.
     pub decoded_bytes_out: u64,
-    tasks: Vec<TaskReports>,
-    /// Each task's first report, so that the planner plans the same again after a takeover. But rows that it copies
-    /// into later stages must be the latest.
-    pub finished: Option<Arc<Finished>>,
+    tasks: Vec<TaskProgress>,
 }
 
 #[derive(Clone, Default)]
-struct TaskReports {
-    first: Option<Arc<Report>>,
+struct TaskProgress {
+    has_finished: bool,
+    /// Its latest report, if the stage is durable.
     latest: Option<Arc<Report>>,
 }
 
@@ -214,9 +212,8 @@ impl Ledger {
             }),
             Record::Archived(job) => drop(self.jobs.remove(&job)),
             _ if is_damaged => {}
-            Record::Replan(job, stage) => self.change(job, |progress| {
+            Record::Replan(job, _) => self.change(job, |progress| {
                 (progress.replans, progress.may_have_orphans) = (progress.replans + 1, true);
-                progress.stages[stage as usize].finished = None;
             }),
             Record::Submitted(job, request) => self.open(job, &request).send_modify(|it| it.first_entry = Some(entry)),
             Record::Prepared(job, script) => self.change(job, |progress| {
@@ -246,7 +243,10 @@ impl Ledger {
             }
             Record::Computed(job, stage, schema) => self.change(job, |progress| {
                 let last = &progress.stages[stage as usize];
-                assert!(last.finished.is_some() && last.planned.durable, "a result is a finished, durable stage");
+                assert!(
+                    last.status.finished_ms.is_some() && last.planned.durable,
+                    "a result is a finished, durable stage"
+                );
                 assert!(progress.computed.replace((stage, schema)).is_none(), "a job has only one result");
                 if progress.target().is_some() {
                     progress.status.state = JobState::Committing;
@@ -260,7 +260,7 @@ impl Ledger {
             }),
             Record::Priority(job, priority) => self.change(job, |progress| progress.status.priority = priority),
             Record::Worker(worker, identity) => drop(self.workers.insert(worker, identity)),
-            Record::Resumed => self.for_live_jobs(|progress| {
+            Record::Resumed | Record::ResumedIn(_) => self.for_live_jobs(|progress| {
                 progress.status.resumed += 1;
                 progress.may_have_orphans = true;
                 progress.add_event(time_ms, EventKind::JobResumed { job: progress.status.id.clone() });
@@ -354,7 +354,6 @@ impl JobProgress {
         assert_eq!(stage as usize, self.stages.len(), "stages are numbered in the order in which they are logged");
         let inputs: BTreeSet<u32> = planned.outline.iter().flat_map(|task| &task.reads).map(|it| it.stage).collect();
         assert!(inputs.iter().all(|&input| input < stage), "a stage reads only earlier stages");
-        let operator = |label: &String| OperatorStatus { label: label.clone(), ..Default::default() };
         let status = StageStatus {
             stage,
             title: planned.title.clone(),
@@ -364,7 +363,7 @@ impl JobProgress {
             planned_ms: time_ms,
             splits: planned.splits.iter().map(ToString::to_string).collect(),
             largest_split_rows: planned.splits.first().map_or(0, |split| split.rows),
-            operators: planned.operators.labels.iter().map(operator).collect(),
+            operators: planned.operators.empty_sums(),
             ..Default::default()
         };
         let (title, tasks) = (planned.title.as_str().into(), planned.outline.clone());
@@ -374,8 +373,8 @@ impl JobProgress {
             let Split { source, pieces, rows, share, key, .. } = split.clone();
             self.add_event(time_ms, EventKind::PartitionSplit { stage, source, pieces, rows, share, key });
         }
-        let tasks = vec![TaskReports::default(); planned.tasks.len()];
-        self.stages.push(StageProgress { planned, status, decoded_bytes_out: 0, tasks, finished: None });
+        let tasks = vec![TaskProgress::default(); planned.tasks.len()];
+        self.stages.push(StageProgress { planned, status, decoded_bytes_out: 0, tasks });
     }
 
     fn count(&mut self, decision: &scheduler::Record, report: Option<Report>, name: impl Fn(WorkerId) -> Arc<str>) {
@@ -387,7 +386,7 @@ impl JobProgress {
                 self.status.skipped_lines += self.skipped_lines.merge(&report.skipped_lines);
                 self.status.skipped_examples = self.skipped_lines.examples().cloned().collect();
                 let (stage, index) = (&mut self.stages[attempt.task.stage as usize], attempt.task.index as usize);
-                if stage.tasks[index].first.is_none() {
+                if !stage.tasks[index].has_finished {
                     self.files_weight += report.files.iter().map(|file| file.weight()).sum::<u64>();
                 }
                 stage.accept(index, report);
@@ -482,32 +481,20 @@ impl StageProgress {
         if self.planned.durable {
             task.latest = Some(report.clone());
         }
-        if task.first.is_none() {
-            task.first = Some(report.clone());
+        if !std::mem::replace(&mut task.has_finished, true) {
             status.finished += 1;
             status.finished_input_bytes += self.planned.outline[index].input_bytes;
             status.rows_in += report.rows_in;
             status.rows_out += report.rows_out;
             status.bytes_out += report.bytes_out;
             self.decoded_bytes_out += report.statistics.bytes;
-            let start = self.planned.operators.starts.get(profile.branch as usize).copied().unwrap_or_default();
-            for (sum, metrics) in status.operators[start..].iter_mut().zip(profile.operators) {
-                sum.rows += metrics.rows;
-                sum.time_us += metrics.time_us;
-                sum.spilled_bytes += metrics.spilled_bytes;
-            }
+            self.planned.operators.add_profile(&mut status.operators, &profile);
         }
     }
 
     fn finish(&mut self, time_ms: u64) {
+        assert_eq!(self.status.finished, self.status.tasks, "every task of a finished stage has a report");
         self.status.finished_ms.get_or_insert(time_ms);
-        self.finished.get_or_insert_with(|| {
-            let report =
-                |task: &TaskReports| if self.planned.feeds_planner { &task.latest } else { &task.first }.clone();
-            let reports = self.tasks.iter().map(report).collect::<Option<_>>();
-            let reports = reports.expect("every task of a finished stage has a report");
-            Arc::new(Finished { stage: self.status.stage, reports, operators: self.status.operators.clone() })
-        });
     }
 }
 

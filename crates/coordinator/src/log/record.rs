@@ -37,7 +37,7 @@ pub enum Record {
     /// This comes before the first decision about a worker, and again after each `Submitted`, so that the log can be
     /// read from the start of any job.
     Worker(WorkerId, Arc<WorkerIdentity>),
-    /// A successor took over every live job.
+    /// Format 9 only: `ResumedIn`.
     Resumed,
     /// Replaces the request's priority, at any time before the job's end.
     Priority(JobId, i32),
@@ -59,6 +59,8 @@ pub enum Record {
     Barred(JobId),
     /// The job runs nothing more. This is its outcome if its abort wins in its table, which cannot tell a successor the cause.
     Stopping(JobId, Outcome),
+    /// The term with this epoch took over every live job.
+    ResumedIn(u64),
 }
 
 impl Record {
@@ -73,21 +75,30 @@ impl Record {
             Stopped(job, _) | Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
             Marking(job, _) | Ending(job, ..) | Cancelling(job, _) | Barred(job) | Stopping(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
-            Worker(..) | Resumed => None,
+            Worker(..) | Resumed | ResumedIn(_) => None,
         }
     }
 
-    /// Whether a job or a client may be held up until this is durable.
-    pub fn is_awaited(&self) -> bool {
-        use scheduler::Record::{TaskFinished, TaskStarted};
-        !matches!(
-            self,
-            Self::Submitted(..)
-                | Self::Archived(_)
-                | Self::TimeLeft(..)
-                | Self::Decision(TaskStarted { .. } | TaskFinished { .. }, _)
-        )
+    pub fn urgency(&self) -> Urgency {
+        use Record::*;
+        match self {
+            Decision(scheduler::Record::SourceReported { .. }, _) | Worker(..) => Urgency::None,
+            Submitted(..) | Stage(..) | Decision(..) | StageFinished(..) | Archived(_) | TimeLeft(..) => Urgency::Soon,
+            _ => Urgency::Awaited,
+        }
     }
+}
+
+/// When something makes the log be written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// Never. It goes with the next write, which at the latest is the one that renews the lease.
+    #[default]
+    None,
+    /// After a short wait for more.
+    Soon,
+    /// At once, since a job or a client is held up.
+    Awaited,
 }
 
 /// Who asked for a job, and how.

@@ -3,6 +3,7 @@
 //! The jobs concerned are *set aside*, and the rest are served. Such a job may have committed, or may yet be by a
 //! coordinator that was paused. So its driver aborts it in its table, and reports what it reads there.
 
+use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
@@ -18,13 +19,36 @@ use crate::jobs::ledger::{End, Job, Ledger};
 use crate::log::record::{self, Outcome, Record, StoredBatch};
 use crate::process::Process;
 use crate::state::CoordinatorState;
+use crate::state::stages::Stages;
 
 /// A second panic of the scheduler within this time is taken for a repeat of the first.
 const PANIC_MEMORY: Duration = Duration::from_secs(600);
 
-/// Adds up the log, and collects the scheduler's decisions.
-pub async fn replay(batches: impl Stream<Item = Result<StoredBatch>>) -> Result<(Ledger, Vec<scheduler::Record>)> {
-    let (mut ledger, mut decisions) = (Ledger::default(), Vec::new());
+/// What a successor needs beside the ledger, to go on with the running jobs.
+#[derive(Default)]
+pub struct Inherited {
+    pub decisions: Vec<scheduler::Record>,
+    pub stages: HashMap<JobId, Stages>,
+}
+
+impl Inherited {
+    pub fn apply(&mut self, ledger: &Ledger, record: &Record) {
+        match (record, record.job()) {
+            (Record::Decision(decision, _), _) if !ledger.can_apply(decision) => return,
+            (Record::Computed(..) | Record::Ended(..), Some(job)) => drop(self.stages.remove(&job)),
+            (_, Some(job)) => self.stages.entry(job).or_default().apply(record),
+            (Record::ResumedIn(_), _) => self.stages.values_mut().for_each(|stages| stages.apply(record)),
+            _ => {}
+        }
+        if let Record::Decision(decision, _) = record {
+            self.decisions.push(decision.clone());
+        }
+    }
+}
+
+/// Adds up the log.
+pub async fn replay(batches: impl Stream<Item = Result<StoredBatch>>) -> Result<(Ledger, Inherited)> {
+    let (mut ledger, mut inherited) = (Ledger::default(), Inherited::default());
     let mut batches = std::pin::pin!(batches);
     while let Some((entry, batch)) = batches.try_next().await? {
         let Some(Ok(records)) = batch.map(|batch| record::decode(&batch)) else {
@@ -35,17 +59,13 @@ pub async fn replay(batches: impl Stream<Item = Result<StoredBatch>>) -> Result<
             continue;
         };
         for (time_ms, record) in records {
-            if let Record::Decision(decision, _) = &record
-                && ledger.can_apply(decision)
-            {
-                decisions.push(decision.clone());
-            }
+            inherited.apply(&ledger, &record);
             if let Err(error) = ledger.apply(entry, time_ms, record) {
                 tracing::error!("entry {entry} of the job log: {error:#}");
             }
         }
     }
-    Ok((ledger, decisions))
+    Ok((ledger, inherited))
 }
 
 /// Drops the damaged jobs that the history has, since the record that they were archived may be among those that are lost. An
@@ -62,13 +82,8 @@ pub async fn forget_archived(ledger: &mut Ledger, history: &History) {
 }
 
 /// Restores the state without the damaged jobs, and fails those that keep making the scheduler panic.
-pub fn restore_state(
-    process: &Process,
-    term: Term,
-    ledger: &Ledger,
-    decisions: &[scheduler::Record],
-) -> CoordinatorState {
-    let config = process.options.scheduler_config();
+pub fn restore_state(process: &Process, term: Term, ledger: &Ledger, inherited: &Inherited) -> CoordinatorState {
+    let (config, decisions) = (process.options.scheduler_config(), &inherited.decisions);
     let is_running = |job: &Job| {
         let progress = job.borrow();
         let is_computing = progress.computed.is_none() && progress.cause_to_stop().is_none();
@@ -102,7 +117,7 @@ pub fn restore_state(
             blamed.push(job);
         }
         match catch_unwind(AssertUnwindSafe(|| {
-            CoordinatorState::restore(process.options.clone(), term, ledger, decisions)
+            CoordinatorState::restore(process.options.clone(), term, ledger, inherited)
         })) {
             Ok(state) => break state,
             Err(_) => {
@@ -142,7 +157,7 @@ mod tests {
         for id in [1, 2] {
             ledger.open(id, &Default::default()).send_modify(|progress| progress.status.state = JobState::Running);
         }
-        let state = restore_state(&process, Term { log: 1, epoch: 1 }, &ledger, &[]);
+        let state = restore_state(&process, Term { log: 1, epoch: 1 }, &ledger, &Inherited::default());
         let ended = |(_, record): &(u64, Record)| record.job().filter(|_| matches!(record, Record::Ended(..)));
         state.outbox.records.iter().filter_map(ended).collect()
     }

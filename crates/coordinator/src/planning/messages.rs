@@ -17,8 +17,8 @@ pub enum Request {
     Ask(Question, Arc<str>),
     /// Plans the stages of a prepared script, which is the payload. It ends with the job's last stage, or a failure.
     Plan(Settings),
-    /// The stage with this fingerprint has finished. The payload is an encoded [`reweave_planner::Finished`].
-    Finished(u128),
+    /// The stage with this fingerprint and id has finished. The payload is the list of its tasks' encoded reports.
+    Finished(u128, u32),
     /// Decodes a file of a Delta log, which is the payload, to see whether that can be survived with the memory for such
     /// a decoding.
     TryLogFile(Decoding),

@@ -25,10 +25,8 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use crate::log::record::Urgency;
 use crate::state::{BrokenInvariant, CoordinatorState, Outbox};
-
-/// Records that nobody waits for stay this long, since a write of their own would hold up the next one that matters.
-const LINGER: Duration = Duration::from_millis(20);
 
 type Decision = Box<dyn FnOnce(&mut CoordinatorState) + Send>;
 
@@ -99,8 +97,11 @@ impl Desk {
             return;
         }
         let (new, mut outbox) = (std::mem::take(&mut state.outbox), self.outbox.lock());
-        if new.is_awaited {
+        if new.urgency == Urgency::Awaited {
             self.is_awaited.notify_one();
+        }
+        if new.urgency > Urgency::None || state.broken.is_some() {
+            self.has_outbox_work.notify_one();
         }
         match (state.broken, &mut *outbox) {
             // The state may be half changed. So nothing more is logged, and the term ends.
@@ -108,13 +109,12 @@ impl Desk {
             (None, Ok(outbox)) => outbox.append(new),
             (None, Err(_)) => unreachable!("a broken state stays broken"),
         }
-        self.has_outbox_work.notify_one();
     }
 
-    /// Takes what there is to log and to send, as soon as there is any, and at the deadline in any case.
-    pub async fn take_outbox(&self, deadline: Instant) -> Result<Outbox, BrokenInvariant> {
+    /// Takes what there is to log and to send, as its [`Urgency`] asks, and at the deadline in any case.
+    pub async fn take_outbox(&self, deadline: Instant, linger: Duration) -> Result<Outbox, BrokenInvariant> {
         if timeout_at(deadline, self.has_outbox_work.notified()).await.is_ok() {
-            let _ = timeout(LINGER, self.is_awaited.notified()).await;
+            let _ = timeout(linger, self.is_awaited.notified()).await;
         }
         self.outbox.lock().as_mut().map(std::mem::take).map_err(|broken| *broken)
     }

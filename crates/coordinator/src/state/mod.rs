@@ -1,9 +1,11 @@
 //! Where decisions are made: the scheduler, the queue of jobs before it, and the roster of workers.
 //!
-//! This state runs ahead of the log. Whatever it decides goes into an [`Outbox`], whose messages leave only once its
-//! records are durable. Nothing here waits, so a slow worker or store never holds it up.
+//! This state runs ahead of the log, and so do the planners and the workers, since all that they do can be done again. Its
+//! records go into an [`Outbox`], with the few messages that must not leave until those are durable. Nothing here waits, so a
+//! slow worker or store never holds it up.
 
 pub(crate) mod desk;
+pub(crate) mod stages;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, HashMap, HashSet};
@@ -17,9 +19,9 @@ use parking_lot::RwLock;
 use reweave_planner::Settings;
 use reweave_protocol::User;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, WorkerStatus, unix_ms};
-use reweave_protocol::control::{Hello, Peer, Term, ToWorker};
+use reweave_protocol::control::{Hello, LiveStages, Peer, Term, ToWorker};
 use reweave_scheduler::{
-    self as scheduler, Command, Event, Failure, Inventory, JobId, Millis, News, Probe, Scheduler, StageId, WorkerId,
+    self as scheduler, Command, Event, Failure, JobId, Millis, News, Order, Probe, Scheduler, StageId, TaskId, WorkerId,
 };
 use reweave_tables::Destination;
 use tokio::sync::mpsc::UnboundedSender;
@@ -28,8 +30,12 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::jobs::ledger::Ledger;
 use crate::jobs::submission;
-use crate::log::record::{Batch, JobRequest, Outcome, PlannedStage, Record, Script, WorkerIdentity, workers_in};
+use crate::log::record::{
+    Batch, JobRequest, Outcome, PlannedStage, Record, Script, Urgency, WorkerIdentity, workers_in,
+};
+use crate::log::replay::Inherited;
 use crate::options::Options;
+use crate::state::stages::{Reports, Stages};
 
 /// How long jobs wait for the rest of the expected workers, once the first has joined.
 const WAIT_FOR_WORKERS_MS: Millis = 10_000;
@@ -40,21 +46,20 @@ pub struct Outbox {
     pub records: Batch,
     /// Each goes to the connection that was current when it was written, or nowhere.
     pub messages: Vec<(UnboundedSender<ToWorker>, ToWorker)>,
-    /// Whether anybody is held up by what is here.
-    pub is_awaited: bool,
+    pub urgency: Urgency,
     /// Whether a worker has heard of more of the log than this term inherited. Nothing here may then be acted on.
     pub is_outdated: bool,
 }
 
 impl Outbox {
     fn is_empty(&self) -> bool {
-        self.records.is_empty() && self.messages.is_empty() && !self.is_awaited
+        self.records.is_empty() && self.messages.is_empty() && self.urgency == Urgency::None
     }
 
-    fn append(&mut self, Outbox { records, messages, is_awaited, is_outdated }: Outbox) {
+    fn append(&mut self, Outbox { records, messages, urgency, is_outdated }: Outbox) {
         self.records.extend(records);
         self.messages.extend(messages);
-        self.is_awaited |= is_awaited;
+        self.urgency = self.urgency.max(urgency);
         self.is_outdated |= is_outdated;
     }
 }
@@ -100,10 +105,9 @@ struct LiveJob {
     request: JobRequest,
     target: Option<Arc<Destination>>,
     phase: Phase,
+    stages: Stages,
     last_stage: Option<LastStage>,
-    /// The stages whose rows the planner copies into later ones.
-    planner_inputs: HashSet<StageId>,
-    /// How often the job has had to be planned again, because one of those stages was voided.
+    /// How often the job has had to be planned again, because rows that its planner had used were voided.
     replans: u32,
     /// Whether it has waited so long for its table that it counts against the queue, and not among the running jobs.
     waits_for_table: bool,
@@ -111,8 +115,15 @@ struct LiveJob {
 
 impl LiveJob {
     fn new(request: JobRequest, phase: Phase) -> Self {
-        let planner_inputs = HashSet::new();
-        Self { request, target: None, phase, last_stage: None, planner_inputs, replans: 0, waits_for_table: false }
+        Self {
+            request,
+            target: None,
+            phase,
+            stages: Stages::default(),
+            last_stage: None,
+            replans: 0,
+            waits_for_table: false,
+        }
     }
 }
 
@@ -128,9 +139,7 @@ pub struct LastStage {
 enum Phase {
     Preparing,
     Queued(Arc<Script>),
-    Running {
-        stages: HashMap<u128, StageId>,
-    },
+    Running,
     /// See [`Record::Stopping`].
     Stopping,
     Computed,
@@ -152,33 +161,24 @@ pub struct Link {
 }
 
 impl CoordinatorState {
-    pub fn restore(options: Arc<Options>, term: Term, ledger: &Ledger, decisions: &[scheduler::Record]) -> Self {
+    pub fn restore(options: Arc<Options>, term: Term, ledger: &Ledger, inherited: &Inherited) -> Self {
         let mut jobs = BTreeMap::new();
         for (&id, job) in &ledger.jobs {
             let progress = job.borrow();
-            let fingerprints = progress.stages.iter().map(|stage| stage.planned.fingerprint);
+            let stages = inherited.stages.get(&id).cloned().unwrap_or_default();
             let phase = match (progress.status.state, &progress.script) {
                 (state, _) if progress.is_damaged && !state.has_ended() => Phase::SetAside,
                 _ if progress.cause_to_stop().is_some() => Phase::Stopping,
                 (JobState::Queued, Some(script)) => Phase::Queued(script.clone()),
                 (JobState::Running | JobState::Committing, _) if progress.computed.is_some() => Phase::Computed,
-                (JobState::Running, _) => Phase::Running { stages: fingerprints.zip(0..).collect() },
+                (JobState::Running, _) => Phase::Running,
                 _ => continue,
             };
-            let inputs = (0..).zip(&progress.stages).filter(|(_, stage)| stage.planned.feeds_planner).map(|(id, _)| id);
             let job = LiveJob::new(progress.request(), phase);
-            jobs.insert(
-                id,
-                LiveJob {
-                    target: progress.target(),
-                    planner_inputs: inputs.collect(),
-                    replans: progress.replans,
-                    ..job
-                },
-            );
+            jobs.insert(id, LiveJob { target: progress.target(), stages, replans: progress.replans, ..job });
         }
-        let is_running = |job| jobs.get(&job).is_some_and(|job| matches!(job.phase, Phase::Running { .. }));
-        let decisions = decisions.iter().filter(|it| it.job().is_none_or(is_running)).cloned();
+        let is_running = |job| jobs.get(&job).is_some_and(|job| matches!(job.phase, Phase::Running));
+        let decisions = inherited.decisions.iter().filter(|it| it.job().is_none_or(is_running)).cloned();
         let mut scheduler = Scheduler::restore(options.scheduler_config(), 0, decisions);
         for namesakes in ledger.workers.keys().sorted().into_group_map_by(|id| &ledger.workers[id].name).values() {
             namesakes[1..].iter().for_each(|&&id| scheduler.note_restart(id, *namesakes[0]));
@@ -205,7 +205,10 @@ impl CoordinatorState {
     }
 
     pub fn record(&mut self, record: Record) {
-        self.outbox.is_awaited |= record.is_awaited();
+        if let Some(job) = record.job().and_then(|job| self.jobs.get_mut(&job)) {
+            job.stages.apply(&record);
+        }
+        self.outbox.urgency = self.outbox.urgency.max(record.urgency());
         self.outbox.records.push((unix_ms(), record));
     }
 
@@ -220,10 +223,27 @@ impl CoordinatorState {
     }
 
     fn send(&mut self, worker: WorkerId, message: ToWorker) {
-        if let Some(link) = self.workers.get(&worker).and_then(|worker| worker.link.as_ref()) {
-            self.outbox.is_awaited |= !matches!(message, ToWorker::Logged(_));
-            self.outbox.messages.push((link.sender.clone(), message));
+        let Some(link) = self.workers.get(&worker).and_then(|worker| worker.link.as_ref()) else { return };
+        let urgency = match &message {
+            ToWorker::Logged(_) => Urgency::Soon,
+            // It has the worker drop the jobs that have ended.
+            ToWorker::Welcome { .. } => Urgency::Awaited,
+            ToWorker::Order(order) if order.waits_for_log() => Urgency::Awaited,
+            _ => return drop(link.sender.send(message)),
+        };
+        self.outbox.urgency = self.outbox.urgency.max(urgency);
+        self.outbox.messages.push((link.sender.clone(), message));
+    }
+
+    fn order(&mut self, worker: WorkerId, order: Order) {
+        if let Order::Launch { attempt, .. } = order {
+            let TaskId { job, stage, index } = attempt.task;
+            let planned = self.jobs[&job].stages.planned(stage);
+            let (plan, task) = (planned.plan.clone(), planned.tasks[index as usize].clone());
+            self.send(worker, ToWorker::Stage { job, stage, plan });
+            self.send(worker, ToWorker::Task { attempt, task });
         }
+        self.send(worker, ToWorker::Order(order));
     }
 
     fn step(&mut self, event: Event) {
@@ -250,7 +270,7 @@ impl CoordinatorState {
                     let report = report.take_if(|_| matches!(decision, scheduler::Record::TaskFinished { .. }));
                     self.record_decision(decision, report)
                 }
-                Command::Order(worker, order) => self.send(worker, ToWorker::Order(order)),
+                Command::Order(worker, order) => self.order(worker, order),
                 Command::StageFinished { job, stage } => {
                     advanced.push(job);
                     self.record(Record::StageFinished(job, stage))
@@ -282,7 +302,9 @@ impl CoordinatorState {
                 (worker.link, worker.probe) = (None, None);
             }
             scheduler::Record::InputChanged { task } => {
-                if let Some(job) = self.jobs.get_mut(&task.job).filter(|job| job.planner_inputs.contains(&task.stage)) {
+                if let Some(job) =
+                    self.jobs.get_mut(&task.job).filter(|job| job.stages.planned(task.stage).feeds_planner)
+                {
                     (job.last_stage, job.replans) = (None, job.replans + 1);
                     self.record(Record::Replan(task.job, task.stage));
                 }
@@ -333,7 +355,7 @@ impl CoordinatorState {
     pub fn set_priority(&mut self, id: JobId, priority: i32) {
         let Some(job) = self.jobs.get_mut(&id) else { return };
         job.request.priority = priority;
-        if let Phase::Running { .. } = job.phase {
+        if let Phase::Running = job.phase {
             let user = job.request.user.clone();
             self.step(Event::JobSubmitted { job: id, user, priority });
         }
@@ -373,7 +395,7 @@ impl CoordinatorState {
             let Phase::Queued(script) = &next.phase else { unreachable!("only queued jobs were chosen from") };
             let (settings, user, priority) =
                 (self.settings(script.options.clone()), next.request.user.clone(), next.request.priority);
-            self.jobs.entry(id).and_modify(|job| job.phase = Phase::Running { stages: HashMap::new() });
+            self.jobs.entry(id).and_modify(|job| job.phase = Phase::Running);
             self.wait_for_workers_until = 0;
             self.record(Record::Started(id, settings));
             self.step(Event::JobSubmitted { job: id, user, priority });
@@ -405,20 +427,24 @@ impl CoordinatorState {
         submission::settings(options, slots.len() as u32, slots.get(slots.len() / 3).copied())
     }
 
-    /// Adds the stage, unless the job has one with its fingerprint. Returns its id, or `None` if the job has ended.
-    pub fn add_stage(&mut self, job: JobId, planned: PlannedStage) -> Option<StageId> {
-        let LiveJob { phase: Phase::Running { stages }, planner_inputs, .. } = self.jobs.get_mut(&job)? else {
-            return None;
-        };
-        let next = stages.len() as StageId;
-        let stage = *stages.entry(planned.fingerprint).or_insert(next);
-        if stage == next {
-            planner_inputs.extend(planned.feeds_planner.then_some(stage));
+    /// Adds the stage, unless the job has one with its fingerprint. Returns its id and its reports, or `None` if the job runs no more.
+    pub fn add_stage(
+        &mut self,
+        job: JobId,
+        planned: PlannedStage,
+    ) -> Option<(StageId, impl Future<Output = Reports> + use<>)> {
+        let stages = &self.jobs.get(&job).filter(|job| matches!(job.phase, Phase::Running))?.stages;
+        let stage = stages.find(planned.fingerprint).unwrap_or(stages.count());
+        if stage == stages.count() {
             let shape = Arc::new(planned.shape());
             self.record(Record::Stage(job, stage, Arc::new(planned)));
             self.step(Event::StagePlanned { job, stage, shape });
         }
-        Some(stage)
+        Some((stage, self.stages(job)?.reports(stage)))
+    }
+
+    pub fn stages(&self, job: JobId) -> Option<&Stages> {
+        self.jobs.get(&job).map(|job| &job.stages)
     }
 
     /// Names the job's last stage before it has finished, so that the last report, the result and the end of a query
@@ -439,7 +465,7 @@ impl CoordinatorState {
             return;
         }
         let Some(last) = job.last_stage.take_if(|last| self.scheduler.is_finished(id, last.stage)) else { return };
-        assert!(matches!(job.phase, Phase::Running { .. }), "a job's result is fixed only once");
+        assert!(matches!(job.phase, Phase::Running), "a job's result is fixed only once");
         job.phase = Phase::Computed;
         self.record(Record::Computed(id, last.stage, last.schema));
         self.step(Event::JobEnded(id));
@@ -467,7 +493,7 @@ impl CoordinatorState {
     pub fn stop(&mut self, id: JobId, outcome: Outcome) {
         let Some(job) = self.jobs.get_mut(&id).filter(|job| job.target.is_some()) else { return self.end(id, outcome) };
         let ending = Record::Ending(id, job.request.clone(), job.target.clone());
-        if let Phase::Running { .. } = std::mem::replace(&mut job.phase, Phase::Stopping) {
+        if let Phase::Running = std::mem::replace(&mut job.phase, Phase::Stopping) {
             self.step(Event::JobEnded(id));
         }
         self.record(ending);
@@ -477,7 +503,7 @@ impl CoordinatorState {
 
     /// The first outcome stands. That of a job with a table must be its verdict.
     pub fn end(&mut self, id: JobId, outcome: Outcome) {
-        if let Some(Phase::Running { .. }) = self.jobs.get(&id).map(|job| &job.phase) {
+        if let Some(Phase::Running) = self.jobs.get(&id).map(|job| &job.phase) {
             self.step(Event::JobEnded(id));
         }
         if let Some(job) = self.jobs.remove(&id) {
@@ -500,7 +526,7 @@ impl CoordinatorState {
         // A state that was saved between two terms gives its next term the same number each time that it is restored.
         let is_of_this_term = |term: Term| term.epoch == epoch && self.welcomed.contains(&hello.incarnation);
         if same_log.is_some_and(|term| !is_of_this_term(term) && hello.newest_entry.max(term.epoch) >= epoch) {
-            (self.outbox.is_outdated, self.outbox.is_awaited) = (true, true);
+            (self.outbox.is_outdated, self.outbox.urgency) = (true, Urgency::Awaited);
             return Err("it knows of later entries of the job log than this coordinator does".into());
         }
         let (mut known, mut replaced) = (None, Vec::new());
@@ -538,10 +564,11 @@ impl CoordinatorState {
         self.workers.entry(id).or_insert(Worker { identity, link: None, probe: None }).link = Some(link);
         self.wait_for_workers_until = self.wait_for_workers_until.min(self.now() + WAIT_FOR_WORKERS_MS);
 
-        let running = self.jobs.iter().filter(|(_, job)| matches!(job.phase, Phase::Running { .. }));
-        self.send(id, ToWorker::Welcome { term: self.term, id, live_jobs: running.map(|(id, _)| *id).collect() });
-        let inventory =
-            same_log.map_or(Inventory { draining: inventory.draining, ..Default::default() }, |_| inventory);
+        let running = self.jobs.iter().filter(|(_, job)| matches!(job.phase, Phase::Running));
+        let shared = |(&id, job): (&JobId, &LiveJob)| Some((id, job.stages.count_shared_with(same_log?.epoch)));
+        let live = LiveStages(running.filter_map(shared).collect());
+        let inventory = live.filter(inventory);
+        self.send(id, ToWorker::Welcome { term: self.term, id, live });
         self.step(Event::Connected { worker: id, slots, memory: slot_memory * u64::from(slots), inventory });
         self.admit();
         Ok(id)
@@ -578,9 +605,7 @@ impl CoordinatorState {
         if let News::Failed(_, Failure::Transient(error) | Failure::Access(error)) = &mut news {
             *error = format!("worker {}: {error}", self.workers[&worker].identity.name);
         }
-        let names_unknown_worker =
-            matches!(news, News::SourceUnreachable { source, .. } if !self.workers.contains_key(&source));
-        if self.is_current(worker, sender) && !names_unknown_worker {
+        if self.is_current(worker, sender) {
             if !matches!(&news, News::Heartbeat(it) if it.stalled_ms > 0 || it.disk_full) {
                 self.last_news = self.now();
             }

@@ -11,7 +11,7 @@ const TERM: Term = Term { log: 7, epoch: 0 };
 
 fn state(max_running: usize, max_queued: usize) -> CoordinatorState {
     let options = Options { max_running, max_queued, ..Default::default() };
-    CoordinatorState::restore(Arc::new(options), TERM, &Ledger::default(), &[])
+    CoordinatorState::restore(Arc::new(options), TERM, &Ledger::default(), &Inherited::default())
 }
 
 fn hello(name: &str, incarnation: u64, address: &str) -> Hello {
@@ -25,7 +25,7 @@ fn hello(name: &str, incarnation: u64, address: &str) -> Hello {
         slot_memory: 1 << 30,
         term: None,
         newest_entry: 0,
-        inventory: Inventory::default(),
+        inventory: Default::default(),
     }
 }
 
@@ -57,7 +57,7 @@ fn transcript(state: &mut CoordinatorState) -> Vec<String> {
 
 fn two_tasks() -> PlannedStage {
     let outline = (0..2).map(|task| PlannedTask { task, reads: Vec::new(), input_bytes: 1 }).collect();
-    PlannedStage { outline, ..Default::default() }
+    PlannedStage { outline, tasks: vec![Bytes::new(); 2], ..Default::default() }
 }
 
 fn cancel(state: &mut CoordinatorState, job: JobId) {
@@ -91,7 +91,7 @@ fn a_full_queue_does_not_keep_out_a_higher_priority() {
 #[test]
 fn one_user_can_neither_fill_the_queue_nor_outrank_the_rest() {
     let options = Options { max_per_user: 2, ..Default::default() };
-    let mut state = CoordinatorState::restore(Arc::new(options), TERM, &Ledger::default(), &[]);
+    let mut state = CoordinatorState::restore(Arc::new(options), TERM, &Ledger::default(), &Inherited::default());
     assert_eq!(submit(&mut state, "ann", 2), Err(ProblemKind::Forbidden));
     let answers = ["ann", "ann", "ann", "bob", "admin", "admin", "admin"].map(|user| submit(&mut state, user, 1));
     assert_eq!(answers, [Ok(0), Ok(1), Err(ProblemKind::Busy), Ok(2), Ok(3), Ok(4), Ok(5)]);
@@ -123,7 +123,7 @@ fn state_expecting(expected_workers: u32) -> CoordinatorState {
         Arc::new(Options { expected_workers, ..Default::default() }),
         TERM,
         &Ledger::default(),
-        &[],
+        &Inherited::default(),
     )
 }
 
@@ -158,6 +158,84 @@ async fn the_wait_for_expected_workers_ends_ten_seconds_after_the_first_joins() 
     assert_eq!(starts(&mut state), [2]);
 }
 
+#[derive(Default)]
+struct Replay(Ledger, Inherited);
+
+impl Replay {
+    /// Logs what is in the old state's outbox, and begins the next term.
+    fn succeed(&mut self, old: CoordinatorState, epoch: u64) -> CoordinatorState {
+        let Replay(ledger, inherited) = self;
+        for (time_ms, record) in old.outbox.records {
+            inherited.apply(ledger, &record);
+            ledger.apply(0, time_ms, record).unwrap();
+        }
+        let mut new = CoordinatorState::restore(old.options, Term { epoch, ..TERM }, ledger, inherited);
+        new.record(Record::ResumedIn(epoch));
+        new
+    }
+}
+
+/// All that a worker is sent when it connects.
+fn greeting(state: &mut CoordinatorState, hello: Hello) -> Vec<ToWorker> {
+    let (sender, mut sent) = unbounded_channel();
+    state.connect(hello, Link { sender, _open: CancellationToken::new().drop_guard() }).unwrap();
+    state.outbox.messages.drain(..).map(|(_, held)| held).chain(std::iter::from_fn(|| sent.try_recv().ok())).collect()
+}
+
+#[test]
+fn a_worker_keeps_only_the_stages_that_its_last_coordinator_logged_however_many_terms_it_has_missed() {
+    let (mut log, mut state) = (Replay::default(), state(1, 0));
+    connect(&mut state, hello("w", 1, "a:1")).unwrap();
+    let job = submit(&mut state, "ann", 0).unwrap();
+    // Each term logs one stage, and dies before it has logged another.
+    for epoch in 1..=3 {
+        state.add_stage(job, PlannedStage { fingerprint: epoch.into(), ..two_tasks() });
+        let logged = state.outbox.records.len();
+        state.add_stage(job, two_tasks());
+        state.outbox.records.truncate(logged);
+        state = log.succeed(state, epoch);
+    }
+    for (epoch, name) in [(0, "w0"), (1, "w1"), (2, "w2")] {
+        let sent = greeting(&mut state, Hello { term: Some(Term { epoch, ..TERM }), ..hello(name, 1, name) });
+        assert!(matches!(&sent[0], ToWorker::Welcome { live, .. } if live.0[&job] == epoch as u32 + 1), "{sent:?}");
+    }
+}
+
+#[test]
+fn a_launch_that_was_never_logged_does_not_share_its_number_with_the_next_on_that_worker() {
+    let mut old = state(1, 0);
+    let gone = connect(&mut old, hello("gone", 1, "a:1")).unwrap();
+    let job = submit(&mut old, "ann", 0).unwrap();
+    old.handle_probe(gone, Probe::Gone);
+    old.add_stage(job, two_tasks());
+
+    let mut returning = Hello { term: Some(TERM), ..hello("w", 1, "b:1") };
+    let attempt = |index| scheduler::AttemptId { task: TaskId { job, stage: 0, index }, number: 1 };
+    returning.inventory.running = vec![attempt(0), attempt(1)];
+    let number = |message| match message {
+        ToWorker::Order(Order::Launch { attempt, .. }) => Some(attempt.number),
+        _ => None,
+    };
+    let sent = greeting(&mut Replay::default().succeed(old, 1), returning);
+    assert_eq!(sent.into_iter().filter_map(number).collect_vec(), [2, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_source_is_recorded_once_if_it_fails_a_retry_and_that_causes_no_write() {
+    let mut state = state(1, 0);
+    let [reader, source] = ["w1", "w2"].map(|name| connect(&mut state, hello(name, 1, name)).unwrap());
+    let sender = state.workers[&reader].link.as_ref().unwrap().sender.clone();
+    for (cut_ms, is_recorded) in [(50, false), (400, true), (400, false)] {
+        state.tick();
+        state.outbox = Outbox::default();
+        state.handle_news(reader, &sender, News::SourceUnreachable { source, retries: 0 }, None);
+        tokio::time::advance(Duration::from_millis(cut_ms)).await;
+        state.handle_news(reader, &sender, News::Heartbeat(Default::default()), None);
+        state.handle_news(reader, &sender, News::SourceReachable { source }, None);
+        assert_eq!((!state.outbox.records.is_empty(), state.outbox.urgency), (is_recorded, Urgency::None));
+    }
+}
+
 #[test]
 fn a_successor_plans_a_new_job_for_all_the_workers_that_it_inherits() {
     let mut old = state(2, 0);
@@ -166,14 +244,7 @@ fn a_successor_plans_a_new_job_for_all_the_workers_that_it_inherits() {
     let job = submit(&mut old, "ann", 0).unwrap();
     old.add_stage(job, two_tasks());
 
-    let (mut ledger, mut decisions) = (Ledger::default(), Vec::new());
-    for (time_ms, record) in old.outbox.records {
-        if let Record::Decision(decision, _) = &record {
-            decisions.push(decision.clone());
-        }
-        ledger.apply(0, time_ms, record).unwrap();
-    }
-    let mut new = CoordinatorState::restore(old.options, Term { epoch: 1, ..TERM }, &ledger, &decisions);
+    let mut new = Replay::default().succeed(old, 1);
     let job = submit(&mut new, "bob", 0).unwrap();
     let has_started = workers().map(|hello| {
         connect(&mut new, hello).unwrap();
@@ -188,19 +259,19 @@ fn the_last_report_of_a_query_ends_it_and_nothing_before_that_hurries_the_log() 
     let worker = connect(&mut state, hello("w1", 1, "a:1")).unwrap();
     let sender = state.workers[&worker].link.as_ref().unwrap().sender.clone();
     let job = submit(&mut state, "ann", 0).unwrap();
-    let stage = state.add_stage(job, PlannedStage { durable: true, ..two_tasks() }).unwrap();
+    state.outbox = Outbox::default();
+    let (stage, _) = state.add_stage(job, PlannedStage { durable: true, ..two_tasks() }).unwrap();
     state.expect_result(job, 0, LastStage { stage, schema: Bytes::new(), needs_commit: false });
-    assert!(std::mem::take(&mut state.outbox).is_awaited);
 
     let is_awaited = [0, 1].map(|index| {
         let attempt = scheduler::AttemptId { task: scheduler::TaskId { job, stage, index }, number: 1 };
         let product = scheduler::Product { digest: 0, input_digest: 0, bytes: 0, compute_ms: 0, shrinks: 0 };
         state.handle_news(worker, &sender, News::Computing(attempt), None);
         state.handle_news(worker, &sender, News::Finished(attempt, product), None);
-        state.outbox.is_awaited
+        state.outbox.urgency == Urgency::Awaited
     });
     assert_eq!(is_awaited, [false, true]);
-    assert_eq!(transcript(&mut state), ["succeed 0"]);
+    assert_eq!(transcript(&mut state), ["0 is w1", "succeed 0"]);
 }
 
 #[tokio::test]

@@ -1,7 +1,6 @@
 //! One worker's control connection. It reads and writes on its own, so a stalled worker holds up nobody else.
 //!
-//! Decisions name ids. What they stand for (a plan, a task, a peer's address) is added here, on the way out, to the
-//! first order on this connection that needs it.
+//! A stage's plan and a peer's address are sent only with the first order on this connection that needs them.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -15,9 +14,9 @@ use reweave_operators::Report;
 use reweave_protocol::VERSION;
 use reweave_protocol::control::{FromWorker, ToWorker};
 use reweave_protocol::http::CoordinatorEnd;
-use reweave_scheduler::{HEARTBEAT_MS, JobId, News, Order, StageId, TaskId, WorkerId};
+use reweave_scheduler::{HEARTBEAT_MS, JobId, News, Order, StageId, TICK_MS, WorkerId};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::active::Active;
@@ -106,16 +105,27 @@ struct Outgoing<'a> {
 
 impl Outgoing<'_> {
     async fn write(mut self, mut receiver: UnboundedReceiver<ToWorker>) -> Result<()> {
-        // The first message is the welcome, and not even a heartbeat may precede it.
-        self.sink.send(receiver.recv().await.context("closed")?).await?;
+        // The welcome waits for the log, and not even a heartbeat may precede it.
+        let mut early = Vec::new();
+        let welcome = loop {
+            match receiver.recv().await.context("closed")? {
+                welcome @ ToWorker::Welcome { .. } => break welcome,
+                message => early.push(message),
+            }
+        };
+        self.sink.feed(welcome).await?;
+        for message in early {
+            self.feed(message).await?;
+        }
+        self.sink.flush().await?;
         let mut told_entry = 0;
         loop {
-            match timeout(Duration::from_millis(HEARTBEAT_MS), receiver.recv()).await {
-                Ok(message) => self.feed(message.context("closed")?).await?,
-                Err(_) if self.active.has_lease() => self.feed(ToWorker::Heartbeat).await?,
-                // Without a lease no heartbeat is sent, so that the worker looks for a successor.
-                Err(_) => {}
+            let message = timeout(Duration::from_millis(HEARTBEAT_MS), receiver.recv()).await;
+            // Without a lease nothing is sent, so that the worker looks for a successor.
+            while !self.active.has_lease() {
+                sleep(Duration::from_millis(TICK_MS)).await;
             }
+            self.feed(message.unwrap_or(Some(ToWorker::Heartbeat)).context("closed")?).await?;
             if receiver.is_empty() {
                 let newest = self.active.newest_entry.load(Ordering::Relaxed);
                 if std::mem::replace(&mut told_entry, newest) != newest {
@@ -129,15 +139,7 @@ impl Outgoing<'_> {
     /// Sends the message after whatever the worker needs to understand it.
     async fn feed(&mut self, message: ToWorker) -> std::io::Result<()> {
         match message {
-            ToWorker::Order(Order::Launch { attempt, .. }) => {
-                let TaskId { job, stage, index } = attempt.task;
-                let Some(progress) = self.active.ledger.lock().jobs.get(&job).cloned() else { return Ok(()) };
-                let planned = progress.borrow().stages[stage as usize].planned.clone();
-                if self.stages.insert((job, stage)) {
-                    self.sink.feed(ToWorker::Stage { job, stage, plan: planned.plan.clone() }).await?;
-                }
-                self.sink.feed(ToWorker::Task { attempt, task: planned.tasks[index as usize].clone() }).await?;
-            }
+            ToWorker::Stage { job, stage, .. } if !self.stages.insert((job, stage)) => return Ok(()),
             ToWorker::Order(Order::Locations { job, stage, changes }) if changes.len() > LOCATIONS_PER_FRAME => {
                 for part in changes.chunks(LOCATIONS_PER_FRAME) {
                     self.send_unknown_peers(part).await?;

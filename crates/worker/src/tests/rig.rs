@@ -15,7 +15,7 @@ use futures::{SinkExt, StreamExt};
 use hyper::{Response, StatusCode};
 use hyper_util::rt::TokioIo;
 use reweave_operators::{Branch, Context, Error, Node as PlanNode, Operator, Report, Rows, Sink, StagePlan, Task};
-use reweave_protocol::control::{FromWorker, Hello, Peer, Term, ToWorker};
+use reweave_protocol::control::{FromWorker, Hello, LiveStages, Peer, Term, ToWorker};
 use reweave_protocol::http::{CoordinatorEnd, accept_control, token};
 use reweave_scheduler::{AttemptId, News, Order, Product, TaskId, WorkerId};
 use reweave_shuffle::{Read, Reader, Routing, Spread, Writer};
@@ -170,6 +170,10 @@ impl Coordinator {
 
     /// Waits for the next hello, and answers it.
     pub async fn welcome(&self, term: Term, id: WorkerId) -> (Hello, Control) {
+        self.welcome_to_stages(term, id, REDUCES + 1).await
+    }
+
+    pub async fn welcome_to_stages(&self, term: Term, id: WorkerId, stages: u32) -> (Hello, Control) {
         let mut connection = soon(self.connections.lock().await.recv()).await.unwrap();
         let Some(Ok(FromWorker::Hello(hello))) = soon(connection.next()).await else { panic!("no hello") };
         let (mut sink, incoming) = connection.split();
@@ -187,7 +191,7 @@ impl Coordinator {
             }
         });
         let control = Control { incoming, outgoing, is_paused, _writer: AbortOnDropHandle::new(writer), report: None };
-        control.send(ToWorker::Welcome { term, id, live_jobs: vec![JOB] });
+        control.send(ToWorker::Welcome { term, id, live: LiveStages([(JOB, stages)].into()) });
         (hello, control)
     }
 

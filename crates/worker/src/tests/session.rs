@@ -184,3 +184,20 @@ async fn a_wrong_token_ends_the_worker_with_advice() {
     let error = soon(Node::start(&coordinator.address, &["--worker-token", "wrong"]).exit).await.unwrap().unwrap_err();
     assert!(error.to_string().contains("--worker-token"), "{error}");
 }
+
+#[tokio::test]
+async fn nothing_of_a_stage_that_was_never_logged_passes_for_the_one_that_takes_its_number() {
+    let coordinator = Coordinator::start().await;
+    let (_node, mut control, itself) = coordinator.hire(0, &[]).await;
+    let inputs = vec![reweave_scheduler::Dependency { stage: MAPS, producers: 0..1, buckets: 0..BUCKETS }];
+    for (epoch, numbers) in [(3, 0..10), (4, 10..30)] {
+        control.launch(first(map(0)), 0, Work::Make(numbers.clone()));
+        control.expect_finished(first(map(0))).await;
+        control.locate(0..1, Some(&itself));
+        control.order(Order::Prefetch { job: JOB, inputs: inputs.clone(), rank: 0, expected_bytes: None });
+        control.run(first(reduce(0)), Work::read_all(0..1)).await;
+        control.expect_numbers(numbers);
+        drop(control);
+        (_, control) = coordinator.welcome_to_stages(Term { epoch, ..TERM }, 0, 0).await;
+    }
+}

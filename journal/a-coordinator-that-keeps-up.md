@@ -1,0 +1,44 @@
+# A coordinator that cannot fall behind
+
+**The problem.** In [the first run at 40 TB](the-first-run-at-40-tb.md) the coordinator stood down six times, and called a worker stalled
+1,661 times. Every event searched all workers, under one lock, so a heartbeat cost 250 to 390 µs where 2 would do. A missing output parked
+each of its readers, with such a search for each, and its return queued them all again. That was 79 to 88% of a collapsed coordinator's CPU.
+The threads that waited for the lock also served the sockets and the log, so lag looked like silence, and more outputs went missing.
+
+**Why no test saw it.** The stand-ins finished their tasks at once, so none ever waited for a lost output. They now take time.
+`benchmarks/slow-coordinator.sh` runs 600 of them against a coordinator with a third of two cores, with one loss and one restart.
+
+| | Runs that stood down | False verdicts |
+|---|---|---|
+| 31a55ce | 4 of 5 | 550 to 938 |
+| The same, at full speed | 0 of 1 | 76 |
+| Only without parking ordinary tasks | 0 of 1 | 0 |
+| Only without dispatch on heartbeats | 0 of 1 | 0 |
+| With the changes below, and [a log that tasks do not wait for](running-ahead-of-the-log.md) | 0 of 1 | 0 |
+
+Either patch passes, and would fail again at some larger size. So both causes were removed:
+
+- **An event costs what it changed** (de52319). Readers that lack an output wait [as a group](../crates/scheduler/src/queue.rs). Which worker is furthest behind
+  changes with the clock, so no index can say, and a search [compares 32](../crates/scheduler/src/round.rs). `crates/scheduler/tests/cost.rs` counts the
+  work for each task on 100 workers and on 1,600, and allows it to grow by half.
+- **Lag blames nobody** (dc59e4c). Messages are stamped when they arrive, and [a thread of their own](../crates/coordinator/src/state/desk.rs) decides on them, with the ticks in the
+  same queue. A worker's heartbeats have their own thread too: about 30 verdicts of that run came from heartbeats that waited behind the first prefetch.
+
+## At 200 TB
+
+`real_size jobs/nightly.sql --workers 2500 --scans 1000000000000` has 2 million files and about 510,000 tasks. We ran it twice, without faults, with tasks
+that take no time, and with a temporary timer of CPU round each decision. The machine's load was 60 to 115.
+
+| | Aim | First run | After making a job's end cheaper |
+|---|---|---|---|
+| CPU, planners included, over the job's 221 s | 2 cores | 1.1 | 1.3 |
+| Memory at the peak | 8 GiB | 7.0 | 7.0 |
+| The step that ends the job in the scheduler | 100 ms | 378 | **123** |
+| The step that frees its reports | 100 ms | 270 | Under 40 |
+| The five steps that each add a stage of 59,000 to 192,000 tasks | 100 ms | **170 to 331** | **196 to 1,084** |
+| Any other step | 100 ms | 51 | 73 |
+
+So the limit on steps is missed. Adding a stage queues all its tasks at once, and would have to be spread over several steps. Such a step delays
+launches and blames nobody. The planner takes far longer, and the workers wait for it: 80 and 110 s before the first stage, and 43 and 33 s before the repartition that follows the join.
+
+Each reader is still sent every location. That made no long step, and we did not measure its part of the CPU.

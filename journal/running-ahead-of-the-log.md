@@ -1,0 +1,81 @@
+# Running ahead of the job log
+
+**The problem.** Nothing left the coordinator until [the log](job-log-and-takeover.md) had it. An entry is two writes in turn, since it is
+stored twice. Every launch waited for one entry, and every stage for two: its input's last report, and then its own plan. In
+[the first run at 40 TB](the-first-run-at-40-tb.md) the log took 238 writes a second. With a store that takes 30 ms to answer, a nightly job of 5.2 s took 9.7.
+
+## The options
+
+| | Entries that a stage waits for | What a successor must cope with |
+|---|---|---|
+| As it was | Two, and one for each wave of tasks | Nothing |
+| Write both copies at once | The same, in half the time | Two claimants may each win one copy |
+| Only launches and the planner run ahead | One | Attempts that it does not know |
+| **Stages run ahead too** | None | Also stages that it does not know, whose numbers it will use again |
+
+Only the last was built, since a query of twenty short stages pays for each entry twenty times.
+
+## What still waits
+
+- All that a client sees. Status, events and rows come from the ledger, which applies only durable records.
+- A job's start, so no task writes a file for a job that a successor would not know, and could not clean up after.
+- Its result. `Computed` fixes which attempts' files count, and the commit follows it.
+- Whatever makes a worker give up work for good: a job's end, the order to leave, `Logged`, and the welcome, which lists the live jobs.
+- Every message, once no write has succeeded for 6 s. So a coordinator that was replaced soon stops using workers.
+
+## Why answers stay exact
+
+The log is always some first part of what was decided. So a successor is in a state that its predecessor was in too, and the only new thing
+is that workers may have gone further. Nothing that they have counts until the successor has accepted it:
+
+| Unlogged | What becomes of it |
+|---|---|
+| An attempt | It is in the inventory and not in the log, so it is aborted. Its files have a random name, and no commit lists them |
+| A result, of a logged attempt | The worker has kept it, and tells it again. Its proof of input is checked as any other's |
+| An output, or another version of one | It counts only if its digest is the logged one |
+| Prefetched input of such a version | The reader's proof fails, and its home releases everything |
+| An abort, a drop or a release | The inventory lacks the thing, and it is redone if it is needed |
+| A stage | The worker drops all that it has of it, and the coordinator leaves it out of the inventory |
+
+**Stages.** The planner gives the same stage for the same reports, and a logged stage follows the reports that it was planned from. But a
+report that was lost may come out otherwise the second time, and then stage 5 has other boundaries, or splits another key. Stages that
+run side by side may also just be numbered in another order. An attempt at the old stage 5 has a valid proof of input, so the digests
+would not catch it. Each term therefore logs its epoch before it adds any stage. A worker's hello names the last epoch that it obeyed, and
+it may keep as many stages as the *next* term found. The present term's count would not do for a worker that has slept through one.
+The worker takes the new epoch and drops the stages in one step, so a welcome that is lost changes nothing.
+
+We considered telling workers which stages are logged, but a lost notice would throw away logged work. Naming stages by their
+fingerprints needs no record, but adds 16 bytes to every task's id.
+
+**Wrong guess: that reusing an attempt's number is harmless,** since it is the same task. A worker repeats its results as soon as it is welcomed.
+The successor has by then ordered it to drop that output, and may have launched the task there again under the same number. The old
+result would pass for the new attempt's, with its output gone. So numbers go on from the highest in the inventory.
+
+**The price.** A takeover redoes what was launched since the last write. Those runs show in no event.
+
+## Pacing
+
+Records that nobody waits for gather for a millisecond for each worker, from 20 to 250 ms. So 600 workers cause at most four entries a second,
+beside those for jobs that start or end and workers that join or leave. A report of a source causes none, and goes with the next.
+
+## How it is tested
+
+- `tests/recovery/test_unlogged_work.py` refuses the log's writes from each of five stages on, lets the job run to its last, and kills the coordinator.
+  The input then changes, so that no task repeats and another key is split.
+- The simulator crashes each of 300 random runs at 20 evenly spaced moments, with the log up to 3 s behind. Its plans are fixed, so it does not show stages that
+  differ. Its other runs still wait for the log, since its oracle judges reruns by the log.
+- Unit tests have a worker that misses several terms, and the reused number.
+
+## What it gained
+
+Twelve one-slot workers on one machine, with the input, the output and the log on a store that takes 30 ms. Each figure is one run in seconds, with
+the run without that delay in brackets. The builds took turns, under a load of 66 to 114 on 32 cores, so the calm runs vary widely.
+
+| | 31a55ce | Now |
+|---|---|---|
+| Nightly, 50 million scans | 9.2 (5.2), 11.6 (9.8), 11.2 (4.8) | 6.4 (4.8), 8.0 (5.4), 7.2 (5.5) |
+| A chain of 21 stages, 50 million rows | 19.5 (13.9), 23.0 (18.3), 20.3 (14.3) | 12.1 (11.4), 15.1 (13.1), 14.2 (13.1) |
+| The same, 10 million | 12.5 (9.2) | 5.1 (3.6), **3.6 (1.9)** |
+
+The aim was 1.5 times the calm run, which the shortest job misses. About 0.6 s passes before the first stage and 0.8 s after the last, whatever the job's size.
+Those are the table's and the input's own requests in a row, and three entries of the log.
