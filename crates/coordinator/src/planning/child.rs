@@ -131,8 +131,11 @@ impl Server {
                 let mut notices = prepared.notices();
                 notices.extend(destination.as_ref().and_then(|it| it.notice.clone()));
                 let answer = json(PreparedScript { text, notices, destination });
-                self.limit_stages(serialized_size(&prepared).map_err(failed)?);
-                let encoded = Bytes::from(postcard::to_stdvec(&(SCRIPT_TAG, &prepared)).map_err(failed)?);
+                let tagged = (SCRIPT_TAG, &prepared);
+                let size = serialized_size(&tagged).map_err(failed)?;
+                self.limit_stages(size);
+                // A buffer that grew by doubling would take three times the size of a long list of files.
+                let encoded = Bytes::from(postcard::to_extend(&tagged, Vec::with_capacity(size)).map_err(failed)?);
                 payload.push(encoded.clone());
                 self.last_prepared = Some((encoded, prepared));
                 answer
