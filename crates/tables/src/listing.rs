@@ -156,6 +156,9 @@ async fn list_one(
     if let Some(table) = enclosing {
         return Err(in_delta_table(location, &table));
     }
+    if format == Format::Parquet && !is_named_file {
+        refuse_link_into_table(location, &folder_url, stores).await?;
+    }
     other_tables.extend(other_tables::among(&found).filter(|_| format == Format::Parquet));
     let table_of = |file: &ObjectMeta| {
         let is_below = file.location.parts().skip(location_depth).any(|name| name.as_ref() == LOG_FOLDER);
@@ -265,6 +268,18 @@ async fn is_marker(
         Err(object_store::Error::NotFound { .. }) => Ok(true),
         found => found.map(|_| false).map_err(|error| Error::caused(url, &error)),
     }
+}
+
+/// A link has other folders above it than its name shows.
+async fn refuse_link_into_table(location: &Url, folder: &Url, stores: &Stores) -> Result<()> {
+    let Some(spelled) = folder.to_file_path().ok().filter(|_| !folder.has_host()) else { return Ok(()) };
+    let real = tokio::fs::canonicalize(&spelled).await.ok().filter(|real| *real != spelled);
+    let Some(real) = real.and_then(|real| Url::from_file_path(real).ok()) else { return Ok(()) };
+    if let Some(table) = enclosing_table(&real, stores).await? {
+        return Err(in_delta_table(location, &table));
+    }
+    let (_, path) = stores.open(&real, Access::Internal)?;
+    other_tables::above(&real, stores).await?.iter().try_for_each(|table| table.check(location, &path))
 }
 
 /// The error for reading a Delta table as plain files. Its folder also holds the rows of replaced versions and of unfinished jobs.

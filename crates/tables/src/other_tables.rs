@@ -33,9 +33,12 @@ impl OtherTable {
             let root: Path = names[..depth].iter().cloned().collect();
             return Some(OtherTable { kind: "a Hudi", files: root.clone(), root });
         }
-        let [root @ .., log, _] = &names[..] else { return None };
+        let [root @ .., log, version] = &names[..] else { return None };
+        // Versions are named like `v3` or `00003-UUID`.
+        let is_numbered = version.as_ref().trim_start_matches('v').starts_with(|first: char| first.is_ascii_digit());
         let root: Path = root.iter().cloned().collect();
-        (log.as_ref() == "metadata").then(|| OtherTable { kind: "an Iceberg", files: root.clone().join("data"), root })
+        let files = root.clone().join("data");
+        (log.as_ref() == "metadata" && is_numbered).then_some(OtherTable { kind: "an Iceberg", files, root })
     }
 
     pub fn check(&self, location: &Url, file: &Path) -> Result<()> {
