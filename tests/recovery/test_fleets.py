@@ -1,11 +1,12 @@
 """Sound jobs end on a fleet of spot machines: with small disks, and while workers keep dying or get notice."""
 
 import os
+import signal
 import re
 
 import psutil
 import pytest
-from faults import Network, disks
+from faults import Network, Trial, catalog, disks
 from harness import Cluster, assert_same_rows, chain, read_delta, wait_for
 
 namespaces = pytest.mark.skipif(bool(Network.why_unavailable()), reason=str(Network.why_unavailable()))
@@ -74,3 +75,22 @@ def test_a_workers_slots_and_memory_follow_its_machine(tmp_path):
     assert worker["slots"] <= len(cores)
     # Operators get half of the memory. A cgroup may allow less than the machine has.
     assert 2 << 30 != worker["slots"] * worker["slot_memory"] <= 0.4 * psutil.virtual_memory().total
+
+
+def test_workers_with_a_long_notice_finish_the_job_and_then_leave(tmp_path, data):
+    with Trial(tmp_path, data, worker_arguments=["--notice", "10min"]) as trial:
+        trial.start(0.3)
+        for node in (workers := trial.healthy_workers()):
+            catalog.end(trial, node, signal.SIGTERM)
+        assert not trial.finish().events.reruns()
+        assert [node.process.wait() for node in workers] == [0] * len(workers)
+
+
+def test_a_worker_hands_its_outputs_over_before_its_notice_ends(tmp_path, data):
+    with Trial(tmp_path, data, worker_arguments=["--notice", "12s"]) as trial:
+        trial.start(0.2)
+        victim, outputs = catalog.sigterm(trial, notice_s=120)
+        events = trial.finish().events
+        assert victim.process.wait() == 0
+    assert outputs & {(event["stage"], event["task"]) for event in events.of("output_copied")}
+    assert not events.of("task_started", reason="output_lost")

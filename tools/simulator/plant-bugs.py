@@ -30,7 +30,7 @@ BUGS = [
     ("waiting readers pile up on a worker", "need.rs", "BLOCKED_PER_SLOT: u32 = 3;", "BLOCKED_PER_SLOT: u32 = 300;"),
     ("partial partitions are ignored", "lib.rs", "stragglers.handle_tick(state, health);", ""),
     ("a stall is charged as slowness is", "stragglers.rs", "if stall_ms <= CHARGED_STALL_MS {", "{"),
-    ("a draining worker leaves too early", "copies.rs", "in_flight == 0 && !holds_needed && ", ""),
+    ("a draining worker leaves too early", "drains.rs", "!at_risk(state, id).any(keeps_it)", "!at_risk(state, id).any(keeps_it) || true"),
     ("a reconnected worker is not sent locations again", "lib.rs", "self.state.unsubscribe(worker);", ""),
     ("a successor does not wait for workers", "worker.rs", "Worker { liveness, last", "Worker { liveness: Liveness { reachability: Reachability::Unreachable, ..liveness }, last"),
     ("speculation ignores input size", "graph.rs", "self.mean_ms().max(self.ms_for(input_bytes))", "self.mean_ms()"),

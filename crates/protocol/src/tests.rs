@@ -75,7 +75,7 @@ fn control_messages_survive_fuzzing() {
                 running: vec![ATTEMPT],
                 outputs: vec![(TASK, 5)],
                 prefetched: Vec::new(),
-                draining: true,
+                draining: Some(30_000),
             },
         }),
         FromWorker::Report { attempt: ATTEMPT, report: Bytes::from_static(b"report") },

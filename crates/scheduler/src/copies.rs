@@ -1,18 +1,18 @@
-//! Copies outputs, hands over those of a draining worker, and deletes those that are not wanted.
+//! Copies outputs, and deletes those that are not wanted.
 //!
 //! Recovery is by lineage, so nothing depends on a copy arriving. An output counts on a worker only while its digest is
 //! the task's current one.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeBounds;
 
 use crate::api::Record;
 use crate::config::Copies;
 use crate::estimates::{TRANSFER_BYTES_PER_MS, redo_output_ms};
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::worker::{Drain, Reachability, Worker};
-use crate::{attempts, checkpoints, ledger, need};
+use crate::worker::{Reachability, Worker};
+use crate::{checkpoints, ledger, need};
 
 /// Few outputs are ever lost, so a copy must be this many times cheaper than a rerun.
 const COPY_ADVANTAGE: u64 = 20;
@@ -20,14 +20,20 @@ const COPY_ADVANTAGE: u64 = 20;
 const TRIVIAL_REDO_MS: Millis = 250;
 /// Selective copies may add one byte in this many to a job's shuffles.
 const COPY_BUDGET_ONE_IN: u64 = 10;
-/// How many outputs leave a draining worker at once. More would only make the most costly ones arrive later.
-const DRAIN_WINDOW: usize = 16;
+/// A worker is sent no further copy while this much is on its way there, so that its link is not flooded, and the copies
+/// that are ordered first arrive first.
+const RECEIVER_WINDOW_BYTES: u64 = 4 << 20;
+/// A smaller copy counts as this much.
+const LEAST_COPY_BYTES: u64 = RECEIVER_WINDOW_BYTES / 16;
 const MAX_FAILED_COPIES: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Copier {
     /// The copies that have been ordered and have not ended.
     transfers: BTreeMap<TaskId, Transfer>,
+    /// How many of those each worker sends, and how many bytes each receives.
+    sending: BTreeMap<WorkerId, u64>,
+    receiving: BTreeMap<WorkerId, u64>,
     /// The workers take turns to receive copies.
     last_receiver: WorkerId,
     /// How much of its budget each job has spent. A successor begins the budget anew.
@@ -38,6 +44,7 @@ pub(crate) struct Copier {
 struct Transfer {
     from: WorkerId,
     to: WorkerId,
+    bytes: u64,
 }
 
 impl Copier {
@@ -62,13 +69,11 @@ impl Copier {
 
     /// The digest is `None` if the copy failed.
     pub fn handle_copy_ended(&mut self, state: &mut State, worker: WorkerId, task: TaskId, digest: Option<Digest>) {
-        let Some(&Transfer { from, .. }) = self.transfers.get(&task).filter(|transfer| transfer.to == worker) else {
+        if self.transfers.get(&task).is_none_or(|transfer| transfer.to != worker) {
             return self.discard(state, worker, task);
-        };
-        self.transfers.remove(&task);
-        if digest.is_some_and(|digest| add_holder_if_current(state, worker, task, digest)) {
-            self.continue_drain(state, from);
-        } else {
+        }
+        self.forget_transfers(task..=task, |_, _| true);
+        if !digest.is_some_and(|digest| add_holder_if_current(state, worker, task, digest)) {
             state.task_mut(task).failures.failed_copies += 1;
             self.discard(state, worker, task);
         }
@@ -89,29 +94,17 @@ impl Copier {
         }
     }
 
-    pub fn handle_drain_notice(&mut self, state: &mut State, worker: WorkerId) {
-        state.worker_mut(worker).drain.get_or_insert(Drain::HandingOver);
-        self.cancel_copies_to(worker);
-        attempts::withdraw_unstarted(state, worker);
-        state.mark_tasks_on(worker);
-        self.continue_drain(state, worker);
-    }
-
     pub fn handle_job_ended(&mut self, job: JobId) {
-        self.transfers.retain(|task, _| task.job != job);
+        self.forget_transfers(.., |task, _| task.job == job);
         self.copied_bytes.remove(&job);
     }
 
     pub fn handle_tick(&mut self, state: &mut State) {
-        self.transfers.retain(|_, transfer| state.reachability(transfer.to) == Reachability::Reachable);
-        for worker in state.workers_where(|worker| worker.drain.is_some()) {
-            self.continue_drain(state, worker);
-        }
-        self.copy_checkpoints(state);
+        self.forget_transfers(.., |_, transfer| state.reachability(transfer.to) != Reachability::Reachable);
     }
 
     /// Orders as many copies as the receivers will take.
-    fn copy_checkpoints(&mut self, state: &mut State) {
+    pub fn copy_checkpoints(&mut self, state: &mut State) {
         need::review_stale_tasks(state);
         for (job, stage) in checkpoints::worth_copying(state) {
             let mut task = TaskId { job, stage, index: 0 };
@@ -126,21 +119,46 @@ impl Copier {
         }
     }
 
-    fn may_copy(&self, state: &State, task: TaskId) -> bool {
+    pub fn may_copy(&self, state: &State, task: TaskId) -> bool {
         !self.transfers.contains_key(&task) && state.task(task).failures.failed_copies < MAX_FAILED_COPIES
     }
 
     pub fn cancel_copies_to(&mut self, worker: WorkerId) {
-        self.transfers.retain(|_, transfer| transfer.to != worker);
+        self.forget_transfers(.., |_, transfer| transfer.to == worker);
     }
 
-    /// Returns whether there was a worker to receive the copy.
-    fn copy(&mut self, state: &mut State, task: TaskId, from: WorkerId) -> bool {
-        let in_turn = state.workers.range(self.last_receiver..).skip(1).chain(&state.workers);
-        let mut receivers = in_turn.filter(|(_, worker)| worker.is_schedulable() && !worker.outputs.contains(&task));
-        let Some((&to, _)) = receivers.next() else { return false };
+    fn forget_transfers(
+        &mut self,
+        among: impl RangeBounds<TaskId>,
+        has_ended: impl Fn(&TaskId, &mut Transfer) -> bool,
+    ) {
+        for (_, Transfer { from, to, bytes }) in self.transfers.extract_if(among, has_ended) {
+            for (totals, worker, amount) in [(&mut self.sending, from, 1), (&mut self.receiving, to, bytes)] {
+                let left = totals.remove(&worker).expect("the transfer was counted") - amount;
+                totals.extend((left > 0).then_some((worker, left)));
+            }
+        }
+    }
+
+    pub fn copies_from(&self, worker: WorkerId) -> u64 {
+        self.sending.get(&worker).copied().unwrap_or(0)
+    }
+
+    /// Returns whether there was a worker to receive the copy now.
+    pub fn copy(&mut self, state: &mut State, task: TaskId, from: WorkerId) -> bool {
+        let bytes = state.task(task).output_bytes().max(LEAST_COPY_BYTES);
+        let takes_it = |(id, worker): &(&WorkerId, &Worker)| {
+            let coming = self.receiving.get(id).copied().unwrap_or(0);
+            // Its own tasks need room too.
+            let has_room = worker.disk.is_none_or(|disk| 2 * (coming + bytes) <= disk.free_bytes);
+            coming < RECEIVER_WINDOW_BYTES && has_room && takes_copies(worker) && !worker.outputs.contains(&task)
+        };
+        let mut in_turn = state.workers.range(self.last_receiver..).skip(1).chain(&state.workers);
+        let Some((&to, _)) = in_turn.find(takes_it) else { return false };
         self.last_receiver = to;
-        self.transfers.insert(task, Transfer { from, to });
+        self.transfers.insert(task, Transfer { from, to, bytes });
+        *self.sending.entry(from).or_default() += 1;
+        *self.receiving.entry(to).or_default() += bytes;
         state.job_mut(task.job).workers.insert(to);
         state.order(to, Order::Copy { task, from });
         true
@@ -158,42 +176,15 @@ impl Copier {
     }
 
     pub fn drop_all_copies(&mut self, state: &mut State, task: TaskId) {
-        self.transfers.remove(&task);
+        self.forget_transfers(task..=task, |_, _| true);
         for holder in state.task(task).holders.clone() {
             drop_copy(state, task, holder);
         }
     }
+}
 
-    /// If the worker is draining, hands over the outputs that only it has: the needed ones first, and of those the most
-    /// costly to redo. The others follow if there is time, since a later stage or a later loss may make them needed.
-    pub fn continue_drain(&mut self, state: &mut State, id: WorkerId) {
-        let is_draining = |it: &Worker| it.drain == Some(Drain::HandingOver) && it.liveness.suspicion.is_none();
-        if !state.workers.get(&id).is_some_and(is_draining) {
-            return;
-        }
-        let mut in_flight = self.transfers.values().filter(|transfer| transfer.from == id).count();
-        if in_flight > DRAIN_WINDOW / 2 {
-            return;
-        }
-        need::review_stale_tasks(state);
-        let is_safe = |&holder: &WorkerId| {
-            state.reachability(holder) == Reachability::Reachable && state.workers[&holder].drain.is_none()
-        };
-        let outputs = state.workers[&id].outputs.iter().copied();
-        let mut at_risk: Vec<TaskId> = outputs.filter(|&task| !state.task(task).holders.iter().any(is_safe)).collect();
-        let is_needed = |task: TaskId| state.stage(task).needs(task.index);
-        let holds_needed = at_risk.iter().any(|&task| is_needed(task));
-        at_risk.retain(|&task| self.may_copy(state, task));
-        at_risk.sort_by_cached_key(|&task| Reverse((is_needed(task), redo_output_ms(state, task))));
-        for task in at_risk.into_iter().take(DRAIN_WINDOW - in_flight) {
-            in_flight += usize::from(self.copy(state, task, id));
-        }
-        if in_flight == 0 && !holds_needed && state.workers[&id].attempts.is_empty() {
-            state.publish_due_locations();
-            state.worker_mut(id).drain = Some(Drain::ToldToLeave);
-            state.order(id, Order::Leave);
-        }
-    }
+pub(crate) fn takes_copies(worker: &Worker) -> bool {
+    worker.is_schedulable() && worker.drain.is_none()
 }
 
 /// Counts the worker as a holder if what it has is the current version, and returns whether it is.

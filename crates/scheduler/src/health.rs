@@ -47,7 +47,9 @@ impl Health {
         let worker = state.worker_mut(id);
         (worker.slots.count, worker.memory) = (slots.max(1), memory);
         // If it was told to leave, it may have missed that.
-        worker.drain = worker.drain.and(Some(Drain::HandingOver));
+        if worker.is_leaving() {
+            worker.drain = Some(Drain::HandingOver);
+        }
         (worker.liveness.is_connected, worker.liveness.last_heard, worker.liveness.steady_since) = (true, now, now);
         worker.liveness.fell_silent = false;
         self.update(state, id);

@@ -17,6 +17,7 @@
 //! | `waits`                | Which end of a slow or failing fetch is at fault             | Who waited for whom  |
 //! | `holdups`              | Which attempts are no longer counted on, whoever is at fault |                      |
 //! | `health`               | Which workers are suspected or lost                          | Mass silence         |
+//! | `drains`               | What a worker that has had notice does, and saves first      | What is to be saved  |
 //! | `disks`                | Which outputs make room on a disk                            |                      |
 //! | `copies`               | Which outputs are copied or deleted                          | Copies under way     |
 //! | `checkpoints`          | Which stages are worth a second copy of every output         |                      |
@@ -55,6 +56,7 @@ mod copies;
 mod deaths;
 mod disks;
 mod dispatch;
+mod drains;
 mod estimates;
 mod express;
 mod fallback;
@@ -104,6 +106,7 @@ pub struct Scheduler {
     stragglers: stragglers::Stragglers,
     stagnation: stagnation::Stagnation,
     copier: copies::Copier,
+    drains: drains::Drains,
     backoff: backoff::Backoff,
     dispatcher: dispatch::Dispatcher,
 }
@@ -169,7 +172,7 @@ impl Scheduler {
     }
 
     fn handle_news(&mut self, worker: WorkerId, news: News) {
-        let Scheduler { state, health, stragglers, copier, .. } = self;
+        let Scheduler { state, health, stragglers, copier, drains, .. } = self;
         health.handle_sign_of_life(state, worker);
         match news {
             News::Heartbeat(heartbeat) => {
@@ -187,14 +190,17 @@ impl Scheduler {
             News::OutputBad { task, holder } => {
                 results::handle_bad_copy(state, &mut self.backoff, worker, task, holder)
             }
-            News::Copied { task, digest } => copier.handle_copy_ended(state, worker, task, Some(digest)),
+            News::Copied { task, digest } => {
+                copier.handle_copy_ended(state, worker, task, Some(digest));
+                drains.handle_copy_ended(state, copier, task);
+            }
             News::CopyFailed { task } => copier.handle_copy_ended(state, worker, task, None),
-            News::Draining => copier.handle_drain_notice(state, worker),
+            News::Draining { left_ms } => drains.handle_notice(state, copier, worker, left_ms),
         }
     }
 
     fn handle_result(&mut self, worker: WorkerId, attempt: AttemptId, product: Product) {
-        let (Scheduler { state, health, stragglers, stagnation, copier, backoff, dispatcher, .. }, task) =
+        let (Scheduler { state, health, stragglers, stagnation, copier, drains, backoff, dispatcher, .. }, task) =
             (self, attempt.task);
         let was_finished = state.is_finished(task.job, task.stage);
         let is_first = state.find_task(task).is_some_and(|task| task.product.is_none());
@@ -213,7 +219,7 @@ impl Scheduler {
             disks::make_room(state, worker);
             copier.handle_task_finished(state, worker, task, product);
         }
-        copier.continue_drain(state, worker);
+        drains.handle_result(state, copier, worker);
     }
 
     fn handle_tick(&mut self) {
@@ -228,6 +234,8 @@ impl Scheduler {
         self.backoff.handle_tick(state);
         copies::fail_a_job_if_all_disks_stay_full(state);
         copier.handle_tick(state);
+        self.drains.handle_tick(state, copier);
+        copier.copy_checkpoints(state);
         dispatcher.handle_tick(state);
         state.publish_due_locations();
     }
@@ -264,8 +272,8 @@ impl Scheduler {
         attempts::handle_inventory(state, worker, &inventory.running);
         copier.handle_inventory(state, worker, &inventory.outputs);
         homes::handle_inventory(state, worker, &inventory.prefetched);
-        if inventory.draining {
-            copier.handle_drain_notice(state, worker);
+        if let Some(left_ms) = inventory.draining {
+            self.drains.handle_notice(state, copier, worker, left_ms);
         }
     }
 
@@ -296,6 +304,7 @@ impl Scheduler {
     fn lose(&mut self, worker: WorkerId, evidence: Evidence) {
         self.stragglers.handle_loss(&self.state, worker);
         self.backoff.forget_failures(worker);
+        self.drains.handle_loss(worker);
         attempts::handle_loss(&mut self.state, worker, evidence);
         self.forget_connection(worker);
         homes::forget_worker(&mut self.state, worker);

@@ -183,8 +183,10 @@ pub enum News {
     CopyFailed {
         task: TaskId,
     },
-    /// It has had notice of its reclaim.
-    Draining,
+    /// It has had notice of its reclaim. If it does not know how long it has left, it says 0.
+    Draining {
+        left_ms: Millis,
+    },
 }
 
 /// What a worker has, told each time it connects. It replaces whatever was believed of that worker.
@@ -194,7 +196,8 @@ pub struct Inventory {
     pub outputs: Vec<(TaskId, Digest)>,
     /// What it still has, or is still fetching, of each [`Order::Prefetch`].
     pub prefetched: Vec<(JobId, Dependency)>,
-    pub draining: bool,
+    /// As in [`News::Draining`].
+    pub draining: Option<Millis>,
 }
 
 /// What the scheduler tells a worker.

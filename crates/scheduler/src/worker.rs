@@ -86,6 +86,10 @@ pub(crate) struct Exclusion {
 /// How far a worker that has had notice of its reclaim is with handing over its outputs.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Drain {
+    /// It still takes tasks.
+    Working {
+        deadline: Millis,
+    },
     HandingOver,
     ToldToLeave,
 }
@@ -149,7 +153,7 @@ impl Worker {
             Some(Evidence::Stuck) => "stuck",
             Some(Evidence::Stalled) => "stalled",
             Some(_) => "disconnected",
-            None if self.drain.is_some() => "draining",
+            None if self.is_leaving() => "draining",
             None if self.disk_full_since.is_some() => "disk_full",
             None if self.is_resting => "resting",
             None => return None,
@@ -165,6 +169,11 @@ impl Worker {
             attempts: self.attempts.len() as u32,
             outputs: self.outputs.len() as u32,
         }
+    }
+
+    /// Whether it has had notice, and takes no more tasks.
+    pub fn is_leaving(&self) -> bool {
+        matches!(self.drain, Some(Drain::HandingOver | Drain::ToldToLeave))
     }
 
     /// Whether it may be given new work.

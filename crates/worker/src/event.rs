@@ -22,7 +22,9 @@ pub enum Event {
     Copied(TaskId, tokio::task::Id, io::Result<StoredOutput>),
     Source(Incarnation, Finding),
     /// The machine is about to be reclaimed.
-    Drain,
+    Drain {
+        notice: std::time::Duration,
+    },
 }
 
 /// What a reader here has found out about a source.

@@ -74,7 +74,7 @@ pub async fn run(options: Options) -> anyhow::Result<()> {
     let stopped = async {
         terminate.recv().await;
         tracing::info!("draining; another SIGTERM ends the worker at once");
-        worker.events.send(Event::Drain);
+        worker.events.send(Event::Drain { notice: options.notice });
         terminate.recv().await;
     };
     let outcome = tokio::select! {
@@ -170,7 +170,7 @@ async fn work(
         None => tokio::select! {
             address = reachable_at(listener.address, &options.coordinator) => address.to_string(),
             // A worker that has never joined has nothing to drain.
-            Some(Event::Drain) = events.recv() => return Ok(()),
+            Some(Event::Drain { .. }) = events.recv() => return Ok(()),
         },
     };
     let name = options.name.clone().unwrap_or_else(|| address.clone());

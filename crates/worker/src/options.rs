@@ -1,6 +1,7 @@
 //! The settings of `reweave worker`.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use bytesize::ByteSize;
 use reweave_protocol::Security;
@@ -35,6 +36,12 @@ pub struct Options {
     /// container's. With --slots, their share of that by cores, but 4GiB if there is as much]
     #[arg(long, env = "REWEAVE_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
+    // With 11 of 12 workers given 30 s, this spared most of the delay: see journal/working-through-a-notice.md. It is off
+    // because only the operator knows the notice, and too long a one loses outputs. Set it wherever notice is certain.
+    /// How long it has left after SIGTERM, such as 30s. It then takes tasks until that time nears
+    #[arg(long, env = "REWEAVE_NOTICE", value_name = "TIME", default_value = "0s")]
+    #[arg(value_parser = humantime::parse_duration)]
+    pub notice: Duration,
     #[command(flatten)]
     pub storage: StorageOptions,
     #[command(flatten)]

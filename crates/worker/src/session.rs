@@ -42,7 +42,7 @@ const HEARTBEAT: Duration = Duration::from_millis(500);
 const SILENCE: Duration = Duration::from_secs(3);
 /// How long to wait for a coordinator's welcome. It is generous, because a thousand workers may say hello at once.
 const WELCOME_DEADLINE: Duration = Duration::from_secs(10);
-/// A draining worker leaves after this long at the latest. No cloud gives longer notice before it reclaims a machine.
+/// A draining worker leaves after this long at the latest, unless its `--notice` is longer. No cloud gives more.
 const DRAIN_DEADLINE: Duration = Duration::from_secs(120);
 
 /// How the worker presents itself, and to whom.
@@ -91,6 +91,7 @@ pub struct Session {
     /// See [`Hello::newest_entry`].
     newest_entry: u64,
     draining_since: Option<Instant>,
+    notice: Duration,
     last_measured: Instant,
 }
 
@@ -108,6 +109,7 @@ impl Session {
             sources: HashMap::new(),
             newest_entry: 0,
             draining_since: None,
+            notice: Duration::ZERO,
             last_measured: Instant::now(),
         }
     }
@@ -143,8 +145,12 @@ impl Session {
         self.draining_since.is_some_and(|since| {
             let is_useless =
                 self.connection.is_none() && self.attempts.is_empty() && self.worker.block_store.is_empty();
-            is_useless || since.elapsed() > DRAIN_DEADLINE
+            is_useless || since.elapsed() > DRAIN_DEADLINE.max(self.notice)
         })
+    }
+
+    fn notice_left_ms(&self, since: Instant) -> u64 {
+        self.notice.saturating_sub(since.elapsed()).as_millis().try_into().unwrap_or(u64::MAX)
     }
 
     fn redial(&mut self, last_failed: Option<String>) {
@@ -241,7 +247,7 @@ impl Session {
                 running: self.attempts.keys().copied().collect(),
                 outputs: self.worker.block_store.inventory(),
                 prefetched: self.prefetches.take_inventory(),
-                draining: self.draining_since.is_some(),
+                draining: self.draining_since.map(|since| self.notice_left_ms(since)),
             },
         }
     }
@@ -408,9 +414,10 @@ impl Session {
                 }
             }
             Event::Source(incarnation, finding) => self.report(incarnation, finding),
-            Event::Drain => {
-                self.draining_since.get_or_insert_with(Instant::now);
-                self.tell(News::Draining);
+            Event::Drain { notice } => {
+                self.notice = notice;
+                let since = *self.draining_since.get_or_insert_with(Instant::now);
+                self.tell(News::Draining { left_ms: self.notice_left_ms(since) });
             }
         }
     }

@@ -12,6 +12,8 @@ pub enum Fault {
     Vanish,
     /// Notice is given, and the process is killed this much later.
     Drain(Millis),
+    /// The same for this worker, which knows how long it has.
+    Notice(WorkerId, Millis),
     /// The notice of a `Drain` runs out.
     Reclaim(WorkerId),
     /// The process stops, while its host answers.

@@ -35,14 +35,8 @@ impl World<'_> {
             (Fault::Reclaim(id), _) if living.contains(&id) => self.die(id, Death::Process),
             (Fault::Kill, Some(id)) => self.die(id, Death::Process),
             (Fault::Vanish, Some(id)) => self.die(id, Death::Host),
-            (Fault::Drain(ms), Some(id)) => {
-                self.worker(id).draining = true;
-                self.oracle.excuse_loss(id);
-                if self.is_awake(id) {
-                    self.say(id, News::Draining);
-                }
-                self.at(now + ms, Alarm::Fault(Fault::Reclaim(id)));
-            }
+            (Fault::Drain(ms), Some(id)) => self.give_notice(id, ms, 0),
+            (Fault::Notice(id, ms), _) if living.contains(&id) => self.give_notice(id, ms, ms),
             (Fault::Stall(ms), Some(id)) => self.stall(id, ms),
             (Fault::Freeze(ms), Some(id)) => {
                 self.stall(id, ms);
@@ -86,6 +80,15 @@ impl World<'_> {
             }
             _ => {}
         }
+    }
+
+    fn give_notice(&mut self, id: WorkerId, ms: Millis, known_ms: Millis) {
+        self.worker(id).deadline = Some(self.now + known_ms);
+        self.oracle.excuse_loss(id);
+        if self.is_awake(id) {
+            self.say(id, News::Draining { left_ms: known_ms });
+        }
+        self.at(self.now + ms, Alarm::Fault(Fault::Reclaim(id)));
     }
 
     fn break_worker(&mut self, id: WorkerId, defect: Defect, living: &[WorkerId]) {

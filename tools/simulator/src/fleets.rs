@@ -82,6 +82,29 @@ mod tests {
         }
     }
 
+    /// Eleven of twelve workers get notice, and their replacements come 10 s later.
+    fn wave_with_notice(time: Millis, notice_ms: Millis) -> Setup {
+        let faults = (1..12).flat_map(|id| [(time, Fault::Notice(id, notice_ms)), (time + 10_000, Fault::Join)]);
+        Setup { faults: faults.collect(), size_predicts_time: false, ..chain(6) }
+    }
+
+    #[test]
+    fn a_job_that_can_end_within_the_notice_does() {
+        let calm_ms = calm_ms();
+        let outcome = run(&wave_with_notice(calm_ms - 8_000, 30_000)).unwrap();
+        assert!(outcome.wall_ms[&0] < calm_ms + 4_000, "{:?} against {calm_ms}", outcome.wall_ms);
+    }
+
+    #[test]
+    fn working_through_a_long_notice_loses_no_output() {
+        for time in [2_000, 10_000, 20_000] {
+            let mut setup = wave_with_notice(time, 40_000);
+            setup.faults.push((time + 5_000, Fault::CrashCoordinator(1_000)));
+            let outcome = run(&setup).unwrap();
+            assert!(outcome.wall_ms[&0] > time + 40_000 && !outcome.starts.contains_key(&Reason::OutputLost));
+        }
+    }
+
     #[test]
     fn small_disks_rerun_nothing() {
         for tenths in [15, 20, 30] {

@@ -63,7 +63,8 @@ pub struct Worker {
     pub slowdown: Millis,
     pub condition: Condition,
     pub defect: Option<crate::Defect>,
-    pub draining: bool,
+    /// Once it has had notice: when it takes its time to be up.
+    pub deadline: Option<Millis>,
     pub link: Option<Link>,
     pub host_answered_at: Millis,
     pub heard_at: Millis,

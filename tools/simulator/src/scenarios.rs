@@ -233,7 +233,8 @@ impl Player {
                 return self.worker_acts(worker(successor), &["joins"]);
             }
             ["disconnects"] => Event::Disconnected(id),
-            ["drains"] => Event::News(id, News::Draining),
+            ["drains"] => Event::News(id, News::Draining { left_ms: 0 }),
+            ["has", time, "left"] => Event::News(id, News::Draining { left_ms: seconds(time) }),
             ["cannot", "reach", source] => {
                 self.worker_acts(id, &["waits", "for", source]);
                 Event::News(id, News::SourceUnreachable { source: worker(source), retries: 1 })

@@ -62,7 +62,7 @@ impl World<'_> {
     fn connect(&mut self, id: WorkerId) {
         self.serial += 1;
         let link = Link { number: self.serial, ..Link::default() };
-        let worker = self.worker(id);
+        let (now, worker) = (self.now, self.worker(id));
         worker.link = Some(link);
         worker.tables.clear();
         worker.reported.clear();
@@ -70,7 +70,7 @@ impl World<'_> {
             running: worker.attempts.keys().chain(worker.unlogged.keys()).copied().collect(),
             outputs: worker.disk.iter().map(|(&task, output)| (task, output.product.digest)).collect(),
             prefetched: worker.prefetches.iter().flat_map(|prefetch| prefetch.borrow().inventory()).collect(),
-            draining: worker.draining,
+            draining: worker.deadline.map(|deadline| deadline.saturating_sub(now)),
         };
         let computing = worker.attempts.iter().filter(|(_, attempt)| attempt.started_at.is_some());
         let finished = worker.unlogged.iter().map(|(&attempt, &product)| News::Finished(attempt, product));

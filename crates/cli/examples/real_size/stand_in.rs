@@ -79,7 +79,7 @@ impl StandIn {
             running: unfinished.map(|attempt| attempt.id).chain(self.unlogged.keys().copied()).collect(),
             outputs: self.outputs.iter().map(|&task| (task, DIGEST)).collect(),
             prefetched: self.prefetched.clone(),
-            draining: false,
+            draining: None,
         };
         Hello {
             newest_entry: 0,

@@ -166,12 +166,12 @@ async fn a_draining_worker_serves_until_it_is_told_to_leave() {
     let (mut node, mut source, peer) = coordinator.hire(0, &[]).await;
     let (_b, mut reader, _) = coordinator.hire(1, &[]).await;
     source.run(first(map(0)), Work::Make(0..10)).await;
-    node.worker.events.send(Event::Drain);
-    assert_eq!(source.news().await, News::Draining);
+    node.worker.events.send(Event::Drain { notice: Default::default() });
+    assert_eq!(source.news().await, News::Draining { left_ms: 0 });
 
     drop(source);
     let (hello, source) = coordinator.welcome(TERM, 0).await;
-    assert!(hello.inventory.draining);
+    assert_eq!(hello.inventory.draining, Some(0));
     reader.locate(0..1, Some(&peer));
     reader.run(first(reduce(0)), Work::read_all(0..1)).await;
     source.order(Order::Leave);
