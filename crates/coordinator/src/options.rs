@@ -8,6 +8,7 @@ use clap::builder::FalseyValueParser;
 use clap::{Args, FromArgMatches};
 use humantime::parse_duration;
 use reweave_protocol::Security;
+use reweave_scheduler::Copies;
 use reweave_storage::StorageOptions;
 
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7420";
@@ -52,6 +53,11 @@ pub struct Options {
     /// Take a snapshot of the job log whenever it has grown by this many files
     #[arg(long, env = "REWEAVE_SNAPSHOT_ENTRIES", default_value_t = 4096, hide = true)]
     pub snapshot_entries: u64,
+    // This is for comparing the ways to recover. It is unset because copying everything slows a calm job, and copying
+    // nothing keeps one from ending amid frequent losses. Set it only in benchmarks. See journal/copying-amid-churn.md.
+    /// Copy every output (true) or none (false), however often workers are lost
+    #[arg(long, env = "REWEAVE_COPY_OUTPUTS", hide = true)]
+    pub copy_outputs: Option<bool>,
     // This lets a test strike between steps that are too close together for a signal, and has no gain to measure. It is
     // off because it kills the coordinator, so set it only in tests. See journal/fault-tests-in-lockstep.md.
     /// Die at this step of a commit, to test recovery
@@ -129,7 +135,8 @@ impl Default for Options {
 impl Options {
     pub(crate) fn scheduler_config(&self) -> reweave_scheduler::Config {
         let grace_ms = self.grace.as_millis() as u64;
-        reweave_scheduler::Config { grace_ms, wait_out_silence: self.wait_out_silence, ..Default::default() }
+        let copies = self.copy_outputs.map_or(Copies::Selective, |all| if all { Copies::All } else { Copies::None });
+        reweave_scheduler::Config { grace_ms, copies, wait_out_silence: self.wait_out_silence, ..Default::default() }
     }
 
     pub(crate) fn crash_if_at(&self, step: CommitStep) {

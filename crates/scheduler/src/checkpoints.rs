@@ -3,15 +3,27 @@
 //! A loss is mended by a chain of reruns, a few in each stage, back to the job's input. A *checkpoint* is a stage that is
 //! small beside all that it stems from. Once it has been copied, the chain ends there.
 //!
-//! A short chain costs less than the copies would. So checkpoints are copied only in a job that has had outputs evicted,
-//! where the chain would come to stages that must be redone in full.
+//! A short chain costs less than the copies would. So checkpoints are copied only while losses are frequent, or in a job
+//! that has had outputs evicted, where the chain would come to stages that must be redone in full.
+//!
+//! A task needs all its producers at once. So when losses come about as fast as they are mended, some output is always
+//! missing, and no job ends. Then every stage that is in use is copied, and copied again after each loss.
 
-use crate::graph::Job;
+use crate::config::Copies;
+use crate::disks;
+use crate::graph::{Job, Stage};
 use crate::state::State;
 use crate::vocabulary::*;
 
 /// A checkpoint has at most one byte for this many that lie between it and the checkpoints before it.
 const CHECKPOINT_ONE_IN: u64 = 4;
+/// A stage is copied once the time between losses is less than this many times what the repair of one would take.
+const REPAIRS_FOR_CHECKPOINTS: u64 = 10;
+const REPAIRS_FOR_EVERYTHING: u64 = 2;
+/// A second loss may take a checkpoint's other copy before it is replaced. So amid losses, this many are kept whole.
+const KEPT_CHECKPOINTS: usize = 3;
+/// The part of a repair that passes before the first rerun.
+const NOTICING_MS: Millis = 2_000;
 
 /// For each stage, whether it is a checkpoint.
 fn checkpoints(job: &Job) -> Vec<bool> {
@@ -37,13 +49,32 @@ pub(crate) fn exposed(job: &Job) -> Vec<bool> {
     exposed
 }
 
-/// The stages to copy now, the latest of each job first.
-pub(crate) fn worth_copying(state: &State) -> Vec<(JobId, StageId)> {
+/// The stages to copy now, in order: each job's checkpoints come first.
+pub(crate) fn worth_copying(state: &State, loss_interval_ms: Option<Millis>) -> Vec<(JobId, StageId)> {
+    let losses_come_within = |repairs: u64, stage: &Stage| {
+        loss_interval_ms.is_some_and(|ms| ms < repairs * (NOTICING_MS + stage.lineage_ms + stage.totals.mean_ms()))
+    };
     let mut stages = Vec::new();
-    for (&id, job) in state.jobs.iter().filter(|(_, job)| job.stages.iter().any(|stage| stage.is_evicted)) {
+    for (&id, job) in state.jobs.iter().filter(|_| state.config.copies != Copies::None) {
+        let has_evicted = job.stages.iter().any(|stage| stage.is_evicted);
+        let copies_all = state.config.copies == Copies::All;
+        if !has_evicted && !copies_all && loss_interval_ms.is_none() {
+            continue;
+        }
         let (checkpoints, exposed) = (checkpoints(job), exposed(job));
-        let is_worthy = |&stage: &usize| checkpoints[stage] && exposed[stage] && !job.stages[stage].is_evicted;
-        stages.extend((0..job.stages.len()).rev().filter(is_worthy).map(|stage| (id, stage as StageId)));
+        let latest_first = || job.stages.iter().enumerate().rev().filter(|(_, it)| !it.shape.durable && !it.is_evicted);
+        for (age, (number, stage)) in latest_first().filter(|&(number, _)| checkpoints[number]).enumerate() {
+            let amid_losses = losses_come_within(REPAIRS_FOR_CHECKPOINTS, stage);
+            let is_worthy =
+                if exposed[number] { has_evicted || amid_losses } else { amid_losses && age < KEPT_CHECKPOINTS };
+            stages.extend(is_worthy.then_some((id, number as StageId)));
+        }
+        for (number, stage) in latest_first().filter(|(_, stage)| !stage.lone.is_empty() && job.is_in_use(stage)) {
+            let is_worthy = copies_all || losses_come_within(REPAIRS_FOR_EVERYTHING, stage);
+            stages.extend(
+                (is_worthy && disks::have_room_for(state, 2 * stage.bytes())).then_some((id, number as StageId)),
+            );
+        }
     }
     stages
 }

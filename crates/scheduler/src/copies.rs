@@ -100,13 +100,16 @@ impl Copier {
     }
 
     pub fn handle_tick(&mut self, state: &mut State) {
-        self.forget_transfers(.., |_, transfer| state.reachability(transfer.to) != Reachability::Reachable);
+        self.forget_transfers(.., |_, &mut Transfer { from, to, .. }| {
+            state.reachability(to) != Reachability::Reachable
+                || (state.workers.get(&from)).is_none_or(|it| it.liveness.fell_silent)
+        });
     }
 
     /// Orders as many copies as the receivers will take.
-    pub fn copy_checkpoints(&mut self, state: &mut State) {
+    pub fn copy_checkpoints(&mut self, state: &mut State, loss_interval_ms: Option<Millis>) {
         need::review_stale_tasks(state);
-        for (job, stage) in checkpoints::worth_copying(state) {
+        for (job, stage) in checkpoints::worth_copying(state, loss_interval_ms) {
             let mut task = TaskId { job, stage, index: 0 };
             while let Some(&index) = state.stage(task).lone.range(task.index..).next() {
                 task.index = index;

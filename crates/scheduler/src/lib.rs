@@ -21,6 +21,7 @@
 //! | `disks`                | Which outputs make room on a disk                            |                      |
 //! | `copies`               | Which outputs are copied or deleted                          | Copies under way     |
 //! | `checkpoints`          | Which stages are worth a second copy of every output         |                      |
+//! | `churn`                | Nothing: it measures how often workers are lost              | The latest losses    |
 //! | `homes`                | Which worker prefetches which part of a shuffle              |                      |
 //! | `need`                 | Which tasks must run, first or again. **Read this first**    |                      |
 //! | `attempts`, `ledger`   | Nothing: they change the facts, and log each change          |                      |
@@ -51,6 +52,7 @@ mod api;
 mod attempts;
 mod backoff;
 mod checkpoints;
+mod churn;
 mod config;
 mod copies;
 mod deaths;
@@ -107,6 +109,7 @@ pub struct Scheduler {
     stagnation: stagnation::Stagnation,
     copier: copies::Copier,
     drains: drains::Drains,
+    churn: churn::Churn,
     backoff: backoff::Backoff,
     dispatcher: dispatch::Dispatcher,
 }
@@ -233,9 +236,10 @@ impl Scheduler {
         state.workers.values_mut().filter(|it| it.is_schedulable()).for_each(|it| it.last_schedulable = state.now);
         self.backoff.handle_tick(state);
         copies::fail_a_job_if_all_disks_stay_full(state);
+        self.churn.handle_tick(state);
         copier.handle_tick(state);
         self.drains.handle_tick(state, copier);
-        copier.copy_checkpoints(state);
+        copier.copy_checkpoints(state, self.churn.interval_ms(state));
         dispatcher.handle_tick(state);
         state.publish_due_locations();
     }
@@ -304,6 +308,7 @@ impl Scheduler {
     fn lose(&mut self, worker: WorkerId, evidence: Evidence) {
         self.stragglers.handle_loss(&self.state, worker);
         self.backoff.forget_failures(worker);
+        self.churn.handle_loss(&self.state, worker);
         self.drains.handle_loss(worker);
         attempts::handle_loss(&mut self.state, worker, evidence);
         self.forget_connection(worker);

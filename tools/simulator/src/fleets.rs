@@ -106,6 +106,26 @@ mod tests {
     }
 
     #[test]
+    fn a_job_ends_although_losses_come_faster_than_lineage_mends_them() {
+        let deadline_ms = 5 * calm_ms();
+        for seed in 0..3 {
+            let mut setup = Setup { seed, deadline_ms, ..chain(6) }.with_churn(4_000, Fault::Vanish);
+            run(&setup).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+            setup.config.copies = Copies::None;
+            assert!(matches!(run(&setup), Err(crate::Violation::NeverEnded)), "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn one_wave_or_a_loss_now_and_then_copies_no_more() {
+        let wave = chain(6).with_losses_at([5_000; 4].into_iter(), Fault::Vanish);
+        for setup in [wave, chain(6).with_churn(60_000, Fault::Vanish)] {
+            let outcome = run(&setup).unwrap();
+            assert!(outcome.copied_bytes <= outcome.shuffle_bytes / 10);
+        }
+    }
+
+    #[test]
     fn small_disks_rerun_nothing() {
         for tenths in [15, 20, 30] {
             let outcome = run(&Setup { checks_invariants: true, ..chain_on_small_disks(0, tenths) }).unwrap();

@@ -1,0 +1,58 @@
+//! Measures how often workers are lost with their outputs.
+//!
+//! A wave counts once, since it is mended all at once. A silence counts only when it has lasted, since among hundreds of
+//! machines some are always frozen for a moment. A successor begins the count anew.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use crate::api::Evidence;
+use crate::state::State;
+use crate::vocabulary::*;
+use crate::worker::Drain;
+
+/// This many losses are a rate, and not bad luck.
+const SAMPLE: usize = 3;
+const WAVE_MS: Millis = 1_500;
+const LASTING_SILENCE_MS: Millis = 5_000;
+
+#[derive(Default)]
+pub(crate) struct Churn {
+    /// The times of the latest losses.
+    losses: VecDeque<Millis>,
+    /// The workers whose silence has been counted.
+    silent: BTreeSet<WorkerId>,
+}
+
+impl Churn {
+    pub fn handle_tick(&mut self, state: &State) {
+        let silent = state.workers_where(|worker| {
+            let has_lasted = state.now >= worker.liveness.last_heard + LASTING_SILENCE_MS;
+            worker.liveness.suspicion == Some(Evidence::Silent) && has_lasted && worker.has_work()
+        });
+        if silent.iter().any(|id| !self.silent.contains(id)) {
+            self.count(state.now);
+        }
+        self.silent = silent.into_iter().collect();
+    }
+
+    pub fn handle_loss(&mut self, state: &State, id: WorkerId) {
+        let worker = &state.workers[&id];
+        if worker.has_work() && worker.drain != Some(Drain::ToldToLeave) && !self.silent.contains(&id) {
+            self.count(state.now);
+        }
+    }
+
+    fn count(&mut self, now: Millis) {
+        if self.losses.back().is_none_or(|&last| now >= last + WAVE_MS) {
+            self.losses.push_back(now);
+        }
+        if self.losses.len() > SAMPLE {
+            self.losses.pop_front();
+        }
+    }
+
+    /// The recent time from one loss to the next. It grows for as long as none comes.
+    pub fn interval_ms(&self, state: &State) -> Option<Millis> {
+        (self.losses.len() == SAMPLE).then(|| (state.now - self.losses[0]) / (SAMPLE as u64 - 1))
+    }
+}
