@@ -93,11 +93,16 @@ impl Health {
 
     fn detect_mass_silence(&mut self, state: &State) {
         // Workers count from half the limit, so that the last of a crowd is counted before the first is suspected.
-        let quiet = state.workers.values().filter(|it| state.now - it.liveness.last_heard > SILENT_MS / 2).count();
-        let (most_are_quiet, until) = (quiet * 2 > state.workers.len(), &mut self.excuses_silence_until);
+        // Those that fell silent earlier, one by one, are no crowd, although they are remembered for the whole grace.
+        let is_given_up =
+            |it: &Worker| it.liveness.fell_silent && it.liveness.reachability == Reachability::Unreachable;
+        let counted = || state.workers.values().filter(|it| !is_given_up(it));
+        let quiet = counted().filter(|it| state.now - it.liveness.last_heard > SILENT_MS / 2).count();
+        let all = counted().count();
+        let (most_are_quiet, until) = (quiet * 2 > all, &mut self.excuses_silence_until);
         if most_are_quiet && !self.most_were_quiet {
             *until = state.now + MASS_SILENCE_MS;
-        } else if most_are_quiet && quiet == state.workers.len() {
+        } else if most_are_quiet && quiet == all {
             // Waiting costs nothing now, and the first to return must not be set to redo the others' work.
             *until = (*until).max(state.now + QUIET_MS);
         } else if !most_are_quiet {
