@@ -12,6 +12,9 @@ use serde::Serialize;
 use crate::credentials::Credentials;
 use crate::progress::{elapsed_ms, stage_line, summary};
 
+/// Long enough for a standby to take over.
+const TAKEOVER: Duration = Duration::from_secs(30);
+
 #[derive(clap::Args)]
 pub struct Cluster {
     /// The coordinator, and its standbys
@@ -120,6 +123,25 @@ pub async fn set_priority(Priority { job: Job { job, cluster }, priority }: Prio
 
 pub async fn events(Job { job, cluster }: Job) -> Result<()> {
     Ok(std::io::stdout().write_all(&cluster.client()?.events(&job).await?)?)
+}
+
+/// It keeps asking, so that a standby which takes over meanwhile drains too.
+pub async fn drain(cluster: Cluster) -> Result<()> {
+    let (client, mut told) = (cluster.credentials.client(&cluster.coordinator, cluster.patience.max(TAKEOVER))?, 0);
+    while let jobs @ 1.. = client.set_draining(true).await? {
+        if std::mem::replace(&mut told, jobs) != jobs {
+            say!("new jobs are refused; waiting for {} to end and be put away", api::plural(jobs, "job"));
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    say!("drained: stop the cluster now, or let it take jobs again with `reweave undrain`");
+    Ok(())
+}
+
+pub async fn undrain(cluster: Cluster) -> Result<()> {
+    cluster.client()?.set_draining(false).await?;
+    say!("the cluster takes new jobs");
+    Ok(())
 }
 
 fn ago(time_ms: u64) -> String {

@@ -89,6 +89,10 @@ enum Command {
     Priority(inspect::Priority),
     /// Print a job's events, one JSON object a line
     Events(inspect::Job),
+    /// Refuse new jobs, and wait until the others have ended, so that the cluster can be upgraded
+    Drain(inspect::Cluster),
+    /// Take new jobs again after a drain
+    Undrain(inspect::Cluster),
 }
 
 impl Command {
@@ -109,6 +113,8 @@ impl Command {
             Self::Status(job) => inspect::status(job).await,
             Self::Cancel(job) => inspect::cancel(job).await,
             Self::Priority(change) => inspect::set_priority(change).await,
+            Self::Drain(cluster) => inspect::drain(cluster).await,
+            Self::Undrain(cluster) => inspect::undrain(cluster).await,
             Self::Events(job) => inspect::events(job).await,
         }
     }

@@ -6,7 +6,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
-use std::sync::atomic::AtomicU64;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -57,6 +57,7 @@ pub struct Process {
     pub panics: Mutex<Vec<(Instant, BrokenInvariant)>>,
     /// How often it has been the active coordinator.
     pub terms: AtomicU64,
+    pub is_draining: AtomicBool,
     /// Since when workers have kept calling this standby, and when one last did.
     worker_calls: Mutex<Option<(Instant, Instant)>>,
     pub drivers: TaskTracker,
@@ -124,6 +125,7 @@ impl Process {
             counters: Mutex::default(),
             panics: Mutex::default(),
             terms: AtomicU64::new(0),
+            is_draining: AtomicBool::new(false),
             worker_calls: Mutex::default(),
             drivers: TaskTracker::new(),
             connected_workers: TaskTracker::new(),

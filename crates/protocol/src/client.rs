@@ -108,6 +108,10 @@ impl Client {
         parse(self.request(Method::POST, &path, Duration::ZERO, Bytes::new()).await?)
     }
 
+    pub async fn set_draining(&self, is_draining: bool) -> Result<u64, Problem> {
+        parse(self.request(Method::POST, "drain", Duration::ZERO, is_draining.to_string().into()).await?)
+    }
+
     pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
         parse(self.get("jobs").await?)
     }

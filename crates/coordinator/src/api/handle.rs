@@ -246,6 +246,7 @@ impl Coordinator {
         let opened = active.decide(|state| match find(&active, &name) {
             Ok(found) if !replaces || matches!(found, Found::Live(..)) => Ok(None),
             _ => room
+                .and_then(|()| self.check_takes_jobs())
                 .and_then(|()| state.submit(&request, user))
                 .map(|id| Some((id, active.ledger.lock().open(id, &request).clone()))),
         });

@@ -1,5 +1,6 @@
 //! What clients and operators reach: the one port, its routes, and the calls behind them.
 
+mod drain;
 pub(crate) mod handle;
 pub(crate) mod metrics;
 pub(crate) mod routes;

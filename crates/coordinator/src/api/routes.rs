@@ -58,6 +58,7 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
     let cancel = async |here: Here, user: Asker, job: Path<String>| shown(&here, &user, here.cancel(&job, &user).await);
     let workers = async |here: Here| json(here.workers());
     let explain = async |here: Here, user: Asker, Json(submission)| json(here.explain(submission, &user).await);
+    let drain = async |here: Here, user: Asker, Json(is_draining)| json(here.set_draining(is_draining, &user).await);
     let rows_path = format!("{}/{{job}}/{{part}}", control::ROWS_PATH);
     Router::new()
         .route("/health", get(health))
@@ -69,6 +70,7 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
         .route("/api/jobs/{job}/events", get(events))
         .route("/api/jobs/{job}/rows/{part}", get(rows))
         .route("/api/workers", get(workers))
+        .route("/api/drain", post(drain))
         .route("/api/explain", post(explain))
         .layer(DefaultBodyLimit::max(LARGEST_SCRIPT))
         .route(control::PATH, get(connect_worker))
