@@ -207,27 +207,3 @@ pub(crate) fn drop_copy(state: &mut State, task: TaskId, worker: WorkerId) {
         state.order(worker, Order::Drop(task));
     }
 }
-
-/// When every disk stays full, but for those that hang, only ending a job can make room.
-pub(crate) fn fail_a_job_if_all_disks_stay_full(state: &mut State) {
-    // What a worker said before an absence may no longer hold, so only the time during which it keeps saying so counts.
-    let stays_full = |worker: &Worker| {
-        let since = worker.disk_full_since.map(|since| since.max(worker.liveness.steady_since));
-        since.is_some_and(|since| worker.liveness.last_heard >= since + state.config.grace_ms)
-    };
-    let has_no_room = |worker: &Worker| stays_full(worker) || worker.reported_stall_ms() >= state.config.grace_ms;
-    if state.expects_a_replacement()
-        || !state.workers.values().all(has_no_room)
-        || !state.workers.values().any(stays_full)
-    {
-        return;
-    }
-    if let Some(job) = state.job_that_makes_room() {
-        state.fail_job(job, "every worker's disk is full".into());
-        // The next job is given time to use the room that this one leaves, if it leaves any.
-        if state.jobs[&job].shuffle_bytes > 0 {
-            let full = state.workers.values_mut().filter_map(|worker| worker.disk_full_since.as_mut());
-            full.for_each(|since| *since = state.now);
-        }
-    }
-}

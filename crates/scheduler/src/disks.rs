@@ -66,8 +66,12 @@ pub(crate) fn make_room(state: &mut State, id: WorkerId) {
     }
     need::review_stale_tasks(state);
     for (good_for, task) in cheapest_first(state, id) {
-        let (is_spent, is_crowded) = (good_for <= Use::AfterOneLoss, excess_bytes(&state.workers[&id]) > 0);
-        if if is_spent { is_full || is_crowded } else { is_full && is_crowded } {
+        let is_crowded = excess_bytes(&state.workers[&id]) > 0;
+        let goes = match good_for {
+            Use::AfterSeveralLosses | Use::AfterOneLoss => is_full || is_crowded,
+            Use::AsSecondCopy | Use::Later => is_full && is_crowded,
+        };
+        if goes {
             state.stage_mut(task).is_evicted = true;
             drop_copy(state, task, id);
         }
@@ -129,4 +133,28 @@ pub(crate) fn have_room_for(state: &State, bytes: u64) -> bool {
     let in_use = |job: &Job| -> u64 { job.stages.iter().filter(|it| job.is_in_use(it)).map(Stage::bytes).sum() };
     let room: Option<u64> = state.schedulable_workers().map(room).sum();
     room.is_none_or(|room| bytes + state.jobs.values().map(in_use).sum::<u64>() <= room / 10 * 9)
+}
+
+/// When every disk stays full, but for those that hang, only ending a job can make room.
+pub(crate) fn fail_a_job_if_all_disks_stay_full(state: &mut State) {
+    // What a worker said before an absence may no longer hold, so only the time during which it keeps saying so counts.
+    let stays_full = |worker: &Worker| {
+        let since = worker.disk_full_since.map(|since| since.max(worker.liveness.steady_since));
+        since.is_some_and(|since| worker.liveness.last_heard >= since + state.config.grace_ms)
+    };
+    let has_no_room = |worker: &Worker| stays_full(worker) || worker.reported_stall_ms() >= state.config.grace_ms;
+    if state.expects_a_replacement()
+        || !state.workers.values().all(has_no_room)
+        || !state.workers.values().any(stays_full)
+    {
+        return;
+    }
+    if let Some(job) = state.job_that_makes_room() {
+        state.fail_job(job, "every worker's disk is full".into());
+        // The next job is given time to use the room that this one leaves, if it leaves any.
+        if state.jobs[&job].shuffle_bytes > 0 {
+            let full = state.workers.values_mut().filter_map(|worker| worker.disk_full_since.as_mut());
+            full.for_each(|since| *since = state.now);
+        }
+    }
 }
