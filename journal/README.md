@@ -56,6 +56,8 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [What a storm of losses costs](waiting-out-a-storm-of-losses.md)
 - [Small disks: what to evict, and when](small-disks.md)
 - [Deaths by chance, and tasks that kill](deaths-by-chance.md)
+- [Working through a notice](working-through-a-notice.md)
+- [Copying more amid churn](copying-amid-churn.md)
 
 **Right answers, from input to output**
 

@@ -21,7 +21,7 @@ job takes 440 s and 68.6 core-hours.
 Selective copies ship. They were chosen at cd8c667, when they were the fastest at both rates: 1.052 against 1.063 for
 lineage alone at 5%. Lineage has since caught up at that rate, where the two now tie, so what the copies buy is the
 stormier hour. The worst seed meets the 10% target with little to spare. Copying everything gains as losses rise, and a
-cluster that loses more than 20% should measure it again.
+cluster that loses more than 20% should measure it again. That was [done later](copying-amid-churn.md).
 
 **Waiting is the cost, not rework.** Losses add at most 2.5% to CPU and up to 16% to wall time. With the first, guessed
 task times, one loss cost 1.5 s in the scan stage, where other work hides it, and 13 s in the window stage: 3 s to
