@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import ROOT
 
-from . import jobs, losses, operators, overruns, parquet, queries, rough, sharing, sickness, stores
+from . import fleets, jobs, losses, operators, overruns, parquet, queries, rough, sharing, sickness, stores
 from .bench import Bench
 
 BENCHMARKS = [
@@ -38,7 +38,7 @@ BENCHMARKS = [
     parquet.selective,
     sharing.sharing,
 ]
-ON_REQUEST = [losses.soak, rough.rough]
+ON_REQUEST = [losses.soak, rough.rough, fleets.fleets]
 
 
 def main():
@@ -51,7 +51,7 @@ def main():
         formatter_class=argparse.RawTextHelpFormatter,
     )
     option = parser.add_argument
-    option("names", nargs="*", metavar="BENCHMARK", help="default: all but soak and rough")
+    option("names", nargs="*", metavar="BENCHMARK", help="default: all but soak, rough and fleets")
     option("--scans", type=int, default=100_000_000, help="the size of the input (%(default)s)")
     option("--cores", type=int, default=min(16, len(os.sched_getaffinity(0))), help="and workers (%(default)s)")
     option("--repeats", type=int, default=3, help="runs of each thing compared (%(default)s)")
