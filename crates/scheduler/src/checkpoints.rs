@@ -18,8 +18,8 @@ use crate::vocabulary::*;
 /// A checkpoint has at most one byte for this many that lie between it and the checkpoints before it.
 const CHECKPOINT_ONE_IN: u64 = 4;
 /// A stage is copied once the time between losses is less than this many times what the repair of one would take.
-const REPAIRS_FOR_CHECKPOINTS: u64 = 10;
-const REPAIRS_FOR_EVERYTHING: u64 = 2;
+const REPAIRS_FOR_CHECKPOINTS: u64 = 5;
+const REPAIRS_FOR_EVERYTHING: u64 = 1;
 /// A second loss may take a checkpoint's other copy before it is replaced. So amid losses, this many are kept whole.
 const KEPT_CHECKPOINTS: usize = 3;
 /// The part of a repair that passes before the first rerun.
@@ -30,7 +30,8 @@ fn checkpoints(job: &Job) -> Vec<bool> {
     let (mut bytes_behind, mut checkpoints) = (vec![0u64; job.stages.len()], Vec::new());
     for (id, stage) in job.stages.iter().enumerate() {
         let is_small = stage.is_finished() && stage.bytes() <= bytes_behind[id] / CHECKPOINT_ONE_IN;
-        checkpoints.push(stage.shape.durable || is_small);
+        // The input of a preliminary stage is read again, so no chain ends there.
+        checkpoints.push(stage.shape.durable || (is_small && !stage.shape.is_preliminary));
         for &reader in stage.readers.iter().filter(|_| !checkpoints[id]) {
             let behind = bytes_behind[id].saturating_add(stage.bytes());
             bytes_behind[reader as usize] = bytes_behind[reader as usize].saturating_add(behind);

@@ -10,8 +10,9 @@ use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::Drain;
 
-/// This many losses are a rate, and not bad luck.
-const SAMPLE: usize = 3;
+/// Random losses come in clusters, so the rate is taken over all that there were in this time, if they are enough.
+const MEMORY_MS: Millis = 120_000;
+const LEAST_LOSSES: usize = 3;
 const WAVE_MS: Millis = 1_500;
 const LASTING_SILENCE_MS: Millis = 5_000;
 
@@ -25,6 +26,7 @@ pub(crate) struct Churn {
 
 impl Churn {
     pub fn handle_tick(&mut self, state: &State) {
+        self.losses.retain(|&time| state.now < time + MEMORY_MS);
         let silent = state.workers_where(|worker| {
             let has_lasted = state.now >= worker.liveness.last_heard + LASTING_SILENCE_MS;
             worker.liveness.suspicion == Some(Evidence::Silent) && has_lasted && worker.has_work()
@@ -46,13 +48,11 @@ impl Churn {
         if self.losses.back().is_none_or(|&last| now >= last + WAVE_MS) {
             self.losses.push_back(now);
         }
-        if self.losses.len() > SAMPLE {
-            self.losses.pop_front();
-        }
     }
 
     /// The recent time from one loss to the next. It grows for as long as none comes.
     pub fn interval_ms(&self, state: &State) -> Option<Millis> {
-        (self.losses.len() == SAMPLE).then(|| (state.now - self.losses[0]) / (SAMPLE as u64 - 1))
+        let count = self.losses.len();
+        (count >= LEAST_LOSSES).then(|| (state.now - self.losses[0]) / (count as u64 - 1))
     }
 }

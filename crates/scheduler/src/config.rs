@@ -46,14 +46,13 @@ impl Config {
 pub enum Copies {
     // This saves copying 5.6% of the shuffle bytes. It is not the default because, with 20% of the workers lost an
     // hour, the simulated real job took 1.184 times its calm time, against 1.145. At 5% the two tie, so it suits a
-    // cluster that loses no more. Only the simulator sets it. See journal/recovery-policies.md.
+    // cluster that loses no more. Set it only to compare. See journal/recovery-policies.md.
     None,
-    /// Those that are far cheaper to copy than to redo, within a tenth of the job's shuffle bytes.
+    /// Those that are far cheaper to copy than to redo, within a tenth of the job's shuffle bytes. On small disks
+    /// and amid frequent losses, whole stages are copied too.
     Selective,
-    // With 20% of the workers lost an hour, this cut the most outputs redone in the simulated real job from 1,259 to
-    // 39. It is not the default because the job took 1.197 times its calm time, against 1.145, and 1.170 against 1.050
-    // at 5%. Measure it again for a cluster that loses over 20%. Only the simulator sets it. See
-    // journal/recovery-policies.md.
+    // This spares a job amid churn the first three losses that the default waits for. It is not the default because a
+    // calm job takes 1.3 to 1.6 times as long. Set it only to compare. See journal/copying-amid-churn.md.
     All,
 }
 

@@ -1,0 +1,55 @@
+# Copying more amid churn
+
+**The problem.** Past a certain rate of losses no job ended. A task needs all its producers at once, and a loss takes some seconds to
+notice and mend. So it is the time between losses that counts, and not their share of the fleet. At 31a55ce, 12 workers with a
+silent loss every 5 s took 3.5 times the calm time, and with one every 2.5 s did not end. Copies were capped at a tenth of the bytes.
+
+**The rule.** The scheduler measures the time between the losses of the last two minutes, if they are three or more, and compares it with what a repair takes: 2 s, and one task of
+each stage in the chain. Under five repairs it copies [checkpoints](small-disks.md). Under one it copies every stage in use.
+After each loss, what has only one copy left is copied again. The two factors were chosen by the simulator's runs below, and not finely.
+
+**In the simulator**, by `simulate churn`. Cells are the worst seed's wall time over the calm run, and "-" is no end at 5 times.
+
+| Losses | Chain, 12 workers: no copies | **By rate** | Everything | Nightly, 150 workers: no copies | **By rate** | Everything |
+|---|---|---|---|---|---|---|
+| None | 0.97 | 1.00 | 1.26 | 0.99 | 1.00 | 1.32 |
+| 30% at once | 1.30 | 1.28 | 1.75 | 1.28 | 1.29 | 1.54 |
+| Every 30 s | | | | 1.07 | 1.07 | 1.36 |
+| Every 20 s | 2.07 | 1.28 | 1.39 | | | |
+| Every 15 s | | | | 1.16 | 1.13 | 1.38 |
+| Every 10 s | - | 1.36 | 1.65 | 1.44 | 1.22 | 1.51 |
+| Every 5 s | - | 2.02 | 1.75 | - | 1.55 | 1.58 |
+| Every 3 s | - | 2.87 | 3.18 | - | 1.78 | 1.86 |
+| Every 2 s | - | - | - | | | |
+
+The rule is near the better of the two extremes, or beats both. It waits for three losses, which the chain pays for at 5 s.
+
+**The first rule was too eager.** It took only the last three losses, and factors of ten and two. With evenly spaced losses that looked
+tolerable: 1.39 against lineage's 1.16 at 15 s. But random losses come in clusters. At the real size with 120 an hour, it took 1.12 to 1.18 times
+the calm time, and failed the test that allows 1.1. The present rule takes 1.04 to 1.07 there.
+
+**With real processes**: 12 workers on slow links, one run each, over a calm 30 s, on a machine with a load of 60 to 150. The
+hidden `--copy-outputs` gives the extremes.
+
+| Losses | Job | No copies | Before: a tenth | **By rate** | Everything |
+|---|---|---|---|---|---|
+| None | Nightly | | | | 1.36 |
+| None | Chain | | | | 1.63 |
+| Every 5 s | Nightly | 3.45 | 3.60 | 2.42 | 2.20 |
+| Every 5 s | Chain | 2.13 | 3.48 | 1.77 | 1.74 |
+| Every 2.5 s | Nightly | | No end | No end at 6 | |
+| Every 2.5 s | Chain | | No end | 2.74 | |
+
+"By rate" is the first rule here, and at 5 s it lacks the two changes that follow. [The benchmarks](../docs/benchmarks.md#spot-fleets) have later runs.
+
+**Copies were not the whole cause.** With them, the chain still had not ended at 4 times with a loss every 2.5 s. Its events showed 9 s in which
+nothing was redone. Silent workers are remembered for the 45 s of the grace, so the dead came to outnumber the living, and the
+coordinator took that for a fault of its own network. Those already given up no longer count there. That changed nothing in the
+simulator's chain, where the next change did.
+
+**A wrong guess: that the latest checkpoint is enough.** Two losses within one copy's time take both copies of a few outputs. By then
+the older stages have lost most of their workers, and the job began again. Keeping three checkpoints whole, copying them first, and not letting a
+copy from a silent worker hold its receiver's place, together took the simulated chain at 3 s from no end to 4.80, 2.37 and 2.53.
+
+**Not built: saving to the store.** A copy on a worker dies as fast as the original. With a loss every 2.5 s, the nightly job copied
+927 MiB for 160 MiB of shuffles, on the links that it needed for its work. Only a place that outlives the workers ends that.
