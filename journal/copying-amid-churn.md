@@ -26,7 +26,8 @@ The rule is near the better of the two extremes, or beats both. It waits for thr
 
 **The first rule was too eager.** It took only the last three losses, and factors of ten and two. With evenly spaced losses that looked
 tolerable: 1.39 against lineage's 1.16 at 15 s. But random losses come in clusters. At the real size with 120 an hour, it took 1.12 to 1.18 times
-the calm time, and failed the test that allows 1.1. The present rule takes 1.04 to 1.07 there.
+the calm time, and failed the test that allows 1.1. The present rule takes 1.04 to 1.07 there. With the whole fleet lost once an hour
+(`simulate storm real 100 2`), the first rule took 1.36 and 1.35, and this one 1.35 and 1.41. The aim was 1.3, but copying everything costs 1.32 there by itself.
 
 **With real processes**: 12 workers on slow links, one run each, over a calm 30 s, on a machine with a load of 60 to 150. The
 hidden `--copy-outputs` gives the extremes.
