@@ -1,8 +1,8 @@
 """Sound jobs end on a fleet of spot machines: with small disks, and while workers keep dying or get notice."""
 
 import os
-import signal
 import re
+import signal
 
 import psutil
 import pytest
