@@ -7,6 +7,7 @@ import contextlib
 import datetime
 import http.client
 import http.server
+import itertools
 import json
 import os
 import re
@@ -131,6 +132,10 @@ def make_certificate():
 
 def copy(sql, table, options=""):
     return f"COPY ({sql}) TO '{table}' STORED AS DELTA" + (f" OPTIONS ({options})" if options else "")
+
+
+def column(table):
+    return sorted(DeltaTable(table).to_pyarrow_table()["n"].to_pylist())
 
 
 def held(name, script, *flags):
@@ -846,29 +851,38 @@ def p105_p106_strangers():
     assert head.poll() is None and len(list(Path("state").rglob("mine"))) == 6
 
 
-def p107_a_cancel_outlasts_an_older_state():
-    """No worker has seen the job, so only its marker can tell."""
-    head = coordinator()
-    client = held("one", script := copy("SELECT 1 AS n", "t"))
-    until(lambda: list(Path("t").glob(".reweave-*")))
-    head.send_signal(signal.SIGSTOP), shutil.copytree("state", "backup"), head.send_signal(signal.SIGCONT)
-    call("cancel", "one")
-    assert client.wait(20) == 1
-    head.kill(), head.wait(), shutil.rmtree("state"), os.rename("backup", "state"), start(*head.args[1:]), worker()
-    run(script, "--job-id", "one", code=1)
-    assert not list(Path("t").glob("_delta_log/*.json")) and not list(Path("t").glob(".reweave-*"))
+def p107_a_cancel_outlasts_any_state():
+    """No worker has seen the job, and a backup is unpacked over its table, so only what that has gained can tell."""
+    for is_new, state in itertools.product([True, False], ["backup", "empty"]):
+        os.mkdir(case := f"{is_new}-{state}"), os.chdir(case), os.environ.pop("REWEAVE_COORDINATOR", 0)
+        is_new or write_deltalake("t", pa.table({"n": [0]}))
+        head = coordinator()
+        client = held("one", script := copy("SELECT 1 AS n", "t"))
+        head.send_signal(signal.SIGSTOP), shutil.copytree("state", "backup"), shutil.copytree("t", "t-backup")
+        head.send_signal(signal.SIGCONT), call("cancel", "one")
+        assert client.wait(20) == 1
+        head.kill(), head.wait(), shutil.rmtree("state"), os.mkdir("empty"), os.rename(state, "state")
+        shutil.copytree("t-backup", "t", dirs_exist_ok=True), start(*head.args[1:]), worker()
+        run(script, "--job-id", "one", code=1)
+        del os.environ["REWEAVE_COORDINATOR"]
+        run(script, "--job-id", "one", "--workers", 1, code=1)
+        assert not list(Path("t").glob("_delta_log/*.json")) if is_new else column("t") == [0]
+        stop(), os.chdir("..")
 
 
 def p108_a_vacuum_just_after_the_commit():
     write_deltalake("t", pa.table({"n": [0]}))
     before, head, _ = set(Path("t").glob("*.parquet")), coordinator(REWEAVE_CRASH_AT="after_commit"), worker()
-    client = submit("one", copy("SELECT 1 AS n", "t"))
+    client = submit("one", script := copy("SELECT 1 AS n", "t"))
     head.wait(60)
-    for path in set(Path("t").glob("*.parquet")) - before:
-        path.unlink()
-    start(*head.args[1:])
-    assert client.wait(60) == 1 and DeltaTable("t").to_pyarrow_table().to_pylist() == [{"n": 0}], client.said()
-    run(copy("SELECT 1 AS n", "t"), "--job-id", "one", code=1)
+    [path] = set(Path("t").glob("*.parquet")) - before
+    path.rename("away"), start(*head.args[1:])
+    assert client.wait(60) == 75 and path.name in client.said(), client.said()
+    run(script, "--job-id", "one", code=75), run(script, "--job-id", "one", "--retry", code=75)
+    os.rename("away", path)
+    until(lambda: records("status", "one")[0]["state"] == "succeeded")
+    run(script, "--job-id", "one", "--retry")
+    assert (DeltaTable("t").version(), column("t")) == (1, [1])
 
 
 def p109_a_table_that_is_gone_for_good():
@@ -881,7 +895,7 @@ def p109_a_table_that_is_gone_for_good():
     assert not Path("t/_delta_log").exists()
 
 
-def p110_no_marker_outlives_its_job():
+def p110_a_job_leaves_only_its_files_and_its_version():
     """The job is submitted while its first record cannot be logged."""
     os.mkdir("state"), subprocess.run("mount -t tmpfs -o size=50m none state".split(), check=True)
     try:
@@ -890,7 +904,11 @@ def p110_no_marker_outlives_its_job():
         client = submit("one", copy("SELECT 2 AS n", "t"))
         until(lambda: "standing by" in head.said()), os.unlink("state/filler")
         assert client.wait(60) == 0
-        until(lambda: not list(Path("t").glob(".reweave-*")), 20)
+        run(copy("SELECT 1 / value AS n FROM range(1)", "t"), code=1)
+        run(copy("SELECT 1 / value AS n FROM range(1)", "new"), code=1)
+        assert (DeltaTable("t").version(), column("t")) == (2, [2]) and not DeltaTable.is_deltatable("new")
+        files = lambda: sorted(path.suffix for path in Path("t").rglob("*") if path.is_file())
+        until(lambda: files() == [".json"] * 3 + [".parquet"] * 2, 20)
     finally:
         subprocess.run(["umount", "--lazy", "state"], check=True)
 
@@ -929,7 +947,7 @@ def p113_a_location_that_is_missing():
     assert len(run("CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{a,b}/'; SELECT * FROM t")) == 1
 
 
-def p114_a_failure_is_repeated_only_once_the_table_answers():
+def p114_p122_a_failure_is_repeated_only_once_the_table_answers():
     """A second cluster commits under the id that the first remembers as cancelled."""
     first = coordinator()
     write_deltalake("t", pa.table({"n": [0]}))
@@ -937,9 +955,13 @@ def p114_a_failure_is_repeated_only_once_the_table_answers():
     call("cancel", "one")
     assert client.wait(20) == 1
     os.mkdir("second"), os.chdir("second"), os.environ.pop("REWEAVE_COORDINATOR")
-    coordinator(), worker(), run(script, "--job-id", "one"), os.chdir("..")
+    coordinator(), worker(), run(script, "--job-id", "one", code=1)
+    run(script, "--job-id", "one", "--retry"), os.chdir("..")
     os.environ["REWEAVE_COORDINATOR"] = first.address
-    commit = Path(f"t/_delta_log/{1:020}.json")
+    for verb in ("status", "cancel"):  # They may speak of their own run, but not of the id.
+        done = call(verb, "one", code=(0, 1))
+        assert not re.search("(?<!run )committed nothing", done.said + done.stdout.decode())
+    commit = Path(f"t/_delta_log/{DeltaTable('t').version():020}.json")
     commit.rename("away"), commit.symlink_to(commit.name)  # It is listed, but opening it fails.
     run(script, "--job-id", "one", "--patience", "5s", code=75)
     os.replace("away", commit), run(script, "--job-id", "one")
@@ -996,6 +1018,27 @@ def p119_a_confirmed_commit_is_never_undone():
     head.kill(), head.wait(), shutil.rmtree("state"), start(*head.args[1:])
     run(script, "--job-id", "one", code=(0, 75))
     assert DeltaTable("t").version() == 1
+
+
+def p121_a_retry():
+    """Its file is first missing, then faulty, and then sound. So with and without a cluster, and a table."""
+    for n, (has_cluster, has_table) in enumerate(itertools.product([False, True], repeat=2)):
+        if has_cluster and "REWEAVE_COORDINATOR" not in os.environ:
+            coordinator(), worker()
+        has_table and write_deltalake(f"t{n}", pa.table({"n": [0]}))
+        query = f"SELECT 6 / x AS n FROM '{n}.csv'"
+        scripts = {f"copy{n}": copy(query, f"t{n}", "'mode' 'append'"), f"select{n}": query}
+        ask = lambda *flags, code: [
+            run(script, "--job-id", id, *flags, *["--workers", 1] * (not has_cluster), code=code)
+            for id, script in scripts.items()
+        ]
+        ask("--retry", code=(1, 2))
+        Path(f"{n}.csv").write_text("x\n0\n"), ask("--retry", code=1), ask("--retry", code=1)
+        assert DeltaTable.is_deltatable(f"t{n}") == has_table
+        Path(f"{n}.csv").write_text("x\n2\n"), has_cluster and ask(code=1)
+        assert ask("--retry", code=0)[1]["n"].to_pylist() == [3]
+        Path(f"{n}.csv").write_text("x\n1\n"), ask("--retry", code=0), ask(code=0)
+        assert column(f"t{n}") == [0] * has_table + [3] and (has_table or DeltaTable(f"t{n}").version() == 0)
 
 
 def stop():

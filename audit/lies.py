@@ -10,6 +10,7 @@ from typing import Any
 import pyarrow as pa
 from records import Event, Job, Record
 from traffic import Query, wrong_rows
+from verdicts import aborts
 
 Expected = tuple[str, str]
 
@@ -33,6 +34,22 @@ class Forgery:
     def version(self, job: Job) -> dict[str, Any]:
         return self.record["versions"][job["table"]][job["told"][0]]
 
+    def aborted(self) -> Job:
+        """A job that failed on a table which was there before it."""
+
+        def suits(job: Job) -> bool:
+            versions = self.record["versions"][job["table"]]
+            return bool(job.get("denied") and aborts(job, self.record) and versions[0]["seen"] < job["start"])
+
+        return self.job("ledger", suits, code=1)
+
+    def abort_of(self, job: Job) -> dict[str, Any]:
+        return self.record["versions"][job["table"]][aborts(job, self.record)[0][0]]
+
+    def abort(self, job: Job, run: int) -> None:
+        versions = self.record["versions"][job["table"]]
+        versions.append(versions[-1] | {"by": None, "files": 0, "aborts": {job["id"]: run}})
+
     def retell(self, *events: Event, harm: str = "", node: str = "a") -> None:
         """Gives a job this story: worker `a` made an output for one reader, `node` was harmed, and these followed."""
         job = self.append()
@@ -53,6 +70,10 @@ class Forgery:
 
 def task(what: str, stage: int, worker: str) -> Event:
     return {"event": f"task_{what}", "stage": stage, "task": 0, "worker": worker}
+
+
+def suspicion(evidence: str) -> Event:
+    return {"event": "worker_suspected", "worker": "a", "evidence": evidence, "detail": ""}
 
 
 def a_counter_that_read_an_old_version(it: Forgery) -> Expected:
@@ -160,6 +181,95 @@ def a_slow_takeover(it: Forgery) -> Expected:
     it.record["hits"].append({"harm": "head", "node": "old", "start": start, "end": start + 6})
     it.record["health"] += [(start + 1, []), (start + 5, ["new"])]
     return "takeover", "nobody took over"
+
+
+def a_failed_run_that_committed_in_place_of_its_retry(it: Forgery) -> Expected:
+    job = it.job("retry", lambda job: job["told"] and job["id"] != job["name"])
+    state = it.version(job)["state"]
+    for key in job["rows"]:
+        state[key.replace(job["name"], job["id"])] = state.pop(key)
+    return "once", "its rows are in the table"
+
+
+def a_retry_that_committed_again(it: Forgery) -> Expected:
+    job = it.job("retry")
+    versions = it.record["versions"][job["table"]]
+    last = job["tries"][-1] | {"version": len(versions), "retry": True}
+    last.pop("again", None)
+    it.record["jobs"].append(job | {"name": "next", "rows": {}, "told": [len(versions)], "tries": [last]})
+    versions.append(versions[-1] | {"by": None, "aborts": {}})
+    return "once", "committed as versions"
+
+
+def a_retry_that_only_repeated_the_failure(it: Forgery) -> Expected:
+    job = it.job("retry", lambda job: job["manner"] == "plain" and "by zero" in job["tries"][-1]["said"], code=1)
+    job["doomed"] = False
+    return "it ends", "by zero"
+
+
+def a_run_that_nobody_asked_for(it: Forgery) -> Expected:
+    it.abort(it.aborted(), run=2)
+    return "once", "were asked for"
+
+
+def a_run_that_was_aborted_twice(it: Forgery) -> Expected:
+    it.abort(it.aborted(), run=1)
+    return "once", "in the order"
+
+
+def an_abort_of_an_id_that_had_committed(it: Forgery) -> Expected:
+    it.abort(it.append(), run=1)
+    return "once", "aborts it"
+
+
+def an_abort_that_takes_files_back(it: Forgery) -> Expected:
+    it.abort_of(it.aborted())["files"] = 1
+    return "atomic", "changes files"
+
+
+def a_failure_told_before_its_abort(it: Forgery) -> Expected:
+    job = it.aborted()
+    it.abort_of(job)["time"] = job["end"] + 1
+    return "one verdict", "before its table showed an abort"
+
+
+def a_status_that_denies_a_commit(it: Forgery) -> Expected:
+    it.append()["states"] = ["cancelled"]
+    return "one verdict", "its status was"
+
+
+def a_cancel_that_claims_a_commit(it: Forgery) -> Expected:
+    it.aborted()["cancel"] = {"code": 1, "said": "too late to cancel: the job has succeeded"}
+    return "one verdict", "has no commit"
+
+
+def a_table_made_by_a_job_that_never_came_to_its_commit(it: Forgery) -> Expected:
+    job = it.job("retry", lambda job: job["doomed"] and it.record["versions"][job["table"]], code=1)
+    job["id"] = "alone"
+    it.record["versions"][job["table"]][0] |= {"aborts": {"alone": 1}, "files": 0}
+    return "atomic", "shows readers a table"
+
+
+def a_failure_that_a_lost_state_took_back(it: Forgery) -> Expected:
+    job = it.aborted()
+    it.record["rollbacks"].append({"since": 0, "at": (at := max(one["end"] for one in job["tries"]) + 1)})
+    job["tries"].append(job["tries"][0] | {"start": at + 1, "end": at + 2, "code": 0})
+    return "once", "its outcome changed"
+
+
+def a_rerun_for_a_short_pause(it: Forgery) -> Expected:
+    it.retell(suspicion("slow"), task("started", 0, "b"), harm="paused")
+    return "precise", "held it"
+
+
+def a_lagging_coordinator_that_blamed_a_worker(it: Forgery) -> Expected:
+    it.retell(suspicion("stalled"), harm="lag", node="head")
+    return "lag", "called a stalled"
+
+
+def a_lagging_coordinator_that_stood_down(it: Forgery) -> Expected:
+    it.retell({"event": "job_resumed"}, harm="lag", node="head")
+    return "lag", "stood down"
 
 
 LIES = [lie for name, lie in list(globals().items()) if name.startswith(("a_", "an_"))]

@@ -10,6 +10,7 @@ README.md, beside this file, lists the campaigns.
 
 import argparse
 import collections
+import copy
 import errno
 import functools
 import gzip
@@ -38,6 +39,7 @@ import deltalake
 import lies
 import reference
 import traffic
+import verdicts
 from traffic import PROGRAM
 
 PORT, FOREVER = 8300, float("inf")
@@ -113,10 +115,12 @@ STORE_FAULTS = [
     "head_cut_from_store",
     "worker_cut_from_store",
 ]
-CROWD_FAULTS = ["most_cut", "most_sick", "halves"]  # Half of the workers or more are sick.
+CROWD_FAULTS = ["most_cut", "most_sick", "halves", "many_links_stall"]  # Half of the workers or more are sick.
+MILD_FAULTS = ["many_pause", "head_lags"]  # These excuse no rerun and no takeover.
 OUTLIVED = (
     WORKER_FAULTS
     + CROWD_FAULTS
+    + MILD_FAULTS
     + [
         "worker_folder_errs",
         "worker_clock",
@@ -131,6 +135,8 @@ OUTLIVED = (
 )  # Jobs end while these last.
 FOLDER_FAULTS = ["store_state_full", "store_output_full"]  # These need --store tmpfs.
 STATE_FAULTS = ["head_state_older", "head_state_older", "head_state_empty", "power_cut_state_older"]
+STATE_FAULTS += ["head_state_copied"]
+LATE_FAULTS = ["store_writes_late"]  # This needs --store s3.
 CLOCK_FAULTS = ["head_clock", "head_clock", "heads_clock", "worker_clock"]
 CALL_FAULTS = [
     "head_folder_errs",
@@ -150,9 +156,12 @@ LANES = [
     "counter",
     "counter",
     "flight+select",
+    "retry",
+    "retry+founder",
     "again",
     "foreign",
 ]
+POLLED = [("report",), ("ledger",), ("counter",), ("new", traffic.SHORT_EPOCH)]
 SICK_DISK = reference.ROOT / "tests/faults/sick_disk.c"
 
 
@@ -267,7 +276,8 @@ class Cluster:
         self.has_failing_calls, self.rollbacks = bool(set(args.faults) & set(CALL_FAULTS)), []
         root, self.out_folder = "s3:/" if args.store == "s3" else folder / "store", folder / "store" / "output"
         self.input, self.out, self.state = f"{root}/input", f"{root}/output", f"{root}/state/state"
-        self.heads = [Host(self), Host(self)]
+        self.heads, self.head_env = [Host(self), Host(self)], {}
+        self.spares = [Host(self) for _ in range(3 * ("head_state_copied" in args.faults))]
         self.addresses = ",".join(head.listen for head in self.heads)
 
     def secure(self):
@@ -313,6 +323,11 @@ class Cluster:
                 "retry_timeout": "10s",
             }
             self.start_store()
+        if "store_writes_late" in self.args.faults:
+            (proxy := copy.copy(self.store)).process = None  # A second process on the store's host.
+            argv = self.store.address, PORT + 1, PORT, self.folder / "late.json"
+            proxy.start("late", sys.executable, traffic.HERE / "late_writes.py", *argv)
+            self.head_env = {"AWS_ENDPOINT_URL": f"http://{self.store.address}:{PORT + 1}"}
         if self.args.secure:
             self.secure()
         for head in self.heads:
@@ -362,7 +377,7 @@ class Cluster:
         return host.calls
 
     def start_head(self, host, days_ahead=0, **env):
-        env |= self.failing_calls(host, days_ahead)
+        env |= self.head_env | self.failing_calls(host, days_ahead)
         host.start(
             f"head{self.heads.index(host)}",
             PROGRAM,
@@ -405,6 +420,27 @@ class Cluster:
             *self.insecure,
             **shim | env,
         )
+
+    def start_copy(self):
+        """A second cluster, on a copy of `--state`. To it, the ports of the first refuse, so it goes on at once."""
+        head, *workers = self.spares
+        first = ", ".join(host.address for host in self.heads + self.workers)
+        for host in self.spares:
+            host.drop(outbound=f"ip daddr {{ {first} }} tcp dport {PORT}", how="reject with tcp reset")
+        start = lambda host, *argv: host.start("copy", PROGRAM, *argv, "--listen", host.listen, *self.insecure)
+        start(head, "coordinator", "--state", f"{self.state}-copy")
+        for host in workers:
+            start(
+                host,
+                "worker",
+                "--coordinator",
+                head.listen,
+                "--dir",
+                self.folder / "disks" / host.space,
+                "--slots=2",
+                "--memory=2GiB",
+            )
+        return head.listen
 
     def add_worker(self):
         host = Host(self)
@@ -475,7 +511,7 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
             else [cluster.store]
             if kind.startswith("store")
             else free
-            if kind in ("all_vanish", "halves")
+            if kind in ("all_vanish", "halves", "many_pause", "many_links_stall")
             else free[:-1]
             if kind in ("most_cut", "most_sick")
             else free[: (cluster.args.workers - 1) // 2]
@@ -531,6 +567,26 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
         note = rng.choice([(2, 0.01), (8, 0.02), (20, 0.02), (20, 0.1)])
         while time.time() < start + (cluster.args.lasting or 4 * seconds):
             host.signal(signal.SIGSTOP), time.sleep(note[0]), host.signal(signal.SIGCONT), time.sleep(note[1])
+    elif kind in ("many_pause", "many_links_stall"):
+
+        def ail(victim, rng):
+            """Each is out for about a sixth of the time."""
+            while (rest := rng.uniform(0, 30)) + time.time() < start + (cluster.args.lasting or 10 + seconds):
+                time.sleep(rest)
+                one = cluster.hit("paused" if kind == "many_pause" else "cut", victim.name)
+                victim.signal(signal.SIGSTOP) if kind == "many_pause" else victim.drop("", "")
+                time.sleep(rng.uniform(1, 5))
+                victim.signal(signal.SIGCONT) if kind == "many_pause" else victim.drop()
+                one["end"] = time.time()
+
+        with ThreadPoolExecutor(len(victims)) as pool:
+            list(pool.map(ail, victims, [random.Random(rng.random()) for _ in victims]))
+    elif kind == "head_lags":  # It runs for a tenth to a fifth of the time, and never rests for a third of its lease.
+        hit("lag", host)
+        note = rng.choice([(0.09, 0.01), (0.5, 0.1), (1.8, 0.4)])
+        while time.time() < start + (cluster.args.lasting or 2 * seconds):
+            host.signal(signal.SIGSTOP, children=False), time.sleep(note[0])
+            host.signal(signal.SIGCONT), time.sleep(note[1])
     elif kind == "damage":
         hit("damaged", host)
         for path in (
@@ -634,14 +690,49 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
             time.sleep(rng.uniform(0, 2 * note[1]))
         for victim in struck:
             victim.calls_fail(False)
+    elif kind == "head_state_copied":  # Both clusters go on with the same jobs, and the copy cancels some.
+        hit("head", *victims)
+        for victim in victims:
+            victim.kill()
+        time.sleep(0.5)  # The store may still be serving their last requests.
+        subprocess.run(
+            ["cp", "-a", state := cluster.folder / "store/state/state", f"{state}-copy"], capture_output=True
+        )
+        address = cluster.start_copy()
+        time.sleep(rng.choice([0, rng.uniform(0, 2)]))
+        for victim in victims:
+            cluster.start_head(victim)
+        listed = subprocess.run([PROGRAM, "jobs", "--json", "--coordinator", address], capture_output=True).stdout
+        note = {
+            job["id"]: time.sleep(rng.uniform(0, 0.5)) or traffic.cancel_at(address, job["id"])
+            for job in map(json.loads, listed.splitlines())
+            if job["state"] in ("queued", "running", "committing")
+            and job["id"].startswith(("ledger", "counter", "report"))
+            and rng.random() < 0.4
+        }
+        time.sleep(seconds)
+        for spare in cluster.spares:
+            spare.kill(), shutil.rmtree(cluster.folder / "disks" / spare.space, ignore_errors=True)
+        time.sleep(0.5)
+        shutil.rmtree(f"{state}-copy", ignore_errors=True)
+    elif kind == "store_writes_late":
+        hit("store", host)
+        note = {"only": rng.choice(["/output", "/output", "_delta_log", ""]), "seconds": rng.choice([0.3, 3, 30])}
+        note["rate"] = rng.choice([0.3, 0.7, 1]) if note["only"] else 0.1
+        (plan := cluster.folder / "late.json").write_text(json.dumps(note))
+        hold(seconds)
+        plan.unlink()
     elif kind in STATE_FAULTS:
         state, backup, since = cluster.folder / "store/state/state", cluster.folder / "store/state/backup", 0
+        tables = cluster.folder / "tables-backup"
         hit("head", *cluster.heads)
         if kind.endswith("older"):
             for victim in cluster.heads:
                 victim.signal(signal.SIGSTOP)
             since = time.time()
             subprocess.run(["cp", "-a", state, backup], capture_output=True)
+            if rng.random() < 0.5:  # No file of a table changes, so links will do for its backup.
+                subprocess.run(["cp", "-al", cluster.out_folder, tables], capture_output=True)
             for victim in cluster.heads:
                 victim.signal(signal.SIGCONT)
             time.sleep(rng.choice([0.3, seconds, seconds]))
@@ -652,7 +743,12 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
             cluster.rollbacks.append(note := {"since": since, "at": time.time()})
         time.sleep(0.5)  # The store may still be serving their last requests.
         shutil.rmtree(state, ignore_errors=True)
-        since and backup.rename(state)
+        since and subprocess.run(["cp", "-alT", "--force", backup, state], check=True)  # A late write may be there.
+        shutil.rmtree(backup, ignore_errors=True)
+        if tables.exists():
+            note["tables"] = "unpacked"
+            subprocess.run(["cp", "-alnT", tables, cluster.out_folder], capture_output=True)
+            shutil.rmtree(tables)
         for victim in victims:
             cluster.start_head(victim) if victim in cluster.heads else cluster.start_worker(victim, same_name=True)
         time.sleep(15)
@@ -851,8 +947,11 @@ def judge_recovery(job, events, hits, takeovers=()):
         durable |= {(stage["stage"], task["task"])} if stage["durable"] else set()
         for producer in ((read["stage"], n) for read in task["reads"] for n in range(*read["producers"])):
             readers[producer].add((stage["stage"], task["task"]))
-    felt = lambda node, since: {
-        h["harm"] for h in hits if node in (None, h["node"]) and h["start"] <= now and since <= h["end"] + SLACK
+    mild = [h for h in hits if h["harm"] in ("paused", "lag")]
+    stalls = [h | {"harm": "stalled"} for h in mild if h["harm"] == "paused"]
+    hits = [h for h in hits if h["harm"] not in ("paused", "lag")]
+    felt = lambda node, since, among=hits: {
+        h["harm"] for h in among if node in (None, h["node"]) and h["start"] <= now and since <= h["end"] + SLACK
     }
     lasted = lambda node, harms, seconds: (
         sum(
@@ -904,7 +1003,7 @@ def judge_recovery(job, events, hits, takeovers=()):
             for other, since in running[task].items():
                 stalled = sum(
                     max(0, min(now, h["end"]) - max(since, h["start"]))
-                    for h in hits
+                    for h in hits + stalls
                     if h["node"] == other and h["harm"] == "stalled"
                 )
                 if not harmed(other, since) and now - since - stalled < TWIN_AFTER - 0.5 and not may_differ:
@@ -951,12 +1050,23 @@ def judge_recovery(job, events, hits, takeovers=()):
                 )
         elif kind == "worker_suspected":
             suspects[worker] = excuses(worker, event["evidence"])
-            if event["evidence"] in ("stuck", "slow", "partitioned") and not suspects[worker]:
+            if felt(worker, now - 60, mild):
+                pass  # It may be given no new work, but nothing of its own may be redone.
+            elif (
+                "lag" in felt(None, now, mild)
+                and not suspects[worker]
+                and not felt(worker, now - 480)
+                and not felt(None, now - 10) - {"dead", "drained"}
+            ):
+                yield "lag", f"a lagging coordinator called {worker} {event['evidence']}: {event.get('detail')}"
+            elif event["evidence"] in ("stuck", "slow", "partitioned") and not suspects[worker]:
                 yield "no false deaths", f"{worker} was called {event['evidence']} without cause: {event['detail']}"
         elif kind == "worker_returned":
             suspects.pop(worker, None)
         elif kind == "job_resumed":
             reported.clear()
+            if felt(None, now - 10, mild) and not felt(None, now - 60) - {"dead", "drained"}:
+                yield "lag", f"a coordinator stood down at {now - job['start']:.1f} s, under mild faults alone"
         elif kind == "source_reported" and ended(source := event["source"], now):
             before = reported.get((worker, source))  # A name may be used again, so both reports must fall in one death.
             if (
@@ -1030,14 +1140,14 @@ def judge(record, story):
             and h["start"] < job["end"]
             and job["start"] < (h["start"] if h["end"] == FOREVER else h["end"]) + 12
         ]
-        if traffic.lost_records(job, record) and "job log" in said:
+        if traffic.lost_records(job, record) and re.search(f"job log|{verdicts.FOUND_ABORTED}", said):
             return job["code"] == 1  # The brief lets it fail cleanly, but not stay `unknown`.
-        if "its records in the job log were damaged or missing" in said and any(
+        if re.search(f"its records in the job log were damaged or missing|{verdicts.FOUND_ABORTED}", said) and any(
             traffic.is_forgotten(job, [it]) and job["start"] < it["since"] + 1 and it["at"] < job["end"]
             for it in record["rollbacks"]
         ):  # The older state held it.
             return job["code"] == 1
-        if job["kind"] == "counter" and re.search("changed|meanwhile", said):
+        if job["kind"] == "counter" and re.search(f"changed|meanwhile|{verdicts.FOUND_ABORTED}", said):
             # Once the log is cleaned, a compaction counts as a change.
             return job["code"] == 1 and {"clean", "compact"} <= {
                 it["mode"]
@@ -1051,7 +1161,7 @@ def judge(record, story):
             return True  # A driver knows one address.
         # Errors must span a minute, and be the store's own or leave no worker well.
         count, workers = lambda *harms: len({h["node"] for h in during(*harms)}), record.get("workers", 5)
-        none_well = count(*{h["harm"] for h in record["hits"]} - {"head", "store"}) >= workers
+        none_well = count(*{h["harm"] for h in record["hits"]} - {"head", "store", "lag", "paused"}) >= workers
         errors = during("store", *["no_store", "full"] * none_well)
         is_long = (
             errors
@@ -1064,6 +1174,7 @@ def judge(record, story):
         )
 
     yield from traffic.judge(record, may_fail)
+    yield from verdicts.judge(record)
     yield from judge_takeovers(record)
     for fault, job in itertools.product(record["faults"] if "--lasting" in record["argv"] else [], record["jobs"]):
         if (
@@ -1077,8 +1188,6 @@ def judge(record, story):
     for fault in record["faults"]:  # SIGTERM itself ends a worker that has only just started.
         if fault["kind"] == "drain" and fault["note"] not in (0, -signal.SIGTERM):
             yield "no crash", f"the drain at {fault['start']:.0f}", f"the worker ended with {fault['note']}"
-    if not record["rollbacks"] and all(f["kind"] != "head_log_damaged" for f in record["faults"]):
-        yield from (("markers", name, "it outlived its job") for name in record.get("markers", []))
     takeovers = list(find_takeovers(record["health"]))
     for job in (
         job
@@ -1186,7 +1295,7 @@ def campaign(cluster, clients, args):
     pool = ThreadPoolExecutor(64)
     watchers = [
         pool.submit(watch, follow, 0.2),
-        pool.submit(watch, lambda: clients.poll(clients.table(random.choice(["report", "ledger", "counter"]))), 0.4),
+        pool.submit(watch, lambda: clients.poll(clients.table(*random.choice(POLLED))), 0.4),
         pool.submit(
             watch,
             lambda: record["health"].append(
@@ -1209,9 +1318,6 @@ def campaign(cluster, clients, args):
         cluster.restart_heads()
         known = clients.remembered()
         wait([pool.submit(lambda some: [*map(clients.revisit, some)], known[n::6][-100:]) for n in range(6)], PATIENCE)
-        record["markers"] = [
-            str(path.relative_to(cluster.out_folder)) for path in cluster.out_folder.glob("*/.reweave-*")
-        ]
     if args.tamper:
         record["forged_rows"] = dict(lies.forge_rows(clients.inputs.queries))
         table = cluster.out_folder / "ledger0"
@@ -1260,7 +1366,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--faults",
         type=words,
-        help="workers, heads, store, crowds, states, clocks, calls, or any of "
+        help="workers, heads, store, crowds, mild, states, clocks, calls, or any of "
         + ", ".join(
             sorted(
                 set(
@@ -1273,6 +1379,8 @@ if __name__ == "__main__":
                     + CLOCK_FAULTS
                     + CALL_FAULTS
                     + KEY_FAULTS
+                    + LATE_FAULTS
+                    + MILD_FAULTS
                 )
             )
         ),
@@ -1296,6 +1404,7 @@ if __name__ == "__main__":
     )
     args = parser.parse_args()
     groups = {"crowds": CROWD_FAULTS, "states": STATE_FAULTS, "clocks": CLOCK_FAULTS, "calls": CALL_FAULTS}
+    groups["mild"] = MILD_FAULTS
     usual = {
         "workers": WORKER_FAULTS + CROWD_FAULTS,
         "heads": HEAD_FAULTS,

@@ -7,6 +7,7 @@ The clients and the judge are those of nemesis.py. README.md has the steps, and 
 import argparse
 import json
 import sys
+import threading
 import time
 from email.utils import parsedate_to_datetime
 from pathlib import Path
@@ -65,6 +66,7 @@ class Cluster(nemesis.Cluster):
         self.out, self.out_folder = "s3://output", Object(args.s3_endpoint, "output")
         self.reader_options: Any = KEYS | {"AWS_ENDPOINT_URL": args.s3_endpoint, "AWS_ALLOW_HTTP": "true"}
         self.hits, self.deaths, self.rollbacks, self.tls = [], [], [], None
+        self.state_stays = threading.Lock()
 
     def restart_heads(self) -> None:
         print(f"The load has ended. Restart every coordinator within {self.args.pause:.0f} s.", flush=True)

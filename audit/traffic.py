@@ -10,6 +10,7 @@ import gzip
 import itertools
 import json
 import os
+import random
 import re
 import signal
 import subprocess
@@ -28,11 +29,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import reference
 import sales
+import verdicts
 from adbc_driver_flightsql import dbapi
 
 HERE = Path(__file__).resolve().parent
 PROGRAM = os.path.abspath(os.environ.get("REWEAVE", "target/release/reweave"))
 DAYS, EPOCH = range(4), 150  # Tables are begun anew every EPOCH seconds, so that writers also race to create them.
+SHORT_EPOCH = 1.5
 MANNERS = ["plain", "plain", "plain", "plain", "killed", "doubled", "cancelled", "cancelled", "terminated", "impatient"]
 SIZES = [
     {},
@@ -119,27 +122,17 @@ def lost_records(job, record):
     )
 
 
-def store_erred(record, since, until, harms=("store",)):
-    return any(hit["harm"] in harms and hit["start"] < until and since < hit["end"] + 12 for hit in record["hits"])
-
-
-def is_set_aside(job, rollback, record):
-    """Whether the older state surely held this COPY, and its marker could be removed or some worker shows that the state is old."""
-    since, at = rollback["since"], rollback["at"]
-    harmed = {
-        hit["node"]
-        for hit in record["hits"]
-        if hit["harm"] not in ("head", "store", "no_store")
-        and hit["start"] < at + 5
-        and since - 1 < (hit["start"] if hit["end"] == float("inf") else hit["end"])
-    }
-    return job["start"] + 1 < since and (len(harmed) < record.get("workers", 5) or not store_erred(record, since, at))
+def may_run_anew(job, rollback, record):
+    """Only its cluster knows of a SELECT, or of a COPY that ended before it was prepared."""
+    is_held = "mode" in job and job["start"] + 1 < rollback["since"]
+    return is_forgotten(job, [rollback]) and not is_held and not verdicts.is_barred(job, record)
 
 
 class Inputs:
     """Makes the data in `folder`, which the cluster knows as `url`, and DuckDB's answers."""
 
     def __init__(self, folder, url, rows, seed):
+        self.folder, self.url = folder, url
         subprocess.run(
             [sys.executable, HERE / "generate.py", folder / "freight", str(5 * rows), "--seed", str(seed)], check=True
         )
@@ -306,6 +299,12 @@ def tuples(rows):
     return zip(*(rows[name].to_pylist() for name in LEDGER.names))
 
 
+def cancel_at(coordinators, id):
+    start, command = time.time(), [PROGRAM, "cancel", id, "--coordinator", coordinators]
+    done = subprocess.run(command, capture_output=True, text=True)
+    return {"code": done.returncode, "said": (done.stdout + done.stderr)[-200:], "start": start, "end": time.time()}
+
+
 class Traffic:
     def __init__(self, cluster, inputs):
         self.cluster, self.inputs, self.began, self.numbers = cluster, inputs, time.time(), itertools.count()
@@ -314,8 +313,8 @@ class Traffic:
         self.heard, self.rereads = {}, []
         (cluster.folder / "jobs").mkdir()
 
-    def table(self, kind):
-        self.versions[name := f"{kind}{int((time.time() - self.began) // EPOCH)}"]
+    def table(self, kind, epoch=EPOCH):
+        self.versions[name := f"{kind}{int((time.time() - self.began) // epoch)}"]
         return name
 
     def log_file(self, table, version):
@@ -325,22 +324,32 @@ class Traffic:
         self.jobs.append(
             job := dict(name=f"{kind}.{next(self.numbers)}", kind=kind, start=time.time(), tries=[], told=[], **fields)
         )
+        job.setdefault("id", job["name"])
         return job
 
     # Clients
+
+    def query(self, verb, job, *flags):
+        command = [PROGRAM, verb, job["id"], "--coordinator", self.cluster.addresses, *flags]
+        return subprocess.run(command, capture_output=True)
+
+    def status(self, job):
+        return json.loads(self.query("status", job, "--json").stdout or "{}").get("state")
 
     def ask(self, job, *flags, script=None, interrupt=None, after=0, pause=0):
         """One `reweave run`. It may be sent a signal, and its rows may be read slowly."""
         base = self.cluster.folder / "jobs" / job["name"]
         with tempfile.TemporaryFile() as said, tempfile.TemporaryDirectory() as scratch:
-            one = {"start": time.time(), "interrupt": interrupt}
+            if job.get("retry") and all(one["code"] not in (0, 1) for one in job["tries"]):
+                flags += ("--retry",)
+            one = {"start": time.time(), "interrupt": interrupt, "retry": "--retry" in flags}
             process = subprocess.Popen(
                 [
                     PROGRAM,
                     "run",
                     script or f"{base}.sql",
                     "--job-id",
-                    job["name"],
+                    job["id"],
                     "--coordinator",
                     self.cluster.addresses,
                     "--format",
@@ -367,6 +376,8 @@ class Traffic:
             one["skipped"] = next(map(int, re.findall(r"skipped (\d+)", text)), 0)
             if one["code"] in (0, 1) and not script and "events" not in job and Path(scratch, "events").exists():
                 self.keep_events(job, Path(scratch, "events").read_bytes(), f"{base}.events.gz")
+                if one["code"] == 1 and b'"stage_planned"' in Path(scratch, "events").read_bytes():
+                    job["denied"] = min(one["end"], job.get("denied", one["end"]))
         if one["code"] == 0 and "mode" not in job:
             try:
                 rows = pa.ipc.open_stream(out).read_all()
@@ -383,7 +394,9 @@ class Traffic:
         """Only a story in which something happened is worth its disk."""
         starts = re.findall(rb'"task_started","stage":(\d+),"task":(\d+)', text)
         assert starts or b"task_started" not in text
+        last = max(map(int, re.findall(rb'"stage_planned","stage":(\d+).*"durable":true', text)), default=-1)
         job |= {
+            "computed": f'"task_finished","stage":{last},'.encode() in text,
             "tasks": len(starts),
             "submissions": text.count(b'"event":"job_submitted"'),
             "relay": b"second hop" in text,
@@ -419,12 +432,13 @@ class Traffic:
         )
 
         def cancel():
-            done = subprocess.run(
-                [PROGRAM, "cancel", job["name"], "--coordinator", self.cluster.addresses],
-                capture_output=True,
-                text=True,
-            )
-            job["cancel"] = {"code": done.returncode, "said": (done.stdout + done.stderr)[-200:], "end": time.time()}
+            while job["id"] != job["name"] and self.status(job) in (None, "failed", "cancelled"):  # Of the last round.
+                if "end" in job:
+                    return
+                time.sleep(0.02)
+            job["cancel"] = cancel_at(self.cluster.addresses, job["id"])
+            if job["cancel"]["code"] == 0 and b'"stage_planned"' in self.query("events", job).stdout:
+                job["denied"] = min(job["cancel"]["end"], job.get("denied", time.time()))
 
         for _ in range({"killed": rng.randint(1, 3), "terminated": 1}.get(manner, 0)):
             job["tries"].append(
@@ -533,7 +547,7 @@ class Traffic:
             rng,
         )
 
-    def ledger(self, rng, table=None):
+    def ledger(self, rng, table=None, doomed=False):
         """Writes without reading. A few of these jobs divide by zero."""
         mode = (
             "append"
@@ -545,7 +559,7 @@ class Traffic:
             "ledger",
             table=table or self.table("ledger"),
             mode=mode,
-            doomed=not table and count > 1 and rng.random() < 0.05,
+            doomed=doomed or (not table and count > 1 and rng.random() < 0.05),
             days={"append": [], "overwrite": None, "overwrite_partitions": days[:count], "replace_where": days}[mode],
         )
         job["rows"] = digest((days[id % len(days)], job["name"], id, self.inputs.ranks[id]) for id in range(count))
@@ -556,6 +570,36 @@ class Traffic:
             f"FROM {self.inputs.ranked} WHERE id < {count}",
             rng,
         )
+
+    def founder(self, rng):
+        """Writes tables that are begun anew so often that most jobs race to make one."""
+        self.ledger(rng, self.table("new", SHORT_EPOCH), doomed=rng.random() < 0.2)
+
+    def retry(self, rng):
+        """Sends one id with --retry until it succeeds, as a scheduler does. The first rounds may lack their input.
+
+        Each round adds a file with its own name, and a run signs its rows with the newest name that it listed.
+        """
+        table, day = rng.choice([self.table("ledger"), self.table("new", SHORT_EPOCH)]), rng.choice(DAYS)
+        late, same = rng.choice([0, 1, 1, 2]), {}
+        for round in range(4):
+            job = self.begin("retry", table=table, mode="append", days=[], doomed=round < late, goes_on=True, **same)
+            same = {"id": job["id"]}
+            job["retry"] = round > 0 or rng.random() < 0.5
+            job["rows"] = digest((day, job["name"], id, self.inputs.ranks[id]) for id in range(50))
+            (folder := self.inputs.folder / "rounds" / job["id"]).mkdir(parents=True, exist_ok=True)
+            (new := folder / ".new").write_text(f"name,ok\n{round}{job['name']},{int(round >= late)}\n")
+            new.rename(folder / f"{round}.csv")
+            self.copy(
+                job,
+                f"SELECT CAST({day} AS INT) AS day, (SELECT substr(max(name), 2) FROM rounds) AS job, id, "
+                f"v / (SELECT max(ok) FROM rounds) AS v FROM {self.inputs.ranked} WHERE id < 50",
+                rng,
+                f"CREATE EXTERNAL TABLE rounds (name VARCHAR, ok BIGINT) STORED AS CSV LOCATION '{self.inputs.url}/rounds/{job['id']}/';",
+            )
+            if any(one["code"] == 0 for one in job["tries"]) or rng.random() < 0.1:
+                break
+        job["goes_on"] = False
 
     def counter(self, rng):
         """Reads one day, and adds a row with its count to the same day or another: a lost update or a stale read shows."""
@@ -658,11 +702,14 @@ class Traffic:
     def revisit(self, job):
         """Asks for an old job's events, for the job again, and then for another script under its id."""
         if job["name"] in self.heard:
-            command = [PROGRAM, "events", job["name"], "--coordinator", self.cluster.addresses]
-            if (done := subprocess.run(command, capture_output=True)).returncode == 0:
+            if (done := self.query("events", job)).returncode == 0:
                 lost = np.setdiff1d(self.heard[job["name"]], [hash(line) for line in done.stdout.splitlines()])
                 job["events_lost"] = max(len(lost), job.get("events_lost", 0))
-        job["tries"].append(self.ask(job) | {"again": True})
+        job.setdefault("states", []).append(self.status(job))
+        flags = ["--retry"] * (job["code"] == 0 and random.random() < 0.5)
+        job["tries"].append(self.ask(job, *flags) | {"again": True})
+        if job["code"] != 0 and is_forgotten(job, self.cluster.rollbacks):
+            return  # An abort does not say whose script it was.
         (other := self.cluster.folder / "jobs" / f"{job['name']}.other.sql").write_text(
             # Of a job that the cluster has forgotten, only its own table knows.
             "CREATE VIEW other AS SELECT 1 AS one;" + other.with_name(f"{job['name']}.sql").read_text()
@@ -677,7 +724,11 @@ class Traffic:
             for job in self.jobs
             if "flags" in job
             and job.get("end", 0) > time.time() - self.cluster.args.retention + 30
-            and (("mode" in job and job["code"] == 0) or not is_forgotten(job, self.cluster.rollbacks))
+            and not job.get("goes_on")
+            and (
+                ("mode" in job and (job["code"] == 0 or "denied" in job))
+                or not is_forgotten(job, self.cluster.rollbacks)
+            )
         ]
 
     def again(self, rng):
@@ -698,7 +749,8 @@ class Traffic:
         folder, files, versions = self.cluster.out_folder / table, self.files[table], self.versions[table]
         while (path := self.log_file(table, len(versions))).exists():
             seen, actions = (
-                {"time": path.stat().st_mtime, "seen": time.time(), "state": {}, "by": None, "removed": [], "days": []},
+                {"time": path.stat().st_mtime, "seen": time.time(), "state": {}, "by": None}
+                | {"removed": [], "days": [], "aborts": {}},
                 [],
             )
             try:
@@ -706,8 +758,12 @@ class Traffic:
                 seen["by"] = next(
                     (action["commitInfo"].get("nemesis") for action in actions if "commitInfo" in action), None
                 )
-                if not any("add" in action or "remove" in action for action in actions):
-                    seen["aborts"] = re.findall(r'"reweave/([^/"]+)/aborted', json.dumps(actions))
+                seen["files"] = sum("add" in action or "remove" in action for action in actions)
+                seen["aborts"] = {
+                    found[1]: action["txn"]["version"]
+                    for action in actions
+                    if "txn" in action and (found := re.fullmatch("reweave/(.*)/aborted", action["txn"]["appId"]))
+                }
                 seen["removed"] = [
                     urllib.parse.unquote(action["remove"]["path"]) for action in actions if "remove" in action
                 ]
@@ -820,19 +876,20 @@ def judge(record, may_fail):
             for one in job["tries"]
             if one["code"] in (0, 1, 2) and ("mode" in job or not one["said"].endswith("error: interrupted\n"))
         ]
-        # Only the cluster knows of a failure or a SELECT. Once it has forgotten them, a client that asks again runs the job anew.
-        # But a COPY that is set aside may only fail.
         forgot = max(
             (
                 it["at"]
                 for it in record["rollbacks"]
-                if is_forgotten(job, [it])
+                if may_run_anew(job, it, record)
                 and any(one["end"] > it["at"] and "again" not in one for one in job["tries"])
-                and not ("mode" in job and is_set_aside(job, it, record))
             ),
             default=0,
         )
         sure = [one for one in sure if one["end"] > forgot or ("mode" in job and one["code"] == 0)]
+        # Of two calls with --retry, one may hear of a run's failure, and the other start the next.
+        retries = [one for one in job["tries"] if one.get("retry") and "again" not in one]
+        if len(retries) > 1 and (done := [one["end"] for one in sure if one["code"] == 0]):
+            sure, job["code"] = [one for one in sure if one["code"] != 1 or one["start"] > min(done)], 0
         for one in job["tries"]:
             if one["code"] not in (0, 1, 2, 75, -(one["interrupt"] or 0)):
                 yield "no crash", name, f"the client ended with {one['code']}: {one['said']}"
@@ -859,13 +916,20 @@ def judge(record, may_fail):
             )
         if set(codes if isinstance(codes := job.get("other_script", []), list) else [codes]) - {2, 75}:
             yield "once", name, f"another script under its id ended with {job['other_script']}"
-        if job.get("cancel", {}).get("code") == 0 and job["code"] == 0 and job["cancel"]["end"] > forgot:
-            yield "once", name, f"it succeeded after `cancel` had said: {job['cancel']['said']}"
+        cancels = [it for it in verdicts.cancels(job, record) if it["code"] == 0]
+        for it in cancels:
+            if job["code"] == 0 and it["end"] > forgot and len(retries) < 2:
+                yield "once", name, f"it succeeded after `cancel` had said: {it['said']}"
         if not all(one.get("is_there", True) for one in job["tries"]):
             yield "once", name, "it exited with 0 before a reader could find its version"
         if job.get("submissions", 0) > 1:
             yield "once", name, "its events have it submitted twice"
-        if job.get("events_lost") and not is_forgotten(job, record["rollbacks"]) and not lost_records(job, record):
+        if (
+            job.get("events_lost")
+            and len(retries) < 2
+            and not is_forgotten(job, record["rollbacks"])
+            and not lost_records(job, record)
+        ):
             yield "events", name, f"{job['events_lost']} were told, and then forgotten"
         told = {one["version"] for one in sure if one.get("version") is not None} | set(job["told"])
         if "mode" in job and (
@@ -887,13 +951,13 @@ def judge(record, may_fail):
         if job["code"] == 0 and job.get("doomed"):
             yield "exact", name, "it divided by zero and succeeded"
         elif job["code"] != 0 and not (
-            (job["code"] == 1 and job["manner"] in ("cancelled", "terminated") and "cancel" in said)
-            or (job.get("doomed") and "by zero" in said)
+            (job["code"] == 1 and (job["manner"] == "terminated" or verdicts.cancels(job, record)) and "cancel" in said)
+            or (job.get("doomed") and re.search(f"by zero|{verdicts.FOUND_ABORTED}", said))
             or may_fail(job)
             or (
                 job["kind"] == "counter"
                 and job["code"] == 1
-                and re.search("changed|meanwhile", said)
+                and re.search(f"changed|meanwhile|{verdicts.FOUND_ABORTED}", said)
                 and any(
                     job["start"] - 1 < seen["time"] < job["end"] + 1
                     and of_days(dict.fromkeys(seen["days"]), job["guards"])
@@ -910,23 +974,8 @@ def judge(record, may_fail):
             authors = claims[table, version] + ([named[seen["by"]]] if seen["by"] else [])
             if "error" in seen:
                 yield "atomic", where, f"it cannot be read: {seen['error']}"
-            elif not authors and len(seen.get("aborts", [])) == 1:
-                job = named[seen["aborts"][0]]
-                ran_anew = any(
-                    is_forgotten(job, [it])
-                    and not is_set_aside(job, it, record)
-                    and seen["time"] < it["at"] + 1
-                    and any(job in claims[table, n] and it["at"] < versions[n]["time"] for n in range(len(versions)))
-                    for it in record["rollbacks"]
-                )
-                if job["table"] != table or (job.get("code") == 0 and not ran_anew):
-                    yield "once", where, f"it aborts {job['name']}, which succeeded"
-                elif not store_erred(record, job["start"], seen["seen"], ("store", "head")):
-                    yield (
-                        "once",
-                        where,
-                        f"it aborts {job['name']}, though no write of its commit can have been in doubt",
-                    )
+            elif not authors and len(seen["aborts"]) == 1:
+                pass  # verdicts.py judges it.
             elif len(authors) != 1:
                 yield (
                     "once",
