@@ -272,6 +272,19 @@ def a_lagging_coordinator_that_stood_down(it: Forgery) -> Expected:
     return "lag", "stood down"
 
 
+def a_task_blamed_for_deaths_by_chance(it: Forgery) -> Expected:
+    job = it.job("select", lambda job: job["manner"] == "plain")
+    job |= {"code": 1, "tries": [job["tries"][-1] | {"code": 1, "said": "5 workers died under one task"}]}
+    it.record["hits"] = [{"harm": "dead", "node": n, "start": job["start"], "end": job["end"]} for n in "abcde"]
+    return "it ends", "5 workers died"
+
+
+def an_eviction_of_an_output_that_was_yet_to_be_read(it: Forgery) -> Expected:
+    it.retell({"event": "output_dropped", "stage": 0, "task": 0, "worker": "a"})
+    it.record["disk"] = "40M"
+    return "eviction", "had yet to read"
+
+
 LIES = [lie for name, lie in list(globals().items()) if name.startswith(("a_", "an_"))]
 
 

@@ -136,7 +136,8 @@ OUTLIVED = (
 FOLDER_FAULTS = ["store_state_full", "store_output_full"]  # These need --store tmpfs.
 STATE_FAULTS = ["head_state_older", "head_state_older", "head_state_empty", "power_cut_state_older"]
 STATE_FAULTS += ["head_state_copied"]
-LATE_FAULTS = ["store_writes_late"]  # This needs --store s3.
+LATE_FAULTS = ["store_writes_late", "head_dies_ahead_of_log"]  # The first needs --store s3.
+FLEET_FAULTS = ["churn", "wave"]
 CLOCK_FAULTS = ["head_clock", "head_clock", "heads_clock", "worker_clock"]
 CALL_FAULTS = [
     "head_folder_errs",
@@ -266,7 +267,7 @@ class Cluster:
             None,
         )
         self.workers, self.hits, self.deaths, self.names, self.store = [], [], [], itertools.count(), Host(self)
-        for name in ("logs", "disks", "store/input", "store/output", "store/state"):
+        for name in ("logs", "disks", "late", "store/input", "store/output", "store/state"):
             (folder / name).mkdir(parents=True)
         for name in ("state", "output") * (args.store == "tmpfs"):
             sh(f"mount -t tmpfs -o size=2G none {folder}/store/{name}")
@@ -323,9 +324,9 @@ class Cluster:
                 "retry_timeout": "10s",
             }
             self.start_store()
-        if "store_writes_late" in self.args.faults:
+        if self.args.store == "s3" and set(LATE_FAULTS) & set(self.args.faults):
             (proxy := copy.copy(self.store)).process = None  # A second process on the store's host.
-            argv = self.store.address, PORT + 1, PORT, self.folder / "late.json"
+            argv = self.store.address, PORT + 1, PORT, self.folder / "late"
             proxy.start("late", sys.executable, traffic.HERE / "late_writes.py", *argv)
             self.head_env = {"AWS_ENDPOINT_URL": f"http://{self.store.address}:{PORT + 1}"}
         if self.args.secure:
@@ -377,6 +378,8 @@ class Cluster:
         return host.calls
 
     def start_head(self, host, days_ahead=0, **env):
+        if "head_dies_ahead_of_log" in self.args.faults and self.args.store != "s3":
+            env |= {"LD_PRELOAD": f"{self.folder}/sick_disk.so", "SICK_DISK": f"{self.folder}/store/state"}
         env |= self.head_env | self.failing_calls(host, days_ahead)
         host.start(
             f"head{self.heads.index(host)}",
@@ -448,10 +451,11 @@ class Cluster:
             ["plain", "tmpfs"] if self.has_failing_calls else ["plain", "shim", "shim", "tmpfs"]
         )  # A process takes one shim.
         media = [medium for medium in media if all(host.medium != medium for host in self.workers)] or media
-        host.disk, host.medium = self.folder / "disks" / host.space, self.rng.choice(media)
+        host.disk = self.folder / "disks" / host.space
+        host.medium = "tmpfs" if self.args.disk else self.rng.choice(media)
         host.disk.mkdir()
         if host.medium == "tmpfs":
-            sh(f"mount -t tmpfs -o size=2G none {host.disk}")
+            sh(f"mount -t tmpfs -o size={self.args.disk or '2G'} none {host.disk}")
         self.start_worker(host)
         self.workers.append(host)
 
@@ -511,7 +515,7 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
             else [cluster.store]
             if kind.startswith("store")
             else free
-            if kind in ("all_vanish", "halves", "many_pause", "many_links_stall")
+            if kind in ("all_vanish", "halves", "many_pause", "many_links_stall", *FLEET_FAULTS)
             else free[:-1]
             if kind in ("most_cut", "most_sick")
             else free[: (cluster.args.workers - 1) // 2]
@@ -546,6 +550,36 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
         host.kill()
         time.sleep(seconds / 3)
         cluster.start_worker(host)
+    elif kind in FLEET_FAULTS:  # One at a time, or a share at once. Each is replaced by one of another name.
+        note = {"gap": rng.choice([0.5, 1, 3]), "notice": rng.choice([0, 0, 0.5, 3]), "silent": rng.random() < 0.4}
+        while True:
+            struck = rng.sample(victims, 1 if kind == "churn" else rng.randint(1, len(victims)))
+            for victim in struck:
+                cluster.hit("dead", victim.name)
+                note["notice"] and victim.signal(signal.SIGTERM)
+            time.sleep(note["notice"])
+            for victim in struck:
+                note["silent"] and victim.drop("", "")
+                victim.kill()
+            time.sleep(rng.expovariate(1 / note["gap"]))
+            for victim in struck:
+                victim.drop(), cluster.start_worker(victim)
+            if kind == "wave" or time.time() > start + 3 * seconds:
+                break
+    elif kind == "head_dies_ahead_of_log":  # Its last writes are lost, or land once it is gone or replaced.
+        hit("head", host)
+        note = {"how": rng.choice(["slow", "slow", "lost"]), "seconds": rng.choice([0.3, 1, 3])}
+        note |= {"only": "/state", "rate": 1, "end": rng.choice(["killed", "killed", "paused"])}
+        if cluster.args.store == "s3":
+            (plan := cluster.folder / "late" / kind).write_text(json.dumps(note))
+        else:
+            rate = int(30_000 / note["seconds"]) * (note["how"] == "slow")
+            (plan := cluster.folder / "store/state.rates").write_text(f"-1 {rate}")
+        time.sleep(rng.uniform(0.3, 4))
+        host.kill() if note["end"] == "killed" else host.signal(signal.SIGSTOP)
+        plan.unlink()
+        time.sleep(rng.uniform(0, 2) if note["end"] == "killed" else rng.uniform(5, 9))
+        cluster.start_head(host) if note["end"] == "killed" else host.signal(signal.SIGCONT)
     elif kind in ("old_disk", "empty_disk"):
         subprocess.run(["cp", "-a", host.disk, old := f"{host.disk}.old"], capture_output=True)
         time.sleep(rng.uniform(0, 1.5))
@@ -719,7 +753,7 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
         hit("store", host)
         note = {"only": rng.choice(["/output", "/output", "_delta_log", ""]), "seconds": rng.choice([0.3, 3, 30])}
         note["rate"] = rng.choice([0.3, 0.7, 1]) if note["only"] else 0.1
-        (plan := cluster.folder / "late.json").write_text(json.dumps(note))
+        (plan := cluster.folder / "late" / kind).write_text(json.dumps(note))
         hold(seconds)
         plan.unlink()
     elif kind in STATE_FAULTS:
@@ -798,7 +832,7 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
         ).returncode:
             time.sleep(0.05)
         hold(2 * seconds)
-        sh(f"mount -o remount,size=2G {disk}")
+        sh(f"mount -o remount,size={(kind == 'full_disk' and cluster.args.disk) or '2G'} {disk}")
     elif kind == "head_log_damaged":
         hit("head", *victims)
         for victim in victims:
@@ -929,7 +963,7 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
     return {"kind": kind, "start": start, "end": time.time(), "nodes": [one["node"] for one in hits], "note": note}
 
 
-def judge_recovery(job, events, hits, takeovers=()):
+def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
     """Replays a job's events. Work may be redone only if it is needed, and each worker that had it was harmed and said to be."""
     readers, holders, running = (
         collections.defaultdict(set),
@@ -986,7 +1020,7 @@ def judge_recovery(job, events, hits, takeovers=()):
             return bool(known or felt(None, now - 10) & {"cut", "peer_cut", "disk", "stalled", "files"})
         return evidence != "stalled" and bool(felt(worker, now) & {"cut", "dead", "drained", "files"})
 
-    done, may_differ = set(), job["kind"] == "restless" and job.get("differed")
+    done, planned, may_differ = set(), set(), job["kind"] == "restless" and job.get("differed")
     for event in events:
         kind, worker, task, now = (
             event["event"],
@@ -994,7 +1028,9 @@ def judge_recovery(job, events, hits, takeovers=()):
             (event.get("stage"), event.get("task")),
             event["time_ms"] / 1000,
         )
-        if kind == "task_started":
+        if kind == "stage_planned":
+            planned.add(event["stage"])
+        elif kind == "task_started":
             if task in done and not needed(task, {}) and not may_differ:
                 yield (
                     "precise",
@@ -1021,12 +1057,17 @@ def judge_recovery(job, events, hits, takeovers=()):
             and task not in durable
         ):
             holders[task].pop(worker, None)
+        elif kind == "output_dropped" and has_small_disks and task not in durable:
+            unread = [reader for reader in readers[task] - done if reader[0] in planned]
+            if holders[task].pop(worker, None) and not holders[task] and unread and not may_differ:
+                yield "eviction", f"{worker} dropped the last copy of {task}, which {min(unread)} had yet to read"
         elif kind == "task_stopped":
             since, cause = running[task].get(worker, now), event["cause"]
             sick = (
                 felt(worker, since) & {"full", "no_store", "cut", "drained", "files", "crashing"}
                 or "store" in felt(None, since)
                 or "damaged" in felt(worker, job["start"])
+                or (has_small_disks and cause == "disk_full")
             )
             # A rerun is withdrawn once a holder of its output returns. Starting it anew must again be needed.
             is_spared = cause == "withdrawn" and task in done and not missing(task)
@@ -1107,7 +1148,8 @@ def judge_takeovers(record):
             f
             for f in record["faults"]
             if f["start"] <= now <= f["end"] + 1
-            and (f["kind"] in HEAD_FAULTS + STORE_FAULTS + FOLDER_FAULTS + STATE_FAULTS + CLOCK_FAULTS + CALL_FAULTS)
+            and f["kind"]
+            in HEAD_FAULTS + STORE_FAULTS + FOLDER_FAULTS + STATE_FAULTS + CLOCK_FAULTS + CALL_FAULTS + LATE_FAULTS
             and f["kind"] not in ("worker_clock", "worker_folder_errs")
         ]
         if active or any(
@@ -1168,10 +1210,7 @@ def judge(record, story):
             and min(job["end"], max(h["end"] for h in errors) + 12) - max(job["start"], min(h["start"] for h in errors))
             > 60
         )
-        return job["code"] == 1 and bool(
-            (is_long and re.search("store|storage|S3|disk|8 ", said))
-            or (count("dead") >= min(5, workers) and "died" in said)
-        )
+        return job["code"] == 1 and bool(is_long and re.search("store|storage|S3|disk|8 ", said))
 
     yield from traffic.judge(record, may_fail)
     yield from verdicts.judge(record)
@@ -1197,10 +1236,8 @@ def judge(record, story):
         and not traffic.is_forgotten(job, [it | {"since": it["at"]} for it in record["rollbacks"]])
     ):
         hits = [h for h in record["hits"] if h["start"] < job["end"] + PATIENCE and job["start"] - 480 < h["end"]]
-        yield from (
-            (promise, job["name"], why)
-            for promise, why in itertools.islice(judge_recovery(job, story(job), hits, takeovers), 3)
-        )
+        found = judge_recovery(job, story(job), hits, takeovers, bool(record.get("disk")))
+        yield from ((promise, job["name"], why) for promise, why in itertools.islice(found, 3))
 
 
 def verdict(record, folder, tamper):
@@ -1267,6 +1304,7 @@ def campaign(cluster, clients, args):
         "missing": [],
         "rollbacks": cluster.rollbacks,
         "workers": args.workers,
+        "disk": vars(args).get("disk"),
         "argv": sys.argv,
     }
 
@@ -1354,6 +1392,7 @@ if __name__ == "__main__":
     parser.add_argument("--workers", type=int, default=5)
     parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--memory", type=words, default=["1GiB"], help="each worker draws one of these")
+    parser.add_argument("--disk", help="the size of every worker's disk, such as 40M, so that they must evict")
     parser.add_argument("--retention", type=int, default=7 * 86400, help="in seconds")
     parser.add_argument("--nemeses", type=int, default=2)
     parser.add_argument("--gap", type=float, default=4, help="mean seconds that each nemesis rests between faults")
@@ -1366,7 +1405,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--faults",
         type=words,
-        help="workers, heads, store, crowds, mild, states, clocks, calls, or any of "
+        help="workers, heads, store, crowds, mild, fleet, states, clocks, calls, or any of "
         + ", ".join(
             sorted(
                 set(
@@ -1381,6 +1420,7 @@ if __name__ == "__main__":
                     + KEY_FAULTS
                     + LATE_FAULTS
                     + MILD_FAULTS
+                    + FLEET_FAULTS
                 )
             )
         ),
@@ -1404,7 +1444,7 @@ if __name__ == "__main__":
     )
     args = parser.parse_args()
     groups = {"crowds": CROWD_FAULTS, "states": STATE_FAULTS, "clocks": CLOCK_FAULTS, "calls": CALL_FAULTS}
-    groups["mild"] = MILD_FAULTS
+    groups |= {"mild": MILD_FAULTS, "fleet": FLEET_FAULTS}
     usual = {
         "workers": WORKER_FAULTS + CROWD_FAULTS,
         "heads": HEAD_FAULTS,
