@@ -196,7 +196,7 @@ def a_retry_that_committed_again(it: Forgery) -> Expected:
     versions = it.record["versions"][job["table"]]
     last = job["tries"][-1] | {"version": len(versions), "retry": True}
     last.pop("again", None)
-    it.record["jobs"].append(job | {"name": "next", "rows": {}, "told": [len(versions)], "tries": [last]})
+    it.record["jobs"].append(job | {"name": "next", "rows": {}, "told": [], "tries": [last], "events": False})
     versions.append(versions[-1] | {"by": None, "aborts": {}})
     return "once", "committed as versions"
 

@@ -947,7 +947,9 @@ def judge(record, may_fail):
             )
             if version >= len(versions):
                 yield "once", name, f"it was told of version {version}, which does not exist"
-        said = (sure or job["tries"])[-1]["said"]
+        # An abort does not record its cause, so a `--state` that has lost the job's end cannot repeat that.
+        told_why = [one for one in sure if not ("again" in one and is_forgotten(job, record["rollbacks"]))]
+        said = (told_why or job["tries"])[-1]["said"]
         if job["code"] == 0 and job.get("doomed"):
             yield "exact", name, "it divided by zero and succeeded"
         elif job["code"] != 0 and not (
