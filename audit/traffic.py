@@ -372,7 +372,8 @@ class Traffic:
             }
             one["version"] = next(map(int, re.findall(r"^committed .* as version (\d+)", text, re.MULTILINE)), None)
             if one["version"] is not None and not script:
-                one["is_there"] = self.log_file(job["table"], one["version"]).exists()
+                is_there = self.log_file(job["table"], one["version"]).exists()
+                one["is_there"] = is_there or one["version"] < len(self.versions[job["table"]])  # Read, and cleaned.
             one["skipped"] = next(map(int, re.findall(r"skipped (\d+)", text)), 0)
             if one["code"] in (0, 1) and not script and "events" not in job and Path(scratch, "events").exists():
                 self.keep_events(job, Path(scratch, "events").read_bytes(), f"{base}.events.gz")
@@ -948,7 +949,7 @@ def judge(record, may_fail):
             if version >= len(versions):
                 yield "once", name, f"it was told of version {version}, which does not exist"
         # An abort does not record its cause, so a `--state` that has lost the job's end cannot repeat that.
-        told_why = [one for one in sure if not ("again" in one and is_forgotten(job, record["rollbacks"]))]
+        told_why = [one for one in sure if one["start"] < job["end"] or not is_forgotten(job, record["rollbacks"])]
         said = (told_why or job["tries"])[-1]["said"]
         if job["code"] == 0 and job.get("doomed"):
             yield "exact", name, "it divided by zero and succeeded"

@@ -709,3 +709,42 @@ The tester of each fix judged its changes. No fault test had its limits, timing,
 - Words for true, repeated CSV names, `trunc` of a decimal and a half in JSON are listed as differences from DuckDB (P14). Each has an expected failure.
 - Arithmetic in a constraint overflows as in Spark, also where `deltalake` wrote it and takes it.
 - A parameter of the Python package is limited to 128 KiB, as it always was.
+
+## Since 31a55ce
+
+The author of the outside check, who wrote none of these changes, read each one.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| An expected failure of the simulator moved from **seed** 1,244,008 to 1,071,013 (19874da) | It had stopped showing its issue | Yes. The old seed must now pass, as must the second, which later stopped failing too. The test now builds its case directly |
+| The expected failures on a sound worker among four, and on the only one that can be reached, have other seeds | Likewise | Yes. Both issues remain, and are still shown |
+| Transcripts: a home keeps what it prefetched, and exclusion and redoing may come in one verdict | They recorded the old rules | Yes. Their inputs are the same, and they are compared line by line. Two now redo earlier: after 6 s, not 10, and by up to 1 s for a cut |
+| The simulator excuses the rerun of an evicted output | No | Yes for every old seed, since only a setup with small disks has that excuse |
+| The new test of small disks got a **workload** without a shared scan | No. It found a real rerun | Only with its first workload, which stays as an expected failure and a known issue |
+| Commit tests that waited for a marker or the intent wait for a stake, a gate or an abort | Their mechanism is gone | Yes. The faults and outcomes are the same |
+| A failed job must leave one abort, where it had to leave no version | By design | Yes. Rows or files are still compared. The helper for bad input accepts none or one |
+| A failed id's second run takes `--retry` | By design | Yes. Two tests also require exit 1 without it |
+| The tests of the undo require 75 until the file is back | The undo is gone | They keep the lost file, and require that no version is added |
+| Four tests get **75** and later `failed`, where they got 1: an unknown writer feature, a writer that wins every race, a forged checkpoint and a forged commit | No | As strict on rows. The promise is narrower: a table that takes no abort gives no verdict |
+| A job whose table is made anew stays **`unknown`**, where it committed or failed | No | As strict on rows, but the promise is narrower. One of the three tests now strikes during the second reading, and not after it. The later moment passes for a folder, and is an expected failure in a bucket |
+| The half-restored table is no longer an expected failure, and its **timing** changed: no worker joins until the table is whole | No | Not by itself. Two new tests hold the earlier moment, and a new submission is still an expected failure |
+| A signal that is too late is sent after the commit, and not during it | Yes. A cancel now works until the commit lands | Yes |
+| A queued or running job of 31a55ce **fails** at an upgrade, and its retry commits. It had resumed | No | **No.** It still commits once, but its work is lost |
+| The commit's model resumes only prepared runs | Yes. It resumed a submission that never had a job | Yes. No property was dropped, and one was added |
+
+### The outside check's own judge
+
+| Change | Why |
+|---|---|
+| A version counts as present if the check has read it, though its file has since been cleaned away | Its own cleaner had deleted the files, which gave 224 false alarms in one campaign. Each of those versions had been read before the client's exit |
+| After `--state` is put back, a failure is judged by the cause that was first told | An abort records no cause. The exit code must still be the same |
+| Five deaths no longer excuse a failed job | Stricter: no task of the check kills its worker |
+
+The first two followed a failure, and nobody but their author has read them.
+
+### Promises that are narrower than at 31a55ce
+
+- No commit is undone, and a failed job leaves an empty version (P108, P110).
+- A job is `unknown` while its table takes no abort, and for `--retention` if its table was made anew (P94).
+- `--retry` may change the script of a failed id (P30). It is the run that never commits, and no longer the id (P28).
+- A cancel can win until the commit lands, where it was refused once the intent was logged (P33).
