@@ -116,6 +116,13 @@ mod tests {
         }
     }
 
+    /// A known issue: copies on workers are lost as fast as they are made.
+    #[test]
+    #[should_panic(expected = "NeverEnded")]
+    fn a_job_ends_while_one_worker_of_twelve_vanishes_every_two_seconds() {
+        run(&Setup { deadline_ms: 5 * calm_ms(), ..chain(6) }.with_churn(2_000, Fault::Vanish)).unwrap();
+    }
+
     #[test]
     fn one_wave_or_a_loss_now_and_then_copies_no_more() {
         let wave = chain(6).with_losses_at([5_000; 4].into_iter(), Fault::Vanish);
