@@ -36,6 +36,7 @@ class Scenario:
     jobs: tuple[str, ...] = ("nightly", "chain")
     disk: str | None = None
     notice_s: int = 0
+    has_zones: bool = False
     # With a delay, the links are not held back.
     store_delay_ms: int = 0
     rows: int = ROWS
@@ -82,7 +83,8 @@ class Fleet(Run):
             if self.scenario.disk:
                 node.prefix = [*node.prefix, *disks.for_one_process(node.folder, self.scenario.disk)]
             notice = {"REWEAVE_NOTICE": f"{self.scenario.notice_s}s"} if self.scenario.notice_s else {}
-            self.living.append(node.start(notice))
+            zone = {"REWEAVE_ZONE": "ab"[len(self.living) < WORKERS // 2]} if self.scenario.has_zones else {}
+            self.living.append(node.start(notice | zone))
 
     def reclaim(self, count: int, is_silent: bool = True) -> None:
         def take(nodes: list[Node]) -> None:
@@ -133,8 +135,8 @@ SCENARIOS = {
     "One turnover": Scenario(3.5, partial(churn, turns=1)),
     "Three turnovers, by kills": Scenario(5, partial(churn, turns=3, is_silent=False)),
     "11 of 12 get 30 s of notice": Scenario(1.2, partial(wave, count=11), notice_s=30),
-    "Two zones, cut": Scenario(2.4, partial(zones, at=0.6)),
-    "Two zones, 6 Mbit/s apart": Scenario(2.4, partial(zones, at=0, kb_per_s=750)),
+    "Two zones, cut": Scenario(2.4, partial(zones, at=0.6), has_zones=True),
+    "Two zones, 6 Mbit/s apart": Scenario(2.4, partial(zones, at=0, kb_per_s=750), has_zones=True),
     "A store 30 ms away": Scenario(1.5, store_delay_ms=30, rows=5 * ROWS),
 }
 

@@ -180,6 +180,10 @@ pub fn summary(status: &JobStatus) -> Vec<String> {
         lost if lost.len() <= 5 => lines.push(format!("lost {}: reran {rerun} of {tasks} tasks", lost.join(", "))),
         lost => lines.push(format!("lost {} workers: reran {rerun} of {tasks} tasks", lost.len())),
     }
+    if status.cross_zone_bytes > 0 {
+        let bound = if status.resumed > 0 { "at least " } else { "" };
+        lines.push(format!("sent {bound}{} between zones", ByteSize(status.cross_zone_bytes)));
+    }
     if status.resumed > 0 {
         lines.push(format!("outlasted {} of coordinator", plural(status.resumed.into(), "change")));
     }

@@ -160,6 +160,8 @@ pub struct JobStatus {
     pub resumed: u32,
     /// The workers that were lost, or fell silent and never came back, while it ran.
     pub lost_workers: Vec<String>,
+    /// The shuffle bytes that went from one zone to another. They are not logged, so a new coordinator counts from 0.
+    pub cross_zone_bytes: u64,
     pub stages: Vec<StageStatus>,
 }
 

@@ -22,6 +22,8 @@ pub struct Hello {
     pub incarnation: Incarnation,
     /// Where peers fetch from it.
     pub address: String,
+    /// Empty if none was given.
+    pub zone: String,
     pub slots: u32,
     /// What the operators of one task may use.
     pub slot_memory: u64,
@@ -51,6 +53,8 @@ pub enum FromWorker {
         attempt: AttemptId,
         report: Bytes,
     },
+    /// The bytes that it has fetched from other zones for each job, since it last said so.
+    Crossed(Vec<(JobId, u64)>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -107,4 +111,6 @@ pub struct Peer {
     pub id: WorkerId,
     pub incarnation: Incarnation,
     pub address: String,
+    /// Empty if none was given, or if that worker has yet to find this coordinator.
+    pub zone: String,
 }

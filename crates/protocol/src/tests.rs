@@ -67,6 +67,7 @@ fn control_messages_survive_fuzzing() {
             name: "w1".into(),
             incarnation: 99,
             address: "127.0.0.1:1".into(),
+            zone: String::new(),
             slots: 1,
             slot_memory: 1 << 30,
             term: Some(term),
@@ -83,7 +84,7 @@ fn control_messages_survive_fuzzing() {
     ]);
     fuzz(vec![
         ToWorker::Welcome { term, id: 4, live: crate::control::LiveStages([(1, 2)].into()) },
-        ToWorker::Peers(vec![Peer { id: 1, incarnation: 2, address: "host:1".into() }]),
+        ToWorker::Peers(vec![Peer { id: 1, incarnation: 2, address: "host:1".into(), zone: "a".into() }]),
         ToWorker::Task { attempt: ATTEMPT, task: Bytes::from_static(b"task") },
         ToWorker::Order(Order::Locations { job: 1, stage: 2, changes: [(0, Some(1)), (1, None)].into() }),
     ]);

@@ -11,8 +11,10 @@ use crate::worker::{Exclusion, Worker};
 pub(crate) const PATIENCE_MS: Millis = 4_000;
 pub(crate) const PROBATION_MS: Millis = 10_000;
 /// Each time fades by a millisecond in this many.
-const FADING_ONE_IN: Millis = 10;
+pub(crate) const FADING_ONE_IN: Millis = 10;
 const FIRST_EXCLUSION_MS: Millis = 30_000;
+/// To try a whole zone again in vain holds up every worker.
+const ZONE_EXCLUSION_MS: Millis = 120_000;
 pub(crate) const MOST_OFFENCES: u32 = 5;
 /// An offence is forgotten after this long without an exclusion.
 const OFFENCE_MS: Millis = 300_000;
@@ -50,11 +52,18 @@ pub(crate) enum Symptom {
     Computing,
     /// It talks, but what the coordinator sends does not reach it.
     OrdersDelayed,
+    /// It is on the lesser side of a bad link between zones.
+    Remote { is_cut: bool },
 }
 
 impl Symptom {
     pub fn is_cut(self) -> bool {
-        matches!(self, Symptom::Serving { is_cut: true } | Symptom::Fetching { is_cut: true, .. })
+        matches!(
+            self,
+            Symptom::Serving { is_cut: true }
+                | Symptom::Fetching { is_cut: true, .. }
+                | Symptom::Remote { is_cut: true }
+        )
     }
 
     pub fn evidence(self) -> Evidence {
@@ -81,8 +90,9 @@ impl Account {
     }
 
     /// Each offence doubles it.
-    pub fn exclusion_ms(&self) -> Millis {
-        FIRST_EXCLUSION_MS << (self.offences - 1)
+    pub fn exclusion_ms(&self, symptom: Symptom) -> Millis {
+        let first_ms = if matches!(symptom, Symptom::Remote { .. }) { ZONE_EXCLUSION_MS } else { FIRST_EXCLUSION_MS };
+        first_ms << (self.offences - 1)
     }
 
     pub fn begin_probation(&mut self, after: &Exclusion) {

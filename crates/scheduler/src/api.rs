@@ -29,6 +29,8 @@ pub enum Event {
         slots: u32,
         /// For all its slots together.
         memory: u64,
+        /// Workers of one zone are near each other, and may vanish together. It is empty if none was given.
+        zone: String,
         inventory: Inventory,
     },
     /// The worker's current control connection ended. It gets no orders until it connects again.

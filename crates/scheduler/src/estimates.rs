@@ -78,6 +78,14 @@ pub(crate) fn redo_needed_ms(state: &State, worker: WorkerId) -> Vec<Millis> {
     needed.map(|&task| redo_output_ms(state, task)).collect()
 }
 
+/// The time of each output that only these workers have, whose ids are in order. When they are many, the lineage of their
+/// needed outputs is most of the rest.
+pub(crate) fn redo_all_ms(state: &State, workers: &[WorkerId]) -> Vec<Millis> {
+    let tasks = workers.iter().flat_map(|id| &state.workers[id].outputs).map(|&task| state.task(task));
+    let only_theirs = tasks.filter(|task| task.holders.iter().all(|holder| workers.binary_search(holder).is_ok()));
+    only_theirs.filter_map(|task| Some(task.product?.compute_ms)).collect()
+}
+
 /// How long this many slots take for tasks of these times.
 pub(crate) fn wall_ms(tasks_ms: &[Millis], slots: u64) -> Millis {
     tasks_ms.iter().copied().fold(tasks_ms.iter().sum::<Millis>() / slots.max(1), Millis::max)

@@ -15,6 +15,7 @@
 //! | `stagnation`           | Whether a standby's workers should have the jobs instead     | The time lost        |
 //! | `stragglers`           | Which workers hold the others up, and what is done about it  | Each one's `account` |
 //! | `waits`                | Which end of a slow or failing fetch is at fault             | Who waited for whom  |
+//! | `zones`                | Whether it is the link between two zones instead             | The time lost to it  |
 //! | `holdups`              | Which attempts are no longer counted on, whoever is at fault |                      |
 //! | `health`               | Which workers are suspected or lost                          | Mass silence         |
 //! | `drains`               | What a worker that has had notice does, and saves first      | What is to be saved  |
@@ -86,6 +87,7 @@ mod vitals;
 mod vocabulary;
 mod waits;
 mod worker;
+mod zones;
 
 use std::sync::Arc;
 
@@ -156,8 +158,8 @@ impl Scheduler {
             }
             Event::StagePlanned { job, stage, shape } => self.handle_stage(job, stage, shape),
             Event::JobEnded(job) => self.end_job(job),
-            Event::Connected { worker, slots, memory, inventory } => {
-                self.handle_connection(worker, slots, memory, inventory)
+            Event::Connected { worker, slots, memory, zone, inventory } => {
+                self.handle_connection(worker, slots, memory, zone, inventory)
             }
             Event::Disconnected(worker) if state.is_connected(worker) => self.handle_disconnection(worker),
             Event::News(worker, news) if state.is_connected(worker) => self.handle_news(worker, news),
@@ -266,13 +268,14 @@ impl Scheduler {
         workers.into_iter().for_each(|worker| self.state.order(worker, Order::ForgetJob(job)));
     }
 
-    fn handle_connection(&mut self, worker: WorkerId, slots: u32, memory: u64, inventory: Inventory) {
+    fn handle_connection(&mut self, worker: WorkerId, slots: u32, memory: u64, zone: String, inventory: Inventory) {
         self.forget_connection(worker);
         let Scheduler { state, health, copier, .. } = self;
         if state.workers.get(&worker).is_some_and(|inherited| inherited.slots.count == 0) {
             homes::expect_inventories(state);
         }
         health.handle_connection(state, worker, slots, memory);
+        state.worker_mut(worker).zone = zone;
         attempts::handle_inventory(state, worker, &inventory.running);
         copier.handle_inventory(state, worker, &inventory.outputs);
         homes::handle_inventory(state, worker, &inventory.prefetched);

@@ -23,6 +23,7 @@ use crate::state::State;
 use crate::vocabulary::*;
 use crate::waits::{Wait, Waits};
 use crate::worker::Exclusion;
+use crate::zones::{Side, Zones};
 use crate::{Evidence, HEARTBEAT_MS, attempts, estimates, fallback, holdups, retries};
 
 /// How often the workers are compared.
@@ -35,6 +36,7 @@ const COMMON_PART: f64 = 0.25;
 #[derive(Default)]
 pub(crate) struct Stragglers {
     pub waits: Waits,
+    zones: Zones,
     /// An account outlives its worker's loss while it has offences, since the worker may connect again.
     accounts: BTreeMap<WorkerId, Account>,
     /// The slot time that bypasses have cost, and that waiting has not yet matched.
@@ -108,7 +110,8 @@ impl Stragglers {
         if state.workers.values().all(|it| it.is_quiet(now) || it.vitals.hears_no_orders()) {
             self.common_silence_until = now + QUIET_MS;
         }
-        let waits = self.waits.current(state);
+        let mut waits = self.waits.current(state);
+        let side = self.zones.check(state, &mut waits, self.peers, elapsed_ms);
         let blamed = self.waits.attribute(state, &waits);
         self.run_waits_side_by_side(state, &waits, elapsed_ms);
         holdups::handle_check(state, &self.waits, self.silence_counts(state), elapsed_ms);
@@ -136,6 +139,9 @@ impl Stragglers {
             if lag > 0.0 {
                 self.judge(state, health, id, symptom);
             }
+        }
+        if let Some(side) = side {
+            self.judge_zone(state, health, side);
         }
     }
 
@@ -236,16 +242,35 @@ impl Stragglers {
             Some(exclusion) if !exclusion.is_bypassed => exclusion.until = exclusion.until.max(now + PROBATION_MS),
             _ => return,
         }
-        let redo_ms = if is_waited_out { self.pay_for_redoing(state, id, waited_ms) } else { None };
+        let redo_ms = if is_waited_out {
+            self.pay_for_redoing(state, &estimates::redo_needed_ms(state, id), waited_ms)
+        } else {
+            None
+        };
         if redo_ms.is_some() || state.workers[&id].exclusion.is_none() {
             self.exclude(state, health, id, symptom, redo_ms);
         }
     }
 
-    /// Returns how long redoing the worker's outputs takes, if the wait has outlasted that and the budget has room.
-    fn pay_for_redoing(&mut self, state: &State, id: WorkerId, waited_ms: Millis) -> Option<Millis> {
-        let (tasks_ms, slots) = (estimates::redo_needed_ms(state, id), state.schedulable_slots());
-        let redo_ms = estimates::wall_ms(&tasks_ms, slots);
+    /// To exclude a zone is no use while the others must still read from it, so it is bypassed at the same time.
+    fn judge_zone(&mut self, state: &mut State, health: &Health, Side { workers, is_cut }: Side) {
+        if self.zones.awaited_ms >= PATIENCE_MS
+            && let Some(redo_ms) =
+                self.pay_for_redoing(state, &estimates::redo_all_ms(state, &workers), self.zones.awaited_ms)
+        {
+            for id in workers {
+                self.account_mut(id).offences = MOST_OFFENCES.min(self.accounts[&id].offences + 1);
+                self.waits.forget_trouble_with(id);
+                self.exclude(state, health, id, Symptom::Remote { is_cut }, Some(redo_ms));
+            }
+            self.zones = Zones::default();
+        }
+    }
+
+    /// Returns how long it takes to redo tasks of these times, if the wait has outlasted that and the budget has room.
+    fn pay_for_redoing(&mut self, state: &State, tasks_ms: &[Millis], waited_ms: Millis) -> Option<Millis> {
+        let slots = state.schedulable_slots();
+        let redo_ms = estimates::wall_ms(tasks_ms, slots);
         let is_due = waited_ms >= redo_ms && self.spent_ms < slots * PATIENCE_MS;
         self.spent_ms += if is_due { tasks_ms.iter().sum() } else { 0 };
         is_due.then_some(redo_ms)
@@ -257,7 +282,7 @@ impl Stragglers {
         let consequence = if is_bypassed { "what it holds is redone where needed" } else { "it gets no new work" };
         let detail = format!("{}, so {consequence}", self.describe(state, id, symptom));
         // Its readmission would stop the reruns that have not finished.
-        let until = state.now + self.accounts[&id].exclusion_ms() + redo_ms.unwrap_or(0);
+        let until = state.now + self.accounts[&id].exclusion_ms(symptom) + redo_ms.unwrap_or(0);
         state.worker_mut(id).exclusion = Some(Exclusion { symptom, detail, until, is_bypassed });
         // The verdict may have hardened on the same evidence, which must be logged too.
         state.worker_mut(id).liveness.logged_evidence.take_if(|evidence| *evidence != Evidence::Silent);
@@ -321,6 +346,10 @@ impl Stragglers {
             Symptom::Computing => {
                 let [own, usual] = [worker.speed.rates, self.peers].map(|rates| rates.cpu_fraction * 100.0);
                 format!("its tasks fell {delay} behind, with {own:.0}% of a core where its peers have {usual:.0}%")
+            }
+            Symptom::Remote { .. } => {
+                let seconds = self.zones.awaited_ms as f64 / 1e3;
+                format!("the link to its zone {:?} kept readers waiting for {seconds:.1} s", worker.zone)
             }
             Symptom::OrdersDelayed => format!("its orders were held up on their way for {delay}"),
         }

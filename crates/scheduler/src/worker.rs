@@ -15,6 +15,7 @@ pub(crate) struct Worker {
     pub outputs: BTreeSet<TaskId>,
     pub slots: Slots,
     pub memory: u64,
+    pub zone: String,
     pub joined_at: Millis,
     pub speed: Speed,
     pub vitals: Vitals,

@@ -37,7 +37,7 @@ impl Cluster {
 
     fn connect(&mut self) {
         for (worker, inventory) in self.workers.clone() {
-            self.tell(Event::Connected { worker, slots: 1, memory: 1 << 30, inventory });
+            self.tell(Event::Connected { worker, slots: 1, memory: 1 << 30, zone: String::new(), inventory });
         }
     }
 

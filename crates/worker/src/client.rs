@@ -5,6 +5,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -204,6 +205,9 @@ async fn exchange(
         segments_left -= ends;
         let data = connection.receive_bare(&sections).await?;
         worker.meter.count_transfer(data.len());
+        if source.is_in_another_zone.load(Relaxed) {
+            *worker.meter.cross_zone_bytes.lock().entry(request.job).or_default() += data.len() as u64;
+        }
         recipient.take(Chunk { sections, data }).await.map_err(FetchError::Ours)?;
         if segments_left == 0 {
             worker.client.give_back(source, connection);

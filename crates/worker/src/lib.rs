@@ -175,7 +175,8 @@ async fn work(
     };
     let name = options.name.clone().unwrap_or_else(|| address.clone());
     let _server = AbortOnDropHandle::new(tokio::spawn(server::serve(worker.clone(), listener)));
-    let session = Session::new(worker, Identity { name, address, coordinators: options.coordinator.clone() });
+    let zone = options.zone.clone().unwrap_or_default();
+    let session = Session::new(worker, Identity { name, address, zone, coordinators: options.coordinator.clone() });
     // Hundreds of transfers can keep the other threads busy for seconds, and a heartbeat must not queue behind them.
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let session = AbortOnDropHandle::new(runtime.spawn(session.run(events)));

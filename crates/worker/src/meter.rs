@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use reweave_protocol::control::Incarnation;
-use reweave_scheduler::AttemptId;
+use reweave_scheduler::{AttemptId, JobId};
 
 /// A call that has been under way for this long is overdue. It is the time between two heartbeats.
 const OVERDUE: Duration = Duration::from_millis(500);
@@ -22,6 +22,8 @@ const STALLED_ONE_IN: u32 = 100;
 pub struct Meter {
     /// The shuffle bytes that were received or served since the last heartbeat.
     transferred_bytes: AtomicU64,
+    /// What was received from other zones for each job, and has not yet been reported.
+    pub cross_zone_bytes: Mutex<BTreeMap<JobId, u64>>,
     /// The fetches that are under way, each with the worker that it asks.
     pub fetches: Calls<Incarnation>,
     /// The calls to the disk, in one table for each slot and each queue.

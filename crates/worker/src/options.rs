@@ -26,6 +26,9 @@ pub struct Options {
     /// Its name in events and on the web page [default: its address]
     #[arg(long, env = "REWEAVE_NAME")]
     pub name: Option<String>,
+    /// Its zone, if workers are in several. A job moves to one side of a link between zones that fails or is too slow
+    #[arg(long, env = "REWEAVE_ZONE", value_name = "NAME")]
+    pub zone: Option<String>,
     /// Where others reach it [default: --listen, or for 0.0.0.0 the address that faces the coordinator]
     #[arg(long, env = "REWEAVE_ADVERTISE", value_name = "ADDR")]
     pub advertise: Option<String>,

@@ -11,6 +11,7 @@ use std::io;
 use std::ops::ControlFlow;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use anyhow::{Context, bail};
@@ -49,6 +50,7 @@ const DRAIN_DEADLINE: Duration = Duration::from_secs(120);
 pub struct Identity {
     pub name: String,
     pub address: String,
+    pub zone: String,
     pub coordinators: Vec<String>,
 }
 
@@ -239,6 +241,7 @@ impl Session {
             name: self.identity.name.clone(),
             incarnation: self.worker.incarnation,
             address: self.identity.address.clone(),
+            zone: self.identity.zone.clone(),
             slots: self.worker.budget.slots,
             slot_memory: self.worker.budget.slot_memory,
             term: self.term(),
@@ -271,7 +274,12 @@ impl Session {
             plans: HashMap::new(),
             tasks: HashMap::new(),
         });
-        self.meet(Peer { id, incarnation: self.worker.incarnation, address: self.identity.address.clone() });
+        self.meet(Peer {
+            id,
+            incarnation: self.worker.incarnation,
+            address: self.identity.address.clone(),
+            zone: String::new(),
+        });
         for (&id, attempt) in &self.attempts {
             match attempt {
                 Attempt::Running { is_computing: false, .. } => {}
@@ -281,11 +289,12 @@ impl Session {
         }
     }
 
-    fn meet(&mut self, Peer { id, incarnation, address }: Peer) {
+    fn meet(&mut self, Peer { id, incarnation, address, zone }: Peer) {
         let Some(connection) = &mut self.connection else { return };
         let new_source = || Source::new(incarnation, address, self.worker.events.clone());
         connection.peers.insert(id, self.sources.entry(incarnation).or_insert_with(new_source).clone());
         connection.ids.insert(incarnation, id);
+        connection.peers[&id].is_in_another_zone.fetch_or(!zone.is_empty() && zone != self.identity.zone, Relaxed);
     }
 
     fn handle_message(&mut self, message: ToWorker) -> anyhow::Result<ControlFlow<()>> {
@@ -492,6 +501,10 @@ impl Session {
     /// Without a coordinator, news is dropped: the next hello says all that still matters.
     fn tell(&self, news: News) {
         if let Some(connection) = &self.connection {
+            let crossed = std::mem::take(&mut *self.worker.meter.cross_zone_bytes.lock());
+            if !crossed.is_empty() {
+                connection.link.send(FromWorker::Crossed(crossed.into_iter().collect()));
+            }
             connection.link.send(FromWorker::News(news));
         }
     }

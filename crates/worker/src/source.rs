@@ -8,6 +8,7 @@
 //! names another holder.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,6 +26,7 @@ const UNHURRIED_GRACE: Duration = Duration::from_secs(8);
 pub struct Source {
     pub incarnation: Incarnation,
     pub address: String,
+    pub is_in_another_zone: AtomicBool,
     health: Mutex<Health>,
     line: tokio::sync::Mutex<()>,
     events: Events,
@@ -44,7 +46,14 @@ struct Health {
 
 impl Source {
     pub fn new(incarnation: Incarnation, address: String, events: Events) -> Arc<Self> {
-        Arc::new(Self { incarnation, address, health: Mutex::default(), line: Default::default(), events })
+        Arc::new(Self {
+            incarnation,
+            address,
+            is_in_another_zone: false.into(),
+            health: Mutex::default(),
+            line: Default::default(),
+            events,
+        })
     }
 
     pub fn is_failing(&self) -> bool {

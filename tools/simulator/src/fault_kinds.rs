@@ -25,6 +25,8 @@ pub enum Fault {
     StallLink(WorkerId, Millis),
     /// What this worker and the coordinator say to each other is held up, while it works on and its host answers.
     Unheard(WorkerId, Millis),
+    /// Nothing passes between the other workers and those whose id is a multiple of this, as those of the first zone are.
+    CutOffEvery(u32, Millis),
     BreakConnection,
     /// Its cores are ten times slower, for good.
     Slow,

@@ -51,6 +51,13 @@ impl World<'_> {
                 self.worker(id).unheard_until = now + ms;
                 self.oracle.note_absence(id, ms);
             }
+            (Fault::CutOffEvery(one_in, ms), _) => {
+                let (far, near): (Vec<WorkerId>, Vec<WorkerId>) = living.iter().partition(|&id| id % one_in == 0);
+                for (&far, &near) in far.iter().flat_map(|far| near.iter().map(move |near| (far, near))) {
+                    self.cut(Some(far), Some(near), ms);
+                    self.cut(Some(near), Some(far), ms);
+                }
+            }
             (Fault::BreakConnection, Some(id)) => self.break_link(id),
             (Fault::Slow, Some(id)) => {
                 self.worker(id).slowdown = 10;

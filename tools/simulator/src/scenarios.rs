@@ -214,7 +214,7 @@ impl Player {
                 let input = |stage, bucket| Dependency { stage, producers: 0..0, buckets: bucket..bucket + 1 };
                 let prefetched = own.map(|&(_, job, stage, bucket)| (job, input(stage, bucket))).collect();
                 let inventory = Inventory { prefetched, ..self.inventories.entry(id).or_default().clone() };
-                Event::Connected { worker: id, slots: 1, memory, inventory }
+                Event::Connected { worker: id, slots: 1, memory, zone: String::new(), inventory }
             }
             ["returns"] => {
                 self.talking.insert(id);

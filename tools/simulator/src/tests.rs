@@ -1,5 +1,6 @@
 use reweave_scheduler::*;
 
+use crate::fault_kinds::FOR_EVER_MS;
 use crate::workload::{Flaw, Stage, Work, fixed_nightly, local, long, real_size};
 use crate::*;
 
@@ -208,7 +209,7 @@ fn the_sound_one_of_the_last_two_workers_is_not_blamed_for_their_bad_link() {
 /// In each, a sound worker among two to four once had its outputs redone.
 #[test]
 fn the_seeds_that_once_blamed_a_sound_worker_for_a_slow_link_keep_their_promises() {
-    for seed in [1_102_196, 1_105_077, 1_113_661, 1_168_428, 1_178_279, 1_244_008] {
+    for seed in [1_012_284, 1_071_013, 1_102_196, 1_105_077, 1_113_661, 1_168_428, 1_178_279, 1_244_008] {
         run(&seeds::setup(seed)).unwrap();
     }
 }
@@ -376,6 +377,36 @@ fn at_the_real_size_30_losses_an_hour_add_at_most_3_percent_and_120_at_most_10()
     assert!(seeds::in_parallel(0..2 * SEEDS, check).into_iter().all(|is_met| is_met));
 }
 
+/// Of 12 workers, the first zone is cut off for good at some moment. The others could do the job alone in `alone_ms`.
+#[test]
+fn a_job_moves_to_one_side_of_a_cut_between_zones() {
+    let setup = |workers, zones| Setup { zones, ..Setup::calm(workers, vec![fixed_nightly(300_000_000, 240, 120)]) };
+    let wall_ms = |workers| run(&setup(workers, 1)).unwrap().wall_ms[&0];
+    for zones in [2, 3] {
+        let (calm_ms, alone_ms) = (wall_ms(12), wall_ms(12 - 12 / zones));
+        for seed in 0..10 {
+            let faults = vec![(100 + calm_ms * seed / 11, Fault::CutOffEvery(zones, FOR_EVER_MS))];
+            let outcome = run(&Setup { seed, faults, ..setup(12, zones) }).unwrap();
+            let blamed = |zone| outcome.verdicts.keys().filter(|&id| id % zones == zone).count() as u32;
+            let side = if zones == 2 { blamed(0).max(blamed(1)) } else { blamed(0) };
+            // A lone reader on the other side may be asked to make way first.
+            let is_one_zone = side == 12 / zones && outcome.verdicts.len() as u32 <= side + 1;
+            assert!(is_one_zone && outcome.wall_ms[&0] * 2 < alone_ms * 3, "seed {seed}: {alone_ms} {outcome:?}");
+        }
+    }
+}
+
+#[test]
+fn no_zone_makes_way_for_some_sick_workers() {
+    for (sickness, seed) in Sickness::ALL.into_iter().flat_map(|it| (0..5).map(move |seed| (it, seed))) {
+        let faults = (0..2).map(|id| (100 + 700 * seed, Fault::Break(id, Defect::Sick(sickness)))).collect();
+        let outcome = run(&Setup { seed, faults, zones: 2, ..local() }).unwrap();
+        assert!(outcome.verdicts.len() < 8, "{sickness:?}, seed {seed}: {outcome:?}");
+    }
+    let outcome = run(&night::rough(Setup { zones: 3, ..long() }, 0)).unwrap();
+    assert!(outcome.verdicts.len() <= 15, "{outcome:?}");
+}
+
 /// A quarter of the real size. `simulate night real 3` plays the whole.
 #[test]
 fn the_reactions_to_a_rough_night_do_not_feed_each_other() {
@@ -465,7 +496,16 @@ fn tasks_that_fail_together_are_not_retried_together() {
         commands.into_iter().filter_map(launch).collect::<Vec<_>>()
     };
     for worker in 0..200 {
-        scheduler.step(0, Event::Connected { worker, slots: 1, memory: 1 << 30, inventory: Inventory::default() });
+        scheduler.step(
+            0,
+            Event::Connected {
+                worker,
+                slots: 1,
+                memory: 1 << 30,
+                zone: String::new(),
+                inventory: Inventory::default(),
+            },
+        );
     }
     scheduler.step(0, Event::JobSubmitted { job: 0, user: "ann".into(), priority: 0 });
     for (worker, attempt) in launches(scheduler.step(0, Event::StagePlanned { job: 0, stage: 0, shape })) {

@@ -87,6 +87,7 @@ impl StandIn {
             name: self.name.clone(),
             incarnation: 1,
             address: self.address.clone(),
+            zone: String::new(),
             slots: 1,
             slot_memory: 1750 << 20,
             term: self.term,

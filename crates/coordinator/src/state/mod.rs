@@ -556,11 +556,11 @@ impl CoordinatorState {
         if let Some(&first) = namesakes.map(|(id, _)| id).min() {
             self.scheduler.note_restart(id, first);
         }
-        let Hello { name, incarnation, address, slots, slot_memory, inventory, .. } = hello;
+        let Hello { name, incarnation, address, zone, slots, slot_memory, inventory, .. } = hello;
         self.welcomed.insert(incarnation);
         let identity =
             Arc::new(WorkerIdentity { name: name.into(), incarnation, address, slot_memory, joined_ms: unix_ms() });
-        self.peers.write().entry(id).or_insert_with(|| peer(id, &identity));
+        self.peers.write().entry(id).or_insert_with(|| peer(id, &identity)).zone.clone_from(&zone);
         self.workers.entry(id).or_insert(Worker { identity, link: None, probe: None }).link = Some(link);
         self.wait_for_workers_until = self.wait_for_workers_until.min(self.now() + WAIT_FOR_WORKERS_MS);
 
@@ -569,7 +569,7 @@ impl CoordinatorState {
         let live = LiveStages(running.filter_map(shared).collect());
         let inventory = live.filter(inventory);
         self.send(id, ToWorker::Welcome { term: self.term, id, live });
-        self.step(Event::Connected { worker: id, slots, memory: slot_memory * u64::from(slots), inventory });
+        self.step(Event::Connected { worker: id, slots, memory: slot_memory * u64::from(slots), zone, inventory });
         self.admit();
         Ok(id)
     }
@@ -654,7 +654,7 @@ impl CoordinatorState {
 }
 
 fn peer(id: WorkerId, identity: &WorkerIdentity) -> Peer {
-    Peer { id, incarnation: identity.incarnation, address: identity.address.clone() }
+    Peer { id, incarnation: identity.incarnation, address: identity.address.clone(), zone: String::new() }
 }
 
 /// The epoch is the number of a log entry, and no entry holds a million submissions, so no id is ever reused.

@@ -21,6 +21,7 @@ fn hello(name: &str, incarnation: u64, address: &str) -> Hello {
         name,
         incarnation,
         address,
+        zone: String::new(),
         slots: 1,
         slot_memory: 1 << 30,
         term: None,

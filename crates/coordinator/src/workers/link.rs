@@ -77,6 +77,15 @@ async fn read(
                 Report::decode(&report)?;
                 last_report = Some((attempt, report));
             }
+            FromWorker::Crossed(jobs) => {
+                let ledger = active.ledger.lock();
+                for (job, bytes) in jobs.iter().filter_map(|(job, bytes)| Some((ledger.jobs.get(job)?, bytes))) {
+                    job.send_if_modified(|progress| {
+                        progress.status.cross_zone_bytes += bytes;
+                        false
+                    });
+                }
+            }
             FromWorker::News(news) => {
                 let report = match &news {
                     News::Finished(attempt, _) => {

@@ -199,7 +199,7 @@ impl Coordinator {
     pub async fn hire(&self, id: WorkerId, flags: &[&str]) -> (Node, Control, Peer) {
         let node = Node::start(&self.address, flags);
         let (hello, control) = self.welcome(TERM, id).await;
-        (node, control, Peer { id, incarnation: hello.incarnation, address: hello.address })
+        (node, control, Peer { id, incarnation: hello.incarnation, address: hello.address, zone: hello.zone })
     }
 }
 
@@ -242,6 +242,7 @@ impl Control {
                 FromWorker::News(news) => return Some(news),
                 FromWorker::Report { report, .. } => self.report = Some(report),
                 FromWorker::Hello(_) => panic!("a second hello"),
+                FromWorker::Crossed(_) => panic!("all are in one zone"),
             }
         }
     }
