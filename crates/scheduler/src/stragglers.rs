@@ -271,7 +271,9 @@ impl Stragglers {
     fn pay_for_redoing(&mut self, state: &State, tasks_ms: &[Millis], waited_ms: Millis) -> Option<Millis> {
         let slots = state.schedulable_slots();
         let redo_ms = estimates::wall_ms(tasks_ms, slots);
-        let is_due = waited_ms >= redo_ms && self.spent_ms < slots * PATIENCE_MS;
+        // A task that has fallen back has waited long enough, and would wait anew each time that a source is readmitted.
+        let is_worthwhile = waited_ms >= redo_ms || fallback::worker(state).is_some();
+        let is_due = is_worthwhile && self.spent_ms < slots * PATIENCE_MS;
         self.spent_ms += if is_due { tasks_ms.iter().sum() } else { 0 };
         is_due.then_some(redo_ms)
     }

@@ -65,8 +65,9 @@ impl Worker {
 
 impl State {
     /// Whether the worker is stalled, or one of its attempts has for some seconds done nothing but wait for a store.
+    /// One late heartbeat must not count, since the excluded are readmitted when all others hang, which stops reruns.
     pub fn hangs(&self, worker: &Worker) -> bool {
-        worker.stall_ms(self.now) > HEARTBEAT_MS || worker.attempts.values().any(|it| self.waits_for_store(it))
+        worker.stall_ms(self.now) > 2 * HEARTBEAT_MS || worker.attempts.values().any(|it| self.waits_for_store(it))
     }
 
     /// Whether no other worker may be given work, or all that may hang while this one gets on.

@@ -43,7 +43,7 @@ pub(crate) struct Wait {
 /// What speaks against one end of a wait, from the weightiest reason.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Blame {
-    /// A stall explains any wait.
+    /// A stall explains any wait, and so does a link on which even its orders are held up.
     is_stalled: bool,
     /// The last worker that gets on cannot make way, and the fallback worker need not.
     can_make_way: bool,
@@ -150,7 +150,8 @@ impl Waits {
             let peers = self.troubles.entry(id).or_default();
             peers.retain(|_, last| state.now < *last + MEMORY_MS);
             let blame = Blame {
-                is_stalled: state.workers[&id].stall_ms(state.now) > crate::HEARTBEAT_MS,
+                is_stalled: state.workers[&id].stall_ms(state.now) > crate::HEARTBEAT_MS
+                    || state.workers[&id].vitals.hears_no_orders(),
                 can_make_way: !state.is_last(id) && fallback::worker(state) != Some(id),
                 troubled_peers: peers.len().max(1),
                 has_proved_slow: state.workers[&id].speed.has_proved_slow_to_transfer(),
