@@ -156,8 +156,11 @@ impl Copier {
             let has_room = worker.disk.is_none_or(|disk| 2 * (coming + bytes) <= disk.free_bytes);
             coming < RECEIVER_WINDOW_BYTES && has_room && takes_copies(worker) && !worker.outputs.contains(&task)
         };
-        let mut in_turn = state.workers.range(self.last_receiver..).skip(1).chain(&state.workers);
-        let Some((&to, _)) = in_turn.find(takes_it) else { return false };
+        let in_turn = || state.workers.range(self.last_receiver..).skip(1).chain(&state.workers).filter(takes_it);
+        // The workers of one zone may vanish together.
+        let is_far = |(_, worker): &(_, &Worker)| worker.zone != state.workers[&from].zone;
+        let far = if state.has_had_several_zones { in_turn().find(is_far) } else { None };
+        let Some((&to, _)) = far.or_else(|| in_turn().next()) else { return false };
         self.last_receiver = to;
         self.transfers.insert(task, Transfer { from, to, bytes });
         *self.sending.entry(from).or_default() += 1;

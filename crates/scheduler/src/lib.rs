@@ -274,6 +274,8 @@ impl Scheduler {
         if state.workers.get(&worker).is_some_and(|inherited| inherited.slots.count == 0) {
             homes::expect_inventories(state);
         }
+        let peer = state.workers.values().find(|it| it.liveness.is_connected);
+        state.has_had_several_zones |= peer.is_some_and(|it| it.zone != zone);
         health.handle_connection(state, worker, slots, memory);
         state.worker_mut(worker).zone = zone;
         attempts::handle_inventory(state, worker, &inventory.running);

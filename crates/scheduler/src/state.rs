@@ -29,6 +29,7 @@ pub(crate) struct State {
     pub workers: BTreeMap<WorkerId, Worker>,
     /// For each worker that is a restart of another, lost or not, the id of the first.
     pub first_ids: BTreeMap<WorkerId, WorkerId>,
+    pub has_had_several_zones: bool,
     pub last_loss: Option<Millis>,
     pub deaths: Deaths,
     pub fallback: Fallback,

@@ -207,14 +207,15 @@ impl Player {
 
     fn worker_acts(&mut self, id: WorkerId, words: &[&str]) {
         let event = match *words {
-            ["joins" | "reconnects", ref size @ ..] => {
-                let memory = if size == ["small"] { MEMORY / 2 } else { MEMORY };
+            ["joins" | "reconnects", ref how @ ..] => {
+                let memory = if how == ["small"] { MEMORY / 2 } else { MEMORY };
+                let zone = if let ["zone", zone] = how { zone.to_string() } else { String::new() };
                 self.talking.insert(id);
                 let own = self.prefetched.iter().filter(|it| it.0 == id);
                 let input = |stage, bucket| Dependency { stage, producers: 0..0, buckets: bucket..bucket + 1 };
                 let prefetched = own.map(|&(_, job, stage, bucket)| (job, input(stage, bucket))).collect();
                 let inventory = Inventory { prefetched, ..self.inventories.entry(id).or_default().clone() };
-                Event::Connected { worker: id, slots: 1, memory, zone: String::new(), inventory }
+                Event::Connected { worker: id, slots: 1, memory, zone, inventory }
             }
             ["returns"] => {
                 self.talking.insert(id);
