@@ -16,7 +16,7 @@ PAUSED_SHARE = 0.02
 # In the harsher run, the same sixth of the workers also keeps having bursts of pauses.
 BURST_ONE_IN = 6
 BURST_EVERY_S = 40
-# The faults go on for this many times the calm run's time.
+# The faults go on for this many times the calm run's time, and a job that has not ended by then is given up.
 FAULTY_SPAN = 5
 
 
@@ -49,7 +49,7 @@ def play(bench: Bench, name: str, seed: int, calm_s: float) -> dict[str, Any]:
         for start_s, end_s, worker in stops:
             run.after(start_s, run.cluster.workers[worker].process.pause)
             run.after(end_s, run.cluster.workers[worker].process.resume)
-        figures = run.job(partitions=PARTITIONS_PER_WORKER * bench.rough)
+        figures = run.job(patience_s=span_s or math.inf, partitions=PARTITIONS_PER_WORKER * bench.rough)
 
     needless = needless_reruns(run.events, victims[: figures["struck"]])
     return {

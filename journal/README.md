@@ -52,6 +52,8 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [The real jobs' plans at 40 TB](plans-at-40-tb.md)
 - [What 600 real machines showed](at-scale.md)
 - [The first run at 40 TB](the-first-run-at-40-tb.md), and [why it collapsed](why-the-first-run-collapsed.md)
+- [Reactions that cost less than the fault](reactions-that-cost-less.md)
+- [A bad link between zones](two-zones.md)
 - [Tiny shares: a shuffle in two hops](shuffles-in-two-hops.md)
 - [What a storm of losses costs](waiting-out-a-storm-of-losses.md)
 - [Small disks: what to evict, and when](small-disks.md)

@@ -198,7 +198,7 @@ fn a_sound_source_is_not_blamed_for_a_sick_reader() {
 /// A known issue, so this is expected to fail. Both ends of the link give the same heartbeats.
 #[test]
 #[should_panic(expected = "the sound worker was excluded")]
-fn the_sound_one_of_the_last_two_workers_is_not_blamed_for_their_bad_link() {
+fn the_sound_one_of_the_last_two_workers_is_not_blamed_for_their_slow_link() {
     for sick in 0..2 {
         let faults = vec![(100, Fault::Break(sick, Defect::Sick(Sickness::SlowLink)))];
         let outcome = run(&Setup { faults, ..Setup::calm(2, vec![fixed_nightly(20_000_000, 20, 10)]) }).unwrap();
@@ -212,6 +212,13 @@ fn the_seeds_that_once_blamed_a_sound_worker_for_a_slow_link_keep_their_promises
     for seed in [1_012_284, 1_071_013, 1_102_196, 1_105_077, 1_113_661, 1_168_428, 1_178_279, 1_244_008] {
         run(&seeds::setup(seed)).unwrap();
     }
+}
+
+/// A known issue, so this is expected to fail. Each end of the slow link has had trouble with too few others to stand out.
+#[test]
+#[should_panic(expected = "reran the output of a sound worker")]
+fn a_sound_worker_among_a_few_is_not_blamed_for_the_slow_link_of_another() {
+    [1_008_800, 1_017_361].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
 }
 
 /// The worker is ten times too slow, and is excluded for the second time.

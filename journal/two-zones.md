@@ -1,0 +1,28 @@
+# A bad link between zones
+
+With 12 workers in two zones, a cut between them made a job take 3 to 5.6 times its calm time at 31a55ce, and a slow link 4.8 to 6.2 times. One zone alone takes 1.8.
+Workers of both sides were blamed in turn, 41 times in the worst run, so neither side stayed whole.
+
+**The choice.** Workers say their zone. When most of a zone is overdue for readers that wait for nobody nearer, those waits count against the link. The lesser
+zone is then bypassed as a whole, by [the rule and the budget for one worker](reactions-that-cost-less.md). That holds for all jobs. To give each job a side of its own would use
+both, but reachability would then be a fact of each job, and `need` would have to know it. We did not build that.
+
+One run of each, with real processes, links slowed to a calm run of about 30 s, on a busy machine, and before the last two changes below. In each, just the six workers of one zone were blamed, once.
+
+| Over calm | Nightly | Chain |
+|---|---|---|
+| Cut at 60% | 1.98 | 1.59 |
+| 6 Mbit/s apart from the start | 1.95 | 1.59 |
+
+**Wrong guesses**, on a simulated job that takes 64 s in one zone, with a cut after 21 s of its 33:
+
+| | Wall s |
+|---|---|
+| The first try, which added up the lineage of each needed output, and so counted the scans twice | 110 |
+| Counting each output that only that zone has, once | 106 |
+| Counting a lone reader's wait too. At the end of a stage there is no other, and 16 s went uncounted | 98 |
+| Dividing the redoing by all slots, and not by those that stay, since waiting idles them all | 85 |
+
+With real processes, a small job then sometimes got single workers blamed. Two readers had to wait at the same moment, and now they may do so one after the other.
+
+The bytes that cross are counted by their readers, and are not logged, so that the job log's format stays. After a takeover the summary says "at least".
