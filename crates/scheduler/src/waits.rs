@@ -11,7 +11,7 @@ use crate::api::Record;
 use crate::health::QUIET_MS;
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::worker::{Attempt, Reachability};
+use crate::worker::{Attempt, Reachability, Worker};
 use crate::{estimates, fallback, ledger, retries};
 
 /// For how long trouble with a peer is remembered.
@@ -127,8 +127,9 @@ impl Waits {
             !(it.has_started() || it.is_blocked || it.is_ready || state.shape(it.id.task).dependencies.is_empty())
         };
         let (mut waits, fallback) = (Vec::new(), fallback::worker(state));
-        for (&reader, worker) in state.workers.iter().filter(|(_, it)| !it.vitals.heartbeat.overdue_sources.is_empty())
-        {
+        // What a quiet worker last said may be long out of date.
+        let complains = |it: &Worker| !it.vitals.heartbeat.overdue_sources.is_empty() && !it.is_quiet(state.now);
+        for (&reader, worker) in state.workers.iter().filter(|(_, it)| complains(it)) {
             let sources = worker.vitals.heartbeat.overdue_sources.iter().filter(|&&it| is_in_use(state, it));
             let all = sources.map(|&source| Wait { reader, source, is_cut: self.is_cut(reader, source) });
             // A cut holds up a job even while other jobs keep the slots busy, and may hide behind a source that stalls.

@@ -218,7 +218,13 @@ fn the_seeds_that_once_blamed_a_sound_worker_for_a_slow_link_keep_their_promises
 #[test]
 #[should_panic(expected = "reran the output of a sound worker")]
 fn a_sound_worker_among_a_few_is_not_blamed_for_the_slow_link_of_another() {
-    [1_008_800, 1_017_361].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
+    [1_050_442, 1_056_887, 1_077_074].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
+}
+
+/// A reader freezes while its source is stalled, and so cannot say that the stall has ended.
+#[test]
+fn the_last_words_of_a_frozen_reader_are_not_held_against_its_source() {
+    run(&seeds::setup(1_008_800)).unwrap();
 }
 
 /// The worker is ten times too slow, and is excluded for the second time.
