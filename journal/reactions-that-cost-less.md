@@ -19,6 +19,7 @@ Seeds 0 and 1 of `simulate night real 2`. The calm night takes 614 s.
 | The real run, at 31a55ce | Stopped at 1,650 | | Over 960 | 12% | 2.1 |
 | Old rules, with cheap dispatch and prefetches that survive (2e479b1) | 861, 952 | 922, 947 | 1,164, 1,232 | 11%, 14% | 1.26, 1.29 |
 | New rules (91e6c42) | 692, 701 | 692, 707 | 2, 5 | 0, 0 | 1.10, 1.09 |
+| The same, with later changes | 692, 707 | 714, 707 | 0, 1 | 0, 0 | 1.10, 1.10 |
 
 Under the old rules the oracle stops five of six nights, for work that was redone on account of a sound worker. Its checks of precision were switched off for that row.
 31a55ce's own scheduler, put under this simulator with its searches free of charge, was stopped so in four of four, after 437 to 565 s. Without those checks we gave up

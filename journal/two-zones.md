@@ -7,12 +7,13 @@ Workers of both sides were blamed in turn, 41 times in the worst run, so neither
 zone is then bypassed as a whole, by [the rule and the budget for one worker](reactions-that-cost-less.md). That holds for all jobs. To give each job a side of its own would use
 both, but reachability would then be a fact of each job, and `need` would have to know it. We did not build that.
 
-One run of each, with real processes, links slowed to a calm run of about 30 s, on a busy machine, and before the last two changes below. In each, just the six workers of one zone were blamed, once.
+Two runs of each, with real processes and links slowed to a calm run of about 30 s. The first is from before the last three changes below, and blamed just the six workers of
+one zone, once. The machine was busy, which slowed the chain's calm runs and so flatters its ratios.
 
 | Over calm | Nightly | Chain |
 |---|---|---|
-| Cut at 60% | 1.98 | 1.59 |
-| 6 Mbit/s apart from the start | 1.95 | 1.59 |
+| Cut at 60% | 1.98, 2.12 | 1.59, 1.32 |
+| 6 Mbit/s apart from the start | 1.95, 1.88 | 1.59, 1.33 |
 
 **Wrong guesses**, on a simulated job that takes 64 s in one zone, with a cut after 21 s of its 33:
 
