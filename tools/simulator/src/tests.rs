@@ -243,12 +243,19 @@ fn lost_input_may_be_redone_although_an_attempt_that_was_frozen_has_it() {
 #[test]
 #[should_panic(expected = "the sound worker was excluded")]
 fn the_only_worker_that_can_be_reached_is_not_called_partitioned() {
-    for seed in 0..20 {
-        let sound = 4 - seed as WorkerId % 5;
-        let faults = (0..5).filter(|&id| id != sound).map(|id| (100, Fault::Break(id, Defect::Unreachable))).collect();
-        let outcome = run(&Setup { seed, faults, ..Setup::calm(5, vec![fixed_nightly(20_000_000, 20, 10)]) }).unwrap();
-        assert!(!outcome.verdicts.contains_key(&sound), "the sound worker was excluded, with seed {seed}");
-    }
+    (0..20).for_each(spare_the_only_reachable_worker);
+}
+
+#[test]
+fn the_only_worker_that_can_be_reached_is_spared_in_the_case_that_first_showed_that_issue() {
+    spare_the_only_reachable_worker(0);
+}
+
+fn spare_the_only_reachable_worker(seed: u64) {
+    let sound = 4 - seed as WorkerId % 5;
+    let faults = (0..5).filter(|&id| id != sound).map(|id| (100, Fault::Break(id, Defect::Unreachable))).collect();
+    let outcome = run(&Setup { seed, faults, ..Setup::calm(5, vec![fixed_nightly(20_000_000, 20, 10)]) }).unwrap();
+    assert!(!outcome.verdicts.contains_key(&sound), "the sound worker was excluded, with seed {seed}");
 }
 
 fn longest_job_ms(seed: u64, defects: [&[Defect]; 4]) -> Millis {
