@@ -29,7 +29,7 @@ The three changes were not measured apart, but the first row shows mostly the fi
 | 3.6, one loss | 1.21, **failed**, 1.17 | 1.19, 1.21 |
 | 2.4, four of 12 lost at once | Not run | 2.07, with 445 outputs redone |
 
-The checkpoints took the bytes copied from 60 MiB to about 93.
+At 1.5 times the least and without a loss, the chain took 1.23 and the nightly job 1.05. The checkpoints took the bytes copied from 60 MiB to about 93.
 
 **A wrong guess: that the selective copies already were checkpoints.** They had spent their whole budget in this job, on under half
 of each small stage and a quarter of each join. A chain of reruns ends only where *all* of the lost worker's outputs have a copy.

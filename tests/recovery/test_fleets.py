@@ -3,33 +3,63 @@
 import os
 import re
 import signal
+import time
 
 import psutil
 import pytest
-from faults import Network, Trial, catalog, disks
+from faults import Lineage, Network, Trial, catalog, disks
 from harness import Cluster, assert_same_rows, chain, read_delta, wait_for
 
 namespaces = pytest.mark.skipif(bool(Network.why_unavailable()), reason=str(Network.why_unavailable()))
 ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) FROM generate_series(1, 1000000000000)"
+# Each hop has a filter of its own, which drops no row. So no two share a scan.
+CHAIN_OF_DISTINCT_SCANS = re.sub(r"hop(\d) ON sender = container", r"\g<0> AND parcels <> 1\1", chain.SCRIPT)
+
+
+def add_small_worker(cluster):
+    node = cluster.add_worker(start=False)
+    node.prefix = disks.for_one_process(node.folder, "5m")
+    node.start()
+
+
+def submit_on_small_disks(cluster, script):
+    chain.generate(cluster.folder, 1_000_000)
+    for _ in range(4):
+        add_small_worker(cluster)
+    cluster.wait_for_workers()
+    parameters = {"input": cluster.folder, "output": cluster.folder / "out"}
+    return cluster.submit(script, parameters=parameters, options={"broadcast_limit": 0, "task_bytes": 1_000_000})
+
+
+@namespaces
+def test_a_loss_that_reaches_back_to_evicted_stages_is_mended_within_the_same_disks(tmp_path):
+    with Cluster(tmp_path, workers=0) as cluster:
+        job = submit_on_small_disks(cluster, CHAIN_OF_DISTINCT_SCANS)
+        workers = list(cluster.workers.values())
+        # The workers run in short steps, so that the job cannot end unseen.
+        while len(cluster.events(job).stages()) < 18:
+            assert job.client.running, job.client.output()
+            for node in workers:
+                node.process.resume()
+            time.sleep(0.02)
+            for node in workers:
+                node.process.pause()
+        for node in workers[1:]:
+            node.process.kill()
+            add_small_worker(cluster)
+        workers[0].process.resume()
+        events = job.wait().events
+    assert_same_rows(chain.answer(tmp_path), read_delta(tmp_path / "out"))
+    assert events.of("task_started", stage=0, reason="output_lost") and not Lineage(events).violations()
 
 
 @namespaces
 @pytest.mark.parametrize("shares_a_scan", [False, pytest.param(True, marks=pytest.mark.xfail(strict=False))])
 def test_a_job_that_shuffles_more_than_the_disks_hold_reruns_nothing(tmp_path, shares_a_scan):
     """The scheduler cannot know that the planner will come back to a stage, so it may have evicted some of that."""
-    script = chain.SCRIPT
-    if not shares_a_scan:
-        script = re.sub(r"hop(\d) ON sender = container", r"\g<0> AND parcels <> 1\1", script)
-    chain.generate(tmp_path, 1_000_000)
     with Cluster(tmp_path, workers=0) as cluster:
-        for _ in range(4):
-            node = cluster.add_worker(start=False)
-            node.prefix = disks.for_one_process(node.folder, "5m")
-            node.start()
-        cluster.wait_for_workers()
-        parameters = {"input": tmp_path, "output": tmp_path / "out"}
-        options = {"broadcast_limit": 0, "task_bytes": 1_000_000}
-        events = cluster.run(script, parameters=parameters, options=options).events
+        job = submit_on_small_disks(cluster, chain.SCRIPT if shares_a_scan else CHAIN_OF_DISTINCT_SCANS)
+        events = job.wait().events
     assert_same_rows(chain.answer(tmp_path), read_delta(tmp_path / "out"))
     assert sum(event["bytes_out"] for event in events.of("task_finished")) > 2 * 4 * 5 << 20
     assert not events.of("task_started", reason="output_lost")
