@@ -731,6 +731,8 @@ The author of the outside check, who wrote none of these changes, read each one.
 | A signal that is too late is sent after the commit, and not during it | Yes. A cancel now works until the commit lands | Yes |
 | A queued or running job of 31a55ce **fails** at an upgrade, and its retry commits. It had resumed | No | **No.** It still commits once, but its work is lost |
 | The commit's model resumes only prepared runs | Yes. It resumed a submission that never had a job | Yes. No property was dropped, and one was added |
+| The test of each damaged slot adds its worker only once the job is queued | Its job had come to fit in too few entries for a gap | Yes. The assertions are the same, and one more entry is damaged |
+| The expected failure of a slow snapshot makes its entries by changing a priority | It passed only because its job now writes fewer entries | Yes. The issue is not mended, and is still shown |
 
 ### The outside check's own judge
 
