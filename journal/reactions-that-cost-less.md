@@ -80,6 +80,7 @@ Without the wait, the budget, common trouble and bytes together, these nights ha
 - **The wait could repeat for ever.** One late heartbeat of the last worker readmitted the others, which stopped its reruns. It now takes 2 s, and a task that has fallen back waits no more.
 - Blaming a worker that hears no orders before its peers mended two seeds, and showed that loop in two others.
 - A reader that froze while its source was stalled went on accusing it, by its last heartbeat. So a stall of 20 s reran outputs, in one seed of 20,000.
+- A calm run at the real size raced a task on a slow core, which transfers had slowed from 2.6 to 5.2 s. Their time is no longer held against an attempt.
 - We thought that the known issue of a sound worker blamed among a few was closed, since its seed passed. Other seeds show it: 4 of 80,000 with a sick worker, where 31a55ce has none in 15,000.
   Among 60,000 of the other kinds none broke a promise. With four of five sick, 2 clusters of 1,000 take 46 s, where the old rules had 1 of 400.
 

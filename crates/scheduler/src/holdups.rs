@@ -9,6 +9,7 @@
 //! accused of anything, since an outage of the store that has just ended looks the same.
 
 use crate::backoff::Backoff;
+use crate::estimates::TRANSFER_BYTES_PER_MS;
 use crate::speed::SLOW_FACTOR;
 use crate::state::State;
 use crate::vocabulary::*;
@@ -30,6 +31,9 @@ pub(crate) fn look_for_slow_attempts(state: &mut State, id: WorkerId) {
     let worker = &state.workers[&id];
     let steady_since = worker.liveness.steady_since.max(worker.vitals.recovered_at);
     let is_all_but_idle = worker.vitals.heartbeat.cpu_ms * 10 < worker.vitals.heartbeat.elapsed_ms;
+    // To race an attempt that transfers have slowed would cause more of them. They excuse half of its time at the most.
+    let Heartbeat { transferred_bytes, elapsed_ms, .. } = worker.vitals.heartbeat;
+    let transfer_ms = (transferred_bytes / TRANSFER_BYTES_PER_MS / u64::from(worker.slots.count)).min(elapsed_ms / 2);
     for attempt in state.attempts_on(id).into_iter().filter(|attempt| attempt.has_started() && !attempt.is_slow) {
         let (task, stage) = (attempt.id.task, state.stage(attempt.id.task));
         let limit_ms = if stage.totals.attempts * 4 >= stage.tasks.len() as u64 {
@@ -40,6 +44,10 @@ pub(crate) fn look_for_slow_attempts(state: &mut State, id: WorkerId) {
         } else {
             Millis::MAX
         };
+        if transfer_ms > 0 {
+            state.attempt_mut(id, task).transfer_ms += transfer_ms;
+        }
+        let limit_ms = limit_ms.saturating_add(attempt.transfer_ms + transfer_ms);
         if state.now - attempt.started_at.max(steady_since) > limit_ms.max(state.config.speculation_floor_ms) {
             speculate(state, attempt);
         }

@@ -108,6 +108,7 @@ fn add_attempt(state: &mut State, id: AttemptId, worker: WorkerId) {
         run: None,
         fetching_since: state.workers.get(&worker).filter(|it| it.load() < it.slots.count).map(|_| state.now),
         started_at: 0,
+        transfer_ms: 0,
         is_blocked: false,
         is_ready: false,
         is_slow: false,

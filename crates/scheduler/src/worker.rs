@@ -105,6 +105,8 @@ pub(crate) struct Attempt {
     /// When it was launched, if a slot was free for it, so that it has only its input to wait for.
     pub fetching_since: Option<Millis>,
     pub started_at: Millis,
+    /// How much of its time since then has gone to its worker's transfers.
+    pub transfer_ms: Millis,
     /// It waits for an output that cannot be read now, so it does not count against its worker or its job.
     pub is_blocked: bool,
     /// Its worker has said that it has all its input, so it is not blocked whatever is lost.
