@@ -42,3 +42,6 @@ So the limit on steps is missed. Adding a stage queues all its tasks at once, an
 launches and blames nobody. The planner takes far longer, and the workers wait for it: 80 and 110 s before the first stage, and 43 and 33 s before the repartition that follows the join.
 
 Each reader is still sent every location. That made no long step, and we did not measure its part of the CPU.
+
+We also tried the simulator's rough night at this size, with 190,000 scans and 70,000 readers. It had printed nothing after 446 s of CPU, and was
+stopped. We do not know whether that time was the scheduler's or the model's, so 200 TB with faults remains unmeasured.
