@@ -24,14 +24,24 @@ plan until a cast or a function makes another text of it. Types never change, so
 - A comparison is computed for the text and for each reading. A row on which they differ fails the job.
 - `min` and `max` are computed for each reading, and only the results are compared.
 - An order is right exactly if each text's value is greater than its neighbour's in the alphabet. A `lag` window checks that.
+- After a `GROUP BY` or a `DISTINCT`, a window looks for two groups with one value.
 - A join pairs rows by a key that is equal wherever any reading finds them equal, and checks those pairs. So it is still a hash join.
 
 A time with one reading, such as `9:30`, takes its value's answer where that needs no other plan. A number never does, since `1.10` may be a version.
 
+## Wrong guesses
+
+- We counted different texts to judge a column. A day's file has one date, so `TBD` and `pending` outvoted it, and the day was emptied after all. Rows now count too.
+- Any leading zero made codes of a column, so one `07` turned the check off. Now that takes one width, or one code in twenty.
+- The mark ended at every function, so `max(replace(v, ',', '.'))` went by the alphabet. It now survives such cleaning.
+- Groups were not checked, so one file that was saved again split its day in two.
+- Ids were taken for numbers with some dirt. One `C536379` among invoices failed a join, and so did `12-ABC-34`, as a date in a foreign language.
+  Plain integers now meet as text, and codes of one width are no lookalikes.
+
 ## What it does not do
 
-- `GROUP BY` and `DISTINCT` go by the spelling, so `9,5` and `9,50` are two groups. Listing the spellings is how people look at a dirty column.
+- It knows a closed list of spellings. `9 kg` and `Jan 25 09:30:00` are ordinary text.
 - A `COPY` stores the text, and the mark ends there: a stored type is a declared one.
 - Versions that all have one point cannot be told from fractions, so sorting them takes `CAST(v AS VARCHAR)`.
 
-`tests/input/test_lookalikes.py` asks 55 kinds of query of values that mislead and of values that do not, and follows the advice of each error to the right answer.
+`tests/input/test_lookalikes.py` asks 61 kinds of query of values that mislead and of values that do not, and follows the advice of each error to the right answer.

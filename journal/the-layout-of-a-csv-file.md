@@ -26,6 +26,9 @@ Only a line that is shown to be no row is passed over. `,,` below the header sta
 - Looking for repeated headers cost a tenth of the time of narrow files. Lines without quotes are now split in one copy.
 - Any two numbers rise or fall, so "a series of numbers labels columns" took rows for headers. Two now count only as years, neighbours or doubles.
 - A header of numbers under a title, as in `size,10,50`, passed for a row, and the title for the header. That now has two readings.
+- Any line of another width above the header passed for a title. So of two joined files whose columns differed, the first was lost whole, where 31a55ce gave an error.
+  Lines that may be a table, or a header with unnamed columns, now take `skip_rows`. The price is that a title of several `key,value` lines takes it too.
+- A survey's row `Email,Phone,Post` was dropped as a repeated header. In a table of text, such a line now fails the job if other rows hold a column's name, or its case differs.
 
 ## What no rule can tell
 

@@ -92,7 +92,7 @@ def test_a_file_as_people_save_it_gives_the_rows_of_a_clean_one(rows, tmp_path, 
 @pytest.mark.parametrize("ending", ["csv", "csv.gz"])
 def test_each_file_of_a_folder_has_its_own_layout_in_the_sample_and_beyond(rows, tmp_path, columns, ending):
     texts = [*SAVED.values()] * 3
-    for number, text in enumerate(["Sales,,\n" + HEADER, *texts]):
+    for number, text in enumerate(["Sales by city,,\n" + HEADER, *texts]):
         write(tmp_path / f"t/{number:03}.{ending}", text)
     assert rows(columns) == sorted(ROWS * len(texts))
 
@@ -142,6 +142,7 @@ SOUND = {
         "a;b;fee, EUR\nx;y;low, 5\nu;7;high, 6\n",
         [("u", "7", "high, 6"), ("x", "y", "low, 5")],
     ),
+    "a space after each comma": ('n, city\n1, Leeds\n2, "Bo, SL"\n3, \n', [(1, "Leeds"), (2, "Bo, SL"), (3, None)]),
     "joined to a file without rows": ("a,n\n\na,n\nx,1\n", [("x", 1)]),
     "all text": ("name,city\nAnn,Leeds\n\nBo,York\n", [("Ann", "Leeds"), ("Bo", "York")]),
     "one column": ("name\nAnn\nBo\n", [("Ann",), ("Bo",)]),
@@ -191,12 +192,19 @@ TWO_READINGS = {
     "a title over text": ("Staff,\nname,city\nAnn,Leeds\n", "", {"'skip_rows' '1'": 1, "'skip_rows' '0'": 2}),
     "a title over one column of text": ("Our staff\n\nname\nAnn\n", "", {"'skip_rows' '2'": 1, "'skip_rows' '0'": 3}),
     "a title over numbers": ("Sales,,\n,,\nsize,10,50\nred,1,2\n", "", {"'skip_rows' '0'": 3}),
+    "joined files that gained a column": ("id,n\n1,5\nid,n,x\n3,7,a\n4,8,b\n5,9,c\n", "", {"'skip_rows' '2'": 3}),
+    "rows with NULLs above the header": ("1,\n2,\n\nid,n\n3,7\n", "id INT, n INT", {"'skip_rows' '3'": 1}),
+    "columns without names": ("name,,\nAnn,Leeds,new\nBo,York,5\nCy,Hull,6\n", "", {"'skip_rows' '1'": 2}),
+    "one column with commas": ("name\nAnn\n\nLee, Bo\nKim, Cy\n", "", {"'skip_rows' '3'": 1}),
+    "no header, and a NULL": ("Ann,NA\nBo,5\nCy,6\n", "", {NO_HEADER: 3, HAS_HEADER: 2}),
+    "the header in capitals": ("a,b\nA,A\nA,B\n", "", {"'repeats_header' 'false'": 2}),
+    "ticked boxes": ("Email,Post\nEmail,\nEmail,Post\n", "", {"'repeats_header' 'false'": 2}),
     "a short title over text": ("Staff\nname,city\nAnn,Leeds\n", "", {"'skip_rows' '1'": 1}),
     "a title like a header": ("Shop,North\n\ncity,n\nLeeds,9\n", "", {"'skip_rows' '2'": 1, "'skip_rows' '0'": 2}),
     "rows above the header": ("1,2\n3,4\na,b\n5,6\n", "a INT, b INT", {"'skip_rows' '2'": 1}),
     "a word like its header": ("word\napple\nword\n", "", {REPEATS: 1, NO_REPEATS: 2}),
     "a header in another order": ("from,to\nx,y\nto,from\n", "", {NO_REPEATS: 2}),
-    "padded titles again": ("May,\na,n\nx,1\nJune,\na,n\ny,2\n", "", {REPEATS: 3}),
+    "padded titles again": ("In May,\na,n\nx,1\nIn June,\na,n\ny,2\n", "", {REPEATS: 3}),
 }
 
 
@@ -276,3 +284,10 @@ def test_values_that_span_lines_are_noticed_in_any_layout(rows, tmp_path):
 def test_a_file_with_the_form_of_a_sound_one_is_read_as_the_guide_says(rows, tmp_path, text, columns, options, count):
     write(tmp_path / "t/a.csv", text)
     assert len(rows(columns, options)) == count
+
+
+@pytest.mark.xfail(reason="a later line is a header only if it has all the names", strict=True)
+def test_a_repeated_header_with_a_renamed_column_is_no_row(cluster, tmp_path):
+    (tmp_path / "t.csv").write_text("city,n\nLeeds,2\ncity,count\nYork,4\n")
+    result = cluster.run("SELECT count(*) AS n FROM 't.csv'", cwd=tmp_path, code=None)
+    assert "header" in result.stderr if result.code else result.rows["n"].to_pylist() == [2]

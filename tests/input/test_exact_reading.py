@@ -871,7 +871,7 @@ def test_a_declared_column_of_text_takes_the_spellings_that_a_cast_does(rows, tm
     [
         ("BOOLEAN", ["Y", "n", "T", "F", "yes", "No"]),
         ("BIGINT", ["1234567890123456.0", "-9007199254740993.00", "100.0", "0.0"]),
-        pytest.param("TIME", ["9:5:3"], marks=pytest.mark.xfail(reason="minutes need two digits", strict=True)),
+        ("TIME", ["9:5:3"]),
     ],
 )
 def test_a_declared_csv_column_takes_what_a_cast_does(rows, tmp_path, kind, values):

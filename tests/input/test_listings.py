@@ -185,10 +185,14 @@ def test_a_streams_log_without_a_batch_fails_the_job(cluster, tmp_path, leftover
     assert "it has no batch" in cluster.run(f"SELECT n FROM '{tmp_path}/t/'", code=FAILED).stderr
 
 
-def test_an_empty_folder_is_pointed_out(cluster, tmp_path):
+def test_a_folder_without_files_is_refused_unless_a_writer_has_finished_there(cluster, tmp_path):
     """It may be a disk that is not mounted."""
-    result = cluster.query(f"CREATE EXTERNAL TABLE t (n INT) STORED AS CSV LOCATION '{tmp_path}'; SELECT n FROM t")
-    assert values(result) == [] and f"no files at {tmp_path}" in result.stderr
+    script = f"CREATE EXTERNAL TABLE t (n INT) STORED AS CSV LOCATION '{tmp_path}'; SELECT n FROM t"
+    assert "there are no files" in cluster.run(script, code=FAILED).stderr
+    write(tmp_path / "_temporary/0/a.csv", "n\n1\n")
+    assert "_SUCCESS" in cluster.run(script, code=FAILED).stderr
+    write(tmp_path / "_SUCCESS", "")
+    assert values(cluster.query(script)) == []
 
 
 @contextmanager

@@ -50,7 +50,7 @@ def ask(cluster, tmp_path):
 
 
 def is_refusal(answer):
-    return isinstance(answer, str) and re.search(r"\bv\S* (is|was) inferred as text", answer)
+    return isinstance(answer, str) and re.search(r"\bv(\S*|, .*\)) (is|was) inferred as text", answer)
 
 
 # In the order of their values, which is not the alphabet's. The last is not the greatest text.
@@ -146,6 +146,12 @@ USES = [
     ("SELECT DISTINCT ON (n > 0) n FROM t ORDER BY n > 0, v DESC", [2]),
     ("SELECT DISTINCT v FROM t ORDER BY 1", ["2,5", "3,5", "4,25"]),
     ("SELECT sum(n) FROM t GROUP BY v ORDER BY v", [1, 3, 2]),
+    ("SELECT count(*) FROM t GROUP BY v", [1, 1, 1]),
+    ("SELECT count(*) FROM t GROUP BY ROLLUP (v, trim(v)) ORDER BY 1", [1] * 6 + [3]),
+    ("SELECT count(*) FROM (SELECT DISTINCT v, n > 0 FROM t)", [3]),
+    ("SELECT count(*) FROM (SELECT v FROM t UNION SELECT v FROM t)", [3]),
+    ("SELECT count(DISTINCT v) FROM t", [3]),
+    ("SELECT max(replace(replace(v, '.', ''), ',', '.')) FROM t", ["4.25"]),
     ("SELECT count(*) FROM t a JOIN t b USING (v)", [3]),
     ("SELECT count(*) FROM t a, t b WHERE a.v = b.v", [3]),
     ("SELECT count(*) FROM t a FULL JOIN t b ON a.v = b.v", [3]),
@@ -211,7 +217,20 @@ MUST_NOT_BE_WRONG = [
     ("late csv", ["10", "NA", "20"], "SELECT max(v) FROM t", REFUSED),
     ("late csv", ["25/01/2027"], "SELECT n FROM t WHERE v = '2027-01-25'", REFUSED),
     ("csv", ["09:00"] * 150_000 + ["NA"], "SELECT count(*) FROM t WHERE v > '10:00'", REFUSED),
+    ("csv", ["9", "100", "<5"], "SELECT min(v) FROM t", REFUSED),
+    ("csv", ["25-Okt-27", "03-Dez-27"], "SELECT max(v) FROM t", REFUSED),
+    ("csv", ["25/01/2027", "2027-01-25"], "SELECT sum(n) FROM t GROUP BY v", REFUSED),
+    ("late csv", ["9", "9.0"], "SELECT count(DISTINCT v) FROM t", REFUSED),
+    ("json", ["9", "10"], "SELECT n FROM t WHERE v = '9.0'", REFUSED),
+    ("csv", ["25/01/2027 10:00"], "SELECT n FROM t WHERE substr(v, 1, 10) = '2027-01-25'", REFUSED),
+    ("csv", ["25/01/2027"] * 50 + ["TBD", "pending"], "SELECT n FROM t WHERE v = '2027-01-25'", REFUSED),
+    ("csv", ["9", "100"] * 50 + ["unknown", "refused"], "SELECT n FROM t WHERE v > '50'", REFUSED),
+    ("csv", ["9", "100", "07"], "SELECT max(v) FROM t", REFUSED),
+    ("csv", [*map(str, range(101)), "007"], "SELECT max(v) FROM t", REFUSED),
+    ("csv", ["25/01/2027 09:30"], "SELECT n FROM t WHERE v LIKE '2027-01-25%'", REFUSED),
+    ("csv", ["25/01/2027 09:30"], "SELECT n FROM t WHERE starts_with(v, '2027-01')", REFUSED),
     # These have only one reading.
+    ("csv", ["9:5:3", "10:0:0"], "SELECT max(v) FROM t", ["10:0:0"]),
     ("csv", ["10:00"] * 150_000 + ["9:30"], "SELECT min(v) FROM t", ["9:30"]),
     ("csv", ["9:30:00", "09:45:00", "10:30:00"], "SELECT count(*) FROM t WHERE v < '10:00'", [2]),
     ("json", ["9:30:00", "09:45:00", "10:30:00"], "SELECT count(*) FROM t WHERE v < '10:00'", [2]),
@@ -254,6 +273,16 @@ MUST_STILL_ANSWER = [
     ("csv", ["2027-02", "2026-12"], "SELECT n FROM t WHERE v >= '2026-12' ORDER BY v", [2, 1]),
     ("csv", ["2011-12", "2012-13", "2010-11"], "SELECT max(v) FROM t", ["2012-13"]),
     ("csv", ["90210", "00501", "1000"], "SELECT n FROM t WHERE v < '5' ORDER BY v", [2, 3]),
+    ("csv", [*map(str, range(5360, 5400)), "C5379"], "SELECT max(v) FROM t a JOIN t b USING (v)", ["C5379"]),
+    ("csv", ["1", "2", "10", "X"], "SELECT count(*) FROM t a JOIN t b USING (v) WHERE v NOT IN ('1', '2')", [2]),
+    ("json", ["9", "10", "9"], "SELECT count(DISTINCT v) FROM t WHERE v <> '10'", [1]),
+    ("csv", ["9-XYZ-12", "12-ABC-34"], SORTED, [2, 1]),
+    ("csv", ["9,5", "9,50"], "SELECT count(*) FROM t GROUP BY v::VARCHAR", [1, 1]),
+    ("csv", ["9,5", "9,50", None], "SELECT count(*) FROM t GROUP BY v, n", [1, 1, 1]),
+    ("csv", ["03/01/2027", "01/03/2027"], "SELECT count(DISTINCT v) FROM t GROUP BY v", [1, 1]),
+    ("csv", ["25 janv. 2027", "3 févr. 2027"], "SELECT count(DISTINCT v) FROM t GROUP BY v", [1, 1]),
+    ("csv", ["9,5", "100,25"], "SELECT max(replace(v, ',', '.')::DOUBLE) FROM t", [100.25]),
+    ("csv", [f"2027-{week:02}" for week in range(1, 14)], "SELECT max(v) FROM t", ["2027-13"]),
     ("csv", ["9", "10", "A1"], SORTED, [2, 1, 3]),
     ("csv", ["1.9", "1.10", "10.0.1", "2.0"], SORTED, [2, 1, 3, 4]),
     ("csv", ["1.2.3", "1.2.30", "1.10.11"], SORTED, [3, 1, 2]),
@@ -289,6 +318,27 @@ def test_what_must_not_be_wrong(ask, tmp_path, place, values, query, right):
 @pytest.mark.parametrize("place, values, query, right", MUST_STILL_ANSWER, ids=name_of)
 def test_what_must_still_answer(ask, tmp_path, place, values, query, right):
     assert ask(table_of(tmp_path, place, values) + query) == right
+
+
+@pytest.mark.xfail(reason="no reading knows the spelling", strict=True)
+@pytest.mark.parametrize("values", [["9 kg", "100 kg"], ["Jan 25 09:30", "Feb  3 09:30"], ["9am", "10am"]], ids=str)
+def test_rarer_spellings_do_not_go_by_the_alphabet(ask, tmp_path, values):
+    answer = ask(table_of(tmp_path, "csv", values) + "SELECT max(v) FROM t")
+    assert answer == values[-1:] or is_refusal(answer)
+
+
+@pytest.mark.xfail(reason="what is compared is no longer a date", strict=True)
+@pytest.mark.parametrize("test", ["substr(v, 1, 7) = '2027-01'", "TRY_CAST(v AS DATE) = '2027-01-25'"])
+def test_a_part_or_a_lenient_cast_of_a_date_in_another_spelling_misses_no_row(ask, tmp_path, test):
+    answer = ask(table_of(tmp_path, "csv", ["25/01/2027"]) + f"SELECT n FROM t WHERE {test}")
+    assert answer == [1] or is_refusal(answer)
+
+
+@pytest.mark.xfail(reason="the second subquery is not spared once the first is checked", strict=True)
+def test_the_greatest_lookalike_can_guard_another_subquery(ask, tmp_path):
+    table = table_of(tmp_path, "csv", ["2027-01-05", "unknown", "2027-01-06"])
+    guarded = "CASE WHEN (SELECT max(v) FROM t) = 'unknown' THEN 1 ELSE (SELECT count(v::DATE) FROM t) END"
+    assert ask(f"{table} SELECT {guarded}") == [1]
 
 
 def test_a_declared_column_goes_by_the_alphabet(ask, tmp_path):
@@ -403,6 +453,8 @@ def test_options_say_how_values_are_spelled(ask, tmp_path, format, options, kind
         ("'thousands_separator' ','", "DOUBLE", "9,50", "line 2"),
         ("'date_format' '%d/%m/%Y'", "DATE", "01/25/2027", "line 2"),
         ("'date_format' '%d/%m/%Y'", "DATE", "25/01/27", "line 2"),
+        ("'timestamp_format' '%d/%m/%Y %H:%M:%S%.f'", "TIMESTAMP", "25/01/27 10:00:00.000", "line 2"),
+        ("'timestamp_format' '%m/%d/%Y %I:%M'", "TIMESTAMP", "01/25/2027 12:30", "%p"),
         ("'thousands_separator' '.'", "DOUBLE", "1", "decimal_separator"),
         ("'date_format' 'dd/MM/yyyy'", "DATE", "25/01/2027", "%d/%m/%Y"),
         ("'date_format' '%Y-%d-%m'", "DATE", "2027-25-01", "%d/%m/%Y"),

@@ -104,7 +104,8 @@ QUERIES = {
     "uncorrelated_subquery_under_coalesce": "SELECT min(coalesce(id, (SELECT max(amount::INT) FROM raw))) FROM raw",
     "uncorrelated_subquery_of_many_rows": "SELECT min(CASE WHEN id > 5 THEN (SELECT id FROM raw) ELSE id END) FROM raw",
     "uncorrelated_subquery_after_another": """
-        SELECT CASE WHEN (SELECT max(day) FROM raw) = 'unknown' THEN 1 ELSE (SELECT max(day::DATE)::TEXT::INT FROM raw) END""",
+        SELECT CASE WHEN (SELECT max(day::VARCHAR) FROM raw) = 'unknown' THEN 1
+        ELSE (SELECT max(day::DATE)::TEXT::INT FROM raw) END""",
     "uncorrelated_subquery_that_one_row_needs": """
         SELECT sum(CASE id WHEN 3 THEN (SELECT min(amount::INT) - 11 FROM raw WHERE id <> 2) END) FROM raw""",
     "only_key_after_another_table": """

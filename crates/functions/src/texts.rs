@@ -131,7 +131,7 @@ pub const TIME_OF_DAY: Simple = respelling("time_of_day", |values, _| {
 });
 
 /// Writes `9:5` and `09:05:00+02` as `09:05:00`.
-fn plain_clock(text: &str) -> Option<String> {
+pub fn plain_clock(text: &str) -> Option<String> {
     static CLOCK: LazyLock<Regex> = LazyLock::new(|| {
         let zone = "Z|[-+][0-9]{2}(?::?[0-9]{2})?";
         Regex::new(&format!("^([0-9]{{1,2}}):([0-9]{{1,2}})(?::([0-9]{{1,2}})(\\.[0-9]+)?)?(?:{zone})?$"))

@@ -22,6 +22,8 @@ use crate::types::is_same_name;
 use crate::{Error, File, Format, Result, other_tables, partitions};
 
 const LISTINGS_AT_ONCE: usize = 64;
+/// What a job or a stream leaves in its folder even if it has no rows.
+const RECEIPTS: [&str; 2] = ["_SUCCESS", "_spark_metadata"];
 /// This bounds the text of all of a table's locations, once their braces are expanded.
 const MAX_LOCATIONS_BYTES: usize = 64 << 20;
 
@@ -75,8 +77,7 @@ pub(crate) async fn list(
 ) -> Result<(Vec<Listed>, Vec<String>)> {
     let list = |at: usize| stores.watch_mount(&locations[at], list_one(&locations[at], format, is_compressed, stores));
     let mut listings = stream::iter(0..locations.len()).map(list).buffered(LISTINGS_AT_ONCE);
-    // An empty folder may be a disk that is not mounted.
-    let (mut files, mut empty, mut notices) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut files, mut notices) = (Vec::new(), Vec::new());
     for location in locations {
         let Some((found, notes)) = listings.next().await.expect("each location has one")? else {
             // A bucket has no empty folders, so one that has no share of a table looks like one whose share is late.
@@ -87,15 +88,12 @@ pub(crate) async fn list(
                 format!("no such file or folder{}", if is_share { remedy } else { "" }),
             ));
         };
-        empty.extend(found.is_empty().then_some(location));
         files.extend(found);
         notices.extend(notes);
         if files.len() > MAX_FILES {
             return Err(Error::about(location, format!("its table has more than {MAX_FILES} files")));
         }
     }
-    let without_files = empty.into_iter().map(show_location).join(", ");
-    notices.extend((!without_files.is_empty()).then(|| format!("there are no files at {without_files}")));
     Ok((each_once(files)?, notices))
 }
 
@@ -194,6 +192,10 @@ async fn list_one(
         }
         matching.push(at);
     }
+    // A folder in which no writer has finished anything may be a disk that is not mounted, or input that is late.
+    let is_receipt = |file: &ObjectMeta| file.location.parts().any(|name| RECEIPTS.contains(&name.as_ref()));
+    let is_file = |&at: &usize| found[at].size > 0 || !location.has_host() || found[at].location.extension().is_some();
+    let is_written = matching.iter().any(is_file) || found.iter().any(is_receipt);
     let is_compressed_data =
         |path: &Path| has_compressed_ending(path) || is_compressed && (*path == whole || !is_named_as_flag(path));
     let mut chosen = Vec::new();
@@ -207,6 +209,10 @@ async fn list_one(
     }
     if !patterns.is_empty() && chosen.is_empty() {
         return Ok(None);
+    }
+    if chosen.is_empty() && !is_written {
+        let remedy = "if it is meant to be empty, put an empty file named _SUCCESS in it";
+        return Err(Error::about(location, format!("there are no files in this folder; {remedy}")));
     }
     let notices = drop_uncommitted(&mut chosen, &found, &folder, &store, location).await?;
     chosen.retain(|object| object.size > 0 || !is_compressed || is_compressed_data(&object.location));

@@ -135,6 +135,9 @@ impl TextOptions {
                 if !value.contains('%') || value.starts_with("%Y-%d") || StrftimeItems::new(value).parse().is_err() {
                     return Err("must be a format such as '%d/%m/%Y' or '%m/%d/%Y %H:%M'");
                 }
+                if value.contains("%I") && !value.to_lowercase().contains("%p") {
+                    return Err("needs %p beside %I, or %H for hours up to 23");
+                }
                 self.spelling.get_or_insert_default().formats.push(value.into());
             }
             // A Parquet file says how it is compressed.

@@ -26,6 +26,7 @@ pub(super) fn for_disagreement(lookalike: &Lookalike, compared: &[&str]) -> Stri
     let culprits =
         if compared.is_empty() { lookalike.missing_words().map(String::as_str).collect() } else { compared.to_vec() };
     let culprits = culprits.iter().unique().take(3).map(|it| quoted(&it[..it.floor_char_boundary(64)])).join(" and ");
+    let culprits = if culprits.is_empty() { "two spellings of one value".into() } else { culprits };
     let mut message = format!(
         "{name} was inferred as text, which for {culprits} gives another answer than its values may. In its place, write{}\n  {}",
         if remedies.iter().map(|it| &it.cast).all_equal() { "" } else { " the one that you mean of" },

@@ -15,7 +15,7 @@ use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::reading::{Value, is_foreign_date};
+use super::reading::{Value, is_foreign_date, is_plain_integer, write_key_of_integer};
 use super::{Kind, Lookalike, Reading, advice, is_missing};
 use crate::simple::{Body, Naming, Simple, are_constants, as_first, cast};
 
@@ -32,6 +32,8 @@ pub enum Key {
     /// A text that has no value comes before all that have.
     WordsFirst,
     WordsLast,
+    /// Only for equality: a text that has no value is equal to itself, even if it looks like a date.
+    WordsAsText,
 }
 
 impl Key {
@@ -85,7 +87,10 @@ const VALUE_KEY: Simple = Simple {
                     key.push_str(text.split_once('\0').map_or(text, |(_, text)| text));
                     return Ok(true);
                 }
-                match (reading.prefer(text), form) {
+                let is_integer = is_plain_integer(text) && text != "0";
+                match (if is_integer { None } else { reading.prefer(text) }, form) {
+                    _ if is_integer => write_key_of_integer(text, key),
+                    (None, Key::WordsAsText) => key.extend([" ", text]),
                     (Some(value), _) => value.write_key(key),
                     (None, _) if is_foreign_date(text) => {
                         return exec_err!("{}", advice::for_foreign_date(&name, text));
@@ -149,7 +154,7 @@ fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use
         let are_plain = are_plain.collect_vec();
         let is_ordinary_text = || {
             let mut words = texts.iter().zip(&are_plain).filter(|(_, is_plain)| is_plain.is_none());
-            words.clone().count() == texts.len() || words.any(|(word, _)| !is_missing(word))
+            words.clone().count() == texts.len().max(1) || words.any(|(word, _)| !is_missing(word))
         };
         if may_take_values && !texts.is_empty() && are_plain.iter().all(|it| *it == Some(true)) {
             takes_values[row] = true;

@@ -13,12 +13,12 @@ mod reading;
 
 use chrono::NaiveDate;
 use itertools::Itertools;
-pub use reading::{Reading, is_whole_number};
+pub use reading::{Reading, is_plain_integer, is_whole_number};
 use reading::{Value, has_digit, is_foreign_date};
 use serde::{Deserialize, Serialize};
 
 /// How other programs write a missing value. Each may also be meant as text, as `NA` is for Namibia.
-const MISSING: &str = "na n/a n.a. null none nil nan nat <na> (null) \\n - -- – — . ? inf -inf";
+const MISSING: &str = "na n/a n.a. n.d. null none nil nan nat <na> (null) \\n - -- – — . ? inf -inf";
 /// The sample of a column with more spellings than this is not kept whole.
 const MAX_EXAMPLES: usize = 12;
 
@@ -32,6 +32,10 @@ pub struct Lookalike {
     pub kind: Kind,
     /// Those that the sample has not ruled out.
     pub readings: Vec<Reading>,
+    /// Whether the sample has only plain integers and words that are not for NULL, as ids do. Those are equal only as text.
+    pub has_ids: bool,
+    /// Whether the sample has nothing but NULLs.
+    pub is_empty: bool,
     /// One sampled text of each spelling.
     examples: Vec<String>,
 }
@@ -60,39 +64,57 @@ pub enum Kind {
 
 impl Lookalike {
     pub fn unseen(path: Vec<String>, name: String, origin: Origin) -> Lookalike {
-        Lookalike { path, name, origin, kind: Kind::Unseen, readings: Reading::ALL.into(), examples: Vec::new() }
+        Lookalike {
+            path,
+            name,
+            origin,
+            kind: Kind::Unseen,
+            readings: Reading::ALL.into(),
+            has_ids: false,
+            is_empty: false,
+            examples: Vec::new(),
+        }
     }
 
     /// What an unseen column is once these different texts have been seen, unless that is ordinary text.
-    pub fn with_sample(self, texts: &[&str]) -> Option<Lookalike> {
+    pub fn with_sample(self, texts: &[&str], rows_of: &dyn Fn(&str) -> usize) -> Option<Lookalike> {
         let (missing, texts): (Vec<&str>, Vec<&str>) = texts.iter().partition(|text| is_missing(text));
-        self.clone().with_values(&texts, missing).or_else(|| {
+        self.clone().with_values(&texts, missing, rows_of).or_else(|| {
             let are_codes = 2 * texts.iter().filter(|text| has_digit(text)).count() >= texts.len();
             (are_codes && !texts.iter().any(|text| starts_as_iso_date(text)))
                 .then_some(Lookalike { kind: Kind::Codes, ..self })
         })
     }
 
-    fn with_values(mut self, texts: &[&str], missing: Vec<&str>) -> Option<Lookalike> {
+    fn with_values(mut self, texts: &[&str], missing: Vec<&str>, rows_of: &dyn Fn(&str) -> usize) -> Option<Lookalike> {
         let (mut values, mut foreign, mut words) = (Vec::new(), 0, Vec::new());
         for &text in texts {
             match Value::of(text) {
-                Some(Value::Number { .. }) if is_code(text) => return None,
                 Some(value) => values.push((text, value)),
                 None if is_foreign_date(text) => foreign += 1,
-                None if 2 * words.len() >= texts.len() => return None,
+                None if words.len() >= MAX_EXAMPLES.max(texts.len() / 2) => return None,
                 None => words.push(text),
             }
         }
+        let count = values.len() + foreign;
+        let codes = words.iter().copied().filter(|word| has_digit(word) && !is_rough_number(word)).collect_vec();
+        let has_full_date = foreign > 0 || values.iter().any(|(_, value)| value.is_full_date());
+        if !has_full_date && are_codes(&values.iter().map(|(text, _)| *text).collect_vec(), !codes.is_empty()) {
+            return None;
+        }
+        self.has_ids = !values.is_empty() && missing.is_empty() && values.iter().all(|it| is_plain_integer(it.0));
+        self.is_empty = texts.is_empty() && missing.is_empty();
         // Titles may be numbers, and some versions look like dates. A full date is no such accident.
-        let (count, codes) = (values.len() + foreign, words.iter().filter(|word| has_digit(word)).count());
-        let are_values = match foreign > 0 || values.iter().any(|(_, value)| value.is_full_date()) {
-            true => count >= words.len(),
-            false if values.iter().any(|(_, it)| matches!(it, Value::Date { .. })) => {
-                count >= words.len().max(10 * codes)
-            }
-            false => count > words.len().max(10 * codes),
+        let has_date = values.iter().any(|(_, it)| matches!(it, Value::Date { .. }));
+        let prevail = |[all, words, codes]: [usize; 3]| match all - words {
+            count if has_full_date => count >= words,
+            count if has_date => count >= words.max(10 * codes),
+            count => count > words.max(10 * codes),
         };
+        // Rows count too, since a day's file has only one date.
+        let kinds = [texts, &words, &codes];
+        let are_values =
+            prevail(kinds.map(<[_]>::len)) || prevail(kinds.map(|it| it.iter().map(|text| rows_of(text)).sum()));
         let numbers = values.iter().filter(|(_, value)| matches!(value, Value::Number { .. })).count();
         let plain = values.iter().filter(|(_, value)| value.is_plain()).count();
         if are_values && !values.is_empty() {
@@ -122,10 +144,18 @@ impl Lookalike {
         matches!(self.kind, Kind::Numbers | Kind::Codes) || self.examples.iter().any(is_partial)
     }
 
+    /// Whether its sample has dates that do not start as `2027-01-25` does.
+    pub fn has_other_dates(&self) -> bool {
+        self.examples
+            .iter()
+            .any(|it| matches!(Value::of(it), Some(Value::Date { format, .. }) if !format.starts_with("%Y-")))
+    }
+
     pub fn merged(mut self, other: Lookalike) -> Lookalike {
         if other.kind > self.kind {
             return other.merged(self);
         }
+        self.has_ids &= other.has_ids;
         self.readings = self.readings.into_iter().chain(other.readings).unique().collect();
         self
     }
@@ -133,11 +163,6 @@ impl Lookalike {
     /// The sampled words that probably stand for NULL.
     pub fn missing_words(&self) -> impl Iterator<Item = &String> {
         self.examples.iter().filter(|text| self.kind != Kind::Unseen && !text.is_empty() && is_missing(text))
-    }
-
-    /// Whether the sample has nothing but NULLs.
-    pub fn is_empty(&self) -> bool {
-        self.kind == Kind::Unseen && self.examples.is_empty()
     }
 }
 
@@ -189,6 +214,22 @@ fn is_missing(text: &str) -> bool {
     let text = text.trim();
     let is_spreadsheets_error = text.starts_with('#') && (text.ends_with(['!', '?', '#']) || text.starts_with("#N"));
     text.is_empty() || is_spreadsheets_error || MISSING.split(' ').any(|word| word.eq_ignore_ascii_case(text))
+}
+
+/// As `<0.5` or `100+`, which stand among measurements and not among codes.
+fn is_rough_number(text: &str) -> bool {
+    let bare = text.trim_start_matches(['<', '>', '=', '≤', '≥', '~']).trim_end_matches(['+', '*', '?']);
+    matches!(Value::of(bare), Some(Value::Number { .. }))
+}
+
+/// Whether these only seem to be values. Codes mostly have one width, as invoices like 536365 do beside C536379, or weeks
+/// like 2027-12 beside 2027-13. One `07` among many numbers makes no codes of them.
+fn are_codes(values: &[&str], has_other_codes: bool) -> bool {
+    let starts_with_digits = |text: &&str| text.bytes().take_while(u8::is_ascii_digit).count() >= 4;
+    if values.iter().map(|text| text.len()).all_equal() {
+        return values.iter().any(|text| is_code(text)) || has_other_codes && values.iter().all(starts_with_digits);
+    }
+    20 * values.iter().filter(|text| text.len() > 2 && is_code(text)).count() >= values.len()
 }
 
 /// Whether it is a postcode, a telephone number or the like.

@@ -142,6 +142,13 @@ impl Reading {
 
 fn clock(text: &str, reading: Reading) -> Option<Value> {
     let (hours, rest) = text.split_once(':').filter(|(hours, _)| hours.len() <= 3 && are_digits(hours))?;
+    // `9:5:3` is a time, whereas `3:1` is a score.
+    if let Some((minutes, seconds)) = rest.split_once(':').filter(|it| it.0.len() == 1 || it.1.len() == 1)
+        && are_digits(minutes)
+        && are_digits(seconds)
+    {
+        return clock(&format!("{hours}:{minutes:0>2}:{seconds:0>2}"), reading);
+    }
     let sixtieths = |text: &str| text.get(..2).filter(|it| are_digits(it))?.parse().ok().filter(|it: &u32| *it < 60);
     let (hours, minutes): (u32, _) = (hours.parse().ok()?, sixtieths(rest)?);
     let (seconds, rest) = match rest[2..].strip_prefix(':') {
@@ -226,6 +233,17 @@ impl Value {
     }
 }
 
+/// Whether it is a whole number in the one spelling that has nothing but its digits.
+pub fn is_plain_integer(text: &str) -> bool {
+    (1..=64).contains(&text.len()) && are_digits(text) && (text == "0" || !text.starts_with('0'))
+}
+
+/// Writes what [`Value::write_key`] would for a plain integer above zero, which spares ids the search for a reading.
+pub(super) fn write_key_of_integer(text: &str, key: &mut String) {
+    key.extend([b'+', b'5', b'0' + text.len() as u8 / 10, b'0' + text.len() as u8 % 10].map(char::from));
+    key.push_str(text.trim_end_matches('0'));
+}
+
 /// Whether it is digits, which may be parted into thousands as in `1,250,000` or India's `12,50,000`.
 pub fn is_whole_number(text: &str, parts_thousands: impl Fn(char) -> bool) -> bool {
     let mut groups = text.split(parts_thousands);
@@ -239,8 +257,10 @@ pub fn is_whole_number(text: &str, parts_thousands: impl Fn(char) -> bool) -> bo
 pub(super) fn is_foreign_date(text: &str) -> bool {
     static DATE: LazyLock<Regex> = LazyLock::new(|| {
         let word = "[^ -@]";
-        let date =
-            format!("^({word}+[., ]+)?[0-3]?[0-9][-./ ]+(de )?{word}{{3,}}[-./, ]+(de )?(19|20)?[0-9][0-9]($|[, ])");
+        // Without a century, only the start of its month tells it from a code such as `12-ABC-34`.
+        let month = "(?i:jan|gen|ene|f[eé][bv]|m[aä][agijry]|mrt|mei|a[bpv]r|ju[iln]|giu|lug|a[gou][gouû]|se[pt]|o[cktu]t|nov|d[eéi][cz])";
+        let month_and_century = format!("({word}{{3,}}[-./, ]+(de )?(19|20)|{month}{word}*[-./, ]+)");
+        let date = format!("^({word}+[., ]+)?[0-3]?[0-9][-./ ]+(de )?{month_and_century}[0-9][0-9]($|[, ])");
         Regex::new(&date).expect("a valid pattern")
     });
     has_digit(text) && DATE.is_match(text)

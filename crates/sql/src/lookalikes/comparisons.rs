@@ -13,7 +13,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit, when};
 use itertools::Itertools;
 use reweave_functions::lookalikes::checks::{Key, Use, agreed, agreed_together, loose_key};
-use reweave_functions::lookalikes::{Constant, Kind, Lookalike, Reading};
+use reweave_functions::lookalikes::{Constant, Kind, Lookalike, Reading, is_plain_integer};
 
 use super::lineage::{Lineage, Marks, text_of};
 use crate::plans::compared_parts;
@@ -116,6 +116,7 @@ impl Checker<'_> {
     /// Checks this one step, whose operands have been checked.
     fn checked(&self, mut expr: Expr, used_as: Use) -> Result<Expr> {
         self.refuse_local_reading(&expr)?;
+        self.refuse_iso_prefix(&expr)?;
         if let Expr::IsNull(text) | Expr::IsNotNull(text) = &expr
             && let Some((lookalike, known)) = self.without_missing_words(text)
         {
@@ -144,6 +145,9 @@ impl Checker<'_> {
         }
         marks.retain(Lookalike::is_readable);
         let Some(lookalike) = marks.iter().cloned().reduce(Lookalike::merged) else { return Ok(expr) };
+        if lookalike.has_ids && is_equality(&expr) && constants.iter().flatten().all(|it| is_plain_integer(&it.0)) {
+            return Ok(expr);
+        }
 
         let chooses = matches!(&expr, Expr::ScalarFunction(call) if CHOOSERS.contains(&call.name()));
         let mut answers = vec![expr.clone()];
@@ -199,6 +203,25 @@ impl Checker<'_> {
         let words = lookalike.missing_words().filter(|word| !self.mentioned.contains(*word));
         let known = words.fold(text.clone(), |text, word| nullif(text, lit(word)));
         (known != *text).then_some((lookalike, known))
+    }
+
+    /// `LIKE '2027-01%'` would miss `25/01/2027`.
+    fn refuse_iso_prefix(&self, expr: &Expr) -> Result<()> {
+        let (text, start) = match expr {
+            Expr::Like(test) => (&*test.expr, &*test.pattern),
+            Expr::ScalarFunction(call) if call.name() == "starts_with" => (&call.args[0], &call.args[1]),
+            _ => return Ok(()),
+        };
+        if let Some(Lookalike { name, .. }) = self.lineage.lookalike(text).filter(Lookalike::has_other_dates)
+            && let Some((start, _)) = self.constant(start)
+            && matches!(start.as_bytes(), [b'1' | b'2', _, _, b'0'..=b'9', b'-', ..])
+        {
+            return plan_err!(
+                "{name} was inferred as text, and its dates do not start like '{start}'. Give its format, as in \
+                to_date({name}, '%d/%m/%Y'), or write CAST({name} AS VARCHAR) if it is meant as text"
+            );
+        }
+        Ok(())
     }
 
     /// `AT TIME ZONE` takes a time without a zone for what the clocks there show.

@@ -1,6 +1,6 @@
 //! Follows lookalikes from their scans through a plan, as long as their texts stay as they were written.
 //!
-//! A cast ends the trail, even one to text, and so does a function that makes another text.
+//! A cast ends the trail, even one to text, and so does a function that makes another text, unless it only cleans a value up.
 
 use std::collections::HashMap;
 
@@ -75,6 +75,12 @@ impl Lineage {
                 fields.iter().zip(values).flat_map(|(field, value)| within(self.marks(value), field.name())).collect()
             }
             ("nvl2", [_, results @ ..]) => self.marks_of_any(results),
+            ("replace" | "translate" | "regexp_replace", [text, rest @ ..]) => {
+                self.edited(name, text, rest, |it| !it.is_empty)
+            }
+            ("substr" | "left" | "split_part", [text, rest @ ..]) => {
+                self.edited(name, text, rest, |it| matches!(it.kind, Kind::Dates | Kind::PlainTimes))
+            }
             ("array_to_string", _) => Marks::new(),
             _ if is_among(GIVE_ANY) => self.marks_of_any(arguments),
             (_, [first, ..]) if is_among(GIVE_FIRST) || name.starts_with("array_") => self.marks(first),
@@ -82,6 +88,22 @@ impl Lineage {
         };
         let is_other_value = |it: DataType| it.is_numeric() || it == DataType::Boolean || name == "array_positions";
         if marks.is_empty() || call.get_type(&self.schema).is_ok_and(is_other_value) { Marks::new() } else { marks }
+    }
+
+    /// `replace(amount, '$', '')` and `left(sent, 10)` may still be values, but no sample shows how they are spelled.
+    fn edited(&self, function: &str, text: &Expr, rest: &[Expr], applies: fn(&Lookalike) -> bool) -> Marks {
+        let written = |argument: &Expr| {
+            let argument = if let Expr::Cast(cast) = argument { &*cast.expr } else { argument };
+            text_of(argument).map_or(argument.human_display().to_string(), |it| format!("'{}'", it.replace('\'', "''")))
+        };
+        Marks::from_iter(self.lookalike(text).filter(applies).map(|source| {
+            let name = format!("{function}({}, {})", source.name, rest.iter().map(written).join(", "));
+            let mut edited = Lookalike::unseen(Vec::new(), name, source.origin);
+            if source.kind != Kind::Numbers {
+                edited.readings = source.readings;
+            }
+            edited
+        }))
     }
 
     /// The marks of each of the operator's columns, given those of each input's.

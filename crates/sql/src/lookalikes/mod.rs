@@ -1,10 +1,11 @@
 //! Keeps [lookalikes](reweave_functions::lookalikes), which are inferred text that looks like numbers, dates or times,
 //! from going by the alphabet.
 //!
-//! [`lineage`] finds where they are used. [`comparisons`] then checks what compares them within a row, and [`orders`]
-//! what orders rows by them. A plan whose tables have no lookalike is left as it is.
+//! [`lineage`] finds where they are used. [`comparisons`] then checks what compares them within a row, [`orders`]
+//! what orders rows by them, and [`groups`] what groups rows by them. A plan whose tables have no lookalike is left as it is.
 
 mod comparisons;
+mod groups;
 mod lineage;
 mod orders;
 
@@ -52,7 +53,7 @@ pub fn stand_in(fields: Vec<Field>, rows: &LogicalPlan, state: &SessionState) ->
 /// does. Should it have a value after all, that is stored exactly or fails the job.
 pub fn offered_columns(plan: &LogicalPlan, state: &SessionState) -> Result<Schema> {
     let columns = plan.schema().fields().iter().zip(in_columns(plan, state)?).map(|(field, marks)| match &marks[..] {
-        [only] if only.is_empty() && field.data_type().is_string() => Field::new(field.name(), DataType::Null, true),
+        [only] if only.is_empty && field.data_type().is_string() => Field::new(field.name(), DataType::Null, true),
         _ => (**field).clone(),
     });
     Ok(Schema::new(columns.collect_vec()))
@@ -122,6 +123,8 @@ impl<'a> Walk<'a> {
             return Ok((node, marks));
         }
         let checker = Checker { lineage, state: self.state, mentioned: &self.mentioned };
-        Ok((orders::check(checker.in_operator(node)?, &checker)?, marks))
+        let keys = groups::keys_of(&node);
+        let node = orders::check(checker.in_operator(node)?, &checker)?;
+        Ok((groups::check(node, &marks[..keys])?, marks))
     }
 }

@@ -13,11 +13,11 @@ use datafusion::functions_window::lead_lag::lag_udwf;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
     Aggregate, Distinct, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr,
-    Window, when,
+    Window, lit, when,
 };
 use itertools::Itertools;
 use reweave_functions::lookalikes::checks::{Key, Use, agreed};
-use reweave_functions::lookalikes::{Kind, Lookalike, Reading};
+use reweave_functions::lookalikes::{Constant, Kind, Lookalike, Reading};
 
 use super::comparisons::Checker;
 use crate::plans::{columns_of, named_as};
@@ -116,12 +116,23 @@ fn check_totals(node: LogicalPlan, checker: &Checker) -> Result<LogicalPlan> {
     for (call, column) in calls.iter().rev().zip(columns.iter_mut().rev()) {
         let mut call = call.clone().unalias_nested().data;
         let Some((name, text)) = only_argument(&mut call).map(|(name, text)| (name, text.clone())) else { continue };
+        let is_distinct = matches!(&call, Expr::AggregateFunction(it) if it.params.distinct)
+            || matches!(&call, Expr::WindowFunction(it) if it.params.distinct);
         let mut ask_of = |argument: Expr| {
             let (mut call, alias) = (call.clone(), format!("__of_values_{}", all_calls.len()));
             *only_argument(&mut call).expect("it is a copy").1 = argument;
             all_calls.push(call.alias(&alias));
             Expr::Column(Column::from_name(alias))
         };
+        if name == "count"
+            && is_distinct
+            && let Some(lookalike) = checker.lineage.lookalike(&text).filter(|it| !it.has_ids)
+        {
+            let of_values =
+                lookalike.readings.iter().map(|&it| ask_of(Key::WordsAsText.of(text.clone(), it, &lookalike)));
+            *column =
+                agreed([column.clone()].into_iter().chain(of_values).collect(), Vec::new(), &lookalike, Use::Result);
+        }
         if name == "count"
             && let Some((lookalike, known)) = checker.without_missing_words(&text)
         {
@@ -133,7 +144,19 @@ fn check_totals(node: LogicalPlan, checker: &Checker) -> Result<LogicalPlan> {
                 Key::BackToText.of(ask_of(Key::WithText.of(text.clone(), reading, &lookalike)), reading, &lookalike)
             });
             let answers = [column.clone()].into_iter().chain(of_values).collect_vec();
-            *column = agreed(answers.clone(), answers, &lookalike, Use::Result);
+            let checked = agreed(answers.clone(), answers, &lookalike, Use::Result);
+            // A query that names a word, as in `max(day) = 'unknown'`, expects it.
+            let words = checker
+                .mentioned
+                .iter()
+                .filter(|it| Constant::of(it) == Constant::Word)
+                .sorted()
+                .map(lit)
+                .collect_vec();
+            *column = match words.is_empty() || !text.get_type(&checker.lineage.schema)?.is_string() {
+                true => checked,
+                false => when(column.clone().in_list(words, false), column.clone()).otherwise(checked)?,
+            };
         }
     }
     let wider = match &node {

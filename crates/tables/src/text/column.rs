@@ -17,7 +17,7 @@ use arrow::compute::kernels::cast_utils::{Parser, string_to_datetime, string_to_
 use arrow::datatypes::{DataType, Date32Type, Field, TimeUnit};
 use arrow::error::ArrowError;
 use chrono::{DateTime, NaiveTime, TimeZone, Utc};
-use reweave_functions::texts::{in_full, with_seconds};
+use reweave_functions::texts::{in_full, plain_clock, with_seconds};
 
 use super::Spelling;
 use crate::types::strictly;
@@ -219,7 +219,9 @@ impl Column {
             },
             Kind::Date { drops_time: false } if has_time_of_day(trimmed) => return None,
             Kind::Date { .. } => written_day(trimmed).or_else(|| written_day(&in_full(trimmed)))?.into(),
-            Kind::Time(unit) => in_unit(0, time_of_day(trimmed)?, unit)?,
+            Kind::Time(unit) => {
+                in_unit(0, time_of_day(trimmed).or_else(|| time_of_day(&plain_clock(trimmed)?))?, unit)?
+            }
             Kind::Timestamp { .. } if self.is_guessed_zoneless && !matches!(clock_and_zone(trimmed).1, "" | "UTC") => {
                 return None;
             }

@@ -29,7 +29,7 @@ pub(super) fn columns(
 }
 
 fn infer_csv(sample: &Sample, options: &TextOptions, texts: &mut SampledTexts) -> Vec<(String, InferredType)> {
-    let mut columns = sample.csv_names(options).into_iter().map(|name| (name, InferredType::Unknown)).collect_vec();
+    let mut columns = sample.csv_names.iter().map(|name| (name.clone(), InferredType::Unknown)).collect_vec();
     sample.each_csv_value(options, |index, value| {
         let (name, guess) = &mut columns[index];
         let own = options

@@ -248,7 +248,7 @@ fn has_values_that_span_lines(head: &Head, options: &TextOptions, declared: &[Fi
 /// The records that types are inferred from.
 pub(super) struct Sample<'a> {
     heads: &'a [Head],
-    csv_names: Vec<String>,
+    pub csv_names: Vec<String>,
 }
 
 impl Sample<'_> {
@@ -256,11 +256,7 @@ impl Sample<'_> {
         self.heads.iter().flat_map(|head| head.text.split(|&byte| byte == b'\n').take(options.inference_records))
     }
 
-    pub fn csv_names(&self, _: &TextOptions) -> Vec<String> {
-        self.csv_names.clone()
-    }
-
-    /// Gives `visit` each value that is neither empty nor null, with its column's index and its file's delimiter.
+    /// Gives `visit` each value that is neither empty nor null, with its column's index.
     pub fn each_csv_value(&self, options: &TextOptions, mut visit: impl FnMut(usize, &str)) {
         let width = self.csv_names.len();
         for head in self.heads {

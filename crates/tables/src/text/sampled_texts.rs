@@ -1,8 +1,8 @@
 //! The different values in a column's sample, as they are written. If the column turns out to be text, they tell whether
 //! it is a [`Lookalike`].
 
+use datafusion::common::HashMap;
 use datafusion::common::utils::quote_identifier;
-use datafusion::common::{HashMap, HashSet};
 use itertools::Itertools;
 use reweave_functions::lookalikes::{Kind, Lookalike, Origin};
 
@@ -16,8 +16,8 @@ const LONGEST_BYTES: usize = 80;
 
 #[derive(Default)]
 pub(crate) struct SampledTexts {
-    /// The items of a list count as its own.
-    own: HashSet<String>,
+    /// How often each was seen. The items of a list count as its own.
+    own: HashMap<String, usize>,
     fields: HashMap<String, SampledTexts>,
 }
 
@@ -25,8 +25,10 @@ impl SampledTexts {
     pub fn add(&mut self, text: &str, guess: &InferredType) {
         let text = &text[..text.floor_char_boundary(LONGEST_BYTES)];
         let room = if *guess == InferredType::Text { MAX_WITH_TEXTS } else { MAX_VALUES };
-        if self.own.len() < room && !self.own.contains(text) {
-            self.own.insert(text.into());
+        if let Some(count) = self.own.get_mut(text) {
+            *count += 1;
+        } else if self.own.len() < room {
+            self.own.insert(text.into(), 1);
         }
     }
 
@@ -41,9 +43,9 @@ impl SampledTexts {
 
     fn find(&self, guess: &InferredType, mut part: Lookalike) -> Vec<Lookalike> {
         match guess {
-            InferredType::Unknown | InferredType::Text => {
-                Vec::from_iter(part.with_sample(self.own.iter().map(String::as_str).sorted().as_slice()))
-            }
+            InferredType::Unknown | InferredType::Text => Vec::from_iter(
+                part.with_sample(self.own.keys().map(String::as_str).sorted().as_slice(), &|text| self.own[text]),
+            ),
             InferredType::TimestampInUtc => {
                 part.kind = Kind::InUtc;
                 vec![part]

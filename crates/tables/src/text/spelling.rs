@@ -32,8 +32,9 @@ impl Spelling {
     pub fn time(&self, text: &str) -> Option<String> {
         self.formats.iter().find_map(|format| {
             // `%Y` would take the `27` of `25/01/27` for a year of the first century.
-            let (shown, in_utc) =
-                by_format(text, format).ok().filter(|(shown, _)| shown.year() >= 100 || text.contains("000"))?;
+            let (shown, in_utc) = by_format(text, format)
+                .ok()
+                .filter(|(shown, _)| shown.year() >= 100 || text.contains(&format!("{:04}", shown.year())))?;
             let has = |fields: &str| {
                 format
                     .split('%')

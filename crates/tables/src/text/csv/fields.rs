@@ -23,6 +23,8 @@ pub(in crate::text) struct Fields {
     comment: Option<u8>,
     newlines_in_values: bool,
     forbids_newlines: bool,
+    /// Whether a space after a delimiter belongs to it.
+    pub is_spaced: bool,
     /// Whether a line left a quote open, and no quote has come since.
     pub has_open_quote: bool,
     /// How many bytes have come since that line.
@@ -42,6 +44,7 @@ impl Fields {
             comment: options.comment,
             newlines_in_values: options.newlines_in_values,
             forbids_newlines: options.forbids_newlines,
+            is_spaced: false,
             has_open_quote: false,
             bytes_in_quote: 0,
             unquoted: Vec::new(),
@@ -133,7 +136,7 @@ impl Fields {
         self.fields.clear();
         // Files that were joined bring their marks along.
         let mut at = if text.starts_with(BYTE_ORDER_MARK) { BYTE_ORDER_MARK.len() } else { 0 };
-        if self.split_plain(&text[at..line_length - 1]) {
+        if !self.is_spaced && self.split_plain(&text[at..line_length - 1]) {
             return Record::Row(line_length);
         }
         // A faulty record is followed to its end too, since a later value of it may open a quote.
@@ -172,6 +175,7 @@ impl Fields {
                 let fault = fault.or_else(|| std::str::from_utf8(&text[..at]).err().map(|_| NOT_UTF8.into()));
                 return fault.map_or(Record::Row(at), |problem| Record::Malformed(at, problem));
             }
+            at += usize::from(self.is_spaced && text[at] == b' ');
         }
     }
 

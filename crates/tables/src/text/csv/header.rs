@@ -9,7 +9,7 @@ use arrow::datatypes::Field;
 use itertools::Itertools;
 use regex::Regex;
 
-use super::line::{Line, Verdict};
+use super::line::{Line, Verdict, is_name};
 use super::{null_pattern, wrong_width};
 use crate::text::TextOptions;
 
@@ -127,7 +127,7 @@ impl<'a> Expected<'a> {
         let is_phrase = lines[0].filled() == 1 && lines[0].fields[0].contains(' ') || is_prose_over(&lines[at]);
         let is_like_title = is_phrase && gap.is_some();
         match verdicts[at - 1] {
-            Verdict::Header if is_like_title => Some(Place::At(at)),
+            Verdict::Header if is_like_title && !self.may_start_earlier(lines, at) => Some(Place::At(at)),
             Verdict::Header => Some(Place::Perhaps(at)),
             _ => is_like_title.then_some(Place::Perhaps(at)),
         }
@@ -145,7 +145,31 @@ impl<'a> Expected<'a> {
                     Verdict::Row | Verdict::RowOrLabels => is_narrow && header.follows_gap,
                 }
         };
-        if lines[..at].iter().all(is_title) { Place::At(at) } else { Place::Perhaps(at) }
+        if lines[..at].iter().all(is_title) && !self.may_start_earlier(lines, at) {
+            Place::At(at)
+        } else {
+            Place::Perhaps(at)
+        }
+    }
+
+    /// Whether the lines above `at` may be a table too, as in joined files whose columns changed, or the start of this one.
+    fn may_start_earlier(&self, lines: &[Line], at: usize) -> bool {
+        let (above @ [first, ..], [header, ..]) = lines.split_at(at) else { return false };
+        let is_record =
+            |line: &Line| line.filled() > 1 && !line.fields[0].ends_with(':') && (header.is_spaced || !line.is_spaced);
+        let are_rows = |pair: &[Line]| pair.iter().all(is_record) && pair[0].fields.len() == pair[1].fields.len();
+        let shares_name =
+            is_record(first) && first.fields.iter().any(|it| !it.is_empty() && header.fields.contains(it));
+        let has_id = |line: &Line| line.fits(header.fields.len()) && line.fields[0].parse::<f64>().is_ok();
+        // As `name` over `Lee, Ann`, and `name,,` over `Ann,Leeds,new`.
+        let may_be_one_column = first.fields.len() == 1 && header.is_spaced;
+        let may_lack_names = first.fits(header.fields.len())
+            && first.fields.iter().all(|it| it.is_empty() || is_name(it) && !it.contains(' '))
+            && !header.follows_gap;
+        above.windows(2).any(are_rows)
+            || shares_name
+            || above.iter().filter(|line| has_id(line)).count() > 1
+            || self.known_names(header) == 0 && (may_be_one_column || may_lack_names)
     }
 
     /// Since the names may be new, a first row or a server's error message could pass for a header. `text` is its line.
@@ -177,6 +201,9 @@ impl<'a> Expected<'a> {
                 }
                 Verdict::Row | Verdict::RowOrLabels if !is_promised => {
                     return Err(format!("this looks like a row, not a header: {by_option}"));
+                }
+                Verdict::Unknown if !is_promised && header.is_null_over_numbers(rows) => {
+                    return Err(format!("this may be a row with a missing value: {by_option}"));
                 }
                 Verdict::Unknown if is_declared && !is_promised => {
                     return Err(format!("this names no declared column, so it may be a row: {by_option}"));

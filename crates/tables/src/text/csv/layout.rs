@@ -6,7 +6,7 @@
 
 use arrow::datatypes::Field;
 use itertools::Itertools;
-use memchr::{memchr, memchr_iter};
+use memchr::{memchr, memchr_iter, memmem};
 
 use super::fields::Fields;
 use super::header::{Expected, MAX_TITLE_LINES, Place, column_names};
@@ -25,11 +25,15 @@ type Fault = (usize, String);
 #[derive(Clone, Default)]
 pub(in crate::text) struct CsvLayout {
     pub delimiter: u8,
+    /// Whether the header has a space after each delimiter, as in `city, amount`.
+    pub is_spaced: bool,
     /// The lines above the header, without the spaces round them.
     title: Vec<Vec<u8>>,
     pub has_title_like_row: bool,
     /// Its fields, if there is one.
     pub header: Vec<String>,
+    /// Whether some row has a column's name for its value, as the ticked boxes of a survey do.
+    pub has_names_as_values: bool,
     /// Where the rows begin in the text.
     pub rows_start: usize,
     pub has_trailing_delimiters: bool,
@@ -95,11 +99,15 @@ impl CsvLayout {
                 let mut title = Line::all(&text[..header.place.start], 0, layout.delimiter, options);
                 layout.has_title_like_row = title.any(|line| line.fits(header.fields.len()) || options.truncated_rows);
                 (layout.header, layout.rows_start) = (header.fields.clone(), header.place.end);
+                layout.is_spaced = header.is_spaced;
                 header.place.start
             }
         };
         let above = text[..title_end].split(|&byte| byte == b'\n').take(MAX_TITLE_LINES);
         layout.title = above.map(|line| line.trim_ascii().to_vec()).filter(|line| !line.is_empty()).collect();
+        // A short row may have the text of a title.
+        layout.title.retain(|_| !options.truncated_rows || options.repeats_header == Some(true));
+        layout.has_names_as_values = layout.find_names_as_values(text, options);
         layout.has_trailing_delimiters = layout.find_trailing_delimiters(text, options, columns.len());
         Ok(layout)
     }
@@ -117,6 +125,14 @@ impl CsvLayout {
     pub fn is_blank_or_title(&self, line: &[u8]) -> bool {
         let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).trim_ascii();
         line.is_empty() || self.title.iter().any(|title| title == line)
+    }
+
+    fn find_names_as_values(&self, text: &[u8], options: &TextOptions) -> bool {
+        let comes_again = |name: &String| memmem::find(&text[self.rows_start..], name.as_bytes()).is_some();
+        let has_name =
+            |row: &Line| row.fields.iter().zip(&self.header).any(|(text, name)| text == name && !name.is_empty());
+        let mut rows = Line::all(text, self.rows_start, self.delimiter, options).take(START_ROWS);
+        self.header.iter().any(comes_again) && rows.any(|row| row.fields != self.header && has_name(&row))
     }
 
     /// Whether the lines end in a delimiter, as those of TPC's generators do. In any other file, such a line has a delimiter

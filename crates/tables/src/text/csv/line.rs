@@ -143,6 +143,13 @@ impl Line {
         }
     }
 
+    /// Whether it is like `Ann,NA` over `Bo,5`. An empty field does not count, since a column may have no name.
+    pub fn is_null_over_numbers(&self, rows: &[Line]) -> bool {
+        let has_number =
+            |at: usize| rows.iter().filter_map(|row| row.fields.get(at)).any(|it| Look::of(it) == Look::Number);
+        self.fields.iter().enumerate().any(|(at, text)| MISSING[1..].contains(&text.as_str()) && has_number(at))
+    }
+
     /// The numbers in these fields, if they only rise or only fall.
     fn series(&self, places: &[usize]) -> Option<Vec<f64>> {
         let numbers = places.iter().map(|&at| self.fields.get(at)?.trim_end_matches('%').parse().ok());

@@ -31,10 +31,12 @@ pub(super) struct Csv {
 
 impl Csv {
     pub fn new(options: &TextOptions, layout: CsvLayout) -> Csv {
+        let mut fields = Fields::new(options, layout.delimiter);
+        fields.is_spaced = layout.is_spaced;
         Csv {
             options: options.clone(),
             null: null_pattern(options),
-            fields: Fields::new(options, layout.delimiter),
+            fields,
             header_bytes: layout.header.iter().map(String::len).sum(),
             layout,
             widths: Vec::new(),
@@ -88,8 +90,10 @@ impl Csv {
     /// Files that were joined repeat their header, but a row may happen to be like it.
     fn check_repeated_header(&self, columns: &[Column]) -> Result<(), String> {
         let header = &self.layout.header;
-        let may_be_row =
-            matches!(columns, [only] if only.kind == Kind::Text) || !header.iter().any(|it| line::is_name(it));
+        let is_exact = self.fields.texts().zip(header).all(|((text, _), name)| text.trim() == name);
+        let is_all_text = columns.iter().all(|column| column.kind == Kind::Text);
+        let may_be_row = is_all_text && (columns.len() == 1 || !is_exact || self.layout.has_names_as_values)
+            || !header.iter().any(|it| line::is_name(it));
         let problem = if self.spelling().ne(spelling(header.iter().map(String::as_str))) {
             "this is the header in another order: give the lines from here a table of their own"
         } else if self.options.repeats_header == Some(true) {
