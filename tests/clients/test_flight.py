@@ -444,12 +444,13 @@ def test_a_copy_appends_the_same_values_as_often_as_they_are_bound(cursor, tmp_p
     assert read_delta(tmp_path / "t")["n"].to_pylist() == [7, 7]
 
 
-@pytest.mark.xfail(reason="the driver binds its last values again, as if they had been given", strict=True)
-def test_a_cursor_that_is_given_no_values_does_not_append_the_last_ones_again(cursor, tmp_path):
+def test_a_cursor_that_is_given_no_values_sends_the_last_ones_again(cluster, cursor, tmp_path):
+    """test_driver_limits.py shows that no server could tell. A new cursor has none to send."""
     copy = f"COPY (SELECT CAST(? AS BIGINT) AS n) TO '{tmp_path}/t' STORED AS DELTA OPTIONS (mode 'append')"
     cursor.execute(copy, [7])
     cursor.fetchall()
-    with contextlib.suppress(adbc.Error):
-        cursor.execute(copy, [])
-        cursor.fetchall()
-    assert read_delta(tmp_path / "t")["n"].to_pylist() == [7]
+    cursor.execute(copy, [])
+    cursor.fetchall()
+    with flight(cluster) as connection, connection.cursor() as new, pytest.raises(adbc.Error, match="no value"):
+        new.execute(copy, [])
+    assert read_delta(tmp_path / "t")["n"].to_pylist() == [7, 7]

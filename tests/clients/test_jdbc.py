@@ -1,25 +1,19 @@
 """Flight SQL, as BI tools speak it: through the Arrow Flight SQL JDBC driver. jdbc/Client.java is the tool."""
 
-import shutil
+import re
 import subprocess
 
 import pytest
 from harness import ROOT, read_delta, wait_for
 from harness.clients import ENDLESS, SLOW_TO_FINISH, TOKENS, guarded_cluster, replace_the_worker_midway, write_catalog
+from harness.jdbc import JAVA, fetch_driver, needs_java
 
-DRIVER = "org.apache.arrow:flight-sql-jdbc-driver:18.3.0"
-
-pytestmark = pytest.mark.skipif(
-    not (shutil.which("javac") and shutil.which("mvn")), reason="the JDBC driver needs a JDK (17 or later) and Maven"
-)
+pytestmark = needs_java
 
 
 @pytest.fixture(scope="module")
 def driver(tmp_path_factory):
-    folder = tmp_path_factory.mktemp("jdbc")
-    fetch = ["mvn", "--batch-mode", "--quiet", "dependency:copy", f"-Dartifact={DRIVER}", "-DoutputDirectory=."]
-    subprocess.run(fetch, cwd=folder, check=True)
-    return next(folder.glob("*.jar"))
+    return fetch_driver(tmp_path_factory)
 
 
 def start_cluster(folder, data):
@@ -36,8 +30,7 @@ def cluster(tmp_path_factory, data):
 def start(driver, cluster, *arguments, login=f"user=alice&password={TOKENS['alice']}", zone="UTC"):
     trust = f"useSystemTrustStore=false&tlsRootCerts={cluster.env['REWEAVE_TLS_CA']}"
     url = f"jdbc:arrow-flight-sql://{cluster.coordinator.address}/?{trust}&{login}"
-    java = ["java", "--add-opens=java.base/java.nio=ALL-UNNAMED", "-Dfile.encoding=UTF-8", "-Dstdout.encoding=UTF-8"]
-    java += [f"-Duser.timezone={zone}", "-cp", driver, ROOT / "tests/jdbc/Client.java"]
+    java = [*JAVA, f"-Duser.timezone={zone}", "-cp", driver, ROOT / "tests/jdbc/Client.java"]
     pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
     return subprocess.Popen([*java, url, *arguments], text=True, **pipes)
 
@@ -141,30 +134,31 @@ def test_an_alias_does_not_make_the_column_of_its_name_a_guess(driver, cluster):
     assert rows(start(driver, cluster, "bind", query, *values)) == [("6",)]
 
 
-@pytest.mark.xfail(reason="the driver sends a value only in the one type that it is asked for", strict=True)
 @pytest.mark.parametrize(
-    ("value", "kind", "bound", "expected"),
+    ("value", "kind", "bound", "meant", "expected"),
     [
-        ("floor(100 * n * ?) = 29", "java.math.BigDecimal", "0.29", "true"),
-        ("? - 7", "java.sql.Date", "2020-02-01", "2020-01-25"),
-        ("n / ? = 1", "java.lang.Integer", "1", "true"),
-        ("at::DATE - ?", "java.sql.Date", "2027-01-01", "1"),
-        ("at::DATE + ?", "java.lang.Integer", "1", "2027-01-03"),
-        ("coalesce(nullif(n, 1), ?)", "java.lang.Integer", "5", "5"),
-        ("coalesce(NULL::DATE, ?)", "java.sql.Date", "2027-01-01", "2027-01-01"),
-        ("at > ?", "java.sql.Date", "2027-01-01", "true"),
-        ("n::DECIMAL(10, 2) < ?", "java.lang.Integer", "2", "true"),
-        ("n::DECIMAL(10, 2) < ?", "java.math.BigDecimal", "1.5", "true"),
-        ("n + ?", "java.lang.Long", str(2**60 + 1), str(2**60 + 2)),
-        ("? > ALL (SELECT 1)", "java.lang.Long", str(2**60), "true"),
-        ("? IN (SELECT 1::INT)", "java.lang.Long", str(2**60), "false"),
-        (f"n + {2**60} > ?", "java.lang.Long", str(2**60), "true"),
+        ("n / ? = 1", "java.lang.Integer", "1", "INT", "true"),
+        ("at::DATE - ?", "java.sql.Date", "2027-01-01", "DATE", "1"),
+        ("at::DATE + ?", "java.lang.Integer", "1", "INT", "2027-01-03"),
+        ("coalesce(nullif(n, 1), ?)", "java.lang.Integer", "5", "INT", "5"),
+        ("coalesce(NULL::DATE, ?)", "java.sql.Date", "2027-01-01", "DATE", "2027-01-01"),
+        ("at > ?", "java.sql.Date", "2027-01-01", "DATE", "true"),
+        ("n::DECIMAL(10, 2) < ?", "java.lang.Integer", "2", "INT", "true"),
+        ("n::DECIMAL(10, 2) < ?", "java.math.BigDecimal", "1.5", "DECIMAL", "true"),
+        ("n + ?", "java.lang.Long", str(2**60 + 1), "BIGINT", str(2**60 + 2)),
+        ("? > ALL (SELECT 1)", "java.lang.Long", str(2**60), "BIGINT", "true"),
+        ("? IN (SELECT 1::INT)", "java.lang.Long", str(2**60), "BIGINT", "false"),
+        (f"n + {2**60} > ?", "java.lang.Long", str(2**60), "BIGINT", "true"),
     ],
 )
-def test_a_bound_value_has_the_type_of_its_setter(driver, cluster, value, kind, bound, expected):
-    assert rows(start(driver, cluster, "bind", f"SELECT {value} FROM {TIMES} WHERE n = 1", kind, bound)) == [
-        (expected,)
-    ]
+def test_a_value_of_another_kind_is_refused_unless_it_is_text_in_a_cast(
+    driver, cluster, value, kind, bound, meant, expected
+):
+    query = f"SELECT {value} FROM {TIMES} WHERE n = 1"
+    stdout, stderr = start(driver, cluster, "bind", query, kind, bound).communicate()
+    assert not stdout and re.search(r"Binding value of type|scale must equal|bind it as text to CAST", stderr), stderr
+    query = query.replace("?", f"CAST(? AS {meant})")
+    assert rows(start(driver, cluster, "bind", query, "java.lang.String", bound)) == [(expected,)]
 
 
 @pytest.mark.parametrize("page", ["LIMIT ? OFFSET ?", "OFFSET ? ROWS FETCH FIRST ? ROWS ONLY"])
@@ -195,7 +189,6 @@ def test_a_decimal_beside_a_float_becomes_one(driver, cluster):
     assert rows(start(driver, cluster, "bind", query, "java.math.BigDecimal", "0.30")) == [("true",)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the driver sends the FLOAT that the statement suggests")
 def test_a_double_beside_a_float_keeps_its_digits(driver, cluster):
     query = f"SELECT n::FLOAT * ?, 0.1::FLOAT * n = ? FROM {TIMES} WHERE n = 1"
     values = ["java.lang.Double", "0.123456789012", "java.lang.Float", "0.1"]
@@ -218,24 +211,24 @@ def test_a_huge_integer_fails_where_its_rounding_could_matter(driver, cluster, v
     assert "bind it as text to CAST(? AS BIGINT)" in client.communicate()[1]
 
 
-@pytest.mark.xfail(reason="the driver sends the same for 2.0 and 2", strict=True)
-def test_a_bound_double_stays_one_if_it_is_whole(driver, cluster):
-    query = f"SELECT n * ? / 4 FROM {TIMES} WHERE n = 1"
-    assert rows(start(driver, cluster, "bind", query, "java.lang.Double", "2.0")) == [("0.5",)]
-
-
-@pytest.mark.xfail(reason="the driver cuts the value before it sends it", strict=True)
 @pytest.mark.parametrize(
-    ("test", "value"),
+    ("value", "kind", "bound", "changed", "meant", "expected"),
     [
-        ("n <> ?", ["java.lang.Double", "1.5"]),
-        ("NOT n = ?", ["java.lang.Double", "1.5"]),
-        ("n NOT IN (?, 7)", ["java.lang.Double", "1.5"]),
-        ("at < ?", ["java.sql.Timestamp", "2027-01-02 01:00:00.0001"]),
+        ("n * ? / 4", "java.lang.Double", "2.0", "0", "DOUBLE", "0.5"),
+        ("floor(100 * n * ?) = 29", "java.math.BigDecimal", "0.29", "false", "DECIMAL(3, 2)", "true"),
+        ("? - 7", "java.sql.Date", "2020-02-01", "18286", "DATE", "2020-01-25"),
+        ("n <> ?", "java.lang.Double", "1.5", "false", "DOUBLE", "true"),
+        ("NOT n = ?", "java.lang.Double", "1.5", "false", "DOUBLE", "true"),
+        ("n NOT IN (?, 7)", "java.lang.Double", "1.5", "false", "DOUBLE", "true"),
+        ("at < ?", "java.sql.Timestamp", "2027-01-02 01:00:00.0001", "false", "TIMESTAMP", "true"),
     ],
 )
-def test_a_bound_value_keeps_its_fraction(driver, cluster, test, value):
-    assert rows(start(driver, cluster, "bind", f"SELECT {test} FROM {TIMES} WHERE n = 1", *value)) == [("true",)]
+def test_the_driver_changes_a_value_unless_it_is_text_in_a_cast(
+    driver, cluster, value, kind, bound, changed, meant, expected
+):
+    """test_driver_limits.py shows that no server could tell."""
+    query = f"SELECT {value}, {value.replace('?', f'CAST(? AS {meant})')} FROM {TIMES} WHERE n = 1"
+    assert rows(start(driver, cluster, "bind", query, kind, bound, "java.lang.String", bound)) == [(changed, expected)]
 
 
 @pytest.mark.parametrize(
@@ -254,17 +247,15 @@ def test_an_unsigned_integer_is_not_read_as_a_negative_one(driver, cluster, valu
     assert shown in text and "-" not in text
 
 
-@pytest.mark.xfail(reason="the driver misreads what it is sent", strict=True)
-@pytest.mark.parametrize(
-    ("value", "zone", "shown"),
-    [
-        ("TIMESTAMP '2027-01-02'", "Asia/Tokyo", "2027-01-02"),
-        ("TIMESTAMPTZ '2027-01-02'", "UTC", "2027-01-02"),
-    ],
-)
-def test_the_driver_gives_each_value_as_it_was_sent(driver, cluster, value, zone, shown):
-    [(text,)] = rows(start(driver, cluster, "object", f"SELECT {value}", zone=zone))
-    assert text.startswith(shown)
+def test_the_driver_misreads_times_that_it_is_sent(driver, cluster):
+    """The server is not told Java's zone, nor which getter is used."""
+    query = "SELECT TIMESTAMP '2027-01-02'"
+    assert rows(start(driver, cluster, "object", query)) == [("2027-01-02 00:00:00.0",)]
+    assert rows(start(driver, cluster, "object", query, zone="Asia/Tokyo")) == [("2027-01-01 15:00:00.0",)]
+    query = "SELECT TIMESTAMPTZ '2027-01-02'"
+    stdout, stderr = start(driver, cluster, "object", query).communicate()
+    assert not stdout and "not implemented" in stderr, stderr
+    assert rows(start(driver, cluster, "object", f"{query}::TIMESTAMP")) == [("2027-01-02 00:00:00.0",)]
 
 
 def test_explain(driver, cluster):

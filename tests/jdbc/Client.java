@@ -21,16 +21,25 @@ public class Client {
                 case "bind" -> {
                     try (PreparedStatement statement = connection.prepareStatement(sql)) {
                         for (int at = 3; at < arguments.length; at += 2) {
-                            Class<?> type = Class.forName(arguments[at]);
-                            if (type == java.math.BigDecimal.class) {
-                                statement.setBigDecimal((at - 1) / 2, new java.math.BigDecimal(arguments[at + 1]));
-                                continue;
-                            }
-                            var parse = type.getMethod("valueOf", type == String.class ? Object.class : String.class);
-                            statement.setObject((at - 1) / 2, parse.invoke(null, arguments[at + 1]));
+                            bind(statement, (at - 1) / 2, arguments[at], arguments[at + 1]);
                         }
                         print(statement.executeQuery());
                     }
+                }
+                case "offer" -> {
+                    // Each of the statements is offered each value, and is followed by that value's number.
+                    for (String text : sql.split(" ")) {
+                        for (int at = 3; at < arguments.length; at += 2) {
+                            try (PreparedStatement statement = connection.prepareStatement(text + " " + (at - 3) / 2)) {
+                                bind(statement, 1, arguments[at], arguments[at + 1]);
+                                statement.executeQuery();
+                            } catch (SQLException | RuntimeException refused) {
+                                System.err.println(text + ": " + refused);
+                            }
+                        }
+                    }
+                    // The driver leaks memory when it refuses a value, and would then fail to close.
+                    System.exit(0);
                 }
                 case "object" -> {
                     // An open result would keep Java from exiting.
@@ -55,6 +64,16 @@ public class Client {
                 default -> throw new IllegalArgumentException(arguments[1]);
             }
         }
+    }
+
+    static void bind(PreparedStatement statement, int position, String className, String value) throws Exception {
+        Class<?> type = Class.forName(className);
+        if (type == java.math.BigDecimal.class) {
+            statement.setBigDecimal(position, new java.math.BigDecimal(value));
+            return;
+        }
+        var parse = type.getMethod("valueOf", type == String.class ? Object.class : String.class);
+        statement.setObject(position, parse.invoke(null, value));
     }
 
     /** A BI tool may ask any of these while it connects. */

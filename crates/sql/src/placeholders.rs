@@ -70,12 +70,18 @@ fn number_of(token: &TokenWithSpan) -> Option<u16> {
 }
 
 fn describe_plan(plan: LogicalPlan, scope: &Scope) -> DataFusionResult<Description> {
-    let (types, subtracted) = (plan.get_parameter_types()?, subtracted_parameters(&plan)?);
+    let types = plan.get_parameter_types()?;
+    let subtracted = operands(&plan, |it| Vec::from_iter((it.op == Operator::Minus).then_some(&*it.right)))?;
+    let computed = operands(&plan, |it| vec![&it.left, &it.right])?;
     let names = (1..=types.len()).map(|number| format!("${number}"));
     let (quantities, counts) = (quantities(&plan)?, counts_of_rows(&plan)?);
     let describe = |name: String| {
         let unless_guessed = if counts.contains(&name) { DataType::Int64 } else { DataType::Null };
-        let data_type = types.get(&name).cloned().flatten().unwrap_or(unless_guessed);
+        let data_type = match types.get(&name).cloned().flatten() {
+            // Like a constant, it becomes a FLOAT only where it is compared with one.
+            Some(DataType::Float32) if computed.contains(&name) => DataType::Float64,
+            guessed => guessed.unwrap_or(unless_guessed),
+        };
         let may_be_fraction = data_type.is_integer() && quantities.contains(&name);
         let metadata = may_be_fraction.then(|| (MAY_BE_FRACTION.to_owned(), "true".to_owned()));
         Field::new(name, data_type, true).with_metadata(metadata.into_iter().collect())
@@ -254,13 +260,16 @@ pub fn check_rounded(part: &mut Expr, _: &DFSchema) -> DataFusionResult<()> {
     Ok(())
 }
 
-fn subtracted_parameters(plan: &LogicalPlan) -> DataFusionResult<Vec<String>> {
+/// The placeholders among the operands that `choose` takes from each step of arithmetic.
+fn operands(plan: &LogicalPlan, choose: fn(&BinaryExpr) -> Vec<&Expr>) -> DataFusionResult<Vec<String>> {
     let mut names = Vec::new();
     let mut note = |part: &Expr| {
-        if let Expr::BinaryExpr(BinaryExpr { op: Operator::Minus, right, .. }) = part
-            && let Expr::Placeholder(parameter) = &**right
-        {
-            names.push(parameter.id.clone());
+        if let (Expr::BinaryExpr(step), true) = (part, computes(part)) {
+            for operand in choose(step) {
+                if let Expr::Placeholder(parameter) = operand {
+                    names.push(parameter.id.clone());
+                }
+            }
         }
         Ok(TreeNodeRecursion::Continue)
     };

@@ -1,0 +1,100 @@
+"""What the drivers lose before it reaches any server. docs/python-and-bi.md lists it.
+
+The server here is not ours, and only records. If a newer driver fails a test, that limit can probably be lifted.
+"""
+
+import itertools
+import subprocess
+
+import pyarrow as pa
+import pytest
+from adbc_driver_flightsql import dbapi
+from harness import ROOT
+from harness.flight_recorder import FlightRecorder
+from harness.jdbc import JAVA, fetch_driver, needs_java
+
+# What a server could ask for.
+TYPES = {
+    "nothing": None,
+    **{
+        name: pa.type_for_alias(name)
+        for name in ["null", "bool", "int32", "int64", "uint64", "float", "double", "date32", "date64"]
+    },
+    **{name: pa.type_for_alias(name) for name in ["string", "large_string", "binary"]},
+    **{f"decimal{places}": pa.decimal128(38, places) for places in (0, 1, 2, 18)},
+    **{f"timestamp_{unit}": pa.timestamp(unit) for unit in ("s", "ms", "us", "ns")},
+    "instant": pa.timestamp("ns", "UTC"),
+    "time": pa.time64("ns"),
+    "duration": pa.duration("ns"),
+    "list": pa.list_(pa.string()),
+    "struct": pa.struct([("n", pa.int64())]),
+    "union": pa.dense_union([pa.field("n", pa.int64()), pa.field("x", pa.float64())]),
+}
+VALUES = {
+    "1": ("java.lang.Long", "1"),
+    "1.0": ("java.lang.Double", "1.0"),
+    "1.5": ("java.lang.Double", "1.5"),
+    "decimal 1.5": ("java.math.BigDecimal", "1.5"),
+    "decimal 0.29": ("java.math.BigDecimal", "0.29"),
+    "id": ("java.lang.Long", str(2**60)),
+    "next id": ("java.lang.Long", str(2**60 + 1)),
+    "int 1": ("java.lang.Integer", "1"),
+    "day 1": ("java.sql.Date", "1970-01-02"),
+    "time": ("java.sql.Timestamp", "2027-01-02 01:00:00"),
+    "finer time": ("java.sql.Timestamp", "2027-01-02 01:00:00.0001"),
+    "text": ("java.lang.String", "1"),
+}
+
+
+@pytest.fixture(scope="module")
+def sent(tmp_path_factory):
+    """For each type, what the JDBC driver sends for each of the values that it accepts."""
+    java = [*JAVA, "-Duser.timezone=UTC", "-cp", fetch_driver(tmp_path_factory), ROOT / "tests/jdbc/Client.java"]
+    with FlightRecorder(TYPES) as server:
+        url = f"jdbc:arrow-flight-sql://127.0.0.1:{server.port}/?useEncryption=false"
+        statements = " ".join(f"@{name}" for name in TYPES)
+        subprocess.run([*java, url, "offer", statements, *itertools.chain(*VALUES.values())], check=True)
+    bound = {statement: data for kind, statement, data in server.calls if kind == "bind"}
+    return {
+        kind: {value: bound[f"{kind} {at}"] for at, value in enumerate(VALUES) if f"{kind} {at}" in bound}
+        for kind in TYPES
+    }
+
+
+def types_that_tell_apart(sent, values):
+    accepting = {kind: got for kind, got in sent.items() if set(values) <= set(got)}
+    return [
+        kind for kind, got in accepting.items() if all(got[a] != got[b] for a, b in itertools.combinations(values, 2))
+    ]
+
+
+@needs_java
+def test_jdbc_blurs_or_refuses_values_whatever_type_a_server_asks_for(sent):
+    assert "double" in types_that_tell_apart(sent, ["1", "1.5"])
+    assert "int64" in types_that_tell_apart(sent, ["id", "next id"])
+    assert all(types_that_tell_apart(sent, [value]) for value in VALUES)
+    for values in [
+        ["time", "finer time"],
+        ["1", "1.0"],
+        ["1", "1.5", "id", "next id"],
+        ["1.5", "decimal 1.5"],
+        ["int 1", "day 1"],
+        ["1", "text"],
+        ["day 1", "text"],
+    ]:
+        assert types_that_tell_apart(sent, values) == [], values
+    assert not {"day 1", "time"} <= set(sent["timestamp_ms"])
+    assert set(sent["decimal2"]) == {"decimal 0.29"}
+
+
+def test_adbc_sends_its_last_values_again_exactly_as_if_they_had_been_given():
+    def calls(second_values):
+        with FlightRecorder(TYPES) as server:
+            address = f"grpc://127.0.0.1:{server.port}"
+            with dbapi.connect(address, autocommit=True) as link, link.cursor() as cursor:
+                for values in ([7], second_values):
+                    cursor.execute("@int64", values)
+                    cursor.fetchall()
+        return server.calls
+
+    assert calls([]) == calls(None) == calls([7]) != calls([8])

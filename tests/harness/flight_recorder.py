@@ -1,0 +1,50 @@
+"""A Flight SQL server that is not ours. It asks for a parameter of any type, and records what a driver then sends."""
+
+import re
+
+import pyarrow as pa
+import pyarrow.flight
+
+PREPARED = b"type.googleapis.com/arrow.flight.protocol.sql.ActionCreatePreparedStatementResult"
+ROWS = pa.schema([("n", pa.int64())])
+
+
+def message(*fields):
+    """A protocol buffer whose fields 1, 2 and so on hold these bytes, each of under 16 KiB."""
+    heads = (bytes([number << 3 | 2, len(it) & 127 | 128, len(it) >> 7]) for number, it in enumerate(fields, 1))
+    return b"".join(head + field for head, field in zip(heads, fields, strict=True))
+
+
+class FlightRecorder(pyarrow.flight.FlightServerBase):
+    """The statement `@name` or `@name 3` has one parameter of the type `types[name]`, or none if that is `None`."""
+
+    def __init__(self, types):
+        super().__init__("grpc://127.0.0.1:0")
+        self.types = types
+        # Each call that prepares, binds or runs: its kind, its statement, and all the data that came with it.
+        self.calls = []
+
+    def record(self, kind, body, data=None):
+        statement = re.search(rb"@(\w+( \d+)?)", body)[1].decode()
+        self.calls.append((kind, statement, data))
+        return statement
+
+    def do_action(self, context, action):
+        if action.type == "CreatePreparedStatement":
+            statement = self.record("prepare", action.body.to_pybytes())
+            kind = self.types[statement.split()[0]]
+            schemas = (it.serialize().to_pybytes() for it in (ROWS, pa.schema([] if kind is None else [("$1", kind)])))
+            yield message(PREPARED, message(f"@{statement}".encode(), *schemas))
+
+    def do_put(self, context, descriptor, reader, writer):
+        batches = [(it.data.schema.serialize(), it.data.serialize(), it.app_metadata) for it in reader]
+        self.record("bind", descriptor.command, batches)
+
+    def get_flight_info(self, context, descriptor):
+        if b"CommandPreparedStatementQuery" not in descriptor.command:
+            raise NotImplementedError
+        self.record("run", descriptor.command)
+        return pyarrow.flight.FlightInfo(ROWS, descriptor, [pyarrow.flight.FlightEndpoint(b"rows", [])], 0, 0)
+
+    def do_get(self, context, ticket):
+        return pyarrow.flight.RecordBatchStream(pa.table({"n": [1]}))
