@@ -41,6 +41,7 @@ mod limit;
 mod lower;
 mod nodes;
 mod partition;
+mod recursion;
 mod repartition;
 mod runtime_filter;
 mod scan_limit;

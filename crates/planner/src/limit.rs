@@ -68,10 +68,10 @@ impl Planner<'_> {
             let planner = self.lowering(&plan.input);
             return Ok(planner.label(planner.lower_sort(&sort, skip as u64).await?));
         }
-        let mut rows = self.lower(&plan.input).await?;
-        if let Some(fetch) = fetch {
-            rows = self.enough_rows(rows, fetch.saturating_add(skip) as u64).await?;
-        }
+        let rows = match fetch {
+            Some(fetch) => self.lower_first_rows(&plan.input, fetch.saturating_add(skip) as u64).await?,
+            None => self.lower(&plan.input).await?,
+        };
         self.limit(rows, skip as u64, fetch.map(|fetch| fetch as u64)).await
     }
 

@@ -95,7 +95,7 @@ impl Planner<'_> {
             LogicalPlan::Window(window) => self.lower_window(window, None).boxed(),
             LogicalPlan::Sort(sort) => self.lower_sort(sort, 0).boxed(),
             LogicalPlan::Limit(limit) => self.lower_limit(limit).boxed(),
-            LogicalPlan::RecursiveQuery(query) => self.lower_recursion(query).boxed(),
+            LogicalPlan::RecursiveQuery(query) => self.lower_recursion(query, Default::default()).boxed(),
             other => Box::pin(async { not_impl_err!("a job cannot contain {}", other.display()) }),
         }
     }

@@ -45,14 +45,18 @@ impl Planner<'_> {
             let bytes = rows.bytes / tasks.len() as u64 * count as u64;
             let trial = Fragment::new(vec![TaskGroup::new(limited, tasks[..count].to_vec(), unshrunk)], bytes);
             let (first, found) = self.materialize(trial.step("scan the first files")).await?;
-            if found >= wanted
-                && !self.is_empty(&self.limit(first.clone(), wanted - 1, Some(1)).await?, "check the end").await?
-            {
+            if found >= wanted && self.has_rows(&first, wanted).await? {
                 return Ok(first);
             }
             count *= TRIAL_GROWTH;
         }
         Ok(rows)
+    }
+
+    /// Runs a stage to make sure that there are at least so many.
+    pub(crate) async fn has_rows(&self, rows: &Fragment, wanted: u64) -> Result<bool> {
+        let Some(before) = wanted.checked_sub(1) else { return Ok(true) };
+        Ok(!self.is_empty(&self.limit(rows.clone(), before, Some(1)).await?, "check the end").await?)
     }
 
     /// For a sort that fetches a few wide rows of Parquet, returns its input with a bound on the sort key, by which the

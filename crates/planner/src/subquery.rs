@@ -1,4 +1,4 @@
-//! Plans inside plans: scalar subqueries, subplans that are used twice, and recursive queries.
+//! Plans inside plans: scalar subqueries, and subplans that are used twice.
 //!
 //! A scalar subquery runs first, and its value becomes a constant in the rest of the plan. A subplan that is used twice
 //! is *materialized*: its rows are stored as a shuffle of one bucket, which each use reads. Correlated subqueries never
@@ -15,10 +15,10 @@ use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, internal_err, not_impl_err};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, RecursiveQuery, Subquery};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Subquery};
 use futures::future::try_join_all;
 use itertools::Itertools;
-use reweave_operators::{Aggregate, Emit, Join, JoinKind, Rows, Sink};
+use reweave_operators::{Rows, Sink};
 
 use crate::Planner;
 use crate::aggregate::aggregate_in;
@@ -30,10 +30,6 @@ use crate::runtime_filter::{MAX_SELECTIVITY, RuntimeFilter};
 const BYTES_OF_ALL_VALUES: u64 = 32 << 20;
 /// A repeated aggregate is computed for one use alone if a runtime filter leaves at most this much of it.
 const MAX_SELECTIVITY_TO_REGROUP: f64 = 0.1;
-
-/// With UNION, each round of a recursion reads the rows of all before it. Once those are in this many places they are
-/// stored together, or the plans would grow with the square of the rounds.
-const MAX_ROUNDS_APART: usize = 16;
 
 /// How many bytes the value of each scalar subquery may take. The limit is divided beforehand, since they all run at
 /// once. Numbers and times are too small to count.
@@ -209,44 +205,5 @@ impl Planner<'_> {
         let first = self.limit(rows.clone().truncate(0), 0, Some(1)).await?;
         let finished = self.run(first, verb, |_| Sink::Value { max_bytes: self.value_bytes }).await?;
         Ok(finished.reports.iter().all(|report| report.rows_out == 0))
-    }
-
-    /// Plans `WITH RECURSIVE`. Each round runs a stage or more over the rows that the last round added, until one adds
-    /// none.
-    pub(crate) async fn lower_recursion(&self, plan: &RecursiveQuery) -> Result<Fragment> {
-        let mut added = self.lower(&plan.static_term).await?;
-        let columns = (0..added.types().len()).collect_vec();
-        let mut all: Option<Fragment> = None;
-        let max_rounds = self.settings.options.max_recursion();
-        for _ in 0..=max_rounds {
-            if plan.is_distinct {
-                added = self
-                    .reduce(added, Aggregate { keys: columns.clone(), calls: Vec::new(), emit: Emit::Values }, &[])
-                    .await?;
-                if let Some(all) = &all {
-                    let keys = [columns.clone(), columns.clone()];
-                    let join = Join { kind: JoinKind::Anti, keys, null_equals_null: true, condition: None, build: 1 };
-                    added = self.join([added, all.clone()], [u64::MAX; 2], &join, &[]).await?;
-                }
-            }
-            let (round, count) = self.materialize(added).await?;
-            // As in other engines, the repeated part runs once even if it starts from no rows. An aggregate then gives one.
-            let may_end = all.is_some();
-            let so_far = all.map_or(Ok(round.clone()), |all| all.union(round.clone()))?;
-            if may_end && count == 0 && self.is_empty(&round, "check the end").await? {
-                return Ok(so_far);
-            }
-            all = Some(match plan.is_distinct && so_far.groups.len() >= MAX_ROUNDS_APART {
-                true => self.materialize(so_far).await?.0,
-                false => so_far,
-            });
-            let mut inner = self.clone();
-            inner.work_tables.push((plan.name.clone(), round));
-            added = inner.lower(&plan.recursive_term).await?;
-        }
-        exec_err!(
-            "the recursive query {} has not ended after {max_rounds} rounds; the option max_recursion allows more",
-            plan.name
-        )
     }
 }
