@@ -64,6 +64,8 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 **Right answers, from input to output**
 
 - [What is rewritten in DataFusion's plan](sql-rewrites.md)
+- [Quotients of integers, and other SQL with two readings](quotients-of-integers.md)
+- [Names in any case](names-in-any-case.md)
 - [We turn subqueries into joins ourselves](decorrelating-subqueries.md)
 - [Fixes to DataFusion that can be removed again](fixes-that-can-be-removed.md)
 - [Arithmetic that fails on overflow](checked-arithmetic.md)
@@ -118,6 +120,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Sharing slots with two mechanisms in place of five](fair-queueing.md)
 - [Flight SQL and the shell](flight-sql.md)
 - [What libraries and a search for repetition saved](libraries-and-size.md)
+- [What the drivers lose](what-drivers-lose.md)
 - [The Python package runs the program](a-thin-python-package.md)
 - [The time that a job has left](time-left.md)
 - [A web page for 400,000 tasks](a-web-page-for-400000-tasks.md)

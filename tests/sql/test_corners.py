@@ -364,15 +364,14 @@ def test_nanoseconds_can_be_taken_from_the_year_9999(answer, value, expected):
     assert answer(f"SELECT {value} FROM t") == expected.split()
 
 
-@pytest.mark.xfail(reason="the places are part of its type", raises=AssertionError, strict=True)
-def test_a_truncated_decimal_has_no_places_as_text(answer):
-    assert answer("SELECT trunc(112.89::DECIMAL(10, 2)) || ''") == ["112"]
+def test_a_truncated_decimal_keeps_its_places_as_text(answer):
+    assert answer("SELECT trunc(112.89::DECIMAL(10, 2)) || ''") == ["112.00"]
+    assert answer("SELECT trunc(112.89::DECIMAL(10, 2))::BIGINT || ''") == ["112"]
 
 
-@pytest.mark.xfail(reason="JSON is text, whose halves go away from zero", raises=AssertionError, strict=True)
-def test_a_half_in_json_is_cast_to_the_even_integer(answer):
+def test_a_half_in_json_is_rounded_away_from_zero(answer):
     rows = """(SELECT j, j -> 'w' AS w FROM (VALUES ('{"w": 2.5}')) v (j))"""
-    assert answer(f"SELECT (j -> 'w')::INT, w::INT FROM {rows}") == ["2,2"]
+    assert answer(f"SELECT (j -> 'w')::INT, w::INT, w::DOUBLE::INT FROM {rows}") == ["3,3,2"]
 
 
 @pytest.mark.xfail(reason="a difference in nanoseconds cannot hold more than 292 years", strict=True)
@@ -440,20 +439,23 @@ def test_a_series_in_steps_of_whole_days_reaches_the_year_9999(cluster, tmp_path
     Tables(tmp_path).check(cluster, query)
 
 
-@pytest.mark.xfail(reason="DataFusion has no implied cast between these types", strict=True)
 @cases(
-    "query",
+    "query, words",
     [
-        f"SELECT epoch(median(span)) FROM {SPANS}",
-        f"SELECT epoch(coalesce(span, '1 hour')) FROM {SPANS}",
-        "SELECT count(*) FROM generate_series(TIMESTAMP '2300-01-01', TIMESTAMP '2300-01-03', INTERVAL '1 day')",
-        "SELECT MAP {1: 'a'}['1']",
-        f"SELECT epoch(-span) FROM {SPANS}",
-        "SELECT CASE WHEN n * 2.0 THEN 1 END FROM range(2) t (n)",
-        "SELECT x + INTERVAL 5 HOUR FROM (SELECT NULL AS x EXCEPT SELECT DATE '2027-01-01')",
-        f"SELECT count(*) FROM (SELECT span FROM {SPANS} UNION ALL SELECT 'Total')",
-        "SELECT substr('abc', n::SMALLINT) FROM range(1, 3) t (n)",
+        (f"SELECT epoch(median(span)) FROM {SPANS}", "median cannot take"),
+        (f"SELECT epoch(coalesce(span, '1 hour')) FROM {SPANS}", "coalesce cannot take"),
+        (
+            "SELECT count(*) FROM generate_series(TIMESTAMP '2300-01-01', TIMESTAMP '2300-01-03', INTERVAL '1 day')",
+            "exceeds the representable",
+        ),
+        ("SELECT MAP {1: 'a'}['1']", "Utf8 == Int64"),
+        (f"SELECT epoch(-span) FROM {SPANS}", "'-' only supports"),
+        ("SELECT CASE WHEN n * 2.0 THEN 1 END FROM range(2) t (n)", "to Boolean"),
+        ("SELECT x + INTERVAL 5 HOUR FROM (SELECT NULL AS x EXCEPT SELECT DATE '2027-01-01')", "cast it to TIMESTAMP"),
+        (f"SELECT count(*) FROM (SELECT span FROM {SPANS} UNION ALL SELECT 'Total')", "Incompatible inputs for Union"),
+        ("SELECT substr('abc', n::SMALLINT) FROM range(1, 3) t (n)", "substr cannot take"),
     ],
 )
-def test_rarer_mixes_of_types_are_answered(cluster, tmp_path, query):
-    Tables(tmp_path).check(cluster, query)
+def test_a_rarer_mix_of_types_is_refused(cluster, query, words):
+    result = cluster.run(query, code=None)
+    assert result.code in (1, 2) and words in result.stderr

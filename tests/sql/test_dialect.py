@@ -112,18 +112,21 @@ def test_values(cluster, tables, values):
     check(cluster, tables, f"SELECT id, {values} FROM t ORDER BY id", ordered=True)
 
 
-@pytest.mark.xfail(reason="the form is refused, or fails its task", strict=True)
 @pytest.mark.parametrize(
-    "query",
+    "query, words",
     [
-        "SELECT string_agg(DISTINCT f, ',' ORDER BY f) FROM t",
-        "SELECT string_agg(DISTINCT k, ',' ORDER BY k) FROM u GROUP BY ROLLUP (half)",
-        "SELECT due - dt FROM (SELECT dt, CASE WHEN k > 1 THEN '9999-12-31' ELSE dt END AS due FROM t)",
-        "SELECT strftime(ts::TIMESTAMPTZ, '%H %Z') FROM t",
+        ("SELECT string_agg(DISTINCT f, ',' ORDER BY f) FROM t", "string_agg with DISTINCT"),
+        ("SELECT string_agg(DISTINCT k, ',' ORDER BY k) FROM u GROUP BY ROLLUP (half)", "string_agg with DISTINCT"),
+        (
+            "SELECT due - dt FROM (SELECT dt, CASE WHEN k > 1 THEN '9999-12-31' ELSE dt END AS due FROM t)",
+            "Utf8 - Date32",
+        ),
+        ("SELECT strftime(ts::TIMESTAMPTZ, '%H %Z') FROM t", "that its value lacks"),
     ],
 )
-def test_rarer_texts_of_numbers_and_times_are_answered(cluster, tables, query):
-    check(cluster, tables, query)
+def test_a_rarer_text_of_a_number_or_a_time_is_refused(cluster, tables, query, words):
+    result = cluster.run(tables.declarations + query, code=None)
+    assert result.code in (1, 2) and words in result.stderr
 
 
 def test_a_case_that_is_deep_within_whens_takes_the_same_branches(cluster, tables):

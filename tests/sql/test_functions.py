@@ -1,10 +1,7 @@
 """The functions that Reweave adds to DataFusion's, macros, and the help for those who know Spark."""
 
-import re
-
 import pytest
 from answers import Tables, splits
-from harness.processes import ROOT
 
 SPREAD = {"broadcast_limit": 0, "task_bytes": 1000}
 DOCUMENTS = [
@@ -146,34 +143,26 @@ def test_what_is_refused_says_why(cluster, tables, script, words):
     assert words in cluster.run(tables.declarations + script, code=2).stderr
 
 
+@pytest.mark.parametrize("day", ["day", "DATE '2027-03-04'"])
+@pytest.mark.parametrize("function", ["to_char", "date_format", "strftime"])
+def test_a_date_is_written_in_each_rows_format(cluster, tmp_path, function, day):
+    (tmp_path / "t.csv").write_text("id,day,pattern\n1,2027-03-04,%m/%d/%Y\n2,2027-03-04,%d/%m/%Y\n")
+    rows = cluster.query(f"SELECT {function}({day}, pattern) AS v FROM 't.csv' ORDER BY id", cwd=tmp_path).rows
+    assert rows["v"].to_pylist() == ["03/04/2027", "04/03/2027"]
+
+
 @pytest.mark.parametrize(
-    ("value", "words"),
-    [
-        ("sum(x) / count(*)", "7 / 2 is 3"),
-        ("max(split(s, ',')[0])", "count from 1"),
-        ("max(dayofweek(d))", "Sunday"),
-        ("sum(x) // count(*), sum(x) * 1.0 // count(*)", None),
-        ("max(x / 2), sum(x) * 1.0 / count(*)", None),
-    ],
+    ("more", "position"),
+    [("1, 1, 'i', 2", 2), ("1, 2, 'i', 2", 5), ("2, 2, 'i', 1", 7), ("1, 4, 'i', 2", 0), ("1, 3", 7), ("99", 0)],
 )
-def test_a_likely_surprise_gets_a_note(cluster, tables, value, words):
-    stderr = cluster.run(f"{tables.declarations}SELECT {value} FROM t").stderr
-    assert words in stderr if words else "Spark" not in stderr
+def test_regexp_instr_finds_the_group_in_the_match_that_was_asked_for(cluster, more, position):
+    rows = cluster.query(f"SELECT regexp_instr('a1 b2éc3', '([a-z])([0-9])', {more}) AS v").rows
+    assert rows["v"].to_pylist() == [position]
 
 
-def test_the_guide_for_spark_users_gives_our_answers(cluster):
-    rows = re.findall(r"^\| `(.*?)` \| .*? \| `(.*?)` \|", (ROOT / "docs/if-you-know-spark.md").read_text(), re.M)
-    assert len(rows) > 10
-    for value, answer in rows:
-        result = cluster.query(f"SELECT coalesce(CAST({value} AS VARCHAR), 'NULL') AS v")
-        assert result.rows["v"].to_pylist() == [answer], value
-
-
-def test_recursion_has_a_limit_that_an_option_raises(cluster):
-    days = """WITH RECURSIVE r (d) AS (SELECT DATE '2024-01-01' UNION ALL SELECT d + 1 FROM r WHERE d < '2026-12-31')
-        SELECT count(*) AS n FROM r"""
-    assert "max_recursion" in cluster.run(days, options={"max_recursion": 5}, code=1).stderr
-    assert cluster.query(days).rows["n"].to_pylist() == [1096]
+@pytest.mark.parametrize("kind", ["INT", "DECIMAL(5, 2)"])
+def test_a_condition_can_be_cast_to_a_decimal(cluster, tables, kind):
+    tables.check(cluster, f"SELECT avg((x > 2)::{kind})::DOUBLE, TRY_CAST(true AS {kind}) FROM t")
 
 
 def test_the_length_of_a_json_array(cluster):

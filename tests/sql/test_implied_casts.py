@@ -472,13 +472,14 @@ def test_a_time_in_quotes_is_united_with_times_as_one(answer):
     assert answer(f"{CUTOFFS} SELECT min(x) FROM (SELECT cutoff AS x FROM c UNION ALL SELECT '8:00')") == ["08:00:00"]
 
 
-@pytest.mark.xfail(reason="the arithmetic is done in FLOATs, as in DuckDB", raises=AssertionError, strict=True)
 @pytest.mark.parametrize(
-    ("amount", "expected"), [("price", 4461221.01), ("n * 1000.0", 4461221000), ("n * 9", 40150989)]
+    ("amount", "exact", "rounded"),
+    [("price", 4461221.01, 4461221), ("n * 1000.0", 4461221000, 4461220864), ("n * 9", 40150989, 40150988)],
 )
-def test_an_amount_keeps_its_cents_beside_a_float(cluster, amount, expected):
+def test_an_amount_is_rounded_beside_a_float_unless_that_is_cast(cluster, amount, exact, rounded):
     rows = "(VALUES (4461221, 4461221.01::DECIMAL(12, 2), 1::FLOAT)) v (n, price, rate)"
-    assert cluster.query(f"SELECT {amount} * rate AS x FROM {rows}").rows["x"].to_pylist() == [expected]
+    query = f"SELECT {amount} * rate AS rounded, {amount} * rate::DOUBLE AS exact FROM {rows}"
+    assert cluster.query(query).rows.to_pylist() == [{"rounded": rounded, "exact": exact}]
 
 
 def test_a_factor_of_one_asks_for_a_double(cluster, shipments):

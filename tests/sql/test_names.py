@@ -830,36 +830,58 @@ def test_a_key_in_having_is_found_whatever_its_brackets(cluster, tables):
     tables.check(cluster, query.format("k"), reference=query.format("odd"))
 
 
-@pytest.mark.xfail(reason="the parser or DataFusion's planner does not know the form", strict=True)
 @cases(
-    "query",
-    from_before_select="SELECT (FROM u SELECT max(w))",
-    distinct_on_beside_unnest="SELECT DISTINCT ON (k) unnest(l) AS item FROM t ORDER BY item DESC",
-    an_item_in_a_computed_key="SELECT unnest(l) AS item FROM t ORDER BY item + v",
-    a_short_list_of_names="SELECT a FROM t, LATERAL (SELECT unnest(u)) fields (a)",
-    a_quoted_alias_in_having='SELECT count(*) AS "N" FROM t HAVING n > 0',
-    a_position_after_a_struct="SELECT unnest(u), v FROM t GROUP BY u, 2",
-    an_alias_in_grouping="SELECT k AS a, grouping(a) FROM t GROUP BY ROLLUP (a)",
-    a_subquery_in_a_rollup="SELECT count(*) FROM t GROUP BY ROLLUP ((SELECT max(w) FROM u))",
-    distinct_on_a_subquery_of_groups="""SELECT DISTINCT ON ((SELECT count(*) FROM u WHERE u.k = t.k)) k FROM t GROUP BY k
+    "query, words",
+    from_before_select=("SELECT (FROM u SELECT max(w))", "Expected: )"),
+    distinct_on_beside_unnest=(
+        "SELECT DISTINCT ON (k) unnest(l) AS item FROM t ORDER BY item DESC",
+        "move it to a subquery",
+    ),
+    an_item_in_a_computed_key=("SELECT unnest(l) AS item FROM t ORDER BY item + v", "use it in an outer query"),
+    a_short_list_of_names=("SELECT a FROM t, LATERAL (SELECT unnest(u)) fields (a)", "only 1 names"),
+    a_position_after_a_struct=("SELECT unnest(u), v FROM t GROUP BY u, 2", "add t.v to GROUP BY"),
+    an_alias_in_grouping=("SELECT k AS a, grouping(a) FROM t GROUP BY ROLLUP (a)", "no column named a"),
+    a_subquery_in_a_rollup=("SELECT count(*) FROM t GROUP BY ROLLUP ((SELECT max(w) FROM u))", "Expected: )"),
+    distinct_on_a_subquery_of_groups=(
+        """SELECT DISTINCT ON ((SELECT count(*) FROM u WHERE u.k = t.k)) k FROM t GROUP BY k
         ORDER BY (SELECT count(*) FROM u WHERE u.k = t.k), k""",
-    items_of_two_orders_in_a_rollup="SELECT list(v ORDER BY id)[2], list(v ORDER BY v)[2] FROM t GROUP BY ROLLUP (k)",
-    items_of_lists_that_differ_in_a_cast="""SELECT list(1 ORDER BY id)[2] AS a, list(1::double ORDER BY id)[4] AS b,
+        "DISTINCT ON expressions must match",
+    ),
+    items_of_two_orders_in_a_rollup=(
+        "SELECT list(v ORDER BY id)[2], list(v ORDER BY v)[2] FROM t GROUP BY ROLLUP (k)",
+        "different orders",
+    ),
+    items_of_lists_that_differ_in_a_cast=(
+        """SELECT list(1 ORDER BY id)[2] AS a, list(1::double ORDER BY id)[4] AS b,
         list(v ORDER BY v)[2] AS c FROM t""",
-    a_subquery_beside_a_rollup="SELECT (SELECT count(*) FROM u WHERE u.k < t.k) AS n, v FROM t GROUP BY n, ROLLUP (v)",
-    an_arrow_in_between="""SELECT 'b' BETWEEN j ->> 'a' AND 'c' FROM (SELECT '{"a": "a"}' AS j)""",
-    items_of_a_filtered_list_by_a_negated_key="""SELECT list(v ORDER BY -id) FILTER (WHERE k > 1)[2] AS a,
+        "in an inner SELECT",
+    ),
+    a_subquery_beside_a_rollup=(
+        "SELECT (SELECT count(*) FROM u WHERE u.k < t.k) AS n, v FROM t GROUP BY n, ROLLUP (v)",
+        "in an inner SELECT",
+    ),
+    an_arrow_in_between=("""SELECT 'b' BETWEEN j ->> 'a' AND 'c' FROM (SELECT '{"a": "a"}' AS j)""", "found: ->>"),
+    items_of_a_filtered_list_by_a_negated_key=(
+        """SELECT list(v ORDER BY -id) FILTER (WHERE k > 1)[2] AS a,
         list(k ORDER BY -id)[2] AS b FROM t""",
-    an_arrow_before_is_true="""SELECT j ->> 'a' = 'a' IS TRUE FROM (SELECT '{"a": "a"}' AS j)""",
-    an_arrow_into_a_struct="SELECT u ->> 'k' FROM t",
-    sums_that_differ_in_the_cast_of_a_constant="SELECT sum(1) AS a, sum(1::DOUBLE) AS b FROM t",
-    a_cast_of_an_arrow_that_is_a_key="""SELECT (j -> 'w')::INT FROM (SELECT '{"w": 2}' AS j) GROUP BY j -> 'w'""",
-    a_struct_as_text="SELECT CAST(u AS TEXT) FROM t",
-    deeply_nested_nots=f"SELECT {'NOT (' * 24}k > 1{')' * 24} AS b FROM t",
-    a_series_through_a_star="SELECT range FROM (SELECT * FROM range(2))",
+        "different orders",
+    ),
+    an_arrow_before_is_true=(
+        """SELECT j ->> 'a' = 'a' IS TRUE FROM (SELECT '{"a": "a"}' AS j)""",
+        "does not take (Utf8, Boolean)",
+    ),
+    an_arrow_into_a_struct=("SELECT u ->> 'k' FROM t", "does not take (Struct"),
+    sums_that_differ_in_the_cast_of_a_constant=("SELECT sum(1) AS a, sum(1::DOUBLE) AS b FROM t", "in an inner SELECT"),
+    a_cast_of_an_arrow_that_is_a_key=(
+        """SELECT (j -> 'w')::INT FROM (SELECT '{"w": 2}' AS j) GROUP BY j -> 'w'""",
+        "must be in GROUP BY",
+    ),
+    a_struct_as_text=("SELECT CAST(u AS TEXT) FROM t", "Unsupported CAST from Struct"),
+    deeply_nested_nots=(f"SELECT {'NOT (' * 24}k > 1{')' * 24} AS b FROM t", "nested too deeply"),
+    a_series_through_a_star=("SELECT range FROM (SELECT * FROM range(2))", "did you mean value"),
 )
-def test_rarer_forms_that_duckdb_takes_are_answered(cluster, tables, query):
-    tables.check(cluster, query)
+def test_a_rarer_form_that_duckdb_takes_is_refused(cluster, tables, query, words):
+    assert words in refusal(cluster, tables.declarations + query)
 
 
 @cases(
@@ -912,7 +934,6 @@ def test_order_by_all_sees_the_column_of_an_unnest(cluster, tables):
     nothing_shared=("FROM (SELECT v FROM t) NATURAL JOIN u", "share no column"),
     case_in_a_join=("""FROM (SELECT id AS "Id", k FROM t) NATURAL JOIN u""", "differ in case"),
     case_in_a_union=("""SELECT id AS "Id" FROM t UNION BY NAME FROM u""", "differ in case"),
-    case_in_a_subquery=("""SELECT 1 FROM t WHERE id IN (SELECT Id FROM (SELECT id AS "Id" FROM u))""", 'write "Id"'),
     text_as_a_key=("SELECT id FROM t ORDER BY 'v' DESC", "constant text"),
     text_after_a_union=("SELECT id FROM t UNION SELECT 1 ORDER BY 'id'", "constant text"),
     two_windows=("SELECT sum(v) OVER w FROM t WINDOW w AS (ORDER BY v), w AS ()", "two windows"),

@@ -209,3 +209,11 @@ def test_a_running_median_of_a_million_rows_ends(cluster, kind):
     query = f"""SELECT count(*) FROM (SELECT value, median(value::{kind}) OVER (ORDER BY value) AS m FROM range(1000000))
                 WHERE 2 * m = value"""
     assert answer(cluster, query) == [(1_000_000,)]
+
+
+@pytest.mark.parametrize("key", ["seen", "seen::TIME", "arrow_cast(seen::TIME, 'Time32(Second)')"])
+def test_a_range_frame_can_go_by_a_time_of_day(cluster, tmp_path, key):
+    clocks = ["00:10", "09:30", "10:00", "12:00", "23:50"]
+    (tmp_path / "t.csv").write_text("seen\n" + "".join(f"2027-01-25 {clock}:00\n" for clock in clocks))
+    query = f"SELECT count(*) OVER (ORDER BY {key} RANGE INTERVAL '1' HOUR PRECEDING) AS n FROM 't.csv' ORDER BY seen"
+    assert cluster.query(query, cwd=tmp_path).rows["n"].to_pylist() == [1, 1, 2, 1, 1]

@@ -20,6 +20,7 @@ pub mod patterns;
 mod percentiles;
 mod periods;
 pub mod precision;
+pub mod quotients;
 mod random;
 mod ranks;
 mod rewritten_aggregates;
@@ -70,17 +71,20 @@ fn build() -> Result<SessionState> {
         &parsing::ALL,
         &casts::ALL,
         &lookalikes::checks::ALL,
+        &[quotients::FLOOR_DIVIDE],
         &[blame::CAST, precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
         &[uncopied::FIRST_KNOWN, uncopied::IS_BETWEEN, nested::FLOAT_BITS, nested::FROM_FLOAT_BITS],
     ]
     .concat();
-    let markers = [Marker::Sealed, Marker::SpelledOut, Marker::Nullable, Marker::OrElse].map(Marker::function);
+    let markers =
+        [Marker::Sealed, Marker::SpelledOut, Marker::Nullable, Marker::OrElse, Marker::Whole].map(Marker::function);
     let ours = simple.into_iter().map(Simple::function).chain(markers).chain(trims::functions());
     for function in ours.chain(random::functions()).chain(strict::functions()).chain([series::range()]) {
         state.register_udf(function)?;
     }
-    // The first two go round our casts. The last misreads `%f`, and `reweave-sql` spells it in another way.
-    for name in ["cast_to_type", "try_cast_to_type", "to_time"] {
+    // The first two go round our casts. `to_time` misreads `%f`, and `nvl2` casts its results to the type of what it
+    // tests, so `reweave-sql` spells those in another way.
+    for name in ["cast_to_type", "try_cast_to_type", "to_time", "nvl2"] {
         state.deregister_udf(name)?;
     }
     for function in ranks::functions() {

@@ -38,6 +38,8 @@ pub enum Marker {
     Nullable,
     /// For a row whose value fails, a task takes the second argument, which is a constant of the same type.
     OrElse,
+    /// The dividend of a `//`, which is planned as a `/`. The simplifier removes the call.
+    Whole,
 }
 
 impl Marker {
@@ -102,6 +104,7 @@ impl ScalarUDFImpl for Marked {
             Marker::SpelledOut => "spelled_out",
             Marker::Nullable => "nullable",
             Marker::OrElse => "or_else",
+            Marker::Whole => "whole",
         }
     }
 
@@ -109,6 +112,7 @@ impl ScalarUDFImpl for Marked {
         Ok(match self.0 {
             Marker::Sealed | Marker::Nullable => arguments[0].schema_name().to_string(),
             Marker::OrElse => format!("or_else({}, {})", arguments[0].schema_name(), arguments[1]),
+            Marker::Whole => format!("whole({})", arguments[0].schema_name()),
             Marker::SpelledOut => match arguments {
                 [_, _, Expr::Literal(name, _)] => name.to_string(),
                 [value, Expr::Literal(number, _)] => format!("{}__unique_{number}", in_full(value.clone())?),
@@ -134,7 +138,7 @@ impl ScalarUDFImpl for Marked {
     fn simplify(&self, mut arguments: Vec<Expr>, _: &SimplifyContext) -> Result<ExprSimplifyResult> {
         Ok(match self.0 {
             Marker::Sealed | Marker::Nullable | Marker::OrElse => ExprSimplifyResult::Original(arguments),
-            Marker::SpelledOut => ExprSimplifyResult::Simplified(arguments.remove(0)),
+            Marker::SpelledOut | Marker::Whole => ExprSimplifyResult::Simplified(arguments.remove(0)),
         })
     }
 

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{ArrayRef, AsArray, ListBuilder, StringArray, StringBuilder};
+use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, ListBuilder, StringArray, StringBuilder};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 use itertools::izip;
@@ -13,7 +13,8 @@ use regex::Regex;
 use crate::casts::prepare;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 5] = [REGEXP_EXTRACT, REGEXP_MATCH, REGEXP_REPLACE, SPLIT, SUBSTR_FROM_END];
+pub(crate) const ALL: [Simple; 6] =
+    [REGEXP_EXTRACT, REGEXP_INSTR, REGEXP_MATCH, REGEXP_REPLACE, SPLIT, SUBSTR_FROM_END];
 
 fn is_text(given: &DataType) -> bool {
     given.is_string() || given.is_null()
@@ -53,6 +54,52 @@ const REGEXP_EXTRACT: Simple = Simple {
             results.append_value(found.map_or("", |found| found.as_str()));
         }
         Ok(Arc::new(results.finish()))
+    }),
+};
+
+/// `regexp_instr(text, pattern, start, n, flags, group)`: the position of that group in the `n`th match from `start` on,
+/// or else 0. DataFusion's takes any group from the first match.
+const REGEXP_INSTR: Simple = Simple {
+    name: "regexp_instr",
+    naming: Naming::Call,
+    result: |arguments| {
+        let fits = |(at, given): (usize, &DataType)| match at {
+            0 | 1 | 4 => !given.is_nested(),
+            _ => given.is_integer() || given.is_null(),
+        };
+        (matches!(arguments.len(), 2..=6) && arguments.iter().enumerate().all(fits)).then_some(DataType::Int64)
+    },
+    body: Arrays(|values, _| {
+        let texts = [0, 1, 4].iter().filter_map(|&at| values.get(at).cloned()).collect::<Vec<_>>();
+        let [texts, patterns, flags] = texts_or_empty(&texts)?;
+        let numbers = |at: usize, default| match values.get(at) {
+            Some(given) => cast(given, &DataType::Int64).map(|it| it.as_primitive().clone()),
+            None => Ok(Int64Array::from_value(default, values[0].len())),
+        };
+        let (starts, counts, groups) = (numbers(2, 1)?, numbers(3, 1)?, numbers(5, 0)?);
+        let mut compiled = Compiled::default();
+        let positions = izip!(&texts, &patterns, &starts, &counts, &flags, &groups).map(|row| {
+            let (Some(text), Some(pattern), Some(start), Some(n), Some(flags), Some(group)) = row else {
+                return Ok(None);
+            };
+            if start < 1 || n < 1 || group < 0 || flags.contains('g') {
+                return exec_err!(
+                    "regexp_instr counts letters and matches from 1 and groups from 0, and takes no flag g"
+                );
+            }
+            let regex = compiled.get(pattern, flags)?;
+            let position = || {
+                let from = text.char_indices().map(|(at, _)| at).chain([text.len()]).nth(start as usize - 1)?;
+                let whole = regex.find_iter(&text[from..]).nth(n as usize - 1)?;
+                let found = match group {
+                    0 => whole,
+                    _ => regex.captures_at(&text[from..], whole.start())?.get(group as usize)?,
+                };
+                Some(text[..from + found.start()].chars().count() as i64 + 1)
+            };
+            Ok(Some(position().unwrap_or(0)))
+        });
+        Ok(Arc::new(positions.collect::<Result<Int64Array>>()?))
     }),
 };
 

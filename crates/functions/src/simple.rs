@@ -113,9 +113,13 @@ impl ScalarUDFImpl for Simple {
             Body::Arrays(body) => body,
             Body::Call(body) => return body(call),
         };
-        let result = body(&ColumnarValue::values_to_arrays(&call.args)?, call.return_type())?;
-        Ok(if are_constants(&call.args) { ScalarValue::try_from_array(&result, 0)?.into() } else { result.into() })
+        as_result(body(&ColumnarValue::values_to_arrays(&call.args)?, call.return_type())?, &call.args)
     }
+}
+
+/// What is computed from constants is a constant.
+pub(crate) fn as_result(values: ArrayRef, arguments: &[ColumnarValue]) -> Result<ColumnarValue> {
+    Ok(if are_constants(arguments) { ScalarValue::try_from_array(&values, 0)?.into() } else { values.into() })
 }
 
 pub(crate) fn are_constants(arguments: &[ColumnarValue]) -> bool {

@@ -1,4 +1,5 @@
-//! Functions of DataFusion's that pass over a NULL argument, where the result should be NULL.
+//! Functions of DataFusion's that pass over a NULL argument, where the result should be NULL, or that give all rows the
+//! first row's result if their first argument is a constant.
 
 use std::sync::Arc;
 
@@ -7,16 +8,19 @@ use datafusion::arrow::buffer::NullBuffer;
 use datafusion::arrow::compute::nullif;
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::{Result, ScalarValue};
-use datafusion::functions::regex::{regexp_count, regexp_instr, regexp_like};
+use datafusion::functions::datetime::to_char;
+use datafusion::functions::regex::{regexp_count, regexp_like};
 use datafusion::functions_nested::concat::array_concat_udf;
 use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
+use crate::simple::are_constants;
+
 pub(crate) fn functions() -> [Arc<ScalarUDF>; 4] {
-    let patterns = [regexp_count(), regexp_instr(), regexp_like()];
-    let [count, instr, like] = patterns.map(|stock| Arc::new(Strict { name: stock.name().into(), stock }.into()));
-    [count, instr, like, concat_lists()]
+    let stock = [regexp_count(), regexp_like(), to_char()];
+    let [count, like, to_char] = stock.map(|stock| Arc::new(Strict { name: stock.name().into(), stock }.into()));
+    [count, like, to_char, concat_lists()]
 }
 
 /// `||` of two lists.
@@ -35,6 +39,10 @@ impl ScalarUDFImpl for Strict {
         &self.name
     }
 
+    fn aliases(&self) -> &[String] {
+        if self.name == self.stock.name() { self.stock.aliases() } else { &[] }
+    }
+
     fn signature(&self) -> &Signature {
         self.stock.signature()
     }
@@ -51,7 +59,7 @@ impl ScalarUDFImpl for Strict {
         Ok(Arc::new(self.stock.return_field_from_args(arguments)?.as_ref().clone().with_nullable(true)))
     }
 
-    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {
+    fn invoke_with_args(&self, mut call: ScalarFunctionArgs) -> Result<ColumnarValue> {
         let mut nulls = None;
         for argument in &call.args {
             match argument {
@@ -63,6 +71,9 @@ impl ScalarUDFImpl for Strict {
                     nulls = NullBuffer::union(nulls.as_ref(), values.logical_nulls().as_ref())
                 }
             }
+        }
+        if !are_constants(&call.args) {
+            call.args[0] = call.args[0].to_array(call.number_rows)?.into();
         }
         let result = self.stock.invoke_with_args(call)?;
         let Some(nulls) = nulls else { return Ok(result) };

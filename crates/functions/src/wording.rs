@@ -20,6 +20,21 @@ pub fn reword(message: &str) -> String {
             r"(?s)^(?:Parser error: (Error parsing timestamp from .*)|(Cannot cast string .* of Date.*))",
             "$1$2. For a date in another form, write to_date(x, '%d/%m/%Y'), or to_timestamp".to_owned(),
         ),
+        (
+            r"(?s).*Encountered non.UTF-8 data.*",
+            "bytes that are not UTF-8 are used as text; for the digits of a hash, write encode(sha256(x), 'hex')"
+                .to_owned(),
+        ),
+        (
+            r"^Schema contains duplicate unqualified field name .*",
+            "$0; compute one of the two in an inner SELECT".into(),
+        ),
+        (r"^Unnest should be rewritten .*", "unnest cannot stand here; move it to a subquery".into()),
+        (r"(?s)^Invalid function 'not'.*", "NOT is nested too deeply".into()),
+        (
+            r"^Cast error: Format error",
+            "the format has a field that is unknown, or that its value lacks, such as %Z".into(),
+        ),
         (r"^Divide by zero error.*", "$0; x / NULLIF(y, 0) gives NULL instead".to_owned()),
         (
             r#"(?s)^(.* must be in GROUP BY or an aggregate function): While expanding wildcard, column "(.*?)" must appear.*"#,

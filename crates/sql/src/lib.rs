@@ -72,7 +72,6 @@ pub struct Prepared {
     now: DateTime<Utc>,
     destination: Option<Destination>,
     explain: Option<Explain>,
-    dialect_notices: Vec<String>,
     /// Preparing has to plan in order to find errors, and keeps the plan. A decoded copy has none, and plans again.
     #[serde(skip)]
     plan: Option<LogicalPlan>,
@@ -92,6 +91,7 @@ pub async fn prepare(
     let state = state_at(now);
     let scope = Scope::new(&catalog.script, &script, &state);
     scope.refuse_foreign_settings(folder)?;
+    scope.refuse_copy_to_name(folder)?;
     let mut tables = scope.pin(folder, stores).await?;
     let plan = optimized_plan(&scope, &tables)?;
     let plan = scan::narrow(plan, &mut tables, &state, stores).await?;
@@ -114,18 +114,8 @@ pub async fn prepare(
             Some(destination)
         }
     };
-    let dialect_notices = dialect::spark::notices(&script.source.tokens()?, &plan).map_err(|it| scope.diagnose(&it))?;
     let (catalog, explain) = (catalog.script.source.clone(), script.query()?.explain);
-    Ok(Prepared {
-        catalog,
-        script: script.source,
-        tables,
-        now,
-        destination,
-        explain,
-        dialect_notices,
-        plan: Some(plan),
-    })
+    Ok(Prepared { catalog, script: script.source, tables, now, destination, explain, plan: Some(plan) })
 }
 
 /// What the table that the script commits to, if any, has on record of the job. No input is touched.
@@ -185,9 +175,9 @@ impl Prepared {
         self.script.text_without_secrets()
     }
 
-    /// What the user should know of how the tables and the script are read.
+    /// What the user should know of how the tables are read.
     pub fn notices(&self) -> Vec<String> {
-        self.tables.values().flat_map(|table| table.notices.clone()).chain(self.dialect_notices.clone()).collect()
+        self.tables.values().flat_map(|table| table.notices.clone()).collect()
     }
 
     /// The table that the job commits to. Neither a SELECT nor an EXPLAIN has one.

@@ -161,7 +161,11 @@ pub fn size_of(expr: &Expr) -> usize {
 pub fn divisor(part: &Expr) -> Option<&Expr> {
     match part {
         Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => Some(right),
-        Expr::ScalarFunction(call) if matches!(call.name(), "checked_divide" | "checked_remainder") => call.args.get(1),
+        Expr::ScalarFunction(call)
+            if matches!(call.name(), "checked_divide" | "checked_remainder" | "floor_divide") =>
+        {
+            call.args.get(1)
+        }
         _ => None,
     }
 }

@@ -40,7 +40,7 @@ use crate::information_schema::{Listing, in_full};
 use crate::limits::lifted_for;
 use crate::macros::Macros;
 use crate::scan::{Pinned, PinnedTable};
-use crate::script::{Declaration, QueryKind, Script, column_name};
+use crate::script::{Declaration, Output, QueryKind, Script, column_name};
 use crate::source::SourceSpan;
 use crate::{Error, Result, desugar, information_schema, optimizer, path_table};
 
@@ -251,6 +251,22 @@ impl<'a> Scope<'a> {
             }
         }
         Ok(())
+    }
+
+    /// `COPY ... TO t` writes the folder `t`. That is refused if `t` is also the name of something else.
+    pub fn refuse_copy_to_name(&self, folder: Option<&Path>) -> Result<()> {
+        let query = self.script.query()?;
+        let Some(Output { location, name: Some(name), .. }) = &query.output else { return Ok(()) };
+        let advice = match self.resolve_name(name, self.declarations.len()) {
+            Some(Resolved::Table(index)) => match self.definition(index, folder)?.locations.join(", ") {
+                own if Path::new(&own) == Path::new(&locate(location, folder)) => return Ok(()),
+                own => format!("a table: write TO '{own}' for that table, or"),
+            },
+            Some(Resolved::View(_)) => "a view: write".into(),
+            _ => return Ok(()),
+        };
+        let message = format!("COPY writes to a location, but {name} names {advice} TO './{location}' for a folder");
+        Err(self.script.source.error_at(query.place, message))
     }
 
     fn definition(&self, index: usize, folder: Option<&Path>) -> Result<Definition> {

@@ -22,6 +22,7 @@ use crate::information_schema::in_full;
 use crate::macros::Macro;
 use crate::plans::MATERIALIZED;
 use crate::source::{SECRET, Source, SourceSpan};
+use crate::syntax::normalized;
 
 #[derive(Debug, Default)]
 pub struct Script {
@@ -82,6 +83,8 @@ pub enum QueryKind {
 #[derive(Debug)]
 pub struct Output {
     pub location: String,
+    /// The location as a table's name, unless it is in single quotes.
+    pub name: Option<TableReference>,
     pub partition_by: Vec<String>,
     pub options: WriteOptions,
 }
@@ -133,7 +136,7 @@ impl Script {
                 let plain = Statement::CreateExternalTable(ignored_clauses::without_keys(table));
                 return self.declare(table.name.clone(), table.or_replace, plain, place);
             }
-            Statement::CopyTo(copy) => (QueryKind::Rows(copied_rows(copy)?), Some(output_of(copy)?)),
+            Statement::CopyTo(copy) => (QueryKind::Rows(copied_rows(copy)?), Some(output_of(copy, &self.source)?)),
             Statement::Statement(sql) => match &**sql {
                 Sql::CreateView(view) => {
                     ignored_clauses::in_view(view)?;
@@ -488,7 +491,7 @@ fn copied_rows(copy: &CopyToStatement) -> DataFusionResult<Statement> {
     }
 }
 
-fn output_of(copy: &CopyToStatement) -> DataFusionResult<Output> {
+fn output_of(copy: &CopyToStatement, source: &Source) -> DataFusionResult<Output> {
     if !copy.stored_as.as_ref().is_some_and(|format| format.eq_ignore_ascii_case("DELTA")) {
         return plan_err!(
             "COPY writes a Delta table: end it with STORED AS DELTA. For a CSV file, run the SELECT with --format csv > FILE"
@@ -496,8 +499,18 @@ fn output_of(copy: &CopyToStatement) -> DataFusionResult<Output> {
     }
     let text = |value: &Value| value.clone().into_string().unwrap_or_else(|| value.to_string());
     let options = WriteOptions::parse(copy.options.iter().map(|(name, value)| (name.as_str(), text(value))));
+    // The parser does not say how the target was quoted.
+    let tokens = source.tokens().unwrap_or_default();
+    let tokens = tokens.iter().rev().filter(|it| !matches!(it.token, Token::Whitespace(_)));
+    let name = tokens.tuple_windows().find_map(|(target, before)| match (&before.token, &target.token) {
+        (Token::Word(to), Token::Word(name)) if to.keyword == Keyword::TO && name.value == copy.target => {
+            Some(TableReference::bare(normalized(&name.to_ident(target.span))))
+        }
+        _ => None,
+    });
     Ok(Output {
         location: copy.target.clone(),
+        name,
         options: options.map_err(DataFusionError::Plan)?,
         partition_by: copy.partitioned_by.iter().map(|name| column_name(name)).collect(),
     })

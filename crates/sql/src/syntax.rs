@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::common::{Column, Result, SchemaError, schema_err};
+use datafusion::common::{Column, Result, SchemaError, plan_err, schema_err};
 use datafusion::sql::planner::IdentNormalizer;
 use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query,
@@ -11,6 +11,7 @@ use datafusion::sql::sqlparser::ast::{
 use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Tokenizer;
+use itertools::Itertools;
 
 /// A column of a SELECT's result.
 #[derive(Clone)]
@@ -86,6 +87,24 @@ pub fn take(expr: &mut Expr) -> Expr {
 
 pub fn normalized(name: &Ident) -> String {
     IdentNormalizer::new(true).normalize(name.clone())
+}
+
+/// The one of the `known` names that `written` means, or else its normal form. A name in quotes minds its case. Any other
+/// is taken in lower case, or failing that as it is written, or failing that in any case.
+pub fn name_among<'a>(written: &Ident, known: impl IntoIterator<Item = &'a String>) -> Result<String> {
+    let plain = normalized(written);
+    let is_alike = |name: &&String| written.quote_style.is_none() && differ_only_in_case(name, &plain);
+    match known.into_iter().filter(is_alike).sorted().dedup().collect_vec()[..] {
+        [] => Ok(plain),
+        [only] => Ok(only.clone()),
+        ref alike if alike.contains(&&plain) => Ok(plain),
+        ref alike if alike.contains(&&written.value) => Ok(written.value.clone()),
+        [one, other, ..] => plan_err!("{written} is ambiguous; write \"{one}\" or \"{other}\""),
+    }
+}
+
+pub fn differ_only_in_case(one: &str, other: &str) -> bool {
+    one.chars().flat_map(char::to_lowercase).eq(other.chars().flat_map(char::to_lowercase))
 }
 
 /// The reverse of [`normalized`].

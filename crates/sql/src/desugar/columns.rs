@@ -20,8 +20,8 @@ use crate::fixes::duplicate_names::{self, Branch, Item};
 use crate::fixes::using_joins::{self, Sides};
 use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries, unnested_structs};
 use crate::syntax::{
-    Naming, Output, bare_name, column_name, each_own_expression, identifier, is_by_name, last_name, normalized,
-    query_of, select_from, text_of, unbracketed, with_subquery,
+    Naming, Output, bare_name, column_name, differ_only_in_case, each_own_expression, identifier, is_by_name,
+    last_name, normalized, query_of, select_from, text_of, unbracketed, with_subquery,
 };
 
 /// What binding must be told about a statement's tables and views.
@@ -243,16 +243,23 @@ impl Walk<'_> {
                 };
                 *name = table.alias.clone().into();
             }
+            star_options::respell(sides, &mut syntax)?;
             let narrowed = star_options::exclude_by_table(sides, level, &mut syntax)?;
             let sides = narrowed.as_ref().unwrap_or(sides);
             star_options::check(sides, &mut syntax)?;
-            let (text, column) = match &syntax {
+            let (text, mut column) = match &syntax {
                 SelectItem::UnnamedExpr(expr) if self.is_result => (expr.to_string(), column_name(expr)),
                 SelectItem::UnnamedExpr(expr) => (plain_text(expr), column_name(expr)),
                 _ => Default::default(),
             };
             level.is_used = false;
             self.expressions(&mut syntax, level)?;
+            // A column keeps the spelling that its table gives it.
+            if let (SelectItem::UnnamedExpr(value), Some(written)) = (&syntax, &mut column)
+                && let Some(own) = column_name(value).filter(|own| differ_only_in_case(own, written))
+            {
+                *written = own;
+            }
             if let SelectItem::ExprWithAlias { expr, alias } = &syntax
                 && (level.is_used || column_name(expr) != Some(normalized(alias)))
             {

@@ -1,17 +1,20 @@
 //! What a name in an expression means: the nearest SELECT that has it decides, and two meanings there are an error.
+//! A name without quotes also finds a column, an alias or a field that differs only in case.
 
 use std::collections::{HashMap, HashSet};
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, ResolvedTableReference, Result, TableReference, plan_err};
+use datafusion::common::{DFSchema, ResolvedTableReference, Result, ScalarValue, TableReference};
 use datafusion::functions::core::expr_ext::FieldAccessor;
-use datafusion::logical_expr::ExprSchemable;
-use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr};
+use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
+use datafusion::logical_expr::{Expr as Planned, ExprSchemable, GetFieldAccess};
 use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, FunctionArguments, Ident, Value};
 use itertools::Itertools;
 
 use crate::information_schema::in_full;
-use crate::syntax::{ambiguous, bare_name, each_expression, each_own_expression, identifier, normalized};
+use crate::syntax::{
+    ambiguous, bare_name, differ_only_in_case, each_expression, each_own_expression, identifier, name_among, normalized,
+};
 
 /// A table in a FROM.
 #[derive(Clone)]
@@ -30,6 +33,12 @@ pub struct Table {
 impl Table {
     pub fn column(&self, name: &str) -> Expr {
         Expr::CompoundIdentifier(vec![self.alias.clone(), identifier(name)])
+    }
+
+    fn find(&self, written: &Ident) -> Result<Option<Expr>> {
+        let name = name_among(written, &self.columns)?;
+        let own = if self.synonyms.contains(&name) { &self.columns[0] } else { &name };
+        Ok(self.columns.contains(own).then(|| self.column(own)))
     }
 }
 
@@ -74,21 +83,40 @@ impl Level {
         self.aliases.contains(name) || self.tables.iter().any(|table| table.columns.contains(name))
     }
 
-    /// The value that the first of `parts` name, and how many those are. The rest are fields of that value.
-    fn find(&self, parts: &[String], needs_table: bool) -> Result<Option<(Expr, usize)>> {
+    /// The value that the first parts of a name mean, and how many those are. The rest are fields of that value.
+    fn find(&self, written: &[Ident], needs_table: bool) -> Result<Option<(Expr, usize)>> {
+        let parts = written.iter().map(normalized).collect_vec();
         for length in (1..parts.len()).rev() {
-            let name = &parts[length];
-            let has_column = |table: &Table| table.columns.contains(name) || table.synonyms.contains(name);
+            let has_column = |table: &Table| !matches!(table.find(&written[length]), Ok(None));
             if let Some(table) = self.table(&parts[..length], has_column)? {
-                let own = if table.synonyms.contains(name) { &table.columns[0] } else { name };
-                return Ok(Some((table.column(own), length + 1)));
+                return Ok(table.find(&written[length])?.map(|column| (column, length + 1)));
             }
         }
-        match self.inputs.get(&parts[0]) {
-            _ if needs_table => Ok(None),
+        if needs_table {
+            return Ok(None);
+        }
+        let name = match self.inputs.contains_key(&parts[0]) || self.aliases.contains(&parts[0]) {
+            true => parts[0].clone(),
+            false => name_among(&written[0], self.inputs.keys())?,
+        };
+        match self.inputs.get(&name) {
             Some(Some(value)) => Ok(Some((value.clone(), 1))),
-            Some(None) => ambiguous(&parts[0]),
-            None => Ok(self.aliases.contains(&parts[0]).then(|| (Expr::Identifier(identifier(&parts[0])), 1))),
+            Some(None) => ambiguous(&name),
+            None => {
+                let alias = name_among(&written[0], &self.aliases)?;
+                Ok(self.aliases.contains(&alias).then(|| (Expr::Identifier(identifier(&alias)), 1)))
+            }
+        }
+    }
+
+    /// Once `city` has meant the column `City`, it is that column's name in the later clauses too, and so comes before an
+    /// alias where an input does. In `upper("City") AS city ... GROUP BY city` it has not, and is only the alias.
+    fn remember_spelling(&mut self, name: &String) {
+        if !self.inputs.contains_key(name)
+            && !self.aliases.contains(name)
+            && let Ok((_, value)) = self.inputs.iter().filter(|it| differ_only_in_case(it.0, name)).exactly_one()
+        {
+            self.inputs.insert(name.clone(), value.clone());
         }
     }
 }
@@ -112,7 +140,7 @@ impl Sight {
     /// Writes a name as `table.column`, and then its fields. An unknown name is left for planning to report.
     pub fn bind(&mut self, written: &[Ident]) -> Result<Expr> {
         let parts = written.iter().map(normalized).collect_vec();
-        let has_column = |level: &Level| !matches!(level.find(&parts, true), Ok(None));
+        let has_column = |level: &Level| !matches!(level.find(written, true), Ok(None));
         let Some(position) = self.levels.iter().rposition(has_column) else { return self.bind_nearest(written, false) };
         let column = self.bind_nearest(written, true)?;
         // `customer.id` may also be a field of a nearer column, which only that column's type can tell.
@@ -141,7 +169,7 @@ impl Sight {
         let mut may_be_nearer = false;
         let mut nearer: Vec<&Level> = Vec::new();
         for (distance, level) in self.levels.iter_mut().rev().enumerate() {
-            let Some((mut value, length)) = level.find(&parts, needs_table)? else {
+            let Some((mut value, length)) = level.find(written, needs_table)? else {
                 may_be_nearer |= parts.len() == 1 && level.early_names.contains(&parts[0]);
                 nearer.push(level);
                 continue;
@@ -155,15 +183,7 @@ impl Sight {
             if may_be_nearer && distance > 0 {
                 return ambiguous(&parts[0]);
             }
-            // DuckDB minds no case, and would take the nearer column.
-            if let [name @ Ident { quote_style: None, .. }] = written
-                && let Some(other) =
-                    nearer.iter().flat_map(|it| it.inputs.keys()).filter(|it| it.to_lowercase() == parts[0]).min()
-            {
-                return plan_err!(
-                    "{name} is a column of the outer query; write it with its table, or write \"{other}\""
-                );
-            }
+            level.remember_spelling(&parts[length - 1]);
             level.is_used = true;
             each_expression(&mut value, |part| {
                 if let Expr::CompoundIdentifier(names) = part {
@@ -198,7 +218,7 @@ impl Sight {
 }
 
 /// Plans what [`Sight::bind`] writes for a name with two meanings: the fields that the operator names, if the value on
-/// its left has the first of them, and otherwise the outer column on its right.
+/// its left has the first of them, and otherwise the outer column on its right. It also finds a field in any case.
 #[derive(Debug)]
 pub struct FieldOrOuterColumn;
 
@@ -211,8 +231,29 @@ impl ExprPlanner for FieldOrOuterColumn {
             DataType::Struct(fields) => fields.iter().any(|field| field.name().eq_ignore_ascii_case(&path[0])),
             other => matches!(other, DataType::Map(..)),
         };
-        let field = || path.iter().fold(choice.left, |value, name| value.field(name.as_str()));
-        Ok(PlannerResult::Planned(if has_field { field() } else { choice.right }))
+        let field = |value: Planned, name: &String| field_of(&value, name, schema).map(|name| value.field(name));
+        Ok(PlannerResult::Planned(if has_field { path.iter().try_fold(choice.left, field)? } else { choice.right }))
+    }
+
+    fn plan_field_access(
+        &self,
+        mut access: RawFieldAccessExpr,
+        schema: &DFSchema,
+    ) -> Result<PlannerResult<RawFieldAccessExpr>> {
+        if let GetFieldAccess::NamedStructField { name: ScalarValue::Utf8(Some(name)) } = &mut access.field_access {
+            *name = field_of(&access.expr, name, schema)?;
+        }
+        Ok(PlannerResult::Original(access))
+    }
+}
+
+/// The field's name as the struct spells it. Quotes are gone by now, so a name in lower case passes for one without.
+fn field_of(value: &Planned, name: &str, schema: &DFSchema) -> Result<String> {
+    match value.get_type(schema) {
+        Ok(DataType::Struct(fields)) if name == name.to_ascii_lowercase() => {
+            name_among(&Ident::new(name), fields.iter().map(|field| field.name()))
+        }
+        _ => Ok(name.into()),
     }
 }
 

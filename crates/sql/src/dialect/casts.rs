@@ -103,6 +103,10 @@ fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
     if *to == DataType::Boolean && value.get_type(schema)?.is_decimal() {
         value = DECIMAL_AS_DOUBLE.call([value]);
     }
+    // Nor has it the reverse.
+    if to.is_decimal() && value.get_type(schema)? == DataType::Boolean {
+        value = cast(value, DataType::Int8);
+    }
     let from = value.get_type(schema)?;
     // Arrow would make a list of one item, even of '[1, 2]' and of a NULL.
     if casts::has_part(&from, to, |from, to| to.is_list() && !from.is_nested() && !from.is_null()) {

@@ -40,7 +40,7 @@ fn may_fail(from: &DataType, to: &DataType) -> bool {
 }
 
 /// The names of the columns that `value` uses, without those that planning has added.
-fn names_in(value: &Expr) -> Option<String> {
+pub fn names_in(value: &Expr) -> Option<String> {
     let names = value.column_refs().into_iter().map(|column| &column.name).filter(|name| !name.starts_with("__"));
     Some(names.sorted().dedup().join(" and ")).filter(|names| !names.is_empty())
 }

@@ -8,6 +8,7 @@ pub mod distinct_texts;
 pub mod error_context;
 pub mod json;
 pub mod patterns;
+pub mod quotients;
 pub mod spark;
 pub mod spellings;
 pub mod subquery_order;

@@ -1,77 +1,68 @@
-//! Help for those who know Spark's SQL. It is not a second dialect: an error gives our spelling, and a notice says
-//! where the same words mean something else. `docs/if-you-know-spark.md` lists the differences.
+//! Help for those who know Spark's SQL. It is not a second dialect: an error gives our spelling.
+//! `docs/if-you-know-spark.md` lists the differences.
+//!
+//! Each hint is plain SQL, which `tests/sql/test_spark_hints.py` takes from the error and checks against Spark's answers.
 
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, plan_err};
-use datafusion::logical_expr::{Expr, LogicalPlan};
-use datafusion::sql::sqlparser::keywords::Keyword;
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-use itertools::Itertools;
 
-use crate::plans::find_node;
+/// Calls of Spark's, each with what gives the same answer here.
+const HINTS: &[(&str, &str)] = &[
+    ("add_months(day, n)", "CAST(day + n * INTERVAL '1 month' AS DATE)"),
+    ("approx_count_distinct(x)", "approx_distinct(x)"),
+    ("approx_percentile(x, 0.5)", "quantile_disc(x, 0.5)"),
+    ("collect_list(x)", "coalesce(array_agg(x) FILTER (WHERE x IS NOT NULL), [])"),
+    ("collect_set(x)", "coalesce(array_agg(DISTINCT x) FILTER (WHERE x IS NOT NULL), [])"),
+    ("date_add(hour, n, time)", "time + n * INTERVAL '1 hour'"),
+    ("dateadd(day, n)", "date_add(day, n)"),
+    ("dateadd(hour, n, time)", "time + n * INTERVAL '1 hour'"),
+    ("element_at(list, position)", "list[position]"),
+    ("element_at(map, key)", "map[key]"),
+    ("explode(list)", "unnest(list)"),
+    ("explode_outer(list)", "unnest(CASE WHEN len(list) > 0 THEN list ELSE [NULL] END)"),
+    ("from_json(json, 'key STRING').key", "json ->> 'key'"),
+    ("from_utc_timestamp(time, zone)", "CAST(time AS TIMESTAMPTZ) AT TIME ZONE zone"),
+    ("isnotnull(x)", "x IS NOT NULL"),
+    ("isnull(x)", "x IS NULL"),
+    ("json_tuple(json, 'key')", "json ->> 'key'"),
+    ("locate(part, text)", "strpos(text, part)"),
+    (
+        "months_between(a, b)",
+        "round(date_diff('month', b, a) + CASE WHEN day(a) = day(b) OR date(a) = last_day(a) AND date(b) = last_day(b) \
+         THEN 0 ELSE (to_unixtime(a) - epoch(date_trunc('month', a)) - to_unixtime(b) + epoch(date_trunc('month', b))) \
+         / (31 * 86400.0) END, 8)",
+    ),
+    ("percentile(x, 0.5)", "percentile_cont(x, 0.5)"),
+    ("percentile_approx(x, 0.5)", "quantile_disc(x, 0.5)"),
+    ("pmod(x, n)", "CASE WHEN x % n < 0 THEN (x % n + n) % n ELSE x % n END"),
+    ("posexplode(list)", "unnest(range(len(list))), unnest(list)"),
+    ("sequence(x, y)", "generate_series(x, y, CASE WHEN x <= y THEN 1 ELSE -1 END)"),
+    ("sequence(day, until, INTERVAL 1 DAY)", "generate_series(day, until, INTERVAL 1 DAY)"),
+    ("sha2(text, 256)", "encode(sha256(text), 'hex')"),
+    ("size(list)", "len(list)"),
+    ("size(map)", "cardinality(map)"),
+    ("slice(list, position, length)", "list[position:][:CASE WHEN position < -len(list) THEN 0 ELSE length END]"),
+    ("sort_array(list)", "array_sort(list, 'ASC', 'NULLS FIRST')"),
+    ("sort_array(list, false)", "array_sort(list, 'DESC')"),
+    ("timestampadd(hour, n, time)", "time + n * INTERVAL '1 hour'"),
+    // Of an hour that the clocks show twice, Spark takes the first, and AT TIME ZONE the second.
+    (
+        "to_utc_timestamp(time, zone)",
+        "least(time::TIMESTAMP AT TIME ZONE zone, \
+         (time::TIMESTAMP - INTERVAL 1 HOUR) AT TIME ZONE zone + INTERVAL 1 HOUR)::TIMESTAMP",
+    ),
+    ("try_divide(x, y)", "x * 1.0 / nullif(y, 0)"),
+    ("unix_timestamp(time)", "CAST(trunc(epoch(time)) AS BIGINT)"),
+    ("weekofyear(day)", "week(day)"),
+];
 
 /// Refuses a function of Spark's that has another name here.
 pub fn check_name(name: &str, arguments: usize) -> Result<()> {
-    let ours = match name {
-        "add_months" => "day + n * INTERVAL '1 month'",
-        "approx_count_distinct" => "approx_distinct(x)",
-        "collect_list" => "array_agg(x) FILTER (WHERE x IS NOT NULL)",
-        "collect_set" => "array_agg(DISTINCT x) FILTER (WHERE x IS NOT NULL)",
-        "date_add" | "dateadd" | "timestampadd" if arguments == 3 => {
-            return plan_err!("{name} takes no unit here; write date_add(day, n), or time + n * INTERVAL '1 hour'");
-        }
-        "dateadd" => "date_add(day, n)",
-        "element_at" => "list[position], counted from 1",
-        "explode" | "posexplode" | "explode_outer" => "unnest(list)",
-        "format_number" => "round(x, digits)",
-        "from_json" | "json_tuple" => "json_extract_string(text, '$.key') for each field",
-        "isnull" | "isnotnull" => "x IS NULL, or x IS NOT NULL",
-        "locate" => "strpos(text, part)",
-        "months_between" => "date_diff('month', earlier, later)",
-        "percentile" => "percentile_cont(x, fraction)",
-        "percentile_approx" | "approx_percentile" => "approx_percentile_cont(x, fraction)",
-        "pmod" => "(x % n + n) % n",
-        "sequence" => "generate_series(first, last)",
-        "sha2" => "encode(sha256(x), 'hex')",
-        "size" => "cardinality(list)",
-        "slice" => "list[first:last]",
-        "sort_array" => "array_sort(list)",
-        "try_divide" => "x / nullif(y, 0)",
-        "unix_timestamp" => "to_unixtime(time)",
-        "weekofyear" => "week(day)",
-        "from_utc_timestamp" | "to_utc_timestamp" => "time AT TIME ZONE 'zone'",
-        _ => return Ok(()),
-    };
-    plan_err!("there is no function named {name}; for Spark's, write {ours}")
-}
-
-/// Warns of the differences that most often change an answer unnoticed.
-pub fn notices(tokens: &[TokenWithSpan], plan: &LogicalPlan) -> Result<Vec<String>> {
-    let tokens = tokens.iter().map(|token| &token.token).filter(|it| !matches!(it, Token::Whitespace(_))).collect_vec();
-    // A column divided by a constant is usually meant as a whole number, as for a bucket. A ratio is not.
-    let is_ratio = |part: &Expr| match part {
-        Expr::ScalarFunction(call) if call.name() == "checked_divide" => {
-            let is_total = |name: &str| name.starts_with("sum(") || name.starts_with("count(");
-            Ok(call.args[1].as_literal().is_none() || call.args[0].column_refs().iter().any(|it| is_total(&it.name)))
-        }
-        _ => Ok(false),
-    };
-    let has_ratio =
-        |step: &LogicalPlan| step.expressions().iter().map(|it| it.exists(is_ratio)).fold_ok(false, |a, b| a | b);
-    let is_day_of_week =
-        |token: &&Token| matches!(token, Token::Word(it) if it.value.eq_ignore_ascii_case("dayofweek"));
-    let is_item_zero = |tokens: &[&Token]| {
-        matches!(tokens, [Token::Word(_) | Token::RParen, Token::LBracket, Token::Number(n, _), Token::RBracket]
-            if n == "0" && !matches!(tokens[0], Token::Word(word) if word.keyword == Keyword::SELECT))
-    };
-    let notices = [
-        (
-            tokens.contains(&&Token::Div) && find_node(plan, has_ratio)?.is_some(),
-            "an integer divided by an integer is an integer here, unlike in Spark: 7 / 2 is 3. For a fraction, write \
-             x * 1.0 / y; for a whole number without this note, x // y",
-        ),
-        (tokens.windows(4).any(is_item_zero), "lists count from 1 here, unlike in Spark, so list[0] is always NULL"),
-        (tokens.iter().any(is_day_of_week), "dayofweek counts from 0 for Sunday here, where Spark's counts from 1"),
-    ];
-    Ok(notices.into_iter().filter(|(applies, _)| *applies).map(|(_, notice)| notice.into()).collect())
+    let hints = HINTS.iter().filter(|(theirs, _)| theirs.split('(').next() == Some(name));
+    let hints: String = hints.map(|(theirs, ours)| format!("; for Spark's {theirs}, write {ours}")).collect();
+    match name {
+        "date_add" if arguments != 3 => Ok(()),
+        "date_add" => plan_err!("date_add takes no unit here{hints}"),
+        _ if hints.is_empty() => Ok(()),
+        _ => plan_err!("there is no function named {name}{hints}"),
+    }
 }

@@ -235,7 +235,9 @@ pub fn in_expression(expr: &mut Expr) {
         Expr::BinaryOp { left, op: BinaryOperator::BitwiseXor, right } => {
             *expr = fill("power($1, $2)", [&mut **left, right])
         }
-        Expr::BinaryOp { op: op @ BinaryOperator::DuckIntegerDivide, .. } => *op = BinaryOperator::Divide,
+        Expr::BinaryOp { left, op: op @ BinaryOperator::DuckIntegerDivide, .. } => {
+            (**left, *op) = (fill("whole($1)", [&mut **left]), BinaryOperator::Divide)
+        }
         // DataFusion's AT TIME ZONE only labels the instant with the zone.
         Expr::AtTimeZone { timestamp, time_zone } => *expr = fill("timezone($1, $2)", [&mut **time_zone, timestamp]),
         Expr::Like { pattern, escape_char, .. } | Expr::ILike { pattern, escape_char, .. } => {
@@ -521,6 +523,7 @@ pub fn definition(name: &str, arguments: usize) -> Option<String> {
         ("last_day", 1) => "CAST(date_trunc('month', $1) + INTERVAL '1 month -1 day' AS DATE)",
         ("strftime", 2) => "to_char(CAST($1 AS TIMESTAMP), $2)",
         ("if", 3) => "CASE WHEN $1 THEN $2 ELSE $3 END",
+        ("nvl2", 3) => "CASE WHEN ($1) IS NOT NULL THEN $2 ELSE $3 END",
         ("position", 2) => "strpos($2, $1)",
         ("to_unixtime", 1) => "to_unixtime(to_timestamp_seconds($1))",
         ("to_unixtime", 2) => "to_unixtime(to_timestamp_seconds($1, $2))",

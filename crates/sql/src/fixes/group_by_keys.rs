@@ -18,7 +18,7 @@ use super::using_joins::Sides;
 use crate::desugar::Level;
 use crate::syntax::{
     Naming, Output, bare_name, column_name, each_own_expression, has_part, has_subquery, identifier, is_draw,
-    name_of_call, number, plain_arguments, position, take,
+    name_among, name_of_call, normalized, number, plain_arguments, position, take,
 };
 
 /// DataFusion allows no more sets than a CUBE of so many keys has.
@@ -132,7 +132,13 @@ pub fn bind_having(
         Expr::Value(value) if let Value::Placeholder(name) = &value.value => meanings.get_key_value(name),
         _ => None,
     };
-    each_own_expression(&mut condition, |part| match bare_name(part) {
+    // A name in another case stands for the alias, unless it has a meaning of its own.
+    let alias_named = |part: &Expr| {
+        let Expr::Identifier(written) = part else { return None };
+        let (plain, alias) = (normalized(written), name_among(written, &inputs.aliases).ok()?);
+        inputs.inputs.get(&plain).is_none_or(|own| Some(own) == inputs.inputs.get(&alias)).then_some(alias)
+    };
+    each_own_expression(&mut condition, |part| match alias_named(part) {
         Some(name) if meanings.contains_key(&name) => *part = Expr::value(Value::Placeholder(name)),
         _ if is_aggregate(part) => each_own_expression(part, |inner| {
             named(inner).into_iter().for_each(|(name, _)| *inner = Expr::Identifier(identifier(name)))

@@ -22,8 +22,8 @@ use super::group_by_keys::is_aggregate;
 use crate::desugar::Level;
 use crate::syntax::{
     Naming, Output, ambiguous, bare_name, column_name, each_own_expression, has_part, has_subquery, identifier,
-    is_by_name, is_call_of, is_draw, normalized, number, parser, position, query_of, take, text_of, unbracketed,
-    with_subquery,
+    is_by_name, is_call_of, is_draw, name_among, normalized, number, parser, position, query_of, take, text_of,
+    unbracketed, with_subquery,
 };
 
 pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
@@ -80,14 +80,10 @@ pub fn output_named<'a>(key: &mut Expr, inputs: &Level, outputs: &'a [Output]) -
 
 /// As in DuckDB, the key of `AS "Total" ... ORDER BY total` is that alias. A key in quotes minds its case.
 fn in_any_case(written: &Ident, aliases: &[&String]) -> Result<String> {
-    let plain = normalized(written);
-    if let Some(exact) = [&written.value, &plain].into_iter().find(|name| aliases.contains(name)) {
-        return Ok(exact.clone());
-    }
-    let alike = aliases.iter().filter(|alias| written.quote_style.is_none() && alias.to_lowercase() == plain);
-    match alike.unique().at_most_one() {
-        Ok(alias) => Ok(alias.map_or_else(|| plain.clone(), |alias| alias.to_string())),
-        Err(_) => ambiguous(&plain),
+    if aliases.contains(&&written.value) {
+        Ok(written.value.clone())
+    } else {
+        name_among(written, aliases.iter().copied())
     }
 }
 
@@ -266,10 +262,14 @@ pub fn refuse_text<T>(key: &Expr) -> Result<T> {
 /// After a UNION there are only the result's columns. DataFusion would add any other to some of the branches.
 pub fn keep_to_result(keys: &mut [OrderByExpr], positions: Vec<Option<usize>>, columns: &[String]) -> Result<()> {
     for (OrderByExpr { expr: key, .. }, in_branch) in keys.iter_mut().zip(positions) {
-        if let Expr::Identifier(written) = key {
-            *written =
-                Ident { span: written.span, ..identifier(&in_any_case(written, &columns.iter().collect_vec())?) };
-        }
+        let mut respelled = Ok(());
+        each_own_expression(key, |part| {
+            if let (Expr::Identifier(written), Ok(())) = (part, &respelled) {
+                let name = in_any_case(written, &columns.iter().collect_vec());
+                respelled = name.map(|name| *written = Ident { span: written.span, ..identifier(&name) });
+            }
+        });
+        respelled?;
         let is_unknown = |part: &Expr| match part {
             Expr::Identifier(name) => !columns.contains(&normalized(name)),
             Expr::CompoundIdentifier(names) => !columns.contains(&normalized(&names[0])),

@@ -68,6 +68,18 @@ fn checked_key(key: &Expr, given: &DataType, offsets: &[&str]) -> Result<Option<
         DataType::Timestamp(..) if offsets.iter().any(is_number) => {
             return plan_err!("a RANGE over timestamps takes an interval, as in INTERVAL '7 days'");
         }
+        DataType::Time32(_) | DataType::Time64(_) if offsets.iter().any(is_number) => {
+            return plan_err!("a RANGE over times takes an interval, as in INTERVAL '1 hour'");
+        }
+        // As times of one day. So, as in PostgreSQL, a frame does not reach round midnight.
+        DataType::Time32(_) | DataType::Time64(_) => {
+            let steps = [
+                DataType::Time64(TimeUnit::Nanosecond),
+                DataType::Int64,
+                DataType::Timestamp(TimeUnit::Nanosecond, None),
+            ];
+            Some(steps.into_iter().fold(key.clone(), cast))
+        }
         DataType::Timestamp(unit, _) if !are_multiples_of(nanoseconds_in(*unit)) && are_multiples_of(1) => {
             return plan_err!("a RANGE is finer than its timestamps; cast them to TIMESTAMP(9)");
         }

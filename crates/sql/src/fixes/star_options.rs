@@ -3,15 +3,45 @@
 //!
 //! The names are folded here, and checked against the columns.
 
+use std::cell::LazyCell;
 use std::collections::HashSet;
 
 use datafusion::common::{Result, plan_err};
-use datafusion::sql::sqlparser::ast::{SelectItem, SelectItemQualifiedWildcardKind as Qualifier};
+use datafusion::sql::sqlparser::ast::{
+    ExcludeSelectItem, ObjectNamePart, SelectItem, SelectItemQualifiedWildcardKind as Qualifier,
+};
 
 use super::using_joins::Sides;
 use crate::desugar::Level;
 use crate::error::suggest;
-use crate::syntax::{excluded_by, excluded_names, identifier, last_name, normalized, star_without};
+use crate::syntax::{excluded_by, excluded_names, identifier, last_name, name_among, normalized, star_without};
+
+/// Spells the names after a `*` as its columns do.
+pub fn respell(sides: &Sides, item: &mut SelectItem) -> Result<()> {
+    let (whole, options) = match item {
+        SelectItem::Wildcard(options) => (SelectItem::Wildcard(Default::default()), options),
+        SelectItem::QualifiedWildcard(table, options) => {
+            (SelectItem::QualifiedWildcard(table.clone(), Default::default()), options)
+        }
+        _ => return Ok(()),
+    };
+    let excluded = options.opt_exclude.iter_mut().flat_map(|names| match names {
+        ExcludeSelectItem::Single(name) => std::slice::from_mut(name),
+        ExcludeSelectItem::Multiple(names) => names,
+    });
+    let excluded = excluded.filter_map(|name| match name.0.last_mut() {
+        Some(ObjectNamePart::Identifier(name)) => Some(name),
+        _ => None,
+    });
+    let excepted = options.opt_except.iter_mut();
+    let excepted = excepted.flat_map(|all| all.additional_elements.iter_mut().chain([&mut all.first_element]));
+    let replaced = options.opt_replace.iter_mut().flat_map(|all| &mut all.items).map(|it| &mut it.column_name);
+    let shown = LazyCell::new(|| sides.outputs(&whole, None));
+    for name in excluded.chain(excepted).chain(replaced) {
+        *name = identifier(&name_among(name, shown.iter().map(|output| &output.name))?);
+    }
+    Ok(())
+}
 
 /// Takes names such as `o.id` out of an EXCLUDE. Returns the tables without those columns, if there were any.
 pub fn exclude_by_table(sides: &Sides, level: &Level, item: &mut SelectItem) -> Result<Option<Sides>> {

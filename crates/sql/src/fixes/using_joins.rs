@@ -15,7 +15,8 @@ use itertools::Itertools;
 
 use crate::desugar::{Level, Table};
 use crate::syntax::{
-    Naming, Output, column_name, excluded_by, fill, identifier, last_name, normalized, star_without, unbracketed,
+    Naming, Output, column_name, excluded_by, fill, identifier, last_name, name_among, normalized, star_without,
+    unbracketed,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -148,11 +149,14 @@ impl Sides {
     /// Joins the tables from `left` on with those from `right` on, and leaves a constraint that shares no column.
     pub fn join(&mut self, left: usize, right: usize, kind: Kind, constraint: &mut JoinConstraint) -> Result<()> {
         let (left, right) = (left..right, right..self.count());
-        let named = |tables: &std::ops::Range<usize>, name: &str, columns: &[Column]| -> Vec<usize> {
-            columns.iter().positions(|column| column.name == name && tables.contains(&column.table)).collect()
+        let named = |tables: &std::ops::Range<usize>, key: &Ident, columns: &[Column]| -> Result<Vec<usize>> {
+            let name = name_among(key, columns.iter().filter(|it| tables.contains(&it.table)).map(|it| &it.name))?;
+            Ok(columns.iter().positions(|column| column.name == name && tables.contains(&column.table)).collect())
         };
-        let keys: Vec<String> = match constraint {
-            JoinConstraint::Using(names) => names.iter().map(last_name).unique().collect(),
+        let keys: Vec<Ident> = match constraint {
+            JoinConstraint::Using(names) => {
+                names.iter().filter_map(|name| name.0.last()?.as_ident().cloned()).unique_by(normalized).collect()
+            }
             JoinConstraint::Natural => {
                 let [first, mut names] = [&left, &right].map(|side| {
                     self.columns.iter().filter(|it| side.contains(&it.table)).map(|it| it.name.clone()).collect_vec()
@@ -165,15 +169,16 @@ impl Sides {
                     return plan_err!("the sides of this NATURAL JOIN share no column; write ON, or CROSS JOIN");
                 }
                 *constraint = JoinConstraint::None;
-                names
+                names.into_iter().map(|name| Ident::with_quote('"', name)).collect()
             }
             _ => Vec::new(),
         };
         let mut tests = Vec::new();
         for key in keys {
-            let (&[kept], &[other]) = (&named(&left, &key, &self.columns)[..], &named(&right, &key, &self.columns)[..])
+            let (&[kept], &[other]) =
+                (&named(&left, &key, &self.columns)?[..], &named(&right, &key, &self.columns)?[..])
             else {
-                return plan_err!("each side of this join must have exactly one column named {key}");
+                return plan_err!("each side of this join must have exactly one column named {}", key.value);
             };
             let [first, second] = [kept, other].map(|position| self.sources(&self.columns[position]));
             tests.push(fill("$1 = $2", [&mut first_of(first.clone()), &mut first_of(second.clone())]));

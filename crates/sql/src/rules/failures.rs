@@ -20,7 +20,8 @@ const TOTAL_FUNCTIONS: &str = "array_has array_has_all array_has_any ascii btrim
     character_length coalesce concat concat_ws contains decimal_as_double ends_with floor get_field greatest initcap \
     interval_length isnan iszero least left lower ltrim md5 nanvl nullable nullif nvl octet_length random replace \
     reverse right rtrim sealed signum spelled_out starts_with strpos translate upper uuid without_hidden_values \
-    as_nanoseconds exact_mean plain_capital_i length_of_bytes first_known float_bits from_float_bits is_between loose_key";
+    as_nanoseconds exact_mean plain_capital_i length_of_bytes first_known float_bits from_float_bits is_between \
+    loose_key whole";
 /// These can fail only for a bad pattern, path or position, so with constant ones they fail for every row or for none.
 const TOTAL_WITH_CONSTANTS: &str = "array_length json_array_length json_extract json_extract_string regexp_extract \
     regexp_like regexp_match regexp_replace split split_part substr substr_from_end";
@@ -139,7 +140,7 @@ fn is_total_call(call: &ScalarFunction, type_of: &dyn Fn(&Expr) -> DataType) -> 
     match (call.name(), &call.args[..]) {
         // A result that may not fit its decimal type is inside a call that checks it.
         ("checked_add" | "checked_subtract" | "checked_multiply", [left, _]) => type_of(left).is_decimal(),
-        ("checked_divide" | "checked_remainder", [_, Expr::Literal(divisor, _)]) => {
+        ("checked_divide" | "checked_remainder" | "floor_divide", [_, Expr::Literal(divisor, _)]) => {
             divisor.cast_to(&DataType::Int64).and_then(i64::try_from).is_ok_and(|divisor| divisor > 0)
         }
         ("abs", [value]) => !type_of(value).is_integer(),

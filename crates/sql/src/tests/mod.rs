@@ -1,5 +1,6 @@
 //! Scripts, prepared and run in one process.
 
+mod functions;
 mod queries;
 
 use std::collections::BTreeMap;

@@ -39,7 +39,7 @@ pub(super) fn for_delta(schema: &Schema, partition_by: &[String]) -> Result<(Sch
 
     let mut partition_columns = Vec::new();
     for name in partition_by {
-        match fields.iter().find(|field| field.name().eq_ignore_ascii_case(name)) {
+        match find(&fields, name).map(|at| &fields[at]) {
             None => return Err(format!("the output has no column {name} to be partitioned by")),
             Some(field) if partition_columns.contains(field.name()) => return Err(format!("{name} is listed twice")),
             Some(field) => partition_columns.push(field.name().clone()),

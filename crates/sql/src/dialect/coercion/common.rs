@@ -9,6 +9,7 @@
 //! | A number and other text that it is compared with | Numbers that have room for a fraction |
 //! | A date, and a timestamp or text that may have a time of day | Timestamps, in microseconds unless one is finer |
 //! | An interval or a difference of times, and text that it is compared with | Intervals |
+//! | Bytes, and text that may spell bytes in hexadecimal | Text, so that a hash fails where it would equal nothing |
 //! | Nanoseconds, and a coarser time that may have the year 9999 | Microseconds, if they become one result |
 
 use std::sync::Arc;
@@ -54,11 +55,20 @@ pub struct Operand {
     constant: Option<Expr>,
     /// Whether it comes from rows, so that nothing is known of its value.
     is_column: bool,
+    /// Whether it is a call of `sha256` or the like.
+    is_hash: bool,
 }
 
 impl Operand {
     fn new(data_type: &DataType) -> Operand {
-        Operand { data_type: data_type.clone(), digits: None, literal: None, constant: None, is_column: true }
+        Operand {
+            data_type: data_type.clone(),
+            digits: None,
+            literal: None,
+            constant: None,
+            is_column: true,
+            is_hash: false,
+        }
     }
 
     pub fn of(value: &Expr, schema: &DFSchema) -> Result<Operand> {
@@ -71,6 +81,7 @@ impl Operand {
             literal: value.as_literal().cloned(),
             constant: None,
             is_column: value.any_column_refs() || value.contains_outer() || value.contains_scalar_subquery(),
+            is_hash: matches!(value, Expr::ScalarFunction(it) if it.name().starts_with("sha") || it.name() == "digest"),
         };
         operand.constant = (!operand.is_column && operand.may_be_timestamp()).then(|| value.clone());
         Ok(operand)
@@ -153,6 +164,8 @@ pub fn choose_types(operands: &mut [Operand], meeting: Meeting) -> Result<()> {
     }
     if meeting == Meeting::United && are_united_as_text(operands) {
         operands.iter_mut().filter(|it| !it.data_type.is_string()).for_each(|it| it.data_type = DataType::Utf8);
+    } else if do_bytes_meet_digits(operands) {
+        operands.iter_mut().filter(|it| is_bytes(it)).for_each(|it| it.data_type = DataType::Utf8);
     } else if operands.iter().all(Operand::may_be_timestamp) {
         for_times(operands, meeting);
     } else if operands.iter().all(|it| is_time_of_day(it) || it.data_type.is_string() || it.data_type.is_null()) {
@@ -170,6 +183,18 @@ pub fn choose_types(operands: &mut [Operand], meeting: Meeting) -> Result<()> {
         for_numbers(operands, meeting);
     }
     Ok(())
+}
+
+fn is_bytes(operand: &Operand) -> bool {
+    matches!(operand.data_type, DataType::Binary | DataType::LargeBinary | DataType::BinaryView)
+}
+
+/// Whether text may spell the bytes in hexadecimal. A constant with fewer digits than any hash does so only beside a hash.
+fn do_bytes_meet_digits(operands: &[Operand]) -> bool {
+    let has_hash = operands.iter().any(|it| it.is_hash);
+    let may_be_digits = |text: &str| has_hash || text.bytes().filter(u8::is_ascii_hexdigit).count() >= 32;
+    operands.iter().any(is_bytes)
+        && operands.iter().any(|it| it.data_type.is_string() && it.text().is_none_or(may_be_digits))
 }
 
 fn are_united_as_text(operands: &[Operand]) -> bool {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRewriter};
+use datafusion::common::utils::base_type;
 use datafusion::common::{DFSchema, DFSchemaRef, Result, ScalarValue, plan_datafusion_err, plan_err};
 use datafusion::functions_nested::expr_fn::array_compact;
 use datafusion::logical_expr::binary::{type_union_coercion, type_union_resolution};
@@ -21,7 +22,7 @@ use datafusion::logical_expr::type_coercion::functions::{UDFCoercionExt, fields_
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{
     BinaryExpr, Cast, Distinct, Expr, ExprSchemable, Join, LogicalPlan, Operator, Union, Values,
-    WindowFunctionDefinition, cast, lit,
+    WindowFunctionDefinition, cast, lit, when,
 };
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use itertools::Itertools;
@@ -32,6 +33,7 @@ use reweave_functions::times::{IN_CALENDAR, NANOSECONDS, TIMESTAMP, UTC};
 
 pub use self::common::types_of_columns;
 use self::common::{Meeting, Operand, choose_types, in_microseconds, narrow_constants};
+use super::quotients;
 use super::typing::{
     DOUBLE_DIGITS, computed_as_written, digits_of, finer_time, has_own_zone, is_date, make_exact, may_have_hours,
 };
@@ -67,8 +69,11 @@ fn coerce_within(mut node: LogicalPlan, outer: &[DFSchemaRef]) -> Result<Transfo
         _ => {}
     }
     let mut stock = TypeCoercionRewriter::new(&schema);
+    let inputs = node.inputs().into_iter().cloned().collect_vec();
+    let inputs = inputs.iter().collect_vec();
     let node = rewrite_expressions(node, |mut part, schema| {
         update_type(&mut part, outer);
+        quotients::check_use(&mut part, schema, &inputs)?;
         in_expression(&mut part, schema)?;
         Ok(Transformed::yes(with_usual_type(stock.f_up(part)?.data, schema)?))
     })?;
@@ -229,6 +234,19 @@ fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
             convert(expr, &operands[0].data_type, schema)?;
             convert_rows(&mut subquery.subquery, std::slice::from_ref(&operands[1].data_type))
         }
+        // What it is only tested against must not make 7 of '007', or a timestamp of a date.
+        Expr::ScalarFunction(call)
+            if let ("nullif", [value, tested]) = (call.func.name(), &call.args[..])
+                && value.as_literal().is_none()
+                && !value.is_volatile()
+                && changes_kind(&value.get_type(schema)?, &tested.get_type(schema)?) =>
+        {
+            let mut test = value.clone().eq(tested.clone());
+            in_expression(&mut test, schema)?;
+            let test = TypeCoercionRewriter::new(schema).f_up(test)?.data;
+            *part = when(test.is_not_true(), value.clone()).end()?;
+            Ok(())
+        }
         Expr::ScalarFunction(call) => {
             in_call(call.func.name(), &mut call.args, schema)?;
             convert_arguments(&*call.func, &mut call.args, schema)
@@ -243,6 +261,11 @@ fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
         },
         _ => Ok(()),
     }
+}
+
+fn changes_kind(value: &DataType, beside: &DataType) -> bool {
+    value.is_string() && (beside.is_numeric() || beside.is_temporal())
+        || is_date(value) && matches!(beside, DataType::Timestamp(..))
 }
 
 /// `lag` and `lead` cast their default to the type of their values, whatever that loses.
@@ -379,7 +402,6 @@ fn in_call(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<
             narrow_constants(&mut operands);
             values.iter_mut().zip(operands).try_for_each(|(value, it)| convert(value, &it.data_type, schema))?;
         }
-        ("nvl2", [_, one, other]) => unify(vec![one, other], Meeting::Branches, schema)?,
         ("lpad" | "rpad", [_, length, ..]) if length.get_type(schema)?.is_integer() => {
             *length = NOT_NEGATIVE.call([std::mem::take(length)])
         }
@@ -411,6 +433,11 @@ fn in_call(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<
                 && let DataType::Struct(parts) = entries.data_type() =>
         {
             convert(key, parts[0].data_type(), schema)?
+        }
+        ("array_remove" | "array_remove_n" | "array_remove_all" | "array_except", [list, tested, ..])
+            if changes_kind(&base_type(&list.get_type(schema)?), &base_type(&tested.get_type(schema)?)) =>
+        {
+            return plan_err!("{function} would change the type of the items that stay; CAST what it removes");
         }
         // A NULL is not an item that two lists share.
         ("array_has_any", [_, items]) if items.get_type(schema)?.is_list() => {
@@ -457,6 +484,12 @@ fn in_call(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<
         // Going backwards, DataFusion gives too few items if a bound lies outside the list, and too many for a bound of 0.
         ("array_slice", [_, _, _, step]) if !matches!(step, Expr::Literal(ScalarValue::Int64(Some(1..)), _)) => {
             return plan_err!("the step of a slice must be a positive constant; to go backwards, write list_reverse");
+        }
+        // DataFusion would sort all rows as the first one says.
+        ("array_sort", [_, order @ ..])
+            if order.iter().any(|it| it.any_column_refs() || it.contains_outer() || it.is_volatile()) =>
+        {
+            return plan_err!("the order of array_sort must be a constant; choose between two calls with a CASE");
         }
         // As a double, an integer of over 15 digits would be rounded.
         ("trunc", [value, ..]) if value.get_type(schema)?.is_integer() => {

@@ -1,0 +1,166 @@
+//! A quotient of integers is an integer, as in PostgreSQL, where Spark's and DuckDB's has a fraction. So that nobody
+//! loses a fraction unseen, what the script does with it decides:
+//!
+//! | Written as | Is |
+//! |---|---|
+//! | `floor(x / y)` | Rounded down |
+//! | `x / y` where a fraction is expected, as in `(x / 100)::DOUBLE` | Refused |
+//! | Any other `x / y`, and `x // y` anywhere | Cut off |
+//!
+//! [`super::coercion`] calls the check, since only there are the types final while a written cast can still be told
+//! from an implied one. See `journal/quotients-of-integers.md`.
+
+use std::collections::HashSet;
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::logical_expr::Operator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, TryCast};
+use reweave_functions::casts::scale;
+use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
+use reweave_functions::quotients::FLOOR_DIVIDE;
+
+use super::error_context::names_in;
+use crate::plans::columns_of;
+
+/// These would give a fraction if an argument had one.
+const KEEP_FRACTIONS: &str = "abs any_value coalesce decimal_as_double first_value greatest last_value least max min \
+    nullif spelled_out sum";
+
+/// Looks at what `part` does with a quotient. Its operands must have been coerced, and it must not.
+pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> Result<()> {
+    let has_fraction = |given: &DataType| given.is_floating() || scale(given) > Some(0);
+    let is_lost = match part {
+        Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
+            has_fraction(field.data_type()) && is_cut(expr, schema, inputs)
+        }
+        Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
+            ("floor", [value]) => {
+                if let Some(operands) = operands(value, schema) {
+                    *value = FLOOR_DIVIDE.call(operands.map(Expr::clone));
+                }
+                false
+            }
+            ("round" | "trunc", [value, places]) => !is_negative(places) && is_cut(value, schema, inputs),
+            ("round" | "ceil", [value]) => is_cut(value, schema, inputs),
+            _ => false,
+        },
+        Expr::AggregateFunction(call) if call.func.name() == "avg" => {
+            is_any_cut(call.params.args.iter().collect(), schema, inputs)
+        }
+        Expr::WindowFunction(call) if call.fun.name() == "avg" => {
+            is_any_cut(call.params.args.iter().collect(), schema, inputs)
+        }
+        Expr::Between(Between { expr, low, high, .. }) => {
+            (is_fraction(low) || is_fraction(high)) && is_cut(expr, schema, inputs)
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }) => {
+            is_fraction(right) && is_cut(left, schema, inputs) || is_fraction(left) && is_cut(right, schema, inputs)
+        }
+        // Whole hours may well be multiplied by a rate, once they are a column. So the inputs are not searched.
+        Expr::BinaryExpr(BinaryExpr { left, op: Multiply | Divide, right }) => {
+            has_fraction(&right.get_type(schema)?) && is_cut(left, schema, &[])
+                || has_fraction(&left.get_type(schema)?) && is_cut(right, schema, &[])
+        }
+        _ => false,
+    };
+    if !is_lost {
+        return Ok(());
+    }
+    let place = names_in(part).map_or_else(String::new, |names| format!(" (in a use of {names})"));
+    plan_err!(
+        "a quotient of integers is used as a fraction, but 7 / 2 is 3; write x * 1.0 / y for a fraction, or \
+         x // y for a whole number{place}"
+    )
+}
+
+fn is_negative(number: &Expr) -> bool {
+    matches!(plain(number).as_literal(), Some(ScalarValue::Int64(Some(..0)) | ScalarValue::Int32(Some(..0))))
+}
+
+/// Whether it is a constant such as 0.5.
+fn is_fraction(number: &Expr) -> bool {
+    let constant = number.as_literal().filter(|it| it.data_type().is_numeric());
+    let constant = constant.and_then(|it| it.cast_to(&DataType::Float64).and_then(f64::try_from).ok());
+    constant.is_some_and(|it| it.fract() != 0.0)
+}
+
+/// The dividend and the divisor, if integers are divided with `/`.
+fn operands<'a>(value: &'a Expr, schema: &DFSchema) -> Option<[&'a Expr; 2]> {
+    let Expr::BinaryExpr(BinaryExpr { left, op: Divide, right }) = value else { return None };
+    let both = [&**left, right];
+    let is_whole = matches!(plain(both[0]), Expr::ScalarFunction(call) if call.name() == "whole");
+    (!is_whole && both.iter().all(|it| it.get_type(schema).is_ok_and(|it| it.is_integer()))).then_some(both)
+}
+
+/// Without what planning puts around an operand.
+fn plain(value: &Expr) -> &Expr {
+    match value {
+        Expr::Cast(cast) => plain(&cast.expr),
+        Expr::ScalarFunction(call) if DECIMAL_AS_DOUBLE.is_called_by(value) => plain(&call.args[0]),
+        _ => value,
+    }
+}
+
+/// Whether `value` is an integer only because a `/` has cut off a fraction, in it or in the `inputs`.
+fn is_cut(value: &Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> bool {
+    is_any_cut(vec![value], schema, inputs)
+}
+
+/// All the columns of an input are followed at once, so that no operator is visited twice.
+fn is_any_cut(mut values: Vec<&Expr>, schema: &DFSchema, inputs: &[&LogicalPlan]) -> bool {
+    let mut columns = HashSet::new();
+    while let Some(value) = values.pop() {
+        if operands(value, schema).is_some() {
+            return true;
+        }
+        columns.extend(value.try_as_col().filter(|_| value.get_type(schema).is_ok_and(|it| it.is_integer())));
+        values.extend(terms(value, schema));
+    }
+    inputs.iter().any(|rows| {
+        let positions: Vec<_> = columns.iter().filter_map(|it| rows.schema().maybe_index_of_column(it)).collect();
+        !positions.is_empty() && has_cut_column(rows, &positions)
+    })
+}
+
+fn has_cut_column(rows: &LogicalPlan, positions: &[usize]) -> bool {
+    let (inputs, columns) = (rows.inputs(), columns_of(rows.schema()).collect::<Vec<_>>());
+    // These are its last columns. The others come from its inputs.
+    let computed: &[Expr] = match rows {
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+            return inputs.iter().any(|input| has_cut_column(input, positions));
+        }
+        LogicalPlan::Projection(step) => &step.expr,
+        // A quotient that is a key is a bucket.
+        LogicalPlan::Aggregate(step) => &step.aggr_expr,
+        LogicalPlan::Window(step) => &step.window_expr,
+        _ => &[],
+    };
+    let values: Vec<_> = columns[..columns.len() - computed.len()].iter().chain(computed).collect();
+    is_any_cut(positions.iter().map(|&at| values[at]).collect(), &merge_schema(&inputs), &inputs)
+}
+
+/// The parts of `value` whose fractions it would keep.
+fn terms<'a>(value: &'a Expr, schema: &DFSchema) -> Vec<&'a Expr> {
+    let of_call = |name: &str, arguments: &'a [Expr]| {
+        arguments.iter().filter(|_| KEEP_FRACTIONS.split(' ').any(|it| it == name)).collect()
+    };
+    let undoes = |factor: &Expr, quotient: &Expr| {
+        operands(quotient, schema).is_some_and(|[_, divisor]| plain(divisor) == plain(factor))
+    };
+    match value {
+        // `x / 10 * 10` is the start of a bucket.
+        Expr::BinaryExpr(BinaryExpr { left, op: Multiply, right }) if undoes(left, right) || undoes(right, left) => {
+            Vec::new()
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Plus | Minus | Multiply, right }) => vec![left, right],
+        Expr::Alias(named) => vec![&named.expr],
+        Expr::Negative(operand) => vec![operand],
+        Expr::Case(case) => case.when_then_expr.iter().map(|it| &*it.1).chain(case.else_expr.as_deref()).collect(),
+        Expr::ScalarFunction(call) => of_call(call.name(), &call.args),
+        Expr::AggregateFunction(call) => of_call(call.func.name(), &call.params.args),
+        Expr::WindowFunction(call) => of_call(call.fun.name(), &call.params.args),
+        _ => Vec::new(),
+    }
+}

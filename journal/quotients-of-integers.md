@@ -1,0 +1,42 @@
+# Quotients of integers, and other SQL with two readings
+
+**The problem.** `7 / 2` is 3 here, as in PostgreSQL, and 3.5 in Spark and DuckDB. A note warned of ratios. Porting dbt's jaffle-shop
+showed what that is worth: `(cents / 100)::numeric(16, 2)` got no note, and the tax came to 12,790.00 instead of 33,981.37. Nor does
+anybody read the notes of a scheduled job or a BI tool. The SQL layer had two more notes, for `list[0]` and `dayofweek`. The stage planner has none.
+
+| Option | Why not, or why |
+|---|---|
+| Make `/` give a double | It silently changes every bucket, such as `id / 1000`, of a released job |
+| Give the fraction only under a cast | 19.00 silently becomes 19.99, where PostgreSQL keeps 19.00, and a subquery would change the answer |
+| Refuse every ratio before the job starts | It also refuses quotients that are always exact, on which all systems agree |
+| Fail a ratio, such as `x / y`, at its first remainder | Built, and taken out. It fails just where systems disagree, and left the 121 TPC queries alone. But it breaks jobs that rely on the documented integer, and does so on some night's data |
+| **Refuse a quotient that is used as a fraction** | Chosen. That is wrong whatever the data, so the error comes before the job starts |
+
+[The guide](../docs/sql.md#dividing-integers) has the rule.
+
+`floor(x / y)` is how Spark's users ask for a whole number, so it must not fail. But it was also wrong: `floor(-7 / 4)` gave -1. Dividing
+doubles would round ids above 2^53, so it has a kernel of its own.
+
+A wrong guess: the check looked like a pass of its own. Before coercion a `CASE` has the type of its first branch, so
+`CASE ... THEN 0 ELSE price END / 100` passes for integers. After it, a written cast cannot be told from the implied one in
+`x / 100 + rate`. So coercion calls it.
+
+**Still silent:** a quotient that is only selected, added or compared with a whole number, as in `cents / 100 AS dollars`. Nothing tells it from a bucket.
+
+## The others
+
+- `list[0]` is always NULL, so it is refused. `list[1]` still differs from Spark's, and no rule could know.
+- `dayofweek` gives DuckDB's answer, and Spark's is one more. Refusing it would break `dayofweek(d) + 1`, which our own guide advised. So it is dialect,
+  like `log`, and has no note.
+- `sha256` gives bytes, which equalled no hexadecimal text. Giving text, as DuckDB does, would silently double the digits of
+  `encode(sha256(x), 'hex')`, which our own hint advises. Refusing all bytes beside text would break Parquet files that store text without
+  saying so. So the two meet as text, which such files pass and a hash fails.
+- `COPY ... TO t` is refused if `t` is declared elsewhere. Writing that table would be kinder, but a job's commit is looked up from the
+  script alone, and a catalog can change in between.
+
+## Spark's hints
+
+They had been written from memory. Run against Spark 4.3.0, `from_utc_timestamp`, `size` and `months_between` were not alone: a hint also has to
+match NULL's place in `sort_array`, the empty list of `collect_list`, a descending `sequence`, the length in `slice`, a negative divisor
+in `pmod` and the fraction of `try_divide`. Three of the rewritten hints were still wrong at the first try: in the hour that clocks show twice, before 1970, and for
+parts of a second. So each hint is now plain SQL, which a test takes from the error and compares with Spark's saved answer. `format_number` has no equal, and lost its hint.
