@@ -38,6 +38,27 @@ A time with one reading, such as `9:30`, takes its value's answer where that nee
 - Ids were taken for numbers with some dirt. One `C536379` among invoices failed a join, and so did `12-ABC-34`, as a date in a foreign language.
   Plain integers now meet as text, and codes of one width are no lookalikes.
 
+## What it costs
+
+CPU seconds of a job over 3 million rows: the range of three runs, by turns with 31a55ce. The machine's load was about 200 on 32 cores, so only large differences count.
+
+| Query | 31a55ce | 0cc3ef4 |
+|---|---|---|
+| Scan of CSV | 0.7 to 1.0 | 0.7 to 1.3 |
+| Scan of JSON | 0.5 to 0.8 | 0.5 to 0.7 |
+| Sort of codes such as `P-17` | 1.5 to 2.7 | 1.8 to 2.8 |
+| Filter of those | 0.8 to 0.9 | 0.8 to 1.0 |
+| Filter of times of day | 0.9 to 1.3 | 1.3 to 1.5 |
+| The first three by those | 0.9 to 1.2 | 2.2 to 3.2 |
+| `=` of JSON ids in quotes | 0.6 to 0.7 | 0.4 to 0.6 |
+| Join on those | 1.8 to 1.9 | 1.6 to 1.9 |
+| `max` of those | 0.4 to 0.5 | 0.9 to 1.2 |
+| Sort of those | 2.0 to 2.7 | 5.0 to 5.9 |
+| The first three by those | 0.5 to 0.6 | 4.0 to 4.7 |
+
+Before plain integers met as text, their `=` took 1.1 to 1.6, and their join 3.7 to 4.6. The last row is the worst, since the check sorts
+all rows where the query needs three. Declared columns pay nothing.
+
 ## What it does not do
 
 - It knows a closed list of spellings. `9 kg` and `Jan 25 09:30:00` are ordinary text.
