@@ -410,7 +410,7 @@ def p41_statistics():
 
 def p42_tables_that_spark_wrote():
     coordinator(), worker()
-    for answer in (answers := sorted((ROOT / "tests/spark/answers").iterdir())):
+    for answer in (answers := sorted((ROOT / "tests/spark/answers").glob("*.parquet"))):
         name, _, version = answer.stem.partition("@")
         location, options = ROOT / "tests/spark/tables" / name, f"OPTIONS ('version' '{version}')" * bool(version)
         if name == "shallow_clone":  # Its log names its source in full.
@@ -944,6 +944,8 @@ def p113_a_location_that_is_missing():
     os.mkdir("a"), Path("a/x.csv").write_text("x\n1\n")
     run("CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{a,b}/'; SELECT * FROM t", code=(1, 2))
     os.mkdir("b")
+    run("CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{a,b}/'; SELECT * FROM t", code=1)
+    Path("b/_SUCCESS").touch()
     assert len(run("CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{a,b}/'; SELECT * FROM t")) == 1
 
 

@@ -725,7 +725,7 @@ The author of the outside check, who wrote none of these changes, read each one.
 | A failed job must leave one abort, where it had to leave no version | By design | Yes. Rows or files are still compared. The helper for bad input accepts none or one |
 | A failed id's second run takes `--retry` | By design | Yes. Two tests also require exit 1 without it |
 | The tests of the undo require 75 until the file is back | The undo is gone | They keep the lost file, and require that no version is added |
-| Four tests get **75** and later `failed`, where they got 1: an unknown writer feature, a writer that wins every race, a forged checkpoint and a forged commit | No | As strict on rows. The promise is narrower: a table that takes no abort gives no verdict |
+| Five tests get **75** and later `failed`, where they got 1: an unknown writer feature, a writer that wins every race, a forged checkpoint and two forged commits | No | As strict on rows. The promise is narrower: a table that takes no abort gives no verdict |
 | A job whose table is made anew stays **`unknown`**, where it committed or failed | No | As strict on rows, but the promise is narrower. One of the three tests now strikes during the second reading, and not after it. The later moment passes for a folder, and is an expected failure in a bucket |
 | The half-restored table is no longer an expected failure, and its **timing** changed: no worker joins until the table is whole | No | Not by itself. Two new tests hold the earlier moment, and a new submission is still an expected failure |
 | A signal that is too late is sent after the commit, and not during it | Yes. A cancel now works until the commit lands | Yes |
@@ -733,6 +733,7 @@ The author of the outside check, who wrote none of these changes, read each one.
 | The commit's model resumes only prepared runs | Yes. It resumed a submission that never had a job | Yes. No property was dropped, and one was added |
 | The test of each damaged slot adds its worker only once the job is queued | Its job had come to fit in too few entries for a gap | Yes. The assertions are the same, and one more entry is damaged |
 | The expected failure of a slow snapshot makes its entries by changing a priority | It passed only because its job now writes fewer entries | Yes. The issue is not mended, and is still shown |
+| The test of many clean-ups sends its cancels side by side | Yes. A cancel now waits for its abort, so cancels in turn left no queue | Yes. The fault and the bound are the same, and all 30 must end as cancelled |
 
 ### The outside check's own judge
 
@@ -740,9 +741,11 @@ The author of the outside check, who wrote none of these changes, read each one.
 |---|---|
 | A version counts as present if the check has read it, though its file has since been cleaned away | Its own cleaner had deleted the files, which gave 224 false alarms in one campaign. Each of those versions had been read before the client's exit |
 | After `--state` is put back, a failure is judged by the cause that was first told | An abort records no cause. The exit code must still be the same |
+| The calm case of Spark's tables reads only Parquet answers | It took a new file of other answers for a table's |
+| The calm case of a missing location requires an empty folder to be refused, until it has `_SUCCESS` | The guide now says so. It is a narrower promise |
 | Five deaths no longer excuse a failed job | Stricter: no task of the check kills its worker |
 
-The first two followed a failure, and nobody but their author has read them.
+The first four followed a failure, and nobody but their author has read them.
 
 ### Promises that are narrower than at 31a55ce
 

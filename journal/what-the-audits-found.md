@@ -99,3 +99,28 @@ The second stayed, since it has three times the kinds of fault and overlaps them
 | Lies of a second commit, a lost one, an unneeded rerun, a storm and a forgetful takeover, and a row missing or doubled in each query | `lies.py`. A lie must now draw the complaint that it was planted for, and not just any under the same promise |
 | Real machines | `real.py`, on the campaigns' clients and judge. In this form it has only met processes on one machine |
 | Counting a cut only if it dropped packets | Not kept. It changed a count, and no judgement |
+
+## After the one verdict, the new rules and running ahead of the log
+
+The campaigns ran side by side on 16 of 32 cores, at a load average of 37 to 195, on folders and on `test-s3`.
+
+| Commit | Seeds | Jobs | Struck | Faults | Complaints |
+|---|---|---|---|---|---|
+| 3c35b1e | 8201 to 8208 | 5,885 | 2,368 | 514 | 5 |
+| 7dd1b9e | 8301 to 8306 | 4,158 | 1,808 | 333 | 1 |
+
+No row was wrong, no id committed twice, and no commit was lost.
+
+| Seed | Complaint | Cause |
+|---|---|---|
+| 8203, twice | `status` said `failed` of an id whose retry had committed | `--state` was put back to before the retry, and `status` does not ask the table |
+| 8204 | `cancel` exited with 0, and the retry then committed | The retry was still `preparing`, and a takeover lost it. The earlier run answered the cancel, and the client submitted again |
+| 8203 | `run --retry` repeated the earlier cancel, and ran nothing | It had attached to a retry that was lost in the same way |
+| 8206 | Just after a takeover, a sound worker lacked a logged output of 76 bytes, which ran again | Not found. Its reader may have finished ahead of the log, so that it was evicted |
+| 8303 | A `SELECT` failed on a full `--state` | Guarantee 7 allows it, and the judge does not know that |
+
+With most of five workers sick for 100 s, the longest job took 43 s, where 45 are allowed (8208, four faults). With 118 losses and 57 blows to the
+coordinator in 7 minutes, only 61 jobs ended, and one of them took 423 s (8205).
+
+On an earlier build, a job lost every race for a table that nobody wrote (8101). The likely cause was `test-s3`, which cached a listing by its folder's
+time, and the check's backup had put that time back. A test shows that cache's fault, and the complaint has not come again since it was mended.
