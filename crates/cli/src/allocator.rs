@@ -11,7 +11,7 @@
 //! | Grown | 64 MiB, or 8 in a large worker | Is kept | Yes: they save a large job some CPU |
 //! | Short | Half the limit, until it is under a quarter | Goes back at once | Never again: one small block that lives on holds 2 MiB |
 //!
-//! Only a worker and its slots have limits. The states change speed and size, and nothing else depends on them. The measurements are in
+//! Only a worker, its slots and planners have limits. The states change speed and size, and nothing else depends on them. The measurements are in
 //! `journal/keeping-a-worker-within-its-memory.md` and `journal/where-a-small-querys-time-went.md`.
 
 use std::alloc::{GlobalAlloc, Layout};
@@ -47,9 +47,14 @@ pub fn use_huge_pages_early() {
     }
 }
 
+/// For a process that is killed at `limit`, which freed memory must not bring about.
+pub fn stay_under(limit: u64) {
+    LIMIT.store(limit as usize, Relaxed);
+}
+
 /// Freed memory is kept until the process has `bytes`, which is half of its limit.
 pub fn keep_up_to(bytes: u64) {
-    LIMIT.store(2 * bytes as usize, Relaxed);
+    stay_under(2 * bytes);
     // SAFETY: it stores an integer that the allocator reads.
     unsafe { mi_option_set(PURGE_DELAY_MS, KEEP_MS) };
 }

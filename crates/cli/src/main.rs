@@ -106,7 +106,7 @@ impl Command {
             Self::Up(arguments) => serve::up(arguments).await,
             Self::Coordinator(arguments) => serve::coordinator(arguments).await,
             Self::Worker(arguments) => serve::worker(arguments).await,
-            Self::Planner(options) => reweave_coordinator::serve_as_planner(options).await,
+            Self::Planner(options) => serve::planner(options).await,
             Self::Slot => serve::slot().await,
             Self::Jobs(cluster) => inspect::jobs(cluster).await,
             Self::Workers(cluster) => inspect::workers(cluster).await,

@@ -68,6 +68,11 @@ pub async fn worker(arguments: WorkerArguments) -> Result<()> {
     reweave_worker::run(arguments.options).await
 }
 
+pub async fn planner(options: reweave_coordinator::PlannerOptions) -> Result<()> {
+    crate::allocator::stay_under(options.most_bytes());
+    reweave_coordinator::serve_as_planner(options).await
+}
+
 pub async fn slot() -> Result<()> {
     // Among the runtime's own tasks, a message from the worker does not have to wake another thread.
     tokio::spawn(reweave_worker::serve_tasks(reweave_operators::run, crate::allocator::keep_up_to)).await?

@@ -102,6 +102,11 @@ pub struct PlannerOptions {
 }
 
 impl PlannerOptions {
+    /// What a process may hold in all. Listing millions of files takes this much.
+    pub fn most_bytes(&self) -> u64 {
+        16 * self.limits.planning_memory.as_u64()
+    }
+
     pub(crate) fn to_args(&self) -> Vec<String> {
         let memory = format!("--planning-memory={}", self.limits.planning_memory.as_u64());
         let time = format!("--planning-time={}ms", self.limits.planning_time.as_millis());

@@ -101,7 +101,8 @@ pub(crate) async fn list(
 /// separate files, since tools make them of files that merely have the same contents.
 fn each_once(mut files: Vec<Listed>) -> Result<Vec<Listed>> {
     let mut seen = HashSet::new();
-    files.retain(|listed| seen.insert(listed.file.url.clone()));
+    let mut is_first = files.iter().map(|listed| seen.insert(&listed.file.url)).collect_vec().into_iter();
+    files.retain(|_| is_first.next() == Some(true));
 
     // Only files that share an inode need a closer look. The rest of a version may change between two of a file's names.
     let on_disk = files.iter().enumerate().filter(|(_, listed)| !listed.file.url.has_host());

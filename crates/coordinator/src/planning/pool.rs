@@ -26,8 +26,6 @@ use crate::jobs::ledger::Job;
 use crate::jobs::submission::{failed, settings};
 use crate::options::PlannerOptions;
 
-/// What a process may hold in all, as a multiple of `--planning-memory`. Listing millions of files takes this much.
-const MAX_MEMORY_FACTOR: u64 = 16;
 /// What all busy processes but the largest may hold together, as a multiple of `--planning-memory`.
 const SHARED_MEMORY_FACTOR: u64 = 4;
 /// So much of each process does not count towards that, so that an ordinary query is never evicted.
@@ -272,7 +270,7 @@ impl Planners {
     pub(super) async fn start(&self) -> std::io::Result<Planner> {
         let arguments = self.options.to_args();
         let arguments: Vec<_> = ["planner"].into_iter().chain(arguments.iter().map(String::as_str)).collect();
-        Child::start(&arguments, self.options.limits.planning_memory.as_u64() * MAX_MEMORY_FACTOR).await
+        Child::start(&arguments, self.options.most_bytes()).await
     }
 }
 
