@@ -34,6 +34,12 @@ A wrong guess: the check looked like a pass of its own. Before coercion a `CASE`
 - `COPY ... TO t` is refused if `t` is declared elsewhere. Writing that table would be kinder, but a job's commit is looked up from the
   script alone, and a catalog can change in between.
 
+## The attempt to break it
+
+About 160 probes of this and its neighbours found that an implied cast hid a quotient, so that `round(coalesce(x / nullif(y, 0), 0.0), 2)` was 3.0 for 7 / 2,
+and that `power(8, 1 / 3)` was 1. Both are refused now. What remains is the dialect: a quotient beside `0.0` in a `coalesce` that is only
+selected, under a `median` or a `lag`, or compared with a fraction that is no plain constant, is whole. And the sound `3600 / 60 * 1.5` is refused.
+
 ## Spark's hints
 
 They had been written from memory. Run against Spark 4.3.0, `from_utc_timestamp`, `size` and `months_between` were not alone: a hint also has to

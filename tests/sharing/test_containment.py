@@ -378,10 +378,18 @@ def test_the_clean_ups_of_many_jobs_do_not_stand_before_a_commit(tmp_path):
         jobs = submit_all(cluster, [endless] * 30)
         wait_for(lambda: states(cluster).count("running") == len(jobs), "the jobs to start")
         s3.misbehave(bandwidth=3.5, only=commit_file(table, 1).name)
-        for job in jobs:
-            cluster.command("cancel", job)
-        cluster.run(APPEND.format(tmp_path / "t"))
-        assert sum((cluster.state / "jobs" / job).exists() for job in jobs) < len(jobs) - 3
+
+        def put_away():
+            return sum((cluster.state / "jobs" / job).exists() for job in jobs)
+
+        # A cancel returns only when its table has the abort, so cancels in turn would leave no queue.
+        with ThreadPoolExecutor(len(jobs)) as pool:
+            pool.map(lambda job: cluster.command("cancel", job, check=False), jobs)
+            wait_for(put_away, "the first job to be put away")
+            cluster.run(APPEND.format(tmp_path / "t"))
+            assert put_away() < len(jobs) - 3
+            s3.misbehave()
+        wait_for(lambda: states(cluster).count("cancelled") == len(jobs), "the cancels to be final")
 
 
 @pytest.mark.long

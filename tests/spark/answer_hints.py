@@ -3,7 +3,7 @@
     pip install pyspark==4.3.0    # It needs Java.
     TZ=UTC python tests/spark/answer_hints.py
 
-The tests use only the result, `answers/hints.json`, so they need no Spark.
+The tests use only the result, `hints.json`, so they need no Spark.
 """
 
 import datetime
@@ -15,7 +15,7 @@ from pathlib import Path
 import tomllib
 
 HERE = Path(__file__).parent
-ANSWERS = HERE / "answers/hints.json"
+ANSWERS = HERE / "hints.json"
 
 
 def cases(kind):

@@ -106,3 +106,10 @@ def test_partitioned_by(cluster, tmp_path, name):
     for columns in ("", f'(n INT, "{name}" VARCHAR)'):
         table = f"CREATE EXTERNAL TABLE t {columns} STORED AS CSV {clause} LOCATION '{tmp_path}/in/'"
         assert cluster.query(f"{table}; SELECT n FROM t WHERE {name} = 'a'").rows.to_pylist() == [{"n": 1}]
+
+
+def test_a_name_does_not_pass_over_the_column_that_is_spelled_just_so(cluster):
+    tables = """(SELECT 1 AS id, 10 AS "Amount") u JOIN (SELECT 1 AS id, 100 AS amount) v USING (id)"""
+    assert "Ambiguous" in cluster.run(f"SELECT sum(Amount) FROM {tables}", code=2).stderr
+    rows = cluster.query(f"SELECT u.Amount AS a, amount AS b FROM {tables}").rows
+    assert rows.to_pylist() == [{"a": 10, "b": 100}]

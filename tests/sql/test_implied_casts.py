@@ -88,7 +88,6 @@ def test_text_with_a_fraction_joins_no_integer(answer, query):
     [
         "sum(coalesce(amount, 0))",
         "greatest(amount, id)",
-        "nullif(amount, 0)",
         "coalesce(amount, 0.5::DECIMAL(2, 1))",
         "coalesce([amount], [id])",
         "coalesce(moment, day)",

@@ -881,7 +881,9 @@ def test_a_key_in_having_is_found_whatever_its_brackets(cluster, tables):
     a_series_through_a_star=("SELECT range FROM (SELECT * FROM range(2))", "did you mean value"),
 )
 def test_a_rarer_form_that_duckdb_takes_is_refused(cluster, tables, query, words):
-    assert words in refusal(cluster, tables.declarations + query)
+    """A few are found only when their stage is planned."""
+    is_late = words in ("different orders", "Unsupported CAST from Struct")
+    assert words in cluster.run(tables.declarations + query, code=1 if is_late else 2).stderr.split("-->")[0]
 
 
 @cases(

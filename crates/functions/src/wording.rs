@@ -26,7 +26,7 @@ pub fn reword(message: &str) -> String {
                 .to_owned(),
         ),
         (
-            r"^Schema contains duplicate unqualified field name .*",
+            r"Schema contains duplicate unqualified field name .*",
             "$0; compute one of the two in an inner SELECT".into(),
         ),
         (r"^Unnest should be rewritten .*", "unnest cannot stand here; move it to a subquery".into()),

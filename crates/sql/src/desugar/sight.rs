@@ -95,6 +95,11 @@ impl Level {
         if needs_table {
             return Ok(None);
         }
+        // `Amount` is folded to `amount`, but was hardly meant so if there is an `Amount` too.
+        if written[0].value != parts[0] && [&written[0].value, &parts[0]].iter().all(|it| self.inputs.contains_key(*it))
+        {
+            return ambiguous(&written[0].value);
+        }
         let name = match self.inputs.contains_key(&parts[0]) || self.aliases.contains(&parts[0]) {
             true => parts[0].clone(),
             false => name_among(&written[0], self.inputs.keys())?,

@@ -16,7 +16,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::Operator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, TryCast};
+use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
 use reweave_functions::casts::scale;
 use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
 use reweave_functions::quotients::FLOOR_DIVIDE;
@@ -30,7 +30,6 @@ const KEEP_FRACTIONS: &str = "abs any_value coalesce decimal_as_double first_val
 
 /// Looks at what `part` does with a quotient. Its operands must have been coerced, and it must not.
 pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> Result<()> {
-    let has_fraction = |given: &DataType| given.is_floating() || scale(given) > Some(0);
     let is_lost = match part {
         Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
             has_fraction(field.data_type()) && is_cut(expr, schema, inputs)
@@ -43,7 +42,8 @@ pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) ->
                 false
             }
             ("round" | "trunc", [value, places]) => !is_negative(places) && is_cut(value, schema, inputs),
-            ("round" | "ceil", [value]) => is_cut(value, schema, inputs),
+            ("round" | "ceil" | "sqrt" | "exp" | "ln", [value]) => is_cut(value, schema, inputs),
+            ("power", [_, root]) => operands(root, schema).is_some_and(|[one, _]| *plain(one) == lit(1_i64)),
             _ => false,
         },
         Expr::AggregateFunction(call) if call.func.name() == "avg" => {
@@ -73,6 +73,10 @@ pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) ->
         "a quotient of integers is used as a fraction, but 7 / 2 is 3; write x * 1.0 / y for a fraction, or \
          x // y for a whole number{place}"
     )
+}
+
+fn has_fraction(given: &DataType) -> bool {
+    given.is_floating() || scale(given) > Some(0)
 }
 
 fn is_negative(number: &Expr) -> bool {
@@ -112,7 +116,10 @@ fn is_cut(value: &Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> bool {
 fn is_any_cut(mut values: Vec<&Expr>, schema: &DFSchema, inputs: &[&LogicalPlan]) -> bool {
     let mut columns = HashSet::new();
     while let Some(value) = values.pop() {
-        if operands(value, schema).is_some() {
+        // An implied cast does not bring a fraction back. A column under one is taken for whole, as hours are beside a rate.
+        let is_widened =
+            || !std::ptr::eq(plain(value), value) && value.get_type(schema).is_ok_and(|it| has_fraction(&it));
+        if operands(value, schema).is_some() || is_widened() && is_cut(plain(value), schema, &[]) {
             return true;
         }
         columns.extend(value.try_as_col().filter(|_| value.get_type(schema).is_ok_and(|it| it.is_integer())));

@@ -9,7 +9,7 @@ use crate::dialect::spellings::{definition, synonym};
 
 #[test]
 fn every_function_has_a_case() {
-    let cases = include_str!("../../../../tests/sql/every_function.toml");
+    let cases: &str = std::fs::read_to_string("../../tests/sql/every_function.toml").unwrap().leak();
     let words = |pattern: &str, text: &'static str| {
         Regex::new(pattern).unwrap().captures_iter(text).map(|it| it.get(1).unwrap().as_str()).collect_vec()
     };
