@@ -288,8 +288,12 @@ def test_a_forged_commit_from_before_the_job_kills_no_coordinator(tmp_path, much
         cluster.coordinator.process.confine(384)
         cluster.run(APPEND.format(tmp_path / "t"))
         (tmp_path / "t" / "_delta_log" / f"{1:020}.json").write_text(FORGED_COMMITS["numbers"]())
-        assert "a file of its log cannot be decoded" in cluster.run(APPEND.format(tmp_path / "t"), code=1).stderr
+        # A log that cannot be read takes no abort.
+        job = cluster.submit(APPEND.format(tmp_path / "t"))
+        assert "a file of its log cannot be decoded" in job.wait(75).stderr
         assert_serves(cluster)
+        (tmp_path / "t" / "_delta_log" / f"{1:020}.json").unlink()
+        wait_for_state(cluster, job, "failed")
     shutil.rmtree(tmp_path / "t")
 
 
@@ -645,7 +649,7 @@ def test_a_tool_can_list_a_catalog_of_stacked_views(tmp_path):
 def test_a_long_pattern_for_names_is_refused(tmp_path, much_memory, kind):
     (catalog := tmp_path / "catalog.sql").write_text("CREATE VIEW v AS SELECT 7 AS a;")
     with confined_cluster(tmp_path, coordinator_arguments=["--catalog", catalog]) as cluster:
-        with flight(cluster) as connection, pytest.raises(adbc.Error, match="a pattern for names may be"):
+        with flight(cluster) as connection, pytest.raises(adbc.Error, match="patterns and lists may be 4096 bytes"):
             connection.adbc_get_objects(depth="tables", **{kind: "_%" * 3_900_000}).read_all()
 
 
