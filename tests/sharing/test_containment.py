@@ -422,7 +422,8 @@ def test_a_commit_that_would_make_the_log_too_large_is_not_made(tmp_path, much_m
     room = (1 << 20) - commit_file(table, 0).stat().st_size - 100
     commit_file(table, 1024).write_text(json.dumps({"commitInfo": {}}).ljust(room))
     with Cluster(tmp_path, workers=1) as cluster:
-        assert "would be too large to replay" in cluster.run(APPEND.format(table), code=1).stderr
+        # Its abort has no room either.
+        assert "would be too large to replay" in cluster.run(APPEND.format(table), code=75).stderr
     assert not commit_file(table, 1025).exists()
 
 

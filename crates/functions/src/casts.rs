@@ -123,7 +123,7 @@ pub fn scale(data_type: &DataType) -> Option<i8> {
     digits_and_scale(data_type).map(|(_, scale)| scale).or(data_type.is_integer().then_some(0))
 }
 
-const UNCHANGED_BY_CAST: Simple = Simple {
+pub const UNCHANGED_BY_CAST: Simple = Simple {
     name: "unchanged_by_cast",
     naming: Naming::Argument,
     result: as_first,

@@ -25,10 +25,6 @@ pub fn reword(message: &str) -> String {
             "bytes that are not UTF-8 are used as text; for the digits of a hash, write encode(sha256(x), 'hex')"
                 .to_owned(),
         ),
-        (
-            r"Schema contains duplicate unqualified field name .*",
-            "$0; compute one of the two in an inner SELECT".into(),
-        ),
         (r"^Unnest should be rewritten .*", "unnest cannot stand here; move it to a subquery".into()),
         (r"(?s)^Invalid function 'not'.*", "NOT is nested too deeply".into()),
         (

@@ -24,6 +24,9 @@ pub fn diagnose(error: &DataFusionError, source: &Source, statement: SourceSpan)
                 (format!("there is no column named {field}{quotes}{hint}"), source.find_word(&field.name, statement))
             }
             SchemaError::AmbiguousReference { field } => (schema.to_string(), source.find_word(&field.name, statement)),
+            SchemaError::DuplicateUnqualifiedField { .. } => {
+                (format!("{schema}; compute one of the two in an inner SELECT"), None)
+            }
             other => (other.to_string(), None),
         },
         other => {

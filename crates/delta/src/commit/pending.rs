@@ -125,8 +125,9 @@ impl<'a> PendingCommit<'a> {
         let obstacle = match wish {
             Wish::Commit => self.check_commit(&mut base, newest.as_ref(), &known_gates).await?,
             Wish::Abort | Wish::Compute => {
+                let room = newest.as_ref().map_or(MAX_REPLAY_BYTES, Version::room);
                 base.start_at(newest.as_ref(), false).await?;
-                self.lines(Side::Abort, &base.table).err()
+                self.lines(Side::Abort, &base.table).and_then(|lines| within(room, lines)).err()
             }
         };
         self.base = Some(base);
@@ -161,15 +162,10 @@ impl<'a> PendingCommit<'a> {
         if let Some(conflict) = self.follow_from_read_version(base, newest, end).await? {
             return Ok(Some(conflict));
         }
-        let lines = match self.lines(Side::Commit, &base.table) {
+        let lines = match self.lines(Side::Commit, &base.table).and_then(|lines| within(room, lines)) {
             Ok(lines) => lines,
             Err(unsuitable) => return Ok(Some(unsuitable)),
         };
-        // Only a reading can confirm a commit. One that cannot be read would leave the job unknown, and the table closed to all.
-        if lines.len() as u64 > room {
-            let remedy = "compact its files and write a checkpoint, or write fewer files";
-            return Ok(Some(format!("its log would be too large to replay with this commit; {remedy}")));
-        }
         if lines.len() >= SAFE_COMMIT_BYTES && !self.is_known_to_decode {
             match check_decoding("the job's own commit, which was not made", lines.into()).await {
                 Err(Error::Data(problem)) => return Ok(Some(problem)),
@@ -292,6 +288,15 @@ impl<'a> PendingCommit<'a> {
         }
         Ok(base.table.next_version == start || base.is_anchored().await?)
     }
+}
+
+/// Only a reading can confirm a version. One that cannot be read would leave the job unknown, and the table closed to all.
+fn within(room: u64, lines: String) -> Result<String, String> {
+    if lines.len() as u64 > room {
+        let remedy = "compact its files and write a checkpoint, or write fewer files";
+        return Err(format!("its log would be too large to replay with this commit; {remedy}"));
+    }
+    Ok(lines)
 }
 
 /// Whether there is no table, or only the empty one that aborts have made.

@@ -7,13 +7,17 @@
 //!
 //! A turn lasts only as long as a sound store would need, so that a table whose store is slow or hangs does not keep all others
 //! waiting. A replay that has lost its turn keeps what it has read, but must ask again before it reads more.
+//!
+//! Only one job of each table stands in the queue for its first turn, so that many jobs of one table do not hold up another's.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep};
+use url::Url;
 
 use super::Log;
 use crate::{Error, Result};
@@ -30,6 +34,7 @@ const LONGEST_TURN: Duration = Duration::from_secs(300);
 /// Whose turn it is or last was, and since when.
 static TURN: std::sync::Mutex<Option<(Weak<Replay>, Instant)>> = std::sync::Mutex::new(None);
 static QUEUE: Mutex<()> = Mutex::const_new(());
+static QUEUES_OF_TABLES: std::sync::Mutex<BTreeMap<Url, Arc<Mutex<()>>>> = std::sync::Mutex::new(BTreeMap::new());
 
 /// Shared by all that one job has read of a log. If it has the turn, that ends when the last of those is dropped.
 #[derive(Debug, Default)]
@@ -50,7 +55,7 @@ impl Log {
                 return outcome;
             }
             drop(outcome);
-            replay.take_turn().await;
+            replay.take_turn(queue_of(&self.location)).await;
         }
         read().await
     }
@@ -65,7 +70,7 @@ impl Replay {
         if !self.has_had_turn.load(Relaxed) {
             return Err(Error::Transient("its log is too heavy to be read out of turn".into()));
         }
-        self.take_turn().await;
+        self.take_turn(Arc::default()).await;
         Ok(true)
     }
 
@@ -77,11 +82,12 @@ impl Replay {
         LONGEST_TURN.min(SHORTEST_TURN + Duration::from_secs(self.bytes.load(Relaxed) / BYTES_PER_SECOND))
     }
 
-    async fn take_turn(self: &Arc<Self>) {
+    async fn take_turn(self: &Arc<Self>, queue_of_table: Arc<Mutex<()>>) {
         let _asking = self.asking.lock().await;
         if self.has_turn() {
             return;
         }
+        let _first_of_table = queue_of_table.lock().await;
         let _first = QUEUE.lock().await;
         while holder().is_some_and(|(holder, since)| since.elapsed() < holder.turn_length()) {
             sleep(Duration::from_millis(20)).await;
@@ -89,6 +95,12 @@ impl Replay {
         self.has_had_turn.store(true, Relaxed);
         *TURN.lock().expect("nobody panics with this lock") = Some((Arc::downgrade(self), Instant::now()));
     }
+}
+
+fn queue_of(table: &Url) -> Arc<Mutex<()>> {
+    let mut queues = QUEUES_OF_TABLES.lock().expect("nobody panics with this lock");
+    queues.retain(|_, queue| Arc::strong_count(queue) > 1);
+    queues.entry(table.clone()).or_default().clone()
 }
 
 fn holder() -> Option<(Arc<Replay>, Instant)> {

@@ -95,9 +95,12 @@ impl Level {
         if needs_table {
             return Ok(None);
         }
-        // `Amount` is folded to `amount`, but was hardly meant so if there is an `Amount` too.
-        if written[0].value != parts[0] && [&written[0].value, &parts[0]].iter().all(|it| self.inputs.contains_key(*it))
-        {
+        // `Amount` is folded to `amount`, but was hardly meant so if another table has an `Amount`.
+        let table_with = |name: &String| match self.inputs.get(name) {
+            Some(Some(Expr::CompoundIdentifier(names))) => Some(&names[0]),
+            _ => None,
+        };
+        if table_with(&written[0].value).zip(table_with(&parts[0])).is_some_and(|(spelled, folded)| spelled != folded) {
             return ambiguous(&written[0].value);
         }
         let name = match self.inputs.contains_key(&parts[0]) || self.aliases.contains(&parts[0]) {

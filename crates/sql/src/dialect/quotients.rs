@@ -17,7 +17,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::Operator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
-use reweave_functions::casts::scale;
+use reweave_functions::casts::{UNCHANGED_BY_CAST, scale};
 use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
 use reweave_functions::quotients::FLOOR_DIVIDE;
 
@@ -102,7 +102,11 @@ fn operands<'a>(value: &'a Expr, schema: &DFSchema) -> Option<[&'a Expr; 2]> {
 fn plain(value: &Expr) -> &Expr {
     match value {
         Expr::Cast(cast) => plain(&cast.expr),
-        Expr::ScalarFunction(call) if DECIMAL_AS_DOUBLE.is_called_by(value) => plain(&call.args[0]),
+        Expr::ScalarFunction(call)
+            if [DECIMAL_AS_DOUBLE, UNCHANGED_BY_CAST].iter().any(|it| it.is_called_by(value)) =>
+        {
+            plain(&call.args[0])
+        }
         _ => value,
     }
 }
