@@ -60,8 +60,8 @@ pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) ->
         }
         // Whole hours may well be multiplied by a rate, once they are a column. So the inputs are not searched.
         Expr::BinaryExpr(BinaryExpr { left, op: Multiply | Divide, right }) => {
-            has_fraction(&right.get_type(schema)?) && is_cut(left, schema, &[])
-                || has_fraction(&left.get_type(schema)?) && is_cut(right, schema, &[])
+            [left.get_type(schema)?, right.get_type(schema)?].iter().any(has_fraction)
+                && is_any_cut(vec![left, right], schema, &[])
         }
         _ => false,
     };
@@ -122,7 +122,7 @@ fn is_any_cut(mut values: Vec<&Expr>, schema: &DFSchema, inputs: &[&LogicalPlan]
     while let Some(value) = values.pop() {
         // An implied cast does not bring a fraction back. A column under one is taken for whole, as hours are beside a rate.
         let is_widened =
-            || !std::ptr::eq(plain(value), value) && value.get_type(schema).is_ok_and(|it| has_fraction(&it));
+            || !std::ptr::eq(plain(value), value) && value.get_type(schema).is_ok_and(|it| !it.is_integer());
         if operands(value, schema).is_some() || is_widened() && is_cut(plain(value), schema, &[]) {
             return true;
         }
