@@ -24,6 +24,7 @@ TEXTS = "name VARCHAR, city VARCHAR"
 SAVED = {
     "semicolons": CLEAN.replace(",", ";"),
     "tabs": CLEAN.replace(",", "\t"),
+    "two returns": CLEAN.replace("\n", "\r\r\n"),
     "bars": CLEAN.replace(",", "|"),
     "sep line": "\ufeffsep=;\r\n" + CLEAN.replace(",", ";"),
     "sep line for a rare delimiter": '"sep=~"\n' + CLEAN.replace(",", "~"),
@@ -284,6 +285,12 @@ def test_values_that_span_lines_are_noticed_in_any_layout(rows, tmp_path):
 def test_a_file_with_the_form_of_a_sound_one_is_read_as_the_guide_says(rows, tmp_path, text, columns, options, count):
     write(tmp_path / "t/a.csv", text)
     assert len(rows(columns, options)) == count
+
+
+@pytest.mark.parametrize("city", ["Leeds", '"Leeds"'])
+def test_two_returns_leave_none_in_the_last_value(cluster, tmp_path, city):
+    (tmp_path / "t.csv").write_bytes(f"n,city\r\r\n1,{city}\r\r\n".encode())
+    assert cluster.query("SELECT city FROM 't.csv'", cwd=tmp_path).rows["city"].to_pylist() == ["Leeds"]
 
 
 @pytest.mark.xfail(reason="a later line is a header only if it has all the names", strict=True)

@@ -327,10 +327,30 @@ def test_rarer_spellings_do_not_go_by_the_alphabet(ask, tmp_path, values):
     assert answer == values[-1:] or is_refusal(answer)
 
 
-@pytest.mark.xfail(reason="what is compared is no longer a date", strict=True)
-@pytest.mark.parametrize("test", ["substr(v, 1, 7) = '2027-01'", "TRY_CAST(v AS DATE) = '2027-01-25'"])
+@pytest.mark.parametrize(
+    "test",
+    [
+        "substr(v, 1, 7) = '2027-01'",
+        "left(v, 10) IN ('2027-01-25', '2027-01-26')",
+        "split_part(v, ' ', 1) = '2027-01-25'",
+        "TRY_CAST(v AS DATE) = '2027-01-25'",
+        "TRY_CAST(v AS TIMESTAMP) BETWEEN '2027-01-25' AND '2027-01-26'",
+    ],
+)
 def test_a_part_or_a_lenient_cast_of_a_date_in_another_spelling_misses_no_row(ask, tmp_path, test):
     answer = ask(table_of(tmp_path, "csv", ["25/01/2027"]) + f"SELECT n FROM t WHERE {test}")
+    assert answer == [1] or is_refusal(answer)
+
+
+def test_a_part_of_a_date_in_another_spelling_can_be_compared(ask, tmp_path):
+    table = table_of(tmp_path, "csv", ["25/01/2027"])
+    assert ask(table + "SELECT n FROM t WHERE substr(v, 7, 4) = '2027' AND left(v, 5) = '25/01'") == [1]
+
+
+@pytest.mark.xfail(reason="what is compared is no longer text", strict=True)
+def test_a_lenient_cast_in_a_subquery_misses_no_row(ask, tmp_path):
+    query = "SELECT n FROM (SELECT n, TRY_CAST(v AS DATE) AS day FROM t) WHERE day = '2027-01-25'"
+    answer = ask(table_of(tmp_path, "csv", ["25/01/2027"]) + query)
     assert answer == [1] or is_refusal(answer)
 
 

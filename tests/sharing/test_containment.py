@@ -389,7 +389,7 @@ def test_the_clean_ups_of_many_jobs_do_not_stand_before_a_commit(tmp_path):
         # A cancel returns only when its table has the abort, so cancels in turn would leave no queue.
         with ThreadPoolExecutor(len(jobs)) as pool:
             pool.map(lambda job: cluster.command("cancel", job, check=False), jobs)
-            wait_for(put_away, "the first job to be put away")
+            wait_for(commit_file(s3.bucket("data") / "t", 3).exists, "two aborts")
             cluster.run(APPEND.format(tmp_path / "t"))
             assert put_away() < len(jobs) - 3
             s3.misbehave()

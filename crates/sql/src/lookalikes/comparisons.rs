@@ -21,6 +21,7 @@ use crate::rules::simplify::Simplifier;
 
 /// These give some of the texts that they compare.
 const CHOOSERS: [&str; 5] = ["greatest", "least", "array_max", "array_min", "array_sort"];
+const STARTS: [&str; 3] = ["left", "substr", "split_part"];
 const SEARCHES: [&str; 4] = ["array_has", "array_has_any", "array_has_all", "array_position"];
 
 pub struct Checker<'a> {
@@ -116,7 +117,7 @@ impl Checker<'_> {
     /// Checks this one step, whose operands have been checked.
     fn checked(&self, mut expr: Expr, used_as: Use) -> Result<Expr> {
         self.refuse_local_reading(&expr)?;
-        self.refuse_iso_prefix(&expr)?;
+        self.refuse_iso_reading(&mut expr)?;
         if let Expr::IsNull(text) | Expr::IsNotNull(text) = &expr
             && let Some((lookalike, known)) = self.without_missing_words(text)
         {
@@ -205,21 +206,34 @@ impl Checker<'_> {
         (known != *text).then_some((lookalike, known))
     }
 
-    /// `LIKE '2027-01%'` would miss `25/01/2027`.
-    fn refuse_iso_prefix(&self, expr: &Expr) -> Result<()> {
-        let (text, start) = match expr {
-            Expr::Like(test) => (&*test.expr, &*test.pattern),
-            Expr::ScalarFunction(call) if call.name() == "starts_with" => (&call.args[0], &call.args[1]),
+    /// `LIKE '2027-01%'` would miss `25/01/2027`. So would a comparison of its start, or of its lenient cast.
+    fn refuse_iso_reading(&self, expr: &mut Expr) -> Result<()> {
+        let (is_pattern, parts) = match expr {
+            Expr::Like(test) => (true, vec![&*test.expr, &*test.pattern]),
+            Expr::ScalarFunction(call) if call.name() == "starts_with" => (true, call.args.iter().collect()),
+            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => {
+                (false, compared_parts(expr).into_iter().map(|it| &*it).collect())
+            }
             _ => return Ok(()),
         };
-        if let Some(Lookalike { name, .. }) = self.lineage.lookalike(text).filter(Lookalike::has_other_dates)
-            && let Some((start, _)) = self.constant(start)
-            && matches!(start.as_bytes(), [b'1' | b'2', _, _, b'0'..=b'9', b'-', ..])
-        {
-            return plan_err!(
-                "{name} was inferred as text, and its dates do not start like '{start}'. Give its format, as in \
-                to_date({name}, '%d/%m/%Y'), or write CAST({name} AS VARCHAR) if it is meant as text"
-            );
+        let starts_as_iso = |part: &&Expr| {
+            self.constant(part).is_some_and(|it| matches!(it.0.as_bytes(), [b'1' | b'2', _, _, b'0'..=b'9', b'-', ..]))
+        };
+        for &part in &parts {
+            let (text, is_cast) = match part {
+                Expr::TryCast(cast) if cast.field.data_type().is_temporal() => (&*cast.expr, true),
+                Expr::ScalarFunction(call) if STARTS.contains(&call.name()) => (&call.args[0], false),
+                _ if is_pattern => (part, false),
+                _ => continue,
+            };
+            if let Some(Lookalike { name, .. }) = self.lineage.lookalike(text).filter(Lookalike::has_other_dates)
+                && (is_cast || parts.iter().any(starts_as_iso))
+            {
+                return plan_err!(
+                    "{name} was inferred as text, and its dates do not start like '2027-01-25'. Give its format, as in \
+                    to_date({name}, '%d/%m/%Y'), or write CAST({name} AS VARCHAR) if it is meant as text"
+                );
+            }
         }
         Ok(())
     }

@@ -159,7 +159,7 @@ impl Fields {
             }
             let end = at + memchr2(delimiter, b'\n', &text[at..]).expect("a block is whole lines");
             let rest = &text[at..end];
-            let rest = if text[end] == b'\n' { rest.strip_suffix(b"\r").unwrap_or(rest) } else { rest };
+            let rest = if text[end] == b'\n' { without_returns(rest) } else { rest };
             if is_quoted && !rest.is_empty() {
                 fault.get_or_insert_with(|| "there is text after a closing quote".into());
             }
@@ -184,7 +184,7 @@ impl Fields {
         if line.len() >= MAX_COLUMNS || !line.is_ascii() || memchr(self.quote, line).is_some() {
             return false;
         }
-        self.unquoted.extend_from_slice(line.strip_suffix(b"\r").unwrap_or(line));
+        self.unquoted.extend_from_slice(without_returns(line));
         self.unquoted.push(self.delimiter);
         let mut start = 0;
         for end in memchr_iter(self.delimiter, &line[..self.unquoted.len() - 1]) {
@@ -214,4 +214,12 @@ impl Fields {
             at = special + 2;
         }
     }
+}
+
+/// Python on Windows ends a line with two, unless its file was opened with `newline=''`.
+pub(super) fn without_returns(mut line: &[u8]) -> &[u8] {
+    while let [rest @ .., b'\r'] = line {
+        line = rest;
+    }
+    line
 }

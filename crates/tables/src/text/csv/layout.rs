@@ -138,7 +138,7 @@ impl CsvLayout {
     /// Whether the lines end in a delimiter, as those of TPC's generators do. In any other file, such a line has a delimiter
     /// inside a value, and an empty last column.
     fn find_trailing_delimiters(&self, text: &[u8], options: &TextOptions, width: usize) -> bool {
-        let ends_so = |end: usize| text[..end].strip_suffix(b"\r").unwrap_or(&text[..end]).ends_with(&[self.delimiter]);
+        let ends_so = |end: usize| super::fields::without_returns(&text[..end]).ends_with(&[self.delimiter]);
         if !memchr_iter(b'\n', text).any(ends_so) {
             return false;
         }
@@ -171,7 +171,7 @@ impl CsvLayout {
 /// Where the lines begin that follow `skip_rows` and Excel's `sep=;`, and the delimiter that this names.
 fn preface(text: &[u8], options: &TextOptions) -> (usize, Option<u8>) {
     let first = &text[..memchr(b'\n', text).unwrap_or(0)];
-    let announced = match first.strip_suffix(b"\r").unwrap_or(first) {
+    let announced = match super::fields::without_returns(first) {
         [b'"', word @ .., b'=', delimiter, b'"'] | [word @ .., b'=', delimiter] => {
             Some(*delimiter).filter(|it| it.is_ascii() && word.eq_ignore_ascii_case(b"sep"))
         }
