@@ -82,10 +82,21 @@ Without the wait, the budget, common trouble and bytes together, these nights ha
 - A reader that froze while its source was stalled went on accusing it, by its last heartbeat. So a stall of 20 s reran outputs, in one seed of 20,000.
 - A calm run at the real size raced a task on a slow core, which transfers had slowed from 2.6 to 5.2 s. Their time is no longer held against an attempt.
 - We thought that the known issue of a sound worker blamed among a few was closed, since its seed passed. Other seeds show it: 4 of 80,000 with a sick worker, where 31a55ce has none in 15,000.
-  Among 60,000 of the other kinds none broke a promise. With four of five sick, 2 clusters of 1,000 take 46 s, where the old rules had 1 of 400.
+  At 7fe8d02 it was 2 of 20,000, and one of 60,000 of the other kinds redid a sound worker's output (seed 2000006060). With four of five sick, 2 clusters of 1,000 take 46 s, where the old rules had 1 of 400.
 
 ## What limits the night now
 
 Slots stand empty for 110 s of seed 0's 692, against 35 s of the calm night's 615. That is all of the difference, since its six losses redo only 323 outputs. The scan has under 2 s of it, so its
 tail is not the trouble here. Each of the eight later stages has 1 to 18 s. We infer that each waits at its end for whichever worker is paused or link is stalled just then, as one nearly always is.
 No rule of blame can shorten that. Fewer stages would.
+
+## Rough at full size: a miss
+
+[Three seeds](../docs/benchmarks.md#many-workers) took 89 to 94 s, which is 4.1 to 4.5 times the calm run, against a target of 1.25. 31a55ce took 96 to 108 s. Its ratio was better,
+3.3 to 3.7, only because its calm run took 29 to 32 s and not 21 to 22. Neither build gave a verdict or redid a living worker's output, so Rough does not show the loop, and these rules cannot help it.
+
+The workers' CPU rose by only 11 to 19%, so they waited. We infer, and did not trace, that they wait for pauses: a task reads from all 300 workers, six of which are always paused, so every round of
+fetching lasts as long as the longest of those pauses. This shuffle is too small for each pair of workers to get homes early. Fetching a whole stage's input in one round, while its producers run, is the thing to try.
+
+The harsher run has no figure at this size. It was not begun for 31a55ce, and for the new build our limit of time ended it, unfinished, in all three tries.
+The calm job on 16 workers took 4.6 to 5.3 s in six runs, against 5.0 to 5.9 s for 31a55ce.
