@@ -733,7 +733,8 @@ The author of the outside check, who wrote none of these changes, read each one.
 | The commit's model resumes only prepared runs | Yes. It resumed a submission that never had a job | Yes. No property was dropped, and one was added |
 | The test of each damaged slot adds its worker only once the job is queued | Its job had come to fit in too few entries for a gap | Yes. The assertions are the same, and one more entry is damaged |
 | The expected failure of a slow snapshot makes its entries by changing a priority | It passed only because its job now writes fewer entries | Yes. The issue is not mended, and is still shown |
-| The test of many clean-ups sends its cancels side by side | Yes. A cancel now waits for its abort, so cancels in turn left no queue | Yes. The fault and the bound are the same, and all 30 must end as cancelled |
+| The test of many clean-ups sends its cancels side by side | Yes. A cancel now waits for its abort, so cancels in turn left no queue | Yes. The fault and the bound are the same, and all 30 must end as cancelled. It waits for two aborts first. It exposed a starvation, which was mended in the engine |
+| A commit that would make the log too large gives **75**, not 1 | No | As strict on the table, which still gets no version. The promise is narrower: the abort has no room either |
 
 ### The outside check's own judge
 

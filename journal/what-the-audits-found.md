@@ -102,12 +102,14 @@ The second stayed, since it has three times the kinds of fault and overlaps them
 
 ## After the one verdict, the new rules and running ahead of the log
 
-The campaigns ran side by side on 16 of 32 cores, at a load average of 37 to 195, on folders and on `test-s3`.
+The campaigns ran side by side on 16 of 32 cores (the last ones on 6), at a load average of 37 to 195, on folders and on `test-s3`.
 
 | Commit | Seeds | Jobs | Struck | Faults | Complaints |
 |---|---|---|---|---|---|
 | 3c35b1e | 8201 to 8208 | 5,885 | 2,368 | 514 | 5 |
 | 7dd1b9e | 8301 to 8306 | 4,158 | 1,808 | 333 | 1 |
+| 6857f0c, less its last changes to SQL and CSV | 8401 to 8406 | 3,036 | 1,383 | 267 | 0 |
+| 6857f0c | 8501 to 8504 | 1,753 | 1,015 | 99 | 5 |
 
 No row was wrong, no id committed twice, and no commit was lost.
 
