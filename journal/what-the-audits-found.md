@@ -126,3 +126,8 @@ coordinator in 7 minutes, only 61 jobs ended, and one of them took 423 s (8205).
 
 On an earlier build, a job lost every race for a table that nobody wrote (8101). The likely cause was `test-s3`, which cached a listing by its folder's
 time, and the check's backup had put that time back. A test shows that cache's fault, and the complaint has not come again since it was mended.
+
+Seed 8503 had all five complaints of the last commit. They came too late to be mended.
+
+- Two are of one id whose retry had committed. After late writes, and without any restore, `status` and `events` gave its cancelled first run. `run` still exited with 0.
+- Three are of tasks that started again after about 2 s, though their workers were sound. The coordinator was then paused for 1.8 s of every 2.2 s, just after churn.
