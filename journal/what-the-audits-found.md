@@ -130,4 +130,6 @@ time, and the check's backup had put that time back. A test shows that cache's f
 Seed 8503 had all five complaints of the last commit. They came too late to be mended.
 
 - Two are of one id whose retry had committed. After late writes, and without any restore, `status` and `events` gave its cancelled first run. `run` still exited with 0.
+  That run's write of `jobs/ID` landed 19 s late, over the retry's.
 - Three are of tasks that started again after about 2 s, though their workers were sound. The coordinator was then paused for 1.8 s of every 2.2 s, just after churn.
+  In the one that was traced, it took a dead worker to have returned, withdrew the rerun, and started it again 2 s later. Nothing ran twice at once.
