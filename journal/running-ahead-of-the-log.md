@@ -79,3 +79,9 @@ the run without that delay in brackets. The builds took turns, under a load of 6
 
 The aim was 1.5 times the calm run, which the shortest job misses. About 0.6 s passes before the first stage and 0.8 s after the last, whatever the job's size.
 Those are the table's and the input's own requests in a row, and three entries of the log.
+
+## It needs a bound
+
+Waiting for the log had also been what held the tasks back. Without it, reports of 32 MB came faster than the log took them, each batch was larger than the
+last, and a coordinator that was confined to 3 GB was killed in one run of a test. The limit on a job's files counts only logged reports, so it came too late. The
+scheduler now decides nothing while 32 MiB of reports wait for the log.

@@ -15,6 +15,7 @@
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -25,8 +26,11 @@ use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
-use crate::log::record::Urgency;
+use crate::log::record::{Record, Urgency};
 use crate::state::{BrokenInvariant, CoordinatorState, Outbox};
+
+/// No more is decided while the outbox has so much of tasks' reports, or they could come faster than the log takes them.
+const MOST_WAITING_REPORT_BYTES: usize = 32 << 20;
 
 type Decision = Box<dyn FnOnce(&mut CoordinatorState) + Send>;
 
@@ -34,6 +38,7 @@ pub struct Desk {
     inbox: UnboundedSender<(Instant, Decision)>,
     state: Mutex<CoordinatorState>,
     outbox: Mutex<Result<Outbox, BrokenInvariant>>,
+    waiting_report_bytes: AtomicUsize,
     has_outbox_work: Notify,
     is_awaited: Notify,
 }
@@ -46,6 +51,7 @@ impl Desk {
             inbox,
             state: Mutex::new(state),
             outbox: Mutex::new(Ok(Outbox::default())),
+            waiting_report_bytes: AtomicUsize::new(0),
             has_outbox_work: Notify::new(),
             is_awaited: Notify::new(),
         });
@@ -56,6 +62,12 @@ impl Desk {
                 && let Some(desk) = weak.upgrade().filter(|_| !term_ended.is_cancelled())
             {
                 desk.decide(None, |state| state.as_of(arrival, decision));
+                while desk.waiting_report_bytes.load(Relaxed) > MOST_WAITING_REPORT_BYTES && !term_ended.is_cancelled()
+                {
+                    desk.has_outbox_work.notify_one();
+                    desk.is_awaited.notify_one();
+                    std::thread::sleep(Duration::from_millis(2));
+                }
             }
         })?;
         Ok(desk)
@@ -97,6 +109,11 @@ impl Desk {
             return;
         }
         let (new, mut outbox) = (std::mem::take(&mut state.outbox), self.outbox.lock());
+        for (_, record) in &new.records {
+            if let Record::Decision(_, Some(report)) = record {
+                self.waiting_report_bytes.fetch_add(report.len(), Relaxed);
+            }
+        }
         if new.urgency == Urgency::Awaited {
             self.is_awaited.notify_one();
         }
@@ -116,6 +133,8 @@ impl Desk {
         if timeout_at(deadline, self.has_outbox_work.notified()).await.is_ok() {
             let _ = timeout(linger, self.is_awaited.notified()).await;
         }
-        self.outbox.lock().as_mut().map(std::mem::take).map_err(|broken| *broken)
+        let mut outbox = self.outbox.lock();
+        self.waiting_report_bytes.store(0, Relaxed);
+        outbox.as_mut().map(std::mem::take).map_err(|broken| *broken)
     }
 }
