@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use reweave_operators::Report;
 use reweave_scheduler::{self as scheduler, StageId};
 use tokio::sync::watch;
 
@@ -59,7 +60,8 @@ impl Stages {
                     && let Some(kept) = stage.reports.get_mut(attempt.task.index as usize)
                     && (kept.is_none() || stage.planned.feeds_planner)
                 {
-                    *kept = report.clone();
+                    *kept =
+                        report.as_ref().filter(|_| stage.planned.durable).and_then(without_files).or(report.clone());
                 }
             }
             Record::StageFinished(_, id) => {
@@ -107,4 +109,10 @@ impl Stages {
             reports
         }
     }
+}
+
+/// The planner has no use for the files that a task wrote. They may be a gigabyte in all, and the ledger has them.
+fn without_files(report: &Bytes) -> Option<Bytes> {
+    let report = Report::decode(report).ok().filter(|report| !report.files.is_empty())?;
+    Some(Report { files: Vec::new(), ..report }.encode())
 }
