@@ -88,3 +88,6 @@ scheduler now decides nothing while 32 MiB of reports wait for the log.
 
 We took that for the whole cause, but it only brought the peak from 2,575 to 3,007 MiB down to 2,434 to 2,725, where 31a55ce has 1,390. The stages that run ahead kept
 a second copy of every report. They now keep those of a last stage without their files.
+
+Events come from the log, so they now trail a task by 20 ms or more. `test_a_task_that_hangs_on_one_workers_mount_is_redone_after_a_loss` chose its victim from them
+as soon as the write hung, and once found none. It now waits until they show the writing stage. Its faults and limits are the same.

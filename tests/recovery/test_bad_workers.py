@@ -238,6 +238,8 @@ def test_a_task_that_hangs_on_one_workers_mount_is_redone_after_a_loss(tmp_path)
         cluster.wait_for_workers()
         job = cluster.submit(f"COPY ({query}) TO '{tmp_path}/out' STORED AS DELTA", options={"task_bytes": 400_000})
         sick = wait_for(sickness.struck, "a write to hang")
+        # Tasks run ahead of the job log, and so of their events.
+        wait_for(lambda: any("write" in stage["title"] for stage in cluster.events(job).of("stage_planned")), "the log")
         holders = [event["worker"] for event in cluster.events(job).of("task_finished") if event["worker"] != sick]
         cluster.workers[holders[-1]].process.kill()
         cluster.add_worker()
