@@ -91,3 +91,6 @@ a second copy of every report. They now keep those of a last stage without their
 
 Events come from the log, so they now trail a task by 20 ms or more. `test_a_task_that_hangs_on_one_workers_mount_is_redone_after_a_loss` chose its victim from them
 as soon as the write hung, and once found none. It now waits until they show the writing stage. Its faults and limits are the same.
+
+Jobs also got quick enough to outrun a fault. In `test_a_job_ends_while_a_worker_stays_sick`, waking all workers undid the first stop of the starved one, and the job
+once ended before the second, 100 ms later. The harness now repeats the stop throughout each turn.

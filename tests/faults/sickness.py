@@ -88,8 +88,11 @@ class Starvation:
 
     def _take_turns(self):
         while self._process.running and not self._healed.is_set():
-            self._process.signal(signal.SIGSTOP)
-            self._healed.wait(0.1 * (1 - self._share))
+            # A trial wakes all its workers as it lets the job run, and a quick job would end before the next turn.
+            until = time.monotonic() + 0.1 * (1 - self._share)
+            while (left_s := until - time.monotonic()) > 0 and not self._healed.is_set():
+                self._process.signal(signal.SIGSTOP)
+                self._healed.wait(min(left_s, 0.003))
             self._process.signal(signal.SIGCONT)
             time.sleep(0.1 * self._share)
             self._turns += 1
