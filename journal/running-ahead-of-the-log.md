@@ -84,7 +84,7 @@ Those are the table's and the input's own requests in a row, and three entries o
 
 Waiting for the log had also been what held the tasks back. Without it, reports of 32 MB came faster than the log took them, each batch was larger than the
 last, and a coordinator that was confined to 3 GB was killed in one run of a test. The limit on a job's files counts only logged reports, so it came too late. The
-scheduler now decides nothing while 32 MiB of reports wait for the log.
+scheduler now decides nothing while 32 MiB of reports wait for the log. Plans count too, since eight recursions then ran so far ahead that their failures came in one batch.
 
 We took that for the whole cause, but it only brought the peak from 2,575 to 3,007 MiB down to 2,434 to 2,725, where 31a55ce has 1,390. The stages that run ahead kept
 a second copy of every report. They now keep those of a last stage without their files.

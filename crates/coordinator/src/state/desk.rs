@@ -29,8 +29,8 @@ use tokio_util::sync::CancellationToken;
 use crate::log::record::{Record, Urgency};
 use crate::state::{BrokenInvariant, CoordinatorState, Outbox};
 
-/// No more is decided while the outbox has so much of tasks' reports, or they could come faster than the log takes them.
-const MOST_WAITING_REPORT_BYTES: usize = 32 << 20;
+/// No more is decided while the outbox has so much of reports and plans, or they could come faster than the log takes them.
+const MOST_WAITING_BYTES: usize = 32 << 20;
 
 type Decision = Box<dyn FnOnce(&mut CoordinatorState) + Send>;
 
@@ -38,7 +38,7 @@ pub struct Desk {
     inbox: UnboundedSender<(Instant, Decision)>,
     state: Mutex<CoordinatorState>,
     outbox: Mutex<Result<Outbox, BrokenInvariant>>,
-    waiting_report_bytes: AtomicUsize,
+    waiting_bytes: AtomicUsize,
     has_outbox_work: Notify,
     is_awaited: Notify,
 }
@@ -51,7 +51,7 @@ impl Desk {
             inbox,
             state: Mutex::new(state),
             outbox: Mutex::new(Ok(Outbox::default())),
-            waiting_report_bytes: AtomicUsize::new(0),
+            waiting_bytes: AtomicUsize::new(0),
             has_outbox_work: Notify::new(),
             is_awaited: Notify::new(),
         });
@@ -62,8 +62,7 @@ impl Desk {
                 && let Some(desk) = weak.upgrade().filter(|_| !term_ended.is_cancelled())
             {
                 desk.decide(None, |state| state.as_of(arrival, decision));
-                while desk.waiting_report_bytes.load(Relaxed) > MOST_WAITING_REPORT_BYTES && !term_ended.is_cancelled()
-                {
+                while desk.waiting_bytes.load(Relaxed) > MOST_WAITING_BYTES && !term_ended.is_cancelled() {
                     desk.has_outbox_work.notify_one();
                     desk.is_awaited.notify_one();
                     std::thread::sleep(Duration::from_millis(2));
@@ -109,11 +108,12 @@ impl Desk {
             return;
         }
         let (new, mut outbox) = (std::mem::take(&mut state.outbox), self.outbox.lock());
-        for (_, record) in &new.records {
-            if let Record::Decision(_, Some(report)) = record {
-                self.waiting_report_bytes.fetch_add(report.len(), Relaxed);
-            }
-        }
+        let sizes = new.records.iter().map(|(_, record)| match record {
+            Record::Decision(_, Some(report)) => report.len(),
+            Record::Stage(_, _, planned) => planned.plan.len(),
+            _ => 0,
+        });
+        self.waiting_bytes.fetch_add(sizes.sum(), Relaxed);
         if new.urgency == Urgency::Awaited {
             self.is_awaited.notify_one();
         }
@@ -134,7 +134,7 @@ impl Desk {
             let _ = timeout(linger, self.is_awaited.notified()).await;
         }
         let mut outbox = self.outbox.lock();
-        self.waiting_report_bytes.store(0, Relaxed);
+        self.waiting_bytes.store(0, Relaxed);
         outbox.as_mut().map(std::mem::take).map_err(|broken| *broken)
     }
 }
