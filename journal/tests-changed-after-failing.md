@@ -754,3 +754,13 @@ The first four followed a failure, and nobody but their author has read them.
 - A job is `unknown` while its table takes no abort, and for `--retention` if its table was made anew (P94).
 - `--retry` may change the script of a failed id (P30). It is the run that never commits, and no longer the id (P28).
 - A cancel can win until the commit lands, where it was refused once the intent was logged (P33).
+
+## Two tests that failed now and then
+
+| Change | Why the test was wrong |
+|---|---|
+| The test that a slot ignores SIGTERM has one worker, where it had two | It took any new process for a death by that signal. But an idle worker takes over a task that waits on a busy one, and if that task has just started there, its process is killed. Without any signal it failed once in 40 runs, as often as with one |
+| In the test of a loss that reaches back to evicted stages, the coordinator is paused while the workers run | On a fast machine the job's last four stages fitted into two steps of 20 ms, and the job had ended before the loss. The moment, the loss and the assertions are the same |
+
+Both times the first suspect was that events trail the engine, since tasks run ahead of the job log. It was a part of the second cause only. That is mended in the engine: a
+request for events now waits until the log has what was decided before it.

@@ -32,8 +32,8 @@ PREVIOUS = pa.table({"previous": [1, 2, 3]})
 OPTIONS = {"broadcast_limit": 0, "task_bytes": 400_000}
 STEP_S = 0.01
 REDEFINE = "OPTIONS ('overwrite_schema' 'true')"
-# The coordinator lets starts and finishes linger for 20 ms before it logs them, and only then do they show as events.
-LINGER_S = 0.03
+# For a coordinator that has just been woken to read its sockets.
+WAKING_S = 0.03
 
 
 class Trial:
@@ -151,7 +151,7 @@ class Trial:
 
         Only the new ones are parsed and replayed, or a job of thousands of tasks would wait minutes for its observer.
         """
-        time.sleep(LINGER_S)
+        time.sleep(WAKING_S)
         before = None
         while (lines := self.cluster.event_lines(self.job, patience_s=2)) != before:
             before = lines

@@ -36,14 +36,16 @@ def test_a_loss_that_reaches_back_to_evicted_stages_is_mended_within_the_same_di
     with Cluster(tmp_path, workers=0) as cluster:
         job = submit_on_small_disks(cluster, CHAIN_OF_DISTINCT_SCANS)
         workers = list(cluster.workers.values())
-        # The workers run in short steps, so that the job cannot end unseen.
+        # The workers and the coordinator take turns, so that the job cannot end unseen.
         while len(cluster.events(job).stages()) < 18:
             assert job.client.running, job.client.output()
+            cluster.coordinator.process.pause()
             for node in workers:
                 node.process.resume()
             time.sleep(0.02)
             for node in workers:
                 node.process.pause()
+            cluster.coordinator.process.resume()
         for node in workers[1:]:
             node.process.kill()
             add_small_worker(cluster)

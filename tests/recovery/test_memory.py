@@ -127,11 +127,14 @@ def test_hostile_queries_at_once_keep_a_worker_of_several_slots_within_its_memor
 
 def test_a_slot_ignores_the_sigterm_that_is_meant_for_its_worker(tmp_path, data):
     """A service manager signals every process, and a worker that drains must finish its tasks."""
-    with Trial(tmp_path, data, workers=2) as trial:
+    # A second worker could take over a task that is just starting, which also ends the slot's process.
+    with Trial(tmp_path, data, workers=1) as trial:
         trial.start()
         trial.advance_until(lambda: trial.events.of("task_finished"), "a task to finish")
-        process = trial.cluster.workers["w1"].process
+        [worker] = trial.cluster.workers.values()
+        process = worker.process
         before = process.of_each_process(lambda it: it.pid)
+        assert len(before) == 2
         process.of_each_process(lambda it: it.pid == process.pid or it.terminate())
         trial.finish()
         assert process.of_each_process(lambda it: it.pid) == before

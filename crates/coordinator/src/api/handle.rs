@@ -40,6 +40,8 @@ use crate::process::Process;
 const LISTED_JOBS: usize = 200;
 /// Users are not told why a job waits until it has waited this long.
 const NOTICEABLE_WAIT_MS: u64 = 900;
+/// How long a request for events waits for those that are on their way into the log.
+const EVENTS_PATIENCE: Duration = Duration::from_secs(1);
 /// A cancel waits this long for the table to tell of earlier runs, and as long for its verdict. Its client then asks again.
 const CANCEL_WAITS_FOR_TABLE: Duration = Duration::from_secs(3);
 /// How long a submission waits for the job that has its id to read its table again, or to leave for the history.
@@ -467,9 +469,10 @@ impl Coordinator {
         Ok(self.active()?.decide(|state| state.workers()).into_iter().map(|(_, worker)| worker).collect())
     }
 
-    /// The job's events, without the first `skip`.
+    /// The job's events, without the first `skip`. Unless the log is held up, none is missing from before the call.
     pub async fn events(&self, name: &str, skip: usize) -> Result<Vec<Event>, Problem> {
         let active = self.active()?;
+        let _ = timeout(EVENTS_PATIENCE, active.desk.catch_up()).await;
         match find(&active, name)? {
             Found::Live(_, job) => Ok(job.borrow().events.get(skip..).unwrap_or_default().to_vec()),
             Found::Past => Ok(active.history.events(name).await.map_err(unavailable)?.into_iter().skip(skip).collect()),

@@ -21,7 +21,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use reweave_scheduler::JobId;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::task::block_in_place;
 use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
@@ -41,6 +41,8 @@ pub struct Desk {
     waiting_bytes: AtomicUsize,
     has_outbox_work: Notify,
     is_awaited: Notify,
+    /// Goes up when the log's writer takes the outbox, and again when it has logged that. So it is odd in between.
+    writes: watch::Sender<u64>,
 }
 
 impl Desk {
@@ -54,6 +56,7 @@ impl Desk {
             waiting_bytes: AtomicUsize::new(0),
             has_outbox_work: Notify::new(),
             is_awaited: Notify::new(),
+            writes: watch::Sender::new(0),
         });
         let (weak, runtime) = (Arc::downgrade(&desk), tokio::runtime::Handle::current());
         std::thread::Builder::new().name("scheduler".into()).spawn(move || {
@@ -128,13 +131,27 @@ impl Desk {
         }
     }
 
-    /// Takes what there is to log and to send, as its [`Urgency`] asks, and at the deadline in any case.
+    /// Waits until the log has what comes of all messages that have arrived. It does not hurry the log.
+    pub async fn catch_up(&self) {
+        self.ask(|_| ()).await;
+        let wanted = {
+            let outbox = self.outbox.lock();
+            let has_more = outbox.as_ref().is_ok_and(|outbox| outbox.urgency > Urgency::None);
+            self.writes.borrow().next_multiple_of(2) + 2 * u64::from(has_more)
+        };
+        let _ = self.writes.subscribe().wait_for(|&writes| writes >= wanted).await;
+    }
+
+    /// Takes what there is to log and to send, as its [`Urgency`] asks, and at the deadline in any case. What it gave
+    /// before must have been logged.
     pub async fn take_outbox(&self, deadline: Instant, linger: Duration) -> Result<Outbox, BrokenInvariant> {
+        self.writes.send_modify(|writes| *writes = writes.next_multiple_of(2));
         if timeout_at(deadline, self.has_outbox_work.notified()).await.is_ok() {
             let _ = timeout(linger, self.is_awaited.notified()).await;
         }
         let mut outbox = self.outbox.lock();
         self.waiting_bytes.store(0, Relaxed);
+        self.writes.send_modify(|writes| *writes += 1);
         outbox.as_mut().map(std::mem::take).map_err(|broken| *broken)
     }
 }
