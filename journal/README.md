@@ -73,6 +73,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Pinning and dividing tables](pinning-and-dividing-tables.md)
 - [Text that looks like numbers or dates](text-that-looks-like-values.md)
 - [The layout of a CSV file](the-layout-of-a-csv-file.md)
+- [What the readers' notes became](what-the-readers-notes-became.md)
 - [When bad lines, or one bad worker, should fail a job](bad-lines-and-bad-workers.md)
 - [Writing Delta tables](delta-output.md)
 - [One verdict: the table's log decides whether a job has committed](one-verdict.md)

@@ -30,7 +30,21 @@ Only a line that is shown to be no row is passed over. `,,` below the header sta
   Lines that may be a table, or a header with unnamed columns, now take `skip_rows`. The price is that a title of several `key,value` lines takes it too.
 - A survey's row `Email,Phone,Post` was dropped as a repeated header. In a table of text, such a line now fails the job if other rows hold a column's name, or its case differs.
 
+## Four forms that were first left as they were
+
+| Form | Now | Passed over |
+|---|---|---|
+| A joined file's header with a renamed column | An error, if the line has a name in its place and only labels otherwise, and is unlike the first ten rows. In a table of text it takes half the names | Taking it for a header: the new column may mean something else. Any line with one name: `word,57` is a row of `word,n` |
+| `Ann,` over `Bo,5` | An error. The line has no sign of a header, and a row with a gap is commoner than a column without a name | The same for the first field: every frame that pandas writes with its index starts so |
+| `Leeds,2000,1950` | An error, unless a row would hardly have such years by chance | Refusing all years, which refuses the ordinary `city,2023,2024` |
+| One column of `9,50` | An error if every line has cents or thousands, or one has a leading zero, or an option gives numbers a comma | Refusing any two columns of integers without a header, such as a graph's edges or `1,10` over `2,20` |
+
+The rule on years had erred the other way too: one row with two amounts between 1900 and 2100 refused `city,2023,2024`. Only a row of neighbouring years does that now.
+A first line of text is also doubted if one of its values comes again in its column, since a name seldom does.
+
 ## What no rule can tell
 
 `Ann,Leeds` over `Bo,York` has the form of `name,city` over `Bo,York`, and a last line `Total,109` that of a row. Refusing those would refuse every sound file of that form.
+A reader sees only bytes, and each of these is, byte for byte, also an ordinary sound file: `Leeds,2000,2001` is the header of a table about Leeds, and `9,5` over `3,25` a list of edges.
+So the line is drawn by which reading is the ordinary one. Where both are, the file is refused.
 [The guide](../docs/writing-jobs.md#the-layout-of-a-csv-file) lists them, each with what catches it.

@@ -6,7 +6,7 @@ found no row, and `'R-' || ref` gave `R-70012.0`. If the column was text or a ti
 **Cause.** Reading let a column of NULLs fit any type, but inference merged the types of all sampled footers alike.
 
 **Fix.** A column, or a part of a nested one, has no say if its statistics count only NULLs, or its file has no rows. If no sampled file has a value,
-their types are widened, or if the files cannot be merged, the first decides. A note says so unless all files were sampled.
+their types are widened, or if the files cannot be merged, the first decides. Values of another type outside the sample fail the job.
 
 Where no statistics count a column's NULLs and the sampled files give it several types, inference reads its pages, up to the first value. It does not read
 a column that takes over 1 MiB in one row group, which is taken to have values. A million NULLs take a few KiB, and a million lists that are by turns NULL

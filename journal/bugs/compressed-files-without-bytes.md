@@ -7,7 +7,7 @@
 **Fix.** Such a gzip file fails the job that reads it. The listing asks S3 whether an empty object named `.gz` or `.zst` is a marker.
 
 Some of the nightly job's zstd files are empty, and some encoders write no bytes for no input. So such a zstd file fails the job only if no
-file of the table has bytes, and is named in a note otherwise.
+file of its partition has bytes. [The readers' notes](../what-the-readers-notes-became.md) has the reasons.
 
 Where only the option `compression` tells, the first version refused every empty file in a folder, and so every flag such as `export.done`. The second
 refused none. Now the listing goes by the name. An empty file is data if it is the location itself, has an ending of its format, or is named like a file with

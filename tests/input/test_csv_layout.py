@@ -133,6 +133,10 @@ SOUND = {
     "years": ("city,2025,2026\nLeeds,1,2\n", [("Leeds", 1, 2)]),
     "years after an id": ("id,2025\n1,7\n", [(1, 7)]),
     "years alone": ("2025,2026\n1,2\n", [(1, 2)]),
+    "years over amounts like years": ("city,2023,2024\nLeeds,1950,2020\n", [("Leeds", 1950, 2020)]),
+    "years that fall": ("city,2024,2023\nLeeds,1500,2600\n", [("Leeds", 1500, 2600)]),
+    "years apart": ("city,2019,2024\nLeeds,1,2\n", [("Leeds", 1, 2)]),
+    "censuses": ("city,1950,1990,2021\nLeeds,1,2,3000\n", [("Leeds", 1, 2, 3000)]),
     "days": ("city,2027-01-01\nLeeds,1\n", [("Leeds", 1)]),
     "sizes after an id": ("id,10,20\n1,5,3\n", [(1, 5, 3)]),
     "pandas without names": (",0,1\n0,5,6\n", [(0, 5, 6)]),
@@ -155,9 +159,10 @@ SOUND = {
     "semicolons in the header too": ("id,colour;size\n1,red;big\n", [(1, "red;big")]),
     "semicolons in quotes": ('name,"a;b"\nAnn,"c;d"\n', [("Ann", "c;d")]),
     "commas among semicolons": ("name;city\nLee, Ann;Leeds\n", [("Lee, Ann", "Leeds")]),
-    "a last column without a name": ("name,\nAnn,5\nBo,6\n", [("Ann", 5), ("Bo", 6)]),
+    "a last column without a name": ("n,\n1,5\n2,6\n", [(1, 5), (2, 6)]),
+    "a value like its column's name": ("word,n\nword,57\nn,3\nword,\n", [("n", 3), ("word", 57), ("word", None)]),
+    "one of many values like its name": ("a,b,c,n\nx,y,z,1\na,b,u,2\n", [("a", "b", "u", 2), ("x", "y", "z", 1)]),
     "a last column of text without a name": ("a,b,\nx,y,z\nu,v,w\n", [("u", "v", "w"), ("x", "y", "z")]),
-    "no names": (",\n1,2\n", [(1, 2)]),
     "empty cells below the header": ("a,b,c\n,,\n1,2,3\n,,\n", [(1, 2, 3), (None,) * 3, (None,) * 3]),
     "a word in the first row": ("a,b\nx,none yet\ny,\nz,\n", [("x", "none yet"), ("y", None), ("z", None)]),
 }
@@ -180,6 +185,13 @@ TWO_READINGS = {
     "one row": ("Leeds;9\n", "", {NO_HEADER: 1, HAS_HEADER: 0}),
     "one column of numbers": ("9\n100\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
     "one year": ("Leeds,2000\nPorto,9\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "amounts like years": ("Leeds,2000,1950\nYork,5,7\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "years among such amounts": ("Leeds,1990,2000\nYork,1800,2300\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "an empty last field": ("Ann,\nBo,5\nCy,6\n", "", {NO_HEADER: 3, HAS_HEADER: 2}),
+    "an empty field over dates": ("Ann,,Leeds\nBo,2027-01-25,York\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "no names": (",\n1,2\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
+    "a value that comes again": ("Ann,Leeds,a\nBo,York,b\nCy,Leeds,c\n", "", {NO_HEADER: 3, HAS_HEADER: 2}),
+    "a row like a renamed header": ("word,n\napple,2\npear,3\nword,many\n", "", {NO_REPEATS: 3}),
     "years over years": ("Ann,1950,2020\nBo,1960,2001\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
     "a first row with a missing value": ("Leeds,NA,3\nPorto,5,4\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
     "a first row with a word": ("Leeds,unknown,3\nPorto,5,4\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
@@ -275,6 +287,8 @@ def test_values_that_span_lines_are_noticed_in_any_layout(rows, tmp_path):
     "text, columns, options, count",
     [
         ("Ann,Leeds\nBo,York\n", "", "", 1),
+        (",Leeds\n5,York\n", "", "", 1),
+        ("Leeds,2000,2001\nYork,5,7\n", "", "", 1),
         ("Leeds,9\nPorto,100\n", "city VARCHAR, n INT", HAS_HEADER, 1),
         ("Staff\nname;city\nAnn;Leeds\n", "", "", 2),
         ("error,token expired\n", "city VARCHAR, n INT", "", 0),
@@ -293,8 +307,47 @@ def test_two_returns_leave_none_in_the_last_value(cluster, tmp_path, city):
     assert cluster.query("SELECT city FROM 't.csv'", cwd=tmp_path).rows["city"].to_pylist() == ["Leeds"]
 
 
-@pytest.mark.xfail(reason="a later line is a header only if it has all the names", strict=True)
-def test_a_repeated_header_with_a_renamed_column_is_no_row(cluster, tmp_path):
-    (tmp_path / "t.csv").write_text("city,n\nLeeds,2\ncity,count\nYork,4\n")
-    result = cluster.run("SELECT count(*) AS n FROM 't.csv'", cwd=tmp_path, code=None)
-    assert "header" in result.stderr if result.code else result.rows["n"].to_pylist() == [2]
+# A file's start, and the header of the next one that was joined to it.
+RENAMED = {
+    "the last column": ("city,n\nLeeds,2\n", "city,count"),
+    "the first column": ("city,n\nLeeds,2\n", "town,n"),
+    "most columns": ("id,a,b,c\n1,2,3,4\n", "ID,x,y_2,z"),
+    "moved as well": ("city,a,n\nLeeds,1,2\n", "city,count,a"),
+    "all text": ("name,city,land\nAnn,Leeds,UK\n", "name,town,land"),
+    "a year": ("city,2025,2026\nLeeds,1,2\n", "city,2026,2027"),
+    "an index": (",city,n\n0,Leeds,2\n", ",city,count"),
+    "a mark and quotes": ("city,n\nLeeds,2\n", '\ufeff"city","count"'),
+    "a column gained": ("city,n\nLeeds,2\n", "city,day,n"),
+    "a column lost": ("city,a,n\nLeeds,1,2\n", "city,n"),
+}
+
+
+@pytest.mark.parametrize("options", ["", REPEATS, "'truncated_rows' 'true'"])
+@pytest.mark.parametrize("count", [1, 30_000])
+@pytest.mark.parametrize("start, header", RENAMED.values(), ids=RENAMED)
+def test_a_repeated_header_with_a_renamed_column_is_no_row(error, tmp_path, start, header, count, options):
+    first, row = start.splitlines(keepends=True)
+    write(tmp_path / "t/a.csv", f"{first}{row * count}{header}\n{row}")
+    message = error("", ", ".join(filter(None, [HAS_HEADER, options])))
+    assert f"line {count + 2}: this may be the header of a joined file" in message
+
+
+def test_a_renamed_header_is_not_skipped_as_a_malformed_line(error, tmp_path):
+    write(tmp_path / "t/a.csv", "city,n\nLeeds,2\ncity,count\nYork,4\n")
+    for columns in ("", "city VARCHAR, n INT"):
+        assert "line 3: this may be the header of a joined file" in error(columns)
+
+
+@pytest.mark.parametrize("text", ["9,50\n100,25\n", "9,50\n", "1,05\n2,5\n", "1.250,25\n-3,10\n", "12,500\n1,250\n"])
+@pytest.mark.parametrize("header, options", [("", NO_HEADER), ("amount, EUR\n", HAS_HEADER)])
+def test_one_column_of_numbers_is_not_cut_at_its_commas(rows, error, tmp_path, text, header, options):
+    write(tmp_path / "t/a.csv", header + text)
+    assert "one number with a comma in it: set 'delimiter' ';'" in error("", options)
+    assert rows("", f"{options}, 'delimiter' ';'") == sorted(((line,) for line in text.split()), key=str)
+    assert {len(row) for row in rows("", f"{options}, 'delimiter' ','")} == {2}
+
+
+@pytest.mark.parametrize("text", ["1,10\n2,20\n", "7,3\n4,12\n", "9,50\n8,1.5\n", "9,50,1\n3,25,2\n"])
+def test_columns_of_integers_without_a_header_stay_apart(rows, tmp_path, text):
+    write(tmp_path / "t/a.csv", text)
+    assert rows("", NO_HEADER) == sorted(tuple(map(float, line.split(","))) for line in text.split())

@@ -136,11 +136,26 @@ def test_a_part_of_a_parquet_column_without_values_has_no_say_in_the_type(rows, 
     assert rows("SELECT concat(s.ref, l[1], m['k']) FROM 't/' ORDER BY 1") == [("",), ("777",)]
 
 
-def test_a_parquet_column_that_is_empty_in_the_sample_keeps_its_type_and_is_pointed_out(cluster, tmp_path):
+def test_a_parquet_column_that_is_empty_in_the_sample_keeps_its_type(cluster, tmp_path):
     for number in range(65):
         write_parquet(tmp_path / f"t/{number}.parquet", fee=pa.nulls(1, pa.float64()))
     result = cluster.query("SELECT max(fee) FROM 't/'", cwd=tmp_path)
-    assert result.rows.schema.types == [pa.float64()] and "no value of fee" in result.stderr
+    assert result.rows.schema.types == [pa.float64()]
+
+
+@pytest.mark.parametrize("nest", [lambda it: it, pa.list_, lambda it: pa.struct([("ref", it)])])
+def test_values_outside_the_sample_do_not_take_the_type_of_its_nulls(rows, error, tmp_path, nest):
+    def write_day(number, kind, value):
+        value = {0: value, 1: [value] if pa.types.is_list(nest(kind)) else {"ref": value}}[nest(kind).num_fields]
+        write_parquet(tmp_path / f"t/{number:02}.parquet", n=[1], ref=pa.array([value], nest(kind)))
+
+    for number in range(65):
+        write_day(number, pa.float64(), None)
+    write_day(63, pa.int64(), None)
+    assert len(rows("SELECT ref FROM 't/'")) == 65
+    write_day(63, pa.int64(), 70012)
+    assert "63.parquet: column ref is" in error("SELECT ref FROM 't/'")
+    assert rows("SELECT sum(n) FROM 't/'") == [(65,)]
 
 
 def test_a_parquet_column_that_is_empty_in_the_sample_takes_its_widest_type(rows, tmp_path):
@@ -1013,7 +1028,7 @@ def test_an_empty_flag_is_no_truncated_file(rows, tmp_path, compression):
     [("a.gz", "b.csv"), ("a.dat", "b.dat"), ("part-00", "part-01"), ("a.csv.1", "a.csv.2"), ("a.csv000", "a.csv001")],
 )
 def test_a_file_without_bytes_is_truncated_if_an_option_says_that_it_is_compressed(
-    cluster, rows, error, tmp_path, compression, whole, empty
+    rows, error, tmp_path, compression, whole, empty
 ):
     def table(location):
         return declared("n INT", "CSV", location, f"PARTITIONED BY (day) OPTIONS ('compression' '{compression}')")
@@ -1025,8 +1040,7 @@ def test_a_file_without_bytes_is_truncated_if_an_option_says_that_it_is_compress
     write(tmp_path / "t/day=2" / empty, "")
     assert rows(table("t/") + "SELECT n FROM t WHERE day = 1") == [(1,)]
     assert f"{empty}: the file is truncated" in error(table(f"t/day=2/{empty}") + "FROM t")
-    result = cluster.run(table("t/") + "FROM t", cwd=tmp_path, code=FAILED if compression == "gzip" else 0)
-    assert f"day=2/{empty}" in result.stderr
+    assert f"day=2/{empty}: the file is truncated" in error(table("t/") + "FROM t")
 
 
 def test_a_lone_file_without_bytes_is_truncated_whatever_its_name(error, tmp_path):

@@ -112,6 +112,33 @@ def test_a_declared_column_that_no_file_has_is_pointed_out(cluster, tmp_path):
     assert "no file that was sampled has day" in cluster.run(declared("x INT, day DATE", "PARQUET", tmp_path)).stderr
 
 
+@pytest.mark.parametrize("stored", ["userId", "user id", "user_idd"])
+def test_a_declared_column_is_not_null_for_a_file_that_spells_it_otherwise(cluster, tmp_path, stored):
+    for number in range(9):
+        pq.write_table(pa.table({"x": [1], stored if number == 3 else "user_id": [2]}), tmp_path / f"{number}.parquet")
+
+    def script(columns, value):
+        return declared(columns, "PARQUET", tmp_path).split(";")[0] + f"; SELECT sum({value}) AS n FROM t"
+
+    message = cluster.run(script("x INT, user_id INT", "user_id"), code=1).stderr
+    assert f"3.parquet: it has no column user_id, but it has {stored}" in message
+    assert rows(cluster, script("x INT, user_id INT", "x")) == [{"n": 9}]
+    assert rows(cluster, script(f'"{stored}" INT, user_id INT', "user_id")) == [{"n": 16}]
+
+
+def test_a_new_column_is_null_in_older_files(cluster, tmp_path):
+    pq.write_table(pa.table({"x": [1], "address1": ["a"], "min_temp": [2]}), tmp_path / "a.parquet")
+    found = rows(cluster, declared("x INT, address2 VARCHAR, max_temp INT", "PARQUET", tmp_path))
+    assert found == [{"x": 1, "address2": None, "max_temp": None}]
+
+
+def test_files_that_have_none_of_the_declared_columns_are_refused(cluster, tmp_path):
+    pq.write_table(pa.table({}), tmp_path / "a.parquet")
+    assert rows(cluster, declared("day DATE", "PARQUET", tmp_path)) == []
+    pq.write_table(pa.table({"x": [1]}), tmp_path / "a.parquet")
+    assert "no file that was sampled has day" in cluster.run(declared("day DATE", "PARQUET", tmp_path), code=1).stderr
+
+
 def test_a_folder_for_empty_text_is_not_null(cluster, tmp_path):
     table = pa.table({"n": [1, 2, 3], "k": ["", None, "a b/c"]})
     pyarrow.dataset.write_dataset(table, tmp_path, format="parquet", partitioning=["k"], partitioning_flavor="hive")

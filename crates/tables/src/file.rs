@@ -47,6 +47,9 @@ pub struct File {
     /// An estimate of its size once it is decompressed, which is taken for the cost of reading it.
     pub(crate) scan_bytes: u64,
     pub(crate) is_splittable: bool,
+    /// It is compressed and has lost all its bytes, which fails the queries that read it.
+    #[serde(default)]
+    pub(crate) is_truncated: bool,
     pub(crate) deletion_vector: Option<Box<DeletionVector>>,
 }
 
@@ -79,6 +82,7 @@ impl File {
             partition_values: Vec::new(),
             scan_bytes: size,
             is_splittable: true,
+            is_truncated: false,
             deletion_vector: None,
         }
     }

@@ -25,6 +25,10 @@ pub(crate) struct Inferred {
     pub row_group_bytes: u64,
     pub value_ranges: BTreeMap<String, ValueRange>,
     pub duration_units: BTreeMap<String, String>,
+    /// See [`crate::text_options::TextOptions::untyped`].
+    pub untyped: Vec<Field>,
+    /// The declared columns that no sampled Parquet file has.
+    pub absent: Vec<String>,
     pub notices: Vec<String>,
     pub lookalikes: Vec<Lookalike>,
 }

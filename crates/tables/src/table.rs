@@ -55,7 +55,7 @@ pub struct Table {
     pub(crate) bounds: BTreeMap<String, [Vec<Option<String>>; 2]>,
     /// How many files [`Table::narrow`] left out.
     pub skipped_files: usize,
-    /// Notes for the user, where the inferred columns are probably not what they expect.
+    /// Notes for the user, which say how the files were taken. What would give a wrong answer is an error instead.
     pub notices: Vec<String>,
     #[serde(default)]
     pub lookalikes: Vec<Lookalike>,

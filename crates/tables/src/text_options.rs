@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use arrow::datatypes::Field;
 use chrono::format::StrftimeItems;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,9 @@ pub(crate) struct TextOptions {
     /// The unit of each column of durations in the sampled Parquet files, which the others are compared with.
     #[serde(default)]
     pub duration_units: BTreeMap<String, String>,
+    /// The columns of which the sampled Parquet files have no value, or none of some part. Those have the type `Null` here.
+    #[serde(default)]
+    pub untyped: Vec<Field>,
     pub quote: u8,
     pub escape: Option<u8>,
     pub comment: Option<u8>,
@@ -65,6 +69,7 @@ impl TextOptions {
             is_inferred: false,
             header: Vec::new(),
             duration_units: BTreeMap::new(),
+            untyped: Vec::new(),
             quote: b'"',
             escape: None,
             comment: None,

@@ -11,6 +11,7 @@ use arrow::compute::CastOptions;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, IntervalMonthDayNano, TimeUnit};
 use datafusion::common::exec_err;
 use datafusion::common::nested_struct::cast_column;
+use datafusion::common::utils::datafusion_strsim::normalized_levenshtein;
 use datafusion::error::Result;
 use datafusion::logical_expr::binary::type_union_resolution;
 
@@ -79,6 +80,17 @@ pub(crate) fn is_same_name(first: &str, second: &str) -> bool {
     first.eq_ignore_ascii_case(second) || !first.is_ascii() && ours.eq(theirs)
 }
 
+/// What is left of a name without its case and its punctuation.
+pub(crate) fn letters(name: &str) -> String {
+    name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "")
+}
+
+/// As `user_id` and `userId` are, or `amount` and `ammount`. But `line1` and `line2` are two columns.
+pub(crate) fn is_near_name(first: &str, second: &str) -> bool {
+    let [ours, theirs] = [first, second].map(|name| name.chars().filter(char::is_ascii_digit));
+    ours.eq(theirs) && normalized_levenshtein(&letters(first), &letters(second)) > 0.75
+}
+
 /// Finds the stored field for one of the `wanted`. Of the columns `a` and `A`, a file with only `a` lacks the other.
 pub(crate) fn find_stored(stored: &Fields, wanted: &Fields, name: &str) -> Option<usize> {
     find(stored, name).filter(|&at| stored[at].name() == name || wanted.find(stored[at].name()).is_none())
@@ -126,6 +138,31 @@ pub(crate) fn with_missing_types(known: &Fields, stored: &Fields) -> Fields {
         }
     };
     known.iter().map(typed).collect()
+}
+
+/// Whether a file has values where the `sampled` type is `Null`, and they are of another kind than the table has `guessed`.
+pub(crate) fn belies_guess(column: &ArrayRef, sampled: &DataType, guessed: &DataType) -> bool {
+    use DataType::*;
+    let inner = |column: &ArrayRef, sampled: &FieldRef, guessed: &FieldRef| {
+        belies_guess(column, sampled.data_type(), guessed.data_type())
+    };
+    match (column.data_type(), sampled, guessed) {
+        (stored, Null, _) => {
+            let is_same = plain(stored) == *guessed || stored.is_integer() && guessed.is_integer();
+            !is_same && column.logical_null_count() < column.len()
+        }
+        (Struct(stored), Struct(sampled), Struct(guessed)) => sampled.iter().zip(guessed).any(|(field, guessed)| {
+            find_stored(stored, sampled, field.name())
+                .is_some_and(|at| inner(column.as_struct().column(at), field, guessed))
+        }),
+        (List(_), List(sampled), List(guessed)) => inner(column.as_list::<i32>().values(), sampled, guessed),
+        (Map(..), Map(sampled, _), Map(guessed, _))
+            if let (Struct(sampled), Struct(guessed)) = (sampled.data_type(), guessed.data_type()) =>
+        {
+            (0..2).any(|at| inner(column.as_map().entries().column(at), &sampled[at], &guessed[at]))
+        }
+        _ => false,
+    }
 }
 
 /// The name of a column of a file, or of a field within one, that the table has no place for.

@@ -31,7 +31,7 @@ use crate::fetch::{REQUESTS_AHEAD, ReadAhead, Source, without_small_gaps};
 use crate::pruning::Pruner;
 use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
 use crate::scan::{DecodedStream, Sections};
-use crate::types::{find, merge, unknown_field, with_missing_types};
+use crate::types::{find, is_near_name, merge, unknown_field, with_missing_types};
 use crate::{Error, File, FilePart, Format, Result, Scan, ValueRange};
 use footer::{Footer, Tail, with_leaf_types};
 pub(crate) use julian::FIRST_GREGORIAN_DAY;
@@ -69,6 +69,7 @@ pub(crate) fn read(
             ));
         }
         check_duration_units(&scan, &footer).map_err(|problem| Error::about(&file.url, problem))?;
+        check_missing_columns(&scan, &footer).map_err(|problem| Error::about(&file.url, problem))?;
         let footer = Arc::new(if scan.keeps_encodings { footer.with_encodings() } else { footer });
         let deleted = match &file.deletion_vector {
             Some(vector) => Some(Arc::new(vector.read(&stores).await?)),
@@ -100,6 +101,24 @@ fn check_duration_units(scan: &Scan, footer: &Footer) -> Result<(), String> {
         {
             let remedy = "read each kind as a table of its own, and scale them in a UNION ALL";
             return Err(format!("column {path} counts {unit}s here, but {other}s in other files: {remedy}"));
+        }
+    }
+    Ok(())
+}
+
+/// A declared column that the file lacks is NULL, unless the file seems to have it under another spelling.
+fn check_missing_columns(scan: &Scan, footer: &Footer) -> Result<(), String> {
+    let (layout, declared) = (&scan.layout, scan.layout.schema.fields());
+    if layout.format == Format::Delta || layout.options.is_inferred {
+        return Ok(());
+    }
+    let is_wanted = |column: &usize| scan.projection.contains(column) && !layout.repeated_columns.contains(column);
+    let wanted = layout.stored_columns().filter(is_wanted).map(|column| declared[column].name());
+    for name in wanted.filter(|name| find(&footer.fields, name).is_none()) {
+        let mut stored = footer.fields.iter().map(|field| field.name());
+        if let Some(other) = stored.find(|other| is_near_name(name, other) && find(declared, other).is_none()) {
+            let remedy = "declare that in its place, or beside it if they are two columns";
+            return Err(format!("it has no column {name}, but it has {other}: {remedy}"));
         }
     }
     Ok(())
@@ -335,13 +354,15 @@ pub(crate) async fn infer(
     }
     drop(summaries);
     // A writer must give a type even to a column without values, so that type counts only if no file has any.
-    let unseen = fields.iter().filter(|field| field.data_type().is_null()).map(Field::name).join(", ");
+    let mut untyped = if is_inferred && sampled.len() < files.len() { fields.clone() } else { Vec::new() };
     // A file outside the sample may have values, which the widest of those types is likeliest to hold.
     let mut widest = Vec::new();
     if with_empty_columns.iter().all(|stored| merge(&mut widest, stored).is_ok()) {
         with_empty_columns = vec![widest.into()];
     }
     let typed = with_empty_columns.iter().fold(fields.into(), |known, stored| with_missing_types(&known, stored));
+    let mut types = typed.iter().map(|field| field.data_type());
+    untyped.retain(|field| types.next() != Some(field.data_type()));
     // The finest unit holds all the others' values, unless it is nanoseconds, which end in 2262.
     let wide_enough = |field: &FieldRef| {
         let is_far = beyond_nanoseconds.contains(&field.name().to_lowercase());
@@ -361,14 +382,8 @@ pub(crate) async fn infer(
     let bytes: Vec<f64> = fields.iter().zip(&found).map(with_nulls).collect();
     let total = bytes.iter().sum::<f64>().max(1.0);
     let expansion = (total / sampled.iter().map(|file| file.size as f64).sum::<f64>().max(1.0)).max(1.0);
-    let absent =
-        fields.iter().zip(&found).filter(|(_, found)| found.is_none()).map(|(field, _)| field.name()).join(", ");
-    let remedy = "it is NULL where a file lacks it, unless a folder's name gives it";
-    let notice = format!("no file that was sampled has {absent}; {remedy}");
-    let mut notices = Vec::from_iter((!absent.is_empty() && !sampled.is_empty()).then_some(notice));
-    if is_inferred && !unseen.is_empty() && sampled.len() < files.len() {
-        notices.push(format!("the sample has no value of {unseen}; declare the columns to be sure of the type"));
-    }
+    let absent = fields.iter().zip(&found).filter(|(_, found)| found.is_none() && rows > 0.0);
+    let absent = absent.map(|(field, _)| field.name().clone()).collect();
     for file in files {
         file.scan_bytes = (file.size as f64 * expansion) as u64;
     }
@@ -376,7 +391,9 @@ pub(crate) async fn infer(
     let value_ranges = ranges.into_iter().filter_map(|(name, groups)| Some((name, ValueRange::of(&groups)?))).collect();
     Ok(Inferred {
         lookalikes: Vec::new(),
-        notices,
+        notices: Vec::new(),
+        untyped,
+        absent,
         fields,
         weights: bytes.iter().map(|bytes| bytes / total).collect(),
         row_group_bytes,

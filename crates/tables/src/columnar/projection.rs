@@ -12,7 +12,7 @@ use crate::column_mapping::with_names_of;
 use crate::encoded::is_encoded;
 use crate::partitions::stand_in;
 use crate::scan::Decoded;
-use crate::types::{adapt, find_stored, has_infinite_time};
+use crate::types::{adapt, belies_guess, find_stored, has_infinite_time, plain};
 use crate::{Error, File, Result, Scan};
 
 pub(super) struct Projection {
@@ -58,9 +58,18 @@ impl Projection {
         let mut columns = vec![None; layout.schema.fields().len()];
         for &(column, root) in &self.places {
             let field = layout.schema.field(column);
+            let untyped = layout.options.untyped.iter().find(|it| it.name() == field.name());
             columns[column] = Some(match root.and_then(|root| self.roots.binary_search(&root).ok()) {
                 None => stand_in(layout, &self.file, column, batch.num_rows())
                     .map_err(|error| Error::about(&self.file.url, format!("column {}: {error}", field.name())))?,
+                Some(at)
+                    if untyped.is_some_and(|it| belies_guess(batch.column(at), it.data_type(), field.data_type())) =>
+                {
+                    let (name, stored, guessed) =
+                        (field.name(), plain(batch.column(at).data_type()), field.data_type());
+                    let problem = format!("is {stored} here, but the sampled files have only NULLs of {guessed}");
+                    return Err(Error::about(&self.file.url, format!("column {name} {problem}: declare the columns")));
+                }
                 Some(at) if is_encoded(batch.column(at), field.data_type()) => batch.column(at).clone(),
                 Some(at) if has_infinite_time(batch.column(at)) => {
                     let problem = "holds infinity, which Reweave's dates and times lack: write NULL or a far date";

@@ -20,7 +20,7 @@ use crate::listing::{self, Listed};
 use crate::pruning::Pruner;
 use crate::text::{InferredType, SampledTexts};
 use crate::text_options::{Compression, TextOptions};
-use crate::types::{find, plain};
+use crate::types::{find, is_same_name, plain};
 use crate::{Definition, Error, File, Format, Layout, Result, Table, columnar, partitions, text};
 
 impl Definition {
@@ -119,6 +119,7 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
         Format::Parquet | Format::Delta => columnar::infer(stored, None, &mut files, stores).await?,
     };
     options.duration_units = inferred.duration_units.clone();
+    options.untyped = inferred.untyped.clone();
     if inferred.fields.is_empty() {
         let hint = if format == Format::Json {
             " (JSON must have one object on each line: `jq -c '.[]'` makes that of an array)"
@@ -162,6 +163,13 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
         file.partition_values.extend(repeated_names.iter().map(|name| found.label(name).cloned().flatten()));
     }
     let repeated_columns = repeated_names.iter().filter_map(|name| find(&fields, name)).collect();
+    inferred.absent.retain(|name| !repeated_names.iter().any(|it| is_same_name(it, name)));
+    let absent = format!("no file that was sampled has {}", inferred.absent.join(", "));
+    if inferred.absent.len() == inferred.fields.len() {
+        return Err(Error::about(location, format!("{absent}: declare a column that they have, or none")));
+    } else if !inferred.absent.is_empty() {
+        inferred.notices.push(format!("{absent}, which is NULL where a file lacks it"));
+    }
     let notices = inferred.notices.iter().map(|notice| format!("{}: {notice}", show_location(location))).collect();
     let (location, (schema, not_null)) = (listing.definition.locations.join(", "), Layout::schema_of(fields));
     let layout = Layout {

@@ -2,15 +2,18 @@
 //!
 //! What does not fit the type that was guessed is a malformed line when it is read. It is not cut to fit.
 
+use std::collections::HashSet;
+
 use arrow::datatypes::{DataType, Field};
 use futures::future::join_all;
+use itertools::Itertools;
 use memchr::memchr_iter;
 use reweave_storage::{Stores, show_location};
 
 use super::column::Column;
 use super::csv::{Csv, CsvLayout, length_of_start};
 use super::lines::{Lines, compression_if_empty, expected_compression};
-use super::{Rows, TextOptions, error_in_line, guess};
+use super::{NO_BYTES, Rows, TextOptions, error_in_line, guess};
 use crate::fetch::Source;
 use crate::sample::{Inferred, sample, too_many_columns};
 use crate::text_options::Compression;
@@ -77,16 +80,31 @@ fn looks_compressed(file: &File, option: Option<Compression>) -> bool {
     expected_compression(file, option).is_some_and(|compression| compression != Compression::Plain)
 }
 
-/// A zstd file without bytes may be a failed download, but some encoders write just that for no rows. So it fails only a
-/// table that has nothing else, and is pointed out otherwise.
-fn check_empty_zstd(files: &[File], option: Option<Compression>) -> Result<Option<String>> {
-    let mut empty = files.iter().filter(|file| compression_if_empty(file, option) == Some(Compression::Zstd));
-    let Some(first) = empty.next() else { return Ok(None) };
-    if files.iter().all(|file| file.size == 0) {
-        return Err(Error::about(&first.url, "the file is truncated: it has no bytes"));
+fn is_empty_zstd(file: &File, options: &TextOptions) -> bool {
+    compression_if_empty(file, options.compression) == Some(Compression::Zstd)
+}
+
+/// Marks the compressed files that have lost all their bytes. Even nothing takes 20 bytes in gzip. But some encoders of zstd
+/// write no bytes for no rows, so such a file counts as truncated only where its whole partition would be gone.
+fn mark_truncated(files: &mut [File], options: &TextOptions) -> Result<()> {
+    let partition = |file: &File| file.url.path().rsplit('/').skip(1).filter(|it| it.contains('=')).join("/");
+    let is_zstd = |file: &File| is_empty_zstd(file, options);
+    let mut lost: HashSet<String> = files.iter().filter(|file| is_zstd(file)).map(partition).collect();
+    for file in files.iter().filter(|file| file.size > 0) {
+        if lost.is_empty() {
+            break;
+        }
+        lost.remove(&partition(file));
     }
-    let (count, first) = (1 + empty.count(), show_location(&first.url));
-    Ok(Some(format!("zstd files without bytes give no rows, but may be truncated: {count} here, such as {first}")))
+    for file in &mut *files {
+        file.is_truncated = compression_if_empty(file, options.compression) == Some(Compression::Gzip)
+            || is_zstd(file) && lost.contains(&partition(file));
+    }
+    // Nothing else would be said of such a table than that its columns are unknown.
+    match files.iter().find(|file| file.is_truncated && is_zstd(file)) {
+        Some(file) if files.iter().all(|file| file.size == 0) => Err(Error::about(&file.url, NO_BYTES)),
+        _ => Ok(()),
+    }
 }
 
 pub(crate) async fn infer(
@@ -112,7 +130,15 @@ pub(crate) async fn infer(
     let mut heads: Vec<Head> = heads.into_iter().filter(matters).collect::<Result<_>>()?;
 
     let csv_names = if format == Format::Csv { lay_out(&mut heads, options, &fields)? } else { Vec::new() };
-    let notices = Vec::from_iter(check_empty_zstd(files, options.compression)?);
+    mark_truncated(files, options)?;
+    let mut empty = files.iter().filter(|it| !it.is_truncated && is_empty_zstd(it, options));
+    let notices = Vec::from_iter(empty.next().map(|first| {
+        format!(
+            "zstd files without bytes give no rows: {} here, such as {}",
+            1 + empty.count(),
+            show_location(&first.url)
+        )
+    }));
     let mut lookalikes = Vec::new();
     if fields.is_empty() {
         fields = guess::columns(format, &Sample { heads: &heads, csv_names }, options, &mut lookalikes)
@@ -133,6 +159,8 @@ pub(crate) async fn infer(
         row_group_bytes: 0,
         value_ranges: Default::default(),
         duration_units: Default::default(),
+        untyped: Vec::new(),
+        absent: Vec::new(),
         notices,
         lookalikes,
     })
@@ -222,7 +250,7 @@ fn each_csv_record(
         let text = &head.text[place];
         match fault {
             Some(_) => visit(&csv, None),
-            None if csv.has_names_of_header() || csv.layout.is_blank_or_title(text) => {}
+            None if csv.is_like_header() || csv.layout.is_blank_or_title(text) => {}
             None => visit(&csv, Some(text)),
         }
     }

@@ -38,13 +38,14 @@ pub(crate) use spelling::Spelling;
 use crate::fetch::{ReadAhead, Source};
 use crate::scan::{BATCH_BYTES, BATCH_ROWS, Decoded, Sections};
 use crate::skipped::{MAX_EXAMPLES, Piece, SkippedLines};
-use crate::text_options::{Compression, TextOptions};
+use crate::text_options::TextOptions;
 use crate::{Error, File, FilePart, Format, Layout, Result, Scan, partitions};
 use column::Column;
 use csv::{Csv, CsvLayout};
-use lines::{LONGEST_RECORD_BYTES, Lines, compression_if_empty};
+use lines::{LONGEST_RECORD_BYTES, Lines};
 
 const NOT_UTF8: &str = "not valid UTF-8 (`iconv -f latin1`, or `-f utf16`, converts a file)";
+const NO_BYTES: &str = "the file is truncated: it has no bytes. If it is meant to have no rows, compress an empty file";
 /// A short line can stand for a null in each of thousands of columns, so a batch also ends at about this many values.
 const BATCH_VALUES: usize = 1 << 20;
 
@@ -223,9 +224,8 @@ pub(crate) fn read(
     read_ahead: ReadAhead,
 ) -> Result<Sections> {
     let layout = &scan.layout;
-    // Even nothing takes 20 bytes in gzip.
-    if compression_if_empty(&part.file, layout.options.compression) == Some(Compression::Gzip) {
-        return Err(Error::about(&part.file.url, "the file is truncated: it has no bytes"));
+    if part.file.is_truncated {
+        return Err(Error::about(&part.file.url, NO_BYTES));
     }
     let (mut columns, mut places) = (Vec::new(), vec![None; layout.schema.fields().len()]);
     for column in layout.stored_columns() {

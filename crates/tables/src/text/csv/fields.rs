@@ -65,6 +65,14 @@ impl Fields {
         &self.unquoted[self.fields[0].0.clone()]
     }
 
+    /// Whether some field is the name of its own column.
+    pub fn has_one_of(&self, names: &[String]) -> bool {
+        let is_name = |(range, _): &(Range<usize>, bool), name: &String| {
+            self.unquoted[range.clone()].trim_ascii().eq_ignore_ascii_case(name.as_bytes()) && !name.is_empty()
+        };
+        self.fields.iter().zip(names).any(|(field, name)| field.0.len() >= name.len() && is_name(field, name))
+    }
+
     /// Each field of a well-formed record, and whether it had quotes.
     pub fn texts(&self) -> impl Iterator<Item = (&str, bool)> {
         let text = std::str::from_utf8(&self.unquoted).expect("it is a valid record with ASCII taken out");

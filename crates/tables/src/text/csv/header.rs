@@ -12,6 +12,7 @@ use regex::Regex;
 use super::line::{Line, Verdict, is_name};
 use super::{null_pattern, wrong_width};
 use crate::text::TextOptions;
+use crate::types::letters;
 
 /// More than these take the option `skip_rows`.
 pub(super) const MAX_TITLE_LINES: usize = 30;
@@ -202,8 +203,11 @@ impl<'a> Expected<'a> {
                 Verdict::Row | Verdict::RowOrLabels if !is_promised => {
                     return Err(format!("this looks like a row, not a header: {by_option}"));
                 }
-                Verdict::Unknown if !is_promised && header.is_null_over_numbers(rows) => {
+                Verdict::Unknown if !is_promised && header.is_null_over_values(rows) => {
                     return Err(format!("this may be a row with a missing value: {by_option}"));
+                }
+                Verdict::Unknown if !is_promised && rows.iter().any(|row| header.shares_value(row)) => {
+                    return Err(format!("this may be a row, since a later line has one of its values: {by_option}"));
                 }
                 Verdict::Unknown if is_declared && !is_promised => {
                     return Err(format!("this names no declared column, so it may be a row: {by_option}"));
@@ -262,10 +266,6 @@ pub(super) fn column_names(fields: &[String]) -> Vec<String> {
         name
     };
     fields.iter().zip(1..).map(name_of).collect()
-}
-
-fn letters(name: &str) -> String {
-    name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "")
 }
 
 /// As in `Token expired, please log in again`.

@@ -7,16 +7,18 @@
 use arrow::datatypes::Field;
 use itertools::Itertools;
 use memchr::{memchr, memchr_iter, memmem};
+use regex::bytes::Regex;
 
 use super::fields::Fields;
 use super::header::{Expected, MAX_TITLE_LINES, Place, column_names};
 use super::line::{Line, Verdict, is_name};
 use crate::text::lines::BYTE_ORDER_MARK;
-use crate::text::{TextOptions, check_encoding};
+use crate::text::{Spelling, TextOptions, check_encoding};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const START_BYTES: usize = 64 << 10;
 const START_ROWS: usize = 100;
+const ROWS_TO_COMPARE: usize = 10;
 const ONLY_CARRIAGE_RETURNS: &str = "its lines end in a carriage return alone; convert them to line feeds";
 
 /// Where in the text something is wrong, and what.
@@ -34,6 +36,8 @@ pub(in crate::text) struct CsvLayout {
     pub header: Vec<String>,
     /// Whether some row has a column's name for its value, as the ticked boxes of a survey do.
     pub has_names_as_values: bool,
+    /// What a later line is compared with, if it has only some of the header's names.
+    pub(super) first_rows: Vec<Line>,
     /// Where the rows begin in the text.
     pub rows_start: usize,
     pub has_trailing_delimiters: bool,
@@ -78,6 +82,10 @@ impl CsvLayout {
                 return Err((first.place.start, ONLY_CARRIAGE_RETURNS.into()));
             }
         }
+        if columns.is_empty() && reading.may_split_numbers(text, options) {
+            let remedy = "set 'delimiter' ';' if so, or 'delimiter' ',' if there are two columns";
+            return Err((table[0].place.start, format!("each line may be one number with a comma in it: {remedy}")));
+        }
         let title_end = match table {
             _ if options.has_header == Some(false) => {
                 layout.rows_start = preface(text, options).0;
@@ -100,6 +108,8 @@ impl CsvLayout {
                 layout.has_title_like_row = title.any(|line| line.fits(header.fields.len()) || options.truncated_rows);
                 (layout.header, layout.rows_start) = (header.fields.clone(), header.place.end);
                 layout.is_spaced = header.is_spaced;
+                let rows = Line::all(text, layout.rows_start, layout.delimiter, options);
+                layout.first_rows = rows.take(ROWS_TO_COMPARE).collect();
                 header.place.start
             }
         };
@@ -249,6 +259,29 @@ impl Reading {
             self.header = first.follows_gap.then_some(Place::Perhaps(at))?;
         }
         is_table.then_some(self)
+    }
+
+    /// Whether it makes two columns of lines like `9,50` or `1,250`, and neither the script nor a header says that there are two.
+    fn may_split_numbers(&self, text: &[u8], options: &TextOptions) -> bool {
+        let lines = match options.has_header {
+            _ if options.delimiter.or(preface(text, options).1).is_some() => return false,
+            Some(false) => {
+                Line::all(text, preface(text, options).0, self.delimiter, options).take(START_ROWS).collect()
+            }
+            // As in `amount, EUR`.
+            _ if self.table().first().is_some_and(|it| it.is_spaced) => self.table()[1..].to_vec(),
+            _ => return false,
+        };
+        let number = Regex::new(r"^([-+]?(?:\d+|\d{1,3}(?:\.\d{3})+)),(\d+)\s*$").expect("it is valid");
+        let parts = lines.iter().map(|line| Some(number.captures(&text[line.place.clone()])?.extract::<2>().1));
+        let Some(parts) = parts.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()) else { return false };
+        // Any two integers make a number, so it takes a sign: zeros that no integer has, or cents or thousands throughout.
+        let is_padded = parts.iter().any(|[_, tail]| matches!(tail, [b'0', _, ..]));
+        let is_even = matches!(parts.iter().map(|[_, tail]| tail.len()).all_equal_value(), Ok(2 | 3));
+        let mut heads = lines.iter().map(|line| line.fields[0].parse::<u64>().ok());
+        let are_ids = heads.try_fold(0, |last, id| id.filter(|id| (last..=last + 1).contains(id))).is_some();
+        let has_commas = |it: &Spelling| [it.decimal_separator, it.thousands_separator].contains(&Some(','));
+        options.spelling.as_ref().is_some_and(has_commas) || is_padded || is_even && !are_ids
     }
 
     fn has_values(&self) -> bool {

@@ -13,7 +13,12 @@ use crate::text::column::{Column, Kind};
 /// These say nothing about their line, whatever the table makes of them.
 const MISSING: [&str; 11] = ["", "NA", "N/A", "#N/A", "NaN", "NULL", "None", r"\N", "-", "?", "."];
 const YEARS: Range<f64> = 1900.0..2101.0;
+/// Among amounts of this size, one that looks like a year is no surprise.
+const NEAR_YEARS: Range<f64> = 1000.0..4000.0;
+/// Two columns seldom compare years that are further apart.
+const MAX_YEARS_APART: f64 = 25.0;
 
+#[derive(Clone, Default)]
 pub(super) struct Line {
     pub place: Range<usize>,
     /// Without quotes, and without the spaces round them.
@@ -88,9 +93,7 @@ impl Line {
 
     /// Compares each field with those beneath it, and with its column's type if that is `declared`.
     pub fn judge(&self, rows: &[Line], declared: &[Field], null: Option<&Regex>) -> Verdict {
-        let is_present = |text: &&String| {
-            !MISSING.iter().any(|word| word.eq_ignore_ascii_case(text)) && !null.is_some_and(|null| null.is_match(text))
-        };
+        let is_present = |text: &&String| !is_missing(text) && !null.is_some_and(|null| null.is_match(text));
         let rows = rows.iter().filter(|row| row.fields != self.fields).collect_vec();
         let (mut names, mut values) = (0, Vec::new());
         for (at, text) in self.fields.iter().enumerate().filter(|(_, text)| is_present(text)) {
@@ -118,10 +121,7 @@ impl Line {
         }
 
         let series = self.series(&values).unwrap_or_default();
-        let are_years =
-            |series: &[f64]| !series.is_empty() && series.iter().all(|it| YEARS.contains(it) && it.fract() == 0.0);
-        let has_years =
-            are_years(&series) && !rows.iter().any(|row| row.series(&values).is_some_and(|it| are_years(&it)));
+        let has_years = are_years(&series) && years_stand_out(&series, &values, &rows, names > 0);
         // pandas numbers the columns that have no names, and leaves the name of its index empty.
         let is_from_pandas = self.fields[0].is_empty()
             && self.fields[1..].iter().zip(0..).all(|(text, number)| text.parse() == Ok(number))
@@ -143,11 +143,18 @@ impl Line {
         }
     }
 
-    /// Whether it is like `Ann,NA` over `Bo,5`. An empty field does not count, since a column may have no name.
-    pub fn is_null_over_numbers(&self, rows: &[Line]) -> bool {
-        let has_number =
-            |at: usize| rows.iter().filter_map(|row| row.fields.get(at)).any(|it| Look::of(it) == Look::Number);
-        self.fields.iter().enumerate().any(|(at, text)| MISSING[1..].contains(&text.as_str()) && has_number(at))
+    /// Whether it is like `Ann,` or `Ann,NA` over `Bo,5`. An empty first field does not count: pandas and R write their index so.
+    pub fn is_null_over_values(&self, rows: &[Line]) -> bool {
+        let has_value =
+            |at: usize| rows.iter().filter_map(|row| row.fields.get(at)).any(|it| Look::of(it) != Look::Word);
+        let is_null = |at: usize, text: &str| MISSING[usize::from(at == 0)..].contains(&text);
+        self.fields.iter().enumerate().any(|(at, text)| is_null(at, text) && has_value(at))
+    }
+
+    /// Whether it is like `Ann,Leeds` over `Cy,Leeds`. A survey's ticked boxes, as in `Email,`, are only names and gaps.
+    pub fn shares_value(&self, row: &Line) -> bool {
+        let pairs = || self.fields.iter().zip(&row.fields).filter(|(_, text)| !text.is_empty());
+        pairs().any(|(own, text)| own == text) && pairs().any(|(own, text)| !own.eq_ignore_ascii_case(text))
     }
 
     /// The numbers in these fields, if they only rise or only fall.
@@ -156,6 +163,27 @@ impl Line {
         let numbers: Vec<f64> = numbers.collect::<Option<_>>()?;
         (numbers.is_sorted_by(|a, b| a < b) || numbers.is_sorted_by(|a, b| a > b)).then_some(numbers)
     }
+}
+
+fn are_years(series: &[f64]) -> bool {
+    !series.is_empty() && series.iter().all(|it| YEARS.contains(it) && it.fract() == 0.0)
+}
+
+/// Whether a row would hardly have these `years` by chance, in these `places`, if it were like the others.
+fn years_stand_out(years: &[f64], places: &[usize], rows: &[&Line], is_beside_name: bool) -> bool {
+    let are_neighbours = |years: &[f64]| years.windows(2).all(|pair| (pair[0] - pair[1]).abs() == 1.0);
+    let mut in_rows = rows.iter().filter_map(|row| row.series(places)).filter(|it| are_years(it));
+    if are_neighbours(years) {
+        return !in_rows.any(|it| are_neighbours(&it));
+    }
+    let beneath = rows.iter().flat_map(|row| places.iter().filter_map(|&at| row.fields.get(at)?.parse().ok()));
+    let (near, far): (Vec<f64>, Vec<f64>) = beneath.partition(|it| NEAR_YEARS.contains(it));
+    let are_far_apart = matches!(years, [first, second] if (first - second).abs() > MAX_YEARS_APART);
+    in_rows.next().is_none() && (is_beside_name || !are_far_apart && near.len() <= far.len())
+}
+
+pub(super) fn is_missing(text: &str) -> bool {
+    MISSING.iter().any(|word| word.eq_ignore_ascii_case(text))
 }
 
 /// Whether a field, taken alone, is rather a name than a value.

@@ -13,6 +13,7 @@ use regex::Regex;
 
 use self::fields::Fields;
 pub(super) use self::layout::{CsvLayout, length_of_start};
+use self::line::{Line, Verdict, is_missing, is_name};
 use super::column::{Column, Kind};
 use super::{Record, TextOptions};
 
@@ -23,6 +24,8 @@ pub(super) struct Csv {
     null: Option<Regex>,
     pub layout: CsvLayout,
     pub fields: Fields,
+    /// The header's [`spelling`].
+    names: Vec<String>,
     /// The length of the header's fields together.
     header_bytes: usize,
     /// With `truncated_rows`, the number of fields in each row of the batch.
@@ -37,6 +40,7 @@ impl Csv {
             options: options.clone(),
             null: null_pattern(options),
             fields,
+            names: spelling(layout.header.iter().map(String::as_str)).collect(),
             header_bytes: layout.header.iter().map(String::len).sum(),
             layout,
             widths: Vec::new(),
@@ -57,7 +61,7 @@ impl Csv {
         if found != wanted && (self.fields.is_blank() || self.layout.is_blank_or_title(&text[..length])) {
             return Record::Ignored(length);
         }
-        if self.has_names_of_header() {
+        if self.is_like_header() {
             return self.check_repeated_header(columns).map_or_else(Record::Fatal, |()| Record::Ignored(length));
         }
         if !self.has_width(wanted) {
@@ -72,15 +76,46 @@ impl Csv {
         }
     }
 
-    /// Whether the latest record has the header's names, in any order. Two quick tests spare nearly all rows the comparison.
-    pub fn has_names_of_header(&self) -> bool {
-        let (header, first) = (&self.layout.header, self.fields.first().trim_ascii());
-        let is_first = |name: &String| first.eq_ignore_ascii_case(name.as_bytes());
+    /// Whether the latest record may be a header. Two quick tests spare nearly all rows the comparisons.
+    pub fn is_like_header(&self) -> bool {
+        let header = &self.layout.header;
+        let is_first = |name: &String| self.fields.first().trim_ascii().eq_ignore_ascii_case(name.as_bytes());
         let has_other_order = || self.fields.bytes() == self.header_bytes && header.iter().any(is_first);
-        (header.first().is_some_and(is_first) && !first.is_empty() || has_other_order())
-            && self.options.repeats_header != Some(false)
+        self.options.repeats_header != Some(false)
             && self.header_bytes > 0
-            && self.spelling().sorted().eq(spelling(header.iter().map(String::as_str)).sorted())
+            && (self.fields.has_one_of(header) || has_other_order())
+            && (self.has_all_names() || self.has_new_names())
+    }
+
+    /// In any order.
+    fn has_all_names(&self) -> bool {
+        self.fields.texts().filter(|(text, _)| !text.trim().is_empty()).count() == self.names.len()
+            && self.spelling().all(|name| self.names.contains(&name))
+            && self.spelling().sorted().eq(self.names.iter().cloned().sorted())
+    }
+
+    /// Whether the latest record has some of the header's names, and otherwise what may be new ones.
+    fn has_new_names(&self) -> bool {
+        let header = &self.layout.header;
+        let texts = || self.fields.texts().map(|(text, _)| text.trim());
+        let may_label = |(at, text): (usize, &str)| match header.get(at) {
+            _ if is_name(text) => !is_missing(text),
+            Some(name) => !is_name(name) && name.is_empty() == text.is_empty(),
+            None => text.is_empty(),
+        };
+        if self.fields.count() < 2 || !texts().enumerate().all(may_label) {
+            return false;
+        }
+        let known = self.spelling().filter(|name| self.names.contains(name) && is_name(name)).count();
+        let line = Line { fields: texts().map(str::to_owned).collect(), ..Line::default() };
+        known > 0
+            && match line.judge(&self.layout.first_rows, &[], self.null.as_ref()) {
+                Verdict::Header => true,
+                // As `city,2027` after `city,2026`.
+                Verdict::RowOrLabels => !line.fields.iter().all(|it| it.is_empty() || is_name(it)),
+                Verdict::Unknown => 2 * known >= line.filled(),
+                Verdict::Row => false,
+            }
     }
 
     fn spelling(&self) -> impl Iterator<Item = String> {
@@ -93,8 +128,10 @@ impl Csv {
         let is_exact = self.fields.texts().zip(header).all(|((text, _), name)| text.trim() == name);
         let is_all_text = columns.iter().all(|column| column.kind == Kind::Text);
         let may_be_row = is_all_text && (columns.len() == 1 || !is_exact || self.layout.has_names_as_values)
-            || !header.iter().any(|it| line::is_name(it));
-        let problem = if self.spelling().ne(spelling(header.iter().map(String::as_str))) {
+            || !header.iter().any(|it| is_name(it));
+        let problem = if !self.has_all_names() {
+            "this may be the header of a joined file, with other names: give the lines from here a table of their own"
+        } else if self.spelling().ne(self.names.iter().cloned()) {
             "this is the header in another order: give the lines from here a table of their own"
         } else if self.options.repeats_header == Some(true) {
             return Ok(());
@@ -106,7 +143,7 @@ impl Csv {
         } else {
             return Ok(());
         };
-        Err(format!("{problem}, or 'repeats_header' 'false' if it is a row"))
+        Err(format!("{problem}, or set 'repeats_header' 'false' if it is a row"))
     }
 
     /// Whether the latest record has the fields of a row of this width.
