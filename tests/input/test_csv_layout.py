@@ -204,7 +204,6 @@ TWO_READINGS = {
     "a message": ("Token expired, please log in again\n", "name VARCHAR, n INT", {SKIPS_HEADER: 0}),
     "a title over text": ("Staff,\nname,city\nAnn,Leeds\n", "", {"'skip_rows' '1'": 1, "'skip_rows' '0'": 2}),
     "a title over one column of text": ("Our staff\n\nname\nAnn\n", "", {"'skip_rows' '2'": 1, "'skip_rows' '0'": 3}),
-    "a title over numbers": ("Sales,,\n,,\nsize,10,50\nred,1,2\n", "", {"'skip_rows' '0'": 3}),
     "joined files that gained a column": ("id,n\n1,5\nid,n,x\n3,7,a\n4,8,b\n5,9,c\n", "", {"'skip_rows' '2'": 3}),
     "rows with NULLs above the header": ("1,\n2,\n\nid,n\n3,7\n", "id INT, n INT", {"'skip_rows' '3'": 1}),
     "columns without names": ("name,,\nAnn,Leeds,new\nBo,York,5\nCy,Hull,6\n", "", {"'skip_rows' '1'": 2}),
@@ -238,6 +237,14 @@ def test_a_file_of_semicolons_is_not_cut_at_its_decimal_commas(rows, error, tmp_
     write(tmp_path / "t/a.csv", header.replace("city", "town" if columns else "city") + "Leeds;9,50\nPorto;100,25\n")
     assert "at ',' or at ';': set 'delimiter'" in error(columns, "" if header else options)
     assert rows(columns, f"{options}, 'delimiter' ';'", "SELECT a FROM t AS t (a, b)") == [("Leeds",), ("Porto",)]
+
+
+def test_a_title_over_numbers_takes_two_options(rows, error, tmp_path):
+    write(tmp_path / "t/a.csv", "Sales,,\n,,\nsize,10,50\nred,1,2\n")
+    assert "set 'skip_rows' '2' if so, or '0'" in error()
+    for above, count in [(0, 3), (2, 1)]:
+        assert "'has_header'" in error("", f"'skip_rows' '{above}'")
+        assert len(rows("", f"'skip_rows' '{above}', {HAS_HEADER}")) == count
 
 
 def test_a_semicolon_in_some_values_does_not_part_a_column_without_a_header(rows, tmp_path):
