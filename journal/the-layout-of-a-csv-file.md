@@ -41,6 +41,7 @@ Only a line that is shown to be no row is passed over. `,,` below the header sta
 
 The rule on years had erred the other way too: one row with two amounts between 1900 and 2100 refused `city,2023,2024`. Only a row of neighbouring years does that now.
 A first line of text is also doubted if one of its values comes again in its column, since a name seldom does.
+Trying relatives of these found `Leeds;1.500`, which was read as 1.5 although semicolons suggest decimal commas. It is refused unless some value in its column can only be a fraction.
 
 ## What no rule can tell
 

@@ -247,6 +247,16 @@ def test_a_title_over_numbers_takes_two_options(rows, error, tmp_path):
         assert len(rows("", f"'skip_rows' '{above}', {HAS_HEADER}")) == count
 
 
+def test_a_point_among_semicolons_may_mark_thousands(rows, error, tmp_path):
+    write(tmp_path / "t/a.csv", "city;n\nLeeds;1.500\nYork;12\n")
+    assert "a.csv: the point of 1.500 in column n may mark thousands" in error()
+    assert rows("", "'thousands_separator' '.', 'decimal_separator' ','") == [("Leeds", 1500), ("York", 12)]
+    assert rows("", "'decimal_separator' '.'") == [("Leeds", 1.5), ("York", 12)]
+    for fraction in ("0.125", "2.5", "1234.567"):
+        write(tmp_path / "t/a.csv", f"city;n\nLeeds;1.500\nYork;{fraction}\n")
+        assert rows() == [("Leeds", 1.5), ("York", float(fraction))]
+
+
 def test_a_semicolon_in_some_values_does_not_part_a_column_without_a_header(rows, tmp_path):
     write(tmp_path / "t/a.csv", "a;b\nc\nd;e\n")
     assert rows("", NO_HEADER) == [("a;b",), ("c",), ("d;e",)]

@@ -6,8 +6,9 @@ use std::collections::HashSet;
 
 use arrow::datatypes::{DataType, Field};
 use futures::future::join_all;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use memchr::memchr_iter;
+use reweave_functions::lookalikes::is_whole_number;
 use reweave_storage::{Stores, show_location};
 
 use super::column::Column;
@@ -141,8 +142,10 @@ pub(crate) async fn infer(
     }));
     let mut lookalikes = Vec::new();
     if fields.is_empty() {
-        fields = guess::columns(format, &Sample { heads: &heads, csv_names }, options, &mut lookalikes)
+        let sample = Sample { heads: &heads, csv_names };
+        fields = guess::columns(format, &sample, options, &mut lookalikes)
             .ok_or_else(|| Error::about(&files[0].url, too_many_columns()))?;
+        sample.check_points(&fields, options)?;
     }
 
     let (stored, text) = heads.iter().filter_map(|head| head.expansion).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
@@ -282,6 +285,30 @@ pub(super) struct Sample<'a> {
 impl Sample<'_> {
     pub fn json_lines(&self, options: &TextOptions) -> impl Iterator<Item = &[u8]> {
         self.heads.iter().flat_map(|head| head.text.split(|&byte| byte == b'\n').take(options.inference_records))
+    }
+
+    /// Spreadsheets write semicolons where the comma is the decimal mark, and there `1.500` is fifteen hundred.
+    fn check_points(&self, fields: &[Field], options: &TextOptions) -> Result<()> {
+        let has_semicolons = |head: &&Head| head.csv_layout.as_ref().is_some_and(|it| it.delimiter == b';');
+        let is_settled =
+            options.spelling.as_ref().is_some_and(|it| it.decimal_separator.or(it.thousands_separator).is_some());
+        let (mut examples, mut has_fraction) = (vec![None; fields.len()], vec![false; fields.len()]);
+        for head in self.heads.iter().filter(has_semicolons).filter(|_| !is_settled) {
+            let one_file = Sample { heads: std::slice::from_ref(head), csv_names: self.csv_names.clone() };
+            one_file.each_csv_value(options, |column, value| {
+                let digits = value.trim_ascii().trim_start_matches('-');
+                if *fields[column].data_type() == DataType::Float64 && digits.contains('.') {
+                    has_fraction[column] |= !is_whole_number(digits, |it| it == '.');
+                    examples[column].get_or_insert_with(|| (&head.file.url, value.to_owned()));
+                }
+            });
+        }
+        let mut doubtful = izip!(fields, examples, has_fraction).filter(|(_, _, has_fraction)| !has_fraction);
+        let Some((field, (url, value))) = doubtful.find_map(|(field, example, _)| Some((field, example?))) else {
+            return Ok(());
+        };
+        let remedy = "set 'thousands_separator' '.' and 'decimal_separator' ',' if so, or else 'decimal_separator' '.'";
+        Err(Error::about(url, format!("the point of {value} in column {} may mark thousands: {remedy}", field.name())))
     }
 
     /// Gives `visit` each value that is neither empty nor null, with its column's index.
