@@ -164,7 +164,8 @@ def test_the_file_lists_of_queued_jobs_do_not_add_up(tmp_path):
 
 
 def test_neither_low_priorities_nor_late_files_multiply_the_room_for_file_lists(tmp_path):
-    (folder := tmp_path / ("f" * 250)).mkdir()
+    # How many lists fit depends on the length of their paths, so that is the same wherever the test runs.
+    (folder := tmp_path / ("f" * 150) / ("f" * (170 - len(str(tmp_path))))).mkdir(parents=True)
     for number in range(25_000):
         (folder / f"{number}.csv").write_text("n\n1\n")
     script = f"SELECT sum(n) AS n FROM '{folder}/'"
