@@ -27,10 +27,12 @@ A wrong guess: the check looked like a pass of its own. Before coercion a `CASE`
 
 - `list[0]` is always NULL, so it is refused. `list[1]` still differs from Spark's, and no rule could know.
 - `dayofweek` gives DuckDB's answer, and Spark's is one more. Refusing it would break `dayofweek(d) + 1`, which our own guide advised. So it is dialect,
-  like `log`, and has no note.
+  like `log`, and has no note. Taking Spark's numbers would silently move every job that followed that advice, and every query from DuckDB or PostgreSQL.
+  But Spark's commonest use, `IN (1, 7)` for the weekend, names a day that does not exist here, so it is refused as `list[0]` is.
 - `sha256` gives bytes, which equalled no hexadecimal text. Giving text, as DuckDB does, would silently double the digits of
   `encode(sha256(x), 'hex')`, which our own hint advises. Refusing all bytes beside text would break Parquet files that store text without
-  saying so. So the two meet as text, which such files pass and a hash fails.
+  saying so. So the two meet as text, which such files pass and a hash fails. `TRY_CAST` of bytes to text fails likewise: it made NULL of every
+  hash, and gives no NULL in DuckDB.
 - `COPY ... TO t` is refused if `t` is declared elsewhere. Writing that table would be kinder, but a job's commit is looked up from the
   script alone, and a catalog can change in between.
 
@@ -38,7 +40,7 @@ A wrong guess: the check looked like a pass of its own. Before coercion a `CASE`
 
 About 160 probes of this and its neighbours found that an implied cast hid a quotient, so that `round(coalesce(x / nullif(y, 0), 0.0), 2)` was 3.0 for 7 / 2,
 and that `power(8, 1 / 3)` was 1. Both are refused now. What remains is the dialect: a quotient beside `0.0` in a `coalesce` that is only
-selected, under a `median` or a `lag`, or compared with a fraction that is no plain constant, is whole. And the sound `3600 / 60 * 1.5` is refused.
+selected, under a `median` or a `lag`, or compared with a fraction that is no plain constant, is whole. The sound `3600 / 60 * 1.5` was refused too, until quotients that constants make exact were let through.
 
 ## Spark's hints
 

@@ -19,7 +19,7 @@ committed that. Tests written from files as people save them showed eight such c
 ## The design
 
 The sample marks a column as a *lookalike*, with the readings that it has not ruled out: American, European, or year first. The mark follows the column through the
-plan until a cast or a function makes another text of it. Types never change, so nothing that worked on the spelling is refused.
+plan until a cast. Types never change, so nothing that worked on the spelling is refused.
 
 - A comparison is computed for the text and for each reading. A row on which they differ fails the job.
 - `min` and `max` are computed for each reading, and only the results are compared.
@@ -29,11 +29,43 @@ plan until a cast or a function makes another text of it. Types never change, so
 
 A time with one reading, such as `9:30`, takes its value's answer where that needs no other plan. A number never does, since `1.10` may be a version.
 
+## Lenient casts
+
+`TRY_CAST('25/01/2027' AS DATE)` is NULL. We first refused that where it was compared on the spot, and a view went round the refusal. Refusing every such
+cast when planning would break the usual cleaning of a column with `NA`, and would miss rows after the sample. So the cast itself is checked: a row fails if the cast gave NULL
+for a text that has a value of that type. Only those rows are read again. That found the same hole in `sum(TRY_CAST(amount AS DOUBLE))`, which left out `1,250.50`.
+A query that asks `IS NULL`, or falls back on `to_date` of the same column, expects the NULLs and gets them.
+
+## Spellings that no reading knows
+
+| Option | Why not, or why |
+|---|---|
+| More units and formats | A list never ends, and `900 g` beside `1 kg` needs their factors too |
+| Compare the digits in any text by value | It refuses `ORDER BY hub` for `Hub 9` and `Hub 10`, and every address |
+| Refuse the order of such a column when planning | It refuses `1 bed` to `5 bed`, and a day of a syslog |
+| **A number before a word is a quantity, and the sample decides** | Chosen. Texts with the same words go by their numbers, and other words have no known order |
+
+It needs no new plan. Two readings sort the words in opposite ways, so the alphabet disagrees with one of them wherever the words differ. Dates that lack a part, and
+have only the calendar's words, are read in the same way. That found `25 Jan` and `03 Feb`, which had passed for the years 2025 and 2003, in the alphabet's order.
+
+## Once it is stored
+
+| Option | Why not, or why |
+|---|---|
+| Call stored text declared | What we did at first. But nobody declared it: `COPY (FROM 'a.csv')` and then `max(amount)` gave 9 |
+| Refuse the `COPY` | It breaks every job that stages raw files, and ids in quotes |
+| Sample the text of every Parquet file | It questions what others did declare, and slows every query's start |
+| **Note the mark in the column's metadata** | Chosen. Other programs pass over the key |
+
+The note is written only when the column is made, so a nightly job changes no metadata, and conflicts with nobody. Its examples have every digit masked, since a schema outlives
+the rows. It is found in the query as written, because the optimizer drops `CAST(v AS VARCHAR)`.
+
 ## Wrong guesses
 
 - We counted different texts to judge a column. A day's file has one date, so `TBD` and `pending` outvoted it, and the day was emptied after all. Rows now count too.
 - Any leading zero made codes of a column, so one `07` turned the check off. Now that takes one width, or one code in twenty.
-- The mark ended at every function, so `max(replace(v, ',', '.'))` went by the alphabet. It now survives such cleaning.
+- The mark ended at every function, so `max(replace(v, ',', '.'))` went by the alphabet. It then survived a list of them, which
+  `split`, `lpad` and macros went round. Now it survives all but hashes.
 - Groups were not checked, so one file that was saved again split its day in two.
 - Ids were taken for numbers with some dirt. One `C536379` among invoices failed a join, and so did `12-ABC-34`, as a date in a foreign language.
   Plain integers now meet as text, and codes of one width are no lookalikes.
@@ -61,8 +93,8 @@ all rows where the query needs three. Declared columns pay nothing.
 
 ## What it does not do
 
-- It knows a closed list of spellings. `9 kg` and `Jan 25 09:30:00` are ordinary text.
-- A `COPY` stores the text, and the mark ends there: a stored type is a declared one.
+- Nothing tells `Week 9` from `Hub 9`, or the range `5-9` from a score. Those are text, as they are in every other engine.
+- Text that is added to a column which exists takes that column's type, and gets no note.
 - Versions that all have one point cannot be told from fractions, so sorting them takes `CAST(v AS VARCHAR)`.
 
 `tests/input/test_lookalikes.py` asks 61 kinds of query of values that mislead and of values that do not, and follows the advice of each error to the right answer.

@@ -10,6 +10,7 @@ from itertools import product
 from urllib.parse import quote
 
 import pytest
+from deltalake import DeltaTable
 
 PLACES = ["csv", "json", "folders", "field", "item", "late csv", "late item"]
 REFUSED = "refused"
@@ -229,6 +230,17 @@ MUST_NOT_BE_WRONG = [
     ("csv", [*map(str, range(101)), "007"], "SELECT max(v) FROM t", REFUSED),
     ("csv", ["25/01/2027 09:30"], "SELECT n FROM t WHERE v LIKE '2027-01-25%'", REFUSED),
     ("csv", ["25/01/2027 09:30"], "SELECT n FROM t WHERE starts_with(v, '2027-01')", REFUSED),
+    ("csv", ["9", "1,250.50"], "SELECT sum(TRY_CAST(v AS DOUBLE)) FROM t", REFUSED),
+    ("csv", ["$9", "$1,250"], "SELECT sum(TRY_CAST(replace(v, '$', '') AS INT)) FROM t", REFUSED),
+    ("csv", ["$9", "$1,250"], "SELECT sum(TRY_CAST(substr(v, 2) AS INT)) FROM t", REFUSED),
+    ("csv", ["1.250", "9,5"], "SELECT n FROM t WHERE n = 1 AND v > 100", REFUSED),
+    ("csv", ["9 kg"], "SELECT sum(TRY_CAST(v AS INT)) FROM t", REFUSED),
+    ("csv", ["9 kg", "9.0kg"], "SELECT n FROM t WHERE v = '9 kg'", REFUSED),
+    ("csv", ["25 janv. 2027"], "SELECT TRY_CAST(v AS DATE) FROM t", REFUSED),
+    ("late csv", ["25/01/2027"], "SELECT TRY_CAST(v AS DATE) FROM t", REFUSED),
+    ("late csv", ["25/01/2027"], "SELECT n FROM t WHERE v LIKE '2027-01%'", REFUSED),
+    ("folders", ["25-01-2027"], "SELECT n FROM t WHERE TRY_CAST(v AS DATE) = '2027-01-25'", REFUSED),
+    ("csv", ["25/01/2027", "03/02/2027"], "SELECT max(v || ' 10:00') FROM t", REFUSED),
     # These have only one reading.
     ("csv", ["9:5:3", "10:0:0"], "SELECT max(v) FROM t", ["10:0:0"]),
     ("csv", ["10:00"] * 150_000 + ["9:30"], "SELECT min(v) FROM t", ["9:30"]),
@@ -239,6 +251,7 @@ MUST_NOT_BE_WRONG = [
     ("folders", ["2027-01-04 00:00:00", "2027-01-04 10:00:00"], "SELECT v <= '2027-01-04' FROM t ORDER BY v", [1, 0]),
 ]
 
+EUROPEAN = "to_date(v, '%d/%m/%Y')"
 SORTED = "SELECT n FROM t ORDER BY v"
 MUST_STILL_ANSWER = [
     ("csv", ["25/01/2027", "03/02/2027"], "SELECT max(to_date(v, '%d/%m/%Y')) FROM t", [date(2027, 2, 3)]),
@@ -300,6 +313,24 @@ MUST_STILL_ANSWER = [
     ("late item", [9, 10], "SELECT sum(v::INT) + count(v) FROM t", [21]),
     ("folders", ["2027-01-04T10:00:00", "2027-01-04T23:30:00"], "SELECT n FROM t WHERE v <= '2027-01-04T23'", [1]),
     ("folders", ["9.0", "10.0"], "SELECT n FROM t WHERE v = '9.0' OR v > 50", [1]),
+    ("csv", ["2027-01-25", "NA", "2027-02-30"], "SELECT count(TRY_CAST(v AS DATE)) FROM t", [1]),
+    ("csv", ["9", "NA", "300"], "SELECT sum(TRY_CAST(v AS TINYINT)) FROM t", [9]),
+    ("csv", ["9", "P-17", "P-18"], "SELECT sum(TRY_CAST(v AS INT)) FROM t", [9]),
+    ("csv", ["2027-01-25", "25/01/2027"], "SELECT n FROM t WHERE TRY_CAST(v AS DATE) IS NULL", [2]),
+    ("csv", ["2027-01-25", "25/01/2027"], "SELECT count(TRY_CAST(v::VARCHAR AS DATE)) FROM t", [1]),
+    ("csv", ["2027-01-25", "25/01/2027"], "SELECT TRY_CAST(v AS DATE) FROM t WHERE n = 1", [date(2027, 1, 25)]),
+    ("csv", ["2027-01-25", "25/01/2027"], f"SELECT count(coalesce(TRY_CAST(v AS DATE), {EUROPEAN})) FROM t", [2]),
+    (
+        "csv",
+        ["2027-01-25", "25/01/2027"],
+        f"SELECT count(if(TRY_CAST(v AS DATE) IS NOT NULL, TRY_CAST(v AS DATE), {EUROPEAN})) FROM t",
+        [2],
+    ),
+    ("csv", ["9 kg", "100 kg"], "SELECT max(replace(v, ' kg', '')::INT) FROM t WHERE v <> '9 kg'", [100]),
+    ("csv", ["25/01/2027"], "SELECT n FROM t WHERE substr(v, 7, 4) || '-' || substr(v, 4, 2) = '2027-01'", [1]),
+    ("csv", ["1 bed", "2 bed", "studio"], "SELECT count(*) FROM t WHERE v <> '1 bed'", [2]),
+    ("csv", ["2026Q4", "2027Q1"], "SELECT n FROM t WHERE v >= '2027'", [2]),
+    ("csv", ["25/01/2027"], "SELECT n FROM t WHERE v LIKE '%2027' AND contains(v, '2027')", [1]),
     ("csv", ["t", "f"], "SELECT n FROM t WHERE v = 't' AND v::BOOLEAN", [1]),
     ("csv", ["yes", "no"], "SELECT n FROM t WHERE v = 'yes' AND v::BOOLEAN", [1]),
 ]
@@ -320,11 +351,85 @@ def test_what_must_still_answer(ask, tmp_path, place, values, query, right):
     assert ask(table_of(tmp_path, place, values) + query) == right
 
 
-@pytest.mark.xfail(reason="no reading knows the spelling", strict=True)
-@pytest.mark.parametrize("values", [["9 kg", "100 kg"], ["Jan 25 09:30", "Feb  3 09:30"], ["9am", "10am"]], ids=str)
+RARER = [
+    ["9 kg", "100 kg"],
+    ["9.5kg", "100 kg"],
+    ["9,5 m²", "1.250,5 m²"],
+    ["5 kg", "1 250 kg"],
+    ["-3°C", "-1°C", "9°C", "10°C"],
+    ["900 g", "1 kg"],
+    ["900MB", "1GB"],
+    ["9 days ago", "10 days ago"],
+    ["3 Days", "2 Weeks"],
+    ["45m", "1h 30m"],
+    ["9h30", "10h15"],
+    ["5'9\"", "5'11\""],
+    ["9th", "21st"],
+    ["₩900", "₩1,000"],
+    ["5-9 years", "10+ years"],
+    ["9am", "10am"],
+    ["11 a.m.", "1 p.m."],
+    ["12pm", "10pm"],
+    ["9am", "9:30am", "10am"],
+    ["Jan 25 09:30", "Feb  3 09:30"],
+    ["Jan 9 9:30", "Jan 10 9:30"],
+    ["25 Jan", "03 Feb"],
+    ["Jan 25", "Feb 03"],
+    ["January 25th", "February 3rd"],
+    ["25.01.", "03.02."],
+    ["25/01 09:30", "03/02 09:30"],
+    ["Q4 2026", "Q1 2027"],
+]
+
+
+@pytest.mark.parametrize("values", RARER, ids=str)
 def test_rarer_spellings_do_not_go_by_the_alphabet(ask, tmp_path, values):
-    answer = ask(table_of(tmp_path, "csv", values) + "SELECT max(v) FROM t")
-    assert answer == values[-1:] or is_refusal(answer)
+    table = table_of(tmp_path, "json", values)
+    for query, right in [
+        ("SELECT v FROM t ORDER BY v", values),
+        ("SELECT max(v) FROM t", values[-1:]),
+        (f"SELECT v FROM t WHERE v >= '{values[-1].replace(chr(39), chr(39) * 2)}'", values[-1:]),
+    ]:
+        answer = ask(table + query)
+        assert answer == right or is_refusal(answer), query
+    assert ask(table + "SELECT count(*) FROM t a JOIN t b USING (v) GROUP BY v") == [1] * len(values)
+
+
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["1 day", "2 days", "5 days"],
+        ["10.25 kg", "10.5 kg", "99 kg"],
+        ["1st", "2nd", "3rd", "4th"],
+        ["18-24 years", "25-34 years", "65+ years"],
+        ["Jan 25 09:30", "Jan 25 10:00", "Jan 26 08:00"],
+        ["Q1 2027", "Q2 2027"],
+        ["1 bed", "2 bed", "3 bed", "studio"],
+        # These are names and codes.
+        ["Hub 10", "Hub 9"],
+        ["P-100", "P-17"],
+        ["10 Main Road", "9 High Street"],
+        ["12 Monkeys", "28 Days Later", "300 Spartans"],
+        ["1 Low", "2 Medium", "3 High"],
+        ["1-URGENT", "2-HIGH", "5-LOW"],
+        ["10C", "9A", "9B"],
+        ["10.jpg", "9.jpg"],
+        ["1@a.com", "22@b.org", "9@c.io"],
+        ["1012 AB", "3511 CD"],
+        ["3f2a9cb", "9e1b4d2"],
+        ["10 May Street", "9 March Road"],
+    ],
+    ids=str,
+)
+def test_words_and_numbers_that_do_not_mislead_are_sorted(ask, tmp_path, values):
+    assert ask(table_of(tmp_path, "csv", values[::-1]) + "SELECT v FROM t ORDER BY v") == values
+
+
+@pytest.mark.parametrize("values", [["9 kg", "100 kg"], ["Jan 25 09:30", "Feb  3 09:30"]], ids=str)
+def test_the_advice_for_rarer_spellings_gives_the_answer(ask, tmp_path, values):
+    table = table_of(tmp_path, "csv", values)
+    casts = re.findall(r"as in (.*?\))(?:, and|\.$)", ask(table + "SELECT max(v) FROM t"), re.MULTILINE)
+    assert [2] in [ask(table + f"SELECT max_by(n, {cast}) FROM t") for cast in casts]
 
 
 @pytest.mark.parametrize(
@@ -347,14 +452,82 @@ def test_a_part_of_a_date_in_another_spelling_can_be_compared(ask, tmp_path):
     assert ask(table + "SELECT n FROM t WHERE substr(v, 7, 4) = '2027' AND left(v, 5) = '25/01'") == [1]
 
 
-@pytest.mark.xfail(reason="what is compared is no longer text", strict=True)
-def test_a_lenient_cast_in_a_subquery_misses_no_row(ask, tmp_path):
-    query = "SELECT n FROM (SELECT n, TRY_CAST(v AS DATE) AS day FROM t) WHERE day = '2027-01-25'"
+@pytest.mark.parametrize(
+    "value, test",
+    [
+        ("TRY_CAST(v AS DATE)", "= '2027-01-25'"),
+        ("TRY_CAST(trim(v) AS TIMESTAMP)", ">= '2027-01-25'"),
+        ("year(TRY_CAST(v AS DATE))", "= 2027"),
+        ("coalesce(TRY_CAST(v AS DATE), DATE '1970-01-01')", "> '2027-01-01'"),
+        ("TRY_CAST(v || ' ' || '10:00' AS TIMESTAMP)", "IS NOT NULL"),
+        ("TRY_CAST(left(v, 10) AS DATE)", "= '2027-01-25'"),
+        ("TRY_CAST([v] AS DATE[])[1]", "= '2027-01-25'"),
+        ("TRY_CAST(split(v, ' ')[1] AS DATE)", "= '2027-01-25'"),
+        ("TRY_CAST(concat_ws(' ', lpad(v, 10, '0'), '10:00') AS TIMESTAMP)", "> '2027-01-25'"),
+        ("day_of(v)", "= '2027-01-25'"),
+        ("left(v, 7)", "= '2027-01'"),
+        ("left(v, 4)", "= '2027'"),
+        ("v", "LIKE '2027%'"),
+        ("substr(v, 1, 7)", "LIKE '2027-%'"),
+        ("v", "~ '^2027-01'"),
+    ],
+)
+def test_a_lenient_cast_in_a_subquery_misses_no_row(ask, tmp_path, value, test):
+    macro = "CREATE FUNCTION day_of(x VARCHAR) RETURNS DATE RETURN TRY_CAST(x AS DATE);"
+    query = f"{macro} SELECT n FROM (SELECT n, {value} AS day FROM t) WHERE day {test}"
     answer = ask(table_of(tmp_path, "csv", ["25/01/2027"]) + query)
-    assert answer == [1] or is_refusal(answer)
+    assert answer == [1] or "was inferred as text" in answer
 
 
-@pytest.mark.xfail(reason="the second subquery is not spared once the first is checked", strict=True)
+@pytest.mark.parametrize("last_line", ["", "Total,5\n"])
+def test_a_lenient_cast_in_a_view_does_not_empty_the_day(ask, tmp_path, last_line):
+    view = "CREATE VIEW t AS SELECT TRY_CAST(day AS DATE) AS day, parcels FROM 't.csv';"
+    for spelling in ["%Y-%m-%d", *SAVED]:
+        write(tmp_path / "t.csv", f'day,parcels\n"{date(2027, 1, 25).strftime(spelling)}",5\n{last_line}')
+        ask(view + DAILY.format("t", day="2027-01-25"))
+        assert ask("SELECT parcels FROM './daily'") == [5], spelling
+
+
+@pytest.mark.parametrize(
+    "values, value",
+    [
+        (["25/01/2027", "03/02/2027"], "v"),
+        (["9", "NA", "100"], "v"),
+        (["9 kg", "100 kg"], "v"),
+        (["9,5", "100,25"], "replace(v, ',', '.')"),
+    ],
+    ids=str,
+)
+def test_a_lookalike_is_still_checked_once_it_is_stored(ask, tmp_path, values, value):
+    rows = f"SELECT n, {value} AS v, {{'v': {value}}} AS s, CAST(v AS VARCHAR) AS plain FROM t"
+    for mode in ["overwrite", "append"]:
+        assert not ask(
+            table_of(tmp_path, "csv", values) + f"COPY ({rows}) TO 'a' STORED AS DELTA OPTIONS ('mode' '{mode}')"
+        )
+    assert not ask("COPY (FROM './a') TO 'b' STORED AS DELTA PARTITIONED BY (v)")
+    for table, column in product(["'./a'", "'./b'"], ["v", "s.v"]):
+        assert is_refusal(ask(f"SELECT max({column}) FROM {table} WHERE n > 0"))
+    assert ask("SELECT max(plain) FROM './b'") == [max(values)]
+    declared = "CREATE EXTERNAL TABLE a (v VARCHAR) STORED AS DELTA LOCATION 'a';"
+    assert ask(declared + "SELECT replace(max(v), '.', ',') FROM a") == [max(values)]
+    schema = DeltaTable(tmp_path / "a").schema().to_json()
+    assert "reweave.inferred_text" in schema and values[-1] not in schema
+
+
+def test_a_stored_day_in_another_spelling_is_not_missed(ask, tmp_path):
+    assert not ask(table_of(tmp_path, "csv", ["25/01/2027"]) + "COPY (FROM t) TO 'a' STORED AS DELTA")
+    for test in [
+        "v = '2027-01-25'",
+        "v LIKE '2027-01%'",
+        "left(v, 7) = '2027-01'",
+        "TRY_CAST(v AS DATE) > '2027-01-01'",
+    ]:
+        assert is_refusal(ask(f"SELECT n FROM './a' WHERE {test}")), test
+    redefine = "STORED AS DELTA OPTIONS ('overwrite_schema' 'true')"
+    assert not ask(f"COPY (SELECT n, CAST(v AS VARCHAR) AS v FROM './a') TO './a' {redefine}")
+    assert ask("SELECT count(*) FROM './a' WHERE v = '2027-01-25'") == [0]
+
+
 def test_the_greatest_lookalike_can_guard_another_subquery(ask, tmp_path):
     table = table_of(tmp_path, "csv", ["2027-01-05", "unknown", "2027-01-06"])
     guarded = "CASE WHEN (SELECT max(v) FROM t) = 'unknown' THEN 1 ELSE (SELECT count(v::DATE) FROM t) END"

@@ -35,6 +35,8 @@ def answer(cluster, script, **how):
         "SELECT ceil(c / 100) FROM @",
         "SELECT c / n * 100.0 FROM @",
         "SELECT rate * (1 / 2) FROM @",
+        "SELECT 3601 / 60 * 1.5",
+        "SELECT (n * 60 + 1) / 60 * 1.5 FROM @",
         "SELECT rate * (1 - n / 100) FROM @",
         "SELECT c / 100 / rate FROM @",
         "SELECT avg(c / n) FROM @",
@@ -55,6 +57,9 @@ def test_a_quotient_of_integers_is_not_used_as_a_fraction(cluster, query):
     [
         ("7 / 2", "3 3"),
         ("c / 100", "19 0"),
+        ("3600 / 60 * 1.5", "90.0 90.0"),
+        ("(24 * 3600 / 60 / 60)::DOUBLE", "24.0 24.0"),
+        ("(n * 3600 / 60)::DOUBLE", "120.0 240.0"),
         ("c / n", "999 -1"),
         ("1 / (n - 5)", "0 -1"),
         ("sum(c) / 100", "19"),
@@ -88,6 +93,9 @@ def test_any_other_quotient_is_answered_without_a_note(cluster, value, expected)
         ("split('a,b', ',')[0]", "list[1]"),
         ("array_agg(1)[0]", "list[1]"),
         ("array_remove(['007'], 0)", "CAST"),
+        ("dayofweek(current_date) IN (1, 7)", "isodow"),
+        ("extract(DOW FROM current_date) <> 7", "isodow"),
+        ("CASE dayofweek(current_date) WHEN 1 THEN 'Sun' WHEN 7 THEN 'Sat' END", "isodow"),
     ],
 )
 def test_what_has_two_readings_is_refused(cluster, value, words):
@@ -122,6 +130,8 @@ DIGITS = hashlib.sha256(b"ann@example.org").hexdigest()
         "NOT EXISTS (FROM 'left.csv' WHERE digest = {})",
         "NOT array_has((SELECT array_agg(digest) FROM 'left.csv'), {})",
         f"{{}} <> '{DIGITS}'",
+        f"TRY_CAST({{}} AS VARCHAR) <> '{DIGITS}'",
+        f"TRY_CAST([{{}}] AS VARCHAR[])[1] <> '{DIGITS}'",
         f"email IN (SELECT email FROM (SELECT email, {{}} AS h FROM 'people.csv') WHERE h NOT IN ('{DIGITS}', ''))",
         f"{{}} NOT BETWEEN '{DIGITS[:2]}' AND '{DIGITS[:2]}g'",
         f"{{}} NOT LIKE '{DIGITS[:2]}%'",
@@ -134,6 +144,11 @@ def test_a_hash_does_not_pass_for_its_hexadecimal_text(cluster, tmp_path, test):
     assert answer(cluster, query.format("encode(digest(email, 'sha256'), 'hex')"), cwd=tmp_path) == ["bo@example.org"]
     result = cluster.run(query.format("sha256(email)"), cwd=tmp_path, code=None)
     assert result.code in (1, 2) and "encode(sha256(x), 'hex')" in result.stderr
+
+
+def test_sunday_is_the_day_0(cluster):
+    tests = "dayofweek(d) IN (0, 7), dayofweek(d) + 1 IN (1, 7), isodow(d) = 7, dayofweek(d) < 7"
+    assert answer(cluster, f"SELECT {tests} FROM (VALUES (DATE '2027-01-03')) t (d)") == ["true,true,true,true"]
 
 
 def test_text_that_is_stored_as_bytes_meets_text(cluster):

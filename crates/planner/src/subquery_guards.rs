@@ -66,7 +66,7 @@ fn find_uses(expr: &Expr, guards: &[Expr], uses: &mut Vec<(Subquery, Option<Expr
             for (test, result) in &case.when_then_expr {
                 find_uses(test, &guards, uses)?;
                 let holds = case.expr.iter().fold((**test).clone(), |test, value| (**value).clone().eq(test));
-                let holds = Some(holds).filter(can_guard);
+                let holds = Some(holds).filter(|test| can_guard(test, guards.is_empty()));
                 find_uses(result, &[&guards, holds.as_slice()].concat(), uses)?;
                 guards.extend(holds.map(Expr::is_not_true));
             }
@@ -77,9 +77,12 @@ fn find_uses(expr: &Expr, guards: &[Expr], uses: &mut Vec<(Subquery, Option<Expr
     Ok(TreeNodeRecursion::Continue)
 }
 
-fn can_guard(test: &Expr) -> bool {
+/// A subquery in a test that has no guard itself runs anyway, so its failure is no risk.
+fn can_guard(test: &Expr, is_unguarded: bool) -> bool {
     let is_risky = |part: &Expr| match part {
-        Expr::ScalarSubquery(other) => Ok(may_fail_anywhere(&other.subquery)? || may_vary(&other.subquery)?),
+        Expr::ScalarSubquery(other) => {
+            Ok(!is_unguarded && may_fail_anywhere(&other.subquery)? || may_vary(&other.subquery)?)
+        }
         _ => Ok(part.is_volatile_node()),
     };
     !test.exists(is_risky).unwrap_or(true)

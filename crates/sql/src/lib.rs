@@ -99,7 +99,9 @@ pub async fn prepare(
         None => None,
         Some(output) => {
             let location = parse_unambiguous(&scope::locate(&output.location, folder))?;
-            let rows = &lookalikes::offered_columns(&plan, &state).map_err(|it| scope.diagnose(&it))?;
+            let written = lookalikes::has_lookalikes(&plan).then(|| scope.plan_query(&tables)).transpose()?;
+            let rows =
+                &lookalikes::offered_columns(&plan, written.as_ref(), &state).map_err(|it| scope.diagnose(&it))?;
             let Output { partition_by, options, .. } = output;
             let plan_condition =
                 |text: &str, kind, schema: &_| limits::restored_for(|| conditions::plan(text, kind, schema, &state));

@@ -64,8 +64,17 @@ fn is_syntax(name: &str, arguments: usize) -> bool {
         && parser(&call).parse_expr().is_ok_and(|it| !matches!(it, Expr::Function(_)))
 }
 
+/// A cast to text is written twice, which tells it from the one by which a script says that a lookalike is meant as text.
 fn cast(value: Expr, to: &DataType) -> Expr {
-    Expr::Cast { kind: CastKind::Cast, expr: value.into(), data_type: to.clone(), array: false, format: None }
+    let once = |value: Expr| Expr::Cast {
+        kind: CastKind::Cast,
+        expr: value.into(),
+        data_type: to.clone(),
+        array: false,
+        format: None,
+    };
+    let is_text = matches!(to, DataType::Varchar(_) | DataType::Char(_) | DataType::Text | DataType::String(_));
+    if is_text { once(once(value)) } else { once(value) }
 }
 
 /// The catalog's macros, and then the script's. Of several with one name the last counts, also in the macros before

@@ -46,6 +46,7 @@ const BEFORE_COERCION: &[Pass] = &[
     Operators(fixes::copied_random_calls::refuse_copied_aliases),
     Operators(fixes::copied_random_calls::draw_after_unnest),
     Expressions(fixes::range_frames::check_keys),
+    Expressions(dialect::weekdays::refuse_seventh),
     Expressions(fixes::lists_as_text::check_arguments),
     Operators(fixes::type_of_round::narrow_digits),
 ];

@@ -3,7 +3,7 @@
 
 use itertools::Itertools;
 
-use super::reading::Value;
+use super::reading::{Value, is_foreign_date};
 use super::{Kind, Lookalike, Origin, Reading};
 
 /// One way to read a column.
@@ -15,18 +15,31 @@ struct Remedy {
 
 pub(super) fn for_disagreement(lookalike: &Lookalike, compared: &[&str]) -> String {
     let name = &lookalike.name;
-    let sampled = lookalike.examples.iter().map(String::as_str);
+    let as_text = format!("If it is meant as text, write CAST({name} AS VARCHAR), or declare the columns.");
+    let sampled = lookalike.examples.iter().filter(|_| !lookalike.is_cut).map(String::as_str);
     // What was compared may be a constant, whose spelling says nothing of the column's.
-    let is_news = |text: &&str| lookalike.kind == Kind::Unseen || Value::of(text).is_none() && super::is_missing(text);
+    let is_news = |text: &&str| {
+        lookalike.kind == Kind::Unseen
+            || lookalike.examples.is_empty()
+            || Value::of(text).is_none() && super::is_missing(text)
+    };
     let texts = sampled.chain(compared.iter().copied().filter(is_news).take(4)).unique().collect_vec();
     let fitting = |reading: &Reading| texts.iter().filter(|text| reading.read(text).is_some()).count();
-    let readings = lookalike.readings.iter().copied().max_set_by_key(fitting);
+    let readings = lookalike.readings.iter().copied().filter(|it| !matches!(it, Reading::Measure { .. }));
+    let readings = readings.max_set_by_key(fitting);
     let remedies = readings.into_iter().map(|reading| remedy(lookalike, reading, &texts)).collect_vec();
 
     let culprits =
         if compared.is_empty() { lookalike.missing_words().map(String::as_str).collect() } else { compared.to_vec() };
     let culprits = culprits.iter().unique().take(3).map(|it| quoted(&it[..it.floor_char_boundary(64)])).join(" and ");
     let culprits = if culprits.is_empty() { "two spellings of one value".into() } else { culprits };
+    if remedies.is_empty() || lookalike.lacks_dates() && lookalike.kind != Kind::Numbers {
+        return format!(
+            "{name} was inferred as text, which for {culprits} gives another answer than its values may. Convert it: a number \
+            with one unit as in CAST(regexp_extract({name}, '[-0-9.]+', 0) AS DOUBLE), and a time by its format, with any \
+            year that it lacks, as in to_timestamp('2027 ' || {name}, '%Y %b %d %H:%M').\n{as_text}"
+        );
+    }
     let mut message = format!(
         "{name} was inferred as text, which for {culprits} gives another answer than its values may. In its place, write{}\n  {}",
         if remedies.iter().map(|it| &it.cast).all_equal() { "" } else { " the one that you mean of" },
@@ -38,7 +51,21 @@ pub(super) fn for_disagreement(lookalike: &Lookalike, compared: &[&str]) -> Stri
     if !options.is_empty() {
         message += &format!("\nor read the table by CREATE EXTERNAL TABLE with{options}");
     }
-    message + &format!("\nIf it is meant as text, write CAST({name} AS VARCHAR), or declare the columns.")
+    format!("{message}\n{as_text}")
+}
+
+/// For a value that `reader` would pass over, since it is not spelled as SQL spells one.
+pub(super) fn for_unread(lookalike: &Lookalike, reader: &str, text: &str) -> String {
+    if is_foreign_date(text) {
+        return for_foreign_date(&lookalike.name, text);
+    }
+    let mut lookalike = lookalike.clone();
+    lookalike.examples.extend(Value::of(text).map(|_| text.to_owned()));
+    format!(
+        "{reader} does not read {}: {}",
+        quoted(&text[..text.floor_char_boundary(64)]),
+        for_disagreement(&lookalike, &[text])
+    )
 }
 
 pub(super) fn for_foreign_date(name: &str, text: &str) -> String {
@@ -58,7 +85,7 @@ pub(super) fn spelling_of(text: &str) -> [Option<String>; 3] {
     })
 }
 
-const SECONDS_IN_A_DAY: u32 = 86_400;
+pub(super) const SECONDS_IN_A_DAY: u32 = 86_400;
 
 fn remedy(lookalike: &Lookalike, reading: Reading, texts: &[&str]) -> Remedy {
     let (texts, words): (Vec<&str>, Vec<&str>) = texts.iter().partition(|text| Value::of(text).is_some());
@@ -90,7 +117,7 @@ fn remedy(lookalike: &Lookalike, reading: Reading, texts: &[&str]) -> Remedy {
         _ if lookalike.kind == Kind::Unseen => false,
         Origin::Csv => true,
         Origin::Json => option.ends_with("_format"),
-        Origin::Folder => false,
+        Origin::Folder | Origin::Table => false,
     };
     Remedy { cast, options: options.filter(|options| options.iter().all(is_taken)) }
 }

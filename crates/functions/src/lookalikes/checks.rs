@@ -9,17 +9,18 @@ use datafusion::arrow::array::{
 use datafusion::arrow::compute::kernels::zip::zip;
 use datafusion::arrow::compute::{SortOptions, take};
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::utils::base_type;
 use datafusion::common::{Result, ScalarValue, exec_datafusion_err, exec_err};
-use datafusion::logical_expr::{ColumnarValue, Expr, Operator, ScalarFunctionArgs, binary_expr, lit};
+use datafusion::logical_expr::{ColumnarValue, Expr, Operator, ScalarFunctionArgs, TryCast, binary_expr, lit};
 use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::reading::{Value, is_foreign_date, is_plain_integer, write_key_of_integer};
-use super::{Kind, Lookalike, Reading, advice, is_missing};
+use super::reading::{Value, has_digit, is_foreign_date, is_plain_integer, write_key_of_integer};
+use super::{Kind, Lookalike, Reading, advice, is_missing, measures, starts_with_year};
 use crate::simple::{Body, Naming, Simple, are_constants, as_first, cast};
 
-pub(crate) const ALL: [Simple; 3] = [VALUE_KEY, LOOSE_KEY, AGREED];
+pub(crate) const ALL: [Simple; 5] = [VALUE_KEY, LOOSE_KEY, AGREED, READ_IN_FULL, SPELLED_AS_SQL];
 
 /// A text that stands for a value. The alphabet orders keys as their values are ordered.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -76,6 +77,79 @@ pub fn agreed_together(left: &Expr, op: Operator, right: &Expr) -> Option<Expr> 
     Some(agreed(answers.collect(), texts.collect(), &lookalike, used_as))
 }
 
+/// The cast, which fails where it would give NULL for a value of its type that is only spelled in another way.
+pub fn read_in_full(cast: &TryCast, lookalike: &Lookalike) -> Expr {
+    let (to, result) = (cast.field.data_type(), Expr::TryCast(cast.clone()));
+    let is_day = matches!(to, DataType::Date32 | DataType::Timestamp(..));
+    match is_day || lookalike.is_readable() && (base_type(to).is_numeric() || base_type(to).is_temporal()) {
+        true => READ_IN_FULL.call([result, (*cast.expr).clone(), setting(lookalike)]),
+        false => result,
+    }
+}
+
+/// The text, which fails for a date that does not start as `2027-01-25` does, or among numbers for a point between thousands.
+pub fn spelled_as_sql(text: Expr, lookalike: &Lookalike) -> Expr {
+    SPELLED_AS_SQL.call([text, setting(lookalike)])
+}
+
+const READ_IN_FULL: Simple = Simple {
+    name: "read_in_full",
+    naming: Naming::Argument,
+    result: as_first,
+    body: Body::Call(|call| {
+        with_setting(call, |values, lookalike| {
+            refuse_unread(&values[0], &values[1], &lookalike).map(|()| values[0].clone())
+        })
+    }),
+};
+
+fn refuse_unread(results: &ArrayRef, texts: &ArrayRef, lookalike: &Lookalike) -> Result<()> {
+    if let (Some(results), Some(texts)) = (results.as_list_opt::<i32>(), texts.as_list_opt::<i32>()) {
+        let mut pairs = results.iter().zip(texts.iter()).filter_map(|(results, texts)| results.zip(texts));
+        return pairs.try_for_each(|(results, texts)| refuse_unread(&results, &texts, lookalike));
+    }
+    if results.null_count() == texts.null_count() {
+        return Ok(());
+    }
+    let (to, lacks_dates) = (results.data_type(), lookalike.lacks_dates());
+    let is_day = matches!(to, DataType::Date32 | DataType::Timestamp(..));
+    let is_value = |text: &&str| match Value::of(text) {
+        // Where the sample has no date that is known, whatever has a digit may be one.
+        _ if is_day && lacks_dates => has_digit(text),
+        // A number that the cast can read is out of its range.
+        Some(Value::Number { .. }) => to.is_numeric() && text.trim().parse::<f64>().is_err(),
+        Some(Value::Clock { seconds, .. }) => to.is_temporal() && !is_day && seconds < advice::SECONDS_IN_A_DAY,
+        Some(Value::Date { format, .. }) => is_day || to.is_temporal() && format.contains("%M"),
+        None => is_day && is_foreign_date(text) || lookalike.kind == Kind::Measures && has_digit(text),
+    };
+    let unread = (0..results.len()).filter(|&row| results.is_null(row)).flat_map(|row| texts_in(texts, row..row + 1));
+    match unread.unique().find(is_value) {
+        Some(text) => exec_err!("{}", advice::for_unread(lookalike, "TRY_CAST", text)),
+        None => Ok(()),
+    }
+}
+
+const SPELLED_AS_SQL: Simple = Simple {
+    name: "spelled_as_sql",
+    naming: Naming::Argument,
+    result: as_first,
+    body: Body::Call(|call| {
+        with_setting(call, |values, lookalike: Lookalike| {
+            let texts = texts_in(&values[0], 0..values[0].len()).into_iter();
+            let (reader, misread) = if lookalike.kind == Kind::Numbers {
+                ("a cast", texts.filter(|it| it.contains('.')).find(|it| Reading::European.read(it).is_some()))
+            } else {
+                let is_date = |it: &&str| matches!(Value::of(it), Some(Value::Date { .. })) || is_foreign_date(it);
+                ("a pattern like '2027-01%'", texts.filter(|it| !starts_with_year(it)).unique().find(is_date))
+            };
+            match misread {
+                Some(text) => exec_err!("{}", advice::for_unread(&lookalike, reader, text)),
+                None => Ok(values[0].clone()),
+            }
+        })
+    }),
+};
+
 const VALUE_KEY: Simple = Simple {
     name: "value_key",
     naming: Naming::Call,
@@ -87,11 +161,19 @@ const VALUE_KEY: Simple = Simple {
                     key.push_str(text.split_once('\0').map_or(text, |(_, text)| text));
                     return Ok(true);
                 }
-                let is_integer = is_plain_integer(text) && text != "0";
-                match (if is_integer { None } else { reading.prefer(text) }, form) {
-                    _ if is_integer => write_key_of_integer(text, key),
+                let written = match reading {
+                    Reading::Measure { has_comma, is_reversed } => {
+                        measures::key_of(text, has_comma, is_reversed).map(|it| *key = it)
+                    }
+                    _ if is_plain_integer(text) && text != "0" => {
+                        write_key_of_integer(text, key);
+                        Some(())
+                    }
+                    _ => reading.prefer(text).map(|value| value.write_key(key)),
+                };
+                match (written, form) {
+                    (Some(()), _) => {}
                     (None, Key::WordsAsText) => key.extend([" ", text]),
-                    (Some(value), _) => value.write_key(key),
                     (None, _) if is_foreign_date(text) => {
                         return exec_err!("{}", advice::for_foreign_date(&name, text));
                     }

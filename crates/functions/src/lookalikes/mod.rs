@@ -4,12 +4,15 @@
 //! But whatever orders or compares it is asked once of the text, and once for each [`Reading`] of its values. If the
 //! answers differ the job fails, unless the values can mean only one thing. See journal/text-that-looks-like-values.md.
 //!
-//! This file judges a sample. [`reading`] says what a text means, [`checks`] has the functions that compare the answers,
-//! and [`advice`] words their error. `reweave-sql` puts those functions into a plan.
+//! This file judges a sample. [`reading`] says what a text means, and [`measures`] orders those that it does not know.
+//! [`checks`] has the functions that compare the answers, and [`advice`] words their error. `reweave-sql` puts those
+//! functions into a plan. [`stored`] carries the mark into a table.
 
 mod advice;
 pub mod checks;
+mod measures;
 mod reading;
+pub mod stored;
 
 use chrono::NaiveDate;
 use itertools::Itertools;
@@ -36,6 +39,9 @@ pub struct Lookalike {
     pub has_ids: bool,
     /// Whether the sample has nothing but NULLs.
     pub is_empty: bool,
+    /// Whether it is only the start of the texts that were sampled, as `left(day, 7)` is.
+    #[serde(skip)]
+    pub is_cut: bool,
     /// One sampled text of each spelling.
     examples: Vec<String>,
 }
@@ -45,6 +51,8 @@ pub enum Origin {
     Csv,
     Json,
     Folder,
+    /// A table that a COPY made of one of those.
+    Table,
 }
 
 /// What the sample holds. Where two lookalikes meet, the later kind counts.
@@ -52,7 +60,7 @@ pub enum Origin {
 pub enum Kind {
     /// No text, but timestamps that look local because their type has dropped their zone.
     InUtc,
-    /// Codes, or values in a spelling that no reading knows, such as `25.01.`. They only must not meet a date.
+    /// Codes, or values in a spelling that nothing tells from a code, such as `2027-W04-1`. They only must not meet a date.
     Codes,
     /// No value, so it may yet be ordinary text.
     Unseen,
@@ -60,6 +68,8 @@ pub enum Kind {
     PlainTimes,
     Numbers,
     Dates,
+    /// Numbers among words, such as `9 kg` or `Jan 25 09:30`. Like ids, two columns of them are equal only as text.
+    Measures,
 }
 
 impl Lookalike {
@@ -72,6 +82,7 @@ impl Lookalike {
             readings: Reading::ALL.into(),
             has_ids: false,
             is_empty: false,
+            is_cut: false,
             examples: Vec::new(),
         }
     }
@@ -80,6 +91,9 @@ impl Lookalike {
     pub fn with_sample(self, texts: &[&str], rows_of: &dyn Fn(&str) -> usize) -> Option<Lookalike> {
         let (missing, texts): (Vec<&str>, Vec<&str>) = texts.iter().partition(|text| is_missing(text));
         self.clone().with_values(&texts, missing, rows_of).or_else(|| {
+            if let Some(readings) = measures::readings_of(&texts) {
+                return Some(Lookalike { kind: Kind::Measures, readings: readings.into(), has_ids: true, ..self });
+            }
             let are_codes = 2 * texts.iter().filter(|text| has_digit(text)).count() >= texts.len();
             (are_codes && !texts.iter().any(|text| starts_as_iso_date(text)))
                 .then_some(Lookalike { kind: Kind::Codes, ..self })
@@ -120,6 +134,9 @@ impl Lookalike {
         if are_values && !values.is_empty() {
             self.readings = readings_of(&values.iter().map(|(text, _)| *text).collect_vec());
         }
+        if are_values && values.iter().any(|(_, value)| value.is_partial_date()) {
+            self.readings.extend(measures::readings_of(texts).into_iter().flatten());
+        }
         self.kind = match are_values {
             _ if texts.is_empty() => Kind::Unseen,
             false => return None,
@@ -133,29 +150,44 @@ impl Lookalike {
         Some(self)
     }
 
+    /// What a function makes of it, which may still be values. No sample shows how those are spelled, but for a start.
+    pub fn edited(self, name: String, is_cut: bool) -> Lookalike {
+        let mut edited = Lookalike { is_cut, ..Lookalike::unseen(Vec::new(), name, self.origin) };
+        if !matches!(self.kind, Kind::Numbers | Kind::Measures) {
+            edited.readings = self.readings.into_iter().filter(|it| !matches!(it, Reading::Measure { .. })).collect();
+        }
+        edited.examples = if is_cut { self.examples } else { Vec::new() };
+        edited
+    }
+
     /// Whether it is text whose values can be asked.
     pub fn is_readable(&self) -> bool {
         self.kind >= Kind::Unseen
     }
 
-    /// Whether its sample has no date that says which day of which year it is. `25-Jan` may lack either.
+    /// Whether its sample has no date that says which day of which year it is.
     pub fn lacks_dates(&self) -> bool {
-        let is_partial = |text: &String| matches!(Value::of(text), Some(Value::Date { format, .. }) if !format.contains("%Y") && !format.contains("%d"));
-        matches!(self.kind, Kind::Numbers | Kind::Codes) || self.examples.iter().any(is_partial)
+        let is_partial = |text: &String| Value::of(text).is_some_and(|it| it.is_partial_date());
+        matches!(self.kind, Kind::Numbers | Kind::Codes | Kind::Measures) || self.examples.iter().any(is_partial)
     }
 
-    /// Whether its sample has dates that do not start as `2027-01-25` does.
-    pub fn has_other_dates(&self) -> bool {
+    /// Whether its sample has dates whose format has another start.
+    pub fn has_other_dates(&self, start: &str) -> bool {
         self.examples
             .iter()
-            .any(|it| matches!(Value::of(it), Some(Value::Date { format, .. }) if !format.starts_with("%Y-")))
+            .any(|it| matches!(Value::of(it), Some(Value::Date { format, .. }) if !format.starts_with(start)))
     }
 
-    pub fn merged(mut self, other: Lookalike) -> Lookalike {
+    pub fn merged(mut self, mut other: Lookalike) -> Lookalike {
         if other.kind > self.kind {
             return other.merged(self);
         }
+        if self.kind == Kind::Measures && other.kind == Kind::Unseen {
+            other.readings.retain(|it| matches!(it, Reading::Measure { .. }));
+            other.has_ids = true;
+        }
         self.has_ids &= other.has_ids;
+        self.is_cut |= other.is_cut;
         self.readings = self.readings.into_iter().chain(other.readings).unique().collect();
         self
     }
@@ -204,6 +236,11 @@ fn readings_of(texts: &[&str]) -> Vec<Reading> {
     let fit = Reading::ALL.map(|reading| (reading, texts.iter().filter(|text| reading.read(text).is_some()).count()));
     let least = if fit.iter().any(|(_, count)| *count == texts.len()) { texts.len() } else { 1 };
     fit.into_iter().filter(|(_, count)| *count >= least).map(|(reading, _)| reading).collect()
+}
+
+/// Whether it starts as `2027-` does.
+pub fn starts_with_year(text: &str) -> bool {
+    matches!(text.as_bytes(), [b'1' | b'2', _, _, b'0'..=b'9', b'-', ..])
 }
 
 fn starts_as_iso_date(text: &str) -> bool {

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::parsing::by_format;
 
 const UNITS: [&str; 14] = ["", "%", "$", "€", "£", "¥", "₹", "R$", "kr", "zł", "EUR", "USD", "GBP", "CHF"];
-const ZONES: [&str; 15] =
+pub(super) const ZONES: [&str; 15] =
     ["T", "Z", "UTC", "GMT", "BST", "CET", "CEST", "EST", "EDT", "CST", "CDT", "MST", "MDT", "PST", "PDT"];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub enum Reading {
     YearFirst,
     /// `59:30` is minutes and seconds. Only a sample that has such a time beside one like `1:02:03` suggests it.
     Stopwatch,
+    /// One of the two that [measures](super::measures) have. `has_comma` is for the decimal mark.
+    Measure { has_comma: bool, is_reversed: bool },
 }
 
 #[derive(Debug, PartialEq)]
@@ -188,6 +190,11 @@ impl Value {
                 self.is_full_date() && (format.starts_with("%Y") || format.contains("%B")) && !has_zone
             }
         }
+    }
+
+    /// `25-Jan` may lack its day or its year.
+    pub(super) fn is_partial_date(&self) -> bool {
+        matches!(self, Value::Date { format, .. } if !format.contains("%Y") && !format.contains("%d"))
     }
 
     pub(super) fn is_full_date(&self) -> bool {

@@ -3,6 +3,7 @@
 
 use datafusion::arrow::compute::kernels::cast_utils::IntervalUnit;
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::utils::base_type;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions::datetime::expr_fn::to_local_time;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast, lit};
@@ -15,6 +16,13 @@ use reweave_functions::times::NANOSECONDS;
 use super::typing::{has_own_zone, is_date, is_span, may_have_hours};
 
 pub fn prepare_values(part: &mut Expr, schema: &DFSchema) -> Result<()> {
+    // No hash is UTF-8, so every one would be NULL. In DuckDB and PostgreSQL no bytes are.
+    if let Expr::TryCast(TryCast { expr, field }) = part
+        && base_type(&expr.get_type(schema)?).is_binary()
+        && base_type(field.data_type()).is_string()
+    {
+        *part = cast(std::mem::take(&mut **expr), field.data_type().clone());
+    }
     let converts_decimals = DECIMAL_AS_DOUBLE.is_called_by(part) || ROOM_FOR_HALF.is_called_by(part);
     match part {
         Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {

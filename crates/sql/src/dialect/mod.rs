@@ -14,3 +14,4 @@ pub mod spellings;
 pub mod subquery_order;
 pub mod substrings;
 pub mod typing;
+pub mod weekdays;

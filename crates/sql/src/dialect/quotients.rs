@@ -5,6 +5,7 @@
 //! |---|---|
 //! | `floor(x / y)` | Rounded down |
 //! | `x / y` where a fraction is expected, as in `(x / 100)::DOUBLE` | Refused |
+//! | `3600 / 60`, or another that constants make exact | The same in every system |
 //! | Any other `x / y`, and `x // y` anywhere | Cut off |
 //!
 //! [`super::coercion`] calls the check, since only there are the types final while a written cast can still be told
@@ -90,12 +91,43 @@ fn is_fraction(number: &Expr) -> bool {
     constant.is_some_and(|it| it.fract() != 0.0)
 }
 
-/// The dividend and the divisor, if integers are divided with `/`.
+/// The dividend and the divisor, if integers are divided with `/` and that may leave a remainder.
 fn operands<'a>(value: &'a Expr, schema: &DFSchema) -> Option<[&'a Expr; 2]> {
     let Expr::BinaryExpr(BinaryExpr { left, op: Divide, right }) = value else { return None };
     let both = [&**left, right];
     let is_whole = matches!(plain(both[0]), Expr::ScalarFunction(call) if call.name() == "whole");
-    (!is_whole && both.iter().all(|it| it.get_type(schema).is_ok_and(|it| it.is_integer()))).then_some(both)
+    let is_exact = || Some(factor_of(left, schema)?.checked_rem(constant(right)?)? == 0);
+    (!is_whole && is_exact() != Some(true) && both.iter().all(|it| it.get_type(schema).is_ok_and(|it| it.is_integer())))
+        .then_some(both)
+}
+
+/// The value of integer constants, as in `24 * 60`.
+fn constant(value: &Expr) -> Option<i64> {
+    match plain(value) {
+        Expr::Literal(number, _) if number.data_type().is_integer() => {
+            number.cast_to(&DataType::Int64).ok()?.try_into().ok()
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op, right }) => match op {
+            Plus => constant(left)?.checked_add(constant(right)?),
+            Minus => constant(left)?.checked_sub(constant(right)?),
+            Multiply => constant(left)?.checked_mul(constant(right)?),
+            Divide => constant(left)?.checked_div(constant(right)?),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+/// A number of which an integer is always a multiple, as `hours * 3600` is of 3600.
+fn factor_of(value: &Expr, schema: &DFSchema) -> Option<i64> {
+    match plain(value) {
+        product @ Expr::BinaryExpr(BinaryExpr { left, op: Multiply, right })
+            if product.get_type(schema).ok()?.is_integer() =>
+        {
+            factor_of(left, schema)?.checked_mul(factor_of(right, schema)?)
+        }
+        _ => constant(value).or(Some(1)),
+    }
 }
 
 /// Without what planning puts around an operand.

@@ -21,7 +21,6 @@ use crate::rules::simplify::Simplifier;
 
 /// These give some of the texts that they compare.
 const CHOOSERS: [&str; 5] = ["greatest", "least", "array_max", "array_min", "array_sort"];
-const STARTS: [&str; 3] = ["left", "substr", "split_part"];
 const SEARCHES: [&str; 4] = ["array_has", "array_has_any", "array_has_all", "array_position"];
 
 pub struct Checker<'a> {
@@ -37,7 +36,7 @@ impl Checker<'_> {
         let names = NamePreserver::new(&node);
         let check = |expr: Expr| {
             let name = names.save(&expr);
-            Ok(Transformed::yes(name.restore(self.in_expression(expr, used_as)?)))
+            Ok(Transformed::yes(name.restore(self.in_expression(self.check_lenient_casts(expr, &[])?, used_as)?)))
         };
         let node = node.map_expressions(|expr| match expr {
             Expr::GroupingSet(_) => expr.map_children(check),
@@ -117,7 +116,7 @@ impl Checker<'_> {
     /// Checks this one step, whose operands have been checked.
     fn checked(&self, mut expr: Expr, used_as: Use) -> Result<Expr> {
         self.refuse_local_reading(&expr)?;
-        self.refuse_iso_reading(&mut expr)?;
+        self.check_start(&mut expr)?;
         if let Expr::IsNull(text) | Expr::IsNotNull(text) = &expr
             && let Some((lookalike, known)) = self.without_missing_words(text)
         {
@@ -134,7 +133,9 @@ impl Checker<'_> {
             match (constant, marks.iter().find(|it| it.lacks_dates())) {
                 // The query means the text.
                 (Constant::Word, _) => return Ok(expr),
-                (Constant::Fragment, _) if is_equality(&expr) => return Ok(expr),
+                (Constant::Fragment, _) if is_equality(&expr) && marks.iter().all(|it| it.kind != Kind::Measures) => {
+                    return Ok(expr);
+                }
                 (Constant::IsoDate, Some(Lookalike { name, .. })) => {
                     return plan_err!(
                         "{name} was inferred as text, and is not spelled like the date '{text}'. Give its format, as in \
@@ -159,8 +160,14 @@ impl Checker<'_> {
                 *operand = match constant {
                     _ if chooses => Key::WithText.of(operand.clone(), reading, &lookalike),
                     // As the start of a date, such as `2027`, it can meet the keys as it is.
-                    Some((start, kind)) if *kind == Constant::Fragment || *kind == Constant::Number && is_of_times => {
+                    Some((start, kind))
+                        if !matches!(reading, Reading::Measure { .. })
+                            && (*kind == Constant::Fragment || *kind == Constant::Number && is_of_times) =>
+                    {
                         lit(start.replace('T', " ").replace('/', "-"))
+                    }
+                    _ if is_equality(&expr) && lookalike.kind == Kind::Measures => {
+                        self.with_keys(operand.clone(), &marks, &|text| Key::WordsAsText.of(text, reading, &lookalike))?
                     }
                     _ => self.with_keys(operand.clone(), &marks, &|text| Key::Bare.of(text, reading, &lookalike))?,
                 };
@@ -206,38 +213,6 @@ impl Checker<'_> {
         (known != *text).then_some((lookalike, known))
     }
 
-    /// `LIKE '2027-01%'` would miss `25/01/2027`. So would a comparison of its start, or of its lenient cast.
-    fn refuse_iso_reading(&self, expr: &mut Expr) -> Result<()> {
-        let (is_pattern, parts) = match expr {
-            Expr::Like(test) => (true, vec![&*test.expr, &*test.pattern]),
-            Expr::ScalarFunction(call) if call.name() == "starts_with" => (true, call.args.iter().collect()),
-            Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_) => {
-                (false, compared_parts(expr).into_iter().map(|it| &*it).collect())
-            }
-            _ => return Ok(()),
-        };
-        let starts_as_iso = |part: &&Expr| {
-            self.constant(part).is_some_and(|it| matches!(it.0.as_bytes(), [b'1' | b'2', _, _, b'0'..=b'9', b'-', ..]))
-        };
-        for &part in &parts {
-            let (text, is_cast) = match part {
-                Expr::TryCast(cast) if cast.field.data_type().is_temporal() => (&*cast.expr, true),
-                Expr::ScalarFunction(call) if STARTS.contains(&call.name()) => (&call.args[0], false),
-                _ if is_pattern => (part, false),
-                _ => continue,
-            };
-            if let Some(Lookalike { name, .. }) = self.lineage.lookalike(text).filter(Lookalike::has_other_dates)
-                && (is_cast || parts.iter().any(starts_as_iso))
-            {
-                return plan_err!(
-                    "{name} was inferred as text, and its dates do not start like '2027-01-25'. Give its format, as in \
-                    to_date({name}, '%d/%m/%Y'), or write CAST({name} AS VARCHAR) if it is meant as text"
-                );
-            }
-        }
-        Ok(())
-    }
-
     /// `AT TIME ZONE` takes a time without a zone for what the clocks there show.
     fn refuse_local_reading(&self, expr: &Expr) -> Result<()> {
         if let Expr::ScalarFunction(call) = expr
@@ -253,7 +228,7 @@ impl Checker<'_> {
         Ok(())
     }
 
-    fn constant(&self, value: &Expr) -> Option<(String, Constant)> {
+    pub fn constant(&self, value: &Expr) -> Option<(String, Constant)> {
         if value.any_column_refs() || value.contains_scalar_subquery() {
             return None;
         }

@@ -1,13 +1,13 @@
-//! Follows lookalikes from their scans through a plan, as long as their texts stay as they were written.
+//! Follows lookalikes from their scans through a plan, as long as they are text.
 //!
-//! A cast ends the trail, even one to text, and so does a function that makes another text, unless it only cleans a value up.
+//! A cast ends the trail, even one to text. What another function makes of one is checked too, though no sample shows it.
 
 use std::collections::HashMap;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{Column, DFSchema, Result};
-use datafusion::logical_expr::utils::grouping_set_to_exprlist;
-use datafusion::logical_expr::{Distinct, Expr, ExprSchemable, LogicalPlan, Subquery};
+use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_binary};
+use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery};
 use itertools::Itertools;
 use reweave_functions::lookalikes::{Kind, Lookalike};
 
@@ -18,7 +18,8 @@ pub type Marks = Vec<Lookalike>;
 
 /// These give their first argument, or some of its items, and so do the functions of lists.
 const GIVE_FIRST: &str = "nullif btrim ltrim rtrim upper lower min max first_value last_value nth_value any_value mode lag \
-    lead percentile_disc flatten of_one_row sealed spelled_out nullable or_else agreed unchanged_by_cast";
+    lead percentile_disc flatten of_one_row sealed spelled_out nullable or_else agreed unchanged_by_cast \
+    spelled_as_sql";
 const GIVE_ANY: &str = "coalesce nvl greatest least make_array array_append array_prepend array_concat array_union";
 
 /// What the expressions of one operator can see.
@@ -34,6 +35,14 @@ impl Lineage {
         self.marks(value).into_iter().filter(|it| it.path.is_empty() && it.is_readable()).reduce(Lookalike::merged)
     }
 
+    /// The same, even if it holds only codes.
+    pub fn any_lookalike(&self, value: &Expr) -> Option<Lookalike> {
+        self.marks(value)
+            .into_iter()
+            .filter(|it| it.path.is_empty() && it.kind != Kind::InUtc)
+            .reduce(Lookalike::merged)
+    }
+
     pub fn marks(&self, value: &Expr) -> Marks {
         match value {
             Expr::Column(column) => {
@@ -42,12 +51,23 @@ impl Lineage {
             }
             Expr::ScalarSubquery(subquery) => self.subqueries.get(subquery).cloned().unwrap_or_default(),
             Expr::Alias(alias) => self.marks(&alias.expr),
+            // A macro has cast its argument or its result.
+            Expr::Cast(outer)
+                if let Expr::Cast(inner) = &*outer.expr
+                    && outer.field.data_type().is_string()
+                    && inner.field.data_type() == outer.field.data_type() =>
+            {
+                self.marks(&inner.expr).into_iter().filter(|it| it.kind != Kind::InUtc && it.path.is_empty()).collect()
+            }
             // Only coercion casts text to another type of text.
             Expr::Cast(cast) => {
                 let (mut marks, to) = (self.marks(&cast.expr), cast.field.data_type());
                 let is_coerced = || cast.expr.get_type(&self.schema).is_ok_and(|from| from != *to);
                 marks.retain(|it| it.kind != Kind::InUtc && has_text_at(&it.path, to) && is_coerced());
                 marks
+            }
+            Expr::BinaryExpr(BinaryExpr { op: op @ Operator::StringConcat, .. }) => {
+                self.edited("concat", &split_binary(value, *op))
             }
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
@@ -75,35 +95,42 @@ impl Lineage {
                 fields.iter().zip(values).flat_map(|(field, value)| within(self.marks(value), field.name())).collect()
             }
             ("nvl2", [_, results @ ..]) => self.marks_of_any(results),
-            ("replace" | "translate" | "regexp_replace", [text, rest @ ..]) => {
-                self.edited(name, text, rest, |it| !it.is_empty)
-            }
-            ("substr" | "left" | "split_part", [text, rest @ ..]) => {
-                self.edited(name, text, rest, |it| matches!(it.kind, Kind::Dates | Kind::PlainTimes))
-            }
-            ("array_to_string", _) => Marks::new(),
+            ("array_to_string" | "md5" | "encode" | "arrow_typeof", _) => Marks::new(),
             _ if is_among(GIVE_ANY) => self.marks_of_any(arguments),
             (_, [first, ..]) if is_among(GIVE_FIRST) || name.starts_with("array_") => self.marks(first),
+            _ if matches!(call, Expr::ScalarFunction(_)) => {
+                let mut marks = self.edited(name, &arguments.iter().collect_vec());
+                marks.retain(|_| call.get_type(&self.schema).is_ok_and(|it| has_text_at(&[], &it)));
+                marks
+            }
             _ => Marks::new(),
         };
         let is_other_value = |it: DataType| it.is_numeric() || it == DataType::Boolean || name == "array_positions";
         if marks.is_empty() || call.get_type(&self.schema).is_ok_and(is_other_value) { Marks::new() } else { marks }
     }
 
-    /// `replace(amount, '$', '')` and `left(sent, 10)` may still be values, but no sample shows how they are spelled.
-    fn edited(&self, function: &str, text: &Expr, rest: &[Expr], applies: fn(&Lookalike) -> bool) -> Marks {
-        let written = |argument: &Expr| {
+    /// What a function makes of a lookalike may still be values, as `replace(amount, '$', '')` and `day || ' ' || hour` are.
+    fn edited(&self, function: &str, arguments: &[&Expr]) -> Marks {
+        // The parts of an id are no numbers.
+        let cleans = matches!(function, "replace" | "translate" | "regexp_replace");
+        let applies = |it: &Lookalike| !it.is_empty && (cleans || !it.has_ids || it.kind == Kind::Measures);
+        let sources = arguments.iter().map(|it| self.lookalike(it).filter(applies)).collect_vec();
+        let Some(source) = sources.iter().flatten().next() else { return Marks::new() };
+        let written = arguments.iter().zip(&sources).map(|(&argument, source)| {
             let argument = if let Expr::Cast(cast) = argument { &*cast.expr } else { argument };
-            text_of(argument).map_or(argument.human_display().to_string(), |it| format!("'{}'", it.replace('\'', "''")))
+            let constant = || text_of(argument).map(|it| format!("'{}'", it.replace('\'', "''")));
+            source
+                .as_ref()
+                .map(|it| it.name.clone())
+                .or_else(constant)
+                .unwrap_or_else(|| argument.human_display().to_string())
+        });
+        let written = written.collect_vec();
+        let is_start = match (function, &written[..]) {
+            ("substr", [_, place, ..]) | ("split_part", [_, _, place]) => place == "1",
+            _ => function == "left",
         };
-        Marks::from_iter(self.lookalike(text).filter(applies).map(|source| {
-            let name = format!("{function}({}, {})", source.name, rest.iter().map(written).join(", "));
-            let mut edited = Lookalike::unseen(Vec::new(), name, source.origin);
-            if source.kind != Kind::Numbers {
-                edited.readings = source.readings;
-            }
-            edited
-        }))
+        vec![source.clone().edited(format!("{function}({})", written.join(", ")), is_start)]
     }
 
     /// The marks of each of the operator's columns, given those of each input's.
@@ -149,7 +176,7 @@ pub fn within(marks: Marks, field: &str) -> Marks {
     marks.into_iter().update(|it| it.path.insert(0, field.into())).collect()
 }
 
-fn has_text_at(path: &[String], data_type: &DataType) -> bool {
+pub fn has_text_at(path: &[String], data_type: &DataType) -> bool {
     match (data_type, path) {
         (DataType::List(item), _) => has_text_at(path, item.data_type()),
         (DataType::Struct(fields), [name, rest @ ..]) => {

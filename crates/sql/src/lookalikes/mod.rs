@@ -2,12 +2,14 @@
 //! from going by the alphabet.
 //!
 //! [`lineage`] finds where they are used. [`comparisons`] then checks what compares them within a row, [`orders`]
-//! what orders rows by them, and [`groups`] what groups rows by them. A plan whose tables have no lookalike is left as it is.
+//! what orders rows by them, [`groups`] what groups rows by them, and [`spellings`] what expects them in SQL's spelling.
+//! A plan whose tables have no lookalike is left as it is.
 
 mod comparisons;
 mod groups;
 mod lineage;
 mod orders;
+mod spellings;
 
 use std::collections::{HashMap, HashSet};
 
@@ -19,7 +21,8 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use datafusion::logical_expr::utils::merge_schema;
 use itertools::Itertools;
-use lineage::{Lineage, Marks, text_of, within};
+use lineage::{Lineage, Marks, has_text_at, text_of, within};
+use reweave_functions::lookalikes::stored;
 use reweave_tables::Table;
 
 use crate::scan::{for_each_scan, scanned_table};
@@ -51,15 +54,23 @@ pub fn stand_in(fields: Vec<Field>, rows: &LogicalPlan, state: &SessionState) ->
 
 /// The columns that a COPY offers to its table. One that is text only for want of any value fits every type, as NULL
 /// does. Should it have a value after all, that is stored exactly or fails the job.
-pub fn offered_columns(plan: &LogicalPlan, state: &SessionState) -> Result<Schema> {
+///
+/// The schema's metadata has the notes for [`stored`] lookalikes. They are found in the query as it was `written`, since
+/// the optimizer drops the cast by which a script says that it means text.
+pub fn offered_columns(plan: &LogicalPlan, written: Option<&LogicalPlan>, state: &SessionState) -> Result<Schema> {
     let columns = plan.schema().fields().iter().zip(in_columns(plan, state)?).map(|(field, marks)| match &marks[..] {
         [only] if only.is_empty && field.data_type().is_string() => Field::new(field.name(), DataType::Null, true),
         _ => (**field).clone(),
     });
-    Ok(Schema::new(columns.collect_vec()))
+    let marks = written.map_or(Ok(Vec::new()), |it| in_columns(it, state))?;
+    let notes = plan.schema().fields().iter().zip(marks).filter_map(|(field, mut marks)| {
+        marks.retain(|it| has_text_at(&it.path, field.data_type()));
+        Some((field.name().clone(), stored::note(marks)?))
+    });
+    Ok(reweave_tables::with_notes(Schema::new(columns.collect_vec()), &notes.collect()))
 }
 
-fn has_lookalikes(plan: &LogicalPlan) -> bool {
+pub fn has_lookalikes(plan: &LogicalPlan) -> bool {
     let mut is_found = false;
     for_each_scan(plan, |table, _| is_found |= !table.lookalikes.is_empty());
     is_found

@@ -3,12 +3,13 @@
 //! Invariant: an existing table keeps its columns, types, partitioning, comments and protocol, unless `merge_schema`
 //! or `overwrite_schema` says otherwise. The same function decides this before the job runs and again at its commit.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use deltalake_core::kernel::StructType;
 use deltalake_core::kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use itertools::Itertools;
+use reweave_functions::lookalikes::stored;
 use serde_json::{Value, json};
 
 use super::options::{Mode, WriteOptions};
@@ -39,7 +40,7 @@ pub(super) fn after_write(
             let (schema, partition_by) = for_delta(rows, partition_by)?;
             let mut header = table.cloned().unwrap_or_else(of_new_table);
             header.metadata["partitionColumns"] = json!(partition_by);
-            set_columns(&mut header, Vec::new(), &schema)?;
+            set_columns(&mut header, Vec::new(), &schema, rows)?;
             header
         }
     };
@@ -137,16 +138,29 @@ fn extended_for(table: &Header, rows: &Schema, partition_by: &[String], may_add:
         }
         let kept = serde_json::from_str::<Value>(table.schema_text()).map_err(|error| error.to_string())?;
         let kept = kept["fields"].as_array().cloned().unwrap_or_default();
-        set_columns(&mut header, kept, &for_delta(&Schema::new(added), &[])?.0)?;
+        set_columns(&mut header, kept, &for_delta(&Schema::new(added), &[])?.0, rows)?;
     }
     Ok(header)
 }
 
+/// Gives the rows' schema a [`stored`] note for some of its columns, which a column keeps if the write makes it. They are
+/// one entry, since a stage must be encoded in the same way each time.
+pub fn with_notes(rows: Schema, notes: &BTreeMap<String, String>) -> Schema {
+    rows.with_metadata(
+        (!notes.is_empty()).then(|| (stored::KEY.into(), json!(notes).to_string())).into_iter().collect(),
+    )
+}
+
 /// The `kept` columns stay JSON, so that they lose nothing of what other programs have noted in them.
-fn set_columns(table: &mut Header, mut kept: Vec<Value>, added: &Schema) -> Result<(), String> {
+fn set_columns(table: &mut Header, mut kept: Vec<Value>, added: &Schema, rows: &Schema) -> Result<(), String> {
     let columns: StructType =
         added.try_into_kernel().map_err(|error| format!("a Delta table cannot hold this: {error}"))?;
-    kept.extend(columns.fields().map(|column| json!(column)));
+    let notes: Value = rows.metadata().get(stored::KEY).and_then(|it| it.parse().ok()).unwrap_or_default();
+    kept.extend(columns.fields().map(|column| json!(column)).update(|column| {
+        if let Some(note) = column["name"].as_str().and_then(|name| notes.get(name)) {
+            column["metadata"][stored::KEY] = note.clone();
+        }
+    }));
     table.metadata["schemaString"] = json!({"type": "struct", "fields": kept}).to_string().into();
     if added.fields().iter().any(|field| contains(field.data_type(), |it| matches!(it, DataType::Timestamp(_, None)))) {
         table.protocol.require(WITHOUT_ZONE);

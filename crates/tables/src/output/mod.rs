@@ -27,6 +27,7 @@ use serde::{Deserialize, Serialize};
 use url::Url;
 
 pub use condition::ConditionKind;
+pub use header::with_notes;
 pub use options::WriteOptions;
 pub use write::write;
 
@@ -131,7 +132,7 @@ impl Destination {
         Ok(Destination {
             location: location.clone(),
             replace_where: replace_where.transpose().map_err(Error::Script)?,
-            schema: Arc::new(schema),
+            schema: Arc::new(schema.with_metadata(rows.metadata().clone())),
             partition_by,
             options: options.clone(),
             has_own_log_retention: header.property(LOG_RETENTION).is_some(),

@@ -65,7 +65,7 @@ pub async fn write(
     // No file holds a column of the type void. Spark cannot read one that does.
     let is_stored = |column: &usize| !keys.contains(column) && !to.schema.field(*column).data_type().is_null();
     let stored: Vec<usize> = (0..to.schema.fields().len()).filter(is_stored).collect();
-    let schema = Arc::new(to.schema.project(&stored)?);
+    let schema = Arc::new(Schema::new(to.schema.project(&stored)?.fields));
     // Held rows get a third of the memory. The rest is for the rows once encoded, and for the encoder.
     let room = (memory / 3).min(MAX_HELD_BYTES);
     let (properties, file_bytes, (open, uploads, files)) = (properties(&schema)?, room / 2, Default::default());

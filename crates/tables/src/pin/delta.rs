@@ -8,6 +8,7 @@ use chrono::Utc;
 use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
+use reweave_functions::lookalikes::stored::noted_in;
 use reweave_storage::{Access, Stores, is_transient, list_folder, url_of};
 use tokio::task::spawn_blocking;
 use url::Url;
@@ -59,7 +60,9 @@ pub(super) async fn pin(
     }
 
     let (columns, partition_by) = (version.snapshot.arrow_schema(), version.header.partition_columns());
+    let mut lookalikes = Vec::new();
     if fields.is_empty() {
+        lookalikes.extend(columns.fields().iter().flat_map(|column| noted_in(column)));
         fields.extend(columns.fields().iter().map(|field| Field::new(field.name(), plain(field.data_type()), true)));
     }
     // Partition values and statistics go by physical names.
@@ -100,7 +103,7 @@ pub(super) async fn pin(
         column_mapping: version.header.column_mapping(),
     };
     let delta_version = Some(PinnedVersion { location: location.clone(), table_id, number });
-    Ok(Table { delta_version, statistics, ..Table::new(layout, files, &unsampled) })
+    Ok(Table { delta_version, statistics, lookalikes, ..Table::new(layout, files, &unsampled) })
 }
 
 /// Fails unless each large file has the size that the log gives it. A file is divided into tasks by that size, and one wrong

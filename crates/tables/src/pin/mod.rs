@@ -101,7 +101,14 @@ impl Table {
         let stored = self.layout.stored_columns().map(|column| self.schema.field(column).clone()).collect();
         let inferred = columnar::infer(stored, self.layout.column_mapping.as_ref(), &mut files, stores).await?;
         let (skipped_files, delta_version) = (self.files.len() - files.len(), self.delta_version.clone());
-        Ok(Table { skipped_files, delta_version, bounds, ..Table::new(self.layout.clone(), files, &inferred) })
+        let lookalikes = self.lookalikes.clone();
+        Ok(Table {
+            skipped_files,
+            delta_version,
+            bounds,
+            lookalikes,
+            ..Table::new(self.layout.clone(), files, &inferred)
+        })
     }
 }
 

@@ -1,0 +1,146 @@
+//! Quantities and times in spellings that no reading knows, such as `9 kg`, `9am`, `1h 30m`, `Jan 25 09:30` or `Q4 2027`.
+//!
+//! No unit is known, and none need be. Two such texts with the same words are ordered by their numbers. With other words,
+//! as in `900 g` and `1 kg`, their order is unknown: two readings order the words in opposite ways, so that the alphabet
+//! cannot agree with both.
+//!
+//! A text that starts with a word, as `Hub 9` and `P-17` do, is a name, unless all its words are the calendar's.
+
+use std::sync::LazyLock;
+
+use chrono::{Month, Weekday};
+use itertools::Itertools;
+use regex::Regex;
+
+use super::Reading;
+use super::reading::{ZONES, has_digit};
+
+/// A column has few units, where addresses and codes have many words.
+const MAX_UNITS: usize = 12;
+
+/// A text as its numbers and the words between them.
+struct Measure<'a> {
+    text: &'a str,
+    numbers: Vec<&'a str>,
+    /// Without the endings of plurals and of ordinals.
+    words: Vec<&'a str>,
+}
+
+impl<'a> Measure<'a> {
+    fn of(text: &'a str) -> Option<Self> {
+        static PART: LazyLock<Regex> = LazyLock::new(|| {
+            let number = r"(?:^[-−]?\.?)?[0-9]+(?:[.,][0-9]+|[ '\u{a0}\u{202f}][0-9]{3}\b)*";
+            Regex::new(&format!(r#"{number}|[\p{{L}}\p{{Sc}}°%'"]+"#)).expect("a valid pattern")
+        });
+        let text = Some(text.trim()).filter(|text| text.len() <= 64 && has_digit(text))?;
+        let (numbers, mut words): (Vec<_>, Vec<_>) =
+            PART.find_iter(text).map(|it| it.as_str()).partition(|it| has_digit(it));
+        for word in &mut words {
+            *word = match *word {
+                "st" | "nd" | "rd" => "th",
+                word => word.strip_suffix('s').filter(|it| it.len() > 1).unwrap_or(word),
+            }
+        }
+        Some(Measure { text, numbers, words })
+    }
+
+    fn has_word(&self, among: &str) -> bool {
+        self.words.iter().any(|word| among.split(' ').any(|it| it.eq_ignore_ascii_case(word)))
+    }
+
+    /// As `25/01` and `25.01.`, of which either number may count first.
+    fn is_pair(&self) -> bool {
+        let day = self.text.split(' ').next().unwrap_or_default().as_bytes();
+        self.words.is_empty() && matches!(day, [_, _, b'/', _, _] | [_, _, b'.', _, _, b'.'])
+    }
+
+    fn is_of_calendar(&self) -> bool {
+        let is_name = |word: &&str| word.parse::<Month>().is_ok() || word.parse::<Weekday>().is_ok() || *word == "Sept";
+        let is_filler = |word: &&str| ZONES.contains(word) || "th at of am pm AM PM '".split(' ').contains(word);
+        let is_period = self.words.len() == 1 && self.numbers.len() == 2 && self.has_word("q h w kw quarter week");
+        self.words.iter().any(is_name) && self.words.iter().all(|it| is_name(it) || is_filler(it))
+            || is_period && self.numbers.iter().any(is_year)
+            || self.is_pair()
+    }
+
+    /// A number that is joined to a word by a hyphen, as in `1-URGENT`, only numbers it, as one does in `9.jpg`.
+    fn is_quantity(&self) -> bool {
+        static START: LazyLock<Regex> = LazyLock::new(|| {
+            Regex::new(r"^(?:[A-Z]{0,2}\p{Sc})?[-−+<>=≤≥~. ]*[0-9][^-_]*(?:- ?[0-9][^-_]*)?$").expect("a valid pattern")
+        });
+        static NAME: LazyLock<Regex> =
+            LazyLock::new(|| Regex::new(r"@|%\pL|\.\pL\pL|[0-9]{8}").expect("a valid pattern"));
+        !self.words.is_empty() && self.numbers.len() <= 4 && START.is_match(self.text) && !NAME.is_match(self.text)
+    }
+
+    /// Units are single words, short or in lower case, where a street or a title has capitals.
+    fn has_plain_units(&self) -> bool {
+        let is_unit = |word: &&str| word.chars().count() <= 3 || !word.contains(char::is_uppercase);
+        let is_span = self.has_word("second minute hour day week month year");
+        (is_span || self.words.iter().all(is_unit)) && self.words.len() <= self.numbers.len() + 1
+    }
+}
+
+fn is_year(number: &&str) -> bool {
+    matches!(number.as_bytes(), [b'1', b'9', _, _] | [b'2', b'0', _, _])
+}
+
+/// The two readings of a column with these different texts, if nearly all that have a digit are measures.
+pub(super) fn readings_of(texts: &[&str]) -> Option<[Reading; 2]> {
+    let all = texts.iter().filter_map(|text| Measure::of(text)).collect_vec();
+    let prevail = |count: usize| 2 * count >= texts.len().max(1) && 10 * count >= 9 * all.len();
+    // The alphabet is right for `2027Q1`, and for postcodes like `1012 AB` it is all that there is.
+    let shape_of = |it: &Measure| it.text.chars().map(|it| (it.is_ascii_digit(), it.is_uppercase())).collect_vec();
+    let starts_long = |it: &Measure| {
+        it.text.bytes().take_while(u8::is_ascii_digit).count() >= 4 && !it.text.contains(char::is_lowercase)
+    };
+    if all.iter().all(starts_long) && all.iter().map(shape_of).all_equal() {
+        return None;
+    }
+    if !prevail(all.iter().filter(|it| it.is_of_calendar()).count()) {
+        let quantities = all.iter().filter(|it| it.is_quantity()).collect_vec();
+        let units = quantities.iter().map(|it| &it.words).unique().count();
+        // Hashes and plates have one width, and seats and flats have letters that stand for no multiple.
+        let are_codes = quantities.iter().all(|it| it.text.len() == all[0].text.len().max(6) && !it.text.contains(' '))
+            || quantities.iter().any(
+                |it| matches!(it.words[..], [letter] if letter.len() == 1 && !"kKMBGTsmhdwyglL%$'\"".contains(letter)),
+            );
+        let are_units = units <= MAX_UNITS && !are_codes && quantities.iter().all(|it| it.has_plain_units());
+        (prevail(quantities.len()) && (units == 1 || are_units)).then_some(())?;
+    }
+    let marks = super::readings_of(&all.iter().flat_map(|it| it.numbers.iter().copied()).collect_vec());
+    Some([
+        Reading::Measure { has_comma: !marks.contains(&Reading::American), is_reversed: false },
+        Reading::Measure { has_comma: marks.contains(&Reading::European), is_reversed: true },
+    ])
+}
+
+/// A text that the alphabet orders by the words, and then by the numbers. The reversed reading also takes the other
+/// order that the numbers may have: a year or the second of a pair counts first, and 12 o'clock is the earliest.
+pub(super) fn key_of(text: &str, has_comma: bool, is_reversed: bool) -> Option<String> {
+    let mut measure = Measure::of(text)?;
+    let mut key = String::from("=");
+    for byte in measure.words.join(" ").bytes().chain([0]) {
+        let byte = if is_reversed { !byte } else { byte };
+        key.extend([byte >> 4, byte & 15].map(|half| char::from(b'a' + half)));
+    }
+    if measure.is_pair() {
+        measure.numbers = text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty()).collect();
+    }
+    if is_reversed {
+        if measure.is_pair() && measure.numbers.len() > 1 {
+            measure.numbers.swap(0, 1);
+        } else if measure.is_of_calendar() {
+            measure.numbers.sort_by_key(|it| !is_year(it));
+        }
+        if measure.has_word("am pm a p") {
+            measure.numbers.iter_mut().filter(|it| it.split('.').next() == Some("12")).for_each(|it| *it = &it[2..]);
+        }
+    }
+    let reading = if has_comma { Reading::European } else { Reading::American };
+    for number in measure.numbers {
+        reading.prefer(if number.is_empty() { "0" } else { number })?.write_key(&mut key);
+        key.push(' ');
+    }
+    Some(key)
+}
