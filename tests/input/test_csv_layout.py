@@ -188,6 +188,7 @@ TWO_READINGS = {
     "amounts like years": ("Leeds,2000,1950\nYork,5,7\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
     "years among such amounts": ("Leeds,1990,2000\nYork,1800,2300\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
     "an empty last field": ("Ann,\nBo,5\nCy,6\n", "", {NO_HEADER: 3, HAS_HEADER: 2}),
+    "a NULL in lower case": ("Ann,null\nBo,5\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
     "an empty field over dates": ("Ann,,Leeds\nBo,2027-01-25,York\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
     "no names": (",\n1,2\n", "", {NO_HEADER: 2, HAS_HEADER: 1}),
     "a value that comes again": ("Ann,Leeds,a\nBo,York,b\nCy,Leeds,c\n", "", {NO_HEADER: 3, HAS_HEADER: 2}),
@@ -355,7 +356,7 @@ def test_a_renamed_header_is_not_skipped_as_a_malformed_line(error, tmp_path):
         assert "line 3: this may be the header of a joined file" in error(columns)
 
 
-@pytest.mark.parametrize("text", ["9,50\n100,25\n", "9,50\n", "1,05\n2,5\n", "1.250,25\n-3,10\n", "12,500\n1,250\n"])
+@pytest.mark.parametrize("text", ["9,50\n100,25\n", "€9,50\n", "9,50%\n", "1,05\n2,5\n", "1.250,25\n-3,10\n", "12,500\n1,250\n"])
 @pytest.mark.parametrize("header, options", [("", NO_HEADER), ("amount, EUR\n", HAS_HEADER)])
 def test_one_column_of_numbers_is_not_cut_at_its_commas(rows, error, tmp_path, text, header, options):
     write(tmp_path / "t/a.csv", header + text)

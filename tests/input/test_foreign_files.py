@@ -1,5 +1,6 @@
 """What other programs write is read as they meant it, or refused. No value is changed to make it fit."""
 
+import json
 import random
 import uuid
 from datetime import date, datetime
@@ -120,10 +121,27 @@ def test_a_declared_column_is_not_null_for_a_file_that_spells_it_otherwise(clust
     def script(columns, value):
         return declared(columns, "PARQUET", tmp_path).split(";")[0] + f"; SELECT sum({value}) AS n FROM t"
 
-    message = cluster.run(script("x INT, user_id INT", "user_id"), code=1).stderr
-    assert f"3.parquet: it has no column user_id, but it has {stored}" in message
+    message = cluster.run(script("x INT, user_id INT", "user_id"), code=FAILED).stderr
+    assert f"3.parquet: it has no user_id, but it has {stored}" in message
     assert rows(cluster, script("x INT, user_id INT", "x")) == [{"n": 9}]
     assert rows(cluster, script(f'"{stored}" INT, user_id INT', "user_id")) == [{"n": 16}]
+
+
+@pytest.mark.parametrize("format", ["JSON", "PARQUET"])
+@pytest.mark.parametrize("columns", ["x INT, user_id INT", "s STRUCT<user_id INT>", "l STRUCT<user_id INT>[]"])
+def test_no_key_or_field_is_null_because_of_its_punctuation(cluster, tmp_path, format, columns):
+    def write(key):
+        row = {"x": 1, **key, "s": key, "l": [key]}
+        if format == "JSON":
+            (tmp_path / "a").write_text(json.dumps(row))
+        else:
+            pq.write_table(pa.Table.from_pylist([row]), tmp_path / "a")
+
+    script = declared(columns, format, tmp_path / "a")
+    write({"userId": 2})
+    assert "it has no user_id, but it has userId" in cluster.run(script, code=FAILED).stderr
+    write({"userId": 2, "user_id": 3})
+    assert "'user_id': 3" in str(rows(cluster, script))
 
 
 def test_a_new_column_is_null_in_older_files(cluster, tmp_path):
@@ -136,7 +154,7 @@ def test_files_that_have_none_of_the_declared_columns_are_refused(cluster, tmp_p
     pq.write_table(pa.table({}), tmp_path / "a.parquet")
     assert rows(cluster, declared("day DATE", "PARQUET", tmp_path)) == []
     pq.write_table(pa.table({"x": [1]}), tmp_path / "a.parquet")
-    assert "no file that was sampled has day" in cluster.run(declared("day DATE", "PARQUET", tmp_path), code=1).stderr
+    assert "no file that was sampled has day" in cluster.run(declared("day DATE", "PARQUET", tmp_path), code=FAILED).stderr
 
 
 def test_a_folder_for_empty_text_is_not_null(cluster, tmp_path):

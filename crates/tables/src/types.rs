@@ -82,11 +82,36 @@ pub(crate) fn is_same_name(first: &str, second: &str) -> bool {
 
 /// What is left of a name without its case and its punctuation.
 pub(crate) fn letters(name: &str) -> String {
-    name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "")
+    each_letter(name).collect()
+}
+
+pub(crate) fn each_letter(name: &str) -> impl Iterator<Item = char> {
+    name.chars().filter(|it| it.is_alphanumeric()).flat_map(char::to_lowercase)
+}
+
+/// If the file lacks this one of the `declared` fields, or a part of it: that name, and an undeclared one that is nearly the same.
+pub(crate) fn misspelling<'a>(field: &'a Field, declared: &Fields, stored: &'a Fields) -> Option<[&'a str; 2]> {
+    fn within<'a>(declared: &'a DataType, stored: &'a DataType) -> Option<[&'a str; 2]> {
+        use DataType::*;
+        match (declared, stored) {
+            (Struct(declared), Struct(stored)) => declared.iter().find_map(|it| misspelling(it, declared, stored)),
+            (List(declared), List(stored) | LargeList(stored)) => within(declared.data_type(), stored.data_type()),
+            _ => None,
+        }
+    }
+    if let Some(at) = find(stored, field.name()) {
+        return within(field.data_type(), stored[at].data_type());
+    }
+    let mut others = stored.iter().map(|other| other.name());
+    Some([field.name(), others.find(|other| is_near_name(field.name(), other) && find(declared, other).is_none())?])
+}
+
+pub(crate) fn misspelt(declared: &str, found: &str) -> String {
+    format!("it has no {declared}, but it has {found}: declare that in its place, or beside it if they are two columns")
 }
 
 /// As `user_id` and `userId` are, or `amount` and `ammount`. But `line1` and `line2` are two columns.
-pub(crate) fn is_near_name(first: &str, second: &str) -> bool {
+fn is_near_name(first: &str, second: &str) -> bool {
     let [ours, theirs] = [first, second].map(|name| name.chars().filter(char::is_ascii_digit));
     ours.eq(theirs) && normalized_levenshtein(&letters(first), &letters(second)) > 0.75
 }

@@ -31,7 +31,7 @@ use crate::fetch::{REQUESTS_AHEAD, ReadAhead, Source, without_small_gaps};
 use crate::pruning::Pruner;
 use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
 use crate::scan::{DecodedStream, Sections};
-use crate::types::{find, is_near_name, merge, unknown_field, with_missing_types};
+use crate::types::{find, merge, misspelling, misspelt, unknown_field, with_missing_types};
 use crate::{Error, File, FilePart, Format, Result, Scan, ValueRange};
 use footer::{Footer, Tail, with_leaf_types};
 pub(crate) use julian::FIRST_GREGORIAN_DAY;
@@ -113,15 +113,11 @@ fn check_missing_columns(scan: &Scan, footer: &Footer) -> Result<(), String> {
         return Ok(());
     }
     let is_wanted = |column: &usize| scan.projection.contains(column) && !layout.repeated_columns.contains(column);
-    let wanted = layout.stored_columns().filter(is_wanted).map(|column| declared[column].name());
-    for name in wanted.filter(|name| find(&footer.fields, name).is_none()) {
-        let mut stored = footer.fields.iter().map(|field| field.name());
-        if let Some(other) = stored.find(|other| is_near_name(name, other) && find(declared, other).is_none()) {
-            let remedy = "declare that in its place, or beside it if they are two columns";
-            return Err(format!("it has no column {name}, but it has {other}: {remedy}"));
-        }
+    let mut wanted = layout.stored_columns().filter(is_wanted);
+    match wanted.find_map(|column| misspelling(&declared[column], declared, &footer.fields)) {
+        Some([name, other]) => Err(misspelt(name, other)),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// What the row groups of one file share.

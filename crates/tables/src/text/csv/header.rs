@@ -57,7 +57,11 @@ impl<'a> Expected<'a> {
 
     pub fn judge(&self, line: &Line, rows: &[Line]) -> Verdict {
         let declared = if self.options.is_inferred { &[] } else { self.columns };
-        line.judge(rows, declared, self.null.get_or_init(|| null_pattern(self.options)).as_ref())
+        line.judge(rows, declared, self.null())
+    }
+
+    fn null(&self) -> Option<&Regex> {
+        self.null.get_or_init(|| null_pattern(self.options)).as_ref()
     }
 
     /// How many of the lines have the table's width, or the first's if that is not known.
@@ -203,7 +207,7 @@ impl<'a> Expected<'a> {
                 Verdict::Row | Verdict::RowOrLabels if !is_promised => {
                     return Err(format!("this looks like a row, not a header: {by_option}"));
                 }
-                Verdict::Unknown if !is_promised && header.is_null_over_values(rows) => {
+                Verdict::Unknown if !is_promised && header.is_null_over_values(rows, self.null()) => {
                     return Err(format!("this may be a row with a missing value: {by_option}"));
                 }
                 Verdict::Unknown if !is_promised && rows.iter().any(|row| header.shares_value(row)) => {

@@ -272,7 +272,7 @@ impl Reading {
             _ if self.table().first().is_some_and(|it| it.is_spaced) => self.table()[1..].to_vec(),
             _ => return false,
         };
-        let number = Regex::new(r"^([-+]?(?:\d+|\d{1,3}(?:\.\d{3})+)),(\d+)\s*$").expect("it is valid");
+        let number = Regex::new(r"^[-+$€£ ]*(\d+|\d{1,3}(?:\.\d{3})+),(\d+)[%€\s]*$").expect("it is valid");
         let parts = lines.iter().map(|line| Some(number.captures(&text[line.place.clone()])?.extract::<2>().1));
         let Some(parts) = parts.collect::<Option<Vec<_>>>().filter(|it| !it.is_empty()) else { return false };
         // Any two integers make a number, so it takes a sign: zeros that no integer has, or cents or thousands throughout.

@@ -144,10 +144,12 @@ impl Line {
     }
 
     /// Whether it is like `Ann,` or `Ann,NA` over `Bo,5`. An empty first field does not count: pandas and R write their index so.
-    pub fn is_null_over_values(&self, rows: &[Line]) -> bool {
+    pub fn is_null_over_values(&self, rows: &[Line], null: Option<&Regex>) -> bool {
         let has_value =
             |at: usize| rows.iter().filter_map(|row| row.fields.get(at)).any(|it| Look::of(it) != Look::Word);
-        let is_null = |at: usize, text: &str| MISSING[usize::from(at == 0)..].contains(&text);
+        let is_null = |at: usize, text: &str| {
+            (at > 0 || !text.is_empty()) && (is_missing(text) || null.is_some_and(|it| it.is_match(text)))
+        };
         self.fields.iter().enumerate().any(|(at, text)| is_null(at, text) && has_value(at))
     }
 
