@@ -207,6 +207,8 @@ impl CoordinatorState {
     pub fn record(&mut self, record: Record) {
         if let Some(job) = record.job().and_then(|job| self.jobs.get_mut(&job)) {
             job.stages.apply(&record);
+        } else if let Record::ResumedIn(_) = record {
+            self.jobs.values_mut().for_each(|job| job.stages.apply(&record));
         }
         self.outbox.urgency = self.outbox.urgency.max(record.urgency());
         self.outbox.records.push((unix_ms(), record));

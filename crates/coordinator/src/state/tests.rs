@@ -196,6 +196,8 @@ fn a_worker_keeps_only_the_stages_that_its_last_coordinator_logged_however_many_
         state.outbox.records.truncate(logged);
         state = log.succeed(state, epoch);
     }
+    // The workers are late, and this term has by then given the next number to a stage of its own.
+    state.add_stage(job, PlannedStage { fingerprint: 4, ..two_tasks() });
     for (epoch, name) in [(0, "w0"), (1, "w1"), (2, "w2")] {
         let sent = greeting(&mut state, Hello { term: Some(Term { epoch, ..TERM }), ..hello(name, 1, name) });
         assert!(matches!(&sent[0], ToWorker::Welcome { live, .. } if live.0[&job] == epoch as u32 + 1), "{sent:?}");
