@@ -44,6 +44,24 @@ deleted gives no such protection.
 **Jobs of the last release.** Those that were committing finish, and a missing marker counts as their abort. Those that were still
 computing fail, and can be retried. Their stored plans name no fields, and the options of CSV files have changed since.
 
+## The record of a failed run
+
+The outside check then found four false answers, all from the cluster's record of the run *before* a retry. A late write of `jobs/ID` put it
+back over the retry's. A takeover lost a retry that was still `preparing`, so the old record confirmed a cancel, or answered a client that had attached.
+And a restored `--state` had nothing else.
+
+| Option | Late write | Lost retry | Restored `--state` |
+|---|---|---|---|
+| Ask the table before a failure is told | Mends `status` of a `COPY`, but not its events, nor a query | No: the table has only the first abort | Yes |
+| A cancel of a failed id renews its record, so that the retry's request no longer names it | No | The cancel, but not the attached client | No |
+| The successor keeps a preparing job until its client sends the script again | No | Yes, with a new state and a timer | No |
+| Each run has files of its own, and a retry makes its first before it is accepted | Yes | Yes | No |
+
+We had hoped for one mechanism, and needed the first and the last. The last gives an id whose retry was lost no job, just as one whose first
+submission was, which clients knew how to handle. It costs a retry one write. No file of `--state` can help after a restore, so the table is asked too,
+with any script's fingerprint, since a retry may change the script. A `COPY` logs its table as soon as it is parsed, for a run that fails as it is
+prepared. A script that never parsed names no table, so after a restore its record stands until the id is sent again.
+
 ## The model
 
 [`model.rs`](../crates/delta/src/commit/decision/model.rs) has `stateright` call the product's own `Decision::step` and `next_run`.

@@ -554,8 +554,9 @@ def test_no_answer_denies_the_commit_of_an_id_whose_table_may_not_be_read(tmp_pa
         assert not denies_a_commit(f"{answer.stdout} {answer.stderr}")
 
 
-def answers_about_monday(cluster, other_table, id="monday"):
-    answers = [cluster.command(command, id) for command in ("cancel", "status")]
+def answers_about_monday(cluster, other_table, id="monday", cancel_code=0):
+    answers = [cluster.command("cancel", id, check=False), cluster.command("status", id)]
+    assert answers[0].returncode == cancel_code
     answers.append(cluster.run(append(other_table), id=id, code=2))
     return " ".join(f"{answer.stdout} {answer.stderr}" for answer in answers)
 
@@ -573,7 +574,7 @@ def test_no_answer_denies_the_commit_of_an_id_that_was_cancelled_before_its_tabl
 
 
 def test_no_answer_denies_a_commit_that_another_cluster_made_after_the_cancel(tmp_path, table):
-    """It takes a retry to make that commit, and the first cluster speaks only of its own run."""
+    """It takes a retry to make that commit, and the first cluster learns of it from the table."""
     with Cluster(tmp_path / "a", workers=0) as cluster:
         wait_for_state(cluster, cluster.submit(append(table), id="monday"), "queued")
         cluster.command("cancel", "monday")
@@ -581,7 +582,8 @@ def test_no_answer_denies_a_commit_that_another_cluster_made_after_the_cancel(tm
             other.run(append(table), id="monday", code=1)
             assert who_is_in(table) == ["other"]
             other.run(append(table), id="monday", arguments=RETRY)
-        assert not denies_a_commit(answers_about_monday(cluster, tmp_path / "other"))
+        assert not denies_a_commit(answers_about_monday(cluster, tmp_path / "other", cancel_code=1))
+        assert cluster.records("status", "monday")[0]["state"] == "succeeded"
         cluster.run(append(table), id="monday")
     assert who_is_in(table) == ["job", "other"]
 

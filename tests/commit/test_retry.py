@@ -363,7 +363,6 @@ def test_a_query_is_retried_only_while_it_fails(tmp_path, cluster):
     assert rows["n"].to_pylist() == [7] and cluster.run(**how).rows == rows
 
 
-@pytest.mark.xfail(reason="status gives the cluster's record of a run, and does not ask the table", strict=True)
 @pytest.mark.parametrize("table", ["old-table"], indirect=True)
 def test_status_finds_the_commit_of_a_retry_that_the_state_has_lost(tmp_path, s3, table):
     with Cluster(tmp_path, 0, env=s3.env) as cluster:

@@ -95,7 +95,7 @@ pub async fn workers(cluster: Cluster) -> Result<()> {
 }
 
 pub async fn status(Job { job, cluster }: Job) -> Result<()> {
-    let status = cluster.client()?.status(&job, Duration::ZERO).await?;
+    let status = cluster.client()?.status_of_id(&job).await?;
     if cluster.json {
         return print_json(&[status]);
     }

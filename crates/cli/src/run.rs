@@ -253,24 +253,18 @@ async fn wait(
         }
         has_attached |= status.is_repeat;
         status.check_outcome_is_knowable()?;
-        let answer = match client.status(&submission.id, progress.refresh_interval()).await {
-            // A coordinator that lacks the retry shows the job that it replaced.
-            Ok(replaced) if submission.retry == Some(replaced.submitted_ms) => {
-                Err(Problem::new(ProblemKind::NotFound, ""))
-            }
-            answer => answer,
-        };
-        status = match answer {
+        let another_state =
+            || Problem::new(ProblemKind::Unavailable, "the coordinator has another state, without the job");
+        status = match client.status(&submission.id, progress.refresh_interval()).await {
             // The coordinator changed before the job was in the log.
             Err(Problem { kind: ProblemKind::NotFound, .. }) if status.state == JobState::Preparing => {
                 client.submit(&again).await?
             }
             // The job is not submitted again, since that might commit it twice.
-            Err(Problem { kind: ProblemKind::NotFound, .. }) => {
-                return Err(Problem::new(
-                    ProblemKind::Unavailable,
-                    "the coordinator has another state, without the job",
-                ));
+            Err(Problem { kind: ProblemKind::NotFound, .. }) => return Err(another_state()),
+            // Only an older state shows a run that a retry has replaced, and a cancel of that one may have been confirmed since.
+            Ok(earlier) if submission.retry.is_some() && earlier.submitted_ms < status.submitted_ms => {
+                return Err(another_state());
             }
             // The coordinator forgot the job, and the id has been used since. A submission checks that it is ours.
             Ok(other) if other.submitted_ms != status.submitted_ms => client.submit(&again).await?,

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `POST /api/jobs` with a [`Submission`] | [`JobStatus`] |
 //! | `GET /api/jobs` | [`JobStatus`] of each recent job, newest first, as a [summary](JobStatus::summary) |
-//! | `GET /api/jobs/ID?wait_ms=N` | [`JobStatus`], once the job has ended or the wait is over |
+//! | `GET /api/jobs/ID?wait_ms=N` | [`JobStatus`], once the job has ended or the wait is over. A failure is checked against the job's table, unless `this_run=true` |
 //! | `POST /api/jobs/ID/cancel` | [`JobStatus`] |
 //! | `POST /api/jobs/ID/priority/N` | [`JobStatus`] |
 //! | `GET /api/jobs/ID/events` | One JSON object a line |
@@ -49,10 +49,15 @@ pub struct Submission {
 }
 
 impl Submission {
-    /// Whether some table may hold the commit of an earlier run of this id. It errs towards yes, and needs no parsing.
+    /// Whether some table may hold the commit of an earlier run of this id.
     pub fn may_have_committed(&self) -> bool {
+        !self.has_new_id && self.may_be_copy()
+    }
+
+    /// It errs towards yes, and needs no parsing.
+    pub fn may_be_copy(&self) -> bool {
         let mut texts = std::iter::once(&self.script).chain(self.parameters.values());
-        !self.has_new_id && texts.any(|text| text.to_ascii_lowercase().contains("copy"))
+        texts.any(|text| text.to_ascii_lowercase().contains("copy"))
     }
 }
 
@@ -146,6 +151,8 @@ pub struct JobStatus {
     pub bad_script: bool,
     /// Whether the error is that its table has the commit of another job with this id.
     pub id_was_taken: bool,
+    /// The table that a `COPY` writes, once its script has been parsed.
+    pub table: Option<String>,
     /// Whether it is a `COPY` to a table that existed when it was prepared.
     pub had_table: bool,
     /// What a `COPY` committed.

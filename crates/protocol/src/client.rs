@@ -87,9 +87,14 @@ impl Client {
         parse(self.request(Method::POST, "jobs", Duration::ZERO, json(submission)?).await?)
     }
 
-    /// Answers once the job has ended, or after `wait`.
+    /// The id's status. If its run on this cluster has failed, the table is asked whether another has committed.
+    pub async fn status_of_id(&self, job: &str) -> Result<JobStatus, Problem> {
+        parse(self.get(&format!("jobs/{job}")).await?)
+    }
+
+    /// The status of the id's latest run on this cluster, once that has ended, or after `wait`.
     pub async fn status(&self, job: &str, wait: Duration) -> Result<JobStatus, Problem> {
-        let path = format!("jobs/{job}?wait_ms={}", wait.as_millis());
+        let path = format!("jobs/{job}?this_run=true&wait_ms={}", wait.as_millis());
         parse(self.request(Method::GET, &path, wait, Bytes::new()).await?)
     }
 

@@ -120,32 +120,21 @@ pub async fn prepare(
     Ok(Prepared { catalog, script: script.source, tables, now, destination, explain, plan: Some(plan) })
 }
 
-/// What the table that the script commits to, if any, has on record of the job. No input is touched.
+/// What the table that a script commits to has on record of the job. No input is touched.
 pub async fn find_commit(
-    script: &str,
-    parameters: &BTreeMap<String, String>,
-    folder: Option<&Path>,
+    output: &str,
     job: &reweave_tables::JobIdentity,
     stores: &Stores,
 ) -> Result<Option<(String, reweave_tables::Verdict)>> {
-    let Some(output) = output_of(script, parameters, folder)? else { return Ok(None) };
-    let table = parse_location(&output)?;
+    let table = parse_location(output)?;
     let verdict = stores.watch_mount(&table, reweave_tables::find_commit(&table, job, stores));
     let verdict = limits::lifted_for(verdict).await?;
     Ok(verdict.map(|verdict| (reweave_storage::show_location(&table), verdict)))
 }
 
-/// Whether the log of the table that the script commits to may name the job. The log is searched, and not replayed.
-pub async fn may_have_committed(
-    script: &str,
-    parameters: &BTreeMap<String, String>,
-    folder: Option<&Path>,
-    job: &reweave_tables::JobIdentity,
-    stores: &Stores,
-) -> Result<bool> {
-    let Some(output) = output_of(script, parameters, folder)? else { return Ok(false) };
-    let table = parse_location(&output)?;
-    Ok(limits::lifted_for(reweave_tables::may_have_committed(&table, job, stores)).await?)
+/// Whether the log of the table that a script commits to may name the job. The log is searched, and not replayed.
+pub async fn may_have_committed(output: &str, job: &reweave_tables::JobIdentity, stores: &Stores) -> Result<bool> {
+    Ok(limits::lifted_for(reweave_tables::may_have_committed(&parse_location(output)?, job, stores)).await?)
 }
 
 /// The table that the script commits to, if it names that by a relative path.

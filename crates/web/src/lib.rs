@@ -96,7 +96,8 @@ async fn job(
 
 impl Pages {
     async fn view(&self, id: &str, zoom: Zoom, user: &User) -> Result<Value, Problem> {
-        let status = self.coordinator.shown_to(user, self.coordinator.status(id).await?);
+        let status = self.coordinator.as_its_table_shows(self.coordinator.status(id).await?, user).await;
+        let status = self.coordinator.shown_to(user, status);
         let mut trace = self.trace_of(&status).lock_owned().await;
         let events = if trace.has_ended { Vec::new() } else { self.coordinator.events(id, trace.events).await? };
         // This can take long, and must not hold up the threads that also handle the workers' heartbeats.

@@ -28,12 +28,12 @@ use crate::jobs::driver;
 use crate::jobs::event::Event;
 use crate::jobs::history::{DamagedRows, Forgotten, History};
 use crate::jobs::ledger::{End, Job, JobProgress, Waiters, wait_for};
-use crate::jobs::lookups;
 use crate::jobs::submission::{read_options, script_hash};
+use crate::jobs::{commit, lookups};
 use crate::log::holder::Holder;
 use crate::log::record::{JobRequest, Outcome};
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
-use crate::planning::{Asker, Question};
+use crate::planning::{Asker, Question, Table};
 use crate::process::Process;
 
 /// How many ended jobs a listing shows of those that were given an id, and how many of the others.
@@ -204,7 +204,7 @@ impl Coordinator {
         let (active, name) = (self.active()?, submission.id.clone());
         let (submitted_ms, needs_waiter) = (api::unix_ms(), submission.needs_waiter);
         let script_hash = script_hash(&submission);
-        let request = JobRequest {
+        let mut request = JobRequest {
             name: name.clone(),
             user: user.name.clone(),
             script_hash,
@@ -243,11 +243,17 @@ impl Coordinator {
         let still_held = |_| Problem::new(ProblemKind::Unavailable, "the id is being freed");
         timeout(REPEAT_WAITS_FOR_DRIVER, freeing).await.map_err(still_held)?;
         let room = self.check_room(&submission, user).await;
-        let replaces =
-            replaced_ms.is_some() && status_in(&active, &name).await.ok().map(|it| it.submitted_ms) == replaced_ms;
+        if let Some(replaced_ms) = replaced_ms
+            && status_in(&active, &name).await.is_ok_and(|it| it.submitted_ms == replaced_ms)
+        {
+            // A request that is refused leaves the record as it is.
+            room.clone().and(self.check_takes_jobs()).and(active.decide(|state| state.check_queue(&request, user)))?;
+            active.history.retire(&name, replaced_ms).await.map_err(unavailable)?;
+        }
+        request.submitted_ms = submitted_ms.max(active.history.next_run_ms(&name));
         let opened = active.decide(|state| match find(&active, &name) {
-            Ok(found) if !replaces || matches!(found, Found::Live(..)) => Ok(None),
-            _ => room
+            Ok(_) => Ok(None),
+            Err(_) => room
                 .and_then(|()| self.check_takes_jobs())
                 .and_then(|()| state.submit(&request, user))
                 .map(|id| Some((id, active.ledger.lock().open(id, &request).clone()))),
@@ -294,10 +300,15 @@ impl Coordinator {
         // The client of a `COPY` keeps trying, as it does while the log cannot be written, since a disk may be full for
         // only a moment.
         let for_now = |reason| Problem::new(ProblemKind::Unavailable, reason);
-        match timeout(REPEAT_WAITS_FOR_TABLE, self.preview(Question::IsCopy(submission.clone()), user)).await {
-            Ok(Ok(true)) => self.process.room.admit(true).await.map_err(for_now),
+        match timeout(
+            REPEAT_WAITS_FOR_TABLE,
+            self.preview::<Option<String>>(Question::Output(submission.clone()), user),
+        )
+        .await
+        {
+            Ok(Ok(Some(_))) => self.process.room.admit(true).await.map_err(for_now),
             Err(_) | Ok(Err(Problem { kind: ProblemKind::Unavailable, .. })) => Err(for_now(reason)),
-            Ok(Ok(false) | Err(_)) => Err(Problem::new(ProblemKind::Busy, reason)),
+            Ok(Ok(None) | Err(_)) => Err(Problem::new(ProblemKind::Busy, reason)),
         }
     }
 
@@ -321,7 +332,7 @@ impl Coordinator {
         let (coordinator, user, job) = (self.clone(), user.clone(), request.identity());
         let key = (format!("{}/{table}", job.id), job.fingerprint, repeated.nonce);
         let lookup = self.process.lookups.share(key, async move {
-            lookups::find_commit(&repeated, &job, |question| coordinator.ask(question, &user, |_| ())).await
+            lookups::find_commit(&Table::Of(repeated), &job, |question| coordinator.ask(question, &user, |_| ())).await
         });
         match timeout(REPEAT_WAITS_FOR_TABLE, lookup).await {
             Ok(Ok(Some((_, Verdict::Committed(_))))) => Ok(None),
@@ -342,20 +353,9 @@ impl Coordinator {
         if !known.state.is_failed_or_cancelled() || known.user != request.user || !submission.may_have_committed() {
             return Ok(false);
         }
-        let (coordinator, user) = (self.clone(), user.clone());
         let had_table = known.had_table && known.script_hash == request.script_hash;
-        let (submission, job) = (submission.clone(), JobIdentity { had_table, ..request.identity() });
-        let key = (job.id.clone(), job.fingerprint, submission.nonce);
-        let lookup = self.process.lookups.share(key, async move {
-            // An outage is told at once, and is not waited out while the client is kept.
-            let (outages, mut outage) = tokio::sync::mpsc::unbounded_channel();
-            let waiting_for = |server: Option<String>| drop(server.map(|server| outages.send(server)));
-            let ask = |question| coordinator.ask(question, &user, waiting_for);
-            tokio::select! {
-                answer = lookups::find_commit(&submission, &job, ask) => answer,
-                Some(server) = outage.recv() => Err(Problem::new(ProblemKind::Unavailable, format!("waiting for {server}"))),
-            }
-        });
+        let job = JobIdentity { had_table, ..request.identity() };
+        let lookup = self.look_up(Table::Of(submission.clone()), job, submission.nonce, user);
         let in_doubt = |kind, why: &str| {
             let (id, state) = (&known.id, known.state.name());
             let (error, doubt) = (
@@ -372,6 +372,57 @@ impl Coordinator {
             // The client asks again, and finds the lookup further on.
             Err(_) => in_doubt(ProblemKind::Unavailable, "it is slow to answer"),
         }
+    }
+
+    /// The status of an id, given that of its latest run here. A failure speaks only of that run, so the table is asked.
+    pub async fn as_its_table_shows(&self, mut run: JobStatus, user: &User) -> JobStatus {
+        let is_in_doubt = run.state.is_failed_or_cancelled() && !run.id_was_taken;
+        let Some(table) = run.table.clone().filter(|_| is_in_doubt) else { return run };
+        let job = JobIdentity { id: run.id.clone(), fingerprint: JobIdentity::ANY_SCRIPT, had_table: run.had_table };
+        let why = match timeout(REPEAT_WAITS_FOR_TABLE, self.look_up(Table::At(table), job, run.submitted_ms, user))
+            .await
+        {
+            Ok(Ok(Some((table, Verdict::Committed(found))))) => {
+                let state = run.state.name();
+                run.notices.push(format!(
+                    "another run of job {} has committed, and the one on record here is {state}",
+                    run.id
+                ));
+                (run.state, run.commit) = (JobState::Succeeded, Some(commit::shown(found, table)));
+                // That run may have had another script.
+                return JobStatus {
+                    script: String::new(),
+                    script_hash: String::new(),
+                    error: None,
+                    bad_script: false,
+                    ..run
+                };
+            }
+            // A table outside this cluster's prefixes has no run of this cluster's.
+            Ok(
+                Ok(_) | Err(Problem { kind: ProblemKind::BadRequest | ProblemKind::Failed | ProblemKind::Busy, .. }),
+            ) => return run,
+            Ok(Err(problem)) => problem.message,
+            Err(_) => "it is slow to answer".into(),
+        };
+        let waiting_for = Some(format!("its table to say whether another run of that id has committed: {why}"));
+        JobStatus { state: JobState::Unknown, waiting_for, ..run }
+    }
+
+    /// Asks a table about a job. Those who give the same `nonce` may share an answer.
+    async fn look_up(&self, table: Table, job: JobIdentity, nonce: u64, user: &User) -> lookups::Answer {
+        let (coordinator, user, key) = (self.clone(), user.clone(), (job.id.clone(), job.fingerprint, nonce));
+        let lookup = async move {
+            // An outage is told at once, and is not waited out while the client is kept.
+            let (outages, mut outage) = tokio::sync::mpsc::unbounded_channel();
+            let waiting_for = |server: Option<String>| drop(server.map(|server| outages.send(server)));
+            let ask = |question| coordinator.ask(question, &user, waiting_for);
+            tokio::select! {
+                answer = lookups::find_commit(&table, &job, ask) => answer,
+                Some(server) = outage.recv() => Err(Problem::new(ProblemKind::Unavailable, format!("waiting for {server}"))),
+            }
+        };
+        self.process.lookups.share(key, lookup).await
     }
 
     /// The status with what only this user may be told. Every status that goes to a user should pass here.
@@ -403,8 +454,9 @@ impl Coordinator {
     /// Returns once the job is cancelled for good. Cancelling twice, or cancelling a failed job, is no error.
     pub async fn cancel(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
         let active = self.active()?;
-        self.own_status(name, user).await?;
-        if let Found::Live(id, job) = find(&active, name)? {
+        let known = self.own_status(name, user).await?;
+        let has_ended = known.state.has_ended();
+        if !has_ended && let Found::Live(id, job) = find(&active, name)? {
             // A job that the log has forgotten may have committed, which its table is about to show.
             let is_checked = |it: &JobProgress| it.has_asked_table || it.status.state != JobState::Preparing;
             let _ = timeout(CANCEL_WAITS_FOR_TABLE, wait_for(&job, |it| is_checked(it).then_some(()))).await;
@@ -417,7 +469,7 @@ impl Coordinator {
                 return Err(Problem::new(ProblemKind::Busy, "--state is slow to log the cancel"));
             }
         }
-        match self.status(name).await? {
+        match if has_ended { self.as_its_table_shows(known, user).await } else { self.status(name).await? } {
             JobStatus { state: JobState::Succeeded, .. } => {
                 Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} has succeeded")))
             }

@@ -157,12 +157,14 @@ fn shown(coordinator: &Coordinator, user: &User, status: Result<JobStatus, Probl
 #[serde(default)]
 struct Parameters {
     wait_ms: u64,
+    this_run: bool,
     skip: usize,
     ended_ms: Option<u64>,
 }
 
 async fn status(here: Here, user: Asker, job: Path<String>, query: Query<Parameters>) -> Answer<Json<JobStatus>> {
-    shown(&here, &user, here.wait(&job, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT)).await)
+    let run = here.wait(&job, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT)).await?;
+    shown(&here, &user, Ok(if query.this_run { run } else { here.as_its_table_shows(run, &user).await }))
 }
 
 async fn set_priority(here: Here, user: Asker, Path((job, priority)): Path<(String, i32)>) -> Answer<Json<JobStatus>> {

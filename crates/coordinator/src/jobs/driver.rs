@@ -28,7 +28,7 @@ use crate::jobs::lookups;
 use crate::jobs::submission::{failed, read_options};
 use crate::jobs::time_left;
 use crate::log::record::{Outcome, PlannedStage, Record, Script};
-use crate::planning::{Asker, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind};
+use crate::planning::{Asker, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::rations::room::Promise;
 use crate::state::stages::{Reports, Stages};
 use crate::state::{CoordinatorState, LastStage};
@@ -165,6 +165,13 @@ impl Driver {
 
     /// Starts the id's next run, unless its table has the outcome that is to be given.
     async fn begin(&self, submission: Submission) -> Result<Option<Outcome>, Problem> {
+        // Whatever is wrong with the script is found again below.
+        if submission.may_be_copy()
+            && let Ok((Some(table), _)) =
+                self.ask(Question::Output(submission.clone()), &submission, STORAGE_PATIENCE).await
+        {
+            self.decide(|state| state.record(Record::Output(self.id, table)));
+        }
         let (table, aborted_runs) = match self.find_commit(&submission).await? {
             Some((table, Verdict::Committed(found))) => {
                 return Ok(Some(Outcome::FoundCommitted(commit::shown(found, table))));
@@ -212,12 +219,12 @@ impl Driver {
         if !submission.may_have_committed() {
             return Ok(None);
         }
-        let job = self.job.borrow().request().identity();
+        let (table, job) = (Table::Of(submission.clone()), self.job.borrow().request().identity());
         let ask = |question| async move { Ok(self.ask(question, submission, Duration::MAX).await?.0) };
         let change_state = |from, to| {
             self.job.send_modify(|it| it.status.state = if it.status.state == from { to } else { it.status.state });
         };
-        let asking = (|| lookups::find_commit(submission, &job, ask)).retry(commit::PAUSES);
+        let asking = (|| lookups::find_commit(&table, &job, ask)).retry(commit::PAUSES);
         let asking = asking.when(|problem| problem.kind == ProblemKind::Forbidden).notify(|problem, _| {
             self.job.send_modify(|it| it.status.waiting_for = Some(format!("the storage: {}", problem.message)));
             change_state(JobState::Preparing, JobState::Unknown);

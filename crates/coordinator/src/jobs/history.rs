@@ -9,11 +9,14 @@
 //! | `rows/ID-PART` | A large part, stored by a worker while the job ran. It is deleted at once if the job fails |
 //! | `rows/query-ended-ID` | Nothing. It dates the large parts, which are kept for as long as it is |
 //!
+//! NAME is the job's id. Once that is [run anew](History::retire) it is `ID,TIME`, and only the latest answers for the id. So no
+//! run writes over another's files, and no late write brings an earlier run back.
+//!
 //! Lists and parts end in a checksum, since an Arrow stream has none, and takes zeros for its end.
 //!
 //! `--state` may name a folder that is also in other use. So a file is replaced or deleted only if it is provably ours.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::io::{BufReader, BufWriter};
 use std::sync::Arc;
 
@@ -102,7 +105,9 @@ impl Folder {
         let first_event =
             || serde_json::Deserializer::from_reader(zstd::Decoder::new(&bytes[..]).ok()?).into_iter().next();
         Ok(match kind {
-            "jobs" | "jobs-copy" => serde_json::from_slice::<JobStatus>(&bytes).is_ok_and(|status| status.id == name),
+            "jobs" | "jobs-copy" => {
+                serde_json::from_slice::<JobStatus>(&bytes).is_ok_and(|status| status.id == Run::of_file(name).id)
+            }
             "events" => matches!(first_event(), Some(Ok(Event { .. }))),
             _ => checked(kind, name, &bytes).is_some(),
         })
@@ -174,14 +179,36 @@ const READINGS_AT_ONCE: usize = 2;
 pub struct History {
     state: Folder,
     rows: Folder,
-    known: Mutex<HashMap<String, Entry>>,
+    known: Mutex<BTreeMap<Run, Entry>>,
     /// The lists of parts that were asked for last, the latest first.
     recent_parts: Mutex<VecDeque<(String, Arc<Parts>)>>,
     readings: Arc<Semaphore>,
 }
 
+/// One run of an id. The time is 0 for the first that the history knows of.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+struct Run {
+    id: String,
+    time_ms: u64,
+}
+
+impl Run {
+    fn of_file(name: &str) -> Run {
+        let later =
+            name.split_once(',').and_then(|(id, time)| Some(Run { id: id.into(), time_ms: time.parse().ok()? }));
+        later.unwrap_or_else(|| Run { id: name.into(), time_ms: 0 })
+    }
+
+    fn file(&self) -> String {
+        if self.time_ms == 0 { self.id.clone() } else { format!("{},{}", self.id, self.time_ms) }
+    }
+}
+
+#[derive(Default)]
 struct Entry {
     archived_ms: u64,
+    /// Whether it is known to have no outcome to tell. It still hides the earlier runs of its id.
+    is_void: bool,
     /// The status without stages, once it has been asked for.
     summary: Option<Box<JobStatus>>,
 }
@@ -190,7 +217,8 @@ impl History {
     pub async fn open(state: Folder, rows: Folder) -> Result<Self> {
         let (copies, jobs) = tokio::try_join!(state.list("jobs-copy"), state.list("jobs"))?;
         let names = copies.into_iter().chain(jobs);
-        let known = names.map(|(name, archived_ms)| (name, Entry { archived_ms, summary: None })).collect();
+        let known =
+            names.map(|(name, archived_ms)| (Run::of_file(&name), Entry { archived_ms, ..Entry::default() })).collect();
         Ok(Self {
             state,
             rows,
@@ -200,51 +228,82 @@ impl History {
         })
     }
 
+    fn latest(&self, id: &str) -> Run {
+        let run = |time_ms| Run { id: id.into(), time_ms };
+        self.known.lock().range(run(0)..=run(u64::MAX)).next_back().map_or_else(|| run(0), |(run, _)| run.clone())
+    }
+
+    fn run_of(&self, status: &JobStatus) -> Run {
+        let time_ms = if self.latest(&status.id).time_ms == 0 { 0 } else { status.submitted_ms };
+        Run { id: status.id.clone(), time_ms }
+    }
+
     pub fn has(&self, name: &str) -> bool {
-        self.known.lock().contains_key(name)
+        let run = self.latest(name);
+        self.known.lock().get(&run).is_some_and(|entry| !entry.is_void)
+    }
+
+    /// The earliest `submitted_ms` that a new run of the id may have, whatever this machine's clock says.
+    pub fn next_run_ms(&self, name: &str) -> u64 {
+        self.latest(name).time_ms.saturating_add(1)
+    }
+
+    /// Keeps the run that was submitted then from ever answering for its id again. This comes before the next run is accepted,
+    /// so an id whose next run is lost has no job, just as one whose first is.
+    pub async fn retire(&self, name: &str, submitted_ms: u64) -> Result<()> {
+        let next = Run { id: name.into(), time_ms: submitted_ms + 1 };
+        let preparing = JobStatus { id: name.into(), ..JobStatus::default() };
+        self.state.put_unless_foreign("jobs", &next.file(), serde_json::to_vec(&preparing)?).await?;
+        self.known.lock().insert(next, Entry { archived_ms: unix_ms(), is_void: true, summary: None });
+        Ok(())
     }
 
     /// Writes the copy of a failure or a cancel ahead of the rest, which waits for the job's clean-up.
     pub async fn add_copy(&self, status: &JobStatus) -> Result<()> {
-        self.state.put_unless_foreign("jobs-copy", &status.id, serde_json::to_vec(status)?).await.map(drop)
+        self.state
+            .put_unless_foreign("jobs-copy", &self.run_of(status).file(), serde_json::to_vec(status)?)
+            .await
+            .map(drop)
     }
 
     pub async fn add(&self, id: JobId, job: &Job) -> Result<()> {
         let status = job.borrow().full_status();
-        let parts = job.borrow().rows.clone();
+        let run = self.run_of(&status);
+        let (file, parts) = (run.file(), job.borrow().rows.clone());
         let events = job.borrow().events.clone();
         let events = tokio::task::spawn_blocking(move || {
             let mut lines = BufWriter::new(zstd::Encoder::new(Vec::new(), 1)?);
             event::write_lines(&events, &mut lines)?;
             lines.into_inner().map_err(|error| error.into_error())?.finish()
         });
-        self.state.put_unless_foreign("events", &status.id, events.await??).await?;
+        self.state.put_unless_foreign("events", &file, events.await??).await?;
         if parts.iter().any(|part| matches!(part, Rows::Stored(_))) {
             self.rows.put("rows", &format!("{END_OF_ROWS}{id}"), "").await?;
         }
         if !parts.is_empty() {
             let parts = postcard::to_stdvec(&Parts { job: id, parts })?;
-            self.state.put_unless_foreign("results", &status.id, with_checksum(&status.id, &parts)).await?;
+            self.state.put_unless_foreign("results", &file, with_checksum(&file, &parts)).await?;
         }
-        let is_stored = self.state.put_unless_foreign("jobs", &status.id, serde_json::to_vec(&status)?).await?;
+        let is_stored = self.state.put_unless_foreign("jobs", &file, serde_json::to_vec(&status)?).await?;
         if status.state != JobState::Succeeded {
             self.add_copy(&status).await?;
-        } else if self.has(&status.id) {
-            // This job has replaced a failure of its id.
-            self.state.delete_unless_foreign("jobs-copy", &status.id).await?;
         }
         let summary = (!is_stored).then(|| Box::new(JobStatus { stages: Vec::new(), ..status.clone() }));
-        self.known.lock().insert(status.id, Entry { archived_ms: unix_ms(), summary });
+        self.known.lock().insert(run, Entry { archived_ms: unix_ms(), is_void: false, summary });
         Ok(())
     }
 
     /// A job whose files are lost, damaged or somebody else's is forgotten, so that its id asks its table again.
     pub async fn status(&self, name: &str) -> Result<JobStatus> {
+        self.status_of(&self.latest(name)).await
+    }
+
+    async fn status_of(&self, run: &Run) -> Result<JobStatus> {
         let mut readable = Ok(());
         for kind in ["jobs", "jobs-copy"] {
-            let stored = self.state.get(kind, name).await;
+            let stored = self.state.get(kind, &run.file()).await;
             let status = stored.as_ref().ok().and_then(|bytes| serde_json::from_slice::<JobStatus>(bytes).ok());
-            if let Some(status) = status.filter(|status| status.id == name && status.state.has_ended()) {
+            if let Some(status) = status.filter(|status| status.id == run.id && status.state.has_ended()) {
                 return Ok(status);
             }
             if let Err(error) = stored
@@ -255,20 +314,21 @@ impl History {
         }
         readable?;
         let mut known = self.known.lock();
-        if let Some(summary) = known.get(name).and_then(|entry| entry.summary.clone()) {
+        if let Some(summary) = known.get(run).and_then(|entry| entry.summary.clone()) {
             return Ok(*summary);
         }
-        known.remove(name);
-        Err(Forgotten(name.to_owned()).into())
+        known.entry(run.clone()).and_modify(|entry| entry.is_void = true);
+        Err(Forgotten(run.id.clone()).into())
     }
 
     /// The status without its stages, which is read from the store only once.
     pub async fn summary(&self, name: &str) -> Result<JobStatus> {
-        if let Some(summary) = self.known.lock().get(name).and_then(|entry| entry.summary.clone()) {
+        let run = self.latest(name);
+        if let Some(summary) = self.known.lock().get(&run).and_then(|entry| entry.summary.clone()) {
             return Ok(*summary);
         }
-        let summary = self.status(name).await?.summary();
-        self.known.lock().entry(name.to_owned()).and_modify(|entry| entry.summary = Some(Box::new(summary.clone())));
+        let summary = self.status_of(&run).await?.summary();
+        self.known.lock().entry(run).and_modify(|entry| entry.summary = Some(Box::new(summary.clone())));
         Ok(summary)
     }
 
@@ -276,8 +336,12 @@ impl History {
     pub async fn newest(&self, count: usize, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<JobStatus>> {
         let names: Vec<String> = {
             let known = self.known.lock();
-            let wanted = known.iter().filter(|(name, _)| is_wanted(name));
-            wanted.k_largest_by_key(count, |(_, it)| it.archived_ms).map(|(name, _)| name.clone()).collect()
+            let wanted = known
+                .iter()
+                .rev()
+                .dedup_by(|a, b| a.0.id == b.0.id)
+                .filter(|(run, it)| !it.is_void && is_wanted(&run.id));
+            wanted.k_largest_by_key(count, |(_, it)| it.archived_ms).map(|(run, _)| run.id.clone()).collect()
         };
         // Only a job that is forgotten is left out, or a reader would conclude that the others never ran.
         let summary = async |name: String| match self.summary(&name).await {
@@ -290,7 +354,7 @@ impl History {
 
     pub async fn events(&self, name: &str) -> Result<Vec<Event>> {
         let turn = self.readings.clone().acquire_owned().await?;
-        let compressed = self.state.get("events", name).await?;
+        let compressed = self.state.get("events", &self.latest(name).file()).await?;
         tokio::task::spawn_blocking(move || {
             // This goes on even if the client has hung up.
             let _turn = turn;
@@ -301,6 +365,7 @@ impl History {
     }
 
     pub async fn parts(&self, name: &str) -> Result<Arc<Parts>> {
+        let name = &self.latest(name).file();
         let known = self.recent_parts.lock().iter().find(|(job, _)| job == name).map(|(_, parts)| parts.clone());
         let parts = match known {
             Some(parts) => parts,
@@ -347,9 +412,10 @@ impl History {
     /// Forgets the jobs that were added before `cutoff_ms`, and all rows but those of later or `live` jobs. If it is not known
     /// which are live, any that has not left the sign of its end may be.
     pub async fn expire(&self, cutoff_ms: u64, live: Option<&[JobId]>) -> Result<()> {
-        let if_old = |(name, entry): (&String, &Entry)| (entry.archived_ms < cutoff_ms).then(|| name.clone());
-        let old: Vec<String> = self.known.lock().iter().filter_map(if_old).collect();
-        for name in old {
+        let if_old = |(run, entry): (&Run, &Entry)| (entry.archived_ms < cutoff_ms).then(|| run.clone());
+        let old: Vec<Run> = self.known.lock().iter().filter_map(if_old).collect();
+        for run in old {
+            let name = run.file();
             self.state.delete_unless_foreign("jobs", &name).await?;
             // The job's name is freed only once its files are gone. Otherwise a new job's files could be deleted with
             // them.
@@ -358,7 +424,7 @@ impl History {
                 self.state.delete_unless_foreign("events", &name),
                 self.state.delete_unless_foreign("results", &name)
             );
-            self.known.lock().remove(&name);
+            self.known.lock().remove(&run);
             self.recent_parts.lock().retain(|(job, _)| *job != name);
             rest?;
         }

@@ -17,6 +17,7 @@ use reweave_operators::{Report, Rows};
 use reweave_planner::{CostModel, Settings, Split};
 use reweave_protocol::api::{JobState, JobStatus, StageStatus};
 use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, WorkerId};
+use reweave_storage::show_location;
 use reweave_tables::Destination;
 use tokio::sync::{Notify, watch};
 
@@ -216,6 +217,7 @@ impl Ledger {
                 (progress.replans, progress.may_have_orphans) = (progress.replans + 1, true);
             }),
             Record::Submitted(job, request) => self.open(job, &request).send_modify(|it| it.first_entry = Some(entry)),
+            Record::Output(job, table) => self.change(job, |progress| progress.status.table = Some(table)),
             Record::Prepared(job, script) => self.change(job, |progress| {
                 progress.status.state = JobState::Queued;
                 progress.add_first_event();
@@ -422,6 +424,7 @@ impl JobProgress {
 
     fn end(&mut self, time_ms: u64, outcome: Outcome) {
         self.add_first_event();
+        self.status.table = self.target().map(|it| show_location(&it.location)).or(self.status.table.take());
         let job = self.status.id.clone();
         let (state, error) = match outcome.clone() {
             Outcome::Succeeded(commit) => {

@@ -6,12 +6,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
-use reweave_protocol::api::{Problem, ProblemKind, Submission};
+use reweave_protocol::api::{Problem, ProblemKind};
 use reweave_tables::{JobIdentity, Verdict};
 use tokio::time::{Instant, timeout};
 
 use crate::jobs::submission::failed;
-use crate::planning::Question;
+use crate::planning::{Question, Table};
 
 /// An answer that came between two requests is kept for the second, but not until it may be stale.
 const ANSWER_LASTS: Duration = Duration::from_secs(5);
@@ -22,24 +22,24 @@ const LONGEST_LOOKUP: Duration = Duration::from_secs(300);
 /// this one knows of.
 type Key = (String, i64, u64);
 /// A table, and what it has on record of a job.
-type Answer = Result<Option<(String, Verdict)>, Problem>;
+pub type Answer = Result<Option<(String, Verdict)>, Problem>;
 type Lookup = Shared<BoxFuture<'static, (Answer, Instant)>>;
 
-/// What the script's table has on record of the job. It fails as `Forbidden` while the table may have its commit, and cannot say.
+/// What the table has on record of the job. It fails as `Forbidden` while the table may have its commit, and cannot say.
 /// It fails as `Busy` if this cluster may not ask the table. Waiting would not help then, so the job fails, but clients must
 /// not take that for the outcome of its id.
 ///
 /// A planner process that overruns or is killed has said nothing of the table, so another then searches the log.
 pub async fn find_commit<F: Future<Output = Answer>>(
-    submission: &Submission,
+    table: &Table,
     job: &JobIdentity,
     ask: impl Fn(Question) -> F,
 ) -> Answer {
-    let problem = match ask(Question::FindCommit(submission.clone(), job.clone())).await {
+    let problem = match ask(Question::FindCommit(table.clone(), job.clone())).await {
         Err(problem) if matches!(problem.kind, ProblemKind::BadRequest | ProblemKind::Failed) => problem,
         answer => return answer,
     };
-    match ask(Question::SearchLog(submission.clone(), job.clone())).await {
+    match ask(Question::SearchLog(table.clone(), job.clone())).await {
         // A script that cannot even be parsed within the limits has never run.
         Ok(_) | Err(Problem { kind: ProblemKind::BadRequest, .. }) => Err(problem),
         Err(unasked) if matches!(unasked.kind, ProblemKind::Unavailable | ProblemKind::Busy) => Err(unasked),

@@ -61,6 +61,8 @@ pub enum Record {
     Stopping(JobId, Outcome),
     /// The term with this epoch took over every live job.
     ResumedIn(u64),
+    /// The table that the job's script names. It comes first, since a job may end before it is prepared.
+    Output(JobId, String),
 }
 
 impl Record {
@@ -74,6 +76,7 @@ impl Record {
             Computed(job, ..) | Intent(job) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
             Stopped(job, _) | Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
             Marking(job, _) | Ending(job, ..) | Cancelling(job, _) | Barred(job) | Stopping(job, _) => Some(*job),
+            Output(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | Resumed | ResumedIn(_) => None,
         }
@@ -83,7 +86,9 @@ impl Record {
         use Record::*;
         match self {
             Decision(scheduler::Record::SourceReported { .. }, _) | Worker(..) => Urgency::None,
-            Submitted(..) | Stage(..) | Decision(..) | StageFinished(..) | Archived(_) | TimeLeft(..) => Urgency::Soon,
+            Submitted(..) | Stage(..) | Decision(..) | StageFinished(..) | Archived(_) | TimeLeft(..) | Output(..) => {
+                Urgency::Soon
+            }
             _ => Urgency::Awaited,
         }
     }

@@ -19,11 +19,11 @@ use reweave_operators::{Report, Sink};
 use reweave_planner::{CostModel, Finished, Runner, Settings, Stage};
 use reweave_protocol::api::{Problem, ProblemKind, Submission};
 use reweave_sql::{Catalog, Prepared, limits};
-use reweave_storage::Stores;
+use reweave_storage::{Stores, parse_location, show_location};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
-use super::messages::{PreparedScript, Question, Reply, Request, ResultKind};
+use super::messages::{PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::jobs::submission::{failed, read_options};
 use crate::log::record::PlannedStage;
 use crate::options::{PlannerOptions, PlanningLimits};
@@ -140,8 +140,11 @@ impl Server {
                 self.last_prepared = Some((encoded, prepared));
                 answer
             }
-            Question::FindCommit(Submission { script, parameters, folder, .. }, job) => {
-                let found = reweave_sql::find_commit(&script, &parameters, folder.as_deref(), &job, stores).await;
+            Question::FindCommit(table, job) => {
+                let found = match locate(table)? {
+                    Some(table) => reweave_sql::find_commit(&table, &job, stores).await,
+                    None => Ok(None),
+                };
                 json(found.map_err(|error| match error {
                     reweave_sql::Error::Storage(error) if error.is_denied() => {
                         Problem::new(ProblemKind::Forbidden, error)
@@ -149,8 +152,12 @@ impl Server {
                     error => rejected_for_now(error),
                 })?)
             }
-            Question::SearchLog(Submission { script, parameters, folder, .. }, job) => {
-                match reweave_sql::may_have_committed(&script, &parameters, folder.as_deref(), &job, stores).await {
+            Question::SearchLog(table, job) => {
+                let is_named = match locate(table) {
+                    Ok(Some(table)) => reweave_sql::may_have_committed(&table, &job, stores).await,
+                    _ => Ok(false),
+                };
+                match is_named {
                     Ok(true) => return Err(Problem::new(ProblemKind::Forbidden, "its log may name the job")),
                     Err(error) if error.is_transient() => return Err(rejected_for_now(error)),
                     // The table or its log is outside this cluster's prefixes.
@@ -162,8 +169,10 @@ impl Server {
                 let output = folder.map(|folder| reweave_sql::relative_output(&script, &parameters, &folder));
                 json(output.transpose().map_err(rejected)?.flatten())
             }
-            Question::IsCopy(Submission { script, parameters, .. }) => {
-                json(reweave_sql::output_of(&script, &parameters, None).map_err(rejected)?.is_some())
+            Question::Output(submission) => {
+                // Only a sound location is given, since any other may hold a key.
+                let table = locate(Table::Of(submission))?.and_then(|table| parse_location(&table).ok());
+                json(table.as_ref().map(show_location))
             }
             Question::Explain(submission, cluster) => {
                 let settings = Settings { options: read_options(&submission)?.1, ..cluster };
@@ -221,6 +230,13 @@ impl Server {
                 }
             }
         }
+    }
+}
+
+fn locate(table: Table) -> Result<Option<String>, Problem> {
+    match table {
+        Table::Of(it) => reweave_sql::output_of(&it.script, &it.parameters, it.folder.as_deref()).map_err(rejected),
+        Table::At(location) => Ok(Some(location)),
     }
 }
 

@@ -32,11 +32,11 @@ pub enum Question {
         run: u32,
         may_have_successor: bool,
     },
-    /// The answer is the table that the script commits to and its verdict on the job, if it has one.
-    FindCommit(Submission, JobIdentity),
+    /// The answer is the table and its verdict on the job, if it has one.
+    FindCommit(Table, JobIdentity),
     /// It is refused as `Forbidden` if the log of that table may name the job. Otherwise the answer is that of a table
     /// without a verdict.
-    SearchLog(Submission, JobIdentity),
+    SearchLog(Table, JobIdentity),
     /// The answer is the table that the script commits to, if that depends on the submission's folder.
     RelativeOutput(Submission),
     Explain(Submission, Settings),
@@ -47,8 +47,15 @@ pub enum Question {
         with_schemas: bool,
     },
     CheckCatalog,
-    /// The answer is whether the script commits to a table. It is only parsed.
-    IsCopy(Submission),
+    /// The answer is the table that the script commits to, if any. It is only parsed.
+    Output(Submission),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Table {
+    /// The one that this script commits to, if any.
+    Of(Submission),
+    At(String),
 }
 
 #[derive(Serialize, Deserialize)]

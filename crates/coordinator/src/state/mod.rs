@@ -324,7 +324,7 @@ impl CoordinatorState {
 
 /// The methods that concern jobs.
 impl CoordinatorState {
-    pub fn submit(&mut self, request: &JobRequest, user: &User) -> Result<JobId, Problem> {
+    pub fn check_queue(&self, request: &JobRequest, user: &User) -> Result<(), Problem> {
         user.check_priority(request.priority)?;
         let (User { name, admin, .. }, priority) = (user, request.priority);
         let jobs = || self.jobs.values().filter(|job| !matches!(job.phase, Phase::SetAside));
@@ -337,6 +337,11 @@ impl CoordinatorState {
         if waiting >= self.options.max_queued && !can_start {
             return Err(Problem::new(ProblemKind::Busy, "the queue of jobs is full: try again later"));
         }
+        Ok(())
+    }
+
+    pub fn submit(&mut self, request: &JobRequest, user: &User) -> Result<JobId, Problem> {
+        self.check_queue(request, user)?;
         let id = self.next_job;
         self.next_job += 1;
         self.jobs.insert(id, LiveJob::new(request.clone(), Phase::Preparing));

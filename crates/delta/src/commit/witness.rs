@@ -46,7 +46,7 @@ const NEVER_EXPIRES_MS: i64 = 253_402_214_400_000;
 pub struct JobIdentity {
     /// The id that users know it by. It holds no slash.
     pub id: String,
-    /// A hash of its script, its values and its user. It is not negative.
+    /// A hash of its script, its values and its user. It is not negative, unless it is [`JobIdentity::ANY_SCRIPT`].
     pub fingerprint: i64,
     /// Whether the table is known to have existed. If it is missing, it may then be under a mount that is absent.
     pub had_table: bool,
@@ -167,6 +167,9 @@ async fn lost_file(log: &Log, version: u64, files: &[WrittenFile]) -> Result<Opt
 }
 
 impl JobIdentity {
+    /// The fingerprint of one who only asks whether the id has committed, with whatever script.
+    pub const ANY_SCRIPT: i64 = i64::MIN;
+
     fn app_id(&self, detail: &str) -> String {
         format!("{PREFIX}{}{detail}", self.id)
     }
@@ -185,7 +188,7 @@ impl JobIdentity {
             return uncommitted(Some(runs.try_into().unwrap_or(u32::MAX)));
         }
         log.sync_folder(LOG_FOLDER).await?;
-        if fingerprint != Some(self.fingerprint) {
+        if fingerprint != Some(self.fingerprint) && self.fingerprint != Self::ANY_SCRIPT {
             return Ok(Reading::IdTaken);
         }
         let (version, files, rows) = (detail("/version").await?, detail("/files").await?, detail("/rows").await?);
