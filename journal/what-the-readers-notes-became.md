@@ -16,5 +16,7 @@ right answer or an error. For each we looked for a file with which the job exits
   file is as sound as an empty `.csv`, which a failed download leaves too. No reader can tell the two apart.
 - **Refuse every column that the sample lacks.** A catalog gains a column before old days have it, and a rerun of such a day must give NULL, as Spark's does.
 - **A looser likeness of names.** Two names are near if over three quarters of their letters agree, and all their digits. At a half, `min_temp` would stand for
-  `max_temp`. So a column that was renamed outright is NULL. In JSON a missing key is how a NULL is written, and `error` beside `errors` is ordinary, so there only punctuation may differ.
+  `max_temp`. So a column that was renamed outright is NULL.
+- **The same check of JSON keys.** It was built, and the fuzzer refuted it: one damaged key failed a job that skips bad lines. In JSON a missing key is how a NULL
+  is written, and each line has its own keys.
 - **Sample until a value is found.** Planning would read up to four million footers for a column that is always empty.

@@ -1,6 +1,5 @@
 """What other programs write is read as they meant it, or refused. No value is changed to make it fit."""
 
-import json
 import random
 import uuid
 from datetime import date, datetime
@@ -127,17 +126,12 @@ def test_a_declared_column_is_not_null_for_a_file_that_spells_it_otherwise(clust
     assert rows(cluster, script(f'"{stored}" INT, user_id INT', "user_id")) == [{"n": 16}]
 
 
-@pytest.mark.parametrize("format", ["JSON", "PARQUET"])
-@pytest.mark.parametrize("columns", ["x INT, user_id INT", "s STRUCT<user_id INT>", "l STRUCT<user_id INT>[]"])
-def test_no_key_or_field_is_null_because_of_its_punctuation(cluster, tmp_path, format, columns):
+@pytest.mark.parametrize("columns", ["s STRUCT<user_id INT>", "l STRUCT<user_id INT>[]"])
+def test_no_nested_field_is_null_because_of_its_spelling(cluster, tmp_path, columns):
     def write(key):
-        row = {"x": 1, **key, "s": key, "l": [key]}
-        if format == "JSON":
-            (tmp_path / "a").write_text(json.dumps(row))
-        else:
-            pq.write_table(pa.Table.from_pylist([row]), tmp_path / "a")
+        pq.write_table(pa.table({"s": [key], "l": [[key]]}), tmp_path / "a")
 
-    script = declared(columns, format, tmp_path / "a")
+    script = declared(columns, "PARQUET", tmp_path / "a")
     write({"userId": 2})
     assert "it has no user_id, but it has userId" in cluster.run(script, code=FAILED).stderr
     write({"userId": 2, "user_id": 3})

@@ -82,11 +82,7 @@ pub(crate) fn is_same_name(first: &str, second: &str) -> bool {
 
 /// What is left of a name without its case and its punctuation.
 pub(crate) fn letters(name: &str) -> String {
-    each_letter(name).collect()
-}
-
-pub(crate) fn each_letter(name: &str) -> impl Iterator<Item = char> {
-    name.chars().filter(|it| it.is_alphanumeric()).flat_map(char::to_lowercase)
+    name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "")
 }
 
 /// If the file lacks this one of the `declared` fields, or a part of it: that name, and an undeclared one that is nearly the same.
@@ -104,10 +100,6 @@ pub(crate) fn misspelling<'a>(field: &'a Field, declared: &Fields, stored: &'a F
     }
     let mut others = stored.iter().map(|other| other.name());
     Some([field.name(), others.find(|other| is_near_name(field.name(), other) && find(declared, other).is_none())?])
-}
-
-pub(crate) fn misspelt(declared: &str, found: &str) -> String {
-    format!("it has no {declared}, but it has {found}: declare that in its place, or beside it if they are two columns")
 }
 
 /// As `user_id` and `userId` are, or `amount` and `ammount`. But `line1` and `line2` are two columns.

@@ -31,7 +31,7 @@ use crate::fetch::{REQUESTS_AHEAD, ReadAhead, Source, without_small_gaps};
 use crate::pruning::Pruner;
 use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
 use crate::scan::{DecodedStream, Sections};
-use crate::types::{find, merge, misspelling, misspelt, unknown_field, with_missing_types};
+use crate::types::{find, merge, misspelling, unknown_field, with_missing_types};
 use crate::{Error, File, FilePart, Format, Result, Scan, ValueRange};
 use footer::{Footer, Tail, with_leaf_types};
 pub(crate) use julian::FIRST_GREGORIAN_DAY;
@@ -114,8 +114,9 @@ fn check_missing_columns(scan: &Scan, footer: &Footer) -> Result<(), String> {
     }
     let is_wanted = |column: &usize| scan.projection.contains(column) && !layout.repeated_columns.contains(column);
     let mut wanted = layout.stored_columns().filter(is_wanted);
+    let remedy = "declare that in its place, or beside it if they are two columns";
     match wanted.find_map(|column| misspelling(&declared[column], declared, &footer.fields)) {
-        Some([name, other]) => Err(misspelt(name, other)),
+        Some([name, other]) => Err(format!("it has no {name}, but it has {other}: {remedy}")),
         None => Ok(()),
     }
 }

@@ -106,7 +106,6 @@ impl Json {
                     Err(_) => Record::Malformed(length, problem),
                 }
             }
-            Err(Problem::Misspelt(problem)) => Record::Fatal(problem),
             Err(Problem::Other(problem)) => Record::Malformed(length, problem),
             Err(Problem::Syntax(JiterError { error_type, index })) => {
                 Record::Malformed(length, format!("not valid JSON: {error_type} at character {}", index + 1))

@@ -11,7 +11,7 @@ use std::ops::Range;
 use jiter::{Jiter, JiterError, Peek};
 
 use super::column::{Column, Kind, MAX_VALUES};
-use crate::types::{self, each_letter, is_same_name};
+use crate::types::is_same_name;
 
 /// Where a line has a value, and which column that belongs to, unless its key is unknown.
 pub(super) type Gap = (Range<usize>, Option<usize>);
@@ -21,8 +21,6 @@ pub(super) enum Problem {
     TooLarge,
     /// An inferred table has no column for this key.
     UnknownKey(String),
-    /// The object lacks a column that the query reads, and has a key that differs from it only in punctuation.
-    Misspelt(String),
     Other(String),
 }
 
@@ -46,7 +44,7 @@ pub(super) fn read_line(line: &[u8], columns: &mut [Column], gaps: &mut Vec<Gap>
 }
 
 fn read_object(parser: &mut Jiter, columns: &mut [Column], mut gaps: Option<&mut Vec<Gap>>) -> Result<(), Problem> {
-    let (mut seen, mut misspelt) = (Seen::default(), Vec::new());
+    let mut seen = Seen::default();
     let (mut key, mut likely) = (parser.known_object()?, 0);
     while let Some(name) = key {
         // Fields tend to come in the order of the columns.
@@ -57,18 +55,14 @@ fn read_object(parser: &mut Jiter, columns: &mut [Column], mut gaps: Option<&mut
         if found.is_none() {
             let variant = columns.iter().position(|column| is_same_name(column.field.name(), name));
             let is_inferred = columns.first().is_some_and(|column| column.is_inferred);
-            let is_meant = |column: &Column| column.is_wanted && differs_in_punctuation(column.field.name(), name);
-            let meant = if variant.is_none() { columns.iter().position(is_meant) } else { None };
-            let unknown = (is_inferred || meant.is_some()).then(|| name[..name.floor_char_boundary(40)].to_owned());
+            let unknown = is_inferred.then(|| name[..name.floor_char_boundary(40)].to_owned());
             if let Some(at) = variant
                 && !has_later_key(parser.clone(), columns[at].field.name())?
                 && seen.insert(at)
             {
                 found = Some(at);
-            } else if is_inferred {
-                return Err(Problem::UnknownKey(unknown.unwrap_or_default()));
-            } else {
-                misspelt.extend(meant.zip(unknown));
+            } else if let Some(name) = unknown {
+                return Err(Problem::UnknownKey(name));
             }
         }
         parser.peek()?;
@@ -85,16 +79,7 @@ fn read_object(parser: &mut Jiter, columns: &mut [Column], mut gaps: Option<&mut
         }
         key = parser.next_key()?;
     }
-    if let Some((at, key)) = misspelt.into_iter().find(|(at, _)| seen.insert(*at)) {
-        return Err(Problem::Misspelt(types::misspelt(columns[at].field.name(), &key)));
-    }
     columns.iter_mut().enumerate().filter(|(at, _)| seen.insert(*at)).try_for_each(|(_, column)| read_null(column))
-}
-
-/// As `user_id` and `userId` do. The first byte settles nearly all pairs.
-fn differs_in_punctuation(first: &str, second: &str) -> bool {
-    let [ours, theirs] = [first, second].map(|name| name.as_bytes().first().map(u8::to_ascii_lowercase));
-    ours == theirs && each_letter(first).eq(each_letter(second))
 }
 
 /// Whether the object has a later key of this name. The parser must stand at a value.
