@@ -493,6 +493,7 @@ def test_a_lenient_cast_in_a_view_does_not_empty_the_day(ask, tmp_path, last_lin
     [
         (["25/01/2027", "03/02/2027"], "v"),
         (["9", "NA", "100"], "v"),
+        (["9", "NA", "100"], "(SELECT w FROM (SELECT v AS w))"),
         (["9 kg", "100 kg"], "v"),
         (["9,5", "100,25"], "replace(v, ',', '.')"),
     ],

@@ -49,6 +49,7 @@ impl Lineage {
                 let in_full = self.schema.qualified_field_from_column(column).map(Column::from);
                 in_full.ok().and_then(|it| self.columns.get(&it)).cloned().unwrap_or_default()
             }
+            Expr::OuterReferenceColumn(_, column) => self.columns.get(column).cloned().unwrap_or_default(),
             Expr::ScalarSubquery(subquery) => self.subqueries.get(subquery).cloned().unwrap_or_default(),
             Expr::Alias(alias) => self.marks(&alias.expr),
             // A macro has cast its argument or its result.

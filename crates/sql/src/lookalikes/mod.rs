@@ -15,11 +15,11 @@ use std::collections::{HashMap, HashSet};
 
 use comparisons::Checker;
 use datafusion::arrow::datatypes::{DataType, Field, Schema};
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, Result};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
-use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::utils::{find_out_reference_exprs, merge_schema};
+use datafusion::logical_expr::{Expr, LogicalPlan};
 use itertools::Itertools;
 use lineage::{Lineage, Marks, has_text_at, text_of, within};
 use reweave_functions::lookalikes::stored;
@@ -83,6 +83,8 @@ struct Walk<'a> {
     mentioned: HashSet<String>,
     /// The marks of the first rows of each recursive query that is being visited.
     work_tables: HashMap<String, Vec<Marks>>,
+    /// The latest marks of each column, for a subquery that has not yet become a join.
+    outer: HashMap<Column, Marks>,
 }
 
 impl<'a> Walk<'a> {
@@ -96,7 +98,7 @@ impl<'a> Walk<'a> {
                 })
             })
         })?;
-        Ok(Walk { state, adds_checks: true, mentioned, work_tables: HashMap::new() })
+        Ok(Walk { state, adds_checks: true, mentioned, work_tables: HashMap::new(), outer: HashMap::new() })
     }
 
     fn visit(&mut self, node: LogicalPlan) -> Result<(LogicalPlan, Vec<Marks>)> {
@@ -106,6 +108,7 @@ impl<'a> Walk<'a> {
             let names = input.schema().columns();
             let (input, marks) = self.visit(input)?;
             self.work_tables.extend(recursion.clone().map(|name| (name, marks.clone())));
+            self.outer.extend(names.iter().cloned().zip(marks.clone()).filter(|_| !self.adds_checks));
             columns.extend(names.into_iter().zip(marks.clone()).filter(|(_, marks)| !marks.is_empty()));
             inputs.push(marks);
             Ok(Transformed::yes(input))
@@ -120,6 +123,13 @@ impl<'a> Walk<'a> {
             Ok(Transformed::yes(subquery))
         })?;
         let node = node.data;
+        for reference in node.expressions().iter().flat_map(find_out_reference_exprs) {
+            if let Expr::OuterReferenceColumn(_, column) = reference
+                && let Some(marks) = self.outer.get(&column)
+            {
+                columns.entry(column).or_insert_with(|| marks.clone());
+            }
+        }
         let lineage = Lineage { schema: merge_schema(&node.inputs()), columns, subqueries };
         let marks = match &node {
             LogicalPlan::TableScan(scan)
