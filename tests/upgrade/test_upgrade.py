@@ -10,7 +10,7 @@ from types import SimpleNamespace
 
 import pytest
 from harness import Cluster, wait_for
-from harness.commits import RETRY, append, wait_for_state, who_is_in
+from harness.commits import RETRY, append, crash_at, wait_for_state, who_is_in
 from upgrade.make_fixtures import ID, QUERIES, ROWS, SCRIPT, TABLES, date_the_input
 
 JOB = SimpleNamespace(id=ID)
@@ -78,13 +78,16 @@ def test_a_live_job_goes_on_and_commits_once(tmp_path, s3, unpack, new_rows, sce
 
 
 @pytest.mark.parametrize("scene", ["queued", "running"])
-def test_a_job_with_an_unfinished_plan_fails_and_its_retry_commits(tmp_path, s3, unpack, new_rows, scene):
-    """Another release's plan may mean something else."""
+@pytest.mark.parametrize("crashes", [False, True], ids=["calm", "takeover"])
+def test_a_job_that_was_not_yet_computed_goes_on_with_the_files_that_it_had_listed(tmp_path, s3, unpack, new_rows, scene, crashes):
     unpack(scene)
-    with Cluster(tmp_path, 1, env=s3.env) as cluster:
-        assert "another release" in cluster.run(SCRIPT, id=ID, code=1).stderr
-        assert new_rows() == []
-        cluster.run(SCRIPT, id=ID, arguments=RETRY)
+    (s3.root / "data/in/later.csv").write_text("who\nlater\n")
+    with Cluster(tmp_path, 1, env=s3.env, coordinator_env=crash_at("before_intent") if crashes else {}) as cluster:
+        if crashes:
+            cluster.coordinator.process.wait()
+            cluster.coordinator.start()
+        wait_for_state(cluster, JOB, "succeeded", "failed", "unknown")
+        assert cluster.run(SCRIPT, id=ID).events.of("job_committed")
     assert new_rows() == ROWS
 
 

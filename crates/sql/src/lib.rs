@@ -14,6 +14,7 @@ mod diagnostics;
 mod dialect;
 mod error;
 mod fixes;
+pub mod format_9;
 mod information_schema;
 pub mod limits;
 mod lookalikes;

@@ -23,6 +23,7 @@ mod delta;
 pub mod encoded;
 mod fetch;
 mod file;
+pub mod format_9;
 mod listing;
 mod other_tables;
 mod output;

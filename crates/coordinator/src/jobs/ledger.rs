@@ -84,6 +84,8 @@ pub struct JobProgress {
     pub has_asked_table: bool,
     /// Ends its driver's pause, since the id has been sent again.
     pub nudge: Arc<Notify>,
+    /// See [`Record::Adopted`].
+    pub is_adopted: bool,
     /// How many [`Record::Replan`]s it has had.
     pub replans: u32,
     /// Whether some of its records are lost or made no sense. Its stages and files are then unknown, and only its end
@@ -227,6 +229,7 @@ impl Ledger {
                 progress.status.waiting_for = None;
                 progress.script = Some(script);
             }),
+            Record::Adopted(job) => self.change(job, JobProgress::adopt),
             Record::Started(job, settings) => self.change(job, |progress| {
                 progress.status.state = JobState::Running;
                 progress.status.started_ms = Some(time_ms);
@@ -333,6 +336,18 @@ impl JobProgress {
             End::Open if self.is_damaged => Some(Outcome::failure(DAMAGED)),
             End::Open | End::Final(_) => None,
         }
+    }
+
+    pub fn adopt(&mut self) {
+        if self.settings.take().is_some() {
+            self.status
+                .notices
+                .push("the cluster was upgraded, so the job began again, on the same input files".into());
+        }
+        (self.is_adopted, self.status.state, self.status.started_ms) = (true, JobState::Queued, None);
+        (self.stages, self.files_weight, self.skipped_lines) = Default::default();
+        (self.status.skipped_lines, self.status.skipped_examples) = Default::default();
+        self.events.truncate(1);
     }
 
     /// The first cause stands.

@@ -13,6 +13,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::jobs::event::{PlannedRead, PlannedTask};
 
+/// A prepared script begins with this, unless it is of format 9. Its encoding names no field, so one release's could be read as
+/// a different query by another.
+pub const SCRIPT_TAG: [u8; 8] = [0, 0, 0, b'p', b'l', b'a', b'n', crate::log::FORMAT as u8];
+
 #[derive(Serialize, Deserialize)]
 pub enum Record {
     Submitted(JobId, JobRequest),
@@ -63,6 +67,8 @@ pub enum Record {
     ResumedIn(u64),
     /// The table that the job's script names. It comes first, since a job may end before it is prepared.
     Output(JobId, String),
+    /// Another release prepared the job, and its stages would mean nothing to this one. It is queued again without them.
+    Adopted(JobId),
 }
 
 impl Record {
@@ -76,7 +82,7 @@ impl Record {
             Computed(job, ..) | Intent(job) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
             Stopped(job, _) | Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
             Marking(job, _) | Ending(job, ..) | Cancelling(job, _) | Barred(job) | Stopping(job, _) => Some(*job),
-            Output(job, _) => Some(*job),
+            Output(job, _) | Adopted(job) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | Resumed | ResumedIn(_) => None,
         }

@@ -25,7 +25,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::messages::{PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::jobs::submission::{failed, read_options};
-use crate::log::record::PlannedStage;
+use crate::log::record::{PlannedStage, SCRIPT_TAG};
 use crate::options::{PlannerOptions, PlanningLimits};
 
 /// Planning recurses as deeply as the query nests. Only the pages that it touches cost memory.
@@ -41,8 +41,6 @@ const MAX_BYTES_OF_ALL_PLANS: ByteSize = ByteSize::mib(160);
 const MAX_TASKS_OF_ALL_STAGES: usize = 4_000_000;
 /// An error may quote a huge constant, and goes into the job log too.
 const MAX_MESSAGE_BYTES: usize = 64 << 10;
-/// A prepared script begins with this. Its encoding names no field, so another release's could be read as a different query.
-const SCRIPT_TAG: [u8; 8] = [0, 0, 0, b'p', b'l', b'a', b'n', crate::log::FORMAT as u8];
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Serves the parent's requests until it is gone.
@@ -204,8 +202,11 @@ impl Server {
         self.limit_stages(input_bytes);
         let prepared = match self.last_prepared.take() {
             Some((last, prepared)) if last == encoded => prepared,
-            _ => (encoded.strip_prefix(&SCRIPT_TAG).and_then(|script| postcard::from_bytes(script).ok()))
-                .ok_or_else(|| failed("the job was planned by another release of Reweave; --retry runs it anew"))?,
+            _ => match encoded.strip_prefix(&SCRIPT_TAG) {
+                Some(script) => postcard::from_bytes(script),
+                None => postcard::from_bytes::<reweave_sql::format_9::Prepared>(&encoded).map(Into::into),
+            }
+            .map_err(|_| failed("the job was planned by another release of Reweave; --retry runs it anew"))?,
         };
         let runner = RemoteRunner { sender: self.sender.clone(), stages: Default::default() };
         let mut planning = std::pin::pin!(reweave_planner::drive(&prepared, settings, &runner));
