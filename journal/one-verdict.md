@@ -41,8 +41,10 @@ deleted gives no such protection.
 
 **A folder that is made anew.** The log's folder is opened before it is read, and the version is linked into that very folder.
 
-**Jobs of the last release.** Those that were committing finish, and a missing marker counts as their abort. Those that were still
-computing fail, and can be retried. Their stored plans name no fields, and the options of CSV files have changed since.
+**Jobs of the last release.** Those that were committing finish, and a missing marker counts as their abort. Those that were queued or
+computing at first failed, since their stored plans name no fields and the options of CSV files had changed. Preparing them again from their
+text would have listed their files anew, and lost `now()` and the client's folder. So we keep that release's layout of a prepared script, to decode
+it. Its stages are dropped: they are of another planner, and their outputs went with its workers.
 
 ## The record of a failed run
 
@@ -89,7 +91,7 @@ takes 11 to 13 steps:
 **What it missed.** The third rule came from reading the code. The model had not counted a submission's answer as a report, and
 showed the failure as soon as it did. A first try at that also let such a submission be resumed, which the product cannot do.
 
-**It can fail.** Twelve weakenings of the protocol stay in the model as tests, and each breaks a promise. We also planted eight bugs
+**It can fail.** Thirteen weakenings of the protocol stay in the model as tests, and each breaks a promise. We also planted eight bugs
 in `Decision::step` itself, one at a time. It found all of them:
 
 | Planted bug | Broken promise |
@@ -117,6 +119,30 @@ also fails under the first three.
 | A new submission meets a half-restored table | A log without its end is a valid older log |
 | A table is made anew in a bucket during the commit | A write can test only its own name, and may arrive at any time |
 | An id is used for another table | That table is the same whether or not the first run happened |
+
+## Two answers of 31a55ce that cannot be had
+
+That release gave 1 for a job that had sent no commit, if its table refused writes or had been made anew. We give 75. To restore it, we
+tried the rule in the model: a coordinator that knows of no commit may fail its run without an abort (`UnsentRunNeedsNoAbort`). Both forms break
+"what was told stays true" in six steps:
+
+1. A run sends its commit, which is delayed.
+2. Its coordinator comes back on a `--state` from before that, finds no verdict, and computes again.
+3. The table refuses it, or another table is at the path. It knows of no commit, and reports a failure.
+4. The commit lands.
+
+"No commit was sent" is something that a coordinator remembers, so it is no truer than `--state`. Without the delay, a copy or a backup of
+`--state` commits the run once the rights or the first table are back. No writer can tell a table that was replaced from one that was moved
+aside, or from the wrong volume. Exit code 1 promises that the run never commits, so here it would be a guess, and 31a55ce's was.
+
+| Other ways out | Against |
+|---|---|
+| Write the abort into the new table | The first table does not see it. It also writes to a table that the job was never for |
+| Keep the failure in `--state` | That is the memory which a restore takes back |
+
+What is left of the old answer: a table that cannot be written from the start fails the job as it is prepared, and a `run` without a cluster,
+which nobody can resume, still gives 1. A cluster's job shows its error, takes no place, and ends once the rights or the table are back, or is
+forgotten after `--retention`. Work for the new table takes a new id.
 
 ## What it gained and cost
 

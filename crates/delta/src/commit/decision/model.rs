@@ -104,6 +104,8 @@ enum Kind {
 enum Twist {
     CancelWritesNothing,
     LocalRunNeverAborts,
+    /// A coordinator that has sent no commit fails its run without an abort, if the table refuses that or is another.
+    UnsentRunNeedsNoAbort(Trouble),
     TrustsFreeName,
     TrustsAnotherTable,
     IgnoresStake,
@@ -302,6 +304,8 @@ impl Scene {
             }
             Act::Step(who) => self.step(world, who)?,
             Act::Fail { who, trouble, lasting } => {
+                let decision = &mut world.coordinators[who].as_mut()?.decision;
+                decision.is_alone |= lasting && self.has(Twist::UnsentRunNeedsNoAbort(trouble));
                 self.feed(world, who, Event::Failed(trouble, String::new()), OUTAGE_PATIENCE * u32::from(lasting))?
             }
             Act::Stop(who) => {
@@ -522,9 +526,12 @@ fn so_does_a_rewrite_beside_a_compaction() {
 #[test]
 fn each_weakening_breaks_a_promise() {
     let new_table = Scene { has_table: false, ..SMALL };
+    let copied_state = Scene { submissions: &[Kind::Plain], coordinators: &[0, 0], ..SMALL };
     for (twist, scene, promise) in [
         (Twist::CancelWritesNothing, SMALL, TRUE),
         (Twist::LocalRunNeverAborts, Scene { submissions: WITH_LOCAL_RUN, ..SMALL }, TRUE),
+        (Twist::UnsentRunNeedsNoAbort(Trouble::Refusal), copied_state, TRUE),
+        (Twist::UnsentRunNeedsNoAbort(Trouble::Missing), copied_state, TRUE),
         (Twist::TrustsFreeName, SMALL, TRUE),
         (Twist::TrustsAnotherTable, SMALL, TRUE),
         (Twist::IgnoresStake, SMALL, NO_WRITE),
