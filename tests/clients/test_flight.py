@@ -3,6 +3,7 @@
 import contextlib
 import datetime
 import decimal
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import adbc_driver_manager as adbc
@@ -11,6 +12,7 @@ import psutil
 import pyarrow as pa
 import pyarrow.flight
 import pytest
+from faults.proxy import proxy_before
 from harness import Cluster, assert_same_rows, read_delta, wait_for
 from harness.clients import (
     ENDLESS,
@@ -327,6 +329,29 @@ def test_a_header_sets_an_option(cluster, tmp_path):
         rows = cursor.fetch_arrow_table()
     notices = rows.schema.metadata[b"reweave.notices"].decode()
     assert rows.to_pylist() == [{"n": 1}] and "skipped 1 malformed line" in notices and "lines.json, line 2" in notices
+
+
+def test_a_coordinator_whose_log_is_late_does_not_call_itself_a_standby(tmp_path, s3):
+    s3.bucket("state")
+    (flows := threading.Event()).set()
+    with (
+        proxy_before(s3, lambda method, path, _: "/log" in path and method == "PUT" and not flows.wait(120)) as env,
+        Cluster(tmp_path, workers=1, state="s3://state/cluster", env=env) as cluster,
+        flight(cluster) as connection,
+        connection.cursor() as cursor,
+    ):
+        [ticket], _ = cursor.adbc_execute_partitions("SELECT sum(value) FROM range(100)")
+        job_of(cluster, "range", "succeeded")
+        flows.clear()
+        try:
+            wait_for(lambda: '"standby"' in (cluster.get("/health") or ""), "the lease to lapse")
+            cursor.adbc_read_partition(ticket)
+            assert cursor.fetchall() == [(4950,)]
+        except adbc.Error:
+            # On a very busy machine the write may have been given up first, which does end the term.
+            assert "standing by" in cluster.coordinator.process.output()
+        finally:
+            flows.set()
 
 
 def test_a_ticket_is_good_on_the_next_coordinator(tmp_path):

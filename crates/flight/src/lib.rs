@@ -45,7 +45,7 @@ const OPTION_HEADER: &str = "reweave-option-";
 
 /// The routes to give to [`reweave_coordinator::start`], which checks each request's token first.
 pub fn routes(coordinator: &Coordinator) -> Router {
-    let state = (coordinator.clone(), UnusedBindings::default());
+    let state = (coordinator.for_drivers(), UnusedBindings::default());
     Router::new().route("/arrow.flight.protocol.FlightService/{method}", post(answer)).with_state(state)
 }
 

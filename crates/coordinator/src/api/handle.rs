@@ -55,6 +55,8 @@ const REPEAT_WAITS_FOR_TABLE: Duration = Duration::from_secs(4);
 pub struct Coordinator {
     pub(crate) process: Arc<Process>,
     role: watch::Sender<Role>,
+    /// Whether its clients are sent away as soon as the lease lapses, so that they try the standbys.
+    minds_lease: bool,
 }
 
 #[derive(Clone)]
@@ -72,7 +74,8 @@ enum Found {
 
 impl Coordinator {
     pub(crate) fn stand_by(process: Process) -> Self {
-        let coordinator = Self { process: Arc::new(process), role: watch::Sender::new(Role::Standby) };
+        let coordinator =
+            Self { process: Arc::new(process), role: watch::Sender::new(Role::Standby), minds_lease: true };
         coordinator.spawn(coordinator.clone().run_terms());
         let process = coordinator.process.clone();
         coordinator.spawn(async move {
@@ -80,6 +83,11 @@ impl Coordinator {
             _ = tokio::join!(process.catalog.watch(planners), planners.maintain(), planners.watch_memory())
         });
         coordinator
+    }
+
+    /// A handle for clients that know no other address. It serves until the term ends, since a lapsed lease may only be late.
+    pub fn for_drivers(&self) -> Self {
+        Self { minds_lease: false, ..self.clone() }
     }
 
     /// Runs a task until the coordinator is stopped.
@@ -187,7 +195,7 @@ impl Coordinator {
 
     pub(crate) fn active(&self) -> Result<Arc<Active>, Problem> {
         match &*self.role.borrow() {
-            Role::Active(active) if active.has_lease() => Ok(active.clone()),
+            Role::Active(active) if active.has_lease() || !self.minds_lease => Ok(active.clone()),
             _ => Err(standby()),
         }
     }
