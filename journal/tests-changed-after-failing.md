@@ -729,7 +729,7 @@ The author of the outside check, who wrote none of these changes, read each one.
 | A job whose table is made anew stays **`unknown`**, where it committed or failed | No | As strict on rows, but the promise is narrower. One of the three tests now strikes during the second reading, and not after it. The later moment passes for a folder, and is an expected failure in a bucket |
 | The half-restored table is no longer an expected failure, and its **timing** changed: no worker joins until the table is whole | No | Not by itself. Two new tests hold the earlier moment, and a new submission is still an expected failure |
 | A signal that is too late is sent after the commit, and not during it | Yes. A cancel now works until the commit lands | Yes |
-| A queued or running job of 31a55ce **fails** at an upgrade, and its retry commits. It had resumed | No | **No.** It still commits once, but its work is lost |
+| A queued or running job of 31a55ce failed at an upgrade, and its retry committed. It had resumed | No | **No.** So it resumes again, and the test says so |
 | The commit's model resumes only prepared runs | Yes. It resumed a submission that never had a job | Yes. No property was dropped, and one was added |
 | The test of each damaged slot adds its worker only once the job is queued | Its job had come to fit in too few entries for a gap | Yes. The assertions are the same, and one more entry is damaged |
 | The expected failure of a slow snapshot makes its entries by changing a priority | It passed only because its job now writes fewer entries | Yes. The issue is not mended, and is still shown |
@@ -764,3 +764,10 @@ The first four followed a failure, and nobody but their author has read them.
 
 Both times the first suspect was that events trail the engine, since tasks run ahead of the job log. It was a part of the second cause only. That is mended in the engine: a
 request for events now waits until the log has what was decided before it.
+
+## After `status` began to ask the table
+
+| Change | Why |
+|---|---|
+| Where another cluster's retry has committed, `cancel` must exit with 1 and `status` say `succeeded`. Both had only to avoid denying the commit | It failed, since it required `cancel` to exit with 0. That was the false answer |
+| The expected failure of a log that takes the last bytes makes its entries by changing a priority | It passed once, since tasks that end close together share an entry. The issue is not mended, and is now always shown |

@@ -590,7 +590,13 @@ def test_the_log_of_one_long_job_does_not_take_the_last_bytes(tmp_path):
     with small_disk(tmp_path / "disk", "size=64m") as disk, Cluster(tmp_path, 1, state=disk / "state") as cluster:
         script = long_copy(tmp_path, 1500)
         leave(disk, 1500 << 10)
-        job = cluster.submit(script, options={"task_bytes": 1})
+        cluster.workers["w1"].process.pause()
+        wait_for_state(cluster, job := cluster.submit(script, options={"task_bytes": 1}), "queued", "running")
+        # How many entries its tasks take depends on the machine, but each change of its priority takes one.
+        for change in range(250):
+            cluster.command("priority", job.id, change % 2, "--patience", "5s", check=False)
+            assert not has_stood_by(cluster)
+        cluster.workers["w1"].process.resume()
         wait_for(lambda: has_stood_by(cluster) or not job.client.running, "the job or the log to end")
         assert not has_stood_by(cluster)
         job.wait()
