@@ -127,7 +127,14 @@ coordinator in 7 minutes, only 61 jobs ended, and one of them took 423 s (8205).
 On an earlier build, a job lost every race for a table that nobody wrote (8101). The likely cause was `test-s3`, which cached a listing by its folder's
 time, and the check's backup had put that time back. A test shows that cache's fault, and the complaint has not come again since it was mended.
 
-Seed 8503 had all five complaints of the last commit. They came too late to be mended.
+The false answers about retries, here and below, [were mended later](one-verdict.md#the-record-of-a-failed-run). For 8206, reading found one way: an eviction
+does not wait for the log, so a successor may lack both an output and the news that its reader had finished. We did not reproduce it. That reading also
+found that a term did not note how many stages it had inherited, so a worker that came back late kept those that were never logged. That is mended.
+
+In seed 8603 a coordinator that was frozen 80% of the time told a Flight client that it was a standby. Its last write was 6 s old, which sends clients
+to look for a successor. A driver knows no other address, so it is now served until the term ends.
+
+Seed 8503 had all five complaints of the last commit.
 
 - Two are of one id whose retry had committed. After late writes, and without any restore, `status` and `events` gave its cancelled first run. `run` still exited with 0.
   That run's write of `jobs/ID` landed 19 s late, over the retry's.

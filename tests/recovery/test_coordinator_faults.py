@@ -241,8 +241,6 @@ def test_a_submission_is_not_told_of_a_standby_because_the_lease_lapsed_meanwhil
             assert json.load(connection.getresponse()).get("state") == "succeeded"
 
 
-# It is not strict, since the task may fail before the coordinator is killed.
-@pytest.mark.xfail(reason="a worker keeps only its successes until they are logged", raises=AssertionError)
 def test_a_task_that_fails_while_no_coordinator_is_up_does_not_run_again(tmp_path):
     query = "SELECT max(md5(repeat(value::VARCHAR, 200))) AS h, sum(1 / (value - 499999)) AS v FROM range(500000)"
     with Cluster(tmp_path, workers=1) as cluster:

@@ -48,7 +48,7 @@ pub enum FromWorker {
     /// This comes just before the attempt's `News::Finished`. It is an encoded `reweave_operators::Report`.
     ///
     /// The worker keeps both until they are `Logged`, and repeats them after each `Welcome`. Until then the attempt
-    /// counts as running in its inventory.
+    /// counts as running in its inventory. So it is with a `News::Failed`.
     Report {
         attempt: AttemptId,
         report: Bytes,

@@ -61,6 +61,8 @@ enum Attempt {
     },
     /// The result is kept until the coordinator has logged it, in case a successor must be told again.
     Finished(TaskResult),
+    /// So is a failure.
+    Failed(Failure),
 }
 
 /// The state that is dropped with a connection. The next coordinator sends again whatever is still wanted.
@@ -285,6 +287,7 @@ impl Session {
                 Attempt::Running { is_computing: false, .. } => {}
                 Attempt::Running { is_computing: true, .. } => self.tell(News::Computing(id)),
                 Attempt::Finished(made) => self.tell_finished(id, made),
+                Attempt::Failed(failure) => self.tell(News::Failed(id, failure.clone())),
             }
         }
     }
@@ -458,7 +461,7 @@ impl Session {
                     Failure::Transient(_) => self.worker.folder.restore(),
                     _ => {}
                 }
-                self.attempts.remove(&attempt);
+                self.attempts.insert(attempt, Attempt::Failed(failure.clone()));
                 self.tell(News::Failed(attempt, failure));
             }
         }

@@ -616,9 +616,10 @@ impl CoordinatorState {
             if !matches!(&news, News::Heartbeat(it) if it.stalled_ms > 0 || it.disk_full) {
                 self.last_news = self.now();
             }
-            let finished = if let News::Finished(attempt, _) = news { Some(attempt) } else { None };
+            let ended =
+                if let News::Finished(attempt, _) | News::Failed(attempt, _) = news { Some(attempt) } else { None };
             self.step_with_report(Event::News(worker, news), report);
-            if let Some(attempt) = finished {
+            if let Some(attempt) = ended {
                 self.send(worker, ToWorker::Logged(attempt));
             }
         }
