@@ -79,7 +79,7 @@ def test_a_live_job_goes_on_and_commits_once(tmp_path, s3, unpack, new_rows, sce
 
 @pytest.mark.parametrize("scene", ["queued", "running"])
 @pytest.mark.parametrize("crashes", [False, True], ids=["calm", "takeover"])
-def test_a_job_that_was_not_yet_computed_goes_on_with_the_files_that_it_had_listed(tmp_path, s3, unpack, new_rows, scene, crashes):
+def test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed(tmp_path, s3, unpack, new_rows, scene, crashes):
     unpack(scene)
     (s3.root / "data/in/later.csv").write_text("who\nlater\n")
     with Cluster(tmp_path, 1, env=s3.env, coordinator_env=crash_at("before_intent") if crashes else {}) as cluster:
