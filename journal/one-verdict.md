@@ -64,6 +64,11 @@ submission was, which clients knew how to handle. It costs a retry one write. No
 with any script's fingerprint, since a retry may change the script. A `COPY` logs its table as soon as it is parsed, for a run that fails as it is
 prepared. A script that never parsed names no table, so after a restore its record stands until the id is sent again.
 
+The next campaign (seed 9101) found one call of `--retry` that made two runs. Its client had last seen the job `preparing`. The run was then aborted,
+`--state` was put back, and the client sent its request again. That named the replaced job only as the *cluster* knew it, so the table's new abort
+looked like the one to retry. It would have undone a cancel too. Now the client first asks how many aborts the table has, and its request starts no run
+after a later one. That is one more reading of the table for each `--retry`. Naming the request in the abort would be free, but would not bind a client that had only attached.
+
 ## The model
 
 [`model.rs`](../crates/delta/src/commit/decision/model.rs) has `stateright` call the product's own `Decision::step` and `next_run`.

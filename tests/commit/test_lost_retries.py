@@ -9,7 +9,7 @@ import pytest
 from faults.proxy import proxy_before
 from harness import Cluster, wait_for
 from harness.backups import copy_state, restart_on_the_copy
-from harness.commits import RETRY, append, append_as_another_program, status, wait_for_state
+from harness.commits import RETRY, append, append_as_another_program, status, versions_of, wait_for_state
 
 SCRIPT = append("s3://out/t")
 MONDAY = SimpleNamespace(id="monday")
@@ -37,11 +37,12 @@ def preparing_retry(tmp_path, s3, keeps_a_copy=False):
             reached.set()
             go_on.wait(120)
 
-    def restart(on_the_copy=False):
+    def restart(on_the_copy=False, workers=1):
         cluster.coordinator.process.kill()
         go_on.set()
         restart_on_the_copy(cluster) if on_the_copy else cluster.coordinator.start()
-        cluster.add_worker()
+        for _ in range(workers):
+            cluster.add_worker()
 
     with proxy_before(s3, hold) as env, Cluster(tmp_path, 0, env=env) as cluster:
         cancel_the_first_run(cluster, s3)
@@ -79,6 +80,18 @@ def test_a_retry_is_not_sent_again_to_a_state_that_has_the_run_before_it(tmp_pat
         attached.client.wait_until(lambda: "already submitted" in attached.client.output(), "it to attach")
         restart(on_the_copy=True)
         attached.wait(75)
+
+
+def test_a_retry_that_is_sent_again_to_an_empty_state_does_not_undo_the_cancel_of_its_run(tmp_path, s3):
+    with preparing_retry(tmp_path, s3) as (cluster, retry, restart):
+        retry.client.pause()
+        restart(workers=0)
+        wait_for_state(cluster, cluster.submit(SCRIPT, id=retry.id, arguments=RETRY), "queued")
+        cluster.command("cancel", retry.id)
+        restart(on_the_copy=True)
+        retry.client.resume()
+        assert retry.wait(None).code in (1, 75)
+    assert versions_of(s3.bucket("out") / "t") == ["write", "abort", "abort"]
 
 
 def test_a_retry_that_is_refused_leaves_the_record_of_the_run_before_it(tmp_path, s3):

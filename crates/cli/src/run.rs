@@ -207,7 +207,7 @@ pub async fn follow(
     })
 }
 
-/// Has a retry name the job that it is to replace. One that fails only later is not run anew.
+/// Has a retry name the job that it is to replace, as the cluster and as the table know it. One that fails only later is not run anew.
 async fn name_failed_job(client: &Client, submission: &Submission) -> Result<Submission, Problem> {
     let mut named = submission.clone();
     if let Some(failed_ms) = &mut named.retry {
@@ -216,6 +216,8 @@ async fn name_failed_job(client: &Client, submission: &Submission) -> Result<Sub
             Ok(_) | Err(Problem { kind: ProblemKind::NotFound, .. }) => {}
             Err(problem) => return Err(problem),
         }
+        named.aborted_runs =
+            if submission.may_have_committed() { client.aborted_runs(submission).await? } else { Some(0) };
     }
     Ok(named)
 }
@@ -241,6 +243,8 @@ async fn wait(
 ) -> Result<JobStatus, Problem> {
     let again = Submission { has_new_id: false, ..submission.clone() };
     let (mut has_asked_table, mut has_attached) = (false, false);
+    // Its run may have been cancelled since it was last seen, and a retry that names no run would start the next.
+    let may_repeat = submission.retry.is_none() || submission.aborted_runs.is_some();
     loop {
         progress.show(&status);
         // A submission has the table asked about other runs of the id, and about what a lost part of the job log knew.
@@ -257,7 +261,7 @@ async fn wait(
             || Problem::new(ProblemKind::Unavailable, "the coordinator has another state, without the job");
         status = match client.status(&submission.id, progress.refresh_interval()).await {
             // The coordinator changed before the job was in the log.
-            Err(Problem { kind: ProblemKind::NotFound, .. }) if status.state == JobState::Preparing => {
+            Err(Problem { kind: ProblemKind::NotFound, .. }) if status.state == JobState::Preparing && may_repeat => {
                 client.submit(&again).await?
             }
             // The job is not submitted again, since that might commit it twice.

@@ -3,6 +3,7 @@
 //! | Request | Answer |
 //! |---|---|
 //! | `POST /api/jobs` with a [`Submission`] | [`JobStatus`] |
+//! | `POST /api/aborted-runs` with a [`Submission`] | [`Submission::aborted_runs`], or `null` if the table does not tell at once |
 //! | `GET /api/jobs` | [`JobStatus`] of each recent job, newest first, as a [summary](JobStatus::summary) |
 //! | `GET /api/jobs/ID?wait_ms=N` | [`JobStatus`], once the job has ended or the wait is over. A failure is checked against the job's table, unless `this_run=true` |
 //! | `POST /api/jobs/ID/cancel` | [`JobStatus`] |
@@ -46,9 +47,17 @@ pub struct Submission {
     /// Run the id anew if it has failed or been cancelled. This is the `submitted_ms` of that job, or any number if the
     /// cluster has none on record, so that a request which is repeated does not start yet another run.
     pub retry: Option<u64>,
+    /// How many aborted runs the id's table showed before a retry was first sent. It starts no run after any later one, so its
+    /// repeats are harmless even on a cluster that has forgotten it.
+    pub aborted_runs: Option<u32>,
 }
 
 impl Submission {
+    /// Whether it asks for a run after so many aborted ones.
+    pub fn retries_after(&self, aborted_runs: u32) -> bool {
+        self.retry.is_some() && self.aborted_runs.is_none_or(|known| aborted_runs <= known)
+    }
+
     /// Whether some table may hold the commit of an earlier run of this id.
     pub fn may_have_committed(&self) -> bool {
         !self.has_new_id && self.may_be_copy()

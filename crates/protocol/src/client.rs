@@ -87,6 +87,10 @@ impl Client {
         parse(self.request(Method::POST, "jobs", Duration::ZERO, json(submission)?).await?)
     }
 
+    pub async fn aborted_runs(&self, submission: &Submission) -> Result<Option<u32>, Problem> {
+        parse(self.request(Method::POST, "aborted-runs", Duration::ZERO, json(submission)?).await?)
+    }
+
     /// The id's status. If its run on this cluster has failed, the table is asked whether another has committed.
     pub async fn status_of_id(&self, job: &str) -> Result<JobStatus, Problem> {
         parse(self.get(&format!("jobs/{job}")).await?)

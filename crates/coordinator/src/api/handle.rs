@@ -417,6 +417,19 @@ impl Coordinator {
         JobStatus { state: JobState::Unknown, waiting_for, ..run }
     }
 
+    /// See [`Submission::aborted_runs`]. Whatever keeps the table from telling is left for the submission itself to meet.
+    pub async fn aborted_runs(&self, submission: Submission, user: &User) -> Result<Option<u32>, Problem> {
+        self.active()?;
+        api::check_job_id(&submission.id)?;
+        let job = JobIdentity { id: submission.id.clone(), fingerprint: JobIdentity::ANY_SCRIPT, had_table: false };
+        let (nonce, table) = (submission.nonce, Table::Of(submission));
+        Ok(match timeout(REPEAT_WAITS_FOR_TABLE, self.look_up(table, job, nonce, user)).await {
+            Ok(Ok(Some((_, Verdict::Aborted(runs) | Verdict::Barred(runs))))) => Some(runs),
+            Ok(Ok(_)) => Some(0),
+            _ => None,
+        })
+    }
+
     /// Asks a table about a job. Those who give the same `nonce` may share an answer.
     async fn look_up(&self, table: Table, job: JobIdentity, nonce: u64, user: &User) -> lookups::Answer {
         let (coordinator, user, key) = (self.clone(), user.clone(), (job.id.clone(), job.fingerprint, nonce));

@@ -56,6 +56,8 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
     let submit =
         async |here: Here, user: Asker, Json(submission)| shown(&here, &user, here.submit(submission, &user).await);
     let cancel = async |here: Here, user: Asker, job: Path<String>| shown(&here, &user, here.cancel(&job, &user).await);
+    let aborted_runs =
+        async |here: Here, user: Asker, Json(submission)| json(here.aborted_runs(submission, &user).await);
     let workers = async |here: Here| json(here.workers());
     let explain = async |here: Here, user: Asker, Json(submission)| json(here.explain(submission, &user).await);
     let drain = async |here: Here, user: Asker, Json(is_draining)| json(here.set_draining(is_draining, &user).await);
@@ -69,6 +71,7 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
         .route("/api/jobs/{job}/priority/{priority}", post(set_priority))
         .route("/api/jobs/{job}/events", get(events))
         .route("/api/jobs/{job}/rows/{part}", get(rows))
+        .route("/api/aborted-runs", post(aborted_runs))
         .route("/api/workers", get(workers))
         .route("/api/drain", post(drain))
         .route("/api/explain", post(explain))

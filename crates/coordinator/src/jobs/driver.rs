@@ -177,7 +177,7 @@ impl Driver {
                 return Ok(Some(Outcome::FoundCommitted(commit::shown(found, table))));
             }
             Some((table, Verdict::IdTaken)) => return Ok(Some(Outcome::IdTaken { table })),
-            Some((table, Verdict::Barred(run))) if submission.retry.is_none() => {
+            Some((table, Verdict::Barred(run))) if !submission.retries_after(run) => {
                 let failure = commit::found_aborted(&submission.id, run, &table);
                 self.enqueue(submission, run).await?;
                 commit::stop(&self.active, self.id, &self.job, failure).await;
@@ -186,7 +186,7 @@ impl Driver {
             Some((table, Verdict::Aborted(runs) | Verdict::Barred(runs))) => (table, runs),
             None => Default::default(),
         };
-        let Some(run) = next_run(aborted_runs, submission.retry.is_some()) else {
+        let Some(run) = next_run(aborted_runs, submission.retries_after(aborted_runs)) else {
             return Ok(Some(commit::found_aborted(&submission.id, aborted_runs, &table)));
         };
         self.job.send_modify(|progress| progress.has_asked_table = true);
