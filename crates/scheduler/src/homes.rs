@@ -85,14 +85,31 @@ fn will_be_read(stages: &[Stage], producer: &Stage) -> bool {
 
 /// Keeps each of the new stage's tasks for the home of its largest input, if that has one.
 pub(crate) fn handle_stage_planned(state: &mut State, job: JobId, stage: StageId) {
-    let mut by_home = BTreeMap::<WorkerId, Vec<TaskId>>::new();
+    let (mut by_home, mut homeless) = (BTreeMap::<WorkerId, Vec<TaskId>>::new(), Vec::new());
     for index in 0..state.jobs[&job].stages[stage as usize].tasks.len() as u32 {
         let task = TaskId { job, stage, index };
-        if let Some(home) = home_of_input(state, task) {
-            by_home.entry(home).or_default().push(task);
+        match home_of_input(state, task) {
+            Some(home) => by_home.entry(home).or_default().push(task),
+            None => homeless.extend(state.stage(task).own_inputs(index).next().map(|_| task)),
         }
     }
+    for (part, home) in divide_at_once(state, &homeless) {
+        by_home.entry(home).or_default().extend(&homeless[part.start as usize..part.end as usize]);
+    }
     by_home.into_iter().for_each(|(home, tasks)| assign_tasks(state, home, &tasks));
+}
+
+/// Each bundle would wait anew for whichever sources are late by then. So while any worker is, the others share out these
+/// homeless tasks of a new stage, if it takes several waves and a share is no larger than a bundle.
+fn divide_at_once(state: &State, tasks: &[TaskId]) -> Vec<(Range<u32>, WorkerId)> {
+    let workers = state.workers.len();
+    let bytes = || tasks.iter().map(|&task| state.shape(task).input_bytes).sum::<u64>();
+    let is_worthwhile = !state.late_since.is_empty()
+        && workers >= LEAST_WORKERS
+        && tasks.first().is_some_and(|&first| state.stage(first).tasks.len() > workers)
+        && bytes() <= bundle_bytes(state) * workers as u64
+        && !are_unknown(state);
+    divide(state, if is_worthwhile { tasks.len() as u32 } else { 0 }, |id| !state.is_late(id))
 }
 
 pub(crate) fn handle_task_finished(state: &mut State, worker: WorkerId, task: TaskId) {
@@ -151,22 +168,32 @@ fn assign_homes_early(state: &mut State, task: TaskId) {
 fn divide_by_speed(state: &State, stage: &Stage) -> Vec<(Range<u32>, WorkerId)> {
     let (workers, buckets) = (state.workers.len() as u64, u64::from(stage.shape.buckets));
     let is_large = expected_bytes(stage) >= Some(LEAST_PAIR_BYTES * workers * workers);
-    if !is_large || state.workers.len() < LEAST_WORKERS || buckets < 2 * workers {
+    if !is_large
+        || state.workers.len() < LEAST_WORKERS
+        || buckets < 2 * workers
+        || !disks::have_room_for(state, stage.bytes())
+    {
         return Vec::new();
     }
+    divide(state, stage.shape.buckets, |_| true)
+}
+
+/// Divides a range of this length by speed, among those of the schedulable workers that take part.
+fn divide(state: &State, length: u32, takes_part: impl Fn(WorkerId) -> bool) -> Vec<(Range<u32>, WorkerId)> {
+    let workers = || state.schedulable_workers().filter(|&(id, _)| takes_part(id));
     // The few that are left in some common trouble would have no room for it all.
-    if state.schedulable_workers().count() * 2 <= state.workers.len() || !disks::have_room_for(state, stage.bytes()) {
+    if length == 0 || workers().count() * 2 <= state.workers.len() {
         return Vec::new();
     }
     let (mut ranges, mut passed) = (Vec::new(), 0.0);
-    let all: f64 = state.schedulable_workers().map(|(_, worker)| worker.capacity()).sum();
-    let bound = |passed: f64| (passed / all * buckets as f64).round() as u32;
-    for (id, worker) in state.schedulable_workers() {
+    let all: f64 = workers().map(|(_, worker)| worker.capacity()).sum();
+    let bound = |passed: f64| (passed / all * f64::from(length)).round() as u32;
+    for (id, worker) in workers() {
         let start = bound(passed);
         passed += worker.capacity();
         ranges.push((start..bound(passed), id));
     }
-    ranges.retain(|(buckets, _)| !buckets.is_empty());
+    ranges.retain(|(part, _)| !part.is_empty());
     ranges
 }
 
@@ -229,14 +256,18 @@ pub(crate) fn assign_bundle(state: &mut State, offers: &Offers, first: TaskId, w
     }
 }
 
+/// The input that fills a request to each source.
+fn bundle_bytes(state: &State) -> u64 {
+    REQUEST_BYTES * state.workers.len() as u64 * DECODED_PER_FETCHED_BYTE
+}
+
 /// Enough tasks like this one to fill a request to each source, but no more than this slot's part of what is left.
 fn bundle_size(state: &State, offers: &Offers, task: TaskId, worker: WorkerId) -> usize {
     let (job, worker) = (&state.jobs[&task.job], &state.workers[&worker]);
     let unfinished = job.queue.len() + job.active_attempts as usize;
     let fair = unfinished as f64 * worker.speed.factor() / offers.capacity();
     let fair = (fair.ceil() as usize).saturating_sub((worker.load() / worker.slots.count) as usize);
-    let full_requests = REQUEST_BYTES * state.workers.len() as u64 * DECODED_PER_FETCHED_BYTE;
-    let filling = full_requests.div_ceil(state.shape(task).input_bytes.max(1)) as usize;
+    let filling = bundle_bytes(state).div_ceil(state.shape(task).input_bytes.max(1)) as usize;
     filling.min(fair).max(1)
 }
 
@@ -258,19 +289,18 @@ pub(crate) fn find_laggard(
     is_open: impl Fn(WorkerId) -> bool,
     may_block: impl Fn(TaskId) -> bool,
 ) -> Option<Laggard> {
-    let (queue, thief) = (&state.jobs[&job].queue, &state.workers[&thief_id]);
+    let queue = &state.jobs[&job].queue;
     let measure = |&id: &WorkerId| {
         let tasks = queue.group(Group::Home(id));
         let last_task = tasks.last().expect("no home's group is empty").task;
         let home = state.workers.get(&id).filter(|home| home.is_schedulable() && is_open(id));
-        let finish_ms = home.map_or(Millis::MAX, |home| time_to_finish_ms(state, home, last_task, tasks.len()));
+        let finish_ms =
+            home.map_or(Millis::MAX, |home| state.late_ms(id) + time_to_finish_ms(state, home, last_task, tasks.len()));
         Laggard { home: id, last_task, finish_ms }
     };
     // While a producer is lost, the home may hold the only prefetched copy of its output, so a thief would have to wait.
     let is_worthwhile = |&Laggard { last_task, finish_ms, .. }: &Laggard| match state.missing_input(last_task) {
-        None => {
-            finish_ms > time_to_finish_ms(state, thief, last_task, 0) + fetch_and_compute_ms(state, thief, last_task)
-        }
+        None => finish_ms > time_to_steal_ms(state, thief_id, last_task),
         Some(_) => finish_ms == Millis::MAX && may_block(last_task),
     };
     round.search(
@@ -279,12 +309,19 @@ pub(crate) fn find_laggard(
     )
 }
 
+/// When a thief would have finished the task. It waits for late holders while it finishes its own.
+fn time_to_steal_ms(state: &State, id: WorkerId, task: TaskId) -> Millis {
+    let thief = &state.workers[&id];
+    let busy_ms = state.late_ms(id) + time_to_finish_ms(state, thief, task, 0);
+    busy_ms.max(state.late_input_ms(task)) + fetch_and_compute_ms(state, thief, task)
+}
+
 /// Takes the last tasks from a home. They then have none.
 pub(crate) fn steal(state: &mut State, offers: &Offers, thief_id: WorkerId, laggard: Laggard) {
     let Laggard { home, last_task: last, finish_ms: home_ms } = laggard;
     let (tasks, thief) = (state.jobs[&last.job].queue.group(Group::Home(home)), &state.workers[&thief_id]);
     let each_ms = fetch_and_compute_ms(state, thief, last);
-    let thief_ms = time_to_finish_ms(state, thief, last, 0) + each_ms;
+    let thief_ms = time_to_steal_ms(state, thief_id, last);
     // Each further task makes the thief later and the home earlier.
     let more = (home_ms.saturating_sub(thief_ms) / (each_ms + compute_ms(state, thief, last)).max(1)) as usize;
     let count = bundle_size(state, offers, last, thief_id).min(tasks.len().div_ceil(2)).min(more.saturating_add(1));

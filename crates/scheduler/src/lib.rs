@@ -17,6 +17,7 @@
 //! | `waits`                | Which end of a slow or failing fetch is at fault             | Who waited for whom  |
 //! | `zones`                | Whether it is the link between two zones instead             | The time lost to it  |
 //! | `holdups`              | Which attempts are no longer counted on, whoever is at fault |                      |
+//! | `lateness`             | Which workers are paused just now, and what a wait will cost | Since when           |
 //! | `health`               | Which workers are suspected or lost                          | Mass silence         |
 //! | `drains`               | What a worker that has had notice does, and saves first      | What is to be saved  |
 //! | `disks`                | Which outputs make room on a disk                            |                      |
@@ -69,6 +70,7 @@ mod holdups;
 mod home_map;
 mod homes;
 mod invariants;
+mod lateness;
 mod ledger;
 mod locations;
 mod need;

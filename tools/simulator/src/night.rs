@@ -62,3 +62,12 @@ pub fn rough(setup: Setup, seed: u64) -> Setup {
     }
     setup
 }
+
+/// The faults of `benchmarks/run rough`: a loss every 30 s, and at any time 2% of the workers paused, each for 1 to 5 s.
+pub fn pausing(setup: Setup, seed: u64) -> Setup {
+    let (random, gap_ms) = (&mut StdRng::seed_from_u64(seed), 150_000 / setup.workers as usize);
+    let mut setup = calm(setup, seed).with_losses_at((15_000..LENGTH_MS).step_by(30_000), Fault::Vanish);
+    let pause = |time| (time, Fault::Stall(random.random_range(1_000..5_000)));
+    setup.faults.extend((0..LENGTH_MS).step_by(gap_ms).map(pause));
+    setup
+}
