@@ -37,6 +37,8 @@ const LEAST_WORKERS: usize = 4;
 const SAMPLE_ONE_IN: u64 = 5;
 /// With less than this for each pair of workers, fetching early would only divide one small request into several.
 const LEAST_PAIR_BYTES: u64 = REQUEST_BYTES / 2;
+/// A home also prefetches the inputs that its tasks share with others, up to this size.
+const SMALL_INPUT_BYTES: u64 = REQUEST_BYTES / 16;
 /// A successor expects more inventories for this long after the last one of a worker that it has inherited.
 const INVENTORY_WAIT_MS: Millis = 3_000;
 
@@ -217,7 +219,19 @@ fn assign_tasks(state: &mut State, home: WorkerId, tasks: &[TaskId]) {
         }
         adjoins
     });
-    prefetch(state, home, tasks[0].job, inputs, None);
+    // A window's summaries, say, would else cost each task a round of its own, and a wait for any source that is late.
+    let (first, stage) = (tasks[0], state.stage(tasks[0]));
+    let is_small_and_common = |input: &&Dependency| {
+        let totals = &state.stage(TaskId { stage: input.stage, ..first }).totals;
+        let bytes = totals.output_bytes / totals.attempts.max(1) * input.producers.len() as u64;
+        stage.common_inputs.contains(input) && (1..=SMALL_INPUT_BYTES).contains(&bytes)
+    };
+    let all = tasks.iter().flat_map(|&task| &state.shape(task).dependencies);
+    let mut common: Vec<Dependency> = all.filter(is_small_and_common).cloned().collect();
+    common.sort_by_key(|it| (it.stage, it.buckets.start, it.producers.start, it.producers.end));
+    common.dedup();
+    inputs.extend(common);
+    prefetch(state, home, first.job, inputs, None);
     tasks.iter().for_each(|&task| state.set_home(task, Some(home)));
 }
 
