@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
 use crate::api::Record;
-use crate::config::Copies;
+use crate::config::{Copies, REQUEST_BYTES};
 use crate::estimates::{TRANSFER_BYTES_PER_MS, redo_output_ms};
 use crate::state::State;
 use crate::vocabulary::*;
@@ -51,15 +51,16 @@ impl Copier {
     /// Copies the new output if that is worth its cost.
     pub fn handle_task_finished(&mut self, state: &mut State, holder: WorkerId, task: TaskId, product: Product) {
         let total_bytes = self.copied_bytes.get(&task.job).unwrap_or(&0) + product.bytes;
+        let has_budget = total_bytes * COPY_BUDGET_ONE_IN <= state.jobs[&task.job].shuffle_bytes;
         let is_worthwhile = match state.config.copies {
             Copies::None => false,
             Copies::All => true,
+            Copies::Selective if spares_a_wait(state, task, product) => has_budget,
             // Its input is kept, or redone, for a later stage in any case. So only its own short work is at stake.
             Copies::Selective if state.stage(task).shape.is_preliminary => false,
             Copies::Selective => {
                 let least_redo_ms = TRIVIAL_REDO_MS.max(COPY_ADVANTAGE * product.bytes / TRANSFER_BYTES_PER_MS);
-                redo_output_ms(state, task) >= least_redo_ms
-                    && total_bytes * COPY_BUDGET_ONE_IN <= state.jobs[&task.job].shuffle_bytes
+                redo_output_ms(state, task) >= least_redo_ms && has_budget
             }
         };
         if is_worthwhile && !state.stage(task).shape.durable && self.copy(state, task, holder) {
@@ -154,7 +155,8 @@ impl Copier {
             let coming = self.receiving.get(id).copied().unwrap_or(0);
             // Its own tasks need room too.
             let has_room = worker.disk.is_none_or(|disk| 2 * (coming + bytes) <= disk.free_bytes);
-            coming < RECEIVER_WINDOW_BYTES && has_room && takes_copies(worker) && !worker.outputs.contains(&task)
+            let is_ready = coming < RECEIVER_WINDOW_BYTES && takes_copies(worker) && !state.is_late(**id);
+            is_ready && has_room && !worker.outputs.contains(&task)
         };
         let in_turn = || state.workers.range(self.last_receiver..).skip(1).chain(&state.workers).filter(takes_it);
         // The workers of one zone may vanish together.
@@ -187,6 +189,13 @@ impl Copier {
             drop_copy(state, task, holder);
         }
     }
+}
+
+/// While workers keep being late, a stage that takes a moment would wait seconds for one of its sources. A copy spares that
+/// only if all the stage's outputs have one in time, so they must be few and small.
+fn spares_a_wait(state: &State, task: TaskId, product: Product) -> bool {
+    let stage_bytes = product.bytes.max(LEAST_COPY_BYTES) * state.stage(task).tasks.len() as u64;
+    !state.late_since.is_empty() && stage_bytes <= REQUEST_BYTES * state.workers.len() as u64
 }
 
 pub(crate) fn takes_copies(worker: &Worker) -> bool {

@@ -7,7 +7,8 @@
 //! - readers are sent to another copy of its outputs, if there is one;
 //! - it is the last to be offered a task, and those that it has not started move to workers that would finish them sooner;
 //! - no task moves away from its input for less than the wait for that input's late holders;
-//! - while any worker is late, a stage fetches its input in one round, since each round waits for the last of them.
+//! - while any worker is late, a stage fetches its input in one round, since each round waits for the last of them,
+//!   and the outputs of a small stage are copied.
 //!
 //! A task that has started stays where it is, because a stall must rerun nothing.
 
