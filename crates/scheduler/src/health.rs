@@ -153,7 +153,7 @@ fn suspicion(state: &State, id: WorkerId) -> Option<Evidence> {
     let liveness = &state.workers[&id].liveness;
     if state.quiet_ms(id) >= SILENT_MS && !liveness.host_answers {
         Some(Evidence::Silent)
-    } else if state.quiet_ms(id) < QUIET_MS {
+    } else if state.quiet_ms(id) < QUIET_MS && !liveness.fell_silent {
         (!liveness.is_connected).then_some(Evidence::Disconnected)
     } else {
         Some(if liveness.is_connected { Evidence::Stalled } else { Evidence::Disconnected })
