@@ -146,6 +146,10 @@ class Trial:
             self._ring_timers()
         return value
 
+    def stand_still_until(self, condition, what):
+        """Keeps the workers paused, so that the job cannot end first."""
+        self.job.client.wait_until(lambda: self._look() and condition(), what)
+
     def _look(self):
         """Reads the events until they hold still. There are none while no coordinator is active.
 

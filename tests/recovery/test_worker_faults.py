@@ -251,6 +251,9 @@ def test_a_worker_cut_off_for_20_seconds_is_not_lost_and_comes_back(tmp_path, da
     with trial_for(fault, tmp_path, data) as trial:
         trial.start(share)
         victim, _ = fault(trial)
+        if fault is catalog.cut_from_coordinator:
+            # It still serves its outputs, and its waiting tasks move, so the job could end before the cut is noticed.
+            trial.stand_still_until(lambda: trial.events.of("worker_suspected", worker=victim.name), "a suspicion")
         events = trial.finish().events
         trial.run_until(lambda: not trial.timers, "the cut to heal")
         trial.cluster.wait_for_workers()
