@@ -22,6 +22,7 @@ mod buffer;
 mod column;
 mod integers;
 mod output;
+mod places;
 mod processor;
 mod reader;
 mod routing;

@@ -145,7 +145,7 @@ fn the_routing_hash_is_fixed() {
     };
     let integers = Arc::new(Int64Array::from(vec![Some(0), Some(-1), None]));
     let strings = Arc::new(StringArray::from(vec!["", "hub"]));
-    assert_eq!(hashes(integers.clone()), [3793791033, 3839455607, 176140481]);
+    assert_eq!(hashes(integers.clone()), [1364122269, 1599496019, 176140481]);
     assert_eq!(hashes(strings.clone()), [1504767345, 4047420449]);
     assert_eq!(hashes(cast(&*integers, &DataType::Int8).unwrap()), hashes(integers));
     assert_eq!(hashes(cast(&*strings, &DataType::Utf8View).unwrap()), hashes(strings));
@@ -244,6 +244,37 @@ fn rising_integers_take_the_bits_of_their_steps() {
         let (mut read, mut skipped) = (integers::Cursor(&packed), integers::Cursor(&packed));
         read.unpack(values.len(), Some(&mut unpacked)).and(skipped.unpack(values.len(), None)).unwrap();
         assert_eq!((&unpacked[1..], read.0, skipped.0), (&values[..], &[][..], &[][..]));
+    }
+}
+
+#[test]
+fn a_key_does_not_take_the_bits_that_its_bucket_implies() {
+    let mut random = StdRng::seed_from_u64(5);
+    for (least, bits) in [(0, 20), (-1 << 40, 40), (i64::MIN, 31), (i64::MAX - (1 << 50), 50), (-1 << 23, 24)] {
+        let keys = Int64Array::from_iter_values((0..100_000).map(|_| least + random.random_range(0..1 << bits)));
+        let (batch, routing) = (batch_of(vec![Arc::new(keys)]), by(&[0], &[], Spread::Even(256)));
+        let written = write(&batch, &routing, u64::MAX);
+        assert!(written.blocks(0..256).len() * 8 < (bits - 7) * 100_000, "{bits} bits from {least}");
+        let is_own: BooleanArray = routing.hashes(&batch).unwrap().map(|hash| hash >> 24 == 255).collect();
+        let expected = arrow::compute::filter_record_batch(&batch, &is_own).unwrap();
+        assert_eq!(read(written.blocks(255..256), &batch, 0..u64::MAX).unwrap(), expected);
+    }
+}
+
+#[test]
+fn integer_keys_of_any_stride_fill_the_buckets_evenly_and_seldom_share_a_hash() {
+    let strides = (0..47).map(|bits| 1 << bits).chain([3, 10, 144, 1000, 28_657, 65_535, 65_537, 86_400_000_000_000]);
+    let pairs = (17..50).map(|shift| Vec::from_iter((0..1 << 16).map(|n: i64| (n / 256) << shift | (n % 256) << 9)));
+    for keys in strides.map(|stride: i64| Vec::from_iter((0..1 << 16).map(|n| n * stride))).chain(pairs) {
+        let batch = batch_of(vec![Arc::new(Int64Array::from(keys.clone()))]);
+        let hashes = Vec::from_iter(by(&[0], &[], Spread::Even(1)).hashes(&batch).unwrap());
+        // Buckets go by the highest bits, and a Bloom filter by the lowest too.
+        for shift in [26, 0] {
+            let mut counts = [0; 64];
+            hashes.iter().for_each(|hash| counts[(hash >> shift) as usize % 64] += 1);
+            assert!(counts.iter().all(|count| (850..1200).contains(count)), "{:?}: {counts:?}", [keys[1], keys[256]]);
+        }
+        assert!(std::collections::HashSet::<&u32>::from_iter(&hashes).len() > keys.len() - 8);
     }
 }
 
