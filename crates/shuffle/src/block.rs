@@ -30,6 +30,7 @@ pub fn encode(bucket: u16, buffer: &RunBuffer, rows: &[u8], scratch: &mut Scratc
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
     put(out, (bucket, rows.len() / buffer.row_bytes));
+    buffer.find_nulls(rows, &mut scratch.with_nulls);
     buffer.fields.iter().for_each(|field| column::encode(buffer, field, rows, scratch, out));
     let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
     let hash = XxHash3_64::oneshot(body);

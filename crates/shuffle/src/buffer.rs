@@ -52,8 +52,8 @@ pub struct RunBuffer {
     /// How many rows a page has. It is a power of two.
     page_rows: usize,
     memory: Vec<u8>,
-    /// The bucket and the number of each page that is in use.
-    pages: Vec<(u16, u32)>,
+    /// The bucket of each page that is in use.
+    pages: Vec<u16>,
     /// For each bucket, the row of `memory` that it fills next. If that is the first of a page, the bucket's last page
     /// is full, and it needs a new one.
     next_rows: Vec<u32>,
@@ -89,7 +89,8 @@ impl RunBuffer {
     }
 
     pub fn is_full(&self) -> bool {
-        self.page_bytes() * self.pages.len() + size_of_val(&self.pages[..]) + self.long_strings.len() >= self.run_bytes
+        let page_bytes = self.page_bytes() + size_of::<u16>() + size_of::<u32>();
+        page_bytes * self.pages.len() + self.long_strings.len() >= self.run_bytes
     }
 
     fn page_bytes(&self) -> usize {
@@ -131,7 +132,7 @@ impl RunBuffer {
             let next = &mut next_rows[usize::from(bucket)];
             if *next & (page_rows - 1) == 0 {
                 *next = pages.len() as u32 * page_rows;
-                pages.push((bucket, pages.len() as u32));
+                pages.push(bucket);
             }
             std::mem::replace(next, *next + 1) as usize * row_bytes
         };
@@ -171,15 +172,14 @@ impl RunBuffer {
         max_rows: usize,
         mut write: impl FnMut(&Self, u16, &[u8]) -> Result<(), E>,
     ) -> Result<(), E> {
-        self.pages.sort_unstable();
-        let (mut rows, page_bytes) = (Vec::new(), self.page_bytes());
-        let mut ahead = self.pages.iter().skip(PAGES_AHEAD).map(|&(_, page)| page as usize * page_bytes);
-        for pages in self.pages.chunk_by(|a, b| a.0 == b.0) {
-            let bucket = pages[0].0;
+        let (mut rows, page_bytes, (sorted, ends)) = (Vec::new(), self.page_bytes(), self.pages_by_bucket());
+        let mut ahead = sorted.iter().skip(PAGES_AHEAD).map(|&page| page as usize * page_bytes);
+        for (bucket, (&first, &last)) in (0..=u16::MAX).zip([0].iter().chain(&ends).zip(&ends)) {
+            let pages = &sorted[first as usize..last as usize];
             let end = self.next_rows[usize::from(bucket)] as usize * self.row_bytes;
             for pages in pages.chunks((max_rows / self.page_rows).max(1)) {
                 rows.clear();
-                for start in pages.iter().map(|&(_, page)| page as usize * page_bytes) {
+                for start in pages.iter().map(|&page| page as usize * page_bytes) {
                     // Pages are too short for the processor to see for itself what is coming.
                     let later = ahead.next().map_or(&[][..], |start| &self.memory[start..start + page_bytes]);
                     later.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
@@ -192,6 +192,31 @@ impl RunBuffer {
         self.long_strings.clear();
         self.next_rows.fill(0);
         Ok(())
+    }
+
+    /// The numbers of the pages in the order of their buckets, and where those of each bucket end.
+    fn pages_by_bucket(&self) -> (Vec<u32>, Vec<u32>) {
+        let (mut sorted, mut next) = (vec![0; self.pages.len()], vec![0; self.next_rows.len()]);
+        self.pages.iter().for_each(|&bucket| next[usize::from(bucket)] += 1);
+        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+        for (&bucket, page) in self.pages.iter().zip(0..) {
+            sorted[next[usize::from(bucket)] as usize] = page;
+            next[usize::from(bucket)] += 1;
+        }
+        (sorted, next)
+    }
+
+    /// Lists those of the rows that have a NULL. They are usually few, and each column then looks only at them.
+    pub fn find_nulls(&self, rows: &[u8], found: &mut Vec<usize>) {
+        found.clear();
+        let bytes = self.fields.iter().filter_map(|field| Some(field.null_flag?.0));
+        let (Some(first), Some(last)) = (bytes.clone().min(), bytes.max()) else { return };
+        let rows = rows.chunks_exact(self.row_bytes).enumerate();
+        if first == last {
+            found.extend(rows.filter(|(_, row)| row[first] != 0).map(|(at, _)| at));
+        } else {
+            found.extend(rows.filter(|(_, row)| row[first..=last].iter().any(|&flags| flags != 0)).map(|(at, _)| at));
+        }
     }
 
     /// What the rows take as Arrow arrays: the bytes before each row, and then the total.

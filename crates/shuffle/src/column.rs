@@ -22,6 +22,8 @@ use crate::{Corrupt, strings};
 /// Buffers that are reused from block to block.
 #[derive(Default)]
 pub struct Scratch {
+    /// The block's rows that have a NULL in some column.
+    pub with_nulls: Vec<usize>,
     integers: Vec<i64>,
     texts: Vec<Text>,
     /// The ranges of rows that are not NULL.
@@ -31,12 +33,12 @@ pub struct Scratch {
 
 /// Appends one field of some rows of the buffer to a block.
 pub fn encode(buffer: &RunBuffer, field: &Field, rows: &[u8], scratch: &mut Scratch, out: &mut Vec<u8>) {
-    let Scratch { integers, texts, ranges, for_strings } = scratch;
+    let Scratch { with_nulls, integers, texts, ranges, for_strings } = scratch;
     let (row_bytes, count) = (buffer.row_bytes, rows.len() / buffer.row_bytes);
     ranges.clear();
     let mut start = 0;
     if let Some((byte, bit)) = field.null_flag {
-        for (row, _) in rows.chunks_exact(row_bytes).enumerate().filter(|(_, row)| row[byte] & bit != 0) {
+        for &row in with_nulls.iter().filter(|&row| rows[row * row_bytes + byte] & bit != 0) {
             ranges.extend((start < row).then_some(start..row));
             start = row + 1;
         }
@@ -186,6 +188,13 @@ impl ColumnDecoder {
         }
         self.gaps.clear();
 
+        // The list itself becomes an array of 64-bit values, unless much of it is spare. The next is about as long.
+        let room = rows + rows / 8;
+        let is_tight = self.integers.capacity() <= room + room / 8;
+        let whole = (self.stored.primitive_width() == Some(8)).then(|| {
+            let values = std::mem::replace(&mut self.integers, Vec::with_capacity(room));
+            if is_tight { values } else { values.to_vec() }
+        });
         let integers = self.integers.drain(..);
         let fixed = |values: Buffer| {
             let data = ArrayData::builder(self.stored.clone()).len(rows).add_buffer(values).nulls(nulls.clone());
@@ -195,10 +204,10 @@ impl ColumnDecoder {
             Some(1) => fixed(Buffer::from_vec(integers.map(|value| value as i8).collect()))?,
             Some(2) => fixed(Buffer::from_vec(integers.map(|value| value as i16).collect()))?,
             Some(4) => fixed(Buffer::from_vec(integers.map(|value| value as i32).collect()))?,
-            Some(8) => fixed(Buffer::from_vec(integers.as_slice().to_vec()))?,
+            Some(8) => fixed(Buffer::from_vec(whole.unwrap_or_default()))?,
             Some(_) => {
-                let whole = |(low, high): (i64, i64)| (i128::from(high) << 64).wrapping_add(low.into());
-                let values = integers.zip(self.high_halves.drain(..)).map(whole).collect();
+                let joined = |(low, high): (i64, i64)| (i128::from(high) << 64).wrapping_add(low.into());
+                let values = integers.zip(self.high_halves.drain(..)).map(joined).collect();
                 Arc::new(Decimal128Array::try_new(values, nulls)?.with_data_type(self.stored.clone()))
             }
             None => {
