@@ -249,12 +249,12 @@ fn collect<T: ArrowPrimitiveType<Native: Ord + BitOrAssign>>(
     nulls: Option<NullBuffer>,
 ) -> Option<ArrayRef> {
     let zero = T::Native::default();
-    let mut values = vec![zero; results.len()];
-    let mut overflows = zero;
-    for (slot, (value, overflow)) in values.iter_mut().zip(results) {
-        *slot = value;
+    let (rows, mut overflows) = (results.len(), zero);
+    let mut values = Vec::with_capacity(rows);
+    values.extend(results.map(|(value, overflow)| {
         overflows |= overflow;
-    }
+        value
+    }));
     (overflows >= zero).then(|| Arc::new(PrimitiveArray::<T>::new(values.into(), nulls)) as ArrayRef)
 }
 
