@@ -356,7 +356,9 @@ def test_a_renamed_header_is_not_skipped_as_a_malformed_line(error, tmp_path):
         assert "line 3: this may be the header of a joined file" in error(columns)
 
 
-@pytest.mark.parametrize("text", ["9,50\n100,25\n", "€9,50\n", "9,50%\n", "1,05\n2,5\n", "1.250,25\n-3,10\n", "12,500\n1,250\n"])
+@pytest.mark.parametrize(
+    "text", ["9,50\n100,25\n", "€9,50\n", "9,50%\n", "1,05\n2,5\n", "1.250,25\n-3,10\n", "12,500\n1,250\n"]
+)
 @pytest.mark.parametrize("header, options", [("", NO_HEADER), ("amount, EUR\n", HAS_HEADER)])
 def test_one_column_of_numbers_is_not_cut_at_its_commas(rows, error, tmp_path, text, header, options):
     write(tmp_path / "t/a.csv", header + text)

@@ -148,7 +148,9 @@ def test_files_that_have_none_of_the_declared_columns_are_refused(cluster, tmp_p
     pq.write_table(pa.table({}), tmp_path / "a.parquet")
     assert rows(cluster, declared("day DATE", "PARQUET", tmp_path)) == []
     pq.write_table(pa.table({"x": [1]}), tmp_path / "a.parquet")
-    assert "no file that was sampled has day" in cluster.run(declared("day DATE", "PARQUET", tmp_path), code=FAILED).stderr
+    assert (
+        "no file that was sampled has day" in cluster.run(declared("day DATE", "PARQUET", tmp_path), code=FAILED).stderr
+    )
 
 
 def test_a_folder_for_empty_text_is_not_null(cluster, tmp_path):
