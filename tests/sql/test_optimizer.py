@@ -363,3 +363,34 @@ def test_an_everyday_condition_skips_row_groups(cluster, tmp_path, condition, ro
     pq.write_table(table, tmp_path / "t.parquet", row_group_size=2000)
     result = cluster.query(f"SELECT count(*) AS n FROM '{tmp_path}/t.parquet' WHERE {condition}")
     assert result.rows["n"].to_pylist() == [rows] and rows_scanned(result) < 5000
+
+
+NOTES = "(SELECT id, k, x, repeat('n', x) AS note, TIMESTAMP '2027-01-01' + INTERVAL 7 HOUR * id AS seen FROM t)"
+RANKED = (
+    f"(SELECT *, rank() OVER (PARTITION BY k ORDER BY x) AS place, count(x) OVER (PARTITION BY k) AS n FROM {NOTES})"
+)
+
+
+@cases(
+    "query, early",
+    [
+        (f"SELECT k, sum(id % 7 * place), max(n) FROM {RANKED} GROUP BY k", "% Int64(7)"),
+        (f"SELECT id % 7, id % 7 + place, length(note), note LIKE 'nn%' FROM {RANKED}", "% Int64(7)"),
+        (f"SELECT length(note), CAST(seen AS DATE), sum(place) FROM {RANKED} GROUP BY 1, 2", "character_length"),
+        (f"SELECT b IS NULL, place FROM (SELECT place, note AS b FROM {RANKED}) AS r", "IS NULL"),
+        ("SELECT id % 7, rank() OVER (ORDER BY x) FROM t", "% Int64(7)"),
+        (f"SELECT id % 7, id, place FROM {RANKED}", None),
+        (f"SELECT id % 7, id % 5, place FROM {RANKED}", None),
+        (f"SELECT x % 2, place FROM {RANKED}", None),
+        (f"SELECT a % 7, b, place FROM (SELECT id AS a, id + 1 AS b, place FROM {RANKED})", None),
+        (f"SELECT id % 7, place FROM {RANKED} WHERE place < 3", None),
+        (f"SELECT id % 7, k, sum(place) FROM {RANKED} GROUP BY ROLLUP (id % 7, k)", None),
+        (f"SELECT CASE WHEN place < 0 THEN CAST(note AS INT) END FROM {RANKED}", None),
+        (f"WITH r AS {RANKED} SELECT id % 7, place FROM r UNION ALL SELECT id, place FROM r", None),
+    ],
+)
+def test_a_narrow_use_of_a_column_is_computed_before_a_window(cluster, tables, query, early):
+    tables.check(cluster, query)
+    plan = cluster.command("explain", "-", input=tables.declarations + query).stdout
+    below_window = plan[plan.index("stage 0: scan") :]
+    assert early in below_window if early else "% Int64" not in below_window, plan

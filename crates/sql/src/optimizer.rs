@@ -168,7 +168,8 @@ fn finish(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     if let Some(part) = splitting::whole_partitions::varying_input(&plan)? {
         return fixes::copied_ctes::optimize_apart(&part, &part, plan, state, finish);
     }
-    apply(LAST, repeat(TIDY, apply(AFTER_OPTIMIZER, plan, state)?, state)?, state)
+    let plan = repeat(TIDY, apply(AFTER_OPTIMIZER, plan, state)?, state)?;
+    apply(LAST, rules::narrowing::compute_below_windows(plan)?, state)
 }
 
 fn apply(passes: &[Pass], plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {

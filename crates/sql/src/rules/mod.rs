@@ -5,6 +5,7 @@
 
 pub mod failures;
 pub mod filters;
+pub mod narrowing;
 pub mod null_tests;
 pub mod simplify;
 mod unmatched_rows;
