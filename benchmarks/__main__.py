@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import ROOT
 
-from . import fleets, jobs, losses, operators, overruns, parquet, queries, rough, sharing, sickness, stores
+from . import fleets, jobs, losses, operators, overruns, parquet, queries, results, rough, sharing, sickness, stores
 from .bench import Bench
 
 BENCHMARKS = [
@@ -35,6 +35,7 @@ BENCHMARKS = [
     queries.tpcds,
     queries.traps,
     queries.latency,
+    results.results,
     parquet.selective,
     sharing.sharing,
 ]

@@ -12,8 +12,9 @@ use reweave_protocol::api::{Submission, new_job_id};
 use crate::interrupts::Interrupts;
 use crate::local::{self, LocalCluster};
 use crate::progress::Progress;
+use crate::results::print_rows;
 use crate::rows::Format;
-use crate::run::{conclude, follow, print_rows};
+use crate::run::{conclude, follow};
 use crate::usage;
 
 const NIGHTLY: &str = concat!(include_str!("../../../jobs/tables.sql"), include_str!("../../../jobs/nightly.sql"));

@@ -17,6 +17,7 @@ mod inspect;
 mod interrupts;
 mod local;
 mod progress;
+mod results;
 mod rows;
 mod run;
 mod script;

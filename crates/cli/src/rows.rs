@@ -1,4 +1,4 @@
-//! Prints a query's rows as they arrive, in bounded memory. What is printed reads back as the same value.
+//! The formats in which rows are printed. What is printed reads back as the same value.
 
 use std::borrow::Cow;
 use std::collections::HashSet;
@@ -31,40 +31,53 @@ pub enum Format {
     Arrow,
 }
 
-type Out = BufWriter<Stdout>;
+/// A batch on its way to the [`Printer`].
+pub enum Rendered {
+    Text(Vec<u8>),
+    Batch(RecordBatch),
+}
+
+impl Format {
+    /// Does all that needs no other batch, so that many threads can share the work.
+    pub fn render(self, batch: RecordBatch) -> Result<Rendered> {
+        if !matches!(self, Self::Arrow) {
+            batch.columns().iter().try_for_each(|column| check_offsets(column))?;
+        }
+        Ok(match self {
+            Self::Csv => Rendered::Text(csv_lines(&batch)?),
+            Self::Json => Rendered::Text(json_lines(&batch)?),
+            Self::Table | Self::Arrow => Rendered::Batch(batch),
+        })
+    }
+}
 
 pub enum Printer {
     Table { waiting: Vec<RecordBatch>, rows: usize },
-    Csv,
-    Json(json::LineDelimitedWriter<Out>, SchemaRef),
-    Arrow(ipc::writer::StreamWriter<Out>),
+    Text,
+    Arrow(Box<ipc::writer::StreamWriter<BufWriter<Stdout>>>),
 }
 
 impl Printer {
     pub fn new(format: Format, schema: SchemaRef) -> Result<Self> {
-        let out = BufWriter::with_capacity(1 << 16, std::io::stdout());
         Ok(match format {
             // An empty batch brings out the header, even if no rows follow.
             Format::Table => Self::Table { waiting: vec![RecordBatch::new_empty(schema)], rows: 0 },
             Format::Csv => {
                 let names: Vec<_> = schema.fields().iter().map(|field| csv_field(field.name())).collect();
                 writeln!(std::io::stdout(), "{}", names.join(","))?;
-                Self::Csv
+                Self::Text
             }
-            Format::Json => {
-                let writer = json::WriterBuilder::new().with_encoder_factory(Arc::new(ExactJson));
-                Self::Json(writer.with_explicit_nulls(true).build(out), with_distinct_names(&schema))
+            Format::Json => Self::Text,
+            Format::Arrow => {
+                Self::Arrow(ipc::writer::StreamWriter::try_new_buffered(std::io::stdout(), &schema)?.into())
             }
-            Format::Arrow => Self::Arrow(ipc::writer::StreamWriter::try_new(out, &schema)?),
         })
     }
 
-    pub fn print(&mut self, batch: RecordBatch) -> Result<()> {
-        if !matches!(self, Self::Arrow(_)) {
-            batch.columns().iter().try_for_each(|column| check_offsets(column))?;
-        }
-        match self {
-            Self::Table { waiting, rows } => {
+    pub fn print(&mut self, rendered: Rendered) -> Result<()> {
+        match (self, rendered) {
+            (_, Rendered::Text(lines)) => std::io::stdout().write_all(&lines)?,
+            (Self::Table { waiting, rows }, Rendered::Batch(batch)) => {
                 if *rows >= ROWS_PER_TABLE {
                     print_table(&std::mem::take(waiting))?;
                     *rows = 0;
@@ -72,12 +85,8 @@ impl Printer {
                 *rows += batch.num_rows();
                 waiting.push(batch);
             }
-            Self::Csv => print_csv(&batch)?,
-            Self::Json(writer, schema) => {
-                let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-                writer.write(&RecordBatch::try_new_with_options(schema.clone(), batch.columns().to_vec(), &options)?)?
-            }
-            Self::Arrow(writer) => writer.write(&batch)?,
+            (Self::Arrow(writer), Rendered::Batch(batch)) => writer.write(&batch)?,
+            (Self::Text, Rendered::Batch(_)) => unreachable!("its formats render text"),
         }
         Ok(())
     }
@@ -85,12 +94,20 @@ impl Printer {
     pub fn finish(self) -> Result<()> {
         match self {
             Self::Table { waiting, .. } => print_table(&waiting)?,
-            Self::Csv => {}
-            Self::Json(writer, _) => writer.into_inner().flush()?,
+            Self::Text => {}
             Self::Arrow(writer) => writer.into_inner()?.flush()?,
         }
         Ok(())
     }
+}
+
+fn json_lines(batch: &RecordBatch) -> Result<Vec<u8>> {
+    let writer = json::WriterBuilder::new().with_encoder_factory(Arc::new(ExactJson));
+    let mut writer: json::LineDelimitedWriter<_> = writer.with_explicit_nulls(true).build(Vec::new());
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    let schema = with_distinct_names(batch.schema_ref());
+    writer.write(&RecordBatch::try_new_with_options(schema, batch.columns().to_vec(), &options)?)?;
+    Ok(writer.into_inner())
 }
 
 /// Readers of JSON keep only one value of a key, so a name that is repeated gets its column's number, as in `id_3`.
@@ -139,7 +156,7 @@ fn check_offsets(values: &dyn Array) -> Result<()> {
 }
 
 /// NULL is nothing and empty text is `""`, as our reader takes them. Arrow's writer cannot tell the two apart.
-fn print_csv(batch: &RecordBatch) -> Result<()> {
+fn csv_lines(batch: &RecordBatch) -> Result<Vec<u8>> {
     // Without quotes, the list of `a, b` would be that of `a` and `b`.
     fn formatter(column: &ArrayRef) -> Result<ArrayFormatter<'_>, ArrowError> {
         ArrayFormatter::try_new(column, &AS_TEXT.with_quoted_strings(column.data_type().is_nested()))
@@ -159,11 +176,11 @@ fn print_csv(batch: &RecordBatch) -> Result<()> {
         }
         lines.push('\n');
     }
-    Ok(std::io::stdout().write_all(lines.as_bytes())?)
+    Ok(lines.into_bytes())
 }
 
 fn csv_field(text: &str) -> Cow<'_, str> {
-    match text.is_empty() || text.contains([',', '"', '\n', '\r']) {
+    match text.is_empty() || text.bytes().any(|byte| b",\"\n\r".contains(&byte)) {
         true => format!("\"{}\"", text.replace('"', "\"\"")).into(),
         false => text.into(),
     }

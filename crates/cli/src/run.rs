@@ -8,22 +8,18 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, bail};
-use arrow::ipc::reader::StreamReader;
-use futures::FutureExt;
-use futures::future::try_join_all;
+use anyhow::{Result, anyhow, bail};
 use reweave_protocol::Client;
 use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, Submission};
 
 use crate::interrupts::Interrupts;
 use crate::local::LocalCluster;
 use crate::progress::{Progress, summary};
-use crate::rows::{Format, Printer};
+use crate::results::print_rows;
+use crate::rows::Format;
 use crate::script::Script;
 use crate::target::Target;
-use crate::{exit_code, is_closed_pipe, usage};
-
-const PARTS_AT_ONCE: usize = 4;
+use crate::{exit_code, usage};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -288,60 +284,4 @@ pub fn conclude(status: &JobStatus) -> Result<()> {
         bail!("{error}");
     }
     Ok(())
-}
-
-/// Stops after `most` rows, and says so if there were more. It also stops once nobody reads them.
-pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
-    fetch_and_print(client, status, format, most).await.or_else(|it| if is_closed_pipe(&it) { Ok(()) } else { Err(it) })
-}
-
-async fn fetch_and_print(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
-    let fetch =
-        |first| try_join_all((first..status.row_parts).take(PARTS_AT_ONCE).map(|part| client.rows(status, part)));
-    let (mut printer, mut room, mut is_cut) = (None, most.unwrap_or(usize::MAX), false);
-    let (mut parts, mut fetched) = (fetch(0).await?, 0);
-    while !is_cut && !parts.is_empty() {
-        fetched += parts.len() as u32;
-        let printing = async {
-            for part in std::mem::take(&mut parts) {
-                let reader = StreamReader::try_new(part.as_slice(), None).context("cannot read the rows")?;
-                let schema = reader.schema();
-                let mut current = match printer.take() {
-                    Some(printer) => printer,
-                    None => on_printing_thread(move || Printer::new(format, schema)).await?,
-                };
-                for batch in reader {
-                    let batch = batch?;
-                    let shown = batch.num_rows().min(room);
-                    is_cut |= shown < batch.num_rows();
-                    room -= shown;
-                    current =
-                        on_printing_thread(move || current.print(batch.slice(0, shown)).map(|()| current)).await?;
-                }
-                printer = Some(current);
-            }
-            anyhow::Ok(())
-        };
-        // The next requests run to their end meanwhile. One that was left half done while the reader pauses would time out.
-        let ((), next) = tokio::try_join!(printing, fetch(fetched).map(Ok))?;
-        parts = if is_cut { Vec::new() } else { next? };
-    }
-    on_printing_thread(move || printer.map_or(Ok(()), Printer::finish)).await?;
-    if let (true, Some(most)) = (is_cut, most) {
-        say!("only the first {most} rows are shown: for all of them, use the format csv, or redirect the output");
-    }
-    Ok(())
-}
-
-/// A write waits for as long as the reader pauses, and must not keep signals from being heard.
-async fn on_printing_thread<T: Send + 'static>(print: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    let print = std::sync::Arc::new(std::sync::Mutex::new(Some(print)));
-    let print_once = move || print.lock().ok().and_then(|mut print| print.take()).context("it was begun twice")?();
-    // Tokio panics if it cannot start a thread, and this one must then do.
-    let print_here = print_once.clone();
-    match std::panic::catch_unwind(move || tokio::task::spawn_blocking(print_once)) {
-        Ok(printing) => printing.await?,
-        Err(_) => print_here(),
-    }
-    .context("cannot print the rows")
 }

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
+use hyper::body::Body;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HOST};
 use hyper::{Method, Request, StatusCode};
 use hyper_util::rt::TokioIo;
@@ -25,6 +26,8 @@ const CONNECT_TIME: Duration = Duration::from_secs(3);
 const EXPLAIN_TIME: Duration = Duration::from_secs(600);
 /// The user is not told of a wait for a coordinator that is shorter than this.
 const NOTICEABLE_WAIT: Duration = Duration::from_secs(2);
+/// Room for an answer is made beforehand, up to this much. A usual part of a result fits.
+const MOST_RESERVED_BYTES: u64 = 8 << 20;
 
 pub struct Client {
     gate: Gate,
@@ -229,7 +232,7 @@ impl Client {
         let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
         let lose_answer = |_: &NoAnswer| self.has_lost_answer.store(true, Relaxed);
         let mut response = within(wait + SILENCE, sender.send_request(request)).await.inspect_err(lose_answer)?;
-        let mut body = Vec::new();
+        let mut body = Vec::with_capacity(response.size_hint().lower().min(MOST_RESERVED_BYTES) as usize);
         while let Some(frame) =
             within(SILENCE, async { response.frame().await.transpose() }).await.inspect_err(lose_answer)?
         {
