@@ -51,7 +51,9 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [A coordinator that cannot fall behind](a-coordinator-that-keeps-up.md)
 - [The real jobs' plans at 40 TB](plans-at-40-tb.md)
 - [What 600 real machines showed](at-scale.md)
+- [Long, Wide and Deep](long-wide-and-deep.md)
 - [The first run at 40 TB](the-first-run-at-40-tb.md), and [why it collapsed](why-the-first-run-collapsed.md)
+- [An eighth of the night](an-eighth-of-the-night.md)
 - [Reactions that cost less than the fault](reactions-that-cost-less.md)
 - [A bad link between zones](two-zones.md)
 - [Tiny shares: a shuffle in two hops](shuffles-in-two-hops.md)

@@ -1,6 +1,6 @@
 # What 600 real machines showed
 
-The runs are in [Benchmarks at scale](../docs/benchmarks-at-scale.md) as of `0ab7b69`. The answers were right from the first run, even
+The runs are in `docs/benchmarks-at-scale.md` as of `0ab7b69`. The answers were right from the first run, even
 with 20 hosts that could not reach some of their peers. Three things were slow: one is mended, and one in part.
 
 ## A connection for each fetch: fixed

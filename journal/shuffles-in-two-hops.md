@@ -24,7 +24,7 @@ The third needs nothing new in the worker or the scheduler. A relay is an ordina
 
 ## Results
 
-Deep with `partitions=10000`, against the usual run on the same five machines. [The last build's runs](../docs/benchmarks-at-scale.md).
+Deep with `partitions=10000`, against the usual run on the same five machines. [The last build's runs](long-wide-and-deep.md).
 
 | Build | Wall | Workers' CPU | Seconds after the scan |
 |---|---|---|---|

@@ -247,7 +247,7 @@ fn draw_job(
     job
 }
 
-/// The one-core machines of `docs/benchmarks-at-scale.md`.
+/// The one-core machines of `journal/long-wide-and-deep.md`.
 ///
 /// A byte costs a standard core 8 ns and a request 0.4 ms, both ends together. The speeds are those of a run on 150
 /// machines, whose hypervisor took 15% of each core. A cluster of 30 was half as fast again.
