@@ -65,12 +65,19 @@ impl Fields {
         &self.unquoted[self.fields[0].0.clone()]
     }
 
-    /// Whether some field is the name of its own column.
+    /// Whether some field is the name of its own column. Its first byte, in either case, nearly always says no.
+    #[inline]
     pub fn has_one_of(&self, names: &[String]) -> bool {
         let is_name = |(range, _): &(Range<usize>, bool), name: &String| {
             self.unquoted[range.clone()].trim_ascii().eq_ignore_ascii_case(name.as_bytes()) && !name.is_empty()
         };
-        self.fields.iter().zip(names).any(|(field, name)| field.0.len() >= name.len() && is_name(field, name))
+        let may_begin = |byte: u8, name: &String| {
+            name.as_bytes().first().is_some_and(|it| (it ^ byte) & !0x20 == 0) || byte == b' '
+        };
+        self.fields
+            .iter()
+            .zip(names)
+            .any(|(field, name)| may_begin(self.unquoted[field.0.start], name) && is_name(field, name))
     }
 
     /// Each field of a well-formed record, and whether it had quotes.
