@@ -10,9 +10,11 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
+use arrow::datatypes::TimeUnit;
+
 use super::column::{Column, Kind, in_unit};
 use super::pattern::{Pattern, VECTOR_BYTES};
-use super::quick::{self, Window};
+use super::quick::{self, Dates, Window};
 use super::shape::{Shape, Step, Then};
 
 /// A group has this many lines, so that a set of them fits in one word.
@@ -31,6 +33,7 @@ pub(super) struct LineGroup {
     /// How far each line has been read.
     cursors: [u32; LINES],
     groups_read: u64,
+    dates: Dates,
     /// The values of each column, followed by those of unknown keys.
     values: Vec<Values>,
 }
@@ -44,7 +47,15 @@ struct Values {
 
 impl Default for LineGroup {
     fn default() -> Self {
-        Self { count: 0, starts: [0; _], misfits: 0, cursors: [0; _], groups_read: 0, values: Vec::new() }
+        Self {
+            count: 0,
+            starts: [0; _],
+            misfits: 0,
+            cursors: [0; _],
+            groups_read: 0,
+            dates: Dates::default(),
+            values: Vec::new(),
+        }
     }
 }
 
@@ -78,7 +89,7 @@ impl LineGroup {
         });
         if let Some((pattern, column)) = pattern.zip(column) {
             let words = &mut self.values[index].words[..self.count];
-            self.misfits |= matched & convert(text, &starts, step.length(), &pattern, column, words);
+            self.misfits |= matched & convert(text, &starts, step.length(), &pattern, column, &mut self.dates, words);
         }
         let lines = u64::MAX.unbounded_shr((LINES - self.count) as u32) & !matched & !self.misfits;
         let is_nullable = column.is_none_or(|column| column.field.is_nullable());
@@ -227,20 +238,20 @@ fn convert(
     key_bytes: usize,
     pattern: &Pattern,
     column: &Column,
+    dates: &mut Dates,
     words: &mut [i64],
 ) -> u64 {
-    let (sign, mut invalid) = (usize::from(pattern.is_negative), 0);
+    let sign = usize::from(pattern.is_negative);
     let (lines, values) = (words.iter_mut().zip(starts), text.get(key_bytes + sign..).unwrap_or_default());
     match column.kind {
+        // With constants, the loops for the usual units and fractions are shorter.
         Kind::Timestamp { unit, .. } => {
-            for (line, (word, &start)) in lines.enumerate() {
-                let time = bytes_at(values, start).and_then(|window| quick::known_timestamp(window, pattern.places));
-                *word =
-                    time.and_then(|(seconds, nanoseconds)| in_unit(seconds, nanoseconds, unit)).unwrap_or_else(|| {
-                        invalid |= 1 << line;
-                        0
-                    });
-            }
+            return match (pattern.places, unit) {
+                (0, TimeUnit::Microsecond) => convert_times(lines, values, 0, TimeUnit::Microsecond, dates),
+                (3, TimeUnit::Microsecond) => convert_times(lines, values, 3, TimeUnit::Microsecond, dates),
+                (6, TimeUnit::Microsecond) => convert_times(lines, values, 6, TimeUnit::Microsecond, dates),
+                (places, unit) => convert_times(lines, values, places, unit, dates),
+            };
         }
         _ if !column.is_wanted => {}
         Kind::Text => {
@@ -260,6 +271,25 @@ fn convert(
             for_count!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
             words.iter_mut().filter(|_| pattern.is_negative).for_each(|word| *word = word.wrapping_neg());
         }
+    }
+    0
+}
+
+#[inline(always)]
+fn convert_times<'a>(
+    lines: impl Iterator<Item = (&'a mut i64, &'a u32)>,
+    values: &[u8],
+    places: usize,
+    unit: TimeUnit,
+    dates: &mut Dates,
+) -> u64 {
+    let mut invalid = 0;
+    for (line, (word, &start)) in lines.enumerate() {
+        let time = bytes_at(values, start).and_then(|text| quick::known_timestamp(text, dates.days(text)?, places));
+        *word = time.and_then(|(seconds, nanoseconds)| in_unit(seconds, nanoseconds, unit)).unwrap_or_else(|| {
+            invalid |= 1 << line;
+            0
+        });
     }
     invalid
 }

@@ -175,7 +175,8 @@ pub(super) fn timestamp(window: &Window, is_utc: bool) -> Option<(i64, i64, usiz
         return None;
     }
     let places = if window[20] == b'.' { Some(digits(window, 21)?.1).filter(|&places| places <= 9)? } else { 0 };
-    let (seconds, nanoseconds) = known_timestamp(window.first_chunk()?, places)?;
+    let text = window.first_chunk()?;
+    let (seconds, nanoseconds) = known_timestamp(text, days_of_timestamp(text)?, places)?;
     let end = 20 + usize::from(places > 0) + places;
     match window.get(end..)? {
         [b'Z', b'"', ..] => Some((seconds, nanoseconds, end + 2)),
@@ -184,23 +185,50 @@ pub(super) fn timestamp(window: &Window, is_utc: bool) -> Option<(i64, i64, usiz
     }
 }
 
-/// The same for text that has digits where a timestamp does, `places` of them in its fraction.
+/// The same for text that has digits where a timestamp does, `places` of them in its fraction. `days` are those of its date.
 #[inline(always)]
-pub(super) fn known_timestamp(text: &[u8; 30], places: usize) -> Option<(i64, i64)> {
-    // Each byte of the result is the number that the digit there makes with the next.
-    let pairs = |at: usize| {
-        let digits = word_at(text, at).unwrap_or(0) & (ONES * 0x0f);
-        (digits.wrapping_mul(10) + (digits >> 8)).to_le_bytes().map(u32::from)
-    };
-    let ([century, _, year, _, _, month, ..], [day, ..]) = (pairs(1), pairs(9));
-    let [hour, _, _, minute, _, _, second, _] = pairs(12);
-    if hour > 23 || minute > 59 || second > 59 {
+pub(super) fn known_timestamp(text: &[u8; 30], days: i64, places: usize) -> Option<(i64, i64)> {
+    // A byte gets its high bit if the hour is over 23, or the minute or the second over 59.
+    const EXCESS: u64 = u64::from_le_bytes([128 - 24, 0, 0, 128 - 60, 0, 0, 128 - 60, 0]);
+    let clock = pairs_of_digits(text, 12) & u64::from_le_bytes([0xff, 0, 0, 0xff, 0, 0, 0xff, 0]);
+    if (clock + EXCESS) & HIGH_BITS != 0 {
         return None;
     }
-    let days = days_since_1970(century * 100 + year, month, day)?;
+    let [hour, _, _, minute, _, _, second, _] = clock.to_le_bytes().map(i64::from);
     let ninth_digit = if places == 9 { text[29] & 0x0f } else { 0 };
     let fraction = first_digits(word_at(text, 21)?, places.min(8)) * POWERS_OF_TEN[9 - places.min(8)];
-    Some((days * 86_400 + i64::from((hour * 60 + minute) * 60 + second), fraction as i64 + i64::from(ninth_digit)))
+    Some((days * 86_400 + hour * 3600 + minute * 60 + second, fraction as i64 + i64::from(ninth_digit)))
+}
+
+/// Each byte of the result is the number that the digit there makes with the next.
+#[inline(always)]
+fn pairs_of_digits(text: &[u8; 30], at: usize) -> u64 {
+    let digits = word_at(text, at).unwrap_or(0) & (ONES * 0x0f);
+    digits.wrapping_mul(10) + (digits >> 8)
+}
+
+#[inline(always)]
+fn days_of_timestamp(text: &[u8; 30]) -> Option<i64> {
+    let pairs = |at: usize| pairs_of_digits(text, at).to_le_bytes().map(u32::from);
+    let ([century, _, year, _, _, month, ..], [day, ..]) = (pairs(1), pairs(9));
+    days_since_1970(century * 100 + year, month, day)
+}
+
+/// The date that was last met for each day of the month, as it is written, and its days since 1970. Most files have few dates.
+#[derive(Default)]
+pub(super) struct Dates([([u8; 10], Option<i64>); 32]);
+
+impl Dates {
+    /// That of the timestamp that `text` starts with.
+    #[inline(always)]
+    pub fn days(&mut self, text: &[u8; 30]) -> Option<i64> {
+        let date: [u8; 10] = *text[1..].first_chunk()?;
+        let known = &mut self.0[(usize::from(date[8]) * 10 + usize::from(date[9])) % 32];
+        if known.0 != date {
+            *known = (date, days_of_timestamp(text));
+        }
+        known.1
+    }
 }
 
 #[inline(always)]
