@@ -2,7 +2,7 @@
 
 import random
 import uuid
-from datetime import date, datetime
+from datetime import date, datetime, timedelta
 from decimal import Decimal
 
 import polars
@@ -263,3 +263,13 @@ def test_a_file_of_nanoseconds_can_lie_beside_one_with_the_year_9999(cluster, tm
 def test_any_nan_of_a_narrow_float_is_read(cluster, tmp_path, bits, width, others):
     write_files(tmp_path, [pa.array([0x3C00, bits], f"uint{width}").view(f"float{width}"), *others])
     assert rows(cluster, f"SELECT count(*) AS n FROM '{tmp_path}/' WHERE isnan(x)") == [{"n": 1}]
+
+
+@pytest.mark.parametrize("spec", ["seconds", "milliseconds", "microseconds"])
+def test_times_of_one_spelling_are_exact_and_checked_in_every_line(cluster, tmp_path, spec):
+    texts = [(datetime(1969, 1, 1) + timedelta(seconds=n * 40_009.123_457)).isoformat("T", spec) for n in range(5000)]
+    wrong = ["2027-02-29T10:00:00", "2027-01-01T24:00:01", "2027-01-01T10:60:00", "2027-01-01T10:00:61"]
+    lines = texts[:4000] + [text + texts[1][19:] for text in wrong] + texts[4000:]
+    (tmp_path / "a.json").write_text("".join(f'{{"seen":"{text}Z"}}\n' for text in lines))
+    found = rows(cluster, declared("seen TIMESTAMP", "JSON", tmp_path / "a.json"), on_malformed="skip")
+    assert sorted(row["seen"] for row in found) == [datetime.fromisoformat(text) for text in texts]
