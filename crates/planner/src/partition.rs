@@ -213,7 +213,7 @@ impl Planner<'_> {
                 // The bucket is a part of one key. A cut between keys would make that key's pieces look like two keys.
                 cuts.retain(Cut::is_inside_key);
             }
-            moves.push((bucket.buckets.clone(), Routing { spread: Spread::Cuts(cuts), ..exchange.routing.clone() }));
+            moves.push((bucket.buckets.clone(), exchange.routing.with_spread(Spread::Cuts(cuts))));
         }
         if moves.is_empty() {
             return Ok(buckets);

@@ -11,7 +11,7 @@ use datafusion::common::Result;
 use futures::try_join;
 use itertools::Itertools;
 use reweave_operators::{Join, JoinKind, Task};
-use reweave_shuffle::{Routing, Spread};
+use reweave_shuffle::Spread;
 
 use super::grid::{Grid, kind_in_cells};
 use crate::exchange::{Exchange, SizedRead, coalesce, task_of};
@@ -80,7 +80,7 @@ impl Planner<'_> {
         if routing.keys.is_empty() || usual <= self.settings.task_bytes(total) || buckets < 2 * routing.buckets() {
             return Ok(None);
         }
-        let finer = |side: &Exchange| Routing { spread: Spread::Even(buckets), ..side.routing.clone() };
+        let finer = |side: &Exchange| side.routing.with_spread(Spread::Even(buckets));
         let again = |side| self.repartition_all(side, finer(side), total, "repartition (more buckets)");
         Ok(Some(try_join!(again(sides[0]), again(sides[1]))?.into()))
     }
