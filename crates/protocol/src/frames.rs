@@ -58,11 +58,39 @@ impl<In, Out: Serialize> Encoder<Out> for Codec<In, Out> {
     type Error = io::Error;
 
     fn encode(&mut self, message: Out, buffer: &mut BytesMut) -> io::Result<()> {
-        let frame = postcard::to_stdvec(&message).map_err(invalid)?;
+        let frame = postcard::serialize_with_flavor(&message, Frame(Vec::new())).map_err(invalid)?;
         self.check(frame.len())?;
         buffer.put_u32_le(frame.len() as u32);
         buffer.put_slice(&frame);
         Ok(())
+    }
+}
+
+/// Postcard's own buffer calls `memcpy` for each number, and a large cluster is sent billions of them as locations.
+struct Frame(Vec<u8>);
+
+impl postcard::ser_flavors::Flavor for Frame {
+    type Output = Vec<u8>;
+
+    #[inline]
+    fn try_push(&mut self, byte: u8) -> postcard::Result<()> {
+        self.0.push(byte);
+        Ok(())
+    }
+
+    #[inline]
+    fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
+        match *bytes {
+            [a] => self.0.push(a),
+            [a, b] => self.0.extend_from_slice(&[a, b]),
+            [a, b, c] => self.0.extend_from_slice(&[a, b, c]),
+            _ => self.0.extend_from_slice(bytes),
+        }
+        Ok(())
+    }
+
+    fn finalize(self) -> postcard::Result<Vec<u8>> {
+        Ok(self.0)
     }
 }
 
