@@ -1,6 +1,7 @@
 //! Finds the data files of a table: all that are under its locations, except names that start with `_` or `.`.
 
 use std::collections::{HashMap, HashSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
@@ -107,11 +108,11 @@ fn each_once(mut files: Vec<Listed>) -> Result<Vec<Listed>> {
     // Only files that share an inode need a closer look. The rest of a version may change between two of a file's names.
     let on_disk = files.iter().enumerate().filter(|(_, listed)| !listed.file.url.has_host());
     let alike = on_disk.into_group_map_by(|(_, listed)| listed.file.version.as_deref().map(inode_in)).into_values();
-    let (mut kept, mut is_repeat) = (HashMap::new(), vec![false; files.len()]);
+    let (mut kept, mut folders, mut is_repeat) = (HashMap::new(), HashMap::new(), vec![false; files.len()]);
     let suspects = alike.filter(|names| names.len() > 1).flatten();
     for (at, listed) in suspects.sorted_by_key(|(at, listed)| (std::cmp::Reverse(listed.labels.len()), *at)) {
         let url = &listed.file.url;
-        let real = url.to_file_path().unwrap_or_default().canonicalize().map_err(|error| Error::caused(url, &error))?;
+        let real = real_path(url, &mut folders).map_err(|error| Error::caused(url, &error))?;
         let first: &Listed = kept.entry(real).or_insert(listed);
         if !listed.labels.iter().all(|label| first.labels.contains(label)) {
             let first = show_location(&first.file.url);
@@ -123,6 +124,18 @@ fn each_once(mut files: Vec<Listed>) -> Result<Vec<Listed>> {
         is_repeat[at] = first.file.url != *url;
     }
     Ok(files.into_iter().zip(is_repeat).filter_map(|(listed, is_repeat)| (!is_repeat).then_some(listed)).collect())
+}
+
+/// Resolves each folder only once, since that takes a system call for every name on its path.
+fn real_path(file: &Url, folders: &mut HashMap<PathBuf, PathBuf>) -> std::io::Result<PathBuf> {
+    let path = file.to_file_path().unwrap_or_default();
+    let Some((folder, name)) = path.parent().zip(path.file_name()).filter(|_| !path.is_symlink()) else {
+        return path.canonicalize();
+    };
+    if !folders.contains_key(folder) {
+        folders.insert(folder.to_owned(), folder.canonicalize()?);
+    }
+    Ok(folders[folder].join(name))
 }
 
 /// Returns `None` if the location does not exist. A `*` in it stands for any part of one name, and `**` for any
