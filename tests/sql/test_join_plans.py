@@ -245,13 +245,18 @@ def test_a_split_outer_join_finds_the_same_rows_in_a_side_that_may_vary(cluster,
     assert result.rows.to_pylist() == [{"n": 3000, "different": 3000}]
 
 
-@pytest.mark.xfail(reason="an OR is no key", strict=True)
 @pytest.mark.parametrize(
     "join",
     ["t a JOIN t b ON {}", "t a FULL JOIN t b ON {}", "t a, t b WHERE {}", "t a WHERE EXISTS (FROM t b WHERE {})"],
 )
 @pytest.mark.parametrize(
-    "test", ["a.k = b.k OR (a.k IS NULL AND b.k IS NULL)", "b.n IS NULL AND a.k IS NULL OR a.k = b.n"], ids=["", "cast"]
+    "test",
+    [
+        "a.k = b.k OR (a.k IS NULL AND b.k IS NULL)",
+        "b.n IS NULL AND a.k IS NULL OR a.k = b.n",
+        "CASE WHEN ((a.k = b.k) OR (a.k IS NULL AND b.k IS NULL)) THEN 0 ELSE 1 END = 0",
+    ],
+    ids=["", "cast", "dbt"],
 )
 def test_an_equality_that_spells_out_its_nulls_is_a_key(cluster, join, test):
     rows = "SELECT nullif(value, 0) AS k, nullif(value, 0)::INT AS n FROM range(1000000)"
@@ -261,7 +266,9 @@ def test_an_equality_that_spells_out_its_nulls_is_a_key(cluster, join, test):
     assert cluster.query(query).rows["n"].to_pylist() == [1_000_000]
 
 
-@pytest.mark.parametrize("test", ["{}", "NOT ({})", "({}) IS NULL", "({}) AND a.s = b.s"])
+@pytest.mark.parametrize(
+    "test", ["{}", "NOT ({})", "({}) IS NULL", "({}) AND a.s = b.s", "if({}, 0, 1) = 0", "if({}, 0, 1) = 1"]
+)
 @pytest.mark.parametrize("nulls", ["a.f IS NULL AND b.f IS NULL", "a.f IS NULL AND b.n IS NULL"])
 def test_an_equality_that_spells_out_its_nulls_is_exact(cluster, mixed, test, nulls):
     """DuckDB 1.5.5 takes the OR for IS NOT DISTINCT FROM even under a NOT, so the reference has a CASE."""
@@ -276,12 +283,10 @@ def test_an_equality_that_spells_out_its_nulls_is_exact(cluster, mixed, test, nu
         "t a, t b, t c WHERE a.id = c.id AND b.id = c.other AND {}",
         "t a JOIN t b ON {} JOIN t c ON c.id = a.id AND c.id = b.id",
         "t a JOIN t b ON a.hub = b.hub AND {} JOIN t c ON c.id = a.id AND c.other = b.id",
-        pytest.param(
-            "t a, t b, t c WHERE a.id = c.id AND b.id = c.other AND a.kind IS NOT DISTINCT FROM b.kind",
-            marks=pytest.mark.xfail(reason="a join whose NULLs are equal is never moved", strict=True),
-        ),
+        "t a, t b, t c WHERE a.id = c.id AND b.id = c.other AND a.kind IS NOT DISTINCT FROM b.kind",
+        "t a, t b, t c WHERE a.id = c.id AND b.id = c.other AND a.kind % 2 = b.hub % 2",
     ],
-    ids=["commas", "on", "beside_a_key", "not_distinct"],
+    ids=["commas", "on", "beside_a_key", "not_distinct", "computed"],
 )
 def test_a_null_safe_equality_does_not_keep_a_bad_order_of_joins(cluster, tmp_path, joins):
     rows = "SELECT i AS id, nullif(i % 4, 3) AS kind, i % 2 AS hub, i AS other FROM range(600) r(i)"

@@ -1,14 +1,16 @@
 //! Functions that take text apart.
 
+use std::cell::RefCell;
 use std::collections::HashMap;
-use std::collections::hash_map::Entry;
+use std::ops::Range;
+use std::rc::Rc;
 use std::sync::Arc;
 
 use datafusion::arrow::array::{ArrayRef, AsArray, Int64Array, ListBuilder, StringArray, StringBuilder};
 use datafusion::arrow::datatypes::{DataType, Int64Type};
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 use itertools::izip;
-use regex::Regex;
+use regex::{CaptureLocations, Regex};
 
 use crate::casts::prepare;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
@@ -50,8 +52,11 @@ const REGEXP_EXTRACT: Simple = Simple {
             let Some(group) = usize::try_from(group).ok().filter(|&group| group < regex.captures_len()) else {
                 return exec_err!("the pattern of regexp_extract has no group {group}");
             };
-            let found = regex.captures(text).and_then(|groups| groups.get(group));
-            results.append_value(found.map_or("", |found| found.as_str()));
+            let found = match group {
+                0 => regex.find(text).map(|found| found.range()),
+                _ => compiled.find_group(text, group),
+            };
+            results.append_value(found.map_or("", |found| &text[found]));
         }
         Ok(Arc::new(results.finish()))
     }),
@@ -140,15 +145,19 @@ const REGEXP_REPLACE: Simple = Simple {
     },
     body: Arrays(|values, _| {
         let [texts, patterns, replacements, flags] = texts_or_empty(values)?;
-        let (mut results, mut compiled) = (StringBuilder::new(), Compiled::default());
+        let (mut results, mut compiled, mut latest) =
+            (StringBuilder::new(), Compiled::default(), (None, String::new()));
         for row in izip!(&texts, &patterns, &replacements, &flags) {
             let (Some(text), Some(pattern), Some(replacement), Some(flags)) = row else {
                 results.append_null();
                 continue;
             };
             let regex = compiled.get(pattern, flags)?;
-            let most = usize::from(!flags.contains('g'));
-            results.append_value(regex.replacen(text, most, template(replacement, regex)?));
+            let given = [pattern, replacement, flags];
+            if latest.0.is_none_or(|known: [&str; 3]| !known.iter().zip(given).all(|(a, b)| is_same(a, b))) {
+                latest = (Some(given), template(replacement, regex)?);
+            }
+            results.append_value(regex.replacen(text, usize::from(!flags.contains('g')), &latest.1));
         }
         Ok(Arc::new(results.finish()))
     }),
@@ -190,26 +199,49 @@ fn texts_or_empty<const N: usize>(values: &[ArrayRef]) -> Result<[StringArray; N
     Ok(texts)
 }
 
-/// The patterns that a batch has used lately, by their text and flags.
+/// The pattern of the latest row, which is mostly that of all rows.
 #[derive(Default)]
-struct Compiled<'a>(HashMap<(&'a str, &'a str), Regex>);
+struct Compiled<'a>(Option<((&'a str, &'a str), Rc<Regex>, CaptureLocations)>);
 
 impl<'a> Compiled<'a> {
-    const MOST: usize = 64;
-
     fn get(&mut self, pattern: &'a str, flags: &'a str) -> Result<&Regex> {
-        if self.0.len() > Self::MOST {
-            self.0.clear();
+        if self.0.as_ref().is_none_or(|(known, ..)| !is_same(known.0, pattern) || !is_same(known.1, flags)) {
+            let regex = compile(pattern, flags)?;
+            self.0 = Some(((pattern, flags), regex.clone(), regex.capture_locations()));
         }
-        Ok(match self.0.entry((pattern, flags)) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(place) => {
-                let flags = flags.replace('g', "");
-                let regex = Regex::new(&if flags.is_empty() { pattern.into() } else { format!("(?{flags}){pattern}") });
-                place.insert(regex.map_err(|error| exec_datafusion_err!("{error}"))?)
-            }
-        })
+        Ok(&self.0.as_ref().expect("it was just set").1)
     }
+
+    /// Where a group of the latest pattern is in its first match.
+    fn find_group(&mut self, text: &str, group: usize) -> Option<Range<usize>> {
+        let (_, regex, places) = self.0.as_mut()?;
+        regex.captures_read(places, text)?;
+        places.get(group).map(|(start, end)| start..end)
+    }
+}
+
+/// `memcmp` of empty text is very slow on some processors, since its address is not mapped.
+fn is_same(one: &str, other: &str) -> bool {
+    one.len() == other.len() && (one.is_empty() || one == other)
+}
+
+/// A pattern outlasts its batch, since it learns its automaton as it runs. One may hold some megabytes, so few are kept.
+fn compile(pattern: &str, flags: &str) -> Result<Rc<Regex>> {
+    const MOST: usize = 64;
+    thread_local!(static KNOWN: RefCell<HashMap<String, Rc<Regex>>> = RefCell::default());
+    let flags = flags.replace('g', "");
+    let pattern = if flags.is_empty() { pattern.into() } else { format!("(?{flags}){pattern}") };
+    KNOWN.with_borrow_mut(|known| {
+        if let Some(regex) = known.get(&pattern) {
+            return Ok(regex.clone());
+        }
+        if known.len() >= MOST {
+            known.clear();
+        }
+        let regex = Rc::new(Regex::new(&pattern).map_err(|error| exec_datafusion_err!("{error}"))?);
+        known.insert(pattern, regex.clone());
+        Ok(regex)
+    })
 }
 
 /// `split(text, separator)`. The separator is plain text, and an empty one splits between all letters. Unlike with

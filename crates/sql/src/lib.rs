@@ -55,6 +55,7 @@ pub use reweave_tables::unshared;
 pub use rules::failures::{
     guarded, lenient, may_fail, may_fail_for_a_row, may_only_overflow, or_null, original_of_lenient,
 };
+pub use rules::filters::without_null;
 pub use rules::null_tests::split_outer_joins;
 use scan::Pinned;
 pub use scan::{predicate_of, scanned_table, scans_text};

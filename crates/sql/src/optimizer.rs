@@ -55,6 +55,7 @@ const BEFORE_COERCION: &[Pass] = &[
 const BETWEEN_COERCIONS: &[Pass] = &[
     Operators(fixes::copied_random_calls::compute_once),
     Operators(fixes::except_all::count_copies),
+    Operators(rules::null_safe_keys::in_operator),
     Operators(subqueries::guards::filter_outer_rows),
     Operators(subqueries::to_joins),
     Expressions(fixes::empty_scalar_subqueries::make_nullable),

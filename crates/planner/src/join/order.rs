@@ -10,13 +10,14 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult};
 use datafusion::common::{Column, DFSchema, JoinConstraint, JoinType, NullEquality, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction};
-use datafusion::logical_expr::{Expr, Join, LogicalPlan, Projection};
+use datafusion::logical_expr::{Expr, ExprSchemable, Join, LogicalPlan, Projection};
 use itertools::Itertools;
-use reweave_sql::may_fail;
+use reweave_sql::{may_fail, without_null};
 
 use crate::estimate::{Domain, Estimate, estimate};
 
@@ -46,8 +47,11 @@ struct Graph<'a> {
 pub fn reorder_joins(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
     let plan = plan.transform_down_with_subqueries(without_useless_padding)?.data;
     let reorder = |plan: LogicalPlan| {
-        let mut graph = Graph::default();
-        if !matches!(plan, LogicalPlan::Join(_)) || graph.add(&plan).is_none() || graph.leaves.len() < 3 {
+        if !matches!(plan, LogicalPlan::Join(_)) {
+            return Ok(Transformed::no(plan));
+        }
+        let (mut graph, tree) = (Graph::default(), with_ordinary_keys(&plan));
+        if graph.add(tree.as_ref().unwrap_or(&plan)).is_none() || graph.leaves.len() < 3 {
             return Ok(Transformed::no(plan));
         }
         graph.estimates = graph.leaves.iter().map(|leaf| estimate(leaf, state)).try_collect()?;
@@ -55,7 +59,7 @@ pub fn reorder_joins(plan: LogicalPlan, state: &SessionState) -> Result<LogicalP
         let keeps_order = graph.cost(&graph.written) <= MIN_GAIN * graph.cost(&greedy);
         // A cost counts on the keys that others imply, which a join has only once it is built anew.
         let has_all_keys = graph.written.iter().all(|&sides| graph.implied_keys(sides).next().is_none());
-        if keeps_order && has_all_keys || !graph.has_distinct_names() {
+        if keeps_order && (has_all_keys || tree.is_some()) || !graph.has_distinct_names() {
             return Ok(Transformed::no(plan));
         }
         let order = if keeps_order { graph.written.clone() } else { greedy };
@@ -63,6 +67,43 @@ pub fn reorder_joins(plan: LogicalPlan, state: &SessionState) -> Result<LogicalP
         Ok(Transformed::yes(LogicalPlan::Projection(Projection::new_from_schema(joined, plan.schema().clone()))))
     };
     plan.transform_down_with_subqueries(reorder).data()
+}
+
+/// The tree of inner joins, if some take NULLs for equal, with two ordinary keys for each of theirs: whether it is NULL,
+/// and its value or else any. They cost more, and pass on no runtime filter, so only a better order is worth them.
+fn with_ordinary_keys(plan: &LogicalPlan) -> Option<LogicalPlan> {
+    match plan {
+        LogicalPlan::Projection(only) if only.expr.iter().all(|it| matches!(it, Expr::Column(_))) => {
+            let input = with_ordinary_keys(&only.input)?.into();
+            Projection::try_new_with_schema(only.expr.clone(), input, only.schema.clone())
+                .ok()
+                .map(LogicalPlan::Projection)
+        }
+        LogicalPlan::Join(join) if join.join_type == JoinType::Inner => {
+            let [left, right] = [&join.left, &join.right].map(|side| with_ordinary_keys(side).map(Arc::new));
+            let is_null_safe = join.null_equality == NullEquality::NullEqualsNull;
+            (is_null_safe || left.is_some() || right.is_some()).then_some(())?;
+            let (left, right) =
+                (left.unwrap_or_else(|| join.left.clone()), right.unwrap_or_else(|| join.right.clone()));
+            let mut ordinary = Join { left, right, null_equality: NullEquality::NullEqualsNothing, ..join.clone() };
+            if is_null_safe {
+                let keys = |key: &Expr| Some([key.clone().is_null(), without_null(key, &join.schema)?]);
+                let pairs = join.on.iter().map(|(left, right)| Some(keys(left)?.into_iter().zip(keys(right)?)));
+                ordinary.on = pairs.collect::<Option<Vec<_>>>()?.into_iter().flatten().collect();
+            }
+            is_movable(&ordinary).then_some(LogicalPlan::Join(ordinary))
+        }
+        _ => None,
+    }
+}
+
+/// At most how many values a key has. One that is computed has no more than its columns have together.
+fn values_of_key(key: &Expr, leaf: &LogicalPlan) -> f64 {
+    let columns = key.column_refs().into_iter().map(|column| leaf.schema().maybe_index_of_column(column));
+    let of_columns = columns
+        .collect::<Option<Vec<_>>>()
+        .map_or(f64::INFINITY, |it| Domain::of(leaf, &it.into_iter().sorted().collect_vec()).distinct);
+    of_columns.min(if matches!(key.get_type(leaf.schema()), Ok(DataType::Boolean)) { 2.0 } else { f64::INFINITY })
 }
 
 /// An inner join drops the rows whose key is NULL. So an outer join below it need not pad that key's side with NULLs, and
@@ -126,8 +167,7 @@ impl<'a> Graph<'a> {
             self.equalities.push(keys);
             for (key, table) in keys {
                 let leaf = self.leaves[table.trailing_zeros() as usize];
-                let column = key.try_as_col().and_then(|column| leaf.schema().maybe_index_of_column(column));
-                self.distinct.insert((key, table), column.map_or(f64::INFINITY, |it| Domain::of(leaf, &[it]).distinct));
+                self.distinct.insert((key, table), values_of_key(key, leaf));
             }
         }
         for condition in join.filter.iter().flat_map(split_conjunction) {

@@ -119,6 +119,7 @@ impl Pusher<'_> {
                 passing.push(part);
             } else {
                 passing.extend(common_keys(&part, schema).into_iter().chain([lenient(&part)]).filter(can_pass));
+                passing.extend(implied_by(&part, schema, &can_pass).filter(|_| !can_pass(&part)));
                 staying.push(part);
             }
         }
@@ -537,13 +538,15 @@ fn keys_for_null_safe_equalities(on: &[Expr], has_key: bool, sides: &[DFSchemaRe
         _ => None,
     });
     let (ordinary, null_safe): (Vec<_>, Vec<_>) = keys.partition(|key| key.op == Operator::Eq);
-    let without_null = |value: &Expr| {
-        let data_type = value.get_type(both).ok().filter(|it| it.is_primitive() || it.is_string())?;
-        let stand_in = lit(ScalarValue::new_default(&data_type).ok()?);
-        (!may_fail(value, both)).then(|| FIRST_KNOWN.call([value.clone(), stand_in]))
-    };
     let needed = null_safe.into_iter().filter(|_| has_key || !ordinary.is_empty());
-    needed.filter_map(|key| Some(without_null(&key.left)?.eq(without_null(&key.right)?))).collect()
+    needed.filter_map(|key| Some(without_null(&key.left, both)?.eq(without_null(&key.right, both)?))).collect()
+}
+
+/// The value, or some constant of its type in place of NULL.
+pub fn without_null(value: &Expr, schema: &DFSchema) -> Option<Expr> {
+    let data_type = value.get_type(schema).ok().filter(|it| it.is_primitive() || it.is_string())?;
+    let stand_in = lit(ScalarValue::new_default(&data_type).ok()?);
+    (!may_fail(value, schema)).then(|| FIRST_KNOWN.call([value.clone(), stand_in]))
 }
 
 /// The equalities that hold in every alternative of the condition and may fail, in forms that cannot.
@@ -567,13 +570,18 @@ fn common_keys(condition: &Expr, schema: &DFSchema) -> Vec<Expr> {
 
 /// What an OR of conditions on several tables says of one of them, in parts that cannot fail.
 fn implied(condition: &Expr, schema: &DFSchema) -> Option<Expr> {
+    implied_by(condition, schema, &|part| reads(part, schema))
+}
+
+/// The same for any parts that are wanted, such as those on the keys of an aggregate.
+fn implied_by(condition: &Expr, schema: &DFSchema, is_wanted: &dyn Fn(&Expr) -> bool) -> Option<Expr> {
     match condition {
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::Or, right }) => {
-            Some(implied(left, schema)?.or(implied(right, schema)?))
+            Some(implied_by(left, schema, is_wanted)?.or(implied_by(right, schema, is_wanted)?))
         }
         Expr::BinaryExpr(BinaryExpr { left, op: Operator::And, right }) => {
-            conjunction([left, right].into_iter().filter_map(|part| implied(part, schema)))
+            conjunction([left, right].into_iter().filter_map(|part| implied_by(part, schema, is_wanted)))
         }
-        part => (reads(part, schema) && !part.is_volatile() && !may_fail(part, schema)).then(|| part.clone()),
+        part => (is_wanted(part) && !part.is_volatile() && !may_fail(part, schema)).then(|| part.clone()),
     }
 }

@@ -6,6 +6,7 @@
 pub mod failures;
 pub mod filters;
 pub mod narrowing;
+pub mod null_safe_keys;
 pub mod null_tests;
 pub mod simplify;
 mod unmatched_rows;
