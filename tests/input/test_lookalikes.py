@@ -112,6 +112,8 @@ def test_no_place_goes_by_the_alphabet(ask, tmp_path, place, values):
 USES = [
     ("SELECT n FROM t ORDER BY v", [1, 3, 2]),
     ("SELECT n FROM t ORDER BY n > 0, v DESC LIMIT 1", [2]),
+    ("SELECT n FROM t ORDER BY v LIMIT 1", [1]),
+    ("SELECT n FROM t WHERE n > 0 ORDER BY v DESC, n LIMIT 1 OFFSET 1", [3]),
     ("SELECT n FROM t WHERE v > '4'", [2]),
     ("SELECT n FROM t WHERE NOT '4' >= v", [2]),
     ("SELECT n FROM t WHERE v BETWEEN '3' AND '4' OR v BETWEEN '1' AND '2'", [3]),
@@ -331,6 +333,8 @@ MUST_STILL_ANSWER = [
     ("csv", ["1 bed", "2 bed", "studio"], "SELECT count(*) FROM t WHERE v <> '1 bed'", [2]),
     ("csv", ["2026Q4", "2027Q1"], "SELECT n FROM t WHERE v >= '2027'", [2]),
     ("csv", ["25/01/2027"], "SELECT n FROM t WHERE v LIKE '%2027' AND contains(v, '2027')", [1]),
+    ("csv", ["1,5", "9,5", "10,5"], "SELECT n FROM t ORDER BY v NULLS FIRST LIMIT 0", []),
+    ("csv", ["1,5", "9,5", "20,5"], "SELECT n FROM t WHERE n < 3 ORDER BY v LIMIT 1", [1]),
     ("csv", ["t", "f"], "SELECT n FROM t WHERE v = 't' AND v::BOOLEAN", [1]),
     ("csv", ["yes", "no"], "SELECT n FROM t WHERE v = 'yes' AND v::BOOLEAN", [1]),
 ]

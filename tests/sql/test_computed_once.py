@@ -62,6 +62,15 @@ def test_a_query_that_is_computed_once_reads_only_what_its_uses_want(cluster, tm
     assert result.rows.to_pylist() == [{"total": 9.0, "next": 12.0}] and rows_scanned(result) == 6
 
 
+def test_a_query_that_is_computed_once_skips_by_the_keys_of_uses_that_test_its_sums_too(cluster, tmp_path):
+    connect().execute(f"""COPY (SELECT i % 3 AS day, i::DOUBLE AS amount FROM range(9) r(i))
+                          TO '{tmp_path}/sales' (FORMAT parquet, PARTITION_BY day)""")
+    result = cluster.query(f"""
+        WITH daily AS (SELECT day, sum(amount) AS total FROM '{tmp_path}/sales/' GROUP BY day)
+        SELECT a.total, b.total AS next FROM daily a, daily b WHERE a.day = 0 AND a.total > 0 AND b.day = 1""")
+    assert result.rows.to_pylist() == [{"total": 9.0, "next": 12.0}] and rows_scanned(result) == 6
+
+
 @pytest.mark.parametrize(
     "query",
     [

@@ -46,9 +46,9 @@ macro_rules! as_integers {
     }};
 }
 
-/// The best table for an aggregate's keys. DataFusion has a good one for a single column.
+/// The best table for an aggregate's keys.
 pub(crate) fn group_table(keys: SchemaRef) -> Result<Box<dyn GroupValues>> {
-    match PackedTable::new(&keys).filter(|_| keys.fields().len() > 1) {
+    match PackedTable::new(&keys) {
         Some(table) => Ok(Box::new(table)),
         None => new_group_values(keys, &GroupOrdering::None),
     }

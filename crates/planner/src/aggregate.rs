@@ -17,12 +17,13 @@ use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{self, AggregateUDF, Expr, GroupingSet, lit};
 use datafusion::physical_expr::PhysicalExprRef;
 use itertools::Itertools;
-use reweave_operators::{Aggregate, Call, Emit, Feed, Function, Operator};
+use reweave_operators::{Aggregate, Argument, Call, Emit, Feed, Function, Operator};
 use reweave_shuffle::SortKey;
 
 use crate::Planner;
 use crate::columns::{Columns, column, literal, name_of, null};
 use crate::cuts::Distribution;
+use crate::distinct_values::{self, skips_nulls};
 use crate::exchange::by_hash;
 use crate::fragment::{Fragment, TaskGroup, first_bucket, unshrunk};
 use crate::nodes::{aggregate_node, distinct, extend, project, reader};
@@ -84,19 +85,22 @@ impl Planner<'_> {
         filters: &[RuntimeFilter],
     ) -> Result<Fragment> {
         let rows = self.lower_filtered(&plan.input, filters).await?;
-        let calls: Vec<&AggregateFunction> = plan.aggr_expr.iter().map(aggregate_in).try_collect()?;
+        let mut calls: Vec<_> = plan.aggr_expr.iter().map(|it| aggregate_in(it).cloned()).try_collect()?;
+        distinct_values::share(&mut calls, plan.input.schema());
         let key_expressions = grouping_set_to_exprlist(&plan.group_expr)?;
         let sets = grouping_sets(&plan.group_expr, &key_expressions);
         let mut names = key_expressions.iter().map(|key| name_of(key)).collect_vec();
 
         // A copy of a row must not count for the calls that it was not made for. So if rows are copied, every call gets
-        // a filter.
+        // a filter, unless the NULL in its place does as well.
         let distincts =
-            calls.iter().filter(|call| call.params.distinct).map(|call| (&call.params.args, &call.params.filter));
-        let blanks_rows = sets.is_some() || distincts.unique().count() > 1;
+            calls.iter().filter(|call| call.params.distinct).map(|call| (&call.params.args, &call.params.order_by));
+        let draws = distincts.clone().any(|(values, _)| values.iter().any(Expr::is_volatile));
+        let blanks_rows = sets.is_some() || draws || distincts.unique().count() > 1;
         let mut columns = Columns::none(self, plan.input.schema(), rows.types());
         let mut keys = columns.add_all(key_expressions.iter().copied())?;
-        let terms: Vec<Term> = calls.iter().map(|call| term(call, &mut columns, blanks_rows)).try_collect()?;
+        let terms: Vec<Term> =
+            calls.iter().map(|call| term(call, &mut columns, blanks_rows && !skips_nulls(call))).try_collect()?;
         let mut rows = Fragment { ordered: false, ..rows.project(columns.expressions)? };
         let mut plain_calls = terms.iter().map(Term::call).collect_vec();
         if let Some(sets) = sets {
@@ -133,7 +137,8 @@ impl Planner<'_> {
         self.reduce(rows, Aggregate { keys, calls, emit: Emit::Values }, &names).await
     }
 
-    /// Groups by the keys and the DISTINCT values. Returns those groups, and the calls that finish the job on them.
+    /// Groups by the keys and the DISTINCT values. Returns those groups, and the calls that finish the job on them. A value
+    /// passes a call's filter if any of its rows does.
     async fn deduplicate(
         &self,
         rows: Fragment,
@@ -142,7 +147,8 @@ impl Planner<'_> {
         names: &[String],
     ) -> Result<(Fragment, Vec<Call>)> {
         let types = rows.types().to_vec();
-        let value_sets = terms.iter().filter(|term| term.function.distinct).map(Term::inputs).unique().collect_vec();
+        let value_sets =
+            terms.iter().filter(|term| term.function.distinct).map(|term| term.columns.clone()).unique().collect_vec();
         // The new columns are the keys, then each set of DISTINCT values, and then each plain call's inputs. Each but
         // the keys belongs to one copy of the row, and is NULL in the others.
         let mut layout: Vec<(usize, Option<usize>)> = keys.iter().map(|&key| (key, None)).collect();
@@ -152,15 +158,14 @@ impl Planner<'_> {
             layout.extend(values.iter().map(|&value| (value, Some(copy))));
         }
         let grouped = layout.len();
+        let mut plain = Vec::new();
         for term in &mut terms {
-            let inputs = term.inputs();
-            match value_sets.iter().position(|values| *values == inputs).filter(|_| term.function.distinct) {
-                Some(copy) => term.move_to(starts[copy]),
-                None => {
-                    term.move_to(layout.len());
-                    layout.extend(inputs.into_iter().map(|input| (input, Some(0))));
-                }
-            }
+            let copy = value_sets.iter().position(|values| *values == term.columns).filter(|_| term.function.distinct);
+            let (inputs, first) =
+                (if copy.is_some() { Vec::from_iter(term.filter) } else { term.inputs() }, layout.len());
+            layout.extend(inputs.into_iter().map(|input| (input, copy.or(Some(0)))));
+            term.move_to(copy.map_or(first, |copy| starts[copy]));
+            plain.extend(if copy.is_some() { term.filter.map(|_| is_any_true(first)) } else { Some(term.call()) });
         }
         let list = |copy: usize| -> Result<Vec<PhysicalExprRef>> {
             let shown = |&(source, owner): &(usize, Option<usize>)| match owner.is_none_or(|owner| owner == copy) {
@@ -171,11 +176,14 @@ impl Planner<'_> {
         };
         let lists: Vec<_> = (0..value_sets.len()).map(list).try_collect()?;
 
-        let plain = terms.iter().filter(|term| !term.function.distinct).map(Term::call).collect();
         let by_value = Aggregate { keys: (0..grouped).collect(), calls: plain, emit: Emit::States };
         let mut merges = merging(&by_value, Emit::States)?.calls.into_iter();
         let finish = |mut term: Term| match std::mem::take(&mut term.function.distinct) {
-            true => Some(term.call()),
+            true if term.filter.is_none() => Some(term.call()),
+            true => {
+                let Feed::States(passes) = merges.next()?.feed else { return None };
+                Some(Term { filter: Some(passes[0]), ..term }.call())
+            }
             false => merges.next(),
         };
         let calls = terms.into_iter().filter_map(finish).collect();
@@ -230,7 +238,7 @@ impl Planner<'_> {
         &self,
         mut rows: Fragment,
         distribution: &Distribution,
-        calls: &[&AggregateFunction],
+        calls: &[AggregateFunction],
         terms: &[Term],
     ) -> Result<Fragment> {
         terms.iter().try_for_each(|term| check_distinct(&term.function))?;
@@ -292,6 +300,14 @@ fn expand_sets(
     }
     let expanded = rows.try_map(|rows| project(rows, &lists))?;
     if totals.is_empty() { Ok(expanded) } else { expanded.union(blank.try_map(|row| project(row, &totals))?) }
+}
+
+/// A call whose one state is its result.
+fn is_any_true(column: usize) -> Call {
+    let arguments = vec![Argument { data_type: DataType::Boolean, constant: None }];
+    let function =
+        Function { name: "bool_or".into(), arguments, order: Vec::new(), distinct: false, ignore_nulls: false };
+    Call { function, feed: Feed::Values { columns: vec![column], filter: None } }
 }
 
 pub fn aggregate_in(expression: &Expr) -> Result<&AggregateFunction> {

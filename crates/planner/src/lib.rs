@@ -31,6 +31,7 @@ mod aggregate;
 mod columns;
 mod cost;
 mod cuts;
+mod distinct_values;
 mod estimate;
 mod exchange;
 mod explain;

@@ -59,7 +59,7 @@ pub fn reorder_joins(plan: LogicalPlan, state: &SessionState) -> Result<LogicalP
         let keeps_order = graph.cost(&graph.written) <= MIN_GAIN * graph.cost(&greedy);
         // A cost counts on the keys that others imply, which a join has only once it is built anew.
         let has_all_keys = graph.written.iter().all(|&sides| graph.implied_keys(sides).next().is_none());
-        if keeps_order && (has_all_keys || tree.is_some()) || !graph.has_distinct_names() {
+        if keeps_order && has_all_keys || !graph.has_distinct_names() {
             return Ok(Transformed::no(plan));
         }
         let order = if keeps_order { graph.written.clone() } else { greedy };

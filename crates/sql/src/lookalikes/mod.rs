@@ -19,7 +19,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{find_out_reference_exprs, merge_schema};
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType};
 use itertools::Itertools;
 use lineage::{Lineage, Marks, has_text_at, text_of, within};
 use reweave_functions::lookalikes::stored;
@@ -85,6 +85,8 @@ struct Walk<'a> {
     work_tables: HashMap<String, Vec<Marks>>,
     /// The latest marks of each column, for a subquery that has not yet become a join.
     outer: HashMap<Column, Marks>,
+    /// How many of the next operator's first rows a LIMIT takes.
+    wanted: Option<usize>,
 }
 
 impl<'a> Walk<'a> {
@@ -98,13 +100,30 @@ impl<'a> Walk<'a> {
                 })
             })
         })?;
-        Ok(Walk { state, adds_checks: true, mentioned, work_tables: HashMap::new(), outer: HashMap::new() })
+        Ok(Walk {
+            state,
+            adds_checks: true,
+            mentioned,
+            work_tables: HashMap::new(),
+            outer: HashMap::new(),
+            wanted: None,
+        })
     }
 
     fn visit(&mut self, node: LogicalPlan) -> Result<(LogicalPlan, Vec<Marks>)> {
         let recursion = if let LogicalPlan::RecursiveQuery(query) = &node { Some(query.name.clone()) } else { None };
         let (mut inputs, mut columns, mut subqueries) = (Vec::new(), HashMap::new(), HashMap::new());
+        let wanted = self.wanted.take();
+        let wanted_below = match &node {
+            LogicalPlan::Limit(limit) => match (limit.get_skip_type(), limit.get_fetch_type()) {
+                (Ok(SkipType::Literal(skip)), Ok(FetchType::Literal(Some(fetch @ 1..)))) => skip.checked_add(fetch),
+                _ => None,
+            },
+            LogicalPlan::Projection(_) => wanted,
+            _ => None,
+        };
         let node = node.map_children(|input| {
+            self.wanted = wanted_below;
             let names = input.schema().columns();
             let (input, marks) = self.visit(input)?;
             self.work_tables.extend(recursion.clone().map(|name| (name, marks.clone())));
@@ -145,7 +164,7 @@ impl<'a> Walk<'a> {
         }
         let checker = Checker { lineage, state: self.state, mentioned: &self.mentioned };
         let keys = groups::keys_of(&node);
-        let node = orders::check(checker.in_operator(node)?, &checker)?;
+        let node = orders::check(checker.in_operator(node)?, wanted, &checker)?;
         Ok((groups::check(node, &marks[..keys])?, marks))
     }
 }

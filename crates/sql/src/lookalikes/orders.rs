@@ -9,20 +9,31 @@ use std::sync::Arc;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result};
 use datafusion::functions::core::expr_fn::{coalesce, get_field};
+use datafusion::functions_aggregate::count::count as count_of;
 use datafusion::functions_window::lead_lag::lag_udwf;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{
-    Aggregate, Distinct, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, SortExpr,
-    Window, lit, when,
+    Aggregate, Distinct, Expr, ExprFunctionExt, ExprSchemable, LogicalPlan, LogicalPlanBuilder, Projection, Sort,
+    SortExpr, Window, lit, scalar_subquery, when,
 };
 use itertools::Itertools;
 use reweave_functions::lookalikes::checks::{Key, Use, agreed};
 use reweave_functions::lookalikes::{Constant, Kind, Lookalike, Reading};
 
 use super::comparisons::Checker;
-use crate::plans::{columns_of, named_as};
+use crate::plans::{columns_of, find_node, may_vary, named_as};
 
-pub fn check(mut node: LogicalPlan, checker: &Checker) -> Result<LogicalPlan> {
+/// A check of more first rows than this would gain little over one of all.
+const MAX_FIRST_ROWS: usize = 10_000;
+
+/// Of a sort, only the first rows are `wanted`, if a LIMIT says so.
+pub fn check(mut node: LogicalPlan, wanted: Option<usize>, checker: &Checker) -> Result<LogicalPlan> {
+    if let (LogicalPlan::Sort(sort), Some(count @ ..MAX_FIRST_ROWS)) = (&mut node, wanted)
+        && let Some(holds) = first_rows_agree(sort, count, checker)?
+    {
+        sort.input = LogicalPlanBuilder::from(sort.input.clone()).filter(holds)?.build()?.into();
+        return Ok(node);
+    }
     // Each order, with the keys whose rows it orders apart.
     let mut orders: Vec<(Vec<Expr>, Vec<SortExpr>)> = Vec::new();
     match &mut node {
@@ -72,6 +83,47 @@ pub fn check(mut node: LogicalPlan, checker: &Checker) -> Result<LogicalPlan> {
     check_totals(node, checker)
 }
 
+/// A condition that is true, or fails. If only the first key is a lookalike, the first rows are right if the neighbours agree
+/// among them and the first rows of each reading. So all the others need no sort, but the input is read again.
+fn first_rows_agree(sort: &Sort, count: usize, checker: &Checker) -> Result<Option<Expr>> {
+    let Some((key, others)) = sort.expr.split_first() else { return Ok(None) };
+    let is_text = key.expr.get_type(&checker.lineage.schema)?.is_string() && key.expr.try_as_col().is_some();
+    let lookalike = checker.lineage.lookalike(&key.expr).filter(|it| is_text && it.kind != Kind::PlainTimes);
+    let is_costly = |step: &LogicalPlan| {
+        Ok(!matches!(
+            step,
+            LogicalPlan::TableScan(_)
+                | LogicalPlan::Filter(_)
+                | LogicalPlan::Projection(_)
+                | LogicalPlan::SubqueryAlias(_)
+        ))
+    };
+    let Some(lookalike) = lookalike else { return Ok(None) };
+    if others.iter().any(|it| !checker.lineage.marks(&it.expr).is_empty())
+        || find_node(&sort.input, is_costly)?.is_some()
+        || may_vary(&sort.input)?
+    {
+        return Ok(None);
+    }
+    let texts = LogicalPlanBuilder::from(sort.input.clone()).project([key.expr.clone()])?;
+    let first_by = |value: Expr| texts.clone().sort([key.with_expr(value)])?.limit(0, Some(count));
+    let mut first = first_by(key.expr.clone())?;
+    for &reading in &lookalike.readings {
+        first = first.union(first_by(form_for(key).of(key.expr.clone(), reading, &lookalike))?.build()?)?;
+    }
+    let text = key.with_expr(columns_of(first.schema()).next().expect("it has one column"));
+    let checked = LogicalPlanBuilder::new(check_neighbours(first.build()?, &[], &text, &lookalike)?);
+    Ok(Some(
+        scalar_subquery(checked.aggregate(Vec::<Expr>::new(), [count_of(text.expr)])?.build()?.into())
+            .gt_eq(lit(0_i64)),
+    ))
+}
+
+/// A word stands for NULL, and is in order if the alphabet puts it where that would be.
+fn form_for(key: &SortExpr) -> Key {
+    if key.asc == key.nulls_first { Key::WordsFirst } else { Key::WordsLast }
+}
+
 /// Times that can mean nothing else are sorted by their values, which spares the window. Returns the new keys.
 fn by_plain_values(keys: &mut [SortExpr], checker: &Checker) -> Vec<SortExpr> {
     for SortExpr { expr: text, .. } in keys.iter_mut() {
@@ -92,10 +144,8 @@ fn check_neighbours(rows: LogicalPlan, groups: &[Expr], key: &SortExpr, lookalik
     let groups = groups.iter().filter(|key| key.any_column_refs()).unique().cloned().collect();
     let neighbour =
         lag_udwf().call(vec![text.clone()]).partition_by(groups).order_by(vec![text.clone().sort(true, false)]);
-    // A word stands for NULL, and is in order if the alphabet puts it where that would be.
-    let form = if key.asc == key.nulls_first { Key::WordsFirst } else { Key::WordsLast };
     let rises = |&reading: &Reading| {
-        let [less, more] = [&before, text].map(|it| form.of(it.clone(), reading, lookalike));
+        let [less, more] = [&before, text].map(|it| form_for(key).of(it.clone(), reading, lookalike));
         less.lt(more)
     };
     let answers = [before.clone().lt(text.clone())].into_iter().chain(lookalike.readings.iter().map(rises)).collect();
