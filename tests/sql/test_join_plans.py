@@ -174,7 +174,6 @@ def test_a_left_join_for_its_unmatched_rows_does_not_pair_the_rows_of_a_hot_key(
             "LEFT JOIN t c ON c.k = a.k LEFT JOIN t b",
             "b.k IS NULL OR c.k IS NULL",
             id="the first of two joins",
-            marks=pytest.mark.xfail(reason="the test cannot be applied before the second join", strict=True),
         ),
     ],
 )
@@ -231,6 +230,14 @@ def test_a_left_join_for_its_nulls_keeps_the_pairs_that_have_them(cluster, mixed
 def test_an_outer_join_for_its_nulls_gives_each_row_once(cluster, mixed, kind, on, where, options):
     sides = f"(FROM t WHERE id % 90 < 70) a {kind} JOIN (FROM t WHERE id % 90 > 20 OR k IS NULL) b"
     mixed.check(cluster, f"SELECT a.id, b.id AS partner, b.s FROM {sides} ON {on} WHERE {where}", **options)
+
+
+@pytest.mark.parametrize("kind", ["LEFT", "FULL"])
+@pytest.mark.parametrize("on", ["c.k = a.k", "c.k = b.n"])
+@pytest.mark.parametrize("where", ["b.k IS NULL OR c.k IS NULL", "b.n IS NULL OR c.n IS NULL OR a.n IS NULL"])
+def test_two_outer_joins_that_are_tested_in_one_or_are_exact(cluster, mixed, kind, on, where):
+    joins = f"t a LEFT JOIN (FROM t WHERE k < 50) b ON b.k = a.k {kind} JOIN (FROM t WHERE k % 3 > 0) c ON {on}"
+    mixed.check(cluster, f"SELECT a.id, b.id AS b, c.id AS c FROM {joins} WHERE {where}")
 
 
 @pytest.mark.parametrize(
@@ -331,9 +338,6 @@ def test_left_joins_over_a_cross_join_keep_their_rows(cluster, tables, on, where
     tables.check(cluster, query)
 
 
-BOTH_SIDES_AT_ONCE = pytest.mark.xfail(reason="the step cannot be divided between the two sides", strict=True)
-
-
 @pytest.mark.parametrize(
     "pairs",
     [
@@ -342,23 +346,11 @@ BOTH_SIDES_AT_ONCE = pytest.mark.xfail(reason="the step cannot be divided betwee
         "(SELECT b.id AS b, s.id AS s FROM buyers b CROSS JOIN sellers s JOIN nations n ON n.id = b.nation) pairs",
         "buyers x (b, nation) CROSS JOIN sellers y (s, home) RIGHT JOIN nations n ON n.id = x.nation",
         "buyers x (b, nation) CROSS JOIN sellers y (s, home) FULL JOIN nations n ON n.id = x.nation",
-        pytest.param(
-            "(SELECT b.id AS b, s.id AS s FROM buyers b, sellers s WHERE b.id + s.id > 9) pairs",
-            marks=BOTH_SIDES_AT_ONCE,
-        ),
-        pytest.param(
-            "(FROM (SELECT b.id AS b, s.id AS s, b.id - s.id AS gap FROM buyers b, sellers s) WHERE gap % 3 = 0) pairs",
-            marks=BOTH_SIDES_AT_ONCE,
-        ),
-        pytest.param(
-            "(SELECT b.id AS b, s.id AS s FROM buyers b JOIN sellers s ON b.id <> s.id "
-            "WHERE 900 % (b.id - s.id) > 0) pairs",
-            marks=BOTH_SIDES_AT_ONCE,
-        ),
-        pytest.param(
-            "buyers x (b, nation) CROSS JOIN sellers y (s, home) LEFT JOIN nations n ON n.id = x.nation + home",
-            marks=BOTH_SIDES_AT_ONCE,
-        ),
+        "(SELECT b.id AS b, s.id AS s FROM buyers b, sellers s WHERE b.id + s.id > 9) pairs",
+        "(FROM (SELECT b.id AS b, s.id AS s, b.id - s.id AS gap FROM buyers b, sellers s) WHERE gap % 3 = 0) pairs",
+        "(SELECT b.id AS b, s.id AS s FROM buyers b JOIN sellers s ON b.id <> s.id "
+        "WHERE 900 % (b.id - s.id) > 0) pairs",
+        "buyers x (b, nation) CROSS JOIN sellers y (s, home) LEFT JOIN nations n ON n.id = x.nation + home",
         pytest.param(
             "(SELECT b.id::TEXT::BIGINT AS b, s.id AS s FROM buyers b CROSS JOIN sellers s) pairs",
             marks=pytest.mark.xfail(reason="a key that may fail is computed only for the pairs", strict=True),
@@ -382,6 +374,25 @@ def test_a_cross_join_in_a_subquery_is_not_made_in_full(cluster, tables, pairs, 
     query = f"SELECT {columns} FROM {pairs} JOIN sales ON buyer = b AND seller = s"
     result = tables.check(cluster, query, broadcast_limit=0)
     assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 20_000
+
+
+@pytest.mark.parametrize("equals", ["=", "IS NOT DISTINCT FROM"])
+@pytest.mark.parametrize(
+    "pairs",
+    [
+        "SELECT b.nation AS b, s.id AS s, b.id - s.id AS n FROM buyers b, sellers s",
+        "SELECT b.nation AS b, s.id AS s, count(*) AS n FROM buyers b, sellers s WHERE b.id <> s.id GROUP BY 1, 2",
+        "SELECT b.nation AS b, s.id AS s, rank() OVER (ORDER BY b.id + s.id) AS n FROM buyers b, sellers s",
+    ],
+    ids=["computed", "grouped", "ranked"],
+)
+def test_repeated_and_null_keys_find_their_pairs_of_a_cross_join(cluster, tables, pairs, equals):
+    wanted = "SELECT nullif(buyer % 5, 4) AS nation, seller % 7 AS seller FROM sales WHERE id < 200"
+    on = f"nation {equals} b AND seller {equals} s"
+    tables.check(
+        cluster,
+        f"SELECT b, s, count(*) AS rows, sum(n)::BIGINT AS n FROM ({wanted}) w JOIN ({pairs}) p ON {on} GROUP BY 1, 2",
+    )
 
 
 def test_a_subquery_that_joins_small_tables_by_a_range_is_not_taken_apart(cluster, tmp_path):

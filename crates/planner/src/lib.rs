@@ -129,7 +129,8 @@ async fn drive_as(
     runner: &dyn Runner,
 ) -> Result<Outcome, Error> {
     let (state, plan) = prepared.plan().await?;
-    let plan = reweave_sql::split_outer_joins(join::order::reorder_joins(plan, &state)?, &state)?;
+    let plan = join::wanted_pairs::link_cross_joins(join::order::reorder_joins(plan, &state)?, &state)?;
+    let plan = reweave_sql::split_outer_joins(plan, &state)?;
     let repeated = subquery::repeated_subplans(&plan)?;
     let value_bytes = subquery::bytes_for_each_value(&plan)?;
     let costs = &CostModel::new(&plan, &repeated, settings.broadcast_limit())?;

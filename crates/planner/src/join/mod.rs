@@ -10,6 +10,7 @@ mod grid;
 pub(crate) mod order;
 mod risky_keys;
 mod start;
+pub(crate) mod wanted_pairs;
 
 use std::sync::{Arc, OnceLock};
 

@@ -19,7 +19,7 @@ use itertools::Itertools;
 use super::failures::may_fail;
 use super::filters::{column_in, conditions_of, plain_operands, reads};
 use super::simplify::Simplifier;
-use crate::plans::named_as;
+use crate::plans::{may_vary, named_as};
 
 /// A join of more operators than this stays whole, since a chain of such joins would multiply the plan at each level.
 const MAX_OPERATORS: usize = 500;
@@ -70,7 +70,11 @@ fn without_needless_pairs(
         let keys = join.on.iter().map(|(left, right)| (right.clone(), left.clone())).collect();
         parts.push(unmatched(join, join.right.clone(), join.left.clone(), keys)?);
     }
-    let filtered = |rows, test| Filter::try_new(test, rows).map(LogicalPlan::Filter).map(Arc::new);
+    // A test may be of an outer join inside a side, which is then split in its turn.
+    let filtered = |rows: Arc<LogicalPlan>, test| {
+        let rows = without_needless_pairs(&rows, &test, config)?.map_or(rows, Arc::new);
+        Filter::try_new(test, rows).map(LogicalPlan::Filter).map(Arc::new)
+    };
     let pairs = |left, right| LogicalPlan::Join(Join { left, right, join_type: JoinType::Inner, ..join.clone() });
     let ([left_test, right_test], mut left) = (tests.map(disjunction), join.left.clone());
     if let Some(test) = left_test {
@@ -119,14 +123,31 @@ fn unmatched(
 ) -> Result<LogicalPlan> {
     let Join { filter, join_constraint, null_equality, schema, .. } = join.clone();
     let anti = Join::try_new(kept, other, keys, filter, JoinType::LeftAnti, join_constraint, null_equality, false)?;
+    let anti = if may_vary(&anti.left)? { LogicalPlan::Join(anti) } else { before_left_joins(anti)? };
     let values = schema.columns().into_iter().zip(schema.fields()).map(|(column, field)| {
-        match anti.schema.columns().contains(&column) {
+        match anti.schema().columns().contains(&column) {
             true => Ok(Expr::Column(column)),
             false => ScalarValue::try_new_null(field.data_type()).map(lit),
         }
     });
     let values = named_as(values.try_collect()?, &schema);
-    Projection::try_new_with_schema(values, LogicalPlan::Join(anti).into(), schema).map(LogicalPlan::Projection)
+    Projection::try_new_with_schema(values, anti.into(), schema).map(LogicalPlan::Projection)
+}
+
+/// Moves an anti join below the left joins whose padded sides it does not use. They then pair only the rows that it leaves.
+fn before_left_joins(anti: Join) -> Result<LogicalPlan> {
+    let mut rows = (*anti.left).clone();
+    let input = match &mut rows {
+        LogicalPlan::Projection(only) if only.expr.iter().all(|it| it.try_as_col().is_some()) => &mut only.input,
+        LogicalPlan::Join(join) if join.join_type == JoinType::Left => &mut join.left,
+        _ => return Ok(LogicalPlan::Join(anti)),
+    };
+    let Ok(visible) = input.schema().join(anti.right.schema()) else { return Ok(LogicalPlan::Join(anti)) };
+    if !conditions_of(&anti).iter().all(|part| reads(part, &visible)) {
+        return Ok(LogicalPlan::Join(anti));
+    }
+    *input = before_left_joins(Join { left: input.clone(), schema: input.schema().clone(), ..anti })?.into();
+    Ok(rows)
 }
 
 /// Whether one side is grouped by its keys. The pairs are then no more than the other side's rows, and cost less than
