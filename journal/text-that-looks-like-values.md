@@ -89,7 +89,7 @@ CPU seconds of a job over 3 million rows: the range of three runs, by turns with
 | The first three by those | 0.5 to 0.6 | 4.0 to 4.7 |
 
 Before plain integers met as text, their `=` took 1.1 to 1.6, and their join 3.7 to 4.6. The last row is the worst, since the check sorts
-all rows where the query needs three. Declared columns pay nothing.
+all rows where the query needs three. It has since been [halved](analysts-slow-paths.md). Declared columns pay nothing.
 
 ## What it does not do
 
