@@ -63,7 +63,7 @@ Each by itself, as a share of the job's profile from JSON, on 40 million scans a
 |---|---|---|
 | JSON timestamps: the last date of each day of the month is remembered, a clock is checked in one step, and usual fractions have loops of their own | 2.2% | 0.9% |
 | A block's rows with NULLs are found once, and not for each column | 1.0% | 0.3% |
-| The reader hands over its list of 64-bit values, and does not copy it | 1.7% | 1.7%. **No gain**: unpacking now meets the cold memory that the copy met |
+| The reader hands over its list of 64-bit values, and does not copy it | 1.7% | 1.7%. **Not kept**: unpacking then meets the cold memory that the copy met |
 | Arithmetic does not zero its result first | 3.1% | 2.7% |
 | Pages are put in order by counting, and ties are settled without a look at the cuts | Under 0.5% here | With the NULLs, 3 and 11 ns a row at 32,768 buckets, in the table above |
 | One check of the bounds in the scatter, one prefetch for a narrow row, and the window's loop inlined | 3.1% | 3.0%. **Not kept** |

@@ -188,13 +188,6 @@ impl ColumnDecoder {
         }
         self.gaps.clear();
 
-        // The list itself becomes an array of 64-bit values, unless much of it is spare. The next is about as long.
-        let room = rows + rows / 8;
-        let is_tight = self.integers.capacity() <= room + room / 8;
-        let whole = (self.stored.primitive_width() == Some(8)).then(|| {
-            let values = std::mem::replace(&mut self.integers, Vec::with_capacity(room));
-            if is_tight { values } else { values.to_vec() }
-        });
         let integers = self.integers.drain(..);
         let fixed = |values: Buffer| {
             let data = ArrayData::builder(self.stored.clone()).len(rows).add_buffer(values).nulls(nulls.clone());
@@ -204,10 +197,10 @@ impl ColumnDecoder {
             Some(1) => fixed(Buffer::from_vec(integers.map(|value| value as i8).collect()))?,
             Some(2) => fixed(Buffer::from_vec(integers.map(|value| value as i16).collect()))?,
             Some(4) => fixed(Buffer::from_vec(integers.map(|value| value as i32).collect()))?,
-            Some(8) => fixed(Buffer::from_vec(whole.unwrap_or_default()))?,
+            Some(8) => fixed(Buffer::from_vec(integers.as_slice().to_vec()))?,
             Some(_) => {
-                let joined = |(low, high): (i64, i64)| (i128::from(high) << 64).wrapping_add(low.into());
-                let values = integers.zip(self.high_halves.drain(..)).map(joined).collect();
+                let whole = |(low, high): (i64, i64)| (i128::from(high) << 64).wrapping_add(low.into());
+                let values = integers.zip(self.high_halves.drain(..)).map(whole).collect();
                 Arc::new(Decimal128Array::try_new(values, nulls)?.with_data_type(self.stored.clone()))
             }
             None => {
