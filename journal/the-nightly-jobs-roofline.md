@@ -76,6 +76,9 @@ All together, with the key's bits, in three pairs that ran at the same moment. E
 | From Parquet | 15.2, 14.8, 14.1 | 15.6, 14.6, 13.8 |
 | From JSON at 512 MiB, without the timestamps' change | 27.6, 25.8, 27.1 | 27.1, 25.4, 27.1 |
 
+With the new hash and 20 million scans, the skewed job took 1.02 times as long as its uniform twin, and 1.06 with the hot hub moved. No task had over 1.3 times its stage's median of rows.
+At 512 MiB the peak was 332. Those are single runs.
+
 **A wrong guess.** We took the 114 ns of copying and zeroing for a few large buffers. Charged to its callers, `memmove` and `memset` are 7% of the profile, in some twenty places. The largest
 two are in zstd, at 1% each, and no other has over 0.6%. Where a copy goes, the next step often pays for the same cold memory.
 
