@@ -37,6 +37,7 @@ class Scenario:
     disk: str | None = None
     notice_s: int = 0
     has_zones: bool = False
+    has_overflow: bool = False
     # With a delay, the links are not held back.
     store_delay_ms: int = 0
     rows: int = ROWS
@@ -68,7 +69,9 @@ class Fleet(Run):
             s3.bucket("state")
             self.output = s3.bucket("output") / "out"
             self.parameters = {"input": "s3://input", "output": "s3://output/out"}
-            cluster = Cluster(self.scratch, 0, network=self.network, state="s3://state/log", env=s3.env, memory="2GiB")
+            s3.bucket("overflow")
+            env = s3.env | ({"REWEAVE_OVERFLOW": "s3://overflow"} if self.scenario.has_overflow else {})
+            cluster = Cluster(self.scratch, 0, network=self.network, state="s3://state/log", env=env, memory="2GiB")
             self.cluster = stack.enter_context(cluster)
             self.add(WORKERS)
             self.cluster.wait_for_workers()
@@ -134,6 +137,9 @@ SCENARIOS = {
     "Half a turnover": Scenario(2.5, partial(churn, turns=0.5)),
     "One turnover": Scenario(3.5, partial(churn, turns=1)),
     "Three turnovers, by kills": Scenario(5, partial(churn, turns=3, is_silent=False)),
+    "Overflow: disks of 5 MiB": Scenario(2, jobs=("chain",), disk="5m", has_overflow=True),
+    "Overflow: one turnover": Scenario(3.5, partial(churn, turns=1), has_overflow=True),
+    "Overflow: three turnovers, by kills": Scenario(5, partial(churn, turns=3, is_silent=False), has_overflow=True),
     "11 of 12 get 30 s of notice": Scenario(1.2, partial(wave, count=11), notice_s=30),
     "Two zones, cut": Scenario(2.4, partial(zones, at=0.6), has_zones=True),
     "Two zones, 6 Mbit/s apart": Scenario(2.4, partial(zones, at=0, kb_per_s=750), has_zones=True),

@@ -62,6 +62,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Deaths by chance, and tasks that kill](deaths-by-chance.md)
 - [Working through a notice](working-through-a-notice.md)
 - [Copying more amid churn](copying-amid-churn.md)
+- [Saving to a store](saving-to-a-store.md)
 
 **Right answers, from input to output**
 

@@ -52,5 +52,5 @@ simulator's chain, where the next change did.
 the older stages have lost most of their workers, and the job began again. Keeping three checkpoints whole, copying them first, and not letting a
 copy from a silent worker hold its receiver's place, together took the simulated chain at 3 s from no end to 4.80, 2.37 and 2.53.
 
-**Not built: saving to the store.** A copy on a worker dies as fast as the original. With a loss every 2.5 s, the nightly job copied
+**Built later: [saving to a store](saving-to-a-store.md).** A copy on a worker dies as fast as the original. With a loss every 2.5 s, the nightly job copied
 927 MiB for 160 MiB of shuffles, on the links that it needed for its work. Only a place that outlives the workers ends that.

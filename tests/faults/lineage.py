@@ -17,6 +17,8 @@ from dataclasses import dataclass, field
 BYPASSED = "what it holds is redone"
 # No attempt may be doubled for slowness sooner. The shipped value is 5 s; the rest is for the events' rounding.
 SPECULATION_FLOOR_MS = 4_500
+# The holder of what is saved in `--overflow`. No worker has this name.
+STORE = "the store"
 
 
 @dataclass
@@ -167,6 +169,12 @@ class Lineage:
     def _on_output_dropped(self, event):
         self._task(event).holders.discard(event["worker"])
         self._review(self._task(event))
+
+    def _on_output_saved(self, event):
+        self._on_output_copied(event | {"worker": STORE})
+
+    def _on_saved_output_lost(self, event):
+        self._on_output_dropped(event | {"worker": STORE})
 
     def _on_worker_suspected(self, event):
         """A stalled worker's work must be waited for, until it is called stuck."""

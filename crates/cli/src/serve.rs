@@ -81,6 +81,7 @@ pub async fn slot() -> Result<()> {
 pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
     let mut interrupts = Interrupts::listen()?;
     let scheme = if coordinator.security.tls_cert.is_some() { "https" } else { "http" };
+    let keeps_state = coordinator.state.is_some();
     let cluster = LocalCluster::start(&local, local.make_folder()?, coordinator).await?;
     let (workers, address) = (plural(local.count().into(), "worker"), cluster.coordinator.local_address());
     say!("{workers} started. Run a job with `reweave run --coordinator {address} FILE`.");
@@ -90,7 +91,11 @@ pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
         () = interrupts.next() => Ok(()),
     };
     // The coordinator stops first, so that it does not take the end of its workers for a loss.
-    cluster.coordinator.stop();
+    let coordinator = cluster.coordinator.clone();
+    coordinator.stop();
     cluster.stop().await;
+    if !keeps_state {
+        coordinator.discard_overflow().await;
+    }
     outcome
 }

@@ -14,12 +14,14 @@ use futures::{FutureExt, Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use reweave_protocol::api::unix_ms;
 use reweave_scheduler::{JobId, TICK_MS, WorkerId};
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::jobs::history::History;
 use crate::jobs::ledger::Ledger;
+use crate::jobs::overflow;
 use crate::log::record::{self, Outcome, Record, StoredBatch};
 use crate::log::replay;
 use crate::log::snapshot::Snapshot;
@@ -46,6 +48,8 @@ pub struct Active {
     pub history: History,
     /// Cancelled when the term ends, which stops every task that belongs to it.
     pub term_ended: CancellationToken,
+    /// Notified when the log has it that a job computes no more.
+    pub job_ended: Notify,
     /// [`CoordinatorState::is_alone`], at the last tick.
     is_alone: AtomicBool,
     is_stuck: AtomicBool,
@@ -75,6 +79,7 @@ impl Active {
                 ledger: Mutex::new(ledger),
                 history,
                 term_ended,
+                job_ended: Notify::new(),
                 is_alone: false.into(),
                 is_stuck: false.into(),
                 last_write: Mutex::new(Instant::now()),
@@ -102,6 +107,7 @@ impl Active {
         active.spawn(active.clone().tick());
         active.spawn(active.clone().expire_history());
         active.spawn(active.clone().count_inodes());
+        active.spawn(overflow::keep_sweeping(active.clone(), term));
         Ok(active)
     }
 
@@ -136,6 +142,9 @@ impl Active {
                 for (time_ms, record) in records {
                     if matches!(record, Record::Ended(_, Outcome::Succeeded(Some(_)))) {
                         self.process.options.crash_if_at(CommitStep::AfterLog);
+                    }
+                    if matches!(record, Record::Computed(..) | Record::Stopping(..) | Record::Ended(..)) {
+                        self.job_ended.notify_one();
                     }
                     ledger.apply(entry, time_ms, record)?;
                 }

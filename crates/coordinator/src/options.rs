@@ -22,6 +22,9 @@ pub struct Options {
     /// A folder, or an s3://, gs:// or az:// location, for the job log, past jobs and query results
     #[arg(long, env = "REWEAVE_STATE", value_name = "URL")]
     pub state: Option<String>,
+    /// A folder that all workers share, or an s3://, gs:// or az:// location, for the shuffle output that their disks cannot keep
+    #[arg(long, env = "REWEAVE_OVERFLOW", value_name = "URL")]
+    pub overflow: Option<String>,
     /// A script of tables and views that every job may use
     #[arg(long, env = "REWEAVE_CATALOG", value_name = "FILE")]
     pub catalog: Option<PathBuf>,
@@ -55,7 +58,7 @@ pub struct Options {
     pub snapshot_entries: u64,
     // This is for comparing the ways to recover. It is unset because copying everything slows a calm job, and copying
     // nothing keeps one from ending amid frequent losses. Set it only in benchmarks. See journal/copying-amid-churn.md.
-    /// Copy every output (true) or none (false), however often workers are lost
+    /// Copy or save every output (true) or none (false), however often workers are lost
     #[arg(long, env = "REWEAVE_COPY_OUTPUTS", hide = true)]
     pub copy_outputs: Option<bool>,
     // This lets a test strike between steps that are too close together for a signal, and has no gain to measure. It is
@@ -141,7 +144,13 @@ impl Options {
     pub(crate) fn scheduler_config(&self) -> reweave_scheduler::Config {
         let grace_ms = self.grace.as_millis() as u64;
         let copies = self.copy_outputs.map_or(Copies::Selective, |all| if all { Copies::All } else { Copies::None });
-        reweave_scheduler::Config { grace_ms, copies, wait_out_silence: self.wait_out_silence, ..Default::default() }
+        reweave_scheduler::Config {
+            grace_ms,
+            copies,
+            wait_out_silence: self.wait_out_silence,
+            has_overflow: self.overflow.is_some(),
+            ..Default::default()
+        }
     }
 
     pub(crate) fn crash_if_at(&self, step: CommitStep) {

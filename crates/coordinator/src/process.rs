@@ -14,7 +14,7 @@ use anyhow::{Context, Result, ensure};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use reweave_protocol::Gate;
-use reweave_storage::{Access, Stores, parse_location};
+use reweave_storage::{Access, Overflow, Stores, parse_location, show_location};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -49,6 +49,9 @@ pub struct Process {
     pub location: Url,
     pub state: Folder,
     pub rows: Folder,
+    pub overflow: Option<Overflow>,
+    /// The job logs that it has been active for. Only the last is still in use.
+    pub logs: Mutex<Vec<u64>>,
     pub room: Room,
     pub log: Arc<Mirrored>,
     pub snapshots: Arc<Mirrored>,
@@ -76,7 +79,7 @@ pub struct Process {
 }
 
 impl Process {
-    pub fn new(options: Options, gate: Gate, address: SocketAddr) -> Result<Self> {
+    pub fn new(mut options: Options, gate: Gate, address: SocketAddr) -> Result<Self> {
         let is_confined = !(options.storage.allow_read.is_empty() && options.storage.allow_write.is_empty());
         ensure!(
             is_confined || options.security.insecure || !gate.has_plain_users(),
@@ -106,6 +109,10 @@ impl Process {
         let rows = Folder { store, root };
         let state =
             if options.throwaway { Folder { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };
+        // Workers must find the same folder, whichever they were started in.
+        let overflow = options.overflow.as_deref().filter(|it| !it.is_empty()).map(parse_location).transpose();
+        options.overflow = overflow.context("--overflow")?.as_ref().map(show_location);
+        let overflow = options.overflow.as_deref().map(|location| Overflow::open(&stores, location)).transpose()?;
         let planner_options = || PlannerOptions { limits: options.planning, storage: options.storage.clone() };
         guard_logs(planner_options());
         Ok(Self {
@@ -122,6 +129,8 @@ impl Process {
             snapshots: Arc::new(Mirrored::new(state.store.clone(), &state.root, "snapshots")),
             state,
             rows,
+            overflow,
+            logs: Mutex::default(),
             counters: Mutex::default(),
             panics: Mutex::default(),
             terms: AtomicU64::new(0),

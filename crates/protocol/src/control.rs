@@ -64,6 +64,8 @@ pub enum ToWorker {
         term: Term,
         id: WorkerId,
         live: LiveStages,
+        /// What `--overflow` names, if anything.
+        overflow: Option<String>,
     },
     /// Answers `Hello`. The worker must not try again.
     Refused(String),

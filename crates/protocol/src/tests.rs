@@ -4,7 +4,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use reweave_scheduler::{AttemptId, Failure, Inventory, News, Order, TaskId};
+use reweave_scheduler::{AttemptId, Failure, Inventory, News, Order, Place, TaskId};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -83,10 +83,14 @@ fn control_messages_survive_fuzzing() {
         FromWorker::News(News::Failed(ATTEMPT, Failure::Query("no".into()))),
     ]);
     fuzz(vec![
-        ToWorker::Welcome { term, id: 4, live: crate::control::LiveStages([(1, 2)].into()) },
+        ToWorker::Welcome { term, id: 4, live: crate::control::LiveStages([(1, 2)].into()), overflow: None },
         ToWorker::Peers(vec![Peer { id: 1, incarnation: 2, address: "host:1".into(), zone: "a".into() }]),
         ToWorker::Task { attempt: ATTEMPT, task: Bytes::from_static(b"task") },
-        ToWorker::Order(Order::Locations { job: 1, stage: 2, changes: [(0, Some(1)), (1, None)].into() }),
+        ToWorker::Order(Order::Locations {
+            job: 1,
+            stage: 2,
+            changes: [(0, Some(Place::Worker(1))), (1, None)].into(),
+        }),
     ]);
 }
 

@@ -140,6 +140,15 @@ pub enum Record {
         worker: WorkerId,
         evidence: Evidence,
     },
+    /// The store of `--overflow` has the current version of the output.
+    OutputSaved {
+        task: TaskId,
+        bytes: u64,
+    },
+    /// What the store has is of no more use: it could not be read, or it is of a version that was replaced.
+    SavedOutputLost {
+        task: TaskId,
+    },
 }
 
 impl Record {
@@ -153,6 +162,7 @@ impl Record {
             | TaskFinished { attempt, .. }
             | AttemptEnded { attempt, .. } => Some(attempt.task.job),
             InputChanged { task } | OutputCopied { task, .. } | OutputDropped { task, .. } => Some(task.job),
+            OutputSaved { task, .. } | SavedOutputLost { task } => Some(task.job),
             SourceReported { .. } | WorkerSuspected { .. } | WorkerReturned { .. } | WorkerLost { .. } => None,
         }
     }

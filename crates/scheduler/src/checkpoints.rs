@@ -8,6 +8,7 @@
 //!
 //! A task needs all its producers at once. So when losses come about as fast as they are mended, some output is always
 //! missing, and no job ends. Then every stage that is in use is copied, and copied again after each loss.
+//! But such copies are lost as fast as they are made, so if there is a store, they go there.
 
 use crate::config::Copies;
 use crate::disks;
@@ -50,8 +51,16 @@ pub(crate) fn exposed(job: &Job) -> Vec<bool> {
     exposed
 }
 
+/// A stage of which every output should be in a second place. The store comes first, if both will do.
+pub(crate) struct Worthy {
+    pub job: JobId,
+    pub stage: StageId,
+    pub to_store: bool,
+    pub to_peer: bool,
+}
+
 /// The stages to copy now, in order: each job's checkpoints come first.
-pub(crate) fn worth_copying(state: &State, loss_interval_ms: Option<Millis>) -> Vec<(JobId, StageId)> {
+pub(crate) fn worth_copying(state: &State, loss_interval_ms: Option<Millis>) -> Vec<Worthy> {
     let losses_come_within = |repairs: u64, stage: &Stage| {
         loss_interval_ms.is_some_and(|ms| ms < repairs * (NOTICING_MS + stage.lineage_ms + stage.totals.mean_ms()))
     };
@@ -63,18 +72,26 @@ pub(crate) fn worth_copying(state: &State, loss_interval_ms: Option<Millis>) -> 
             continue;
         }
         let (checkpoints, exposed) = (checkpoints(job), exposed(job));
-        let latest_first = || job.stages.iter().enumerate().rev().filter(|(_, it)| !it.shape.durable && !it.is_evicted);
-        for (age, (number, stage)) in latest_first().filter(|&(number, _)| checkpoints[number]).enumerate() {
+        let latest_first = || job.stages.iter().enumerate().rev().filter(|(_, it)| !it.shape.durable);
+        let is_urgent = |stage: &Stage| copies_all || losses_come_within(REPAIRS_FOR_EVERYTHING, stage);
+        let mut add = |number: usize, to_peer: bool| {
+            let to_store = state.config.has_overflow && is_urgent(&job.stages[number]);
+            stages.push(Worthy { job: id, stage: number as StageId, to_store, to_peer });
+        };
+        for (age, (number, stage)) in latest_first().filter(|(at, it)| checkpoints[*at] && !it.is_evicted).enumerate() {
             let amid_losses = losses_come_within(REPAIRS_FOR_CHECKPOINTS, stage);
             let is_worthy =
                 if exposed[number] { has_evicted || amid_losses } else { amid_losses && age < KEPT_CHECKPOINTS };
-            stages.extend(is_worthy.then_some((id, number as StageId)));
+            if is_worthy {
+                add(number, true);
+            }
         }
-        for (number, stage) in latest_first().filter(|(_, stage)| !stage.lone.is_empty() && job.is_in_use(stage)) {
-            let is_worthy = copies_all || losses_come_within(REPAIRS_FOR_EVERYTHING, stage);
-            stages.extend(
-                (is_worthy && disks::have_room_for(state, 2 * stage.bytes())).then_some((id, number as StageId)),
-            );
+        for (number, stage) in
+            latest_first().filter(|(_, it)| it.lone.len() + it.unsaved.len() > 0 && job.is_in_use(it))
+        {
+            if is_urgent(stage) {
+                add(number, !stage.is_evicted && disks::have_room_for(state, 2 * stage.bytes()));
+            }
         }
     }
     stages

@@ -26,6 +26,8 @@ pub struct Config {
     /// No attempt is called slow before it has computed for this long.
     pub speculation_floor_ms: Millis,
     pub copies: Copies,
+    /// Whether there is a store to which outputs may be saved.
+    pub has_overflow: bool,
 }
 
 impl Config {
@@ -41,7 +43,7 @@ impl Config {
     }
 }
 
-/// Which outputs get a second copy as soon as they are made.
+/// Which outputs get a second copy as soon as they are made. With a store, the two extremes also save none or all to that.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Copies {
     // This saves copying 5.6% of the shuffle bytes. It is not the default because, with 20% of the workers lost an
@@ -58,6 +60,12 @@ pub enum Copies {
 
 impl Default for Config {
     fn default() -> Self {
-        Config { grace_ms: 45_000, wait_out_silence: false, speculation_floor_ms: 5_000, copies: Copies::Selective }
+        Config {
+            grace_ms: 45_000,
+            wait_out_silence: false,
+            speculation_floor_ms: 5_000,
+            copies: Copies::Selective,
+            has_overflow: false,
+        }
     }
 }

@@ -7,12 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
 use crate::api::Record;
+use crate::checkpoints::Worthy;
 use crate::config::{Copies, REQUEST_BYTES};
 use crate::estimates::{TRANSFER_BYTES_PER_MS, redo_output_ms};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Reachability, Worker};
-use crate::{checkpoints, ledger, need};
+use crate::{checkpoints, ledger, need, overflow};
 
 /// Few outputs are ever lost, so a copy must be this many times cheaper than a rerun.
 const COPY_ADVANTAGE: u64 = 20;
@@ -54,7 +55,7 @@ impl Copier {
         let has_budget = total_bytes * COPY_BUDGET_ONE_IN <= state.jobs[&task.job].shuffle_bytes;
         let is_worthwhile = match state.config.copies {
             Copies::None => false,
-            Copies::All => true,
+            Copies::All => !state.config.has_overflow,
             Copies::Selective if spares_a_wait(state, task, product) => has_budget,
             // Its input is kept, or redone, for a later stage in any case. So only its own short work is at stake.
             Copies::Selective if state.stage(task).shape.is_preliminary => false,
@@ -63,7 +64,8 @@ impl Copier {
                 redo_output_ms(state, task) >= least_redo_ms && has_budget
             }
         };
-        if is_worthwhile && !state.stage(task).shape.durable && self.copy(state, task, holder) {
+        let is_safe = state.stage(task).shape.durable || overflow::is_saved_or_will_be(state, task);
+        if is_worthwhile && !is_safe && self.copy(state, task, holder) {
             self.copied_bytes.insert(task.job, total_bytes);
         }
     }
@@ -107,24 +109,31 @@ impl Copier {
         });
     }
 
-    /// Orders as many copies as the receivers will take.
+    /// Orders as many copies and saves as the workers will take.
     pub fn copy_checkpoints(&mut self, state: &mut State, loss_interval_ms: Option<Millis>) {
         need::review_stale_tasks(state);
-        for (job, stage) in checkpoints::worth_copying(state, loss_interval_ms) {
+        let mut has_receiver = true;
+        for Worthy { job, stage, to_store, to_peer } in checkpoints::worth_copying(state, loss_interval_ms) {
+            if to_store {
+                overflow::save_stage(state, job, stage);
+            }
             let mut task = TaskId { job, stage, index: 0 };
-            while let Some(&index) = state.stage(task).lone.range(task.index..).next() {
+            while to_peer
+                && has_receiver
+                && let Some(&index) = state.stage(task).lone.range(task.index..).next()
+            {
                 task.index = index;
                 let holder = state.stage(task).locations.get(index).expect("it can be read");
-                if self.may_copy(state, task) && !self.copy(state, task, holder) {
-                    return;
-                }
+                has_receiver = !self.may_copy(state, task) || self.copy(state, task, holder);
                 task.index += 1;
             }
         }
     }
 
     pub fn may_copy(&self, state: &State, task: TaskId) -> bool {
-        !self.transfers.contains_key(&task) && state.task(task).failures.failed_copies < MAX_FAILED_COPIES
+        !self.transfers.contains_key(&task)
+            && state.task(task).failures.failed_copies < MAX_FAILED_COPIES
+            && !overflow::is_saved_or_will_be(state, task)
     }
 
     pub fn cancel_copies_to(&mut self, worker: WorkerId) {
@@ -185,6 +194,7 @@ impl Copier {
 
     pub fn drop_all_copies(&mut self, state: &mut State, task: TaskId) {
         self.forget_transfers(task..=task, |_, _| true);
+        overflow::give_up(state, task);
         for holder in state.task(task).holders.clone() {
             drop_copy(state, task, holder);
         }

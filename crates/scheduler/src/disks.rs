@@ -7,6 +7,8 @@
 //! A loss that reaches back to evicted outputs has whole stages redone, which would not fit all at once. So they take
 //! turns, in the order in which they first ran.
 //!
+//! If there is a store, the outputs that are still in use and take too much room are saved there, and then go as well.
+//!
 //! Invariant: no task that is computing, or that could start, loses the last copy of an input here.
 
 use crate::api::Ending;
@@ -15,15 +17,19 @@ use crate::graph::{Job, Stage};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability, Worker};
-use crate::{attempts, checkpoints, homes, need};
+use crate::{attempts, checkpoints, homes, need, overflow};
 
 /// One part in this many of the outputs' room is kept free, for what tasks and prefetches are about to write.
 const FREE_ONE_IN: u64 = 3;
+/// With a store, there is room for this many more outputs of each slot, at the least.
+const OUTPUTS_AHEAD: u64 = 3;
 
 /// What an output is still good for, from the least to the most. The last two go only from a disk that is full.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Use {
     AfterSeveralLosses,
+    /// It spares readers the way to the store.
+    BesideTheStore,
     AfterOneLoss,
     AsSecondCopy,
     /// It will be read, but by a stage that is not yet planned, or that waits for an earlier one to be redone.
@@ -36,9 +42,21 @@ pub(crate) fn excess_bytes(worker: &Worker) -> u64 {
     worker.disk.map_or(0, |disk| wanted(disk).saturating_sub(disk.free_bytes))
 }
 
+/// The same, or more on a disk that holds only a few outputs. A save takes a while, and meanwhile each slot writes on.
+fn bytes_to_save(state: &State, id: WorkerId) -> u64 {
+    let worker = state.workers.get(&id).filter(|_| state.config.has_overflow);
+    let lacking = |worker: &Worker| {
+        let wanted = OUTPUTS_AHEAD * u64::from(worker.slots.count) * worker.largest_output_bytes;
+        worker.disk.map_or(0, |disk| wanted.saturating_sub(disk.free_bytes)).max(excess_bytes(worker))
+    };
+    worker.map_or(0, lacking)
+}
+
 pub(crate) fn handle_heartbeat(state: &mut State, id: WorkerId, heartbeat: &Heartbeat) {
     state.workers.entry(id).and_modify(|worker| worker.disk = heartbeat.disk);
-    handle_disk_state(state, id, heartbeat.disk_full);
+    // Tasks would only fail again, until the saves have made room.
+    let is_being_emptied = state.workers[&id].disk_full_since.is_some() && state.workers[&id].saves.are_making_room();
+    handle_disk_state(state, id, heartbeat.disk_full || is_being_emptied);
 }
 
 pub(crate) fn handle_disk_state(state: &mut State, id: WorkerId, is_full: bool) {
@@ -61,19 +79,29 @@ pub(crate) fn handle_disk_state(state: &mut State, id: WorkerId, is_full: bool) 
 /// Evicts the excess. Nobody knows how much a full disk lacked, so that also sheds all that only a loss would ask for.
 pub(crate) fn make_room(state: &mut State, id: WorkerId) {
     let is_full = state.workers[&id].disk_full_since.is_some();
-    if !is_full && excess_bytes(&state.workers[&id]) == 0 {
+    if !is_full && excess_bytes(&state.workers[&id]) == 0 && bytes_to_save(state, id) == 0 {
         return;
     }
     need::review_stale_tasks(state);
     for (good_for, task) in cheapest_first(state, id) {
         let is_crowded = excess_bytes(&state.workers[&id]) > 0;
         let goes = match good_for {
-            Use::AfterSeveralLosses | Use::AfterOneLoss => is_full || is_crowded,
+            Use::AfterSeveralLosses | Use::BesideTheStore | Use::AfterOneLoss => {
+                is_full || is_crowded || bytes_to_save(state, id) > 0
+            }
             Use::AsSecondCopy | Use::Later => is_full && is_crowded,
         };
         if goes {
-            state.stage_mut(task).is_evicted = true;
+            state.stage_mut(task).is_evicted |= good_for != Use::BesideTheStore;
             drop_copy(state, task, id);
+        }
+    }
+    if state.config.has_overflow {
+        let mut excess = if is_full { u64::MAX } else { bytes_to_save(state, id) };
+        for task in state.workers[&id].outputs.clone() {
+            if excess > 0 && overflow::save(state, task, id) {
+                excess = excess.saturating_sub(state.task(task).output_bytes());
+            }
         }
     }
 }
@@ -90,10 +118,14 @@ fn cheapest_first(state: &State, id: WorkerId) -> Vec<(Use, TaskId)> {
             let stage = state.stage(task);
             let is_elsewhere = |holder| holder != id && state.reachability(holder) == Reachability::Reachable;
             let is_read = !stage.has_readers || stage.unfinished_readers.covers(task.index);
-            let good_for = if !is_read && !stage.awaits_a_reader() {
+            let good_for = if state.task(task).is_saved {
+                Use::BesideTheStore
+            } else if !is_read && !stage.awaits_a_reader() {
                 if exposed[task.stage as usize] { Use::AfterOneLoss } else { Use::AfterSeveralLosses }
             } else if stage.locations.get(task.index).is_some_and(is_elsewhere) {
                 Use::AsSecondCopy
+            } else if overflow::is_worth_waiting_for(state, task, id) {
+                continue;
             } else if !is_read || redone.is_some_and(|redone| redone < task.stage) {
                 Use::Later
             } else {
@@ -140,7 +172,8 @@ pub(crate) fn fail_a_job_if_all_disks_stay_full(state: &mut State) {
     // What a worker said before an absence may no longer hold, so only the time during which it keeps saying so counts.
     let stays_full = |worker: &Worker| {
         let since = worker.disk_full_since.map(|since| since.max(worker.liveness.steady_since));
-        since.is_some_and(|since| worker.liveness.last_heard >= since + state.config.grace_ms)
+        let has_lasted = since.is_some_and(|since| worker.liveness.last_heard >= since + state.config.grace_ms);
+        has_lasted && !worker.saves.are_making_room()
     };
     let has_no_room = |worker: &Worker| stays_full(worker) || worker.reported_stall_ms() >= state.config.grace_ms;
     if state.expects_a_replacement()

@@ -3,6 +3,8 @@
 //! From the notice on, the outputs that would go with it are copied to workers that stay: those in use first, and of those
 //! the dearest to redo, whichever of the leaving workers has them. The others follow if there is time, since a later loss
 //! may make them needed. Meanwhile the worker takes tasks for as long as they would end well before its deadline.
+//!
+//! An output in use that no peer can take now goes to the store, if there is one.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -12,7 +14,7 @@ use crate::estimates::{expected_ms, redo_output_ms};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Drain, Reachability};
-use crate::{attempts, need};
+use crate::{attempts, need, overflow};
 
 /// A worker's last tasks should end this long before its deadline, so that their outputs can still be saved.
 const HANDOVER_MS: Millis = 10_000;
@@ -79,9 +81,10 @@ impl Drains {
 
     fn survey(&mut self, state: &mut State, copier: &Copier, id: WorkerId) {
         need::review_stale_tasks(state);
-        let weigh = |task: TaskId| {
-            let is_in_use = state.stage(task).needs(task.index) || state.stage(task).awaits_a_reader();
-            AtRisk { is_in_use, redo_ms: redo_output_ms(state, task), task: Reverse(task) }
+        let weigh = |task: TaskId| AtRisk {
+            is_in_use: is_in_use(state, task),
+            redo_ms: redo_output_ms(state, task),
+            task: Reverse(task),
         };
         self.queues.insert(id, at_risk(state, id).filter(|&task| copier.may_copy(state, task)).map(weigh).collect());
     }
@@ -94,13 +97,16 @@ impl Drains {
     fn order_copies(&mut self, state: &mut State, copier: &mut Copier) {
         loop {
             let can_send =
-                |id| copier.copies_from(id) < SENDER_WINDOW && state.workers[&id].liveness.suspicion.is_none();
+                |id| sending(state, copier, id) < SENDER_WINDOW && state.workers[&id].liveness.suspicion.is_none();
             let senders = self.queues.iter_mut().filter(|(id, _)| can_send(**id));
             let Some((&id, queue)) = senders.max_by_key(|(_, queue)| queue.peek().copied()) else { return };
-            let Some(&AtRisk { task: Reverse(task), .. }) = queue.peek() else { return };
+            let Some(&AtRisk { task: Reverse(task), is_in_use, .. }) = queue.peek() else { return };
             let is_wanted = state.workers[&id].outputs.contains(&task) && is_at_risk(state, task);
             if is_wanted && copier.may_copy(state, task) && !copier.copy(state, task, id) {
-                return;
+                if !(is_in_use && state.config.has_overflow) {
+                    return;
+                }
+                overflow::save(state, task, id);
             }
             queue.pop();
         }
@@ -109,19 +115,28 @@ impl Drains {
     /// It does not wait for a receiver to turn up, unless it has something that is needed.
     fn dismiss_if_done(&self, state: &mut State, copier: &Copier, id: WorkerId) {
         let worker = &state.workers[&id];
-        let is_idle = worker.attempts.is_empty() && copier.copies_from(id) == 0;
+        let is_idle = worker.attempts.is_empty() && sending(state, copier, id) == 0;
         if worker.drain != Some(Drain::HandingOver) || worker.liveness.suspicion.is_some() || !is_idle {
             return;
         }
         need::review_stale_tasks(state);
         let has_receiver = state.workers.values().any(takes_copies);
-        let keeps_it = |task| state.stage(task).needs(task.index) || (has_receiver && copier.may_copy(state, task));
+        let has_taker = |task| has_receiver || (is_in_use(state, task) && overflow::may_save(state, task, id));
+        let keeps_it = |task| state.stage(task).needs(task.index) || (has_taker(task) && copier.may_copy(state, task));
         if !at_risk(state, id).any(keeps_it) {
             state.publish_due_locations();
             state.worker_mut(id).drain = Some(Drain::ToldToLeave);
             state.order(id, Order::Leave);
         }
     }
+}
+
+fn sending(state: &State, copier: &Copier, id: WorkerId) -> u64 {
+    copier.copies_from(id) + state.workers[&id].saves.under_way.values().filter(|&&due| state.now < due).count() as u64
+}
+
+fn is_in_use(state: &State, task: TaskId) -> bool {
+    state.stage(task).needs(task.index) || state.stage(task).awaits_a_reader()
 }
 
 fn at_risk(state: &State, id: WorkerId) -> impl Iterator<Item = TaskId> {
@@ -131,7 +146,7 @@ fn at_risk(state: &State, id: WorkerId) -> impl Iterator<Item = TaskId> {
 fn is_at_risk(state: &State, task: TaskId) -> bool {
     let stays =
         |&id: &WorkerId| state.reachability(id) == Reachability::Reachable && state.workers[&id].drain.is_none();
-    !state.task(task).holders.iter().any(stays)
+    !state.task(task).is_saved && !state.task(task).holders.iter().any(stays)
 }
 
 /// A new task may wait behind one that is computing. Without any job, there is nothing to stay for.

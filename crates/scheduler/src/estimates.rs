@@ -75,6 +75,7 @@ pub(crate) fn redo_output_ms(state: &State, task: TaskId) -> Millis {
 /// The same for each of the worker's outputs that is needed.
 pub(crate) fn redo_needed_ms(state: &State, worker: WorkerId) -> Vec<Millis> {
     let needed = state.workers[&worker].outputs.iter().filter(|&&task| state.stage(task).needs(task.index));
+    let needed = needed.filter(|&&task| !state.task(task).is_saved);
     needed.map(|&task| redo_output_ms(state, task)).collect()
 }
 
@@ -83,7 +84,7 @@ pub(crate) fn redo_needed_ms(state: &State, worker: WorkerId) -> Vec<Millis> {
 pub(crate) fn redo_all_ms(state: &State, workers: &[WorkerId]) -> Vec<Millis> {
     let tasks = workers.iter().flat_map(|id| &state.workers[id].outputs).map(|&task| state.task(task));
     let only_theirs = tasks.filter(|task| task.holders.iter().all(|holder| workers.binary_search(holder).is_ok()));
-    only_theirs.filter_map(|task| Some(task.product?.compute_ms)).collect()
+    only_theirs.filter(|task| !task.is_saved).filter_map(|task| Some(task.product?.compute_ms)).collect()
 }
 
 /// How long this many slots take for tasks of these times.

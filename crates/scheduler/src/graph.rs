@@ -62,8 +62,10 @@ pub(crate) struct Stage {
     pub must_run: u32,
     /// Whether `disks` has deleted any of its outputs.
     pub is_evicted: bool,
-    /// The outputs that can be read, but from only one worker.
+    /// The outputs that can be read, but from only one worker, and not from the store.
     pub lone: BTreeSet<u32>,
+    /// If there is a store: the outputs that can be read, and are not in it.
+    pub unsaved: BTreeSet<u32>,
     /// The outputs that cannot be read now.
     pub missing: BTreeSet<u32>,
     /// For some of the missing outputs, the readers to review when the output can be read again.
@@ -94,6 +96,9 @@ pub(crate) struct Task {
     pub product: Option<Product>,
     /// The workers that have a copy of its output.
     pub holders: Vec<WorkerId>,
+    /// Whether the store has its output, and how often that has proved to be of no use.
+    pub is_saved: bool,
+    pub lost_saves: u8,
     /// The workers that have an attempt at it. The attempts themselves are kept with those workers.
     pub attempt_workers: Vec<WorkerId>,
     /// How many of its attempts were launched, and how many of them started.
@@ -202,6 +207,7 @@ impl Stage {
             must_run: 0,
             is_evicted: false,
             lone: BTreeSet::new(),
+            unsaved: BTreeSet::new(),
             missing: BTreeSet::new(),
             waiters: BTreeMap::new(),
             locations: LocationTable::new(len),

@@ -22,13 +22,21 @@ pub(crate) fn check_record(state: &State, record: &Record) {
             let task = state.task(attempt.task);
             assert_eq!(state.find_attempt(worker, attempt).and_then(|it| it.run), Some(run), "only a run finishes");
             let is_same = task.product.is_some_and(|old| old.digest == product.digest);
-            assert!(is_same || task.holders.is_empty(), "all copies of an output are of one version");
+            assert!(
+                is_same || (task.holders.is_empty() && !task.is_saved),
+                "all copies of an output are of one version"
+            );
         }
         Record::InputChanged { task } => {
             let task = state.task(task);
-            assert!(task.holders.is_empty() && task.attempt_workers.is_empty(), "nothing outdated is left to be read");
+            assert!(
+                task.holders.is_empty() && !task.is_saved && task.attempt_workers.is_empty(),
+                "nothing outdated is left to be read"
+            );
         }
-        Record::OutputCopied { task, .. } => assert!(state.task(task).product.is_some(), "only a result is copied"),
+        Record::OutputCopied { task, .. } | Record::OutputSaved { task, .. } => {
+            assert!(state.task(task).product.is_some(), "only a result is copied")
+        }
         Record::WorkerLost { worker, .. } => {
             assert!(state.workers[&worker].attempts.is_empty(), "a lost worker's attempts have records of their own");
         }
@@ -44,7 +52,10 @@ pub(crate) fn check_state(state: &State) {
         for (id, task) in job.tasks(job_id) {
             let location = state.stage(id).locations.get(id.index);
             assert!(task.holders.iter().all(|holder| state.workers[holder].outputs.contains(&id)));
-            assert!(location.map_or(task.holders.is_empty(), |it| task.holders.contains(&it)), "readers find {id:?}");
+            assert!(
+                location.map_or(task.holders.is_empty() || task.is_saved, |it| task.holders.contains(&it)),
+                "readers find {id:?}"
+            );
             assert!(task.product.is_some() || task.holders.is_empty(), "{id:?} has an output but no result");
             (attempts, outputs) = (attempts + task.attempt_workers.len(), outputs + task.holders.len());
             active += state.attempts_of(id).iter().filter(|attempt| !attempt.is_blocked).count();

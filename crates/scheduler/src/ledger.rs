@@ -49,6 +49,15 @@ pub(crate) fn apply(state: &mut State, record: &Record) {
             state.worker_mut(worker).outputs.remove(&task);
             remove_holder(state, task, worker);
         }
+        Record::OutputSaved { task, .. } => {
+            state.task_mut(task).is_saved = true;
+            state.stale_tasks.insert(task);
+        }
+        Record::SavedOutputLost { task: id } => {
+            let task = state.task_mut(id);
+            (task.is_saved, task.lost_saves) = (false, task.lost_saves.saturating_add(1));
+            state.stale_tasks.insert(id);
+        }
         Record::WorkerLost { worker, evidence } => remove_worker(state, worker, evidence),
         Record::WorkerSuspected { worker, evidence, .. } => set_logged_evidence(state, worker, Some(evidence)),
         Record::WorkerReturned { worker } => set_logged_evidence(state, worker, None),
@@ -85,7 +94,9 @@ fn remove_job(state: &mut State, id: JobId) {
     state.stale_tasks.extract_if(tasks.clone(), |_| true).for_each(drop);
     for worker in job.workers {
         if state.workers.contains_key(&worker) {
-            let Worker { outputs, attempts, .. } = state.worker_mut(worker);
+            let Worker { outputs, attempts, saves, largest_output_bytes, .. } = state.worker_mut(worker);
+            *largest_output_bytes = 0;
+            saves.under_way.retain(|task, _| task.job != id);
             outputs.extract_if(tasks.clone(), |_| true).for_each(drop);
             attempts.retain(|task, _| task.job != id);
         }

@@ -23,6 +23,7 @@
 //! | `disks`                | Which outputs make room on a disk                            |                      |
 //! | `copies`               | Which outputs are copied or deleted                          | Copies under way     |
 //! | `checkpoints`          | Which stages are worth a second copy of every output         |                      |
+//! | `overflow`             | When the store is asked to hold an output, and counted on    | Saves under way      |
 //! | `churn`                | Nothing: it measures how often workers are lost              | The latest losses    |
 //! | `homes`                | Which worker prefetches which part of a shuffle              |                      |
 //! | `need`                 | Which tasks must run, first or again. **Read this first**    |                      |
@@ -75,6 +76,7 @@ mod ledger;
 mod locations;
 mod need;
 mod offers;
+mod overflow;
 mod queue;
 mod results;
 mod retries;
@@ -136,7 +138,9 @@ impl Scheduler {
                 scheduler.state.worker_mut(worker).speed.handle_task_finished(usual_ms, product.compute_ms);
             }
             // The log does not say why an output went, and to take a corrupt one for evicted costs little.
-            if let Record::OutputDropped { task, .. } = record {
+            if let Record::OutputDropped { task, .. } = record
+                && !scheduler.state.task(task).is_saved
+            {
                 scheduler.state.stage_mut(task).is_evicted = true;
             }
         }
@@ -183,6 +187,7 @@ impl Scheduler {
         health.handle_sign_of_life(state, worker);
         match news {
             News::Heartbeat(heartbeat) => {
+                overflow::handle_heartbeat(state, worker);
                 disks::handle_heartbeat(state, worker, &heartbeat);
                 stragglers.handle_heartbeat(state, worker, heartbeat);
             }
@@ -194,6 +199,7 @@ impl Scheduler {
             }
             News::SourceUnreachable { source, retries } => stragglers.waits.handle_cut(state, worker, source, retries),
             News::SourceReachable { source } => stragglers.handle_healed_cut(state, health, worker, source),
+            News::OutputBad { task, holder: STORE } => overflow::give_up(state, task),
             News::OutputBad { task, holder } => {
                 results::handle_bad_copy(state, &mut self.backoff, worker, task, holder)
             }
@@ -202,6 +208,11 @@ impl Scheduler {
                 drains.handle_copy_ended(state, copier, task);
             }
             News::CopyFailed { task } => copier.handle_copy_ended(state, worker, task, None),
+            News::SaveEnded { task, digest } => {
+                overflow::handle_save_ended(state, worker, task, digest);
+                disks::make_room(state, worker);
+                drains.handle_copy_ended(state, copier, task);
+            }
             News::Draining { left_ms } => drains.handle_notice(state, copier, worker, left_ms),
         }
     }
@@ -309,6 +320,7 @@ impl Scheduler {
         self.state.unsubscribe(worker);
         self.stragglers.waits.forget_connection(worker);
         self.state.workers.entry(worker).and_modify(|it| it.vitals.forget_connection());
+        self.state.workers.entry(worker).and_modify(|it| it.saves.under_way.clear());
         self.copier.cancel_copies_to(worker);
     }
 

@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use crate::vocabulary::WorkerId;
+use crate::vocabulary::{Place, STORE, WorkerId};
 
-/// Each entry is a producer and the worker from which to fetch its output.
-type Entries = Arc<[(u32, Option<WorkerId>)]>;
+/// Each entry is a producer and the place from which to fetch its output.
+type Entries = Arc<[(u32, Option<Place>)]>;
 
 /// A snapshot is sent along with corrections, until they reach one entry in this many. Then it is built anew.
 const ENTRIES_PER_CORRECTION: usize = 32;
@@ -19,7 +19,7 @@ const SUBSCRIBERS_PER_CHANGE: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct LocationTable {
-    locations: Vec<Option<WorkerId>>,
+    locations: Vec<Option<Place>>,
     subscribers: BTreeSet<WorkerId>,
     /// The producers whose location has changed since the subscribers were last told.
     unpublished: BTreeSet<u32>,
@@ -35,11 +35,12 @@ impl LocationTable {
         LocationTable { locations: vec![None; producers], ..Self::default() }
     }
 
+    /// The worker that readers are sent to, if it is one.
     pub fn get(&self, producer: u32) -> Option<WorkerId> {
-        self.locations[producer as usize]
+        self.locations[producer as usize].map(Place::holder).filter(|&holder| holder != STORE)
     }
 
-    pub fn set(&mut self, producer: u32, location: Option<WorkerId>) {
+    pub fn set(&mut self, producer: u32, location: Option<Place>) {
         if std::mem::replace(&mut self.locations[producer as usize], location) == location {
             return;
         }
@@ -84,6 +85,7 @@ impl LocationTable {
     }
 
     fn entries(&self, producers: &BTreeSet<u32>) -> Option<Entries> {
-        (!producers.is_empty()).then(|| producers.iter().map(|&producer| (producer, self.get(producer))).collect())
+        (!producers.is_empty())
+            .then(|| producers.iter().map(|&producer| (producer, self.locations[producer as usize])).collect())
     }
 }

@@ -103,13 +103,22 @@ fn locate_output(state: &mut State, id: TaskId) -> Reachability {
     let location = state.task(id).holders.iter().copied().min_by_key(rank);
     let reachability = location.map_or(Reachability::Unreachable, |holder| state.reachability(holder));
     let copies = state.task(id).holders.iter().filter(|&&it| state.reachability(it) != Reachability::Unreachable);
-    let is_lone = reachability == Reachability::Reachable && copies.count() == 1;
+    let saved = state.task(id).product.filter(|_| state.task(id).is_saved);
+    let is_lone = reachability == Reachability::Reachable && copies.count() == 1 && saved.is_none();
+    let stays = reachability == Reachability::Reachable && location.is_some_and(|it| !state.workers[&it].is_leaving());
+    let (location, reachability) = match saved.filter(|_| !stays) {
+        Some(Product { digest, bytes, .. }) => (Some(Place::Store(Saved { digest, bytes })), Reachability::Reachable),
+        None => (location.map(Place::Worker), reachability),
+    };
+    let is_unsaved = state.config.has_overflow && reachability == Reachability::Reachable && saved.is_none();
 
     let stage = state.stage_mut(id);
-    match is_lone {
-        true => stage.lone.insert(id.index),
-        false => stage.lone.remove(&id.index),
-    };
+    for (outputs, is_among) in [(&mut stage.lone, is_lone), (&mut stage.unsaved, is_unsaved)] {
+        match is_among {
+            true => outputs.insert(id.index),
+            false => outputs.remove(&id.index),
+        };
+    }
     stage.locations.set(id.index, location);
     if reachability != Reachability::Reachable {
         let was_whole = stage.missing.is_empty();

@@ -33,6 +33,8 @@ pub(crate) struct State {
     pub last_loss: Option<Millis>,
     /// The workers that `lateness` finds late.
     pub late_since: BTreeMap<WorkerId, Millis>,
+    /// Until when saves are counted on, since one has lately ended in time.
+    pub store_trusted_until: Millis,
     pub deaths: Deaths,
     pub fallback: Fallback,
     /// Until when a successor expects more workers to come back and say what they have prefetched.

@@ -15,6 +15,32 @@ pub type WorkerId = u32;
 /// Tells two versions of a task's output apart.
 pub type Digest = u64;
 
+/// Stands for the store of `--overflow`, as the holder in [`News::OutputBad`].
+pub const STORE: WorkerId = WorkerId::MAX - 1;
+
+/// From where readers fetch an output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Place {
+    Worker(WorkerId),
+    Store(Saved),
+}
+
+/// What a reader must know of an output to find it in the store.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Saved {
+    pub digest: Digest,
+    pub bytes: u64,
+}
+
+impl Place {
+    pub fn holder(self) -> WorkerId {
+        match self {
+            Place::Worker(id) => id,
+            Place::Store(_) => STORE,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TaskId {
     pub job: JobId,
@@ -183,6 +209,11 @@ pub enum News {
     CopyFailed {
         task: TaskId,
     },
+    /// Answers each [`Order::Save`], with the digest of what is now in the store, or with `None` if that failed.
+    SaveEnded {
+        task: TaskId,
+        digest: Option<Digest>,
+    },
     /// It has had notice of its reclaim. If it does not know how long it has left, it says 0.
     Draining {
         left_ms: Millis,
@@ -210,12 +241,12 @@ pub enum Order {
         allowance: Allowance,
     },
     Abort(AttemptId),
-    /// Changes to the worker's table of where a stage's outputs are: (producer, holder). `None` is "wait".
+    /// Changes to the worker's table of where a stage's outputs are: (producer, place). `None` is "wait".
     /// The first one for a stage, on each connection, lists every producer.
     Locations {
         job: JobId,
         stage: StageId,
-        changes: std::sync::Arc<[(u32, Option<WorkerId>)]>,
+        changes: std::sync::Arc<[(u32, Option<Place>)]>,
     },
     /// Fetch these inputs in the background, and keep them for the attempts that will read them. They are kept until
     /// they are released or the job ends, whatever becomes of the connection.
@@ -236,6 +267,8 @@ pub enum Order {
         task: TaskId,
         from: WorkerId,
     },
+    /// Write this output to the store.
+    Save(TaskId),
     Drop(TaskId),
     /// Abort the job's attempts and delete its outputs.
     ForgetJob(JobId),

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::account::Symptom;
 use crate::api::{Evidence, WorkerStatus};
+use crate::overflow::Saves;
 use crate::speed::Speed;
 use crate::vitals::Vitals;
 use crate::vocabulary::*;
@@ -26,6 +27,9 @@ pub(crate) struct Worker {
     /// What it last said of its disk, with the outputs that have come and gone since.
     pub disk: Option<DiskSpace>,
     pub disk_full_since: Option<Millis>,
+    /// Of those that it has had since a job last ended there.
+    pub largest_output_bytes: u64,
+    pub saves: Saves,
     /// Whether `backoff` keeps work from it for now.
     pub is_resting: bool,
     /// The last tick at which it could be given work.
@@ -186,6 +190,7 @@ impl Worker {
 
     /// Counts an output that it has gained, or with a negative size lost.
     pub fn count_output(&mut self, bytes: i64) {
+        self.largest_output_bytes = self.largest_output_bytes.max(bytes.max(0) as u64);
         if let Some(DiskSpace { free_bytes, output_bytes }) = &mut self.disk {
             *free_bytes = free_bytes.saturating_add_signed(-bytes);
             *output_bytes = output_bytes.saturating_add_signed(bytes);

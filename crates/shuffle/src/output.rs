@@ -83,21 +83,30 @@ pub struct Output {
 
 impl Output {
     pub fn open(path: impl AsRef<Path>) -> io::Result<Self> {
-        let corrupt = || io::Error::new(io::ErrorKind::InvalidData, Corrupt);
         let file = File::open(path)?;
         let bytes = file.metadata()?.len();
-        let index_end = bytes.checked_sub(TRAILER_BYTES).ok_or_else(corrupt)?;
-        let mut trailer = [[0; 8]; 2];
-        file.read_exact_at(trailer.as_flattened_mut(), index_end)?;
-        let [length, digest] = trailer.map(u64::from_le_bytes);
+        let tail_from = |start: u64| {
+            let mut tail = vec![0; (bytes - start) as usize];
+            file.read_exact_at(&mut tail, start).map(|()| tail)
+        };
+        let start = Self::index_start(&tail_from(bytes.saturating_sub(TRAILER_BYTES))?, bytes)?;
+        Self::from_tail(&tail_from(start)?, bytes)
+    }
 
-        let index_start = index_end.checked_sub(length).ok_or_else(corrupt)?;
-        let mut encoded = vec![0; length as usize];
-        file.read_exact_at(&mut encoded, index_start)?;
-        if XxHash3_64::oneshot(&encoded) != digest {
+    /// Where the index begins in a file of this size, which ends in `tail`.
+    pub fn index_start(tail: &[u8], bytes: u64) -> io::Result<u64> {
+        let (_, length, _) = split_trailer(tail)?;
+        bytes.checked_sub(length.saturating_add(TRAILER_BYTES)).ok_or_else(corrupt)
+    }
+
+    /// The index of a file of this size, from a `tail` that begins no later than the index does.
+    pub fn from_tail(tail: &[u8], bytes: u64) -> io::Result<Self> {
+        let (before, length, digest) = split_trailer(tail)?;
+        let encoded = &before[before.len().checked_sub(length as usize).ok_or_else(corrupt)?..];
+        if XxHash3_64::oneshot(encoded) != digest {
             return Err(corrupt());
         }
-        let index: Index = postcard::from_bytes(&encoded).map_err(|_| corrupt())?;
+        let index: Index = postcard::from_bytes(encoded).map_err(|_| corrupt())?;
         Ok(Self { runs: index.runs, digest, bytes })
     }
 
@@ -113,6 +122,17 @@ impl Output {
             .map(move |run| run.offset(buckets.start)..run.offset(buckets.end))
             .filter(|span| !span.is_empty())
     }
+}
+
+fn corrupt() -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, Corrupt)
+}
+
+/// What comes before the trailer, and the index's length and hash.
+fn split_trailer(tail: &[u8]) -> io::Result<(&[u8], u64, u64)> {
+    let (rest, digest) = tail.split_last_chunk().ok_or_else(corrupt)?;
+    let (rest, length) = rest.split_last_chunk().ok_or_else(corrupt)?;
+    Ok((rest, u64::from_le_bytes(*length), u64::from_le_bytes(*digest)))
 }
 
 #[cfg(test)]

@@ -34,7 +34,10 @@ impl Confined {
 
     fn checked(&self, prefix: Option<&Path>, list: impl FnOnce() -> Listing) -> Listing {
         match self.check(prefix.unwrap_or(&Path::default())) {
-            Ok(()) => list(),
+            Ok(()) => {
+                let allowed = self.allowed.clone();
+                list().try_filter(move |file| std::future::ready(!allowed.hides(file.location.as_ref()))).boxed()
+            }
             Err(error) => stream::iter([Err(error)]).boxed(),
         }
     }

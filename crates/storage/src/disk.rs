@@ -96,8 +96,7 @@ pub(crate) fn get(location: Path, options: &GetOptions) -> Result<GetResult> {
     let path = on_disk(&location);
     let missing = || Error::NotFound { path: path.display().to_string(), source: "no such file".into() };
     // Opening a pipe would wait for its writer.
-    if !look_at(&path, &location, &Allowed::Everything)?.filter(|found| !found.is_dir()).ok_or_else(missing)?.is_file()
-    {
+    if !look_at(&path, &location, &Allowed::Internal)?.filter(|found| !found.is_dir()).ok_or_else(missing)?.is_file() {
         return Err(failure(&path, io::Error::other(NOT_A_FILE)));
     }
     let file = match File::open(&path) {
@@ -186,6 +185,9 @@ impl Walk {
     fn visit(&mut self, entry: &fs::DirEntry, path: PathBuf, place: &std::path::Path) -> Result<Option<ObjectMeta>> {
         let name = path.to_str().ok_or_else(|| failure(&path, io::Error::other("its name is not valid UTF-8")))?;
         let location = Path::parse(name)?;
+        if self.allowed.hides(location.as_ref()) {
+            return Ok(None);
+        }
         let is_passed = self.after.as_ref().is_some_and(|after| location <= *after);
         if is_passed && entry.file_type().is_ok_and(|kind| kind.is_file()) {
             return Ok(None);

@@ -163,7 +163,7 @@ impl ObjectStore for Folders {
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
-        if let Allowed::Everything = *self.allowed {
+        if let Allowed::Internal = *self.allowed {
             return self.disk.delete_stream(paths);
         }
         let this = self.clone();

@@ -14,6 +14,7 @@ mod list;
 mod location;
 mod messages;
 mod options;
+mod overflow;
 mod region;
 #[cfg(test)]
 mod tests;
@@ -37,6 +38,7 @@ pub use list::{MAX_FILES, is_hidden, list_folder};
 pub use location::{absolute_location, parse_location, parse_unambiguous, show_location, url_of};
 pub use messages::{describe, is_denial};
 pub use options::StorageOptions;
+pub use overflow::{OVERFLOW_PART_BYTES, Overflow};
 pub use waiting::{observe_waits, wait_for};
 
 use buckets::Buckets;
@@ -116,7 +118,7 @@ impl Stores {
         match access {
             Access::Read => self.readable.clone(),
             Access::Write => self.writable.clone(),
-            Access::Internal => Arc::new(Allowed::Everything),
+            Access::Internal => Arc::new(Allowed::Internal),
         }
     }
 
@@ -137,7 +139,7 @@ impl Stores {
     /// As [`Stores::open`], for a caller whose timeouts must go on while the check of the prefixes waits for a mount.
     pub async fn open_async(&self, url: &Url, access: Access) -> Result<(Arc<dyn ObjectStore>, Path)> {
         let allowed = self.allowed(access);
-        if url.has_host() || matches!(*allowed, Allowed::Everything) {
+        if url.has_host() || !matches!(*allowed, Allowed::Under { .. }) {
             return self.open(url, access);
         }
         let path = location::path_of(url)?;

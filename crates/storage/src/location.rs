@@ -14,6 +14,7 @@ use percent_encoding::percent_decode_str;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use url::Url;
 
+use crate::overflow::is_in_overflow;
 use crate::{Error, Result};
 
 const AZURE_ACCOUNT: &str = "AZURE_STORAGE_ACCOUNT_NAME";
@@ -170,8 +171,13 @@ pub(crate) fn on_disk(path: &Path) -> PathBuf {
 
 #[derive(Debug)]
 pub(crate) enum Allowed {
+    /// The engine's own access, which alone reaches saved outputs.
+    Internal,
     Everything,
-    Under { prefixes: Vec<Url>, verb: &'static str },
+    Under {
+        prefixes: Vec<Url>,
+        verb: &'static str,
+    },
 }
 
 /// A file or folder under a name that no link can lead elsewhere, if that matters and the system has one.
@@ -186,13 +192,28 @@ fn name_of(opened: &File) -> PathBuf {
 
 impl Allowed {
     pub fn check(&self, bucket: Option<&str>, path: &Path) -> Result<()> {
+        self.check_hidden(bucket, path, path.as_ref())?;
         self.check_where(bucket, path, || resolve_links(&on_disk(path)))
+    }
+
+    /// Whether a listing leaves this out.
+    pub fn hides(&self, path: &str) -> bool {
+        !matches!(self, Allowed::Internal) && is_in_overflow(path)
+    }
+
+    fn check_hidden(&self, bucket: Option<&str>, path: &Path, real: &str) -> Result<()> {
+        let problem = "is among the files that a cluster keeps in its --overflow, which no script may use";
+        if self.hides(real) { Err(Error::Invalid(format!("{} {problem}", show(bucket, path)))) } else { Ok(()) }
     }
 
     /// Checks where a file that was opened for `path` really is, since a link may have changed after `path` was checked.
     pub fn check_opened(&self, path: &Path, opened: &File) -> Result<()> {
-        let Allowed::Under { .. } = self else { return Ok(()) };
-        name_of(opened).read_link().map_or(Ok(()), |real| self.check_where(None, path, || Some(real)))
+        if let Allowed::Internal = self {
+            return Ok(());
+        }
+        let Ok(real) = name_of(opened).read_link() else { return Ok(()) };
+        self.check_hidden(None, path, &real.to_string_lossy())?;
+        self.check_where(None, path, || Some(real))
     }
 
     /// Holds on to what `place` leads to now, if `below` is allowed there. A refusal names `path`, and is inside the error.
@@ -216,7 +237,7 @@ impl Allowed {
         let is_allowed = match bucket {
             Some(_) => prefixes().any(|prefix| path.prefix_matches(&prefix)),
             None => may_hang(|| {
-                let Some(real) = real() else { return false };
+                let Some(real) = real().filter(|real| !self.hides(&real.to_string_lossy())) else { return false };
                 let leads_there =
                     |prefix: Path| resolve_links(&on_disk(&prefix)).is_some_and(|it| real.starts_with(it));
                 // Another prefix may be on a mount that hangs, so those that the path names are looked at first.

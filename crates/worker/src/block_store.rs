@@ -109,11 +109,27 @@ impl BlockStore {
     pub fn keep(&self, task: TaskId, mut held: StoredOutput) -> Arc<StoredOutput> {
         let bytes =
             held.index.as_ref().map_or(0, Output::index_bytes) + held.made.as_ref().map_or(0, |made| made.report.len());
-        held.room = self.room.clone().try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX)).ok();
+        held.room = self.take_room(bytes);
         if held.room.is_none() {
             (held.index, held.made) = (None, None);
         }
         self.outputs.write().entry(task).or_insert_with(|| Arc::new(held)).clone()
+    }
+
+    /// Takes from the memory that is set aside for indexes, if enough is left.
+    pub fn take_room(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
+        self.room.clone().try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX)).ok()
+    }
+
+    pub fn get(&self, task: TaskId) -> Option<Arc<StoredOutput>> {
+        self.outputs.read().get(&task).cloned()
+    }
+
+    pub async fn read_file(&self, held: Arc<StoredOutput>, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.readers
+            .run(move || File::open(&held.temp.path)?.read_exact_at(&mut bytes, range.start).map(|()| bytes))
+            .await
     }
 
     pub fn remove(&self, task: TaskId) {

@@ -15,10 +15,10 @@ use reweave_scheduler::JobId;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-use crate::Worker;
 use crate::block_store::Chunk;
 use crate::priority_semaphore::PrioritySemaphore;
 use crate::source::{Source, backoff};
+use crate::{Worker, overflow};
 
 /// A source that sends no byte for this long has hung.
 const TIMEOUT: Duration = Duration::from_secs(2);
@@ -106,6 +106,9 @@ pub async fn fetch(
     source: &Source,
     recipient: &mut impl Recipient,
 ) -> io::Result<()> {
+    if source.incarnation == overflow::INCARNATION {
+        return Box::pin(overflow::fetch(worker, fetch_context, recipient)).await;
+    }
     let (mut hangs, mut busy_answers, mut call) = (0, 0, None);
     loop {
         let wants = recipient.wants();

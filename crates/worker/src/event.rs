@@ -4,7 +4,7 @@
 use std::io;
 
 use reweave_protocol::control::Incarnation;
-use reweave_scheduler::{AttemptId, Failure, TaskId};
+use reweave_scheduler::{AttemptId, Digest, Failure, TaskId};
 use tokio::sync::mpsc;
 
 use crate::block_store::{StoredOutput, TaskResult};
@@ -20,6 +20,7 @@ pub enum Event {
     /// that it has aborted and started again.
     Ended(AttemptId, tokio::task::Id, Outcome),
     Copied(TaskId, tokio::task::Id, io::Result<StoredOutput>),
+    SaveEnded(TaskId, tokio::task::Id, Option<Digest>),
     Source(Incarnation, Finding),
     /// The machine is about to be reclaimed.
     Drain {

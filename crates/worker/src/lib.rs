@@ -6,7 +6,7 @@
 //! | Fetch an attempt's input, or prefetch it | `attempt`, `prefetch`, `gather`, `pace`, `locations`, `client`, `source` |
 //! | Keep that input until the task runs | `staging`, `scratch` |
 //! | Run the task in a child process | `slots`, `task_process` |
-//! | Keep its output, and serve it | `block_store`, `server`, `copy` |
+//! | Keep its output, and serve it | `block_store`, `server`, `copy`, `overflow` |
 //! | Divide the memory, and own a folder | `machine`, `budget`, `folder` |
 //!
 //! A worker decides nothing about recovery. It does as it is told, waits where it must, and reports each thing that it
@@ -25,6 +25,7 @@ mod locations;
 mod machine;
 mod meter;
 mod options;
+mod overflow;
 mod pace;
 mod prefetch;
 mod priority_semaphore;
@@ -107,6 +108,7 @@ struct Worker {
     folder: Folder,
     block_store: BlockStore,
     client: Client,
+    overflow: overflow::Access,
     slots: Slots,
     staging_bytes: Arc<Semaphore>,
     prefetch_bytes: Arc<Semaphore>,
@@ -122,6 +124,7 @@ struct Coordinator {
     /// Its term, which also says which job log the worker's outputs belong to.
     term: Option<Term>,
     address: String,
+    overflow: Option<String>,
 }
 
 impl Worker {
@@ -131,8 +134,7 @@ impl Worker {
         slot_arguments: &'static [&'static str],
     ) -> anyhow::Result<(Arc<Self>, mpsc::UnboundedReceiver<Event>)> {
         let budget = Budget::new(options.memory(), options.slots)?;
-        // Only the slots' processes open stores, but a mistake in their options should end the worker at once.
-        Stores::new(&options.storage)?;
+        let overflow = overflow::Access::new(Stores::new(&options.storage)?);
         let (events, receiver) = Events::channel();
         let meter = Meter::default();
         let worker = Self {
@@ -146,6 +148,7 @@ impl Worker {
                 .with_context(|| format!("cannot use --dir {}", options.dir.display()))?,
             block_store: BlockStore::new(budget.index_bytes, budget.open_outputs, &meter),
             client: Client::new(budget.fetches, budget.pooled),
+            overflow,
             slots: Slots::start(budget, options.storage.clone(), slot_arguments, &meter),
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
             prefetch_bytes: Arc::new(Semaphore::new(budget.prefetch_bytes)),

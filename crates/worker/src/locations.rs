@@ -8,8 +8,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use reweave_scheduler::{JobId, StageId, TaskId};
+use reweave_scheduler::{JobId, Saved, StageId, TaskId};
 
+use crate::overflow::SavedOutput;
 use crate::source::Source;
 
 #[derive(Default)]
@@ -21,6 +22,8 @@ pub struct Locations {
 #[derive(Clone, Default)]
 struct Entry {
     holder: Option<Arc<Source>>,
+    /// If the holder is the store.
+    saved: Option<Arc<SavedOutput>>,
     version: u64,
 }
 
@@ -29,21 +32,30 @@ impl Locations {
         self.entry(task)?.holder.as_ref()
     }
 
+    pub fn saved(&self, task: TaskId) -> Option<Arc<SavedOutput>> {
+        self.entry(task)?.saved.clone()
+    }
+
     pub fn has_moved_since(&self, task: TaskId, version: u64) -> bool {
         self.entry(task).is_none_or(|entry| entry.version > version)
     }
 
     /// Records where an output is. With no holder, its readers wait until it has been recomputed.
     pub fn set(&mut self, task: TaskId, holder: Option<Arc<Source>>) {
+        self.set_with(task, holder, None);
+    }
+
+    pub fn set_with(&mut self, task: TaskId, holder: Option<Arc<Source>>, saved: Option<Saved>) {
         let table = self.tables.entry((task.job, task.stage)).or_default();
         let index = task.index as usize;
         if table.len() <= index {
             table.resize(index + 1, Entry::default());
         }
         let incarnation = |holder: &Option<Arc<Source>>| holder.as_ref().map(|source| source.incarnation);
-        if incarnation(&table[index].holder) != incarnation(&holder) {
+        let old = &table[index];
+        if incarnation(&old.holder) != incarnation(&holder) || old.saved.as_ref().map(|it| it.saved) != saved {
             self.version += 1;
-            table[index] = Entry { holder, version: self.version };
+            table[index] = Entry { holder, saved: saved.map(SavedOutput::new), version: self.version };
         }
     }
 

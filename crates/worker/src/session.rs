@@ -20,8 +20,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use reweave_protocol::control::{FromWorker, Hello, Incarnation, LiveStages, Peer, Term, ToWorker};
 use reweave_scheduler::{
-    Allowance, AttemptId, DiskSpace, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News, Order, StageId,
-    TaskId, WorkerId,
+    Allowance, AttemptId, DiskSpace, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News, Order, Place,
+    STORE, StageId, TaskId, WorkerId,
 };
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -36,7 +36,7 @@ use crate::event::{Event, Finding, Outcome};
 use crate::folder::is_disk_full;
 use crate::prefetch::Prefetches;
 use crate::source::Source;
-use crate::{Coordinator, Worker, copy};
+use crate::{Coordinator, Worker, copy, overflow};
 
 const HEARTBEAT: Duration = Duration::from_millis(500);
 /// After this much silence the worker looks for another coordinator, while it still listens to this one.
@@ -89,6 +89,7 @@ pub struct Session {
     dialling: Option<BoxFuture<'static, anyhow::Result<Link>>>,
     attempts: BTreeMap<AttemptId, Attempt>,
     copies: HashMap<TaskId, AbortOnDropHandle<()>>,
+    saves: HashMap<TaskId, AbortOnDropHandle<()>>,
     prefetches: Prefetches,
     /// These are not part of the connection, so that a source's failures are remembered across a change of coordinator.
     sources: HashMap<Incarnation, Arc<Source>>,
@@ -109,6 +110,7 @@ impl Session {
             dialling: None,
             attempts: BTreeMap::new(),
             copies: HashMap::new(),
+            saves: HashMap::new(),
             prefetches: Prefetches::default(),
             sources: HashMap::new(),
             newest_entry: 0,
@@ -216,7 +218,7 @@ impl Session {
                 tracing::warn!("ignoring the coordinator at {}, which has been replaced", link.address);
                 self.redial(Some(link.address));
             }
-            Ok(Some(ToWorker::Welcome { term, id, live })) => self.join(link, term, id, &live),
+            Ok(Some(ToWorker::Welcome { term, id, live, overflow })) => self.join(link, term, id, &live, overflow),
             Ok(None) if self.term().is_none() => {
                 tracing::warn!(
                     "{} hung up: if another worker has this --name or address, give a new one",
@@ -257,15 +259,16 @@ impl Session {
         }
     }
 
-    fn join(&mut self, link: Link, term: Term, id: WorkerId, live: &LiveStages) {
+    fn join(&mut self, link: Link, term: Term, id: WorkerId, live: &LiveStages, overflow: Option<String>) {
         tracing::info!("{} joined the coordinator at {}", self.identity.name, link.address);
         self.newest_entry = term.epoch;
         let is_same_log = self.term().is_some_and(|known| known.log == term.log);
         self.retain_stages(|job, stage| is_same_log && live.contains(job, stage));
-        self.worker.coordinator.send_replace(Coordinator { term: Some(term), address: link.address.clone() });
+        self.worker.coordinator.send_replace(Coordinator { term: Some(term), address: link.address.clone(), overflow });
         self.sources.retain(|_, source| Arc::strong_count(source) > 1);
         // The inventory said nothing of copies, so the coordinator does not expect them.
         self.copies.clear();
+        self.saves.clear();
         self.connection = Some(Connection {
             link,
             opened: Instant::now(),
@@ -282,6 +285,7 @@ impl Session {
             address: self.identity.address.clone(),
             zone: String::new(),
         });
+        self.meet(Peer { id: STORE, incarnation: overflow::INCARNATION, address: String::new(), zone: String::new() });
         for (&id, attempt) in &self.attempts {
             match attempt {
                 Attempt::Running { is_computing: false, .. } => {}
@@ -321,9 +325,10 @@ impl Session {
             }
             ToWorker::Order(Order::Locations { job, stage, changes }) => {
                 self.worker.locations.send_modify(|locations| {
-                    for &(index, holder) in changes.iter() {
-                        let holder = holder.and_then(|id| connection.peers.get(&id).cloned());
-                        locations.set(TaskId { job, stage, index }, holder);
+                    for &(index, place) in changes.iter() {
+                        let holder = place.and_then(|place| connection.peers.get(&place.holder()).cloned());
+                        let saved = if let Some(Place::Store(saved)) = place { Some(saved) } else { None };
+                        locations.set_with(TaskId { job, stage, index }, holder, saved);
                     }
                 });
             }
@@ -341,9 +346,12 @@ impl Session {
                 Some(source) => self.start_copy(task, source),
                 None => self.tell(News::CopyFailed { task }),
             },
+            ToWorker::Order(Order::Save(task)) => self.start_save(task),
             ToWorker::Order(Order::Drop(task)) => {
                 self.copies.remove(&task);
                 self.worker.block_store.remove(task);
+                // A successor that was told of the result would take any later version here for that one.
+                self.attempts.retain(|id, attempt| id.task != task || matches!(attempt, Attempt::Running { .. }));
             }
             ToWorker::Order(Order::ForgetJob(forgotten)) => self.retain_stages(|job, _| job != forgotten),
             ToWorker::Order(Order::CheckDisk) => {
@@ -391,9 +399,21 @@ impl Session {
         self.copies.insert(task, AbortOnDropHandle::new(handle));
     }
 
+    fn start_save(&mut self, task: TaskId) {
+        let (worker, log) = (self.worker.clone(), self.term().expect("orders follow a welcome").log);
+        let handle = tokio::spawn(async move {
+            let saved = AssertUnwindSafe(overflow::save(&worker, log, task)).catch_unwind().await;
+            let saved = saved.unwrap_or_else(|_| Err(io::Error::other("the worker panicked")));
+            let digest = saved.inspect_err(|error| tracing::warn!("cannot save {task:?} to --overflow: {error}")).ok();
+            worker.events.send(Event::SaveEnded(task, tokio::task::id(), digest.flatten()));
+        });
+        self.saves.insert(task, AbortOnDropHandle::new(handle));
+    }
+
     fn retain_stages(&mut self, is_live: impl Fn(JobId, StageId) -> bool) {
         self.attempts.retain(|attempt, _| is_live(attempt.task.job, attempt.task.stage));
         self.copies.retain(|task, _| is_live(task.job, task.stage));
+        self.saves.retain(|task, _| is_live(task.job, task.stage));
         self.prefetches.retain(&is_live);
         self.worker.block_store.retain_stages(&is_live);
         self.worker.locations.send_modify(|locations| locations.retain_stages(&is_live));
@@ -423,6 +443,12 @@ impl Session {
             Event::Copied(task, id, copied) => {
                 if self.copies.get(&task).is_some_and(|handle| handle.abort_handle().id() == id) {
                     self.handle_copy(task, copied);
+                }
+            }
+            Event::SaveEnded(task, id, digest) => {
+                if self.saves.get(&task).is_some_and(|handle| handle.abort_handle().id() == id) {
+                    self.saves.remove(&task);
+                    self.tell(News::SaveEnded { task, digest });
                 }
             }
             Event::Source(incarnation, finding) => self.report(incarnation, finding),

@@ -8,9 +8,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use reweave_scheduler::WorkerId;
+use reweave_scheduler::{Place, WorkerId};
 
-pub type Changes = Arc<[(u32, Option<WorkerId>)]>;
+pub type Changes = Arc<[(u32, Option<Place>)]>;
 
 /// What is left to ask for after some changes of location, and what the last of them led to.
 #[derive(Default)]
@@ -49,7 +49,7 @@ impl Batches {
         let (is_unlocated, waiting) = (self.is_unlocated.clone(), self.waiting.clone());
         let mut next = Batches { size: self.size, is_unlocated, unlocated: self.unlocated, waiting, ..Self::default() };
         for &(producer, source) in changes.iter() {
-            match (source, &mut next.is_unlocated[producer as usize]) {
+            match (source.map(Place::holder), &mut next.is_unlocated[producer as usize]) {
                 (Some(source), is_unlocated @ true) => {
                     (*is_unlocated, next.unlocated) = (false, next.unlocated - 1);
                     next.waiting.entry(source).or_default().push(producer);

@@ -38,11 +38,22 @@ pub enum Fault {
     /// A reader gets whole, sound blocks that are not the ones it asked for.
     Misread,
     StorageErrors(Millis),
+    /// The store of `--overflow` does not answer.
+    OverflowOutage(Millis),
+    /// From now on each save takes this much longer, and none fails.
+    SlowOverflow(Millis),
+    CorruptSavedOutput,
     /// A successor takes over this much later.
     CrashCoordinator(Millis),
     PauseCoordinator(Millis),
     CutCoordinator(Millis),
     Cancel(JobId),
+}
+
+impl Fault {
+    pub(crate) fn may_hold_up_readers(&self) -> bool {
+        matches!(self, Self::Cut(..) | Self::Sicken(..) | Self::Break(..) | Self::Stall(_) | Self::Freeze(_))
+    }
 }
 
 /// Beyond any deadline.

@@ -21,6 +21,18 @@ impl World<'_> {
             (Fault::Join, _) => self.join(),
             (Fault::Cancel(job), _) => self.tell(Event::JobEnded(job)),
             (Fault::StorageErrors(ms), _) => self.storage_errs_until = now + ms,
+            (Fault::OverflowOutage(ms), _) => {
+                self.store.down_until = self.store.down_until.max(now + ms);
+                self.oracle.excuse_store();
+            }
+            (Fault::SlowOverflow(ms), _) => self.store.delay_ms = ms,
+            (Fault::CorruptSavedOutput, _) => self
+                .store
+                .files
+                .values_mut()
+                .choose(&mut self.random)
+                .into_iter()
+                .for_each(|is_sound| *is_sound = false),
             (Fault::CrashCoordinator(ms), _) if self.coordinator.scheduler.is_some() => {
                 let batch_is_saved = self.random.random();
                 self.crash_coordinator(batch_is_saved);

@@ -25,7 +25,8 @@ impl Gathering {
                 want.producers().iter().any(|producer| change(producer).is_some())
             };
             if want.stage == stage && is_touched {
-                let source = |producer: &u32| change(producer).map_or(want.source, |found| changes[found].1);
+                let source =
+                    |producer: &u32| change(producer).map_or(want.source, |found| changes[found].1.map(Place::holder));
                 let groups = group(want.producers().iter().map(|producer| (*producer, source(producer))));
                 let moved = |(source, list)| Want { due: want.due, ..Want::whole(stage, source, list) };
                 self.wants.extend(groups.into_iter().map(moved));
@@ -76,7 +77,7 @@ impl World<'_> {
             let position = |bound: u32| producers.partition_point(|&producer| producer < bound);
             let part = position(range.start)..position(range.end);
             if !part.is_empty() {
-                wants.push(Want { stage, source, producers: producers.clone(), part, due: 0 });
+                wants.push(Want { stage, source, producers: producers.clone(), part, due: 0, asked_store_at: None });
             }
         }
         wants
@@ -145,26 +146,34 @@ impl World<'_> {
         if gathering.due > now {
             return;
         }
-        for want in gathering.wants.extract_if(.., |want| want.due <= now).collect::<Vec<_>>() {
+        for mut want in gathering.wants.extract_if(.., |want| want.due <= now).collect::<Vec<_>>() {
             let bytes = gathering.segment_bytes * want.part.len() as u64;
-            match want.source {
+            let read = match want.source {
+                Some(STORE) => self.read_store(id, job, &mut want),
                 Some(source) if self.reaches(id, source) && self.lets_through(id, source, bytes) => {
                     if self.worker(id).reported.remove(&source) {
                         self.say(id, News::SourceReachable { source });
                     }
-                    let (digest, bad) = self.read(job, source, &want);
-                    gathering.digest = gathering.digest.wrapping_add(digest);
-                    for index in bad {
-                        let task = TaskId { job, stage: want.stage, index };
-                        self.say(id, News::OutputBad { task, holder: source });
-                        gathering.wants.push(Want::whole(want.stage, None, [index].into()));
-                    }
+                    Some(self.read(job, source, &want))
                 }
                 Some(source) => {
                     failing.insert(source, self.worker(id).failing.get(&source).copied().unwrap_or(now));
-                    gathering.wants.push(want);
+                    None
                 }
-                None => gathering.wants.push(want),
+                None => None,
+            };
+            let Some(((digest, bad), holder)) = read.zip(want.source) else {
+                gathering.wants.push(want);
+                continue;
+            };
+            gathering.digest = gathering.digest.wrapping_add(digest);
+            for index in bad {
+                let task = TaskId { job, stage: want.stage, index };
+                if holder == STORE {
+                    self.oracle.excuse_lost_save(task);
+                }
+                self.say(id, News::OutputBad { task, holder });
+                gathering.wants.push(Want::whole(want.stage, None, [index].into()));
             }
         }
     }

@@ -34,6 +34,11 @@ pub fn chain(hops: u32) -> Setup {
 }
 
 impl Setup {
+    pub fn with_overflow(mut self) -> Self {
+        self.config.has_overflow = true;
+        self
+    }
+
     /// One worker after another is lost, for as long as the run may last, and each is replaced at once.
     pub fn with_churn(mut self, every_ms: Millis, loss: Fault) -> Self {
         let times = (every_ms / 2..self.deadline_ms).step_by(every_ms as usize);
@@ -45,6 +50,7 @@ impl Setup {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fault_kinds::FOR_EVER_MS;
     use crate::run;
     use crate::workload::Flaw;
 
@@ -121,6 +127,52 @@ mod tests {
     #[should_panic(expected = "NeverEnded")]
     fn a_job_ends_while_one_worker_of_twelve_vanishes_every_two_seconds() {
         run(&Setup { deadline_ms: 5 * calm_ms(), ..chain(6) }.with_churn(2_000, Fault::Vanish)).unwrap();
+    }
+
+    #[test]
+    fn with_a_store_a_job_ends_while_one_worker_of_twelve_vanishes_every_second() {
+        let deadline_ms = 3 * calm_ms();
+        for seed in 0..3 {
+            let setup = Setup { seed, deadline_ms, ..chain(6) }.with_overflow().with_churn(1_000, Fault::Vanish);
+            run(&setup).unwrap_or_else(|violation| panic!("seed {seed}: {violation}"));
+        }
+    }
+
+    #[test]
+    fn nothing_is_saved_without_need() {
+        let wave = chain(6).with_losses_at([5_000; 4].into_iter(), Fault::Vanish);
+        let drain = chain(6).with_losses_at([5_000].into_iter(), Fault::Drain(30_000));
+        for setup in [chain(6), wave, drain, chain(6).with_churn(60_000, Fault::Vanish), chain_on_small_disks(0, 30)] {
+            assert_eq!(run(&setup.with_overflow()).unwrap().saved_bytes, 0);
+        }
+    }
+
+    #[test]
+    fn with_a_store_disks_of_half_the_least_rerun_nothing() {
+        let outcome = run(&Setup { checks_invariants: true, ..chain_on_small_disks(0, 5) }.with_overflow()).unwrap();
+        assert!(outcome.starts.keys().eq([&Reason::First]), "{:?}", outcome.starts);
+    }
+
+    #[test]
+    fn a_whole_fleet_that_has_notice_leaves_its_outputs_in_the_store() {
+        let faults = (0..12).flat_map(|id| [(10_000, Fault::Notice(id, 20_000)), (40_000, Fault::Join)]);
+        let outcome = run(&Setup { faults: faults.collect(), ..chain(6) }.with_overflow()).unwrap();
+        assert!(outcome.saved_bytes > 0 && !outcome.starts.contains_key(&Reason::OutputLost), "{:?}", outcome.starts);
+    }
+
+    #[test]
+    fn jobs_that_end_without_a_store_end_with_one_that_is_down_or_slow() {
+        let calm_ms = calm_ms();
+        for seed in 0..12 {
+            let churn = Setup { seed, deadline_ms: 15 * calm_ms, ..chain(6) }.with_churn(4_000, Fault::Vanish);
+            let wave = chain_on_small_disks(seed, 15).with_losses_at([calm_ms / 2; 3].into_iter(), Fault::Vanish);
+            for fault in [Fault::OverflowOutage(FOR_EVER_MS), Fault::SlowOverflow(15_000)] {
+                for mut setup in [churn.clone().with_overflow(), wave.clone().with_overflow()] {
+                    setup.faults.push((calm_ms * seed / 12, fault.clone()));
+                    run(&setup).unwrap_or_else(|violation| panic!("seed {seed}, {fault:?}: {violation}"));
+                }
+            }
+        }
     }
 
     #[test]

@@ -22,6 +22,7 @@ pub struct Want {
     pub part: Range<usize>,
     /// When a prefetch gets them, if the source answers.
     pub due: Millis,
+    pub asked_store_at: Option<Millis>,
 }
 
 #[derive(Default)]
@@ -47,6 +48,12 @@ impl Tables {
         })
     }
 
+    pub fn place(&self, table: TableId, producer: u32) -> Option<Place> {
+        let mut history =
+            std::iter::successors(Some(table), |&table| self.all[table].0).map(|table| &self.all[table].1);
+        history.find_map(|changes| Some(changes[changes.binary_search_by_key(&producer, |it| it.0).ok()?].1))?
+    }
+
     /// Homes that begin with the same table share their batches.
     pub fn batches(&mut self, unlocated: &Want, producers: usize, size: usize) -> Rc<Batches> {
         let shared = self.batches.entry((unlocated.producers.as_ptr(), size)).or_default();
@@ -60,7 +67,7 @@ impl Tables {
             let history: Vec<TableId> = std::iter::successors(Some(table), |&table| self.all[table].0).collect();
             let mut locations = vec![None; producers];
             for &(producer, source) in history.into_iter().rev().flat_map(|table| self.all[table].1.iter()) {
-                locations[producer as usize] = source;
+                locations[producer as usize] = source.map(Place::holder);
             }
             group((0..).zip(locations))
         })
@@ -75,7 +82,7 @@ pub fn group(locations: impl Iterator<Item = (u32, Option<WorkerId>)>) -> BySour
 
 impl Want {
     pub fn whole(stage: StageId, source: Option<WorkerId>, producers: Rc<[u32]>) -> Self {
-        Want { stage, source, part: 0..producers.len(), producers, due: 0 }
+        Want { stage, source, part: 0..producers.len(), producers, due: 0, asked_store_at: None }
     }
 
     pub fn producers(&self) -> &[u32] {

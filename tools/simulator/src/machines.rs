@@ -81,6 +81,10 @@ pub struct Worker {
     pub failing: BTreeMap<WorkerId, Millis>,
     pub reported: BTreeSet<WorkerId>,
     pub copies: Vec<(Millis, TaskId, WorkerId)>,
+    /// When each save is due, and when all that it writes to the store and reads there will have passed.
+    pub saves: BTreeMap<TaskId, Millis>,
+    pub uploading_until: Millis,
+    pub reading_store_until: Millis,
     /// When the transfers for attempts and copies will have ended, and when those for prefetches will have too.
     pub network_free_at: Millis,
     pub prefetching_until: Millis,

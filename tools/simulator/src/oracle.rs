@@ -53,6 +53,9 @@ pub struct Oracle<'a> {
     coordinator_absence_ms: Millis,
     failed: BTreeSet<TaskId>,
     misread: BTreeSet<TaskId>,
+    /// The saved outputs that a reader could not get, and whether the store has ever been down.
+    unreadable: BTreeSet<TaskId>,
+    store_was_down: bool,
 }
 
 /// What a worker has been given since its last exclusion, and for how long it has computed at that.
@@ -82,6 +85,7 @@ impl Doubted {
 struct Task {
     result: Option<Product>,
     holders: Vec<WorkerId>,
+    is_saved: bool,
     /// Where the current result was first kept.
     maker: WorkerId,
     /// Whether a small disk has shed a copy. That excuses its rerun, but only once some fault has struck.
@@ -115,6 +119,8 @@ impl<'a> Oracle<'a> {
             coordinator_absence_ms: 0,
             failed: BTreeSet::new(),
             misread: BTreeSet::new(),
+            unreadable: BTreeSet::new(),
+            store_was_down: false,
         }
     }
 
@@ -156,6 +162,15 @@ impl<'a> Oracle<'a> {
         self.misread.insert(task);
     }
 
+    pub fn excuse_lost_save(&mut self, task: TaskId) {
+        self.unreadable.insert(task);
+        self.failed.insert(task);
+    }
+
+    pub fn excuse_store(&mut self) {
+        self.store_was_down = true;
+    }
+
     pub fn excuse_everyone(&mut self, absence_ms: Millis) {
         self.coordinator_absence_ms += absence_ms + SLACK_MS;
     }
@@ -192,6 +207,7 @@ impl<'a> Oracle<'a> {
 
     fn nothing_is_excused(&self) -> bool {
         self.slow.is_empty()
+            && self.unreadable.is_empty()
             && !self.may_be_lost(0)
             && !self.rerunnable.iter().chain(self.stalls_ms.keys()).any(|&worker| self.is_excused(worker))
     }
@@ -236,6 +252,8 @@ impl<'a> Oracle<'a> {
             Command::Record(record) => self.observe_record(record, outcome),
             Command::Order(worker, order) => {
                 outcome.orders += 1;
+                let is_allowed = self.setup.config.has_overflow || !matches!(order, Order::Save(_));
+                self.require(is_allowed, "overflow: saved without a store", order);
                 if *order == Order::Leave {
                     self.check_leave(*worker);
                 }
@@ -316,6 +334,19 @@ impl<'a> Oracle<'a> {
                 self.task_mut(task).holders.retain(|&it| it != worker);
                 self.task_mut(task).was_evicted |= self.setup.disk_bytes.is_some();
             }
+            Record::OutputSaved { task, bytes } => {
+                outcome.saved_bytes += bytes;
+                self.task_mut(task).is_saved = true;
+            }
+            Record::SavedOutputLost { task } => {
+                // A reader that is held up may be waiting for the store, for all that the scheduler knows.
+                let has_excuse = self.unreadable.contains(&task)
+                    || self.store_was_down
+                    || self.setup.jobs[task.job as usize].has(Flaw::DoesNotRepeat)
+                    || self.setup.faults.iter().any(|(_, fault)| fault.may_hold_up_readers());
+                self.require(has_excuse, "overflow: gave up a sound saved output", record);
+                self.task_mut(task).is_saved = false;
+            }
             Record::SourceReported { .. } => outcome.source_reports += 1,
             Record::WorkerSuspected { evidence: Evidence::Silent, .. } if self.setup.config.wait_out_silence => {}
             Record::WorkerSuspected { worker, evidence: Evidence::Silent, .. } => {
@@ -372,7 +403,7 @@ impl<'a> Oracle<'a> {
     fn is_at_hand(&self, id: TaskId, doubted: &Doubted) -> bool {
         let task = self.task(id);
         let is_kept = self.setup.stage(id).shape.durable || task.holders.iter().any(|it| !doubted.outputs.contains(it));
-        task.result.is_some() && is_kept
+        task.result.is_some() && (is_kept || task.is_saved)
     }
 
     /// The rule as the design states it.
@@ -404,7 +435,7 @@ impl<'a> Oracle<'a> {
 
     fn check_leave(&mut self, worker: WorkerId) {
         for id in self.holdings.get(&worker).cloned().unwrap_or_default() {
-            let is_only_copy = !self.has_ended(id.job) && self.task(id).holders == [worker];
+            let is_only_copy = !self.has_ended(id.job) && self.task(id).holders == [worker] && !self.task(id).is_saved;
             self.require(
                 !(is_only_copy && self.is_needed(id, &Doubted::default())),
                 "drain: left with a needed output",

@@ -416,6 +416,7 @@ impl Player {
                 }
                 Order::Abort(it) => format!("abort {} on w{id}", attempt(it)),
                 Order::Copy { task: it, from } => format!("copy {} from w{from} to w{id}", task(it)),
+                Order::Save(it) => format!("save {} from w{id}", task(it)),
                 Order::Drop(it) => format!("drop {} on w{id}", task(it)),
                 Order::Prefetch { job, inputs, .. } => {
                     let list =
@@ -432,7 +433,8 @@ impl Player {
                 Order::Release { job, stage, buckets: None } => format!("w{id} releases {}", stage_name(*job, *stage)),
                 Order::Leave => format!("w{id} may leave"),
                 Order::Locations { job, stage, changes } if self.shows_locations => {
-                    let place = |holder: Option<WorkerId>| holder.map_or("nowhere".into(), |id| format!("on w{id}"));
+                    let place =
+                        |place: Option<Place>| place.map_or("nowhere".into(), |it| format!("on w{}", it.holder()));
                     let list =
                         changes.iter().map(|it| format!("{}/{} is {}", stage_name(*job, *stage), it.0, place(it.1)));
                     format!("tell w{id} that {}", list.collect::<Vec<_>>().join(", "))

@@ -22,6 +22,9 @@ pub const FIRST_WITH_DEFECTS: u64 = 2_000_000_000;
 /// From here on the workers are broken in up to four ways, and the coordinator may crash meanwhile.
 pub const FIRST_WITH_MANY_DEFECTS: u64 = 3_000_000_000;
 
+/// From here on each seed is one of the four kinds before it, with a store that may be down or damaged.
+pub const FIRST_WITH_OVERFLOW: u64 = 4_000_000_000;
+
 /// Runs the seeds on all cores, and returns those that broke a promise, in order.
 pub fn check(seeds: Range<u64>) -> Vec<(u64, Violation)> {
     let check_one = |seed| {
@@ -48,6 +51,9 @@ pub fn in_parallel<T: Send>(seeds: Range<u64>, play: impl Fn(u64) -> T + Sync) -
 pub const FIRST_WITH_BUCKETS: u64 = 1_000_000_000;
 
 pub fn setup(seed: u64) -> Setup {
+    if seed >= FIRST_WITH_OVERFLOW {
+        return with_a_fallible_store(setup(seed % 4 * FIRST_WITH_BUCKETS + seed % FIRST_WITH_BUCKETS / 4));
+    }
     let random = &mut StdRng::seed_from_u64(seed);
     let jobs = (0..random.random_range(1..=3)).map(|_| job(random)).collect();
     let mut setup = Setup::calm(random.random_range(1..=8), jobs);
@@ -92,6 +98,19 @@ pub fn setup(seed: u64) -> Setup {
         setup.jobs.iter_mut().flat_map(|job| &mut job.stages).for_each(|stage| divide_into_buckets(stage, random));
     }
     setup
+}
+
+/// These runs are too short for the rate of loss to be measured, so most of them save everything.
+fn with_a_fallible_store(mut setup: Setup) -> Setup {
+    let random = &mut StdRng::seed_from_u64(!setup.seed);
+    setup.config.copies = pick(random, &[Copies::Selective, Copies::All, Copies::All]);
+    let span = setup.faults.iter().map(|(time, _)| *time).max().unwrap_or(0) + 5_000;
+    for _ in 0..pick(random, &[0, 1, 8]) {
+        let outage = Fault::OverflowOutage(pick(random, &[2_000, 30_000, FOR_EVER_MS]));
+        let fault = if random.random_bool(0.3) { outage } else { Fault::CorruptSavedOutput };
+        setup.faults.push((random.random_range(0..span), fault));
+    }
+    setup.with_overflow()
 }
 
 fn divide_into_buckets(stage: &mut Stage, random: &mut StdRng) {

@@ -26,6 +26,12 @@ fn ten_thousand_seeds_with_prefetching_keep_the_promises() {
     assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
 }
 
+#[test]
+fn five_thousand_seeds_with_a_store_that_may_fail_keep_the_promises() {
+    let broken = seeds::check(seeds::FIRST_WITH_OVERFLOW..seeds::FIRST_WITH_OVERFLOW + 5_000);
+    assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
+}
+
 /// The log is up to 3 s behind, which in these jobs may be whole stages. The crashes come on top of each seed's own faults.
 #[test]
 fn a_crash_at_any_moment_may_lose_all_that_is_not_logged() {
@@ -39,8 +45,9 @@ fn a_crash_at_any_moment_may_lose_all_that_is_not_logged() {
             run(&setup).map(drop).map_err(|broken| (seed, moment, broken))
         })
     };
-    let outcomes = seeds::in_parallel(seeds::FIRST_WITH_BUCKETS..seeds::FIRST_WITH_BUCKETS + 300, play);
-    let broken: Vec<_> = outcomes.into_iter().filter_map(Result::err).collect();
+    let ranges = [(seeds::FIRST_WITH_BUCKETS, 300), (seeds::FIRST_WITH_OVERFLOW, 100)];
+    let outcomes = ranges.into_iter().flat_map(|(first, count)| seeds::in_parallel(first..first + count, play));
+    let broken: Vec<_> = outcomes.filter_map(Result::err).collect();
     assert!(broken.is_empty(), "{broken:#?}");
 }
 

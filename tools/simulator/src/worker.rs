@@ -13,7 +13,7 @@ use crate::world::{Alarm, COORDINATOR, PULSE_MS, World};
 /// A worker gives up a connection on which it has heard nothing for this long.
 const PATIENCE_MS: Millis = 10_000;
 /// What one end of a copy moves for a millisecond of its core.
-const BYTES_PER_CPU_MS: u64 = 200_000;
+pub const BYTES_PER_CPU_MS: u64 = 200_000;
 
 impl World<'_> {
     pub fn join(&mut self) {
@@ -66,6 +66,7 @@ impl World<'_> {
         worker.link = Some(link);
         worker.tables.clear();
         worker.reported.clear();
+        worker.saves.clear();
         let inventory = Inventory {
             running: worker.attempts.keys().chain(worker.unlogged.keys()).copied().collect(),
             outputs: worker.disk.iter().map(|(&task, output)| (task, output.product.digest)).collect(),
@@ -105,6 +106,7 @@ impl World<'_> {
         for (_, task, from) in self.worker(id).copies.extract_if(.., |copy| copy.0 <= now).collect::<Vec<_>>() {
             self.complete_copy(id, task, from);
         }
+        self.complete_saves(id);
         self.fetch(id);
         self.fill_slots(id);
         self.check_memory(id);
@@ -130,9 +132,11 @@ impl World<'_> {
                 let due = self.transfer(id, self.setup.work(task).output_bytes, 1, false);
                 self.worker(id).copies.push((due, task, from));
             }
+            Order::Save(task) => self.start_save(id, task),
             Order::Drop(task) => {
                 let worker = self.worker(id);
                 worker.deletions += u64::from(worker.disk.remove(&task).is_some());
+                worker.unlogged.retain(|attempt, _| attempt.task != task);
             }
             Order::ForgetJob(ended) => self.forget(id, |job, _| job == ended),
             Order::Leave => self.die(id, Death::Process),
@@ -276,6 +280,7 @@ impl World<'_> {
         let worker = self.worker(id);
         worker.disk.retain(|task, _| !has_ended(task.job, task.stage));
         worker.copies.retain(|(_, task, _)| !has_ended(task.job, task.stage));
+        worker.saves.retain(|task, _| !has_ended(task.job, task.stage));
         worker.tables.retain(|&(job, stage), _| !has_ended(job, stage));
         worker.unlogged.retain(|attempt, _| !has_ended(attempt.task.job, attempt.task.stage));
         worker.deletions += 1;

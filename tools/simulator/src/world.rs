@@ -12,6 +12,7 @@ use reweave_scheduler::*;
 use crate::locations::Tables;
 use crate::machines::{Coordinator, Down, Up, Worker};
 use crate::oracle::Oracle;
+use crate::store::Store;
 use crate::{Fault, Outcome, Setup};
 
 /// Stands for the coordinator at either end of a cut.
@@ -48,6 +49,7 @@ pub struct World<'a> {
     /// Every process that ever ran, by id.
     pub workers: Vec<Worker>,
     pub tables: Tables,
+    pub store: Store,
     pub oracle: Oracle<'a>,
     pub outcome: Outcome,
 }
@@ -65,6 +67,7 @@ impl<'a> World<'a> {
             coordinator: Coordinator::default(),
             workers: Vec::new(),
             tables: Tables::default(),
+            store: Store::default(),
             oracle: Oracle::new(setup),
             outcome: Outcome::default(),
         }

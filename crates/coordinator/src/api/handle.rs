@@ -174,6 +174,11 @@ impl Coordinator {
         self.process.planners.close().await;
     }
 
+    /// Deletes all that its jobs have in `--overflow`, for which no successor will come.
+    pub async fn discard_overflow(&self) {
+        crate::jobs::overflow::discard_all(&self.process).await;
+    }
+
     /// Stops as a crash would: a successor carries on from the log.
     pub fn stop(&self) {
         self.process.stopped.cancel();

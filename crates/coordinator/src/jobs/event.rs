@@ -92,6 +92,17 @@ pub enum EventKind {
         worker: Arc<str>,
         bytes: u64,
     },
+    /// The store of `--overflow` has the output.
+    OutputSaved {
+        stage: u32,
+        task: u32,
+        bytes: u64,
+    },
+    /// It could not be read there, or was replaced.
+    SavedOutputLost {
+        stage: u32,
+        task: u32,
+    },
     SourceReported {
         worker: Arc<str>,
         source: Arc<str>,
@@ -155,6 +166,8 @@ impl EventKind {
             OutputDropped { task, worker, bytes } => {
                 Self::OutputDropped { stage: task.stage, task: task.index, worker: name(worker), bytes }
             }
+            OutputSaved { task, bytes } => Self::OutputSaved { stage: task.stage, task: task.index, bytes },
+            SavedOutputLost { task } => Self::SavedOutputLost { stage: task.stage, task: task.index },
             SourceReported { worker, source, retries } => {
                 Self::SourceReported { worker: name(worker), source: name(source), retries }
             }

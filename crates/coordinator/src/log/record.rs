@@ -242,6 +242,7 @@ pub fn workers_in(decision: &scheduler::Record) -> impl Iterator<Item = WorkerId
     use scheduler::Record::*;
     let named = match *decision {
         JobSubmitted { .. } | StagePlanned { .. } | JobEnded { .. } | InputChanged { .. } => [None, None],
+        OutputSaved { .. } | SavedOutputLost { .. } => [None, None],
         SourceReported { worker, source, .. } => [Some(worker), Some(source)],
         TaskLaunched { worker, .. }
         | TaskStarted { worker, .. }

@@ -575,7 +575,7 @@ impl CoordinatorState {
         let shared = |(&id, job): (&JobId, &LiveJob)| Some((id, job.stages.count_shared_with(same_log?.epoch)));
         let live = LiveStages(running.filter_map(shared).collect());
         let inventory = live.filter(inventory);
-        self.send(id, ToWorker::Welcome { term: self.term, id, live });
+        self.send(id, ToWorker::Welcome { term: self.term, id, live, overflow: self.options.overflow.clone() });
         self.step(Event::Connected { worker: id, slots, memory: slot_memory * u64::from(slots), zone, inventory });
         self.admit();
         Ok(id)

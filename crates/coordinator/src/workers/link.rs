@@ -14,7 +14,7 @@ use reweave_operators::Report;
 use reweave_protocol::VERSION;
 use reweave_protocol::control::{FromWorker, ToWorker};
 use reweave_protocol::http::CoordinatorEnd;
-use reweave_scheduler::{HEARTBEAT_MS, JobId, News, Order, StageId, TICK_MS, WorkerId};
+use reweave_scheduler::{HEARTBEAT_MS, JobId, News, Order, Place, STORE, StageId, TICK_MS, WorkerId};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -159,7 +159,9 @@ impl Outgoing<'_> {
                 return Ok(());
             }
             ToWorker::Order(Order::Locations { ref changes, .. }) => self.send_unknown_peers(changes).await?,
-            ToWorker::Order(Order::Copy { task, from }) => self.send_unknown_peers(&[(task.index, Some(from))]).await?,
+            ToWorker::Order(Order::Copy { task, from }) => {
+                self.send_unknown_peers(&[(task.index, Some(Place::Worker(from)))]).await?
+            }
             ToWorker::Order(Order::ForgetJob(ended)) => self.stages.retain(|&(job, _)| job != ended),
             _ => {}
         }
@@ -167,14 +169,15 @@ impl Outgoing<'_> {
     }
 
     /// Gives the addresses of the holders that the worker has not heard of.
-    async fn send_unknown_peers(&mut self, locations: &[(u32, Option<WorkerId>)]) -> std::io::Result<()> {
+    async fn send_unknown_peers(&mut self, locations: &[(u32, Option<Place>)]) -> std::io::Result<()> {
         let is_unknown = |&worker: &WorkerId| {
             if self.peers.len() <= worker as usize {
                 self.peers.resize(worker as usize + 1, false);
             }
             !std::mem::replace(&mut self.peers[worker as usize], true)
         };
-        let unknown: Vec<WorkerId> = locations.iter().filter_map(|(_, holder)| *holder).filter(is_unknown).collect();
+        let holders = locations.iter().filter_map(|(_, place)| place.map(Place::holder));
+        let unknown: Vec<WorkerId> = holders.filter(|&holder| holder != STORE).filter(is_unknown).collect();
         if unknown.is_empty() {
             return Ok(());
         }

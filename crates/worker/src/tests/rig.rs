@@ -17,7 +17,7 @@ use hyper_util::rt::TokioIo;
 use reweave_operators::{Branch, Context, Error, Node as PlanNode, Operator, Report, Rows, Sink, StagePlan, Task};
 use reweave_protocol::control::{FromWorker, Hello, LiveStages, Peer, Term, ToWorker};
 use reweave_protocol::http::{CoordinatorEnd, accept_control, token};
-use reweave_scheduler::{AttemptId, News, Order, Product, TaskId, WorkerId};
+use reweave_scheduler::{AttemptId, News, Order, Place, Product, TaskId, WorkerId};
 use reweave_shuffle::{Read, Reader, Routing, Spread, Writer};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -191,7 +191,7 @@ impl Coordinator {
             }
         });
         let control = Control { incoming, outgoing, is_paused, _writer: AbortOnDropHandle::new(writer), report: None };
-        control.send(ToWorker::Welcome { term, id, live: LiveStages([(JOB, stages)].into()) });
+        control.send(ToWorker::Welcome { term, id, live: LiveStages([(JOB, stages)].into()), overflow: None });
         (hello, control)
     }
 
@@ -231,7 +231,7 @@ impl Control {
 
     pub fn locate(&self, producers: Range<u32>, holder: Option<&Peer>) {
         self.send(ToWorker::Peers(holder.cloned().into_iter().collect()));
-        let changes = producers.map(|producer| (producer, holder.map(|peer| peer.id))).collect();
+        let changes = producers.map(|producer| (producer, holder.map(|peer| Place::Worker(peer.id)))).collect();
         self.order(Order::Locations { job: JOB, stage: MAPS, changes });
     }
 

@@ -1,0 +1,71 @@
+//! Deletes what jobs have saved in `--overflow`, once they compute no more.
+//!
+//! It goes by what is there, and not by what was logged. So it also finds what a predecessor left, and what a worker that was
+//! cut off wrote late. No job waits for it, so a store that is down holds up nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use reweave_protocol::control::Term;
+use reweave_scheduler::JobId;
+use reweave_storage::{Overflow, Result};
+use tokio::time::timeout;
+
+use crate::active::Active;
+use crate::process::Process;
+use crate::state::first_job_of;
+
+/// After a job's end the pauses between sweeps grow from the first of these to the second.
+const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
+const LONGEST_PAUSE: Duration = Duration::from_secs(300);
+/// Another job log may be another cluster's, or one that was lost. Its files go when it has written none for this long, or
+/// for `--retention`. If they were still wanted, they are redone.
+const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
+const LAST_SWEEP: Duration = Duration::from_secs(10);
+
+pub async fn keep_sweeping(active: Arc<Active>, term: Term) {
+    let Some(overflow) = &active.process.overflow else { return };
+    active.process.logs.lock().push(term.log);
+    let mut pause = SHORTEST_PAUSE;
+    loop {
+        if let Err(error) = sweep(&active, overflow, term).await {
+            tracing::warn!("cannot clean up --overflow: {}", reweave_storage::describe(&error));
+        }
+        pause = match timeout(pause, active.job_ended.notified()).await {
+            Ok(()) => SHORTEST_PAUSE,
+            Err(_) => LONGEST_PAUSE.min(2 * pause),
+        };
+    }
+}
+
+/// For a coordinator that has stopped for good, and whose job log is about to be deleted.
+pub async fn discard_all(process: &Process) {
+    let logs = process.logs.lock().clone();
+    for folder in logs.into_iter().filter_map(|log| Some(process.overflow.as_ref()?.folder(log))) {
+        let _ = timeout(LAST_SWEEP, folder.delete()).await;
+    }
+}
+
+async fn sweep(active: &Active, overflow: &Overflow, term: Term) -> Result<()> {
+    // A coordinator that has been replaced may not know it yet, and must leave its successor's jobs alone.
+    let has_ended = |job: &JobId| {
+        *job < first_job_of(Term { epoch: term.epoch + 1, ..term })
+            && active.ledger.lock().jobs.get(job).is_none_or(|job| {
+                let progress = job.borrow();
+                progress.computed.is_some() || progress.cause_to_stop().is_some() || progress.status.state.has_ended()
+            })
+    };
+    let ours = overflow.folder(term.log);
+    for job in ours.folders().await?.into_iter().filter(has_ended) {
+        ours.folder(job).delete().await?;
+    }
+    let patience = ABANDONED_AFTER.min(active.process.options.retention);
+    for log in overflow.folders().await?.into_iter().filter(|&log| log != term.log) {
+        let written = overflow.folder(log).last_written().await?;
+        let was_ours = active.process.logs.lock().contains(&log);
+        if was_ours || written.and_then(|time| time.elapsed().ok()).is_some_and(|age| age > patience) {
+            overflow.folder(log).delete().await?;
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,111 @@
+//! The files under `--overflow`: `_reweave_overflow/LOG/JOB/NAME-PART`.
+//!
+//! An output is cut into parts that are objects of their own. So it is never in memory whole, and a writer that is killed
+//! leaves no unfinished upload, which a listing would not show.
+//!
+//! Invariant: scripts reach nothing below a folder of that name, wherever it is. So a process need not know the location to
+//! guard it, and the clusters that share a store guard each other's files too.
+
+use std::ops::Range;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+
+use crate::location::on_disk;
+use crate::{Access, Result, Stores, disk, parse_location};
+
+pub(crate) const FOLDER: &str = "_reweave_overflow";
+pub const OVERFLOW_PART_BYTES: u64 = 4 << 20;
+
+/// Some file systems ignore case.
+pub(crate) fn is_in_overflow(path: &str) -> bool {
+    path.split('/').any(|name| name.eq_ignore_ascii_case(FOLDER))
+}
+
+/// A folder in `--overflow`: that of all job logs, of one, or of one of its jobs.
+#[derive(Clone)]
+pub struct Overflow {
+    store: Arc<dyn ObjectStore>,
+    path: Path,
+    is_on_disk: bool,
+}
+
+impl Overflow {
+    /// It makes no request.
+    pub fn open(stores: &Stores, location: &str) -> Result<Self> {
+        let url = parse_location(location)?;
+        let (store, path) = stores.open(&url, Access::Internal)?;
+        Ok(Self { store, path: path.join(FOLDER), is_on_disk: !url.has_host() })
+    }
+
+    pub fn folder(&self, number: u64) -> Self {
+        Self { path: self.path.clone().join(number.to_string()), ..self.clone() }
+    }
+
+    /// The numbers of the folders in this one.
+    pub async fn folders(&self) -> Result<Vec<u64>> {
+        let found = self.store.list_with_delimiter(Some(&self.path)).await?.common_prefixes;
+        Ok(found.iter().filter_map(|folder| folder.filename()?.parse().ok()).collect())
+    }
+
+    fn part(&self, name: &str, offset: u64) -> Path {
+        self.path.clone().join(format!("{name}-{}", offset / OVERFLOW_PART_BYTES))
+    }
+
+    /// Stores the part of an output that begins at this offset.
+    pub async fn put(&self, name: &str, offset: u64, bytes: Bytes) -> Result<()> {
+        // They are everybody's rows, so the machine's other users are kept out.
+        self.if_on_disk(|folder| std::fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)).await?;
+        self.store.put(&self.part(name, offset), bytes.into()).await?;
+        Ok(())
+    }
+
+    /// Reads from the start of the range, to its end or to that of the part. Returns `None` if those bytes are not there.
+    pub async fn get(&self, name: &str, range: Range<u64>) -> Result<Option<Bytes>> {
+        let start = range.start % OVERFLOW_PART_BYTES;
+        let end = OVERFLOW_PART_BYTES.min(start + (range.end - range.start));
+        let part = self.part(name, range.start);
+        match self.store.get_range(&part, start..end).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(None),
+            // Each store has its own error for a range past the end.
+            Err(_) if self.store.head(&part).await.is_ok_and(|file| file.size < end) => Ok(None),
+            found => Ok(Some(found?).filter(|bytes| bytes.len() as u64 == end - start)),
+        }
+    }
+
+    /// When the newest file below this folder was written.
+    pub async fn last_written(&self) -> Result<Option<SystemTime>> {
+        let times = self.store.list(Some(&self.path)).map_ok(|file| Some(file.last_modified.into()));
+        Ok(times.try_fold(None, async |newest, time| Ok(newest.max(time))).await?)
+    }
+
+    pub async fn delete(&self) -> Result<()> {
+        if !self.is_on_disk {
+            let files = self.store.list(Some(&self.path)).map_ok(|file| file.location);
+            return Ok(self.store.delete_stream(files.boxed()).try_for_each(async |_| Ok(())).await?);
+        }
+        self.if_on_disk(|folder| {
+            std::fs::remove_dir_all(&folder)?;
+            // Our folders above it go too, if that has emptied them.
+            let mut above = folder.ancestors().skip(1).take(2).filter(|it| is_in_overflow(&it.to_string_lossy()));
+            let _ = above.try_for_each(std::fs::remove_dir);
+            Ok(())
+        })
+        .await
+    }
+
+    async fn if_on_disk(&self, call: fn(PathBuf) -> std::io::Result<()>) -> Result<()> {
+        let folder = on_disk(&self.path);
+        if self.is_on_disk {
+            let call = move || call(folder.clone()).map_err(|error| disk::failure(folder, error));
+            tokio::task::spawn_blocking(call).await.map_err(object_store::Error::from)??;
+        }
+        Ok(())
+    }
+}

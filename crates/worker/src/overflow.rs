@@ -1,0 +1,226 @@
+//! Saves whole outputs to the store that `--overflow` names, and reads segments of those that others have saved.
+//!
+//! To the rest of the worker the store is one more source, whose blocks are verified like any other's.
+//!
+//! Invariant: a file's name has its digest, so no late or repeated write can mix two versions. And nobody waits long for the
+//! store: what it does not give is reported as bad, and the scheduler has that redone.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use reweave_protocol::control::Incarnation;
+use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Section, Want, within};
+use reweave_scheduler::{Digest, JobId, Saved, TaskId};
+use reweave_shuffle::{Output, whole_blocks};
+use reweave_storage::{OVERFLOW_PART_BYTES, Overflow, Stores};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
+
+use crate::Worker;
+use crate::block_store::Chunk;
+use crate::client::{FetchContext, Recipient};
+use crate::priority_semaphore::PrioritySemaphore;
+
+/// Stands for the store among the sources.
+pub const INCARNATION: Incarnation = 0;
+/// How long one request may take, with its retries.
+const PATIENCE: Duration = Duration::from_secs(20);
+const UPLOADS: usize = 4;
+/// How many readers have requests under way. Each has as many as its share of `Budget::fetches`.
+const READERS: usize = 2;
+/// Most indexes are smaller, and so take one request.
+const FIRST_LOOK_BYTES: u64 = 4 << 10;
+
+pub struct Access {
+    stores: Arc<Stores>,
+    uploads: Semaphore,
+    readers: PrioritySemaphore,
+}
+
+/// An output in the store, with its index once that has been read, if there is memory for it.
+pub struct SavedOutput {
+    pub saved: Saved,
+    index: OnceCell<(Arc<Output>, OwnedSemaphorePermit)>,
+}
+
+impl SavedOutput {
+    pub fn new(saved: Saved) -> Arc<Self> {
+        Arc::new(Self { saved, index: OnceCell::new() })
+    }
+}
+
+impl Access {
+    pub fn new(stores: Arc<Stores>) -> Self {
+        Self { stores, uploads: Semaphore::new(UPLOADS), readers: PrioritySemaphore::new(READERS) }
+    }
+}
+
+fn folder_of(worker: &Worker, log: u64, job: JobId) -> io::Result<Overflow> {
+    let location = worker.coordinator.borrow().overflow.clone();
+    let location = location.ok_or_else(|| io::Error::other("the coordinator has no --overflow"))?;
+    Ok(Overflow::open(&worker.overflow.stores, &location).map_err(io::Error::other)?.folder(log).folder(job))
+}
+
+fn name_of(task: TaskId, digest: Digest) -> String {
+    format!("{}-{}-{digest:016x}", task.stage, task.index)
+}
+
+async fn ask<T>(request: impl Future<Output = reweave_storage::Result<T>>) -> io::Result<T> {
+    within(PATIENCE, async { request.await.map_err(|error| io::Error::other(reweave_storage::describe(&error))) }).await
+}
+
+/// Returns the digest of what was saved, or `None` if the output has been dropped before its turn.
+pub async fn save(worker: &Worker, log: u64, task: TaskId) -> io::Result<Option<Digest>> {
+    let _turn = worker.overflow.uploads.acquire().await;
+    let Some(held) = worker.block_store.get(task) else { return Ok(None) };
+    let (folder, name) = (folder_of(worker, log, task.job)?, name_of(task, held.digest));
+    for start in (0..held.bytes).step_by(OVERFLOW_PART_BYTES as usize) {
+        let part =
+            worker.block_store.read_file(held.clone(), start..held.bytes.min(start + OVERFLOW_PART_BYTES)).await?;
+        let length = part.len();
+        ask(folder.put(&name, start, part.into())).await?;
+        worker.meter.count_transfer(length);
+    }
+    Ok(Some(held.digest))
+}
+
+/// One request's worth of a segment.
+enum Piece<Bytes> {
+    /// A span is whole blocks, and a piece of one need not be.
+    Blocks {
+        bytes: Bytes,
+        ends_span: bool,
+    },
+    End(Digest),
+}
+
+#[derive(Clone)]
+struct File<'a> {
+    worker: &'a Worker,
+    folder: &'a Overflow,
+    task: TaskId,
+    output: Arc<SavedOutput>,
+}
+
+impl File<'_> {
+    async fn get(&self, mut range: Range<u64>) -> io::Result<Vec<u8>> {
+        let (name, mut all) = (name_of(self.task, self.output.saved.digest), Vec::new());
+        while !range.is_empty() {
+            let bytes = ask(self.folder.get(&name, range.clone())).await?.ok_or(io::ErrorKind::InvalidData)?;
+            self.worker.meter.count_transfer(bytes.len());
+            range.start += bytes.len() as u64;
+            all.extend_from_slice(&bytes);
+        }
+        Ok(all)
+    }
+
+    async fn index(&self) -> io::Result<Arc<Output>> {
+        if let Some((index, _)) = self.output.index.get() {
+            return Ok(index.clone());
+        }
+        let Saved { digest, bytes } = self.output.saved;
+        let mut tail = self.get(bytes.saturating_sub(FIRST_LOOK_BYTES)..bytes).await?;
+        let start = Output::index_start(&tail, bytes)?;
+        if start + (tail.len() as u64) < bytes {
+            tail = self.get(start..bytes).await?;
+        }
+        let index = Arc::new(Output::from_tail(&tail, bytes)?);
+        if index.digest != digest {
+            return Err(io::ErrorKind::InvalidData.into());
+        }
+        if let Some(room) = self.worker.block_store.take_room(index.index_bytes()) {
+            let _ = self.output.index.set((index.clone(), room));
+        }
+        Ok(index)
+    }
+
+    async fn pieces(self, part: Part) -> io::Result<Vec<Piece<(Self, Range<u64>)>>> {
+        let Part::Buckets(buckets) = part else { return Err(io::Error::other("no copy is made from the store")) };
+        let (index, mut pieces) = (self.index().await?, Vec::new());
+        for span in buckets.iter().flat_map(|buckets| index.spans(buckets.clone())) {
+            for start in span.clone().step_by(CHUNK_BYTES) {
+                let end = span.end.min(start + CHUNK_BYTES as u64);
+                pieces.push(Piece::Blocks { bytes: (self.clone(), start..end), ends_span: end == span.end });
+            }
+        }
+        pieces.push(Piece::End(index.digest));
+        Ok(pieces)
+    }
+}
+
+async fn download(piece: io::Result<Piece<(File<'_>, Range<u64>)>>) -> io::Result<Piece<Vec<u8>>> {
+    Ok(match piece? {
+        Piece::Blocks { bytes: (file, range), ends_span } => Piece::Blocks { bytes: file.get(range).await?, ends_span },
+        Piece::End(digest) => Piece::End(digest),
+    })
+}
+
+/// Gives `recipient` all that it wants from the store, whole or as bad. It fails only if this worker's own disk does.
+pub async fn fetch(worker: &Worker, context: FetchContext, recipient: &mut impl Recipient) -> io::Result<()> {
+    let _turn = worker.overflow.readers.acquire(context.rank).await;
+    loop {
+        let wants = recipient.wants();
+        let mut left: usize = wants.iter().map(|want| want.producers.len()).sum();
+        if left == 0 {
+            return Ok(());
+        }
+        if let Err(error) = read(worker, context, wants, &mut left, recipient).await? {
+            tracing::warn!("cannot read a saved output from --overflow: {error}");
+            // If the store itself is at fault, to wait for each of the others in turn would take far too long.
+            let bad = if error.kind() == io::ErrorKind::InvalidData { 1 } else { left };
+            let sections = vec![Section { length: 0, end: Some(End::Bad) }; bad];
+            recipient.take(Chunk { sections, data: Vec::new() }).await?;
+        }
+    }
+}
+
+/// Counts down the segments that are `left`. The outer error is the recipient's, and the inner one is about the next segment.
+async fn read(
+    worker: &Worker,
+    FetchContext { log, job, .. }: FetchContext,
+    wants: Vec<Want>,
+    left: &mut usize,
+    recipient: &mut impl Recipient,
+) -> io::Result<io::Result<()>> {
+    let folder = match folder_of(worker, log, job) {
+        Ok(folder) => folder,
+        Err(error) => return Ok(Err(error)),
+    };
+    let at_once = worker.budget.fetches / READERS;
+    let segments = wants.into_iter().flat_map(|Want { stage, part, producers }| {
+        producers.into_iter().map(move |index| (TaskId { job, stage, index }, part.clone()))
+    });
+    let pieces_of = |(task, part): (TaskId, Part)| {
+        let (output, folder) = (worker.locations.borrow().saved(task), &folder);
+        async move {
+            // An output that has moved ends this fetch.
+            let Some(output) = output else { return std::future::pending().await };
+            match (File { worker, folder, task, output }).pieces(part).await {
+                Ok(pieces) => pieces.into_iter().map(Ok).collect(),
+                Err(error) => vec![Err(error)],
+            }
+        }
+    };
+    let pieces = stream::iter(segments).map(pieces_of).buffered(at_once).flat_map(stream::iter).boxed();
+    let mut pieces = pieces.map(download).buffered(at_once).boxed();
+    let mut unfinished = Vec::new();
+    while let Some(piece) = pieces.next().await {
+        let (data, end) = match piece {
+            Err(error) => return Ok(Err(error)),
+            Ok(Piece::End(digest)) => (Vec::new(), Some(End::Whole(digest))),
+            Ok(Piece::Blocks { bytes, ends_span }) => {
+                unfinished.extend(bytes);
+                let rest = unfinished.split_off(whole_blocks(&unfinished));
+                if ends_span && !rest.is_empty() {
+                    return Ok(Err(io::ErrorKind::InvalidData.into()));
+                }
+                (std::mem::replace(&mut unfinished, rest), None)
+            }
+        };
+        *left -= usize::from(end.is_some());
+        recipient.take(Chunk { sections: vec![Section { length: data.len() as u32, end }], data }).await?;
+    }
+    Ok(Ok(()))
+}
