@@ -41,7 +41,25 @@ that take no time, and with a temporary timer of CPU round each decision. The ma
 So the limit on steps is missed. Adding a stage queues all its tasks at once, and would have to be spread over several steps. Such a step delays
 launches and blames nobody. The planner takes far longer, and the workers wait for it: 80 and 110 s before the first stage, and 43 and 33 s before the repartition that follows the join.
 
-Each reader is still sent every location. That made no long step, and we did not measure its part of the CPU.
+We had blamed the planner's wait on each reader being sent every location. A profile showed three other things:
+
+| Cause | Its part of one profiled run | Change |
+|---|---|---|
+| Before the repartition, the planner copied all of the shuffle's cuts for each bucket that it divided, only to replace them | 20 s of the planner's CPU | It copies only the keys and the order |
+| Postcard called `memcpy` for each number of each location | About 22 of the coordinator's 89 s, and 4 s since. The loop round it went from about 6 to 9 s | Frames copy short numbers in line |
+| The input is hard links, so each of the 2 million files had its whole path resolved | About half of the wait for the first stage | Each folder is resolved once. Input without hard links never paid this |
+
+Two runs of each version in turn, on one machine at a load of 98 to 152:
+
+| | Before | With all three |
+|---|---|---|
+| Wait for the first stage | 71 and 49 s | 78 and 38 s |
+| Wait for the repartition | 21 and 26 s | 2.0 and 3.0 s |
+| CPU of the coordinator and its planners | 175 and 175 s | 122 and 107 s |
+| The whole job | 170 and 133 s | 123 and 83 s |
+
+The first wait follows the machine's load too closely to show a gain. The rest of it is listing a folder and making its URLs. The long steps are as they were.
+Each reader is still sent every location. A third of the scheduler's thread goes to looking through all workers for one that can take a copy.
 
 We also tried the simulator's rough night at this size, with 190,000 scans and 70,000 readers. It had printed nothing after 446 s of CPU, and was
 stopped. We do not know whether that time was the scheduler's or the model's, so 200 TB with faults remains unmeasured.

@@ -140,3 +140,14 @@ Seed 8503 had all five complaints of the last commit.
   That run's write of `jobs/ID` landed 19 s late, over the retry's.
 - Three are of tasks that started again after about 2 s, though their workers were sound. The coordinator was then paused for 1.8 s of every 2.2 s, just after churn.
   In the one that was traced, it took a dead worker to have returned, withdrew the rerun, and started it again 2 s later. Nothing ran twice at once.
+
+## After the retries were mended
+
+| Seed | Aimed at | Jobs | Struck | Complaint |
+|---|---|---|---|---|
+| 9101 | Retries, under late writes and an older, copied or empty `--state` | 1,352 | 436 | One `--retry` made two runs. [It is mended](one-verdict.md#the-record-of-a-failed-run) |
+| 9102 | The same | 1,696 | 561 | A job that was cancelled while `preparing` ran anew, after `--state` was emptied |
+| 9103 | Takeovers ahead of the log, a lagging coordinator and Flight SQL | 537 | 182 | None |
+
+Guarantee 3 allows what 9102 saw, since such a job has no abort. The judge excuses it only if the client had exited before `--state` was lost. This one had its
+answer 0.1 s before, and then waited for its events. The judge is unchanged. The author of the fixes ran these three.
