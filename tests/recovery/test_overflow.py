@@ -273,6 +273,7 @@ def test_no_script_reaches_the_saved_files(tmp_path, tables, kind, is_confined):
         read = "CREATE EXTERNAL TABLE t (line VARCHAR) STORED AS CSV LOCATION '{}'; SELECT count(*) FROM t"
         for script in read.format(location), f"COPY (SELECT 1 AS a) TO '{location}.out' STORED AS DELTA":
             assert "which no script may use" in it.cluster.run(script, code=2).stderr
+        assert it.cluster.run(f"COPY (SELECT 1 AS a) TO '{tmp_path}/link/t' STORED AS DELTA", code=None).code in (1, 2)
         for around in f"{root}/", f"{root}/*/*/*/*", f"{root}/*/*/*/*/*", tmp_path / "link" / file.name:
             result = it.cluster.run(read.format(around), code=None)
             assert result.code and re.search("no script|no (such )?file|outside the", result.stderr), result

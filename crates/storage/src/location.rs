@@ -14,7 +14,7 @@ use percent_encoding::percent_decode_str;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use url::Url;
 
-use crate::overflow::is_in_overflow;
+use crate::overflow::{is_in_overflow, refusal};
 use crate::{Error, Result};
 
 const AZURE_ACCOUNT: &str = "AZURE_STORAGE_ACCOUNT_NAME";
@@ -202,8 +202,7 @@ impl Allowed {
     }
 
     fn check_hidden(&self, bucket: Option<&str>, path: &Path, real: &str) -> Result<()> {
-        let problem = "is among the files that a cluster keeps in its --overflow, which no script may use";
-        if self.hides(real) { Err(Error::Invalid(format!("{} {problem}", show(bucket, path)))) } else { Ok(()) }
+        if self.hides(real) { Err(refusal(&show(bucket, path))) } else { Ok(()) }
     }
 
     /// Checks where a file that was opened for `path` really is, since a link may have changed after `path` was checked.
@@ -237,13 +236,14 @@ impl Allowed {
         let is_allowed = match bucket {
             Some(_) => prefixes().any(|prefix| path.prefix_matches(&prefix)),
             None => may_hang(|| {
-                let Some(real) = real().filter(|real| !self.hides(&real.to_string_lossy())) else { return false };
+                let Some(real) = real() else { return Ok(false) };
+                self.check_hidden(None, path, &real.to_string_lossy())?;
                 let leads_there =
                     |prefix: Path| resolve_links(&on_disk(&prefix)).is_some_and(|it| real.starts_with(it));
                 // Another prefix may be on a mount that hangs, so those that the path names are looked at first.
                 let (named, others): (Vec<_>, Vec<_>) = prefixes().partition(|prefix| path.prefix_matches(prefix));
-                named.into_iter().chain(others).any(leads_there)
-            }),
+                Ok::<_, Error>(named.into_iter().chain(others).any(leads_there))
+            })?,
         };
         is_allowed.then_some(()).ok_or_else(|| Error::Forbidden(show(bucket, path), verb, listed()))
     }
@@ -258,7 +258,7 @@ fn may_hang<T>(calls: impl FnOnce() -> T) -> T {
 }
 
 /// Where a path really is, or would be if it were created. A broken link leads nowhere that can be checked.
-fn resolve_links(path: &std::path::Path) -> Option<PathBuf> {
+pub(crate) fn resolve_links(path: &std::path::Path) -> Option<PathBuf> {
     for ancestor in path.ancestors() {
         match ancestor.canonicalize() {
             Ok(real) => return Some(real.join(path.strip_prefix(ancestor).ok()?)),

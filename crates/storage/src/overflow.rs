@@ -17,8 +17,8 @@ use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 
-use crate::location::on_disk;
-use crate::{Access, Result, Stores, disk, parse_location};
+use crate::location::{on_disk, resolve_links};
+use crate::{Access, Error, Result, Stores, disk, parse_location};
 
 pub(crate) const FOLDER: &str = "_reweave_overflow";
 pub const OVERFLOW_PART_BYTES: u64 = 4 << 20;
@@ -26,6 +26,21 @@ pub const OVERFLOW_PART_BYTES: u64 = 4 << 20;
 /// Some file systems ignore case.
 pub(crate) fn is_in_overflow(path: &str) -> bool {
     path.split('/').any(|name| name.eq_ignore_ascii_case(FOLDER))
+}
+
+/// Refuses a folder that links lead there, which is otherwise found out only when a file in it is opened.
+pub async fn refuse_link_into_overflow(folder: PathBuf) -> Result<()> {
+    let check = move || match resolve_links(&folder) {
+        Some(real) if is_in_overflow(&real.to_string_lossy()) => Err(refusal(&folder.to_string_lossy())),
+        _ => Ok(()),
+    };
+    tokio::task::spawn_blocking(check).await.map_err(object_store::Error::from)?
+}
+
+pub(crate) fn refusal(location: &str) -> Error {
+    Error::Invalid(format!(
+        "{location} is among the files that a cluster keeps in its --overflow, which no script may use"
+    ))
 }
 
 /// A folder in `--overflow`: that of all job logs, of one, or of one of its jobs.

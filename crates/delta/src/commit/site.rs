@@ -187,6 +187,7 @@ pub async fn check_writable(log: &Log) -> Result<()> {
             probed => probed.map_err(|error| log.explain(error)),
         };
     };
+    reweave_storage::refuse_link_into_overflow(folder.clone()).await?;
     // It has a thread of its own, so that its caller can still tell of a mount that hangs.
     let probe = spawn_blocking(move || {
         // The probe must not make the table's folder, so it takes the nearest one that exists.
