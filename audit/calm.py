@@ -422,6 +422,7 @@ def p42_tables_that_spark_wrote():
             pq.read_table(answer),
         )
         assert not wrong_rows(Query("", "", "", expected), rows.select(expected.column_names)), answer.name
+    assert answers
     return f"{len(answers)} versions"
 
 
@@ -1041,6 +1042,87 @@ def p121_a_retry():
         assert ask("--retry", code=0)[1]["n"].to_pylist() == [3]
         Path(f"{n}.csv").write_text("x\n1\n"), ask("--retry", code=0), ask(code=0)
         assert column(f"t{n}") == [0] * has_table + [3] and (has_table or DeltaTable(f"t{n}").version() == 0)
+
+
+def scattered():
+    """A query over twelve files with one shuffle, its flags, and DuckDB's answer."""
+    os.mkdir("parts")
+    for part in range(12):
+        rows = f"SELECT i, md5(i::VARCHAR) AS pad FROM range({part * 20_000}, {(part + 1) * 20_000}) t(i)"
+        duckdb.sql(f"COPY ({rows}) TO 'parts/{part}.parquet'")
+    sql = "SELECT count(*) AS n, min(i) AS i FROM (SELECT max(i) AS i FROM 'parts/*.parquet' GROUP BY pad)"
+    return sql, ["--option", "task_bytes=256KiB"], duckdb.sql(sql).fetchall()[0]
+
+
+def p127_a_drain():
+    head = coordinator()
+    client = held("early", script := copy("SELECT 1 AS n", "t"))
+    drain = start("drain")
+    until(lambda: "draining" in head.said())
+    run(copy("SELECT 2 AS n", "u"), "--job-id", "late", code=75)
+    attached = start("run", "early.sql", "--job-id", "early")
+    assert drain.poll() is None
+    hand = worker()
+    assert (drain.wait(60), column("t"), client.wait(60), attached.wait(60)) == (0, [1], 0, 0)
+    run("SELECT 1", code=75), run(script, "--job-id", "early")
+    call("undrain"), run("SELECT 1"), call("drain")
+    for process in head, hand:  # The way back to an older version.
+        process.kill(), process.wait()
+    shutil.rmtree("state/log"), shutil.rmtree("state/log-copy")
+    start(*head.args[1:]), worker()
+    run(script, "--job-id", "early"), run("SELECT 1")
+    assert records("status", "early")[0]["state"] == "succeeded" and DeltaTable("t").version() == 0
+    assert not Path("u").exists()
+
+
+def p127_only_an_admin_drains():
+    guarded(), worker()
+    call("drain", code=(1, 2)), run("SELECT 1")
+    call("drain", REWEAVE_TOKEN=USERS["ada"]), call("undrain", code=(1, 2)), run("SELECT 1", code=75)
+
+
+def p128_zones():
+    coordinator("--copy-outputs", "true")
+    sql, flags, answer = scattered()
+    for names in ["a1", "a2"], ["b1", "b2"]:
+        for name in names:
+            worker("--name", name, "--zone", name[0], slots=1)
+        until(lambda: set(names) <= {it["name"] for it in records("workers")})
+        assert tuple(run(sql, "--job-id", id := names[0], *flags).to_pylist()[0].values()) == answer
+        assert bool(records("status", id)[0].get("cross_zone_bytes")) == (id == "b1")
+    makers = {(it["stage"], it["task"]): it["worker"] for it in events("b1", "task_finished")}
+    copies = events("b1", "output_copied")
+    assert copies and all(makers[it["stage"], it["task"]][0] != it["worker"][0] for it in copies), copies
+    return f"{len(copies)} copies"
+
+
+def p130_a_calm_job_saves_nothing():
+    coordinator("--overflow", os.path.abspath("saved")), worker(), worker()
+    sql, flags, answer = scattered()
+    assert tuple(run(sql, "--job-id", "one", *flags).to_pylist()[0].values()) == answer
+    assert not events("one", "output_saved") and not [it for it in Path("saved").rglob("*") if it.is_file()]
+
+
+def p132_p133_saved_outputs_are_hidden_and_deleted():
+    head = coordinator("--overflow", os.path.abspath("saved"), "--copy-outputs", "true")
+    sql, flags, _ = scattered()
+    worker(), worker()
+    endless = f"SELECT levenshtein(repeat('a', 1000000 + i), repeat('b', 1000000 + n)) FROM ({sql})"
+    submit("one", endless, *flags)
+    files = lambda: [Path(root, name) for root, _, names in os.walk("saved") for name in names]
+    until(lambda: events("one", "output_saved"))
+    assert not Path("saved/_reweave_overflow").stat().st_mode & 0o077
+    Path("link").symlink_to((file := next(it for it in files() if it.name.endswith("-0"))).parent.resolve())
+    for path in file, file.parent, f"link/{file.name}", "link/", "saved/", "saved/*/*/*/*", "saved/_reweave_overflo?/":
+        table = f"CREATE EXTERNAL TABLE t (line VARCHAR) STORED AS CSV LOCATION '{path}'"
+        said = run(f"{table}; SELECT count(*) FROM t", code=(1, 2))
+        assert re.search("no script|no file|no such", said), said
+    for path in file.parent / "t", "link/t":
+        assert "no script" in run(copy("SELECT 1 AS n", path), code=(1, 2))
+    head.kill(), head.wait(), start(*head.args[1:])
+    until(lambda: events("one", "job_resumed"))
+    assert file.exists()
+    call("cancel", "one"), until(lambda: not files())
 
 
 def stop():

@@ -7,6 +7,7 @@ import copy
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import drains
 import pyarrow as pa
 from records import Event, Job, Record
 from traffic import Query, wrong_rows
@@ -283,6 +284,41 @@ def an_eviction_of_an_output_that_was_yet_to_be_read(it: Forgery) -> Expected:
     it.retell({"event": "output_dropped", "stage": 0, "task": 0, "worker": "a"})
     it.record["disk"] = "40M"
     return "eviction", "had yet to read"
+
+
+def saving(event: str = "output_saved") -> Event:
+    return {"event": event, "stage": 0, "task": 0}
+
+
+def a_rerun_of_a_saved_output(it: Forgery) -> Expected:
+    it.retell(saving(), task("started", 0, "b"), harm="dead")
+    return "precise", "held it"
+
+
+def a_sound_saved_output_that_was_given_up(it: Forgery) -> Expected:
+    it.retell(saving(), saving("saved_output_lost"), harm="dead")
+    return "overflow", "was given up"
+
+
+def a_saved_output_that_outlasted_its_job(it: Forgery) -> Expected:
+    it.record |= {"leftovers": ["0-0-0-0"], "rollbacks": [], "faults": []}
+    return "overflow", "outlasted their jobs"
+
+
+def drain(it: Forgery, job: Job, **note: Any) -> None:
+    note = {"code": 0, "closed": job["start"], "opened": job["end"] + 1, "live": [], "while_closed": 75} | note
+    it.record["faults"].append({"kind": drains.KIND, "start": job["start"], "end": job["end"] + 1, "note": note})
+    it.record["hits"] = []
+
+
+def a_commit_after_a_drain_had_returned(it: Forgery) -> Expected:
+    drain(it, it.append())
+    return "drain", "after it had returned"
+
+
+def a_job_that_a_drained_cluster_took(it: Forgery) -> Expected:
+    drain(it, it.append(), while_closed=0)
+    return "drain", "was not refused"
 
 
 LIES = [lie for name, lie in list(globals().items()) if name.startswith(("a_", "an_"))]

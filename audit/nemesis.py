@@ -36,6 +36,7 @@ from pathlib import Path
 
 sys.dont_write_bytecode = True
 import deltalake
+import drains
 import lies
 import reference
 import traffic
@@ -146,6 +147,10 @@ CALL_FAULTS = [
     "store_folder_errs",
 ]  # These need a folder for a store.
 KEY_FAULTS = ["bad_keys"]  # This needs --store s3.
+ZONE_FAULTS = ["zone_vanishes", "zone_cut", "zone_cut"]  # These need --zones.
+SAVE_FAULTS = ["saves_damaged", "saves_damaged", "store_fails_saves"]  # These need --overflow, and s3 or tmpfs.
+STORE = "the store"  # Stands for `--overflow` among an output's holders.
+SWEPT_WITHIN = 30  # Seconds for a coordinator that has just started to delete the saved outputs of ended jobs.
 DAY = 86400
 LANES = [
     "report",
@@ -267,9 +272,9 @@ class Cluster:
             None,
         )
         self.workers, self.hits, self.deaths, self.names, self.store = [], [], [], itertools.count(), Host(self)
-        for name in ("logs", "disks", "late", "store/input", "store/output", "store/state"):
+        for name in ("logs", "disks", "late", "store/input", "store/output", "store/state", "store/overflow"):
             (folder / name).mkdir(parents=True)
-        for name in ("state", "output") * (args.store == "tmpfs"):
+        for name in ("state", "output", "overflow") * (args.store == "tmpfs"):
             sh(f"mount -t tmpfs -o size=2G none {folder}/store/{name}")
         sh(f"cc -shared -fPIC -O2 -o {folder}/sick_disk.so {SICK_DISK}")
         sh(f"cc -shared -fPIC -O2 -o {folder}/failing_calls.so {SICK_DISK.with_name('failing_calls.c')}")
@@ -277,6 +282,8 @@ class Cluster:
         self.has_failing_calls, self.rollbacks = bool(set(args.faults) & set(CALL_FAULTS)), []
         root, self.out_folder = "s3:/" if args.store == "s3" else folder / "store", folder / "store" / "output"
         self.input, self.out, self.state = f"{root}/input", f"{root}/output", f"{root}/state/state"
+        self.saving = ["--overflow", f"{root}/overflow/shuffles"] * args.overflow
+        self.saving += ["--copy-outputs", "true"] * args.copy_outputs
         self.heads, self.head_env = [Host(self), Host(self)], {}
         self.spares = [Host(self) for _ in range(3 * ("head_state_copied" in args.faults))]
         self.addresses = ",".join(head.listen for head in self.heads)
@@ -394,6 +401,7 @@ class Cluster:
             4,
             "--retention",
             f"{self.args.retention}s",
+            *self.saving,
             **env,
         )
 
@@ -420,6 +428,7 @@ class Cluster:
             self.args.slots,
             "--memory",
             self.rng.choice(self.args.memory),
+            *["--zone", host.zone] * (self.args.zones > 0),
             *self.insecure,
             **shim | env,
         )
@@ -431,7 +440,7 @@ class Cluster:
         for host in self.spares:
             host.drop(outbound=f"ip daddr {{ {first} }} tcp dport {PORT}", how="reject with tcp reset")
         start = lambda host, *argv: host.start("copy", PROGRAM, *argv, "--listen", host.listen, *self.insecure)
-        start(head, "coordinator", "--state", f"{self.state}-copy")
+        start(head, "coordinator", "--state", f"{self.state}-copy", *self.saving)
         for host in workers:
             start(
                 host,
@@ -453,6 +462,8 @@ class Cluster:
         media = [medium for medium in media if all(host.medium != medium for host in self.workers)] or media
         host.disk = self.folder / "disks" / host.space
         host.medium = "tmpfs" if self.args.disk else self.rng.choice(media)
+        zones = [f"z{n}" for n in range(self.args.zones or 1)]
+        host.zone = min(zones, key=[other.zone for other in self.workers].count)
         host.disk.mkdir()
         if host.medium == "tmpfs":
             sh(f"mount -t tmpfs -o size={self.args.disk or '2G'} none {host.disk}")
@@ -491,12 +502,38 @@ class Cluster:
             if "panicked" in line
         ]
 
+    def saved_files(self):
+        return [Path(root, name) for root, _, names in os.walk(self.folder / "store/overflow") for name in names]
+
+    def leftovers(self):
+        """The saved outputs that outlast their jobs."""
+        end = time.time() + SWEPT_WITHIN
+        while (files := self.saved_files()) and time.time() < end:
+            time.sleep(1)
+        return [str(path.relative_to(self.folder)) for path in files]
+
     def hit(self, harm, node):
         """Notes a harm, which lasts until its `end` is set."""
         self.hits.append(
             hit := {"harm": harm, "node": node, "start": time.time() - 0.001, "end": FOREVER}
         )  # Events have whole ms.
         return hit
+
+
+def damage(path, rng):
+    with suppress(OSError, ValueError, IndexError), open(path, "r+b") as file:
+        file.seek(at := rng.randrange(path.stat().st_size))
+        file.truncate(at) if rng.random() < 0.3 else os.pwrite(
+            file.fileno(), bytes([file.read(1)[0] ^ 1 << at % 8]), at
+        )
+
+
+def fill(disk, rng):
+    while subprocess.run(
+        ["mount", "-o", f"remount,size={shutil.disk_usage(disk).used + rng.choice([4096, 65536])}", disk],
+        capture_output=True,
+    ).returncode:
+        time.sleep(0.05)
 
 
 def strike(cluster, kind, rng, lock=threading.Lock()):
@@ -513,7 +550,9 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
             else cluster.heads
             if kind.startswith("head")
             else [cluster.store]
-            if kind.startswith("store")
+            if kind.startswith(("store", "saves"))
+            else [host for host in free if host.zone == free[0].zone]
+            if kind in ZONE_FAULTS
             else free
             if kind in ("all_vanish", "halves", "many_pause", "many_links_stall", *FLEET_FAULTS)
             else free[:-1]
@@ -535,7 +574,7 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
     )
     seconds, hold = cluster.args.lasting or seconds, lambda seconds: time.sleep(cluster.args.lasting or seconds)
     hit = lambda harm, *hosts: hits.extend(cluster.hit(harm, one.name) for one in hosts)
-    if kind in ("vanish", "all_vanish"):
+    if kind in ("vanish", "all_vanish", "zone_vanishes"):
         for victim in victims:
             cluster.vanish(victim)
         time.sleep(seconds / 3)
@@ -626,11 +665,45 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
         for path in (
             Path(root, name) for root, _, names in os.walk(host.disk) for name in names if not name.endswith(".lock")
         ):
-            with suppress(OSError, ValueError, IndexError), open(path, "r+b") as file:
-                file.seek(at := rng.randrange(path.stat().st_size))
-                file.truncate(at) if rng.random() < 0.3 else os.pwrite(
-                    file.fileno(), bytes([file.read(1)[0] ^ 1 << at % 8]), at
-                )
+            damage(path, rng)
+    elif kind == "saves_damaged":
+        hits.append(cluster.hit("damaged", STORE))
+        note = rng.choice([0.05, 0.3, 1])
+        for _ in range(3):
+            for path in (path for path in cluster.saved_files() if rng.random() < note):
+                path.unlink(missing_ok=True) if rng.random() < 0.3 else damage(path, rng)
+            time.sleep(seconds / 6)
+    elif kind == "store_fails_saves":  # Nothing else in the store is harmed, so this excuses no failure or takeover.
+        hits.append(cluster.hit("unsaved", STORE))
+        if cluster.args.store == "s3":
+            note = {
+                rng.choice(["throttle", "fail", "fail_after_write", "hang_after_write", "cut"]): rng.choice([0.3, 1])
+            }
+            cluster.store_faults(only="/overflow", **note)
+            hold(2 * seconds)
+            cluster.store_faults()
+        else:
+            fill(disk := cluster.folder / "store/overflow", rng)
+            hold(2 * seconds)
+            sh(f"mount -o remount,size=2G {disk}")
+    elif kind == "zone_cut":  # From the other zones' workers. The coordinators and the store reach all.
+        hit("cut", *(everyone := list(cluster.workers)))
+        others = [other.address for other in everyone if other.zone != host.zone] or [cluster.store.address]
+        note = host.zone, (loss := rng.choice([30, 100, 100]))
+        for victim in victims:
+            victim.drop(f"ip saddr {{ {', '.join(others)} }} numgen random mod 100 >= {100 - loss}")
+        hold(seconds * rng.choice([1, 1, 4]))
+        for victim in victims:
+            victim.drop()
+    elif kind == drains.KIND:  # It is called off, or the coordinators are replaced as in an upgrade.
+        note = drains.close(cluster.addresses, seconds / 4)
+        if note["code"] == 0 and rng.random() < 0.3:
+            cluster.restart_heads()
+        else:
+            note["undrain"] = drains.call(cluster.addresses, "undrain", "--patience", "120s").returncode
+            note["once_open"] = drains.probe(cluster.addresses)
+            for head in cluster.heads:  # One that was unseated meanwhile may come back, and still be drained.
+                drains.call(head.listen, "undrain")
     elif kind in ("deaf", "mute", "lossy", "small_packets_only", "peer_cut", "long_peer_cut", "flap", "unreachable"):
         hit("peer_cut" if "peer_cut" in kind else "cut", *victims)
         lossy, large = f"numgen random mod 100 < {rng.randint(10, 40)}", "meta length > 600"
@@ -826,11 +899,7 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
     elif kind == "full_disk" or kind in FOLDER_FAULTS:
         hit("full" if kind == "full_disk" else "store", host)
         disk = host.disk if kind == "full_disk" else cluster.folder / "store" / kind.split("_")[1]
-        while subprocess.run(
-            ["mount", "-o", f"remount,size={shutil.disk_usage(disk).used + rng.choice([4096, 65536])}", disk],
-            capture_output=True,
-        ).returncode:
-            time.sleep(0.05)
+        fill(disk, rng)
         hold(2 * seconds)
         sh(f"mount -o remount,size={(kind == 'full_disk' and cluster.args.disk) or '2G'} {disk}")
     elif kind == "head_log_damaged":
@@ -1051,6 +1120,17 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
         elif kind in ("task_finished", "output_copied"):
             holders[task][worker] = running[task].get(worker, now)
             done.add(task), running[task].clear()
+        elif kind == "output_saved":
+            holders[task][STORE] = now
+        elif kind == "saved_output_lost":
+            # Only a reader that is cut off or held up can fail to get it from a sound store, or a rerun replace it.
+            hindered = felt(None, now - GRACE) & {"store", "unsaved", "no_store", "cut", "stalled", "disk", "files"}
+            if not (hindered or "damaged" in felt(STORE, job["start"]) or may_differ):
+                yield (
+                    "overflow",
+                    f"the saved {task} was given up at {now - job['start']:.1f} s, though the store had it",
+                )
+            holders[task].pop(STORE, None)
         elif (
             kind == "output_dropped"
             and felt(worker, job["start"]) & {"damaged", "full", "dead", "files"}
@@ -1201,9 +1281,15 @@ def judge(record, story):
             }
         if job["kind"] == "flight" and {"head", "store"} & set(harms):
             return True  # A driver knows one address.
+        if job["kind"] == "flight" and "drain" in said:
+            return drains.was_closed(record, job["start"], job["end"])
+        if record.get("disk") and "unsaved" in harms and "disk" in said:
+            return job["code"] == 1 and job["end"] - job["start"] > GRACE  # The disks alone could not hold it.
         # Errors must span a minute, and be the store's own or leave no worker well.
         count, workers = lambda *harms: len({h["node"] for h in during(*harms)}), record.get("workers", 5)
-        none_well = count(*{h["harm"] for h in record["hits"]} - {"head", "store", "lag", "paused"}) >= workers
+        none_well = (
+            count(*{h["harm"] for h in record["hits"]} - {"head", "store", "lag", "paused", "unsaved"}) >= workers
+        )
         errors = during("store", *["no_store", "full"] * none_well)
         is_long = (
             errors
@@ -1215,6 +1301,13 @@ def judge(record, story):
     yield from traffic.judge(record, may_fail)
     yield from verdicts.judge(record)
     yield from judge_takeovers(record)
+    yield from drains.judge(record)
+    # What a lost or copied `--state` has saved may stay for a day.
+    is_lost = record["rollbacks"] or any(
+        f["kind"] in ("head_state_copied", "head_log_damaged") for f in record["faults"]
+    )
+    if (left := record.get("leftovers")) and not is_lost:
+        yield "overflow", "the end", f"{len(left)} files outlasted their jobs, such as {left[0]}"
     for fault, job in itertools.product(record["faults"] if "--lasting" in record["argv"] else [], record["jobs"]):
         if (
             (waited := min(fault["end"], job.get("end", FOREVER)) - max(fault["start"], job["start"])) > GRACE
@@ -1269,7 +1362,7 @@ def verdict(record, folder, tamper):
         for job in ours
     ]
     struck = sum(
-        bool(job.get("events")) or any(job["start"] < f["start"] for f in faults) for job, faults in zip(ours, felt)
+        bool(job.get("struck")) or any(job["start"] < f["start"] for f in faults) for job, faults in zip(ours, felt)
     )
     count = lambda things: dict(collections.Counter(things).most_common())
     print("faults:", count(f["kind"] for f in record["faults"]))
@@ -1281,7 +1374,8 @@ def verdict(record, folder, tamper):
     print(
         f"{len(ours)} jobs, {len(record['faults'])} faults, {len(record['polls'])} polls, {sum(map(len, record['versions'].values()))} versions, "
         f"{sum('other_script' in job for job in ours)} ids asked again, {sum(job.get('relay', 0) for job in ours)} jobs with a relay, "
-        f"{sum(job.get('differed', 0) for job in ours)} in which a rerun differed"
+        f"{sum(job.get('differed', 0) for job in ours)} in which a rerun differed, "
+        f"{sum(job.get('saved', 0) > 0 for job in ours)} that saved outputs, {sum(job.get('saves_lost', 0) > 0 for job in ours)} that lost some of those"
     )
     print(
         f"{sum(map(bool, felt))} faulted jobs, of which {struck} were struck while they ran; {len(violations)} violations {count(promise for promise, _ in violations)}",
@@ -1356,6 +1450,7 @@ def campaign(cluster, clients, args):
         cluster.restart_heads()
         known = clients.remembered()
         wait([pool.submit(lambda some: [*map(clients.revisit, some)], known[n::6][-100:]) for n in range(6)], PATIENCE)
+        record["leftovers"] = cluster.leftovers() if vars(args).get("overflow") else []
     if args.tamper:
         record["forged_rows"] = dict(lies.forge_rows(clients.inputs.queries))
         table = cluster.out_folder / "ledger0"
@@ -1393,6 +1488,9 @@ if __name__ == "__main__":
     parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--memory", type=words, default=["1GiB"], help="each worker draws one of these")
     parser.add_argument("--disk", help="the size of every worker's disk, such as 40M, so that they must evict")
+    parser.add_argument("--zones", type=int, default=0, help="spread the workers over this many zones")
+    parser.add_argument("--overflow", action="store_true", help="let workers save outputs in the store")
+    parser.add_argument("--copy-outputs", action="store_true", help="copy or save every output, whatever the losses")
     parser.add_argument("--retention", type=int, default=7 * 86400, help="in seconds")
     parser.add_argument("--nemeses", type=int, default=2)
     parser.add_argument("--gap", type=float, default=4, help="mean seconds that each nemesis rests between faults")
@@ -1405,7 +1503,7 @@ if __name__ == "__main__":
     parser.add_argument(
         "--faults",
         type=words,
-        help="workers, heads, store, crowds, mild, fleet, states, clocks, calls, or any of "
+        help="workers, heads, store, crowds, mild, fleet, zones, saves, states, clocks, calls, or any of "
         + ", ".join(
             sorted(
                 set(
@@ -1421,6 +1519,9 @@ if __name__ == "__main__":
                     + LATE_FAULTS
                     + MILD_FAULTS
                     + FLEET_FAULTS
+                    + ZONE_FAULTS
+                    + SAVE_FAULTS
+                    + [drains.KIND]
                 )
             )
         ),
@@ -1444,7 +1545,7 @@ if __name__ == "__main__":
     )
     args = parser.parse_args()
     groups = {"crowds": CROWD_FAULTS, "states": STATE_FAULTS, "clocks": CLOCK_FAULTS, "calls": CALL_FAULTS}
-    groups |= {"mild": MILD_FAULTS, "fleet": FLEET_FAULTS}
+    groups |= {"mild": MILD_FAULTS, "fleet": FLEET_FAULTS, "zones": ZONE_FAULTS, "saves": SAVE_FAULTS}
     usual = {
         "workers": WORKER_FAULTS + CROWD_FAULTS,
         "heads": HEAD_FAULTS,

@@ -402,10 +402,13 @@ class Traffic:
             "submissions": text.count(b'"event":"job_submitted"'),
             "relay": b"second hop" in text,
             "splits": text.count(b'"partition_split"'),
+            "saved": text.count(b'"output_saved"'),
+            "saves_lost": text.count(b'"saved_output_lost"'),
             "differed": b'"input_changed"' in text,
             "told": [int(n) for n in re.findall(rb'"job_committed".*"version":(\d+)', text)],
             "events": len(starts) > len(set(starts))
-            or bool(re.search(rb'"event":"(worker_|job_resumed|source_|output_|task_stopped)', text)),
+            or bool(re.search(rb'"event":"(worker_|job_resumed|source_|output_|saved_|task_stopped)', text)),
+            "struck": len(starts) > len(set(starts)) or bool(re.search(rb'"event":"(worker_|job_resumed)', text)),
         }
         self.heard[job["name"]] = np.array([hash(line) for line in text.splitlines()])
         if job["events"]:
