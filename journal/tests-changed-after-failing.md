@@ -746,7 +746,14 @@ The author of the outside check, who wrote none of these changes, read each one.
 | The calm case of a missing location requires an empty folder to be refused, until it has `_SUCCESS` | The guide now says so. It is a narrower promise |
 | Five deaths no longer excuse a failed job | Stricter: no task of the check kills its worker |
 
-The first four followed a failure, and nobody but their author has read them.
+The first four followed a failure. A later checker, who wrote none of them, read each:
+
+| Change | Was the old check wrong? | Is the new one as strict? |
+|---|---|---|
+| A version that was read and cleaned | Yes. Only the check's own cleaner had removed it | Yes. The count grows only by reading the file, so the version was there when the old rule looked or before. The cleaner deletes only what was read |
+| The cause that was first told | Yes. Guarantee 8 lets an older `--state` lose the cause | Yes for what is promised. Only the words of later answers go unread, and only if that state lacks the job's end. Their exit code and `status` are still judged |
+| Only Parquet answers | Yes. The other file, `hints.json`, was no table's, and has since gone | Yes: all 11 versions are compared. It would have passed on no files, and now does not |
+| An empty folder | No. The engine changed on purpose, and the changelog has the step | Stricter: it requires the refusal, and then the old answer |
 
 ### Promises that are narrower than at 31a55ce
 
@@ -771,3 +778,22 @@ request for events now waits until the log has what was decided before it.
 |---|---|
 | Where another cluster's retry has committed, `cancel` must exit with 1 and `status` say `succeeded`. Both had only to avoid denying the commit | It failed, since it required `cancel` to exit with 0. That was the false answer |
 | The expected failure of a log that takes the last bytes makes its entries by changing a priority | It passed once, since tasks that end close together share an entry. The issue is not mended, and is now always shown |
+
+## Since 79d9909: the second reading
+
+The outside checker, who wrote none of these changes, read each one. That includes those of the two sections above.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| The SIGTERM of a slot, with one worker | Yes. A slot's process may also end for a task that is moved | Yes. It now proves that there is a slot to signal. With SIGKILL in place of SIGTERM, it fails |
+| The loss that reaches back to evicted stages | Yes. Nothing kept the job from ending before the loss | Yes. The stage, the victims and the assertions are the same. It still demands a rerun of stage 0, so a loss that misses cannot pass |
+| A worker that is cut from the coordinator: the job stands still until it is suspected (dfe9e2a) | Yes. Its waiting tasks now move after a second, so the job may rightly end before the 2 s of silence | **No.** The victim stays paused too, which alone makes it `stalled`. With no cut at all, the wait and the last assertion passed. It must demand the evidence `silent` |
+| The cancel after another cluster's retry | Yes. It required exit 0, which says that the id will never commit | Stricter: it fixes the exit code and the status. The other callers still require 0 |
+| The log that takes the last bytes | Yes, as a strict expected failure: it could pass by chance | Yes. The disk, the job and the assertions stay, and it writes more. The issue is open |
+| The room for file lists, with paths of one length (d6f8979) | Yes. How many lists fit depended on where the test ran | Yes. Its limit, its counts and its assertions are the same |
+| The transcript of a stuck worker's probation starts the task before the stall (41af960) | Yes, by the new rule: a task that has not started moves, and so the worker holds nothing up | Yes. Every old line is still demanded, and one more. `lateness.txt` has the task that moves |
+| Queued and running jobs of 31a55ce resume | It demanded a failure that is gone | Stricter: also through a takeover, and without a file that came later |
+| The tests of lost retries, of `status` after a restore, and of a task that fails during a takeover are no longer expected to fail | No: they showed open bugs | Stricter. Their bodies are the same |
+
+Of the other tests, two CSV files that were read (`name,` over `Ann,5`, and a header of only a comma) must now be refused until an option settles them.
+So must a partition of only empty `.zst` files. The changelog says so. The pinned hashes of two integers changed with the routing hash.
