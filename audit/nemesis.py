@@ -1089,7 +1089,13 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
             return bool(known or felt(None, now - 10) & {"cut", "peer_cut", "disk", "stalled", "files"})
         return evidence != "stalled" and bool(felt(worker, now) & {"cut", "dead", "drained", "files"})
 
-    done, planned, may_differ = set(), set(), job["kind"] == "restless" and job.get("differed")
+    def awaits_its_turn(task):
+        """Whether an earlier stage that had outputs evicted is being redone. A full disk may then shed unread outputs."""
+        known = {}
+        return any(other[0] < task[0] and other[0] in evicted and needed(other, known) for other in list(readers))
+
+    done, planned, evicted = set(), set(), set()
+    may_differ = job["kind"] == "restless" and job.get("differed")
     for event in events:
         kind, worker, task, now = (
             event["event"],
@@ -1097,6 +1103,8 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
             (event.get("stage"), event.get("task")),
             event["time_ms"] / 1000,
         )
+        if kind == "output_dropped":
+            evicted.add(event["stage"])
         if kind == "stage_planned":
             planned.add(event["stage"])
         elif kind == "task_started":
@@ -1139,7 +1147,8 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
             holders[task].pop(worker, None)
         elif kind == "output_dropped" and has_small_disks and task not in durable:
             unread = [reader for reader in readers[task] - done if reader[0] in planned]
-            if holders[task].pop(worker, None) and not holders[task] and unread and not may_differ:
+            was_last = holders[task].pop(worker, None) and not holders[task]
+            if was_last and unread and not may_differ and not awaits_its_turn(task):
                 yield "eviction", f"{worker} dropped the last copy of {task}, which {min(unread)} had yet to read"
         elif kind == "task_stopped":
             since, cause = running[task].get(worker, now), event["cause"]
