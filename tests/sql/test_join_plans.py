@@ -419,3 +419,28 @@ def test_joins_are_reordered_past_a_computed_column_of_a_view(cluster, tmp_path)
                WHERE c.hub = d.hub AND t.customer = c.customer AND t.driver = d.driver"""
     result = tables.check(cluster, query, broadcast_limit=0)
     assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 20_000
+
+
+@pytest.mark.parametrize("options", [{}, {"broadcast_limit": 0, "task_bytes": 3000}], ids=["whole", "split"])
+@pytest.mark.parametrize(
+    "keys", ["a.s = b.s", "a.n = b.n AND a.s = b.s", "a.n IS NOT DISTINCT FROM b.n", "a.k = b.k", "a.n + 1 = b.n"]
+)
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT a.id, b.id AS partner FROM t a JOIN t b ON {}",
+        "SELECT a.id, b.id AS partner FROM t a FULL JOIN t b ON {}",
+        "SELECT id, EXISTS (FROM t b WHERE {}) AS has_partner FROM t a",
+        "SELECT id FROM t a WHERE NOT EXISTS (FROM t b WHERE {})",
+    ],
+    ids=["inner", "full", "mark", "anti"],
+)
+def test_a_range_within_keys_is_exact(cluster, mixed, query, keys, options):
+    mixed.check(cluster, query.format(f"{keys} AND a.id BETWEEN b.k * 3 AND b.id - b.n"), **options)
+
+
+def test_a_range_within_a_hot_key_does_not_try_every_pair(cluster):
+    """That would be 125 billion."""
+    rows = "SELECT value % 2 AS k, value AS n FROM range(500000)"
+    query = f"WITH t AS ({rows}) SELECT count(*) AS n FROM t a JOIN t b ON a.k = b.k AND a.n BETWEEN b.n AND b.n + 2"
+    assert cluster.query(query).rows["n"].to_pylist() == [999_998]

@@ -22,6 +22,7 @@ use crate::memory::{Memory, collect};
 use crate::packed_join::PackedJoin;
 use crate::packed_keys::PackedTable;
 use crate::range_join::RangeJoin;
+use crate::range_keys::have_many_rows_each;
 use crate::selection::Selection;
 use crate::streams::{as_plan, execute};
 
@@ -65,7 +66,7 @@ pub struct Condition {
     pub columns: [Vec<usize>; 2],
     /// The side whose columns the predicate has first.
     pub first: usize,
-    /// For a join with no keys: each side's columns with the low and the high end of an interval, if the predicate holds
+    /// Each side's columns with the low and the high end of an interval, if the predicate holds
     /// only where the two overlap.
     pub intervals: Option<[[usize; 2]; 2]>,
 }
@@ -122,10 +123,20 @@ impl Join {
             let held = collect(&mut inputs[build], &schemas[build], memory, HELD)?;
             return Ok(PackedJoin::new(self, table, held, output)?.stream(inputs.swap_remove(probe)));
         }
-        if let Some(condition @ Condition { intervals: Some(ends), .. }) = &self.condition {
+        let are_keys_plain = key_types(build) == key_types(probe)
+            && key_types(build)
+                .fields()
+                .iter()
+                .all(|key| !key.data_type().is_nested() && !key.data_type().is_floating());
+        if let Some(condition @ Condition { intervals: Some(ends), .. }) = &self.condition
+            && are_keys_plain
+        {
             let held = collect(&mut inputs[build], &schemas[build], memory, HELD)?;
-            return Ok(RangeJoin::new(self, condition, *ends, held, schemas, output)?
-                .stream(inputs.swap_remove(probe), memory.batch_rows()));
+            if self.keys[build].is_empty() || have_many_rows_each(&held, &self.keys[build])? {
+                return Ok(RangeJoin::new(self, condition, *ends, held, schemas, output)?
+                    .stream(inputs.swap_remove(probe), memory.batch_rows()));
+            }
+            inputs[build] = Box::new(std::iter::once(Ok(held)));
         }
 
         // DataFusion builds on its left.

@@ -32,6 +32,7 @@ mod pipeline;
 mod plan;
 mod profile;
 mod range_join;
+mod range_keys;
 mod selection;
 mod sink;
 mod sort;

@@ -1,6 +1,6 @@
 //! Joins rows whose intervals overlap, as in `time BETWEEN start AND finish`, without trying every pair.
 //!
-//! The rows of the build side are sorted by their low ends, and a tree of their high ends leads from one candidate for a
+//! The rows of the build side are sorted by their [keys](crate::range_keys), if any, and their low ends, and a tree of their high ends leads from one candidate for a
 //! row of the probe side to the next. The ends are compared as floats, which keeps their order but may make unequal ones equal. So there may
 //! be too many candidates, but never too few, and the join's whole condition decides.
 
@@ -17,10 +17,12 @@ use itertools::{Itertools, izip};
 use crate::batches::{Batches, without_small_batches};
 use crate::expression::{evaluate, schema_of};
 use crate::indexed::{Indexed, materialize};
+use crate::range_keys::KeyNumbers;
 use crate::selection::Selection;
 use crate::{Condition, Join, JoinKind};
 
 struct Interval {
+    key: u32,
     low: f64,
     high: f64,
     row: u32,
@@ -38,6 +40,10 @@ pub(crate) struct RangeJoin {
     kind: JoinKind,
     build: usize,
     ends: [[usize; 2]; 2],
+    probe_keys: Vec<usize>,
+    numbers: KeyNumbers,
+    /// Where the intervals of each key start among the build side's.
+    starts: Vec<usize>,
     sides: [Side; 2],
     reach: Reach,
     /// The probe side's interval that is being joined, and the first of the build side's that it has not yet met.
@@ -58,10 +64,14 @@ impl RangeJoin {
         output: Selection,
     ) -> Result<Self> {
         let (build, probe) = (join.build, 1 - join.build);
-        let mut held = Side::new(held, ends[build])?;
-        held.intervals.sort_by(|a, b| a.low.total_cmp(&b.low));
+        let (mut numbers, probe_keys) = (KeyNumbers::new(join.null_equals_null), join.keys[probe].clone());
+        let keys = numbers.of(&held, &join.keys[build], true)?;
+        let last_key = keys.iter().flatten().max().copied().unwrap_or(0);
+        let mut held = Side::new(held, ends[build], keys)?;
+        held.intervals.sort_by(|a, b| a.key.cmp(&b.key).then(a.low.total_cmp(&b.low)));
+        let starts = (0..=last_key).map(|key| held.intervals.partition_point(|it| it.key < key)).collect();
         let reach = Reach::new(&held.intervals);
-        let mut sides = [held, Side::new(RecordBatch::new_empty(schemas[probe].clone()), ends[probe])?];
+        let mut sides = [held, Side::new(RecordBatch::new_empty(schemas[probe].clone()), ends[probe], Vec::new())?];
         sides.rotate_left(build);
 
         let fields = schemas.iter().flat_map(|schema| schema.fields()).collect_vec();
@@ -69,7 +79,20 @@ impl RangeJoin {
         let columns = in_pair(condition.first).chain(in_pair(1 - condition.first)).collect_vec();
         let schema = schema_of(columns.iter().map(|&column| fields[column].data_type()));
         let (predicate, tested) = (condition.predicate.decode(&schema)?, Selection { columns, schema });
-        Ok(Self { kind: join.kind, build, ends, sides, reach, cursor: (0, 0), predicate, tested, output })
+        Ok(Self {
+            kind: join.kind,
+            build,
+            ends,
+            probe_keys,
+            numbers,
+            starts,
+            sides,
+            reach,
+            cursor: (0, 0),
+            predicate,
+            tested,
+            output,
+        })
     }
 
     /// It tests at most `batch_rows` pairs at a time.
@@ -85,7 +108,8 @@ impl RangeJoin {
                 streamed = None;
                 return Ok(Some(Box::new(finished_rows.chain(self.finished_rows(self.build)))));
             };
-            (self.sides[probe], self.cursor) = (Side::new(batch, self.ends[probe])?, (0, 0));
+            let keys = self.numbers.of(&batch, &self.probe_keys, false)?;
+            (self.sides[probe], self.cursor) = (Side::new(batch, self.ends[probe], keys)?, (0, 0));
             Ok(Some(finished_rows))
         };
         let steps = iter::from_fn(move || step().transpose());
@@ -100,8 +124,10 @@ impl RangeJoin {
         while let Some(own) = streamed.intervals.get(self.cursor.0) {
             let is_settled = needs_one_match && streamed.is_matched[own.row as usize];
             while !is_settled
-                && let Some(position) = self.reach.first_reaching(own.low, self.cursor.1)
-                && let Some(other) = held.intervals.get(position).filter(|other| other.low <= own.high)
+                && let Some(position) =
+                    self.reach.first_reaching(own.low, self.cursor.1.max(self.starts[own.key as usize]))
+                && let Some(other) =
+                    held.intervals.get(position).filter(|other| other.key == own.key && other.low <= own.high)
             {
                 if rows[0].len() == most {
                     return rows;
@@ -191,7 +217,7 @@ impl Reach {
 }
 
 impl Side {
-    fn new(rows: RecordBatch, ends: [usize; 2]) -> Result<Self> {
+    fn new(rows: RecordBatch, ends: [usize; 2], keys: Vec<Option<u32>>) -> Result<Self> {
         let [lows, highs] = ends.map(|column| {
             let values = rows.column(column);
             let numbers = if values.data_type().is_temporal() { &cast(values, &DataType::Int64)? } else { values };
@@ -200,8 +226,10 @@ impl Side {
         let (lows, highs) = (lows?, highs?);
         // In SQL, NaN is above every number.
         let ordered = |end: f64| if end.is_nan() { f64::INFINITY } else { end };
-        let intervals = izip!(lows.as_primitive::<Float64Type>(), highs.as_primitive::<Float64Type>(), 0..)
-            .filter_map(|(low, high, row)| Some(Interval { low: ordered(low?), high: ordered(high?), row }));
+        let intervals = izip!(lows.as_primitive::<Float64Type>(), highs.as_primitive::<Float64Type>(), keys, 0..)
+            .filter_map(|(low, high, key, row)| {
+                Some(Interval { key: key?, low: ordered(low?), high: ordered(high?), row })
+            });
         Ok(Self { intervals: intervals.collect(), is_matched: vec![false; rows.num_rows()], rows })
     }
 }

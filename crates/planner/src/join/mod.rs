@@ -136,14 +136,14 @@ impl Planner<'_> {
         let plans = order.map(|side| &**[&plan.left, &plan.right][side]);
         let on = order.map(|side| plan.on.iter().map(|(left, right)| [left, right][side]).collect_vec());
         let filter = plan.filter.as_ref();
-        let ends = filter.filter(|_| plan.on.is_empty()).and_then(|filter| interval_ends(filter, plans));
+        let ends = filter.and_then(|filter| interval_ends(filter, plans));
         let input = |side: usize| -> Result<(Vec<usize>, Input)> {
             let (plan, filters) = (plans[side], filters[order[side]].clone());
             let mut columns = Columns::all(self, plan.schema(), &types_of(plan.schema().fields()));
-            let keys = match ends.as_ref().zip(filter) {
-                Some((ends, filter)) => columns.add_all(&unfailing_ends(ends[side], filter, plan.schema())?)?,
-                None => columns.add_all(on[side].iter().copied())?,
-            };
+            let mut keys = columns.add_all(on[side].iter().copied())?;
+            if let Some((ends, filter)) = ends.as_ref().zip(filter) {
+                keys.extend(columns.add_all(&unfailing_ends(ends[side], filter, plan.schema())?)?);
+            }
             let estimate =
                 filters.iter().map(RuntimeFilter::selectivity).fold(estimate(plan, self.state)?, Estimate::filtered);
             let (expressions, fails, has_failures) = (columns.expressions, fails[order[side]].clone(), OnceLock::new());
@@ -161,7 +161,8 @@ impl Planner<'_> {
             build: 1,
         };
         if let (Some(condition), Some(_)) = (&mut join.condition, ends) {
-            condition.intervals = Some(std::mem::take(&mut join.keys).map(|ends| [ends[0], ends[1]]));
+            let ends = join.keys.each_mut().map(|keys| keys.split_off(plan.on.len()));
+            condition.intervals = Some(ends.map(|ends| [ends[0], ends[1]]));
         }
         // Where only the existence of a match counts, the right side needs no other columns.
         if !kind.gives_pairs() {
