@@ -69,5 +69,6 @@ def results(bench: Bench) -> None:
             ours, theirs = (partial(checked, work) for work in ways[name])
             runs = bench.take_turns({"Reweave": ours, "DuckDB": theirs})
             walls = {f"{engine} s, each run": own.every("wall") for engine, own in runs.items()}
-            lines.append({"Way": name, **walls, "Ratio": runs["Reweave"].median("wall") / runs["DuckDB"].median("wall")})
+            ratio = runs["Reweave"].median("wall") / runs["DuckDB"].median("wall")
+            lines.append({"Way": name, **walls, "Ratio": ratio})
     print_table(lines)

@@ -16,6 +16,8 @@ const PROGRAM_BYTES: u64 = 160 * MIB;
 const CODE_BYTES: u64 = 64 * MIB;
 /// Small tasks may need this much on a worker that is too small to keep to its limit.
 const MIN_CEILING_BYTES: u64 = 160 * MIB;
+/// What one task can fill while the thread that watches memory waits for a core.
+const UNWATCHED_BYTES: u64 = 24 * MIB;
 const MIN_SLOT_BYTES: u64 = 32 * MIB;
 const USUAL_SLOT_BYTES: u64 = 256 * MIB;
 /// The file descriptors that are set aside for busy connections. It is more than all the limits on those together.
@@ -72,11 +74,13 @@ impl Budget {
         let descriptors = usize::try_from(unsafe { libc::sysconf(libc::_SC_OPEN_MAX) }).unwrap_or(0);
         let pooled = ((half / (2 * MIB)) as usize).min(descriptors / 8).clamp(128, 1024);
         let idle = pooled * 3 / 2;
+        // A lone task is stopped by its own allocator. Only the watcher sees what several have together.
+        let unwatched_bytes = (u64::from(slots - 1) * UNWATCHED_BYTES).min(half / 4);
         Ok(Self {
             slots,
             slot_memory,
             usual_task_bytes: ((half / 8 * 7).saturating_sub(CODE_BYTES / 2) / u64::from(slots)).max(16 * MIB),
-            ceiling_bytes: (half / 8 * 15).saturating_sub(CODE_BYTES).max(MIN_CEILING_BYTES),
+            ceiling_bytes: (half / 8 * 15).saturating_sub(CODE_BYTES + unwatched_bytes).max(MIN_CEILING_BYTES),
             input_chunk_bytes: (slot_memory / 64).min(2 * MIB) as usize,
             staging_bytes: staging_bytes as usize,
             prefetch_bytes: staging_bytes as usize / 2,
