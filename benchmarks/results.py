@@ -14,7 +14,8 @@ from .engines import GIB_PER_CORE, timed
 
 ROWS = 10_000_000
 COLUMNS = """i AS id, (hash(i) % 100000)::INT AS customer, 'city ' || hash(i * 3) % 500 AS city,
-    (hash(i * 7) % 1000000) / 100.0 AS amount, TIMESTAMP '2027-01-01' + to_seconds((hash(i * 5) % 30000000)::BIGINT) AS paid,
+    (hash(i * 7) % 1000000) / 100.0 AS amount,
+    TIMESTAMP '2027-01-01' + to_seconds((hash(i * 5) % 30000000)::BIGINT) AS paid,
     DATE '2020-01-01' + (i % 2000)::INT AS day, md5(i::VARCHAR)[:12] AS note"""
 DIGEST = "SELECT count(*), sum(hash(id, customer::INT, city, amount, paid::TIMESTAMP, day::DATE, note)) FROM {}"
 

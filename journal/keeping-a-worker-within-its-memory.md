@@ -83,3 +83,19 @@ designs. jemalloc with a heap for each thread and huge pages might have both gai
 
 **Wrong guess:** that half the memory would be 5% of the job. The kernel took 27 s in a fresh machine's first run and 9 s
 in later ones, so most of that cost seems to be the virtual machine's host finding pages, which it does once.
+
+## Room for each slot between two checks
+
+The test of five hostile queries at once, on a worker of four slots and 512 MiB, failed once at a load of 150. We first suspected its own sampling, which adds up processes that it reads one
+after another. But a sample that took under a millisecond showed 519 MiB too. Only the worker's watcher sees what all slots have together, and it must wait for a core like any other thread. The room that
+the ceiling left for that was a sixteenth of the memory, however many slots could be filling pages.
+
+Each slot after the first now adds 24 MiB to that room, up to an eighth of the memory.
+
+| Peak MiB | Runs | Load | Median | Worst |
+|---|---|---|---|---|
+| Before | 24 | 105 | 490 | 519 |
+| After | 48 | 55 | 405 | 430 |
+
+The price is that one oversized task on such a worker is stopped 64 MiB sooner. This is a margin and no proof. Counting in memory that all slots share would not be one either,
+since a task can allocate a large block at once and touch it later.
