@@ -203,6 +203,7 @@ def test_nanoseconds_meet_the_year_9999(answer, query, expected):
         ("(SELECT count(*) FROM range(9223372036854775807 + 4 + 9223372036854775807))", 2, "overflow"),
         ("hour(from_unixtime(id * 5696179200, 'Europe/Paris'))", 1, "before 2100"),
         ("cast_to_type(2.7, id)", 2, "cast_to_type"),
+        ("arrow_try_cast('25/01/2027', 'Date32')", 2, "arrow_try_cast"),
         (r"""json_extract_string('{"a\\b": ' || id || '}', '$."a\\b"')""", 1, "a JSON path is"),
     ],
 )

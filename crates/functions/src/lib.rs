@@ -82,9 +82,9 @@ fn build() -> Result<SessionState> {
     for function in ours.chain(random::functions()).chain(strict::functions()).chain([series::range()]) {
         state.register_udf(function)?;
     }
-    // The first two go round our casts. `to_time` misreads `%f`, and `nvl2` casts its results to the type of what it
+    // The first three go round our casts. `to_time` misreads `%f`, and `nvl2` casts its results to the type of what it
     // tests, so `reweave-sql` spells those in another way.
-    for name in ["cast_to_type", "try_cast_to_type", "to_time", "nvl2"] {
+    for name in ["arrow_try_cast", "cast_to_type", "try_cast_to_type", "to_time", "nvl2"] {
         state.deregister_udf(name)?;
     }
     for function in ranks::functions() {

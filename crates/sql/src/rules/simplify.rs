@@ -31,8 +31,7 @@ use crate::fixes::nan_comparison::make_constants_canonical;
 use crate::plans::{compares, size_of};
 
 /// These cannot be evaluated, and say for themselves what they stand for. No other function may rewrite its calls.
-const SHORTHANDS: &str = "arrow_cast arrow_try_cast cast_to_type coalesce current_date current_time now nvl \
-    spelled_out try_cast_to_type whole";
+const SHORTHANDS: &str = "arrow_cast coalesce current_date current_time now nvl spelled_out whole";
 /// Up to this many comparisons are quicker than a lookup in a list.
 const SHORT_LIST: usize = 3;
 /// Up to this many years in a list become ranges of times.
