@@ -253,7 +253,10 @@ def test_a_worker_cut_off_for_20_seconds_is_not_lost_and_comes_back(tmp_path, da
         victim, _ = fault(trial)
         if fault is catalog.cut_from_coordinator:
             # It still serves its outputs, and its waiting tasks move, so the job could end before the cut is noticed.
-            trial.stand_still_until(lambda: trial.events.of("worker_suspected", worker=victim.name), "a suspicion")
+            # Standing still would only make it stalled.
+            silence = {"worker": victim.name, "evidence": "silent"}
+            trial.stand_still_until(lambda: trial.events.of("worker_suspected", **silence), "its silence")
+            trial.must_show("its silence", lambda events: events.of("worker_suspected", **silence))
         events = trial.finish().events
         trial.run_until(lambda: not trial.timers, "the cut to heal")
         trial.cluster.wait_for_workers()
