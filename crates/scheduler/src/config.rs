@@ -51,7 +51,7 @@ pub enum Copies {
     // cluster that loses no more. Set it only to compare. See journal/recovery-policies.md.
     None,
     /// Those that are far cheaper to copy than to redo, within a tenth of the job's shuffle bytes. On small disks
-    /// and amid frequent losses, whole stages are copied too.
+    /// and amid frequent losses, whole stages are copied too. So are small stages amid pauses, within another tenth.
     Selective,
     // This spares a job amid churn the first three losses that the default waits for. It is not the default because a
     // calm job takes 1.3 to 1.6 times as long. Set it only to compare. See journal/copying-amid-churn.md.

@@ -52,16 +52,17 @@ impl Copier {
     /// Copies the new output if that is worth its cost.
     pub fn handle_task_finished(&mut self, state: &mut State, holder: WorkerId, task: TaskId, product: Product) {
         let total_bytes = self.copied_bytes.get(&task.job).unwrap_or(&0) + product.bytes;
-        let has_budget = total_bytes * COPY_BUDGET_ONE_IN <= state.jobs[&task.job].shuffle_bytes;
+        let fits = |budgets: u64| total_bytes * COPY_BUDGET_ONE_IN <= budgets * state.jobs[&task.job].shuffle_bytes;
         let is_worthwhile = match state.config.copies {
             Copies::None => false,
             Copies::All => !state.config.has_overflow,
-            Copies::Selective if spares_a_wait(state, task, product) => has_budget,
+            // Larger stages may have spent the whole budget.
+            Copies::Selective if spares_a_wait(state, task, product) => fits(2),
             // Its input is kept, or redone, for a later stage in any case. So only its own short work is at stake.
             Copies::Selective if state.stage(task).shape.is_preliminary => false,
             Copies::Selective => {
                 let least_redo_ms = TRIVIAL_REDO_MS.max(COPY_ADVANTAGE * product.bytes / TRANSFER_BYTES_PER_MS);
-                redo_output_ms(state, task) >= least_redo_ms && has_budget
+                redo_output_ms(state, task) >= least_redo_ms && fits(1)
             }
         };
         let is_safe = state.stage(task).shape.durable || overflow::is_saved_or_will_be(state, task);
