@@ -1,10 +1,11 @@
-//! Messages between a parent and its child. Each may be followed by a payload, which is copied only by the kernel.
+//! Messages between a parent and its child. Each may be followed by a payload.
 //!
-//! A frame is two little-endian `u64` lengths, the message in postcard, and the payload. Both ends are the same program,
-//! so the lengths are trusted.
+//! A frame is three little-endian `u64`s, the message in postcard, and the payload. The numbers are the two lengths, and the
+//! [buffer](crate::buffers) that has the payload instead, if one has. Both ends are the same program, so they are trusted.
 
 use std::io::{self, IoSlice};
 use std::marker::PhantomData;
+use std::sync::Arc;
 
 use bytes::{BufMut, Bytes};
 use futures::stream::{self, BoxStream, StreamExt};
@@ -15,18 +16,21 @@ use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::sync::mpsc;
 
+use crate::buffers::Buffers;
+
 /// Each time that the socket fills, the two processes must take turns. The system may grant less than this.
 const SOCKET_BYTES: usize = 1 << 20;
+const NO_BUFFER: usize = usize::MAX;
 
 /// Messages with their payloads. It ends when the other process has.
 pub type Receiver<In> = BoxStream<'static, (In, Bytes)>;
 
 /// Sending never waits, and works from any thread. If the other process has ended, only the receiver tells of it.
-pub struct Sender<Out>(mpsc::UnboundedSender<Vec<Bytes>>, PhantomData<fn(Out)>);
+pub struct Sender<Out>(mpsc::UnboundedSender<Vec<Bytes>>, Option<Arc<Buffers>>, PhantomData<fn(Out)>);
 
 impl<Out> Clone for Sender<Out> {
     fn clone(&self) -> Self {
-        Self(self.0.clone(), PhantomData)
+        Self(self.0.clone(), self.1.clone(), PhantomData)
     }
 }
 
@@ -38,22 +42,35 @@ impl<Out: Serialize> Sender<Out> {
     /// The pieces of the payload arrive joined together.
     pub fn send_with(&self, message: &Out, mut payload: Vec<Bytes>) {
         let message = postcard::to_stdvec(message).expect("plain data always encodes");
-        let lengths = [message.len(), payload.iter().map(Bytes::len).sum()];
-        let header = lengths.iter().flat_map(|&length| (length as u64).to_le_bytes()).collect();
+        let payload_bytes = payload.iter().map(Bytes::len).sum();
+        let buffer = self.1.as_ref().and_then(|buffers| buffers.put(&payload, payload_bytes));
+        if buffer.is_some() {
+            payload.clear();
+        }
+        let numbers = [message.len(), payload_bytes, buffer.unwrap_or(NO_BUFFER)];
+        let header = numbers.iter().flat_map(|&number| (number as u64).to_le_bytes()).collect();
         payload.splice(..0, [header, message.into()]);
         let _ = self.0.send(payload);
     }
+
+    /// The memory that the shared buffers take. It is not among either process's [private bytes](crate::private_bytes).
+    pub fn buffer_bytes(&self) -> u64 {
+        self.1.as_ref().map_or(0, |buffers| buffers.resident_bytes())
+    }
 }
 
+/// The parent's end may have `outgoing` buffers, which are then the child's `incoming` ones.
 pub(crate) fn open<In: DeserializeOwned + Send + 'static, Out>(
     socket: std::os::unix::net::UnixStream,
+    outgoing: Option<Arc<Buffers>>,
+    incoming: Option<Arc<Buffers>>,
 ) -> io::Result<(Sender<Out>, Receiver<In>)> {
     socket.set_nonblocking(true)?;
     socket2::SockRef::from(&socket).set_send_buffer_size(SOCKET_BYTES)?;
     let ((reader, writer), (sender, frames)) = (UnixStream::from_std(socket)?.into_split(), mpsc::unbounded_channel());
     tokio::spawn(write_frames(writer, frames));
-    let next = async |mut reader| Some((read_frame(&mut reader).await.ok()?, reader));
-    Ok((Sender(sender, PhantomData), stream::unfold(BufReader::new(reader), next).fuse().boxed()))
+    let next = async |(mut reader, buffers)| Some((read_frame(&mut reader, &buffers).await.ok()?, (reader, buffers)));
+    Ok((Sender(sender, outgoing, PhantomData), stream::unfold((BufReader::new(reader), incoming), next).fuse().boxed()))
 }
 
 async fn write_frames(mut socket: OwnedWriteHalf, mut frames: mpsc::UnboundedReceiver<Vec<Bytes>>) -> io::Result<()> {
@@ -70,9 +87,15 @@ async fn write_frames(mut socket: OwnedWriteHalf, mut frames: mpsc::UnboundedRec
     Ok(())
 }
 
-async fn read_frame<In: DeserializeOwned>(socket: &mut BufReader<OwnedReadHalf>) -> io::Result<(In, Bytes)> {
+async fn read_frame<In: DeserializeOwned>(
+    socket: &mut BufReader<OwnedReadHalf>,
+    buffers: &Option<Arc<Buffers>>,
+) -> io::Result<(In, Bytes)> {
     let (message_bytes, payload_bytes) = (socket.read_u64_le().await? as usize, socket.read_u64_le().await? as usize);
-    let mut frame = Vec::with_capacity(message_bytes + payload_bytes).limit(message_bytes + payload_bytes);
+    let buffer = socket.read_u64_le().await? as usize;
+    let lent = buffers.as_ref().filter(|_| buffer != NO_BUFFER).map(|buffers| buffers.take(buffer, payload_bytes));
+    let frame_bytes = message_bytes + if lent.is_some() { 0 } else { payload_bytes };
+    let mut frame = Vec::with_capacity(frame_bytes).limit(frame_bytes);
     while frame.has_remaining_mut() {
         if socket.read_buf(&mut frame).await? == 0 {
             return Err(io::ErrorKind::UnexpectedEof.into());
@@ -80,5 +103,5 @@ async fn read_frame<In: DeserializeOwned>(socket: &mut BufReader<OwnedReadHalf>)
     }
     let frame = Bytes::from(frame.into_inner());
     let message = postcard::from_bytes(&frame[..message_bytes]).expect("both ends are the same program");
-    Ok((message, frame.slice(message_bytes..)))
+    Ok((message, lent.unwrap_or_else(|| frame.slice(message_bytes..))))
 }

@@ -9,13 +9,15 @@
 //! enforce that limit: the child's allocator, which [counts](count), and the parent, which watches the child's resident
 //! size and so also sees its stack. None of this needs privileges.
 
+mod buffers;
 mod channel;
 mod memory;
 #[cfg(test)]
 mod tests;
 
+use std::fs::File;
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 use std::os::unix::process::ExitStatusExt;
 use std::process::Stdio;
@@ -29,11 +31,14 @@ use serde::de::DeserializeOwned;
 use tokio::process::Command;
 use tokio::sync::oneshot;
 
+use crate::buffers::Buffers;
 pub use channel::{Receiver, Sender};
 pub use memory::{count, exceeds, limit_this_process, own_private_bytes, private_bytes};
 
 /// The variable in which a child is told its memory limit.
 const LIMIT_VARIABLE: &str = "REWEAVE_CHILD_MEMORY";
+/// The variable in which a child is told the descriptor of its shared buffers, if it has any.
+const BUFFERS_VARIABLE: &str = "REWEAVE_CHILD_BUFFERS";
 const OUT_OF_MEMORY_CODE: i32 = 86;
 
 type Start = Box<dyn FnOnce() + Send>;
@@ -85,7 +90,8 @@ pub struct Child<In, Out> {
 
 impl<In: DeserializeOwned + Send + 'static, Out: Serialize> Child<In, Out> {
     /// Runs this program with `arguments`, which must lead it to call [`connect`]. Messages can be sent at once.
-    pub async fn start(arguments: &[&str], memory_limit: u64) -> io::Result<Self> {
+    /// Payloads to the child of up to `buffer_bytes` go through shared memory, where the system has that.
+    pub async fn start(arguments: &[&str], memory_limit: u64, buffer_bytes: Option<usize>) -> io::Result<Self> {
         let (ours, theirs) = UnixStream::pair()?;
         // This path names the running program even after an upgrade has replaced its file.
         let program = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
@@ -95,11 +101,17 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize> Child<In, Out> {
         let (runtime, (started, process)) = (tokio::runtime::Handle::current(), oneshot::channel());
         let start = move || {
             let _runtime = runtime.enter();
-            let _ = started.send(command.spawn());
+            // The file is open only on this thread's turn, so no other child inherits it.
+            let (buffers, file) = buffer_bytes.and_then(|bytes| Buffers::create(bytes).ok()).unzip();
+            match &file {
+                Some(file) => command.env(BUFFERS_VARIABLE, file.as_raw_fd().to_string()),
+                None => command.env_remove(BUFFERS_VARIABLE),
+            };
+            let _ = started.send(command.spawn().map(|process| (process, buffers)));
         };
         send_to_starter(Box::new(start))?;
-        let process = process.await.map_err(io::Error::other)??;
-        let (sender, receiver) = channel::open(ours)?;
+        let (process, buffers) = process.await.map_err(io::Error::other)??;
+        let (sender, receiver) = channel::open(ours, buffers, None)?;
         let id = process.id().expect("nobody has waited for it");
         Ok(Self { sender, id, receiver, process, memory_limit, has_exceeded_limit: false })
     }
@@ -154,7 +166,10 @@ pub fn connect<In: DeserializeOwned + Send + 'static, Out: Serialize>() -> io::R
     let _ = std::fs::write("/proc/self/comm", "reweave-child");
     // If the kernel runs out of memory first, it should take a child and spare the parent.
     let _ = std::fs::write("/proc/self/oom_score_adj", "1000");
-    channel::open(io::stdin().as_fd().try_clone_to_owned()?.into())
+    let descriptor = std::env::var(BUFFERS_VARIABLE).ok().and_then(|descriptor| descriptor.parse().ok());
+    // SAFETY: the parent left this descriptor open for us, and nothing else uses it.
+    let buffers = descriptor.map(|descriptor| Buffers::map(&unsafe { File::from_raw_fd(descriptor) })).transpose()?;
+    channel::open(io::stdin().as_fd().try_clone_to_owned()?.into(), None, buffers)
 }
 
 /// Whether a process's thread of this name has a core or waits for nothing else, where the system tells that.

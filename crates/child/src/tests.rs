@@ -8,9 +8,10 @@ use futures::StreamExt;
 use crate::{Child, Exit, connect, count, private_bytes};
 
 const LIMIT: u64 = 64 << 20;
+const BUFFER_BYTES: usize = 100_000;
 
 async fn start() -> Child<String, String> {
-    Child::start(&["--exact", "tests::child", "--ignored"], LIMIT).await.unwrap()
+    Child::start(&["--exact", "tests::child", "--ignored"], LIMIT, Some(BUFFER_BYTES)).await.unwrap()
 }
 
 async fn ask(child: &mut Child<String, String>, request: &str) -> Result<String, Exit> {
@@ -25,10 +26,12 @@ async fn child() {
         if black_box(depth) == u64::MAX { 0 } else { black_box(recurse(depth + 1)) }
     }
     let Ok((sender, mut receiver)) = connect::<String, String>() else { return };
-    let mut grandchildren = Vec::new();
+    let (mut grandchildren, mut kept) = (Vec::new(), Vec::new());
     while let Some((request, payload)) = receiver.next().await {
         match request.as_str() {
             "echo" => sender.send_with(&request, vec![payload]),
+            "keep" => kept.push(payload),
+            "return all" => sender.send_with(&request, std::mem::take(&mut kept)),
             "ask for too much" => count(2 * LIMIT as isize),
             "fill uncounted memory" => black_box(vec![1u8; 2 * LIMIT as usize]).leak().fill(2),
             "overflow the stack" => sender.send(&recurse(0).to_string()),
@@ -53,6 +56,20 @@ async fn a_payload_of_many_pieces_arrives_whole() {
     child.sender.send_with(&"echo".to_owned(), pieces.clone());
     assert!(child.receive().await == Ok(("echo".to_owned(), pieces.concat().into())));
     assert_eq!(ask(&mut child, "echo").await.unwrap(), "echo");
+}
+
+#[tokio::test]
+async fn a_payload_stays_as_it_was_sent_while_the_child_keeps_it() {
+    let mut child = start().await;
+    for round in 0..3 {
+        // There are more than there are buffers, and some are too small or too large for one.
+        let sizes = [BUFFER_BYTES, 10, BUFFER_BYTES + 1].into_iter().cycle().take(30);
+        let payloads: Vec<Bytes> = sizes.zip(round * 30..).map(|(size, byte)| vec![byte; size].into()).collect();
+        payloads.iter().for_each(|it| child.sender.send_with(&"keep".to_owned(), vec![it.slice(..3), it.slice(3..)]));
+        child.sender.send(&"return all".to_owned());
+        assert!(child.receive().await.unwrap().1 == payloads.concat());
+    }
+    assert_eq!(child.sender.buffer_bytes() > 0, cfg!(target_os = "linux"));
 }
 
 #[tokio::test]

@@ -17,6 +17,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use reweave_child::{Child, Exit, Sender, exceeds, is_runnable, own_private_bytes, private_bytes};
+use reweave_protocol::fetch::CHUNK_BYTES;
 use reweave_scheduler::{AttemptId, Failure};
 use reweave_shuffle::Staged;
 use reweave_storage::StorageOptions;
@@ -221,7 +222,7 @@ impl Shared {
     /// Keeps a process in the slot, and gives it work, until the worker stops.
     async fn run_slot(self: Arc<Self>, slot: usize) {
         while !self.stopped.is_cancelled() {
-            match Process::start(self.arguments, u64::MAX).await {
+            match Process::start(self.arguments, u64::MAX, Some(self.budget.input_chunk_bytes + CHUNK_BYTES)).await {
                 Ok(process) => self.run_process(slot, process).await,
                 Err(error) => {
                     let Some(waiting) = self.stopped.run_until_cancelled(self.next_work(slot)).await else { return };
@@ -356,8 +357,8 @@ impl Shared {
         let is_busy = || self.state.lock().slots.iter().any(|slot| slot.taken.is_some());
         let sizes = || -> Vec<(bool, u64, CancellationToken)> {
             let size = |slot: &Slot| {
-                let Running { id, too_large, .. } = slot.process.as_ref()?;
-                Some((slot.taken.is_none(), private_bytes(*id), too_large.clone()))
+                let Running { id, too_large, sender } = slot.process.as_ref()?;
+                Some((slot.taken.is_none(), private_bytes(*id) + sender.buffer_bytes(), too_large.clone()))
             };
             self.state.lock().slots.iter().filter_map(size).collect()
         };

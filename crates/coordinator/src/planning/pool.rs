@@ -270,7 +270,7 @@ impl Planners {
     pub(super) async fn start(&self) -> std::io::Result<Planner> {
         let arguments = self.options.to_args();
         let arguments: Vec<_> = ["planner"].into_iter().chain(arguments.iter().map(String::as_str)).collect();
-        Child::start(&arguments, self.options.most_bytes()).await
+        Child::start(&arguments, self.options.most_bytes(), None).await
     }
 }
 
