@@ -68,7 +68,7 @@ pub async fn run(
         attempt,
         assignment,
         slots: slots as u32,
-        staged: input.staged,
+        feeds: input.feeds,
         store_rows: Box::new(move |name, rows| store_rows(uploader.clone(), id.job, name, rows).boxed()),
         on_start: Box::new(move || events.send(Event::Computing(attempt))),
         paths,

@@ -5,7 +5,7 @@
 //! | Obey the coordinator, and report to it | `dial`, `session`, `meter` |
 //! | Fetch an attempt's input, or prefetch it | `attempt`, `prefetch`, `gather`, `pace`, `locations`, `client`, `source` |
 //! | Keep that input until the task runs | `staging`, `scratch` |
-//! | Run the task in a child process | `slots`, `task_process` |
+//! | Run the task in a child process | `slots`, `task_process`, `feed` |
 //! | Keep its output, and serve it | `block_store`, `server`, `copy`, `overflow` |
 //! | Divide the memory, and own a folder | `machine`, `budget`, `folder` |
 //!
@@ -19,6 +19,7 @@ mod client;
 mod copy;
 mod dial;
 mod event;
+mod feed;
 mod folder;
 mod gather;
 mod locations;

@@ -12,11 +12,12 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use reweave_scheduler::{Dependency, Digest, JobId, REQUEST_BYTES, StageId, agreed_digest};
-use reweave_shuffle::{Read, Staged};
+use reweave_shuffle::Read;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::Worker;
 use crate::client::FetchContext;
+use crate::feed::Feed;
 use crate::folder::is_disk_full;
 use crate::gather::gather;
 use crate::staging::{StagedRange, Staging};
@@ -35,7 +36,7 @@ pub struct Prefetches(Vec<Prefetch>);
 
 pub struct Input {
     /// The blocks of each of the task's reads.
-    pub staged: Vec<Staged>,
+    pub feeds: Vec<Feed>,
     /// The sum by which the scheduler checks that the attempt read the current version of every input.
     pub digest: Digest,
 }
@@ -145,7 +146,7 @@ impl Prefetches {
         let own = Staging::new(gaps.collect(), false, None);
         gather(worker, context, &own, 1).await?;
 
-        let (mut own_inputs, mut all) = (0.., Input { staged: Vec::new(), digest: 0 });
+        let (mut own_inputs, mut all) = (0.., Input { feeds: Vec::new(), digest: 0 });
         for (input, parts) in inputs.iter().zip(parts) {
             let range = |(buckets, prefetch): Part| {
                 let (staging, index) = match prefetch {
@@ -164,7 +165,7 @@ impl Prefetches {
                 let Some(blocks) = range.open(worker).await? else { return Ok(None) };
                 opened.push(blocks);
             }
-            all.staged.push(Box::new(opened.into_iter().flatten()));
+            all.feeds.push(Feed::chain(opened));
         }
         Ok(Some(all))
     }

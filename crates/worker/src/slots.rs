@@ -19,13 +19,13 @@ use parking_lot::Mutex;
 use reweave_child::{Child, Exit, Sender, exceeds, is_runnable, own_private_bytes, private_bytes};
 use reweave_protocol::fetch::CHUNK_BYTES;
 use reweave_scheduler::{AttemptId, Failure};
-use reweave_shuffle::Staged;
 use reweave_storage::StorageOptions;
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::budget::Budget;
+use crate::feed::{self, Feed};
 use crate::folder::TempPath;
 use crate::meter::{Call, Calls, Clock, Meter, Usage};
 use crate::task_process::{Assignment, Computed, FromProcess, Request, TASK_THREAD, ToProcess};
@@ -46,7 +46,7 @@ pub struct Work {
     /// How many slots it takes. It computes in one, and has the memory of them all.
     pub slots: u32,
     /// One for each of the task's reads.
-    pub staged: Vec<Staged>,
+    pub feeds: Vec<Feed>,
     pub store_rows: Box<dyn Fn(String, Bytes) -> BoxFuture<'static, io::Result<()>> + Send + Sync>,
     pub on_start: Box<dyn FnOnce() + Send>,
     /// Its output and its scratch folder, which must not be deleted while its process may still write there.
@@ -247,13 +247,14 @@ impl Shared {
                 _ = process.receive() => break tokio::time::sleep(RESTART_PAUSE).await,
                 waiting = self.next_work(slot) => waiting,
             };
-            let (Work { assignment, staged, store_rows, on_start, paths: [output, _scratch], .. }, began) =
+            let (Work { assignment, mut feeds, store_rows, on_start, paths: [output, _scratch], .. }, began) =
                 (work, Instant::now());
-            process.sender.send(&ToProcess::Run(assignment));
+            let (lengths, blocks) = feed::take_small(&mut feeds, self.budget.input_chunk_bytes);
+            process.sender.send_with(&ToProcess::Run(assignment, lengths), blocks);
             on_start();
             let mut disk_call = None;
             // Tokio panics if it cannot start a thread. That must cost the attempt, and not the slot.
-            let served = AssertUnwindSafe(self.serve(slot, &mut process, &mut disk_call, staged, store_rows));
+            let served = AssertUnwindSafe(self.serve(slot, &mut process, &mut disk_call, feeds, store_rows));
             let ended = tokio::select! {
                 ended = served.catch_unwind() => ended.unwrap_or(Err(Exit::Killed)),
                 () = too_large.cancelled() => Err(Exit::OutOfMemory),
@@ -319,17 +320,17 @@ impl Shared {
         slot: usize,
         process: &mut Process,
         disk_call: &mut Option<Call<()>>,
-        staged: Vec<Staged>,
+        feeds: Vec<Feed>,
         store_rows: impl Fn(String, Bytes) -> BoxFuture<'static, io::Result<()>>,
     ) -> Result<Result<(Computed, Bytes), Failure>, Exit> {
-        let staged: Vec<_> = staged.into_iter().map(|blocks| Arc::new(Mutex::new(blocks.fuse()))).collect();
+        let feeds: Vec<_> = feeds.into_iter().map(|feed| (feed.is_in_memory, Arc::new(Mutex::new(feed)))).collect();
         let mut answers = JoinSet::new();
         loop {
             let (message, payload) = process.receive().await?;
             while answers.try_join_next().is_some() {}
             let sender = process.sender.clone();
-            let answer = move |number, outcome: io::Result<Vec<Bytes>>| match outcome {
-                Ok(payload) => sender.send_with(&ToProcess::Answer(number, Ok(())), payload),
+            let answer = move |number, outcome: io::Result<(Vec<Bytes>, bool)>| match outcome {
+                Ok((payload, is_last)) => sender.send_with(&ToProcess::Answer(number, Ok(is_last)), payload),
                 Err(error) => sender.send(&ToProcess::Answer(number, Err(error.to_string()))),
             };
             match message {
@@ -337,16 +338,21 @@ impl Shared {
                 FromProcess::Waiting(is_waiting) => self.state.lock().slots[slot].clock.set_busy(!is_waiting),
                 FromProcess::OnDisk(is_calling) => *disk_call = is_calling.then(|| self.disk_calls[slot].begin(())),
                 FromProcess::Request(number, Request::Blocks(read)) => {
-                    let (blocks, least_bytes) = (staged[read].clone(), self.budget.input_chunk_bytes);
+                    let ((is_in_memory, feed), least_bytes) = (feeds[read].clone(), self.budget.input_chunk_bytes);
+                    let answer = move || answer(number, feed.lock().next_chunk(least_bytes));
+                    if is_in_memory {
+                        answer();
+                        continue;
+                    }
                     let call = self.disk_calls[slot].begin(());
                     answers.spawn_blocking(move || {
-                        answer(number, next_chunk(&mut *blocks.lock(), least_bytes));
+                        answer();
                         drop(call);
                     });
                 }
                 FromProcess::Request(number, Request::StoreRows(name)) => {
                     let stored = store_rows(name, payload);
-                    answers.spawn(async move { answer(number, stored.await.map(|()| Vec::new())) });
+                    answers.spawn(async move { answer(number, stored.await.map(|()| (Vec::new(), true))) });
                 }
             }
         }
@@ -378,16 +384,4 @@ impl Shared {
             }
         }
     }
-}
-
-/// Takes about [`CHUNK_BYTES`] of a task's input. It may block on the disk.
-fn next_chunk(blocks: &mut impl Iterator<Item = io::Result<Bytes>>, least_bytes: usize) -> io::Result<Vec<Bytes>> {
-    let (mut chunk, mut bytes) = (Vec::new(), 0);
-    while bytes < least_bytes
-        && let Some(more) = blocks.next().transpose()?
-    {
-        bytes += more.len();
-        chunk.push(more);
-    }
-    Ok(chunk)
 }

@@ -24,6 +24,7 @@ use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::Worker;
+use crate::feed::Feed;
 use crate::folder::TempPath;
 use crate::scratch::Scratch;
 
@@ -318,7 +319,7 @@ impl StagedRange {
 
     /// The blocks in the order that tasks read them. If the budget allows, they are read off the disk now, while
     /// another task has the slot. Otherwise the task reads them as it goes. It is `None` if a bucket was given up.
-    pub async fn open(self, worker: &Worker) -> io::Result<Option<Staged>> {
+    pub async fn open(self, worker: &Worker) -> io::Result<Option<Feed>> {
         let buckets: Vec<Bucket> = {
             let state = self.staging.state.lock();
             if state.given_up.range(self.keys()).next().is_some() {
@@ -328,6 +329,7 @@ impl StagedRange {
         };
         let readers: Vec<Arc<()>> = buckets.iter().map(|bucket| bucket.readers.clone()).collect();
         let on_disk: usize = buckets.iter().flat_map(|bucket| &bucket.on_disk).map(|extent| extent.bytes).sum();
+        let most_bytes = buckets.iter().map(|bucket| bucket.bytes).sum();
         let permit = u32::try_from(on_disk).ok().filter(|&bytes| bytes > 0);
         let permit = permit.and_then(|bytes| worker.staging_bytes.clone().try_acquire_many_owned(bytes).ok());
         let (is_loaded_now, staging) = (permit.is_some(), self.staging.clone());
@@ -348,13 +350,14 @@ impl StagedRange {
             }
         });
         if !is_loaded_now {
-            return Ok(Some(Box::new(blocks)));
+            return Ok(Some(Feed::new(Box::new(blocks), most_bytes, on_disk == 0)));
         }
         let blocks: Vec<Bytes> = worker.writers.run(move || blocks.collect()).await?;
-        Ok(Some(Box::new(blocks.into_iter().map(move |blocks| {
+        let blocks = blocks.into_iter().map(move |blocks| {
             let _counted_until_dropped = &permit;
             Ok(blocks)
-        }))))
+        });
+        Ok(Some(Feed::new(Box::new(blocks), most_bytes, true)))
     }
 
     fn in_producer_order(&self, bucket: Bucket, reads_whole_extents: bool) -> io::Result<Vec<Stored>> {

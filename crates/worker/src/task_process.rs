@@ -1,7 +1,7 @@
 //! The child process of one slot, in which tasks compute one after another, and what it and its worker say to each other.
 //!
-//! The process opens tables and writes its shuffle file itself, so only a task's shuffle input crosses the socket. It
-//! asks for that a chunk at a time. It keeps its connections to stores, its decoded plans and its heap between tasks.
+//! The process opens tables and writes its shuffle file itself, so only a task's shuffle input comes from the
+//! worker, as a [feed](crate::feed). It keeps its connections to stores, its decoded plans and its heap between tasks.
 
 use std::collections::{HashMap, VecDeque};
 use std::io;
@@ -9,7 +9,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::sync::{Arc, mpsc};
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
@@ -58,9 +58,10 @@ pub enum ToProcess {
     Download(Assignment),
     /// The attempt with this tag has been aborted, or has gone to another slot.
     StopDownload(String),
-    Run(Assignment),
-    /// The answer to the request with this number. What was asked for is the payload.
-    Answer(u64, Result<(), String>),
+    /// The payload is all the blocks of those reads that have a length here.
+    Run(Assignment, Vec<Option<usize>>),
+    /// The answer to the request with this number, and whether it ends its read. What was asked for is the payload.
+    Answer(u64, Result<bool, String>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -76,7 +77,7 @@ pub enum FromProcess {
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// The next blocks of the task's read with this index, or none at its end.
+    /// The next blocks of the task's read with this index.
     Blocks(usize),
     /// Hand the payload, which is a part of a query's result, to the coordinator under this name.
     StoreRows(String),
@@ -88,12 +89,15 @@ pub struct Computed {
     pub has_shuffle_output: bool,
 }
 
+/// A payload, and whether it ends its read.
+type Answer = io::Result<(Bytes, bool)>;
+
 /// What the threads of the process share.
 struct Process {
     worker: Sender<FromProcess>,
     stores: Arc<Stores>,
     /// The requests that await an answer, by number.
-    requests: Mutex<HashMap<u64, oneshot::Sender<io::Result<Bytes>>>>,
+    requests: Mutex<HashMap<u64, oneshot::Sender<Answer>>>,
     /// The plans that were decoded last, with the least recently used first.
     plans: Mutex<VecDeque<(Bytes, Arc<StagePlan>)>>,
 }
@@ -113,7 +117,7 @@ pub async fn serve_tasks(engine: Engine, keep_up_to: fn(u64)) -> anyhow::Result<
     thread.spawn(move || computing.run_tasks(engine, tasks))?;
 
     let mut downloads = HashMap::new();
-    while let Some((message, payload)) = messages.next().await {
+    while let Some((message, mut payload)) = messages.next().await {
         match message {
             ToProcess::Setup { .. } => bail!("the process is set up already"),
             ToProcess::Download(Assignment { tag, plan, task, limits, .. }) => {
@@ -122,10 +126,18 @@ pub async fn serve_tasks(engine: Engine, keep_up_to: fn(u64)) -> anyhow::Result<
                 downloads.insert(tag, HeadStart::new(decode, limits, process.stores.clone()));
             }
             ToProcess::StopDownload(tag) => drop(downloads.remove(&tag)),
-            ToProcess::Run(assignment) => queue.send((downloads.remove(&assignment.tag), assignment))?,
+            ToProcess::Run(assignment, lengths) => {
+                let staged = |(read, length): (usize, Option<usize>)| match length {
+                    Some(length) => Box::new(std::iter::once(Ok(payload.split_to(length)))),
+                    None => process.clone().staged(read),
+                };
+                let staged = lengths.into_iter().enumerate().map(staged).collect();
+                let sent = queue.send((downloads.remove(&assignment.tag), assignment, staged));
+                ensure!(sent.is_ok(), "the thread that runs tasks has ended");
+            }
             ToProcess::Answer(number, outcome) => {
                 if let Some(request) = process.requests.lock().remove(&number) {
-                    let _ = request.send(outcome.map(|()| payload).map_err(io::Error::other));
+                    let _ = request.send(outcome.map(|is_last| (payload, is_last)).map_err(io::Error::other));
                 }
             }
         }
@@ -134,14 +146,14 @@ pub async fn serve_tasks(engine: Engine, keep_up_to: fn(u64)) -> anyhow::Result<
 }
 
 impl Process {
-    fn run_tasks(self: Arc<Self>, engine: Engine, tasks: mpsc::Receiver<(Option<HeadStart>, Assignment)>) {
+    fn run_tasks(self: Arc<Self>, engine: Engine, tasks: mpsc::Receiver<(Option<HeadStart>, Assignment, Vec<Staged>)>) {
         // A slow store is no fault of this worker's, so the worker must not count that time as a stall.
         let worker = self.worker.clone();
         reweave_storage::observe_waits(move |is_waiting| worker.send(&FromProcess::Waiting(is_waiting)));
         let worker = self.worker.clone();
         reweave_operators::observe_disk(move |is_calling| worker.send(&FromProcess::OnDisk(is_calling)));
-        for (head_start, assignment) in tasks {
-            let outcome = catch_unwind(AssertUnwindSafe(|| self.run(engine, assignment, head_start)));
+        for (head_start, assignment, staged) in tasks {
+            let outcome = catch_unwind(AssertUnwindSafe(|| self.run(engine, assignment, head_start, staged)));
             // A task that stops reading early leaves a request behind.
             self.requests.lock().clear();
             // The engine catches its operators' panics, so this one is the process's own, as when it could not start a thread.
@@ -158,6 +170,7 @@ impl Process {
         engine: Engine,
         Assignment { tag, plan, task, index, output, scratch, limits }: Assignment,
         head_start: Option<HeadStart>,
+        staged: Vec<Staged>,
     ) -> Result<(Computed, Bytes), Failure> {
         let ((plan, task), process) = (self.decode(&plan, &task)?, self.clone());
         if let Some(Sink::Table { destination, .. }) = plan.branches.get(task.branch as usize).map(|it| &it.sink) {
@@ -166,7 +179,7 @@ impl Process {
         }
         let store_rows = move |name, rows| process.ask(Request::StoreRows(name), rows).map(|it| it.map(drop)).boxed();
         let context = Context {
-            staged: (0..task.reads.len()).map(|read| self.clone().staged(read)).collect(),
+            staged,
             head_start,
             index,
             attempt_tag: tag,
@@ -209,7 +222,7 @@ impl Process {
     }
 
     /// Sends a request to the worker at once, and returns the future of its answer.
-    fn ask(&self, request: Request, payload: Bytes) -> BoxFuture<'static, io::Result<Bytes>> {
+    fn ask(&self, request: Request, payload: Bytes) -> BoxFuture<'static, Answer> {
         let (number, (sender, answer)) = (rand::random(), oneshot::channel());
         self.requests.lock().insert(number, sender);
         self.worker.send_with(&FromProcess::Request(number, request), vec![payload]);
@@ -218,16 +231,13 @@ impl Process {
 
     /// Each chunk is requested while the task works on the one before it.
     fn staged(self: Arc<Self>, read: usize) -> Staged {
-        let (ask, mut next) = (move || self.ask(Request::Blocks(read), Bytes::new()), None);
-        let chunks = std::iter::from_fn(move || {
-            let chunk = pollster::block_on(next.take().unwrap_or_else(&ask));
-            if chunk.as_ref().is_ok_and(Bytes::is_empty) {
-                return None;
-            }
-            next = Some(ask());
-            Some(chunk)
-        });
-        Box::new(chunks.fuse())
+        let (ask, mut next, mut has_ended) = (move || self.ask(Request::Blocks(read), Bytes::new()), None, false);
+        Box::new(std::iter::from_fn(move || {
+            let answer = (!has_ended).then(|| pollster::block_on(next.take().unwrap_or_else(&ask)))?;
+            has_ended = matches!(answer, Ok((_, true)));
+            next = (!has_ended).then(&ask);
+            Some(answer.map(|(chunk, _)| chunk))
+        }))
     }
 }
 
