@@ -142,6 +142,8 @@ impl LocalCluster {
                 .arg(folder.path().join(&name))
                 .arg("--end-with-parent")
                 .arg(folder.path())
+                .arg("--neighbourhood")
+                .arg(folder.path())
                 .args(&arguments)
                 .env_clear()
                 .envs(environment.iter().cloned())

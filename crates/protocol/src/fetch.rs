@@ -40,6 +40,8 @@ pub struct Request {
     pub incarnation: u64,
     pub job: JobId,
     pub wants: Vec<Want>,
+    /// Names the workers whose files the reader can read by itself, if there are any.
+    pub neighbourhood: Option<String>,
 }
 
 /// The same part of several outputs.
@@ -65,6 +67,17 @@ pub enum Answer {
     /// The source is well, but serves all the readers that it can. Ask again soon.
     Busy,
     Refused(String),
+    /// The whole answer to a neighbour: where each segment lies, unless the source does not have it.
+    Places(Vec<Option<Place>>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    /// A path inside the neighbours' folder.
+    pub file: String,
+    pub digest: Digest,
+    /// Each is whole blocks.
+    pub spans: Vec<Range<u64>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -101,7 +101,14 @@ fn fetch_messages_survive_fuzzing() {
         part,
         producers: vec![0, 70_000],
     });
-    fuzz(vec![Request { token: Some("sesame".into()), log: 1, incarnation: 2, job: 3, wants: wants.into() }]);
+    fuzz(vec![Request {
+        token: Some("sesame".into()),
+        log: 1,
+        incarnation: 2,
+        job: 3,
+        wants: wants.into(),
+        neighbourhood: None,
+    }]);
     let sections = [Some(End::Whole(7)), Some(End::Bad), None].map(|end| Section { length: 300, end });
     fuzz(vec![Answer::Chunk(sections.into()), Answer::Busy, Answer::Refused("no".into())]);
 }
@@ -120,7 +127,14 @@ async fn the_largest_request_fits_a_frame() {
         part: Part::Buckets(std::iter::once(u32::MAX..u32::MAX).collect()),
         producers: vec![u32::MAX],
     };
-    let request = Request { token: None, log: 0, incarnation: 0, job: 0, wants: vec![want; fetch::MAX_SEGMENTS] };
+    let request = Request {
+        token: None,
+        log: 0,
+        incarnation: 0,
+        job: 0,
+        wants: vec![want; fetch::MAX_SEGMENTS],
+        neighbourhood: None,
+    };
     fetch::Connection::new(Vec::new(), Duration::MAX).send(&request, &[]).await.unwrap();
 }
 

@@ -11,11 +11,12 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use parking_lot::RwLock;
-use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Section, Want};
+use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Place, Section, Want};
 use reweave_scheduler::{Digest, JobId, Product, StageId, TaskId};
 use reweave_shuffle::{Corrupt, Output, whole_blocks};
 #[cfg(target_os = "linux")]
@@ -24,11 +25,17 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::folder::{DiskQueue, TempPath};
 use crate::meter::Meter;
+use crate::neighbours::Neighbourhood;
 
 /// How many threads read the disk at once.
 const READERS: usize = 8;
 /// A chunk has at most this many sections. That limits the seeks which it takes, and so the reader's wait for it.
 const SECTIONS_PER_CHUNK: usize = 2048;
+/// A neighbour must open a file for each segment, which is dearer than being sent one that is smaller than this.
+const LEAST_PLACED_BYTES: u64 = 32 << 10;
+/// With these limits a list of places fits one frame.
+const MOST_PLACES: usize = 512;
+const MOST_PLACED_SPANS: usize = 4096;
 /// Recording the access time can make even a cached read wait for the file system's journal.
 #[cfg(target_os = "linux")]
 const NO_ACCESS_TIME: i32 = libc::O_NOATIME;
@@ -158,17 +165,23 @@ impl BlockStore {
         let mut segments = VecDeque::new();
         for Want { stage, part, producers } in wants {
             let held = producers.iter().map(|&index| outputs.get(&TaskId { job, stage: *stage, index }).cloned());
-            segments.extend(held.map(|held| (held, part.clone())));
+            segments.extend(held.map(|held| held.map_or(Segment::Missing, |held| Segment::Held(held, part.clone()))));
         }
         self.reading(segments)
     }
 
     /// Begins to read all the blocks of an output that need not be in the block store.
     pub fn read_all(&self, held: Arc<StoredOutput>) -> Reading {
-        self.reading([(Some(held), Part::Buckets(std::iter::once(0..u32::MAX).collect()))].into())
+        self.reading([Segment::Held(held, Part::Buckets(std::iter::once(0..u32::MAX).collect()))].into())
     }
 
-    fn reading(&self, segments: VecDeque<(Option<Arc<StoredOutput>>, Part)>) -> Reading {
+    /// Begins to read a neighbour's outputs.
+    pub fn read_places(&self, neighbourhood: &Neighbourhood, places: Vec<Option<Place>>) -> Reading {
+        let placed = |place: Place| Some(Segment::Placed(neighbourhood.resolve(&place)?, place));
+        self.reading(places.into_iter().map(|place| place.and_then(placed).unwrap_or(Segment::Missing)).collect())
+    }
+
+    fn reading(&self, segments: VecDeque<Segment>) -> Reading {
         let cursor = Cursor { segments, spans: VecDeque::new(), descriptors: self.descriptors.clone() };
         Reading { cursor: Some(cursor), readers: self.readers.clone() }
     }
@@ -188,6 +201,24 @@ pub struct Reading {
 }
 
 impl Reading {
+    /// Where all of it lies, if a neighbour had better read it from there.
+    pub fn places(&self, neighbourhood: &Neighbourhood) -> Option<Vec<Option<Place>>> {
+        let place = |segment: &Segment| match segment {
+            Segment::Held(held, part @ Part::Buckets(_)) => {
+                let (file, mut spans) = (neighbourhood.relative(&held.temp.path)?, VecDeque::new());
+                held.spans(part, Reach::Cache, &mut spans).ok()?;
+                Some(Some(Place { file, digest: held.digest, spans: spans.into() }))
+            }
+            Segment::Missing => Some(None),
+            _ => None,
+        };
+        let segments = Some(&self.cursor.as_ref()?.segments).filter(|segments| segments.len() <= MOST_PLACES)?;
+        let places: Vec<_> = segments.iter().map(place).collect::<Option<_>>()?;
+        let spans = || places.iter().flatten().flat_map(|place| &place.spans);
+        let bytes: u64 = spans().map(|span| span.end - span.start).sum();
+        (bytes >= LEAST_PLACED_BYTES * places.len() as u64 && spans().count() <= MOST_PLACED_SPANS).then_some(places)
+    }
+
     pub async fn next(&mut self) -> io::Result<Option<Chunk>> {
         let Some(mut cursor) = self.cursor.take().filter(|cursor| !cursor.segments.is_empty()) else { return Ok(None) };
         // Handing over to another thread costs more than reading a small segment from the page cache.
@@ -210,8 +241,15 @@ enum Reach {
     Disk,
 }
 
+enum Segment {
+    Held(Arc<StoredOutput>, Part),
+    /// It is in this file of a neighbour's.
+    Placed(PathBuf, Place),
+    Missing,
+}
+
 struct Cursor {
-    segments: VecDeque<(Option<Arc<StoredOutput>>, Part)>,
+    segments: VecDeque<Segment>,
     /// The byte ranges of the first segment that are still to be read. It is empty until that segment is begun.
     spans: VecDeque<Range<u64>>,
     descriptors: Arc<Semaphore>,
@@ -222,18 +260,16 @@ impl Cursor {
     /// forbids the disk.
     fn next_chunk(&mut self, reach: Reach) -> io::Result<Chunk> {
         let mut chunk = Chunk::default();
-        while let Some((held, part)) = self.segments.pop_front() {
+        while let Some(segment) = self.segments.pop_front() {
             let start = chunk.data.len();
-            let end = match held.as_deref().map(|held| self.read_segment(held, &part, reach, &mut chunk.data)) {
-                Some(Ok(end)) => end,
-                Some(Err(_)) if reach == Reach::Cache => None,
+            let end = match self.read_segment(&segment, reach, &mut chunk.data) {
+                Ok(end) => end,
+                Err(_) if reach == Reach::Cache => None,
                 // The process is short of descriptors or memory, which does not mean that the output is bad.
-                Some(Err(error))
-                    if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) =>
-                {
+                Err(error) if matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM)) => {
                     return Err(error);
                 }
-                Some(Err(_)) | None => {
+                Err(_) => {
                     self.spans.clear();
                     chunk.data.truncate(start);
                     Some(End::Bad)
@@ -244,7 +280,7 @@ impl Cursor {
                 chunk.sections.push(Section { length, end });
             }
             if end.is_none() {
-                self.segments.push_front((held, part));
+                self.segments.push_front(segment);
             }
             if end.is_none() || chunk.sections.len() == SECTIONS_PER_CHUNK {
                 break;
@@ -255,43 +291,51 @@ impl Cursor {
 
     /// Appends as much of a segment as the chunk has room for. Returns how the segment ended, or `None` if more is
     /// left.
-    fn read_segment(
-        &mut self,
-        held: &StoredOutput,
-        part: &Part,
-        reach: Reach,
-        data: &mut Vec<u8>,
-    ) -> io::Result<Option<End>> {
-        if self.spans.is_empty() {
-            held.spans(part, reach, &mut self.spans)?;
+    fn read_segment(&mut self, segment: &Segment, reach: Reach, data: &mut Vec<u8>) -> io::Result<Option<End>> {
+        let (path, kept, digest) = match segment {
+            Segment::Held(held, _) => (&held.temp.path, Some(&held.kept), held.digest),
+            Segment::Placed(path, place) => (path, None, place.digest),
+            Segment::Missing => return Ok(Some(End::Bad)),
+        };
+        match segment {
+            Segment::Held(held, part) if self.spans.is_empty() => held.spans(part, reach, &mut self.spans)?,
+            Segment::Placed(_, place) if self.spans.is_empty() => self.spans.extend(place.spans.iter().cloned()),
+            _ => {}
+        }
+        let is_blocks = !matches!(segment, Segment::Held(_, Part::File));
+        if data.is_empty() {
+            // Growing would copy the chunk. The other segments are probably about as large as this one.
+            let bytes = self.spans.iter().map(|span| span.end - span.start).fold(0, u64::saturating_add);
+            let bytes = bytes.min(CHUNK_BYTES as u64) as usize;
+            data.reserve_exact(CHUNK_BYTES.min(bytes + (bytes + bytes / 8) * self.segments.len()));
         }
         let mut opened = None;
         while let Some(span) = self.spans.front_mut() {
-            let file = match (&mut opened, held.kept.get()) {
+            let file = match (&mut opened, kept.and_then(OnceLock::get)) {
                 (_, Some((file, _))) => file,
                 (Some(file), _) => file,
                 _ if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
                 (opened, _) => {
-                    let file = File::options().read(true).custom_flags(NO_ACCESS_TIME).open(&held.temp.path)?;
-                    match self.descriptors.clone().try_acquire_owned() {
-                        Ok(permit) => &held.kept.get_or_init(|| (file, permit)).0,
-                        Err(_) => opened.insert(file),
+                    let file = File::options().read(true).custom_flags(NO_ACCESS_TIME).open(path)?;
+                    match kept.and_then(|kept| Some((kept, self.descriptors.clone().try_acquire_owned().ok()?))) {
+                        Some((kept, permit)) => &kept.get_or_init(|| (file, permit)).0,
+                        None => opened.insert(file),
                     }
                 }
             };
-            span.start += read_span(file, span, part, reach, data)?;
+            span.start += read_span(file, span, is_blocks, reach, data)?;
             if !span.is_empty() {
                 return Ok(None);
             }
             self.spans.pop_front();
         }
-        Ok(Some(End::Whole(held.digest)))
+        Ok(Some(End::Whole(digest)))
     }
 }
 
 /// Appends the first whole blocks of `span` and returns their length, or fails and appends nothing. An empty chunk
 /// takes at least one block, however large that is.
-fn read_span(file: &File, span: &Range<u64>, part: &Part, reach: Reach, data: &mut Vec<u8>) -> io::Result<u64> {
+fn read_span(file: &File, span: &Range<u64>, is_blocks: bool, reach: Reach, data: &mut Vec<u8>) -> io::Result<u64> {
     let (start, left) = (data.len(), (span.end - span.start) as usize);
     let mut room = CHUNK_BYTES.saturating_sub(start);
     loop {
@@ -301,7 +345,7 @@ fn read_span(file: &File, span: &Range<u64>, part: &Part, reach: Reach, data: &m
             Reach::Disk => file.read_exact_at(&mut data[start..], span.start),
         };
         read.inspect_err(|_| data.truncate(start))?;
-        if room < left && *part != Part::File {
+        if room < left && is_blocks {
             data.truncate(start + whole_blocks(&data[start..]));
         }
         if !data.is_empty() {

@@ -15,7 +15,8 @@ use reweave_scheduler::JobId;
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
-use crate::block_store::Chunk;
+use crate::block_store::{Chunk, Reading};
+use crate::neighbours::Neighbourhood;
 use crate::priority_semaphore::PrioritySemaphore;
 use crate::source::{Source, backoff};
 use crate::{Worker, overflow};
@@ -122,11 +123,7 @@ pub async fn fetch(
         // permit.
         call.get_or_insert_with(|| worker.meter.fetches.begin(source.incarnation));
         if source.incarnation == worker.incarnation {
-            let mut reading = worker.block_store.read(fetch_context.job, &wants);
-            while let Some(chunk) = reading.next().await? {
-                worker.meter.count_transfer(chunk.data.len());
-                recipient.take(chunk).await?;
-            }
+            take_from_disk(worker, worker.block_store.read(fetch_context.job, &wants), recipient).await?;
             call = None;
             continue;
         }
@@ -135,8 +132,9 @@ pub async fn fetch(
         }
 
         let token = worker.gate.worker_token().map(str::to_owned);
-        let request =
-            Request { token, log: fetch_context.log, incarnation: source.incarnation, job: fetch_context.job, wants };
+        let neighbourhood = worker.neighbourhood.as_ref().map(Neighbourhood::name);
+        let FetchContext { log, job, .. } = fetch_context;
+        let request = Request { token, log, incarnation: source.incarnation, job, wants, neighbourhood };
         let patience = TIMEOUT * (1 << DOUBLINGS.min(hangs));
         let answered = || {
             source.answered();
@@ -158,6 +156,14 @@ pub async fn fetch(
             Err(FetchError::Ours(error)) => return Err(error),
         }
     }
+}
+
+async fn take_from_disk(worker: &Worker, mut reading: Reading, recipient: &mut impl Recipient) -> io::Result<()> {
+    while let Some(chunk) = reading.next().await? {
+        worker.meter.count_transfer(chunk.data.len());
+        recipient.take(chunk).await?;
+    }
+    Ok(())
 }
 
 /// Sends one request, and gives its answer to the recipient. `answered` is called as soon as the source is known to be
@@ -199,6 +205,13 @@ async fn exchange(
             Answer::Chunk(sections) => sections,
             Answer::Busy => return Err(FetchError::Busy),
             Answer::Refused(reason) => return Err(io::Error::other(reason).into()),
+            Answer::Places(places) => {
+                let asked = worker.neighbourhood.as_ref().filter(|_| places.len() == segments_left);
+                let neighbourhood = asked.ok_or_else(|| io::Error::other("it named places that were not asked for"))?;
+                worker.client.give_back(source, connection);
+                let reading = worker.block_store.read_places(neighbourhood, places);
+                return take_from_disk(worker, reading, recipient).await.map_err(FetchError::Ours);
+            }
         };
         let ends = sections.iter().filter(|section| section.end.is_some()).count();
         let begun = ends + usize::from(sections.last().is_some_and(|section| section.end.is_none()));

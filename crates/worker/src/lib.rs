@@ -3,7 +3,7 @@
 //! | Step | Modules |
 //! |---|---|
 //! | Obey the coordinator, and report to it | `dial`, `session`, `meter` |
-//! | Fetch an attempt's input, or prefetch it | `attempt`, `prefetch`, `gather`, `pace`, `locations`, `client`, `source` |
+//! | Fetch an attempt's input, or prefetch it | `attempt`, `prefetch`, `gather`, `pace`, `locations`, `client`, `source`, `neighbours` |
 //! | Keep that input until the task runs | `staging`, `scratch` |
 //! | Run the task in a child process | `slots`, `task_process`, `feed` |
 //! | Keep its output, and serve it | `block_store`, `server`, `copy`, `overflow` |
@@ -25,6 +25,7 @@ mod gather;
 mod locations;
 mod machine;
 mod meter;
+mod neighbours;
 mod options;
 mod overflow;
 mod pace;
@@ -61,6 +62,7 @@ use crate::event::{Event, Events};
 use crate::folder::{DiskQueue, Folder};
 use crate::locations::Locations;
 use crate::meter::Meter;
+use crate::neighbours::Neighbourhood;
 pub use crate::options::Options;
 use crate::session::{Identity, Session};
 use crate::slots::Slots;
@@ -107,6 +109,7 @@ struct Worker {
     coordinator: watch::Sender<Coordinator>,
     locations: watch::Sender<Locations>,
     folder: Folder,
+    neighbourhood: Option<Neighbourhood>,
     block_store: BlockStore,
     client: Client,
     overflow: overflow::Access,
@@ -147,6 +150,7 @@ impl Worker {
             locations: watch::Sender::default(),
             folder: Folder::claim(&options.dir)
                 .with_context(|| format!("cannot use --dir {}", options.dir.display()))?,
+            neighbourhood: options.neighbourhood.as_deref().map(Neighbourhood::new).transpose()?,
             block_store: BlockStore::new(budget.index_bytes, budget.open_outputs, &meter),
             client: Client::new(budget.fetches, budget.pooled),
             overflow,

@@ -45,6 +45,9 @@ pub struct Options {
     #[arg(long, env = "REWEAVE_NOTICE", value_name = "TIME", default_value = "0s")]
     #[arg(value_parser = humantime::parse_duration)]
     pub notice: Duration,
+    /// A private folder that has its --dir, and those of the workers whose outputs it may read from the disk
+    #[arg(long, hide = true)]
+    pub neighbourhood: Option<PathBuf>,
     #[command(flatten)]
     pub storage: StorageOptions,
     #[command(flatten)]

@@ -132,6 +132,10 @@ impl Server {
             }
         };
         let Ok(_answering) = self.answers.try_acquire() else { return connection.send(&Answer::Busy, &[]).await };
+        let shared = self.worker.neighbourhood.as_ref().filter(|ours| Some(ours.name()) == request.neighbourhood);
+        if let Some(places) = shared.and_then(|neighbourhood| reading.places(neighbourhood)) {
+            return connection.send(&Answer::Places(places), &[]).await;
+        }
         loop {
             let mut next = std::pin::pin!(within(TIMEOUT, reading.next()));
             let chunk = loop {

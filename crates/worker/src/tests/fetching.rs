@@ -189,6 +189,32 @@ async fn a_new_process_at_a_sources_address_is_not_taken_for_it() {
 }
 
 #[tokio::test]
+async fn only_a_neighbour_reads_the_files_itself_and_only_if_their_holder_answers() {
+    let folders = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [ours, theirs] = folders.each_ref().map(|folder| ["--neighbourhood", folder.path().to_str().unwrap()]);
+    let coordinator = Coordinator::start().await;
+    let (source_node, mut source, peer) = coordinator.hire(0, &ours).await;
+    let (_b, mut neighbour, _) = coordinator.hire(1, &ours).await;
+    let (_c, mut stranger, _) = coordinator.hire(2, &theirs).await;
+    for index in 0..2 {
+        source.run(first(map(index)), Work::Make(i64::from(index) * MANY..i64::from(index + 1) * MANY)).await;
+    }
+    stranger.locate(0..2, Some(&peer));
+    let digest = stranger.run(first(reduce(0)), Work::read_all(0..2)).await.input_digest;
+
+    // The way between the neighbours has no room for the rows.
+    let relay = Relay::start(&peer, 10_000).await;
+    neighbour.locate(0..2, Some(&relay.peer));
+    assert_eq!(neighbour.run(first(reduce(1)), Work::read_all(0..2)).await.input_digest, digest);
+    assert!(neighbour.numbers() == stranger.numbers());
+
+    drop(relay);
+    neighbour.launch(first(reduce(2)), 0, Work::read_all(0..2));
+    assert_eq!(neighbour.news().await, News::SourceUnreachable { source: 0, retries: 0 });
+    assert_eq!(source_node.files(".shuffle").len(), 2);
+}
+
+#[tokio::test]
 async fn a_damaged_or_missing_output_is_reported_once_and_can_be_remade_in_place() {
     let faults: [fn(&Node); 4] = [
         |node| damage(node, 0),
@@ -196,10 +222,12 @@ async fn a_damaged_or_missing_output_is_reported_once_and_can_be_remade_in_place
         |node| std::fs::write(&node.files(".shuffle")[0], []).unwrap(),
         |node| std::fs::remove_file(&node.files(".shuffle")[0]).unwrap(),
     ];
-    for fault in faults {
+    let folder = tempfile::tempdir().unwrap();
+    let (strangers, neighbours) = (&[][..], &["--neighbourhood", folder.path().to_str().unwrap()][..]);
+    for (fault, flags) in faults.into_iter().flat_map(|fault| [(fault, strangers), (fault, neighbours)]) {
         let coordinator = Coordinator::start().await;
-        let (node, mut source, peer) = coordinator.hire(0, &[]).await;
-        let (_b, mut reader, _) = coordinator.hire(1, &[]).await;
+        let (node, mut source, peer) = coordinator.hire(0, flags).await;
+        let (_b, mut reader, _) = coordinator.hire(1, flags).await;
         source.run(first(map(0)), Work::Make(0..MANY)).await;
         fault(&node);
         source.run(first(map(1)), Work::Make(MANY..MANY + 5)).await;

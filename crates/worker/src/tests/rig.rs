@@ -305,7 +305,8 @@ pub struct Node {
 
 impl Node {
     pub fn start(coordinators: &str, flags: &[&str]) -> Self {
-        let dir = TempDir::new().unwrap();
+        let neighbourhood = flags.iter().skip_while(|&&flag| flag != "--neighbourhood").nth(1);
+        let dir = neighbourhood.map_or_else(TempDir::new, TempDir::new_in).unwrap();
         let usual = ["worker", "--coordinator", coordinators, "--dir", dir.path().to_str().unwrap(), "--slots", "1"];
         let command = Options::augment_args(clap::Command::new("worker")).args_override_self(true);
         let matches = command.get_matches_from([&usual[..], &["--worker-token", TOKEN], flags].concat());

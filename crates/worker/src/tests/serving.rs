@@ -15,7 +15,14 @@ use crate::server::SILENT;
 
 fn request(peer: &Peer, part: Part, producers: Vec<u32>) -> Request {
     let wants = vec![Want { stage: MAPS, part, producers }];
-    Request { token: Some(TOKEN.into()), log: TERM.log, incarnation: peer.incarnation, job: JOB, wants }
+    Request {
+        token: Some(TOKEN.into()),
+        log: TERM.log,
+        incarnation: peer.incarnation,
+        job: JOB,
+        wants,
+        neighbourhood: None,
+    }
 }
 
 async fn ask(peer: &Peer, request: &Request) -> (Answer, TcpStream) {
