@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use reweave_scheduler::{AttemptId, Inventory, JobId, News, Order, StageId, WorkerId};
+use reweave_scheduler::{AttemptId, Dependency, Inventory, JobId, News, Order, StageId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 /// Names one run of a worker's process. It is random, and unlike a [`WorkerId`] it does not depend on a coordinator.
@@ -81,6 +81,8 @@ pub enum ToWorker {
     Task {
         attempt: AttemptId,
         task: Bytes,
+        /// Those of its inputs that other attempts are likely to read too.
+        broadcasts: Vec<Dependency>,
     },
     Order(Order),
     Logged(AttemptId),

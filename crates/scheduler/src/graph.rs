@@ -240,6 +240,16 @@ impl Stage {
         self.shape.tasks[index as usize].dependencies.iter().filter(|input| !self.common_inputs.contains(input))
     }
 
+    /// What a task reads that others of this stage do too, from all of the producers. Most often it is a broadcast table.
+    pub fn broadcasts<'a>(&'a self, index: u32, stages: &'a [Stage]) -> impl Iterator<Item = &'a Dependency> {
+        let is_whole = |input: &&Dependency| input.producers.len() == stages[input.stage as usize].tasks.len();
+        self.shape.tasks[index as usize]
+            .dependencies
+            .iter()
+            .filter(|it| self.common_inputs.contains(it))
+            .filter(is_whole)
+    }
+
     pub fn set_product(&mut self, id: TaskId, product: Option<Product>) {
         if let Some(old) = std::mem::replace(&mut self.tasks[id.index as usize].product, product) {
             self.terms.add(id.index, input_term(id.stage, id.index, old.digest).wrapping_neg());

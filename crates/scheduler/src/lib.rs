@@ -345,6 +345,11 @@ impl Scheduler {
         self.state.is_finished(job, stage)
     }
 
+    /// The inputs of a task that its worker should fetch once for all its attempts that read them.
+    pub fn broadcasts(&self, task: TaskId) -> Vec<Dependency> {
+        self.state.broadcasts(task)
+    }
+
     /// Every worker that is not lost, by id.
     pub fn workers(&self) -> Vec<WorkerStatus> {
         self.state.workers.iter().map(|(&id, worker)| worker.status(id)).collect()

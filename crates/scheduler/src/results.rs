@@ -31,6 +31,9 @@ pub(crate) fn handle_result(
         attempts::end(state, state.workers[&worker].attempts[&task], Ending::InputChanged);
         // The worker may have prefetched a version that has since been replaced.
         homes::release_worker(state, worker);
+        for Dependency { stage, .. } in state.broadcasts(task) {
+            state.order(worker, Order::Release { job: task.job, stage, buckets: None });
+        }
         copier.discard(state, worker, task);
         return false;
     }

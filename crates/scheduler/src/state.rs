@@ -91,6 +91,11 @@ impl State {
         &self.jobs[&id.job].stages[id.stage as usize]
     }
 
+    pub fn broadcasts(&self, id: TaskId) -> Vec<Dependency> {
+        let Some(job) = self.jobs.get(&id.job) else { return Vec::new() };
+        job.stages[id.stage as usize].broadcasts(id.index, &job.stages).cloned().collect()
+    }
+
     pub fn stage_mut(&mut self, id: TaskId) -> &mut Stage {
         &mut self.job_mut(id.job).stages[id.stage as usize]
     }

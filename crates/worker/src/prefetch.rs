@@ -3,6 +3,9 @@
 //! An attempt takes what it can from the prefetches, waits for those that are still under way, and fetches the rest for
 //! itself.
 //!
+//! A *broadcast*, which many tasks read, has no home. The attempts that are on a worker together share one fetch of it,
+//! which is kept until the last of them ends.
+//!
 //! Invariant: nothing depends on a prefetch. If one fails, the attempt fetches everything for itself. Prefetched input
 //! is never served to other workers.
 
@@ -60,11 +63,43 @@ impl Prefetches {
         let staging = Staging::new(inputs.iter().flat_map(gaps).collect(), true, expected_bytes);
         let segments: usize = staging.inputs.iter().map(|input| input.producers.len()).sum();
         let batch = expected_bytes.map_or(1, |bytes| REQUEST_BYTES * segments as u64 / bytes.max(1));
+        self.fill(worker, context, staging, batch as usize);
+    }
+
+    /// Gives a new attempt the broadcasts that these prefetches lack: from the `others` that have them, or else newly begun.
+    pub fn broadcasts<'a>(
+        &self,
+        worker: &Arc<Worker>,
+        context: FetchContext,
+        inputs: Vec<Dependency>,
+        others: impl Iterator<Item = &'a Self> + Clone,
+    ) -> Self {
+        let mut shared = Self::default();
+        for input in inputs {
+            let is_same = |it: &&Prefetch| {
+                it.job == context.job
+                    && it.staging.inputs[it.input] == input
+                    && !it.staging.buckets(it.input).is_empty()
+            };
+            if let Some(prefetch) = others.clone().flat_map(|other| &other.0).chain(&shared.0).find(is_same).cloned() {
+                shared.0.push(prefetch);
+            } else if self.cover(context.job, &input).iter().all(|(_, prefetch)| prefetch.is_none()) {
+                shared.fill(worker, context, Staging::new(vec![input], false, None), 1);
+            }
+        }
+        shared
+    }
+
+    pub fn and(&self, others: &Self) -> Self {
+        Self([&self.0[..], &others.0].concat())
+    }
+
+    fn fill(&mut self, worker: &Arc<Worker>, context: FetchContext, staging: Arc<Staging>, batch: usize) {
         let (worker, filled) = (worker.clone(), staging.clone());
         let fetching = Arc::new(AbortOnDropHandle::new(tokio::spawn(async move {
             // A panic must not leave attempts waiting either.
             let mut failure = FailOnDrop(Some(&filled));
-            match gather(&worker, context, &filled, batch as usize).await {
+            match gather(&worker, context, &filled, batch).await {
                 Ok(()) => failure.0 = None,
                 Err(error) if is_disk_full(&error) => worker.folder.overflowed(),
                 Err(error) => tracing::warn!("cannot keep prefetched input: {error}"),

@@ -20,8 +20,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
 use reweave_protocol::control::{FromWorker, Hello, Incarnation, LiveStages, Peer, Term, ToWorker};
 use reweave_scheduler::{
-    Allowance, AttemptId, DiskSpace, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News, Order, Place,
-    STORE, StageId, TaskId, WorkerId,
+    Allowance, AttemptId, Dependency, DiskSpace, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News,
+    Order, Place, STORE, StageId, TaskId, WorkerId,
 };
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
@@ -58,6 +58,8 @@ enum Attempt {
     Running {
         handle: AbortOnDropHandle<()>,
         is_computing: bool,
+        /// They are kept while it computes, for the attempts that are launched meanwhile.
+        broadcasts: Prefetches,
     },
     /// The result is kept until the coordinator has logged it, in case a successor must be told again.
     Finished(TaskResult),
@@ -76,7 +78,7 @@ struct Connection {
     reported: HashSet<WorkerId>,
     plans: HashMap<(JobId, StageId), Bytes>,
     /// The tasks that have been sent, but whose order to launch has not yet come.
-    tasks: HashMap<AttemptId, Bytes>,
+    tasks: HashMap<AttemptId, (Bytes, Vec<Dependency>)>,
 }
 
 pub struct Session {
@@ -316,7 +318,7 @@ impl Session {
             ToWorker::Refused(reason) => bail!("the coordinator dismissed this worker: {reason}"),
             ToWorker::Peers(peers) => peers.into_iter().for_each(|peer| self.meet(peer)),
             ToWorker::Stage { job, stage, plan } => drop(connection.plans.insert((job, stage), plan)),
-            ToWorker::Task { attempt, task } => drop(connection.tasks.insert(attempt, task)),
+            ToWorker::Task { attempt, task, broadcasts } => drop(connection.tasks.insert(attempt, (task, broadcasts))),
             ToWorker::Logged(attempt) | ToWorker::Order(Order::Abort(attempt)) => drop(self.attempts.remove(&attempt)),
             ToWorker::Order(Order::Launch { attempt, rank, allowance }) => {
                 if let Err(error) = self.launch(attempt, rank, allowance) {
@@ -340,7 +342,13 @@ impl Session {
                 self.prefetches.release(&self.worker, job, stage, buckets);
             }
             ToWorker::Order(Order::Release { job, stage, buckets: None }) => {
-                self.prefetches.retain(|other_job, other_stage| (other_job, other_stage) != (job, stage));
+                let is_wanted = |other_job, other_stage| (other_job, other_stage) != (job, stage);
+                self.prefetches.retain(is_wanted);
+                for attempt in self.attempts.values_mut() {
+                    if let Attempt::Running { broadcasts, .. } = attempt {
+                        broadcasts.retain(is_wanted);
+                    }
+                }
             }
             ToWorker::Order(Order::Copy { task, from }) => match connection.peers.get(&from).cloned() {
                 Some(source) => self.start_copy(task, source),
@@ -370,23 +378,23 @@ impl Session {
         if self.attempts.contains_key(&attempt) {
             return Ok(());
         }
-        let task = task.context("the worker was not sent the task")?;
+        let (task, broadcasts) = task.context("the worker was not sent the task")?;
         let plan = connection.plans.get(&(job, stage)).context("the worker was not sent the stage")?.clone();
-        let launch = Launch {
-            attempt,
-            fetch_context: FetchContext { log: term.log, job, rank },
-            plan,
-            task,
-            prefetches: self.prefetches.clone(),
-            allowance,
-        };
+        let fetch_context = FetchContext { log: term.log, job, rank };
+        let others = self.attempts.values().filter_map(|attempt| match attempt {
+            Attempt::Running { broadcasts, .. } => Some(broadcasts),
+            _ => None,
+        });
+        let broadcasts = self.prefetches.broadcasts(&self.worker, fetch_context, broadcasts, others);
+        let launch =
+            Launch { attempt, fetch_context, plan, task, prefetches: self.prefetches.and(&broadcasts), allowance };
         let worker = self.worker.clone();
         let handle = AbortOnDropHandle::new(tokio::spawn(async move {
             let outcome = AssertUnwindSafe(attempt::run(worker.clone(), launch)).catch_unwind().await;
             let outcome = outcome.unwrap_or_else(|_| Err(Failure::Transient("the worker panicked".into())));
             worker.events.send(Event::Ended(attempt, tokio::task::id(), outcome));
         }));
-        self.attempts.insert(attempt, Attempt::Running { handle, is_computing: false });
+        self.attempts.insert(attempt, Attempt::Running { handle, is_computing: false, broadcasts });
         Ok(())
     }
 

@@ -125,7 +125,7 @@ impl StandIn {
                 replies.extend(self.computing.iter().map(|(attempt, _)| FromWorker::News(News::Computing(attempt.id))));
             }
             ToWorker::Stage { stage, plan, .. } => drop(self.plans.insert(stage, decoded(stage, &plan))),
-            ToWorker::Task { attempt: id, task } => {
+            ToWorker::Task { attempt: id, task, .. } => {
                 ARRIVALS.lock().expect("nobody panics").entry(id.task.stage).or_default().push(Instant::now());
                 self.waiting.push(Attempt { id, plan: self.plans[&id.task.stage].clone(), task: Task::decode(&task)? });
             }

@@ -243,7 +243,8 @@ impl CoordinatorState {
             let planned = self.jobs[&job].stages.planned(stage);
             let (plan, task) = (planned.plan.clone(), planned.tasks[index as usize].clone());
             self.send(worker, ToWorker::Stage { job, stage, plan });
-            self.send(worker, ToWorker::Task { attempt, task });
+            let broadcasts = self.scheduler.broadcasts(attempt.task);
+            self.send(worker, ToWorker::Task { attempt, task, broadcasts });
         }
         self.send(worker, ToWorker::Order(order));
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use reweave_protocol::control::Term;
-use reweave_scheduler::{Dependency, News, Order, input_term};
+use reweave_scheduler::{AttemptId, Dependency, News, Order, input_term};
 use reweave_shuffle::Read;
 
 use super::rig::*;
@@ -194,4 +194,37 @@ async fn a_prefetch_that_is_too_large_for_the_page_cache_is_read_back_exactly() 
     reader.locate(0..10, None);
     reader.run(first(reduce(1)), Work::read_all(3..4)).await;
     reader.expect_numbers(3 * MANY..4 * MANY);
+}
+
+#[tokio::test]
+async fn attempts_that_overlap_share_one_fetch_of_a_broadcast_until_it_is_released() {
+    for memory in ["4GiB", "128MiB"] {
+        let coordinator = Coordinator::start().await;
+        let (_a, mut source, peer) = coordinator.hire(0, &[]).await;
+        let (node, mut reader, _) = coordinator.hire(1, &["--memory", memory, "--slots", "2"]).await;
+        let broadcast = || vec![Dependency { stage: MAPS, producers: 0..1, buckets: 0..BUCKETS }];
+        let mut attempts = (1..).map(|index| first(reduce(index)));
+        let mut read = async |reader: &mut Control| {
+            let attempt = attempts.next().unwrap();
+            reader.launch_with(attempt, 0, Work::read_all(0..1), broadcast());
+            reader.expect_finished(attempt).await;
+        };
+        source.run(first(map(0)), Work::Make(0..MANY)).await;
+        reader.locate(0..1, Some(&peer));
+        reader.launch_with(first(reduce(0)), 0, Work::Hang, broadcast());
+        read(&mut reader).await;
+        reader.expect_numbers(0..MANY);
+
+        // Only a new fetch could see this version.
+        source.order(Order::Drop(map(0)));
+        source.run(AttemptId { task: map(0), number: 2 }, Work::Make(0..5)).await;
+        read(&mut reader).await;
+        reader.expect_numbers(0..MANY);
+        reader.order(Order::Release { job: JOB, stage: MAPS, buckets: None });
+        read(&mut reader).await;
+        reader.expect_numbers(0..5);
+
+        eventually(|| node.files("staged").is_empty()).await;
+        eventually(|| node.worker.staging_bytes.available_permits() == node.worker.budget.staging_bytes).await;
+    }
 }

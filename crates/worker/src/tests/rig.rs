@@ -17,7 +17,7 @@ use hyper_util::rt::TokioIo;
 use reweave_operators::{Branch, Context, Error, Node as PlanNode, Operator, Report, Rows, Sink, StagePlan, Task};
 use reweave_protocol::control::{FromWorker, Hello, LiveStages, Peer, Term, ToWorker};
 use reweave_protocol::http::{CoordinatorEnd, accept_control, token};
-use reweave_scheduler::{AttemptId, News, Order, Place, Product, TaskId, WorkerId};
+use reweave_scheduler::{AttemptId, Dependency, News, Order, Place, Product, TaskId, WorkerId};
 use reweave_shuffle::{Read, Reader, Routing, Spread, Writer};
 use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
@@ -223,9 +223,13 @@ impl Control {
     }
 
     pub fn launch(&self, attempt: AttemptId, rank: u64, work: Work) {
+        self.launch_with(attempt, rank, work, Vec::new());
+    }
+
+    pub fn launch_with(&self, attempt: AttemptId, rank: u64, work: Work, broadcasts: Vec<Dependency>) {
         let (plan, task) = work.planned();
         self.send(ToWorker::Stage { job: JOB, stage: attempt.task.stage, plan: plan.encode() });
-        self.send(ToWorker::Task { attempt, task: task.encode() });
+        self.send(ToWorker::Task { attempt, task: task.encode(), broadcasts });
         self.order(Order::Launch { attempt, rank, allowance: Default::default() });
     }
 
