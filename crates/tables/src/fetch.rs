@@ -23,7 +23,7 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{GetOptions, GetResult, GetResultPayload, ObjectStore};
-use reweave_storage::{Access, Stores, agree_but_for_inodes, show_location, version_on_disk};
+use reweave_storage::{Access, Reach, Stores, agree_but_for_inodes, read_onto, show_location, version_on_disk};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
@@ -85,18 +85,13 @@ impl Source {
 
     /// Copies a range of a local file at once, if the kernel has all of it in memory and the file has not changed. The
     /// store would open the file again and pass the request between four threads, which costs more than the copy.
-    #[cfg(target_os = "linux")]
     fn read_cached(&self, range: &Range<u64>) -> Option<Bytes> {
-        let file = self.opened.get().filter(|_| range.start <= range.end && range.end <= self.file.size)?;
-        let mut bytes = vec![0; Some(range.end - range.start).filter(|&length| length <= REQUEST_BYTES)? as usize];
-        let flags = rustix::io::ReadWriteFlags::NOWAIT;
-        let read = rustix::io::preadv2(file, &mut [std::io::IoSliceMut::new(&mut bytes)], range.start, flags).ok()?;
-        (read == bytes.len() && self.is_known(file)).then(|| bytes.into())
-    }
-
-    #[cfg(not(target_os = "linux"))]
-    fn read_cached(&self, _: &Range<u64>) -> Option<Bytes> {
-        None
+        let file = self.opened.get()?;
+        let length =
+            range.end.checked_sub(range.start).filter(|&it| it <= REQUEST_BYTES && range.end <= self.file.size)?;
+        let mut bytes = Vec::new();
+        read_onto(&mut bytes, file, range.start, length as usize, Reach::Cache).ok()?;
+        self.is_known(file).then(|| bytes.into())
     }
 
     /// Whether a local file is at the known version. Unlike an object it can change during a read, so this is asked afterwards.

@@ -11,7 +11,7 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
@@ -19,8 +19,7 @@ use parking_lot::RwLock;
 use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Place, Section, Want};
 use reweave_scheduler::{Digest, JobId, Product, StageId, TaskId};
 use reweave_shuffle::{Corrupt, Output, whole_blocks};
-#[cfg(target_os = "linux")]
-use rustix::io::{ReadWriteFlags, preadv2};
+use reweave_storage::{Reach, read_onto};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::folder::{DiskQueue, TempPath};
@@ -32,7 +31,7 @@ const READERS: usize = 8;
 /// A chunk has at most this many sections. That limits the seeks which it takes, and so the reader's wait for it.
 const SECTIONS_PER_CHUNK: usize = 2048;
 /// A neighbour must open a file for each segment, which is dearer than being sent one that is smaller than this.
-const LEAST_PLACED_BYTES: u64 = 32 << 10;
+const LEAST_PLACED_BYTES: u64 = 16 << 10;
 /// With these limits a list of places fits one frame.
 const MOST_PLACES: usize = 512;
 const MOST_PLACED_SPANS: usize = 4096;
@@ -233,14 +232,6 @@ impl Reading {
     }
 }
 
-/// Where a read may get its bytes from.
-#[derive(Clone, Copy, PartialEq)]
-enum Reach {
-    /// Only from the page cache. The read fails if it would have to wait for the disk.
-    Cache,
-    Disk,
-}
-
 enum Segment {
     Held(Arc<StoredOutput>, Part),
     /// It is in this file of a neighbour's.
@@ -314,9 +305,9 @@ impl Cursor {
             let file = match (&mut opened, kept.and_then(OnceLock::get)) {
                 (_, Some((file, _))) => file,
                 (Some(file), _) => file,
-                _ if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
+                _ if reach == Reach::Cache && kept.is_some() => return Err(io::ErrorKind::WouldBlock.into()),
                 (opened, _) => {
-                    let file = File::options().read(true).custom_flags(NO_ACCESS_TIME).open(path)?;
+                    let file = open(path, reach)?;
                     match kept.and_then(|kept| Some((kept, self.descriptors.clone().try_acquire_owned().ok()?))) {
                         Some((kept, permit)) => &kept.get_or_init(|| (file, permit)).0,
                         None => opened.insert(file),
@@ -333,18 +324,26 @@ impl Cursor {
     }
 }
 
+fn open(path: &Path, reach: Reach) -> io::Result<File> {
+    match reach {
+        Reach::Disk => File::options().read(true).custom_flags(NO_ACCESS_TIME).open(path),
+        #[cfg(target_os = "linux")]
+        Reach::Cache => {
+            use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
+            Ok(openat2(CWD, path, OFlags::CLOEXEC | OFlags::NOATIME, Mode::empty(), ResolveFlags::CACHED)?.into())
+        }
+        #[cfg(not(target_os = "linux"))]
+        Reach::Cache => Err(io::ErrorKind::WouldBlock.into()),
+    }
+}
+
 /// Appends the first whole blocks of `span` and returns their length, or fails and appends nothing. An empty chunk
 /// takes at least one block, however large that is.
 fn read_span(file: &File, span: &Range<u64>, is_blocks: bool, reach: Reach, data: &mut Vec<u8>) -> io::Result<u64> {
     let (start, left) = (data.len(), (span.end - span.start) as usize);
     let mut room = CHUNK_BYTES.saturating_sub(start);
     loop {
-        data.resize(start + room.min(left), 0);
-        let read = match reach {
-            Reach::Cache => read_cached(file, &mut data[start..], span.start),
-            Reach::Disk => file.read_exact_at(&mut data[start..], span.start),
-        };
-        read.inspect_err(|_| data.truncate(start))?;
+        read_onto(data, file, span.start, room.min(left), reach)?;
         if room < left && is_blocks {
             data.truncate(start + whole_blocks(&data[start..]));
         }
@@ -353,13 +352,4 @@ fn read_span(file: &File, span: &Range<u64>, is_blocks: bool, reach: Reach, data
         }
         room *= 2;
     }
-}
-
-/// Fills `buffer` from the page cache, where the system can do that.
-fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-    #[cfg(target_os = "linux")]
-    if Ok(buffer.len()) == preadv2(file, &mut [io::IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-        return Ok(());
-    }
-    Err(io::ErrorKind::WouldBlock.into())
 }

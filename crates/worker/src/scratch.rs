@@ -6,10 +6,9 @@
 
 use std::fs::File;
 use std::io::{self, Seek, Write};
-use std::ops::Range;
-use std::os::unix::fs::FileExt;
 
 use bytes::Bytes;
+use reweave_storage::{Reach, read_onto};
 #[cfg(target_os = "linux")]
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
 
@@ -37,17 +36,17 @@ impl Scratch {
 
     /// Returns where the next byte will go, and a writer that must be flushed. There may be only one at a time.
     pub fn append(&self) -> io::Result<(u64, impl Write)> {
-        Ok((
-            (&self.file).stream_position()?,
-            PageWriter { file: &self.file, buffer: Pages::new(WRITE_BYTES), filled: 0 },
-        ))
+        let buffer = before_a_page(WRITE_BYTES);
+        Ok(((&self.file).stream_position()?, PageWriter { file: &self.file, start: buffer.len(), buffer }))
     }
 
     pub fn read(&self, start: u64, length: usize) -> io::Result<Bytes> {
         let skipped = start as usize % PAGE_BYTES;
-        let mut pages = Pages::new((skipped + length).next_multiple_of(PAGE_BYTES));
-        self.file.read_exact_at(pages.as_mut(), start - skipped as u64)?;
-        Ok(Bytes::from(pages.bytes).slice(pages.span.start + skipped..).slice(..length))
+        let pages_bytes = (skipped + length).next_multiple_of(PAGE_BYTES);
+        let mut pages = before_a_page(pages_bytes);
+        let first = pages.len() + skipped;
+        read_onto(&mut pages, &self.file, start - skipped as u64, pages_bytes, Reach::Disk)?;
+        Ok(Bytes::from(pages).slice(first..first + length))
     }
 
     /// Frees the disk space of the whole pages among these bytes. A page at either end is kept, since it may hold other
@@ -67,43 +66,32 @@ impl Scratch {
     }
 }
 
-/// Memory that begins and ends on the boundary of a page.
-struct Pages {
-    bytes: Vec<u8>,
-    span: Range<usize>,
-}
-
-impl Pages {
-    fn new(length: usize) -> Self {
-        let bytes = vec![0; length + PAGE_BYTES];
-        let start = bytes.as_ptr().align_offset(PAGE_BYTES);
-        Self { bytes, span: start..start + length }
-    }
-
-    fn as_mut(&mut self) -> &mut [u8] {
-        &mut self.bytes[self.span.clone()]
-    }
+/// A vector that ends on the boundary of a page, and has room for this much more.
+fn before_a_page(room: usize) -> Vec<u8> {
+    let mut bytes = Vec::<u8>::with_capacity(room + PAGE_BYTES);
+    bytes.resize(bytes.as_ptr().align_offset(PAGE_BYTES), 0);
+    bytes
 }
 
 /// Buffers writes into whole pages. A flush pads the last one.
 struct PageWriter<'a> {
     file: &'a File,
-    buffer: Pages,
-    filled: usize,
+    /// Where in the buffer the first page begins.
+    start: usize,
+    buffer: Vec<u8>,
 }
 
 impl Write for PageWriter<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if self.filled == self.buffer.span.len() {
+        if self.buffer.len() == self.start + WRITE_BYTES {
             self.flush()?;
         }
-        let taken = (&mut self.buffer.as_mut()[self.filled..]).write(bytes)?;
-        self.filled += taken;
-        Ok(taken)
+        let room = self.start + WRITE_BYTES - self.buffer.len();
+        self.buffer.write(&bytes[..bytes.len().min(room)])
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        let length = std::mem::take(&mut self.filled).next_multiple_of(PAGE_BYTES);
-        self.file.write_all(&self.buffer.as_mut()[..length])
+        self.buffer.resize(self.start + (self.buffer.len() - self.start).next_multiple_of(PAGE_BYTES), 0);
+        self.file.write_all(self.buffer.drain(self.start..).as_slice())
     }
 }
