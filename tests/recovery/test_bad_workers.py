@@ -811,7 +811,7 @@ def test_workers_whose_slots_are_short_of_threads_fail_no_job(tmp_path, after):
 
 
 def test_a_worker_that_was_short_of_threads_keeps_its_slot(tmp_path):
-    """It joins after the scans, so that the first thread that it lacks is one to read a task's input."""
+    """It joins after the scans and has no memory for input, so the first thread that it lacks is one to put that on disk."""
     calls, keys = FailingCalls(tmp_path, fail="thread worker", after="thread slot"), table(tmp_path)
     slow = "max(levenshtein(repeat(k::VARCHAR, 1000), repeat(md5(k::VARCHAR), 200)))"
     with Cluster(tmp_path, workers=1) as cluster:
@@ -822,8 +822,10 @@ def test_a_worker_that_was_short_of_threads_keeps_its_slot(tmp_path):
             return stages and stages[0]["finished"] == stages[0]["tasks"]
 
         wait_for(has_scanned, "the scans")
-        worker = cluster.add_worker(start=False).start(calls.env)
-        worker.process.wait_until(lambda: "slots.rs" in worker.process.output(), "its slot not to get a thread")
+        worker = cluster.add_worker(start=False)
+        worker.arguments[worker.arguments.index("--memory") + 1] = "320MiB"
+        worker.start(calls.env)
+        worker.process.wait_until(lambda: "can't spawn" in worker.process.output(), "it not to get a thread")
         calls.heal()
         cluster.command("cancel", job.id)
         cluster.workers["w1"].process.kill()

@@ -79,7 +79,7 @@ impl Work {
     }
 
     /// A plan whose one operator holds the work, for [`compute`] to find, and a task of it.
-    fn planned(self) -> (StagePlan, Task) {
+    pub fn planned(self) -> (StagePlan, Task) {
         let operator = Operator::Values(postcard::to_stdvec(&self).unwrap().into());
         let node = PlanNode { operator, inputs: Vec::new(), columns: Vec::new(), types: Vec::new(), label: None };
         let routing = Routing::new(vec![0], Vec::new(), Spread::Even(BUCKETS));

@@ -7,6 +7,9 @@ use reweave_scheduler::{AttemptId, Failure, Inventory, News, Order};
 
 use super::rig::*;
 use crate::event::Event;
+use crate::feed::Feed;
+use crate::slots;
+use crate::task_process::Assignment;
 
 #[tokio::test]
 async fn a_result_is_told_to_each_coordinator_until_it_is_logged() {
@@ -200,4 +203,27 @@ async fn nothing_of_a_stage_that_was_never_logged_passes_for_the_one_that_takes_
         drop(control);
         (_, control) = coordinator.welcome_to_stages(Term { epoch, ..TERM }, 0, 0).await;
     }
+}
+
+/// Tokio panics there if it cannot start a thread to read the disk.
+#[tokio::test]
+async fn a_panic_while_a_task_is_fed_costs_the_attempt_and_not_the_slot() {
+    let coordinator = Coordinator::start().await;
+    let (node, mut control, _) = coordinator.hire(0, &[]).await;
+    let (plan, task) = Work::read_all(0..1).planned();
+    let paths = ["shuffle", "scratch"].map(|kind| node.worker.folder.temp_path(kind));
+    let [output, scratch] = paths.each_ref().map(|temp| temp.path.clone());
+    let (plan, task, limits) = (plan.encode(), task.encode(), Default::default());
+    let work = slots::Work {
+        attempt: first(reduce(0)),
+        assignment: Assignment { tag: "starved".into(), plan, task, index: 0, output, scratch, limits },
+        slots: 1,
+        feeds: vec![Feed::new(Box::new(std::iter::from_fn(|| panic!("no thread"))), u64::MAX, true)],
+        store_rows: Box::new(|_, _| unreachable!("it stores no rows")),
+        on_start: Box::new(|| {}),
+        paths,
+    };
+    let failure = soon(node.worker.slots.run(0, work)).await.err();
+    assert_eq!(failure, Some(Failure::Transient("its process was killed".into())));
+    control.run(first(map(0)), Work::Make(0..10)).await;
 }
