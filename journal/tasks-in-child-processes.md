@@ -38,7 +38,7 @@ The first row is 647b43d with the operators and the shuffle of 505d661.
 | Shared buffers of 1 MiB in place of the socket | 5.18 | 67.0 | 8.3 (7.7 to 8.8) | 1.1% |
 
 User time drifted between 62 and 73 s with the host, in every variant, so only the kernel's time tells them apart. The limit was 3%.
-We kept the socket (9e571db). Shared buffers would save one more percent here, for about 100 lines with raw pointers between two processes. We also left
+We kept the socket (9e571db). Shared buffers would save one more percent here, for about 100 lines with raw pointers between two processes ([built since](fewer-copies-of-a-shuffle.md)). We also left
 the child's huge pages at 64 MiB, since the earlier start gained nothing. That exact combination was not timed again.
 
 **Wrong guess:** that the two copies through the socket would be the cost. They were the smaller part. Prefetched input used to

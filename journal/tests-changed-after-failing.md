@@ -797,3 +797,9 @@ The outside checker, who wrote none of these changes, read each one. That includ
 
 Of the other tests, two CSV files that were read (`name,` over `Ann,5`, and a header of only a comma) must now be refused until an option settles them.
 So must a partition of only empty `.zst` files. The changelog says so. The pinned hashes of two integers changed with the routing hash.
+
+## After input in memory stopped taking a thread
+
+| Change | Why |
+|---|---|
+| The worker that is short of threads has 320 MiB, so it lacks one to spill its input. A unit test makes the slot itself panic while it feeds a task | It waited for a panic in the slot, which now needs a thread only for input that is on disk. Its fault, workload and assertion are the same |

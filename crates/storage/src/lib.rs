@@ -39,7 +39,6 @@ pub use list::{MAX_FILES, is_hidden, list_folder};
 pub use location::{absolute_location, parse_location, parse_unambiguous, show_location, url_of};
 pub use messages::{describe, is_denial};
 pub use options::StorageOptions;
-pub use overflow::{OVERFLOW_PART_BYTES, Overflow};
 pub use overflow::{OVERFLOW_PART_BYTES, Overflow, refuse_link_into_overflow};
 pub use reads::{Reach, read_onto};
 pub use waiting::{observe_waits, wait_for};
