@@ -802,4 +802,4 @@ So must a partition of only empty `.zst` files. The changelog says so. The pinne
 
 | Change | Why |
 |---|---|
-| The worker that is short of threads has 320 MiB, so it lacks one to spill its input. A unit test makes the slot itself panic while it feeds a task | It waited for a panic in the slot, which now needs a thread only for input that is on disk. Its fault, workload and assertion are the same |
+| The worker that is short of threads has 320 MiB and joins before the job, so it lacks one to open an output or to spill its input. A unit test makes the slot itself panic while it feeds a task | It waited for a panic in the slot, which now needs a thread only for input that is on disk. Its fault, query and assertion are the same. A first version still joined late, and hung in 3 of 7 runs: the spill could get its thread before the fault began |

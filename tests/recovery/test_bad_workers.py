@@ -811,20 +811,17 @@ def test_workers_whose_slots_are_short_of_threads_fail_no_job(tmp_path, after):
 
 
 def test_a_worker_that_was_short_of_threads_keeps_its_slot(tmp_path):
-    """It joins after the scans and has no memory for input, so the first thread that it lacks is one to put that on disk."""
-    calls, keys = FailingCalls(tmp_path, fail="thread worker", after="thread slot"), table(tmp_path)
+    """It has no memory for input, so every task needs a thread: a scan to open its output, and the others to stage their input."""
+    calls, keys = FailingCalls(tmp_path, fail="thread worker", after="thread slot", note="thread slot"), table(tmp_path)
     slow = "max(levenshtein(repeat(k::VARCHAR, 1000), repeat(md5(k::VARCHAR), 200)))"
     with Cluster(tmp_path, workers=1) as cluster:
-        job = cluster.submit(f"SELECT {slow} FROM (SELECT DISTINCT k FROM '{keys}/')", options=SMALL_TASKS)
-
-        def has_scanned():
-            stages = cluster.records("jobs") and cluster.records("status", job.id)[0]["stages"]
-            return stages and stages[0]["finished"] == stages[0]["tasks"]
-
-        wait_for(has_scanned, "the scans")
         worker = cluster.add_worker(start=False)
         worker.arguments[worker.arguments.index("--memory") + 1] = "320MiB"
         worker.start(calls.env)
+        # A thread that it started before the fault would serve it throughout.
+        wait_for(lambda: len(calls.notes) >= 2, "its slot to start")
+        cluster.wait_for_workers()
+        job = cluster.submit(f"SELECT {slow} FROM (SELECT DISTINCT k FROM '{keys}/')", options=SMALL_TASKS)
         worker.process.wait_until(lambda: "can't spawn" in worker.process.output(), "it not to get a thread")
         calls.heal()
         cluster.command("cancel", job.id)
