@@ -8,9 +8,10 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use reweave_protocol::control::Incarnation;
 use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Section, Want, within};
 use reweave_scheduler::{Digest, JobId, Saved, TaskId};
@@ -37,6 +38,8 @@ pub struct Access {
     stores: Arc<Stores>,
     uploads: Semaphore,
     readers: PrioritySemaphore,
+    /// When a read last ran out of patience. For as long again, the readers after it do not try.
+    last_hang: Mutex<Option<Instant>>,
 }
 
 /// An output in the store, with its index once that has been read, if there is memory for it.
@@ -53,7 +56,12 @@ impl SavedOutput {
 
 impl Access {
     pub fn new(stores: Arc<Stores>) -> Self {
-        Self { stores, uploads: Semaphore::new(UPLOADS), readers: PrioritySemaphore::new(READERS) }
+        Self {
+            stores,
+            uploads: Semaphore::new(UPLOADS),
+            readers: PrioritySemaphore::new(READERS),
+            last_hang: Mutex::default(),
+        }
     }
 }
 
@@ -166,7 +174,15 @@ pub async fn fetch(worker: &Worker, context: FetchContext, recipient: &mut impl 
         if left == 0 {
             return Ok(());
         }
-        if let Err(error) = read(worker, context, wants, &mut left, recipient).await? {
+        let hangs = worker.overflow.last_hang.lock().is_some_and(|time| time.elapsed() < PATIENCE);
+        let outcome = match hangs {
+            true => Err(io::Error::other("it has just failed to answer")),
+            false => read(worker, context, wants, &mut left, recipient).await?,
+        };
+        if let Err(error) = outcome {
+            if error.kind() == io::ErrorKind::TimedOut {
+                *worker.overflow.last_hang.lock() = Some(Instant::now());
+            }
             tracing::warn!("cannot read a saved output from --overflow: {error}");
             // If the store itself is at fault, to wait for each of the others in turn would take far too long.
             let bad = if error.kind() == io::ErrorKind::InvalidData { 1 } else { left };

@@ -98,6 +98,7 @@ impl World<'_> {
         let (now, sickness, one_in) = (self.now, self.sickness(id), self.core_one_in(id));
         let bytes_per_ms = sickness.map_or(self.setup.bytes_per_ms, Sickness::bytes_per_ms);
         let disk = self.disk_space(id);
+        let reads_store = self.is_reading_store(id);
         // A slow core is mostly one that its hypervisor shares out, which the worker's own counters show.
         let speed = (100 * PULSE_MS / self.on_core(id, PULSE_MS)).min(100);
         let worker = &mut self.workers[id as usize];
@@ -128,7 +129,7 @@ impl World<'_> {
             elapsed_ms: PULSE_MS,
             computing_ms: if has_hung_mount { 0 } else { computing * PULSE_MS },
             cpu_ms: if stalled_ms > 0 || has_hung_mount { 0 } else { computing * core_ms * speed / 100 / one_in },
-            transferred_bytes: if is_moving { moved_bytes } else { 0 },
+            transferred_bytes: if is_moving { moved_bytes.max(reads_store.into()) } else { 0 },
             stalled_ms,
             idle_attempts,
             silence_ms: now - worker.heard_at,

@@ -47,6 +47,11 @@ impl World<'_> {
         }
     }
 
+    /// The bytes of such a read were counted when its attempt began, but they arrive now.
+    pub fn is_reading_store(&self, id: WorkerId) -> bool {
+        self.now < self.workers[id as usize].reading_store_until && self.reaches_store(id)
+    }
+
     fn reaches_store(&self, id: WorkerId) -> bool {
         let is_cut_off = self.workers[id as usize].defect == Some(crate::Defect::MissingMount);
         self.now >= self.store.down_until && !is_cut_off && !self.drops_large_packets(id)
