@@ -180,11 +180,12 @@ def test_only_a_damaged_saved_output_is_redone(tmp_path, tables, kind, damage):
     assert tasks_of(events.of("saved_output_lost")) == redone(events) & outputs == {victim}
 
 
-def test_a_job_ends_by_lineage_when_the_store_no_longer_answers_reads(tmp_path, tables):
+@pytest.mark.parametrize("fault", [{"expire_token": 1}, {"delay_ms": 600_000}], ids=["refuses", "hangs"])
+def test_a_job_ends_by_lineage_when_the_store_no_longer_answers_reads(tmp_path, tables, fault):
     with rig(tmp_path, tables, "s3") as it:
         it.wait_until_saved(outputs := it.hold())
         it.kill_workers()
-        assert redone(it.finish_on_new_workers(expire_token=1, only="/saved")) >= outputs
+        assert redone(it.finish_on_new_workers(**fault, only="/saved")) >= outputs
 
 
 def test_a_job_ends_while_no_save_is_answered(tmp_path, tables):
