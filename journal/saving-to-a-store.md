@@ -88,6 +88,6 @@ Of 40,000 random seeds with a store, one broke a promise (4000012183). Its store
 
 ## Wrong guesses
 
-- **That only an output with one copy needs saving.** One that got a peer's copy first was never saved. A test that waited for all saves hung in about one run of 15.
+- **That only an output with one copy needs saving.** One that got a peer's copy first was never saved. A test that waited for all saves hung now and then.
 - **That a failing seed showed a flaw of the simulated store.** It was an older bug. A worker told a successor of an unlogged result whose output it had dropped, while it held
   another version of a task that does not repeat. Every reader then had the wrong digest, and the job failed. A drop now forgets that result too.
