@@ -56,6 +56,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [An eighth of the night](an-eighth-of-the-night.md)
 - [Narrow, against 31a55ce](narrow-against-the-last-release.md)
 - [Reactions that cost less than the fault](reactions-that-cost-less.md)
+- [Going round a pause](going-round-a-pause.md)
 - [A bad link between zones](two-zones.md)
 - [Tiny shares: a shuffle in two hops](shuffles-in-two-hops.md)
 - [What a storm of losses costs](waiting-out-a-storm-of-losses.md)

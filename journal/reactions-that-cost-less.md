@@ -97,6 +97,7 @@ No rule of blame can shorten that. Fewer stages would.
 
 The workers' CPU rose by only 11 to 19%, so they waited. We infer, and did not trace, that they wait for pauses: a task reads from all 300 workers, six of which are always paused, so every round of
 fetching lasts as long as the longest of those pauses. This shuffle is too small for each pair of workers to get homes early. Fetching a whole stage's input in one round, while its producers run, is the thing to try.
+[A later page](going-round-a-pause.md) has the trace, and what came of that.
 
 The harsher run has no figure at this size. It was not begun for 31a55ce, and for the new build our limit of time ended it, unfinished, in all three tries.
 The calm job on 16 workers took 4.6 to 5.3 s in six runs, against 5.0 to 5.9 s for 31a55ce.
