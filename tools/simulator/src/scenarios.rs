@@ -174,6 +174,11 @@ impl Player {
                 self.talking.clear();
             }
 
+            ["start", attempt, "on", "stale", "input"] => {
+                let attempt = self.attempt(attempt);
+                self.start(attempt);
+                self.attempts.get_mut(&attempt).unwrap().1 = Some(0);
+            }
             ["ready", attempt] => {
                 let attempt = self.attempt(attempt);
                 self.tell(Event::News(self.attempts[&attempt].0, News::Ready(attempt)));
