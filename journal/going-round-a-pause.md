@@ -82,3 +82,15 @@ their tasks' reports would spare Rough one round. A hung fetch is already tried 
 - A worker that is cut off from the coordinator alone no longer holds up a short job, which could then end before the suspicion that a fault test asserts. The test now waits for that first.
   Its first replacement was weaker, as a second reader showed: a pause alone satisfied it. It now asks for the evidence `silent`.
 - The transcript of a stuck worker's probation now starts that worker's task, which would otherwise move and leave it with nothing to be stuck on.
+
+## Every run of Rough on a quiet machine
+
+Three seeds each, on 32 cores. The first two builds took turns, and so did the next two, on another machine. The last ran alone, and is set against the calm runs of the one before it.
+
+| Build | Calm s | Rough s | Over calm | Workers' CPU s, calm | And rough | Reruns | Source reports |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 31a55ce | 31.7, 29.1, 29.3 | 107.0, 108.1, 96.3 | 3.4, 3.7, 3.3 | 783, 757, 723 | 849, 813, 752 | 134, 233, 209 | 3,770, 3,745, 4,417 |
+| 3c35b1e | 22.0, 21.6, 21.0 | 92.6, 89.0, 94.4 | 4.2, 4.1, 4.5 | 610, 596, 584 | 728, 661, 662 | 225, 266, 218 | 2,148, 1,944, 2,572 |
+| f4d57b4, which waits out every pause | 25.8, 21.3, 23.1 | 90.3, 97.5, 90.8 | 3.5, 4.6, 3.9 | 711, 592, 643 | 685, 642, 693 | 371, 314, 224 | 3,048, 2,276, 2,170 |
+| dfe9e2a | 20.5, 23.9, 21.0 | 59.5, 74.3, 69.7 | 2.9, 3.1, 3.3 | 562, 647, 571 | 515, 572, 520 | 174, 103, 244 | 1,257, 1,021, 1,240 |
+| 48566e5 | | **68.2, 67.9, 61.6** | 3.3, 2.8, 2.9 | | 643, 548, 565 | 138, 148, 209 | 1,217, 1,160, 1,340 |
