@@ -112,7 +112,7 @@ def test_every_flight_method_refuses_strangers_and_workers(cluster):
 
 def fetch(connection, token):
     """Asks a worker for nothing in particular, and returns what it says."""
-    request = (b"\1" + bytes([len(token)]) + token.encode() if token else b"\0") + b"\0\0\0\0"
+    request = (b"\1" + bytes([len(token)]) + token.encode() if token else b"\0") + b"\0\0\0\0\0"
     connection.sendall(struct.pack("<I", len(request)) + request)
     with contextlib.suppress(ConnectionError):
         return connection.recv(1000)

@@ -16,6 +16,8 @@ from harness import REWEAVE, Cluster, Job, Process, free_address, reweave, wait_
 from harness.clients import ENDLESS, TOKENS, guarded_cluster, make_certificate
 from harness.processes import accepts_connections
 
+# A whole request to a worker, without a token.
+EMPTY_FETCH = b"\6\0\0\0" + bytes(6)
 HTTP2_PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0"
 HEALTH = b"GET /health HTTP/1.1\r\nHost: localhost\r\n\r\n"
 SHUFFLE = "SELECT count(*) AS n FROM (SELECT n FROM '{}/' GROUP BY n)"
@@ -99,7 +101,7 @@ def test_strangers_do_not_keep_a_worker_from_its_peers(tmp_path):
     """Each begins a request and never ends it. Served 256 at a time, for ten seconds each, they would take minutes."""
     with guarded_cluster(tmp_path, workers=1) as cluster:
         address = cluster.workers["w1"].address
-        with crowd(address, 3000, b"\1"), crowd(address, 1, b"\5\0\0\0\0\0\0\0\0") as [last]:
+        with crowd(address, 3000, b"\1"), crowd(address, 1, EMPTY_FETCH) as [last]:
             last.settimeout(60)
             assert b"token" in last.recv(1000)
 
@@ -172,7 +174,7 @@ def test_another_user_of_the_machine_cannot_use_up(tmp_path):
         assert "theirs" not in reweave("jobs", "--coordinator", address).stdout
 
         [worker] = map(json.loads, reweave("workers", "--json", "--coordinator", address).stdout.splitlines())
-        assert as_nobody(worker["address"], b"\5\0\0\0\0\0\0\0\0") == b""
+        assert as_nobody(worker["address"], EMPTY_FETCH) == b""
 
 
 @as_root
