@@ -132,6 +132,8 @@ OUTLIVED = (
         "head_cut_from_store",
         "worker_cut_from_store",
         "bad_keys",
+        "zone_cut",
+        "store_fails_saves",
     ]
 )  # Jobs end while these last.
 FOLDER_FAULTS = ["store_state_full", "store_output_full"]  # These need --store tmpfs.

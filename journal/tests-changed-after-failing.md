@@ -787,7 +787,7 @@ The outside checker, who wrote none of these changes, read each one. That includ
 |---|---|---|
 | The SIGTERM of a slot, with one worker | Yes. A slot's process may also end for a task that is moved | Yes. It now proves that there is a slot to signal. With SIGKILL in place of SIGTERM, it fails |
 | The loss that reaches back to evicted stages | Yes. Nothing kept the job from ending before the loss | Yes. The stage, the victims and the assertions are the same. It still demands a rerun of stage 0, so a loss that misses cannot pass |
-| A worker that is cut from the coordinator: the job stands still until it is suspected (dfe9e2a) | Yes. Its waiting tasks now move after a second, so the job may rightly end before the 2 s of silence | **No.** The victim stays paused too, which alone makes it `stalled`. With no cut at all, the wait and the last assertion passed. It must demand the evidence `silent` |
+| A worker that is cut from the coordinator: the job stands still until it is suspected (dfe9e2a) | Yes. Its waiting tasks now move after a second, so the job may rightly end before the 2 s of silence | **No.** The victim stays paused too, which alone makes it `stalled`. With no cut at all, the wait and the last assertion passed. It now demands the evidence `silent`, which only the cut gives, and so is stricter than the old one |
 | The cancel after another cluster's retry | Yes. It required exit 0, which says that the id will never commit | Stricter: it fixes the exit code and the status. The other callers still require 0 |
 | The log that takes the last bytes | Yes, as a strict expected failure: it could pass by chance | Yes. The disk, the job and the assertions stay, and it writes more. The issue is open |
 | The room for file lists, with paths of one length (d6f8979) | Yes. How many lists fit depended on where the test ran | Yes. Its limit, its counts and its assertions are the same |
