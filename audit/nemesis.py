@@ -431,6 +431,7 @@ class Cluster:
             "--memory",
             self.rng.choice(self.args.memory),
             *["--zone", host.zone] * (self.args.zones > 0),
+            *["--neighbourhood", self.folder / "disks"] * self.args.neighbours,
             *self.insecure,
             **shim | env,
         )
@@ -1500,6 +1501,7 @@ if __name__ == "__main__":
     parser.add_argument("--memory", type=words, default=["1GiB"], help="each worker draws one of these")
     parser.add_argument("--disk", help="the size of every worker's disk, such as 40M, so that they must evict")
     parser.add_argument("--zones", type=int, default=0, help="spread the workers over this many zones")
+    parser.add_argument("--neighbours", action="store_true", help="workers read each other's disks, as in `reweave up`")
     parser.add_argument("--overflow", action="store_true", help="let workers save outputs in the store")
     parser.add_argument("--copy-outputs", action="store_true", help="copy or save every output, whatever the losses")
     parser.add_argument("--retention", type=int, default=7 * 86400, help="in seconds")
