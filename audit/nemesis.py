@@ -280,6 +280,8 @@ class Cluster:
             sh(f"mount -t tmpfs -o size=2G none {folder}/store/{name}")
         sh(f"cc -shared -fPIC -O2 -o {folder}/sick_disk.so {SICK_DISK}")
         sh(f"cc -shared -fPIC -O2 -o {folder}/failing_calls.so {SICK_DISK.with_name('failing_calls.c')}")
+        if args.neighbours:  # Otherwise a worker would not see the disks that are mounted after its start.
+            sh(f"mount --bind {folder}/disks {folder}/disks; mount --make-shared {folder}/disks")
         self.state_stays = threading.Lock()  # Held by a client that counts on what the cluster remembers.
         self.has_failing_calls, self.rollbacks = bool(set(args.faults) & set(CALL_FAULTS)), []
         root, self.out_folder = "s3:/" if args.store == "s3" else folder / "store", folder / "store" / "output"
