@@ -1297,7 +1297,8 @@ def judge(record, story):
             return True  # A driver knows one address.
         if job["kind"] == "flight" and "drain" in said:
             return drains.was_closed(record, job["start"], job["end"])
-        if record.get("disk") and "unsaved" in harms and "disk" in said:
+        is_unsaved = any(job["end"] - GRACE < h["end"] for h in during("unsaved"))
+        if record.get("disk") and is_unsaved and "every worker's disk is full" in said:
             return job["code"] == 1 and job["end"] - job["start"] > GRACE  # The disks alone could not hold it.
         # Errors must span a minute, and be the store's own or leave no worker well.
         count, workers = lambda *harms: len({h["node"] for h in during(*harms)}), record.get("workers", 5)
