@@ -804,9 +804,23 @@ So must a partition of only empty `.zst` files. The changelog says so. The pinne
 **The judge of evictions was loosened after it failed** (seed 9107, 4c3bb39). A full disk had shed unread outputs while an earlier stage was redone. The
 engine has done so on purpose since d3c31b9, and its documents said otherwise. They were changed, and the engine was not, so P125 is weaker. The judge excuses that only
 while an earlier stage that had outputs evicted lacks a needed one. It cannot see whether the disk was full. Its planted lie is still caught.
+A second reader accepted it: the excuse is what the reworded guarantee says, and it concerns only time.
 
 ## After input in memory stopped taking a thread
 
 | Change | Why |
 |---|---|
 | The worker that is short of threads has 320 MiB and joins before the job, so it lacks one to open an output or to spill its input. A unit test makes the slot itself panic while it feeds a task | It waited for a panic in the slot, which now needs a thread only for input that is on disk. Its fault, query and assertion are the same. A first version still joined late, and hung in 3 of 7 runs: the spill could get its thread before the fault began |
+
+### Promises whose wording changed since 79d9909
+
+| Promise | Change | Weaker? |
+|---|---|---|
+| P125, guarantee 4 | A full disk may also shed outputs that are yet to be read | **Yes**, in time. The engine already did so |
+| P61, guarantee 8 | An output that was evicted ahead of the job log may be needed again | **Yes**, in time. The engine already did so |
+| P64, guarantee 8 | `status` and `cancel` find no job while a lost `preparing` one is sent again | It states a limit that was there |
+| P53 | With four workers of five sick, a short job may take 51 s | A new known issue, against the check's 45 s |
+| P114, guarantee 3 | `status`, `cancel` and the web page ask the table too. `jobs` and `events` do not | Stronger |
+| P54, guarantee 5 | A worker that drains may hand its outputs to `--overflow` | No |
+| P123, guarantee 5 | A pause is gone round | No |
+| P127 to P136 | Drains, zones, retries and `--overflow` | They are new in the list |

@@ -151,3 +151,28 @@ Seed 8503 had all five complaints of the last commit.
 
 Guarantee 3 allows what 9102 saw, since such a job has no abort. The judge excuses it only if the client had exited before `--state` was lost. This one had its
 answer 0.1 s before, and then waited for its events. The judge is unchanged. The author of the fixes ran these three.
+
+## With zones, drains, `--overflow` and neighbours
+
+A checker who wrote none of the engine ran these, up to five side by side on 32 shared cores, on folders and on `test-s3`. The first three seeds are also those of the
+section above, with other faults. A job no longer counts as struck for copies or evictions alone.
+
+| Engine | Seeds | Jobs | Struck | Faults |
+|---|---|---|---|---|
+| 0.1.0+f779538f, before `--overflow` | 9101 to 9106 | 3,837 | 1,343 | 170 |
+| `--overflow` before it landed | 9107 to 9110 | 2,282 | 601 | 138 |
+| 3702ac0 | 9111 to 9120 | 6,794 | 899 | 207 |
+| 2c85de2 | 9121 to 9123 | 2,272 | 680 | 97 |
+| **656c194, the last** | 9131 to 9139 | **10,950** | **1,754** | 366 |
+
+No row was wrong, no id committed twice, and no commit was lost. On the last engine all 56 cases of `calm.py` held. So did the 14 of `fairness.py` that ran before our
+time limit stopped it. `spot_checks.py` and `many_workers.py` were not run. With `--tamper` (9104), every lie was caught.
+
+| Seed | What happened | Whose |
+|---|---|---|
+| 9132 | A job failed with "every worker's disk is full", 81 s after the last harm to the store. Three others stood still until then | **The engine's, and open.** 280 of its outputs had been lost from the store three times, and such an output is never saved again. The disks could not hold them. The judge excused it, and we found it by asking why four jobs took 5 minutes |
+| 9107, 3 times | A full disk shed outputs that had yet to be read | The engine's against its documents. The documents were changed, so P125 is weaker |
+| `calm.py` | A `COPY` through a link into `--overflow` stayed `unknown`, where it should be refused | The engine's. Mended in 7c3834b |
+| 9132, 5 times | An unread output was dropped within 0.1 s of a takeover | The judge's, by our reading. Each followed a slow or lost write of the job log, so the output was most likely saved and dropped ahead of it, which guarantee 8 allows |
+| 9120 | A retry committed after `cancel` had exited with 0 | The judge's. A restored `--state` had brought the run before it back, and the cancel met that one. The retry was accepted 0.15 s later |
+| 9121 and 9123, 184 times | Outputs were redone although their neighbours held them | The rig's. A worker did not see disks that were mounted after its start. Once it did, the campaign of 9121 had no complaint (9134) |
