@@ -170,7 +170,7 @@ time limit stopped it. `spot_checks.py` and `many_workers.py` were not run. With
 
 | Seed | What happened | Whose |
 |---|---|---|
-| 9132 | A job failed with "every worker's disk is full", 81 s after the last harm to the store. Three others stood still until then | **The engine's, and open.** 280 of its outputs had been lost from the store three times, and such an output is never saved again. The disks could not hold them. The judge excused it, and we found it by asking why four jobs took 5 minutes |
+| 9132 | A job failed with "every worker's disk is full", 81 s after the last harm to the store. Three others stood still until then | **The engine's, and open.** 280 of its outputs had been lost from the store three times, and such an output is never saved again. The disks could not hold them. The guide now states that limit. The judge excused it, and we found it by asking why four jobs took 5 minutes |
 | 9107, 3 times | A full disk shed outputs that had yet to be read | The engine's against its documents. The documents were changed, so P125 is weaker |
 | `calm.py` | A `COPY` through a link into `--overflow` stayed `unknown`, where it should be refused | The engine's. Mended in 7c3834b |
 | 9132, 5 times | An unread output was dropped within 0.1 s of a takeover | The judge's, by our reading. Each followed a slow or lost write of the job log, so the output was most likely saved and dropped ahead of it, which guarantee 8 allows |
