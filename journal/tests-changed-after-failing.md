@@ -795,6 +795,7 @@ The outside checker, who wrote none of these changes, read each one. That includ
 | Queued and running jobs of 31a55ce resume | It demanded a failure that is gone | Stricter: also through a takeover, and without a file that came later |
 | The tests of lost retries, of `status` after a restore, and of a task that fails during a takeover are no longer expected to fail | No: they showed open bugs | Stricter. Their bodies are the same |
 | The worker that is short of threads, [below](#after-input-in-memory-stopped-taking-a-thread) | Yes. Its slot no longer needs the thread, so the panic that it waited for could not come | Only with the new unit test. It still proves that a thread was refused, and that this worker alone then gives the answer, but not that the slot was struck. The unit test panics in a worker's only slot, and then runs a task there |
+| The strangers' raw requests to a worker have one more byte (731c5e6) | Yes. A request has a new field, so the old bytes were no whole one | Yes. The tokens and the assertions are the same |
 | A transcript of pauses has one more copy (48566e5) | It recorded the old budget | Yes. Its input and its old lines stay |
 | A simulated worker that reads from `--overflow` reports that it moves bytes (0dea1d3) | Yes. A real one counts them | Yes. No check or seed changed, and runs without a store are the same |
 
