@@ -825,3 +825,8 @@ A second reader accepted it: the excuse is what the reworded guarantee says, and
 | P54, guarantee 5 | A worker that drains may hand its outputs to `--overflow` | No |
 | P123, guarantee 5 | A pause is gone round | No |
 | P127 to P136 | Drains, zones, retries and `--overflow` | They are new in the list |
+
+## An expected failure for the wrong reason
+
+The test of a log that outruns a slow snapshot waited for its job to bring on a snapshot. On a fast machine the job ended first, the wait ran out after 300 s, and that counted as the expected
+failure. The worker is now paused from the start, and changes of priority make all the entries. Only the last assertion may fail, and only once a snapshot has begun.

@@ -602,7 +602,7 @@ def test_the_log_of_one_long_job_does_not_take_the_last_bytes(tmp_path):
         job.wait()
 
 
-@pytest.mark.xfail(reason="the log is not held back for a snapshot", strict=True)
+@pytest.mark.xfail(reason="the log is not held back for a snapshot", raises=AssertionError, strict=True)
 def test_the_log_does_not_outrun_a_slow_snapshot_to_the_last_inode(tmp_path):
     """The snapshot's write hangs, so that the race always has the same winner."""
     script = long_copy(tmp_path, 2500)
@@ -612,13 +612,16 @@ def test_the_log_does_not_outrun_a_slow_snapshot_to_the_last_inode(tmp_path):
             (disk / "others" / str(number)).touch()
         slow = SickFiles(tmp_path, "write", "disk/state/snapshots*")
         with Cluster(tmp_path, 1, state=disk / "state", coordinator_env=slow.env("c1")) as cluster:
-            job = cluster.submit(script, options={"task_bytes": 1})
-            wait_for(slow.struck, "a snapshot to begin")
             # The job stays live, and each change of its priority takes an entry, which is two inodes.
             cluster.workers["w1"].process.pause()
-            for change in range(500):
+            wait_for_state(cluster, job := cluster.submit(script, options={"task_bytes": 1}), "queued", "running")
+            for change in range(700):
                 cluster.command("priority", job.id, change % 2, "--patience", "5s", check=False)
-                assert not has_stood_by(cluster)
+                if has_stood_by(cluster):
+                    break
+            if not slow.struck():
+                raise RuntimeError("no snapshot began, so the log has not outrun one")
+            assert not has_stood_by(cluster)
             cluster.workers["w1"].process.resume()
             slow.heal()
             job.wait()
