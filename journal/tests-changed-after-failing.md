@@ -829,4 +829,5 @@ A second reader accepted it: the excuse is what the reworded guarantee says, and
 ## An expected failure for the wrong reason
 
 The test of a log that outruns a slow snapshot waited for its job to bring on a snapshot. On a fast machine the job ended first, the wait ran out after 300 s, and that counted as the expected
-failure. The worker is now paused from the start, and changes of priority make all the entries. Only the last assertion may fail, and only once a snapshot has begun.
+failure. The worker is now paused from the start, and changes of priority make all the entries. A timeout no longer counts, nor does a run in which no snapshot began. A second reader found it as strict,
+but noted that it does not check why the coordinator stood by.
