@@ -15,6 +15,6 @@ All times here are seconds, on a machine under a load of 50 to 130. So only the 
 
 Batches are formatted side by side, and not whole parts. A part of 4 MiB that has one Boolean column is 190 MB of text.
 
-**The target of 1.2 times DuckDB is missed**, and for Arrow this design cannot reach it. The job takes about as long as all of DuckDB's work, and its rows are
+**The target of 1.2 times DuckDB is missed**, and for Arrow this design cannot reach it. On a quiet machine DuckDB needs only 0.2 s, and we take 6 times that. The job alone takes longer than all of DuckDB's work, and its rows are
 in `--state` before the first is fetched, so that they outlive the workers and the coordinator. The fetch then costs about as much again. Handing out parts while the job
 runs would hide that. But a client could then have rows of a query that fails later, or of an attempt that does not count. We did not build it.

@@ -110,3 +110,15 @@ two are in zstd, at 1% each, and no other has over 0.6%. Where a copy goes, the 
 | No sampling stage; no summaries | They cost only 3 and 9 ns |
 
 BOLT, other zstd libraries and decoding two frames at once were not tried.
+
+## All together, on a quiet machine
+
+With [fewer copies](fewer-copies-of-a-shuffle.md), and everything else since 31a55ce, in six runs of each build in turns at 2c85de2:
+
+| | 31a55ce: wall s, CPU s | Now | Ratio |
+|---|---|---|---|
+| From JSON | 5.01, 71.3 | 4.96, 71.7 | 0.99, 1.01 |
+| From Parquet | 3.09, 42.1 | 2.65, 35.7 | 0.86, 0.85 |
+
+Parquet saves 6 s of CPU, and shares all but its scan with JSON, which saves nothing. The runs of one build differ by a quarter, so that may be noise. Or the scan of JSON
+has become dearer, which we have not checked.
