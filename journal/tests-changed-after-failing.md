@@ -831,3 +831,8 @@ A second reader accepted it: the excuse is what the reworded guarantee says, and
 The test of a log that outruns a slow snapshot waited for its job to bring on a snapshot. On a fast machine the job ended first, the wait ran out after 300 s, and that counted as the expected
 failure. The worker is now paused from the start, and changes of priority make all the entries. A timeout no longer counts, nor does a run in which no snapshot began. A second reader found it as strict,
 but noted that it does not check why the coordinator stood by.
+
+## A count of downloads that relied on a cache
+
+The test that a useless index costs no request once counted ten downloads against nine. It had warmed up the planner's memory of its two tables. But each planning process has its own, and a spare one is
+started if the only one is busy at the turn of a second. Each query now reads its file under a new name, so the planner's requests always count too.

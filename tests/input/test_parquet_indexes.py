@@ -4,6 +4,7 @@ The filters use every column that is wanted, so that testing the filter before t
 """
 
 import datetime
+import uuid
 from random import Random
 
 import pyarrow as pa
@@ -131,12 +132,14 @@ def test_an_index_that_cannot_help_is_not_requested(tmp_path, s3, rows):
     with Cluster(tmp_path, workers=1, env=s3.env) as cluster:
 
         def downloads(file, condition):
+            # A planning process remembers the tables that it has met, and any of them may get a query. So each is new.
+            link = s3.bucket("lake") / f"{uuid.uuid4().hex}.parquet"
+            link.hardlink_to(link.with_stem(file))
             before = s3.requests()
-            script = f"CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION 's3://lake/{file}.parquet';"
+            script = f"CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION 's3://lake/{link.name}';"
             cluster.query(f"{script} SELECT max(id) FROM t WHERE {condition}", options={"task_bytes": "1GB"})
             return (s3.requests() - before)["downloads"]
 
-        downloads("indexed", "true"), downloads("plain", "true")
         for condition in ("true", "id >= 0", "name IS NOT NULL", "x > 7", "code LIKE '%7'", "key <> 5002", "id = -1"):
             assert downloads("indexed", condition) == downloads("plain", condition), condition
         assert downloads("indexed", "key = 5007") < downloads("plain", "key = 5007")
