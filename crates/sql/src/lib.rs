@@ -16,6 +16,7 @@ mod error;
 mod fixes;
 pub mod format_9;
 mod information_schema;
+mod insert;
 pub mod limits;
 mod lookalikes;
 mod macros;
@@ -34,6 +35,7 @@ mod subqueries;
 mod syntax;
 #[cfg(test)]
 mod tests;
+mod words;
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -61,7 +63,7 @@ use scan::Pinned;
 pub use scan::{predicate_of, scanned_table, scans_text};
 use scope::Scope;
 pub use script::Explain;
-use script::{Output, Script};
+use script::{Output, Script, Target};
 use source::Source;
 pub use statements::{Declared, declared_by, split};
 
@@ -97,10 +99,10 @@ pub async fn prepare(
     let mut tables = scope.pin(folder, stores).await?;
     let plan = optimized_plan(&scope, &tables)?;
     let plan = scan::narrow(plan, &mut tables, &state, stores).await?;
-    let destination = match &script.query()?.output {
+    let destination = match script.query()?.output.as_ref().zip(scope.output_location(folder)?) {
         None => None,
-        Some(output) => {
-            let location = parse_unambiguous(&scope::locate(&output.location, folder))?;
+        Some((output, location)) => {
+            let location = parse_unambiguous(&location)?;
             let written = lookalikes::has_lookalikes(&plan).then(|| scope.plan_query(&tables)).transpose()?;
             let rows =
                 &lookalikes::offered_columns(&plan, written.as_ref(), &state).map_err(|it| scope.diagnose(&it))?;
@@ -109,6 +111,11 @@ pub async fn prepare(
                 |text: &str, kind, schema: &_| limits::restored_for(|| conditions::plan(text, kind, schema, &state));
             let destination = Destination::prepare(&location, rows, partition_by, options, plan_condition, stores);
             let mut destination = limits::lifted_for(stores.watch_mount(&location, destination)).await?;
+            if let (Target::Table(name), false) = (&output.target, destination.had_table()) {
+                return Err(reweave_tables::Error::about(&location, format!("the table {name} is not there")).into());
+            }
+            let partitioning = output.assignment.as_ref().map(|it| it.check_partitioning(&destination.partition_by));
+            partitioning.transpose().map_err(|it| scope.diagnose(&it))?;
             let mut scans = Vec::new();
             scan::for_each_scan(&plan, |table, filters| scans.push((table.clone(), filters.to_vec())));
             for (table, filters) in scans {
@@ -140,18 +147,29 @@ pub async fn may_have_committed(output: &str, job: &reweave_tables::JobIdentity,
 }
 
 /// The table that the script commits to, if it names that by a relative path.
-pub fn relative_output(script: &str, parameters: &BTreeMap<String, String>, folder: &Path) -> Result<Option<String>> {
-    let Some(output) = output_of(script, parameters, None)? else { return Ok(None) };
-    let located = scope::locate(&output, Some(folder));
-    Ok(if located == output { None } else { Some(reweave_storage::show_location(&parse_location(&located)?)) })
+pub fn relative_output(
+    script: &str,
+    parameters: &BTreeMap<String, String>,
+    folder: &Path,
+    catalog: &Catalog,
+) -> Result<Option<String>> {
+    let output = output_of(script, parameters, None, catalog)?;
+    let located = output_of(script, parameters, Some(folder), catalog)?.filter(|it| Some(it) != output.as_ref());
+    Ok(located.as_deref().map(parse_location).transpose()?.as_ref().map(reweave_storage::show_location))
 }
 
 /// The table that the script commits to, if any.
-pub fn output_of(script: &str, parameters: &BTreeMap<String, String>, folder: Option<&Path>) -> Result<Option<String>> {
+pub fn output_of(
+    script: &str,
+    parameters: &BTreeMap<String, String>,
+    folder: Option<&Path>,
+    catalog: &Catalog,
+) -> Result<Option<String>> {
     let script = Script::parse(Source::fill(script, parameters)?)?;
-    let query = script.query()?;
-    let output = query.output.as_ref().filter(|_| query.explain.is_none());
-    Ok(output.map(|output| scope::locate(&output.location, folder)))
+    if script.query()?.explain.is_some() {
+        return Ok(None);
+    }
+    Scope::new(&catalog.script, &script, &reweave_functions::session_state()).output_location(folder)
 }
 
 /// The script's query as it was written, with no types coerced and no rule applied. Tests judge the optimizer by it.

@@ -19,8 +19,12 @@ pub async fn define(location: String, stores: &Stores) -> Result<Definition> {
             stores.watch_mount(&parse_location(&first)?, inspect_folder(&location, &first, stores)).await?
         }
     };
+    Ok(Definition { format, ..delta(location) })
+}
+
+pub fn delta(location: String) -> Definition {
     let (partition_columns, options) = (Vec::new(), BTreeMap::new());
-    Ok(Definition { locations: vec![location], format, schema: None, partition_columns, options })
+    Definition { locations: vec![location], format: Format::Delta, schema: None, partition_columns, options }
 }
 
 fn format_of(name: &str) -> Option<Format> {

@@ -28,7 +28,7 @@ use futures::FutureExt;
 use futures::future::{join_all, ready};
 use itertools::Itertools;
 use reweave_storage::{Stores, absolute_location, expand_braces};
-use reweave_tables::{Definition, Table};
+use reweave_tables::{Definition, Format, Table};
 
 use crate::diagnostics::diagnose;
 use crate::dialect::typing::Typing;
@@ -40,7 +40,7 @@ use crate::information_schema::{Listing, in_full};
 use crate::limits::lifted_for;
 use crate::macros::Macros;
 use crate::scan::{Pinned, PinnedTable};
-use crate::script::{Declaration, Output, QueryKind, Script, column_name};
+use crate::script::{Declaration, Output, QueryKind, Script, Target, column_name};
 use crate::source::SourceSpan;
 use crate::{Error, Result, desugar, information_schema, optimizer, path_table};
 
@@ -55,6 +55,9 @@ pub struct Scope<'a> {
     /// What each `unnest` has been found to be, by the position of its statement and its number there.
     unnested_fields: Mutex<BTreeMap<(usize, usize), FieldNames>>,
 }
+
+/// The key under which the columns of an INSERT's table are pinned.
+const TARGET: &str = "target";
 
 /// Only a struct has them.
 type FieldNames = Option<Vec<String>>;
@@ -130,6 +133,11 @@ impl<'a> Scope<'a> {
         let mut pinned = if lists_columns { self.pin_readable(folder, stores).await } else { Pinned::new() };
         for (key, table) in self.pin_all(reached, folder, stores).await {
             pinned.insert(key, table?);
+        }
+        if let Some(Output { target: Target::Table(name), assignment: Some(_), .. }) = &self.script.query()?.output {
+            let table = lifted_for(Table::pin(&path_table::delta(self.location_of(name, folder)?), stores)).await?;
+            let columns = table.schema.fields().iter().map(|field| (**field).clone()).collect();
+            pinned.insert(TARGET.into(), Arc::new(Table::without_rows(columns)));
         }
         Ok(pinned)
     }
@@ -256,7 +264,7 @@ impl<'a> Scope<'a> {
     /// `COPY ... TO t` writes the folder `t`. That is refused if `t` is also the name of something else.
     pub fn refuse_copy_to_name(&self, folder: Option<&Path>) -> Result<()> {
         let query = self.script.query()?;
-        let Some(Output { location, name: Some(name), .. }) = &query.output else { return Ok(()) };
+        let Some(Output { target: Target::Location(location, Some(name)), .. }) = &query.output else { return Ok(()) };
         let advice = match self.resolve_name(name, self.declarations.len()) {
             Some(Resolved::Table(index)) => match self.definition(index, folder)?.locations.join(", ") {
                 own if Path::new(&own) == Path::new(&locate(location, folder)) => return Ok(()),
@@ -267,6 +275,35 @@ impl<'a> Scope<'a> {
         };
         let message = format!("COPY writes to a location, but {name} names {advice} TO './{location}' for a folder");
         Err(self.script.source.error_at(query.place, message))
+    }
+
+    /// Where the script writes, if it does.
+    pub fn output_location(&self, folder: Option<&Path>) -> Result<Option<String>> {
+        match self.script.query()?.output.as_ref().map(|output| &output.target) {
+            None => Ok(None),
+            Some(Target::Location(location, _)) => Ok(Some(locate(location, folder))),
+            Some(Target::Table(name)) => self.location_of(name, folder).map(Some),
+        }
+    }
+
+    /// The location of a table that is to be changed.
+    pub fn location_of(&self, name: &TableReference, folder: Option<&Path>) -> Result<String> {
+        let problem = match self.resolve_name(name, self.declarations.len()) {
+            Some(Resolved::Table(index)) => match self.definition(index, folder)? {
+                table if table.format != Format::Delta => {
+                    format!("{name} is not a Delta table, so it cannot be changed")
+                }
+                table if !table.options.is_empty() => format!("{name} is an older version, so it cannot be changed"),
+                table => match table.locations.iter().map(|it| expand_braces(it)).flatten_ok().exactly_one() {
+                    Ok(location) => return Ok(location?),
+                    Err(_) => "a Delta table has one location".into(),
+                },
+            },
+            Some(Resolved::Path(location)) => return Ok(locate(&location, folder)),
+            Some(_) => format!("{name} is a view, so it cannot be changed"),
+            None => format!("there is no table named {name}"),
+        };
+        Err(self.script.source.error_at(self.script.query()?.place, problem))
     }
 
     fn definition(&self, index: usize, folder: Option<&Path>) -> Result<Definition> {
@@ -298,8 +335,13 @@ impl<'a> Scope<'a> {
         };
         // SELECT INTO and its like are queries to the parser.
         let only_reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
-        plan.and_then(|plan| only_reads.verify_plan(&plan).and_then(|()| unnamed_subqueries::hide_added_names(plan)))
-            .map_err(|error| self.diagnose(&error))
+        let plan = plan
+            .and_then(|plan| only_reads.verify_plan(&plan).and_then(|()| unnamed_subqueries::hide_added_names(plan)));
+        let plan = match self.script.query()?.output.as_ref().and_then(|output| output.assignment.as_ref()) {
+            Some(assignment) => plan.and_then(|rows| assignment.apply(rows, &tables[TARGET].schema)),
+            None => plan,
+        };
+        plan.map_err(|error| self.diagnose(&error))
     }
 
     pub fn is_copy(&self) -> bool {

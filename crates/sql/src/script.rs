@@ -1,6 +1,6 @@
 //! The shape of a script: declarations of tables, views and functions, then one query.
 //!
-//! This is the allow-list. A statement that is not named here, such as SET, INSERT or DROP, never reaches DataFusion.
+//! This is the allow-list. A statement that is not named here, such as SET, never reaches DataFusion.
 
 use std::collections::BTreeMap;
 
@@ -19,10 +19,16 @@ use crate::Result;
 use crate::diagnostics::diagnose;
 use crate::fixes::{comments, ignored_clauses};
 use crate::information_schema::in_full;
+use crate::insert::Assignment;
 use crate::macros::Macro;
 use crate::plans::MATERIALIZED;
 use crate::source::{SECRET, Source, SourceSpan};
 use crate::syntax::normalized;
+use crate::words::Words;
+
+/// Each takes a statement that it knows by its first words, before the library's parser is asked.
+type OwnParser = fn(Words) -> DataFusionResult<Option<Query>>;
+const OWN_PARSERS: &[OwnParser] = &[crate::insert::parse];
 
 #[derive(Debug, Default)]
 pub struct Script {
@@ -46,6 +52,13 @@ pub struct Query {
     pub output: Option<Output>,
     pub explain: Option<Explain>,
     pub place: SourceSpan,
+}
+
+impl Query {
+    /// Its place is filled in when it is added to a script.
+    pub fn new(kind: QueryKind, output: Option<Output>) -> Self {
+        Query { kind, output, explain: None, place: SourceSpan::START }
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -82,11 +95,35 @@ pub enum QueryKind {
 
 #[derive(Debug)]
 pub struct Output {
-    pub location: String,
-    /// The location as a table's name, unless it is in single quotes.
-    pub name: Option<TableReference>,
+    pub target: Target,
+    /// What the user must be allowed to do, if the table is somebody's own.
+    #[expect(dead_code)]
+    pub needs: &'static [Privilege],
     pub partition_by: Vec<String>,
     pub options: WriteOptions,
+    /// Without this, the query's columns are matched to the table's by name.
+    pub assignment: Option<Assignment>,
+}
+
+#[derive(Debug)]
+pub enum Target {
+    /// With the location as a table's name, unless it is in single quotes.
+    Location(String, Option<TableReference>),
+    Table(TableReference),
+}
+
+#[derive(Debug)]
+#[allow(dead_code)]
+pub enum Privilege {
+    Insert,
+    Update,
+    Delete,
+}
+
+impl Output {
+    pub fn new(target: Target, needs: &'static [Privilege]) -> Self {
+        Output { target, needs, partition_by: Vec::new(), options: WriteOptions::default(), assignment: None }
+    }
 }
 
 impl Script {
@@ -108,8 +145,12 @@ impl Script {
             }
             let last = words.next_back().unwrap_or(first).span.into();
             // The parser names no place when it runs out of tokens.
-            let statement = parse_one(tokens).map_err(|error| diagnose(&error, &script.source, last))?;
-            script.add(statement, place).map_err(|error| diagnose(&error, &script.source, place))?;
+            let unparsed = |error| diagnose(&error, &script.source, last);
+            let added = match parse_own(Words::new(tokens, &script.source)).map_err(unparsed)? {
+                Some(query) => script.check_is_open().map(|()| script.query = Some(Query { place, ..query })),
+                None => script.add(parse_one(tokens).map_err(unparsed)?, place),
+            };
+            added.map_err(|error| diagnose(&error, &script.source, place))?;
         }
         Ok(script)
     }
@@ -119,10 +160,18 @@ impl Script {
         self.query.as_ref().ok_or_else(missing)
     }
 
-    fn add(&mut self, statement: Statement, place: SourceSpan) -> DataFusionResult<()> {
-        if self.query.is_some() {
-            return plan_err!("a script has one SELECT or COPY, and nothing may follow it");
+    fn check_is_open(&self) -> DataFusionResult<()> {
+        match self.query.as_ref().map(|query| query.output.as_ref().map(|output| &output.target)) {
+            None => Ok(()),
+            Some(None | Some(Target::Location(..))) => {
+                plan_err!("a script has one SELECT or COPY, and nothing may follow it")
+            }
+            Some(_) => plan_err!("a script makes one change, and nothing may follow it; `reweave sql` runs several"),
         }
+    }
+
+    fn add(&mut self, statement: Statement, place: SourceSpan) -> DataFusionResult<()> {
+        self.check_is_open()?;
         let (kind, output) = match &statement {
             // Even a table that the query does not use would be kept in the job log, and shown to other users.
             Statement::CreateExternalTable(table) if holds_credentials(table) => {
@@ -214,7 +263,13 @@ fn refuse<T>() -> DataFusionResult<T> {
     )
 }
 
-fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
+fn parse_own(mut words: Words) -> DataFusionResult<Option<Query>> {
+    let explain = words.eat("EXPLAIN").then_some(Explain::Plan);
+    let query = OWN_PARSERS.iter().find_map(|parse| parse(words).transpose()).transpose()?;
+    Ok(query.map(|query| Query { explain, ..query }))
+}
+
+pub fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
     let mut tokens = with_whole_keys(with_implied_selects(without_idle_from(without_materialized(tokens))));
     keep_lists_of_subqueries(&mut tokens);
     // VALUE is no keyword here. Otherwise `sum(CASE value WHEN ...)` would be read as the pair of a key and a VALUE,
@@ -509,10 +564,9 @@ fn output_of(copy: &CopyToStatement, source: &Source) -> DataFusionResult<Output
         _ => None,
     });
     Ok(Output {
-        location: copy.target.clone(),
-        name,
         options: options.map_err(DataFusionError::Plan)?,
         partition_by: copy.partitioned_by.iter().map(|name| column_name(name)).collect(),
+        ..Output::new(Target::Location(copy.target.clone(), name), &[Privilege::Insert, Privilege::Delete])
     })
 }
 

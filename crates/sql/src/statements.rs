@@ -28,7 +28,7 @@ pub fn split(text: &str) -> (Vec<&str>, &str) {
     (statements, start.map_or("", |start| &text[start..]))
 }
 
-fn offset(text: &str, at: Location) -> usize {
+pub(crate) fn offset(text: &str, at: Location) -> usize {
     let line: usize = text.split_inclusive('\n').take(at.line as usize - 1).map(str::len).sum();
     line + text[line..].chars().take(at.column as usize - 1).map(char::len_utf8).sum::<usize>()
 }

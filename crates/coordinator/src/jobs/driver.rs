@@ -166,7 +166,7 @@ impl Driver {
     /// Starts the id's next run, unless its table has the outcome that is to be given.
     async fn begin(&self, submission: Submission) -> Result<Option<Outcome>, Problem> {
         // Whatever is wrong with the script is found again below.
-        if submission.may_be_copy()
+        if submission.may_commit()
             && let Ok((Some(table), _)) =
                 self.ask(Question::Output(submission.clone()), &submission, STORAGE_PATIENCE).await
         {

@@ -139,7 +139,7 @@ impl Server {
                 answer
             }
             Question::FindCommit(table, job) => {
-                let found = match locate(table)? {
+                let found = match locate(table, catalog)? {
                     Some(table) => reweave_sql::find_commit(&table, &job, stores).await,
                     None => Ok(None),
                 };
@@ -151,7 +151,7 @@ impl Server {
                 })?)
             }
             Question::SearchLog(table, job) => {
-                let is_named = match locate(table) {
+                let is_named = match locate(table, catalog) {
                     Ok(Some(table)) => reweave_sql::may_have_committed(&table, &job, stores).await,
                     _ => Ok(false),
                 };
@@ -164,12 +164,12 @@ impl Server {
                 }
             }
             Question::RelativeOutput(Submission { script, parameters, folder, .. }) => {
-                let output = folder.map(|folder| reweave_sql::relative_output(&script, &parameters, &folder));
+                let output = folder.map(|folder| reweave_sql::relative_output(&script, &parameters, &folder, catalog));
                 json(output.transpose().map_err(rejected)?.flatten())
             }
             Question::Output(submission) => {
                 // Only a sound location is given, since any other may hold a key.
-                let table = locate(Table::Of(submission))?.and_then(|table| parse_location(&table).ok());
+                let table = locate(Table::Of(submission), catalog)?.and_then(|table| parse_location(&table).ok());
                 json(table.as_ref().map(show_location))
             }
             Question::Explain(submission, cluster) => {
@@ -234,9 +234,11 @@ impl Server {
     }
 }
 
-fn locate(table: Table) -> Result<Option<String>, Problem> {
+fn locate(table: Table, catalog: &Catalog) -> Result<Option<String>, Problem> {
     match table {
-        Table::Of(it) => reweave_sql::output_of(&it.script, &it.parameters, it.folder.as_deref()).map_err(rejected),
+        Table::Of(it) => {
+            reweave_sql::output_of(&it.script, &it.parameters, it.folder.as_deref(), catalog).map_err(rejected)
+        }
         Table::At(location) => Ok(Some(location)),
     }
 }
