@@ -188,6 +188,14 @@ def test_a_job_ends_by_lineage_when_the_store_no_longer_answers_reads(tmp_path, 
         assert redone(it.finish_on_new_workers(**fault, only="/saved")) >= outputs
 
 
+def test_what_the_store_gives_just_within_the_timeout_is_redone(tmp_path, tables):
+    """An index and then its blocks take 34 s, in which no request fails."""
+    with rig(tmp_path, tables, "s3") as it:
+        it.wait_until_saved(outputs := it.hold())
+        it.kill_workers()
+        assert redone(it.finish_on_new_workers(delay_ms=17_000, only="/saved")) >= outputs
+
+
 def test_a_job_ends_while_no_save_is_answered(tmp_path, tables):
     with rig(tmp_path, tables, "s3", workers=0) as it:
         it.s3.misbehave(hang_after_write=1, only="/saved")

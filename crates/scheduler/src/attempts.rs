@@ -8,7 +8,7 @@ use crate::config::{HEARTBEAT_MS, MAX_DEATHS};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
-use crate::{deaths, fallback, ledger, retries};
+use crate::{deaths, fallback, ledger, overflow, retries};
 
 /// A task fails its job when it has met this many errors of storage or disk, over this long. A new coordinator counts
 /// the time from its own start.
@@ -115,6 +115,9 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
             )
         }
         Ending::Failed(Failure::DiskFull) if excused_too_often && has_failed_on(WITNESSES) => {
+            if let Some(job) = overflow::job_kept_from_store(state) {
+                return overflow::try_store_again(state, job);
+            }
             let is_less_urgent = |other: &JobId| state.jobs[other].priority < state.jobs[&id.task.job].priority;
             if let Some(other) = state.job_that_makes_room().filter(is_less_urgent) {
                 return state

@@ -182,12 +182,18 @@ pub(crate) fn fail_a_job_if_all_disks_stay_full(state: &mut State) {
     {
         return;
     }
-    if let Some(job) = state.job_that_makes_room() {
+    if let Some(job) = overflow::job_kept_from_store(state) {
+        overflow::try_store_again(state, job);
+    } else if let Some(job) = state.job_that_makes_room() {
         state.fail_job(job, "every worker's disk is full".into());
         // The next job is given time to use the room that this one leaves, if it leaves any.
         if state.jobs[&job].shuffle_bytes > 0 {
-            let full = state.workers.values_mut().filter_map(|worker| worker.disk_full_since.as_mut());
-            full.for_each(|since| *since = state.now);
+            restart_grace(state);
         }
     }
+}
+
+pub(crate) fn restart_grace(state: &mut State) {
+    let full = state.workers.values_mut().filter_map(|worker| worker.disk_full_since.as_mut());
+    full.for_each(|since| *since = state.now);
 }

@@ -34,6 +34,8 @@ pub(crate) struct Job {
     pub most_launches_in_vain: u32,
     /// When it last turned out to have waited in vain, for a mount that hangs or for a worker that is stuck.
     pub last_hang: Option<Millis>,
+    /// How many of its stages had finished when `overflow` last kept full disks from failing it.
+    pub outgrew_disks_at: Option<usize>,
 }
 
 pub(crate) struct Stage {

@@ -15,7 +15,7 @@ use crate::state::State;
 use crate::vocabulary::*;
 use crate::waits::Waits;
 use crate::worker::Attempt;
-use crate::{attempts, fallback, overflow, retries};
+use crate::{attempts, fallback, retries};
 
 /// When a store is slow for everybody, one task must not come to take a slot on every worker.
 const MOST_ATTEMPTS: usize = 3;
@@ -104,7 +104,6 @@ fn charge(state: &mut State, Attempt { id: AttemptId { task, .. }, worker, .. }:
     }
     retries::note_holdup(state, attempt);
     if !attempt.has_started() {
-        overflow::handle_holdup_before_start(state, task);
         return attempts::withdraw(state, attempt);
     }
     let attempt = state.attempt_mut(worker, task);

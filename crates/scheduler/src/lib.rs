@@ -187,7 +187,7 @@ impl Scheduler {
         health.handle_sign_of_life(state, worker);
         match news {
             News::Heartbeat(heartbeat) => {
-                overflow::handle_heartbeat(state, worker);
+                overflow::handle_heartbeat(state, worker, &heartbeat);
                 disks::handle_heartbeat(state, worker, &heartbeat);
                 stragglers.handle_heartbeat(state, worker, heartbeat);
             }
@@ -199,7 +199,7 @@ impl Scheduler {
             }
             News::SourceUnreachable { source, retries } => stragglers.waits.handle_cut(state, worker, source, retries),
             News::SourceReachable { source } => stragglers.handle_healed_cut(state, health, worker, source),
-            News::OutputBad { task, holder: STORE } => overflow::give_up(state, task),
+            News::OutputBad { task, holder: STORE } => overflow::handle_bad_output(state, task),
             News::OutputBad { task, holder } => {
                 results::handle_bad_copy(state, &mut self.backoff, worker, task, holder)
             }

@@ -4,18 +4,18 @@
 //! `drains` say what is worth saving, and each does without the store when this refuses.
 //!
 //! Invariant: no job depends on the store unless its disks are too small. A save under way spares the copy to a peer only
-//! while saves end in time, and a worker whose save has failed is not asked for a while. A saved output that cannot be read is a lost
-//! one, and after a few such losses it is no longer saved.
+//! while saves end in time, and a worker whose save has failed is not asked for a while. A saved output that cannot be read, or
+//! that is slower to read than to redo, is a lost one. After a few such losses it is no longer saved, until a job would fail for that.
 
 use std::collections::BTreeMap;
 
 use crate::api::Record;
-use crate::estimates::redo_output_ms;
-use crate::graph::Stage;
-use crate::ledger;
+use crate::estimates::{redo_output_ms, wall_ms};
+use crate::graph::{Job, Stage, Task};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::Reachability;
+use crate::{disks, ledger};
 
 /// How many saves a worker is given at once. More would only keep later and dearer ones waiting.
 const SAVES_AT_ONCE: usize = 16;
@@ -23,12 +23,14 @@ const SAVES_AT_ONCE: usize = 16;
 const SLACK_MS: Millis = 3_000;
 /// Saves under way are counted on for this long after one has ended in time.
 const TRUST_MS: Millis = 30_000;
-/// The pause after a failed save doubles with each further one, up to the longest.
+/// The pause after a failed save doubles with each further one, up to the longest. That is well within the grace, after
+/// which full disks fail a job.
 const FIRST_PAUSE_MS: Millis = 1_000;
-const MOST_DOUBLINGS: u32 = 6;
+const MOST_DOUBLINGS: u32 = 3;
+/// A store may take every output and give none back. Without a limit, a job on small disks would go round for ever.
 const MOST_LOST_SAVES: u8 = 3;
-/// Once is no reason to doubt the store, since the worker may have been at fault.
-const HOLDUPS_BEFORE_REDOING: usize = 2;
+/// A slow store is borne for as long as a worker bears one that does not answer, however little there is to redo.
+const LEAST_WAIT_MS: Millis = 20_000;
 
 /// One worker's dealings with the store. A successor begins them anew.
 #[derive(Default)]
@@ -37,6 +39,8 @@ pub(crate) struct Saves {
     pub under_way: BTreeMap<TaskId, Millis>,
     failures: u32,
     paused_until: Millis,
+    /// The time in which the store kept its reads waiting, less that in which it read nothing or got answers.
+    waited_ms: Millis,
 }
 
 impl Saves {
@@ -47,16 +51,43 @@ impl Saves {
 
     /// Its other saves are not waited for either.
     fn fail(&mut self, now: Millis) {
-        let paused_until = now + (FIRST_PAUSE_MS << self.failures.min(MOST_DOUBLINGS));
-        *self = Saves { failures: self.failures + 1, paused_until, ..Saves::default() };
+        self.paused_until = now + (FIRST_PAUSE_MS << self.failures.min(MOST_DOUBLINGS));
+        self.failures += 1;
+        self.under_way.clear();
     }
 }
 
 /// A save that is long overdue counts as failed.
-pub(crate) fn handle_heartbeat(state: &mut State, id: WorkerId) {
-    let now = state.now;
-    if state.workers[&id].saves.under_way.values().any(|due| now >= due + state.config.holdup_ms()) {
-        state.worker_mut(id).saves.fail(now);
+pub(crate) fn handle_heartbeat(state: &mut State, id: WorkerId, heartbeat: &Heartbeat) {
+    let (now, holdup_ms) = (state.now, state.config.holdup_ms());
+    let saves = &mut state.workers.get_mut(&id).expect("the worker is known").saves;
+    if saves.under_way.values().any(|due| now >= due + holdup_ms) {
+        saves.fail(now);
+    }
+    // The time for which the worker was itself paused is not the store's.
+    let elapsed_ms = heartbeat.elapsed_ms.min(crate::HEARTBEAT_MS);
+    if !heartbeat.overdue_sources.contains(&STORE) {
+        saves.waited_ms = saves.waited_ms.saturating_sub(elapsed_ms);
+        return;
+    }
+    saves.waited_ms += elapsed_ms;
+    let waited_ms = saves.waited_ms;
+    if waited_ms >= LEAST_WAIT_MS && disks::have_room_for(state, 0) {
+        for reader in state.attempts_on(id).into_iter().filter(|it| !it.has_started() && !it.is_ready) {
+            redo_input_if_quicker(state, reader.id.task, waited_ms);
+        }
+    }
+}
+
+/// A store may be too slow to be of use and yet never fail. So it is waited for like a sick worker: for as long as redoing takes.
+fn redo_input_if_quicker(state: &mut State, reader: TaskId, waited_ms: Millis) {
+    let inputs = state.shape(reader).dependencies.iter();
+    let inputs = inputs.flat_map(|it| it.producers.clone().map(|index| TaskId { stage: it.stage, index, ..reader }));
+    let is_in_store = |&it: &TaskId| state.task(it).is_saved && state.stage(it).locations.get(it.index).is_none();
+    let inputs: Vec<TaskId> = inputs.filter(is_in_store).collect();
+    let redo_ms: Vec<Millis> = inputs.iter().map(|&input| redo_output_ms(state, input)).collect();
+    if waited_ms >= wall_ms(&redo_ms, state.schedulable_slots()) && !has_no_other_way(&state.jobs[&reader.job]) {
+        inputs.into_iter().for_each(|input| give_up(state, input));
     }
 }
 
@@ -64,7 +95,7 @@ pub(crate) fn handle_heartbeat(state: &mut State, id: WorkerId) {
 pub(crate) fn may_save(state: &State, task: TaskId, holder: WorkerId) -> bool {
     state.config.has_overflow
         && state.now >= state.workers[&holder].saves.paused_until
-        && state.task(task).lost_saves < MOST_LOST_SAVES
+        && !was_lost_too_often(state.task(task))
 }
 
 /// Whether a disk may wait for the output to be saved. After a failure it does not, until a save has succeeded again.
@@ -137,16 +168,42 @@ pub(crate) fn give_up(state: &mut State, task: TaskId) {
     }
 }
 
-/// A store may be too slow to be of use and yet never fail. So a task that keeps waiting for it has that input redone.
-pub(crate) fn handle_holdup_before_start(state: &mut State, reader: TaskId) {
-    if !state.config.has_overflow || state.task(reader).failures.held_up_on.len() < HOLDUPS_BEFORE_REDOING {
-        return;
+/// A reader did not get the saved output.
+pub(crate) fn handle_bad_output(state: &mut State, task: TaskId) {
+    give_up(state, task);
+    if state.find_task(task).is_some_and(was_lost_too_often) && has_no_other_way(&state.jobs[&task.job]) {
+        let error = "the workers' disks cannot hold this job, and --overflow does not give back what is saved there";
+        state.fail_job(task.job, error.into());
     }
-    for Dependency { stage, producers, .. } in state.shape(reader).dependencies.clone() {
-        for input in producers.map(|index| TaskId { stage, index, ..reader }) {
-            if state.stage(input).locations.get(input.index).is_none() {
-                give_up(state, input);
-            }
-        }
-    }
+}
+
+/// The job that has most on the disks which is no longer saved, because the store has lost it too often.
+pub(crate) fn job_kept_from_store(state: &State) -> Option<JobId> {
+    let bytes = |(_, task): (_, &Task)| if was_lost_too_often(task) { task.output_bytes() } else { 0 };
+    let most = state.jobs.iter().map(|(&id, job)| (job.tasks(id).map(bytes).sum::<u64>(), id)).max();
+    most.filter(|&(bytes, _)| bytes > 0).map(|(_, id)| id)
+}
+
+/// Called where full disks would fail a job, since the store may have recovered by now.
+pub(crate) fn try_store_again(state: &mut State, id: JobId) {
+    let job = state.job_mut(id);
+    job.outgrew_disks_at = Some(finished_stages(job));
+    job.stages.iter_mut().flat_map(|stage| &mut stage.tasks).for_each(|task| task.lost_saves = 0);
+    // What the full disks have led to so far is forgiven, in every job.
+    let stages = state.jobs.values_mut().flat_map(|job| &mut job.stages);
+    stages.flat_map(|stage| &mut stage.tasks).for_each(|task| task.failures.excused = 0);
+    disks::restart_grace(state);
+}
+
+/// Whether the job would have failed but for [`try_store_again`], and has not got on since.
+fn has_no_other_way(job: &Job) -> bool {
+    job.outgrew_disks_at == Some(finished_stages(job))
+}
+
+fn finished_stages(job: &Job) -> usize {
+    job.stages.iter().filter(|stage| stage.is_finished()).count()
+}
+
+fn was_lost_too_often(task: &Task) -> bool {
+    task.lost_saves >= MOST_LOST_SAVES
 }

@@ -26,6 +26,8 @@ pub struct Meter {
     pub cross_zone_bytes: Mutex<BTreeMap<JobId, u64>>,
     /// The fetches that are under way, each with the worker that it asks.
     pub fetches: Calls<Incarnation>,
+    /// The reads from `--overflow` that are under way.
+    pub store_reads: Calls<()>,
     /// The calls to the disk, in one table for each slot and each queue.
     disk: Mutex<Vec<Calls<()>>>,
 }
@@ -39,11 +41,13 @@ impl Meter {
         self.transferred_bytes.swap(0, Ordering::Relaxed)
     }
 
-    /// The sources that have an overdue request, from the one that has been waited for longest.
+    /// The sources that have an overdue request, from the one that has been waited for longest. The store comes first, but
+    /// only while it answers no request at all, since a full link makes each of many slow.
     pub fn overdue_sources(&self) -> Vec<Incarnation> {
         let (fetches, mut seen) = (self.fetches.0.lock(), HashSet::new());
         let overdue = fetches.under_way.values().take_while(|(began, _)| began.elapsed() >= OVERDUE);
-        overdue.map(|&(_, source)| source).filter(|&source| seen.insert(source)).collect()
+        let store = self.store_reads.stall().map(|_| crate::overflow::INCARNATION);
+        store.into_iter().chain(overdue.map(|&(_, source)| source)).filter(|&source| seen.insert(source)).collect()
     }
 
     /// A new table for the calls of one user of the disk. Each has its own, because a disk may go on answering reads
@@ -57,12 +61,7 @@ impl Meter {
     /// For how long a call to the disk has been overdue, without any slow call of its table having ended. Quick calls
     /// prove nothing, since the page cache answers them even while the disk hangs.
     pub fn disk_stall(&self) -> Duration {
-        let stall = |calls: &Calls<()>| {
-            let table = calls.0.lock();
-            let &(oldest, ()) = table.under_way.values().next()?;
-            Some(table.last_overdue_end.map_or(oldest, |end| end.max(oldest)).elapsed())
-        };
-        self.disk.lock().iter().filter_map(stall).filter(|&stall| stall >= OVERDUE).max().unwrap_or_default()
+        self.disk.lock().iter().filter_map(Calls::stall).max().unwrap_or_default()
     }
 }
 
@@ -91,6 +90,13 @@ impl<Callee> Calls<Callee> {
         let number = table.begun;
         table.under_way.insert(number, (Instant::now(), callee));
         Call { table: self.0.clone(), number }
+    }
+
+    /// For how long a call has been under way without any slow one having ended, if that makes it overdue.
+    fn stall(&self) -> Option<Duration> {
+        let table = self.0.lock();
+        let &(oldest, _) = table.under_way.values().next()?;
+        Some(table.last_overdue_end.map_or(oldest, |end| end.max(oldest)).elapsed()).filter(|&stall| stall >= OVERDUE)
     }
 }
 

@@ -116,6 +116,7 @@ impl File<'_> {
     async fn get(&self, mut range: Range<u64>) -> io::Result<Vec<u8>> {
         let (name, mut all) = (name_of(self.task, self.output.saved.digest), Vec::new());
         while !range.is_empty() {
+            let _call = self.worker.meter.store_reads.begin(());
             let bytes = ask(self.folder.get(&name, range.clone())).await?.ok_or(io::ErrorKind::InvalidData)?;
             self.worker.meter.count_transfer(bytes.len());
             range.start += bytes.len() as u64;

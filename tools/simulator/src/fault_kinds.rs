@@ -42,18 +42,14 @@ pub enum Fault {
     OverflowOutage(Millis),
     /// From now on each save takes this much longer, and none fails.
     SlowOverflow(Millis),
+    /// From now on each read there takes this much longer. One that outlasts a worker's patience fails.
+    SlowOverflowReads(Millis),
     CorruptSavedOutput,
     /// A successor takes over this much later.
     CrashCoordinator(Millis),
     PauseCoordinator(Millis),
     CutCoordinator(Millis),
     Cancel(JobId),
-}
-
-impl Fault {
-    pub(crate) fn may_hold_up_readers(&self) -> bool {
-        matches!(self, Self::Cut(..) | Self::Sicken(..) | Self::Break(..) | Self::Stall(_) | Self::Freeze(_))
-    }
 }
 
 /// Beyond any deadline.

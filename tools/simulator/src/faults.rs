@@ -26,6 +26,7 @@ impl World<'_> {
                 self.oracle.excuse_store();
             }
             (Fault::SlowOverflow(ms), _) => self.store.delay_ms = ms,
+            (Fault::SlowOverflowReads(ms), _) => self.store.read_delay_ms = ms,
             (Fault::CorruptSavedOutput, _) => self
                 .store
                 .files

@@ -175,6 +175,46 @@ mod tests {
         }
     }
 
+    /// On disks of half the least, the store takes outputs all along, but gives none back for so long.
+    fn with_unreadable_store(ms: Millis) -> Setup {
+        let faults = vec![(0, Fault::SlowOverflowReads(FOR_EVER_MS)), (ms, Fault::SlowOverflowReads(0))];
+        Setup { faults, ..chain_on_small_disks(0, 5) }.with_overflow()
+    }
+
+    /// The job either ends, or fails at a read that the store does not answer.
+    #[test]
+    fn a_job_that_the_disks_cannot_hold_fails_only_while_the_store_loses_outputs() {
+        let error = |ms| run(&with_unreadable_store(ms)).err().map(|violation| violation.to_string());
+        let errors: Vec<_> = (1..=30).map(|step| error(step * 20_000)).collect();
+        assert!(errors[..6].iter().all(Option::is_none) && errors[29].is_some(), "{errors:?}");
+        assert!(errors.iter().flatten().all(|error| error.contains("--overflow does not give back")), "{errors:?}");
+    }
+
+    #[test]
+    fn a_job_that_the_disks_can_hold_ends_although_the_store_gives_nothing_back() {
+        for (seed, tenths) in (0..).zip([15, 17, 20]) {
+            let faults = vec![(0, Fault::SlowOverflowReads(FOR_EVER_MS))];
+            let setup = Setup { faults, ..chain_on_small_disks(seed, tenths) }.with_overflow();
+            run(&setup).unwrap_or_else(|violation| panic!("{tenths}: {violation}"));
+        }
+    }
+
+    /// A whole fleet has left its outputs in the store, and two workers come in its place.
+    #[test]
+    fn a_store_that_answers_slowly_is_waited_for_no_longer_than_redoing_takes() {
+        let wall_ms = |delay_ms| {
+            let mut faults: Vec<_> = (0..12).map(|id| (10_000, Fault::Notice(id, 10_000))).collect();
+            faults.extend([(0, Fault::SlowOverflowReads(delay_ms)), (30_000, Fault::Join), (30_000, Fault::Join)]);
+            run(&Setup { faults, ..chain(6) }.with_overflow()).unwrap().wall_ms[&0]
+        };
+        // A store that does not answer costs a wait of 20 s, and the redoing.
+        let (sound_ms, hung_ms) = (wall_ms(0), wall_ms(FOR_EVER_MS));
+        let limit_ms = sound_ms + 2 * (hung_ms - 20_000 - sound_ms);
+        for delay_ms in [4_000, 10_000, 19_000] {
+            assert!(wall_ms(delay_ms) < limit_ms, "{delay_ms}: {} against {limit_ms}", wall_ms(delay_ms));
+        }
+    }
+
     #[test]
     fn one_wave_or_a_loss_now_and_then_copies_no_more() {
         let wave = chain(6).with_losses_at([5_000; 4].into_iter(), Fault::Vanish);

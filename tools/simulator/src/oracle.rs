@@ -339,11 +339,9 @@ impl<'a> Oracle<'a> {
                 self.task_mut(task).is_saved = true;
             }
             Record::SavedOutputLost { task } => {
-                // A reader that is held up may be waiting for the store, for all that the scheduler knows.
                 let has_excuse = self.unreadable.contains(&task)
                     || self.store_was_down
-                    || self.setup.jobs[task.job as usize].has(Flaw::DoesNotRepeat)
-                    || self.setup.faults.iter().any(|(_, fault)| fault.may_hold_up_readers());
+                    || self.setup.jobs[task.job as usize].has(Flaw::DoesNotRepeat);
                 self.require(has_excuse, "overflow: gave up a sound saved output", record);
                 self.task_mut(task).is_saved = false;
             }

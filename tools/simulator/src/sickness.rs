@@ -99,6 +99,7 @@ impl World<'_> {
         let bytes_per_ms = sickness.map_or(self.setup.bytes_per_ms, Sickness::bytes_per_ms);
         let disk = self.disk_space(id);
         let reads_store = self.is_reading_store(id);
+        let store = self.store_is_overdue(id).then_some((0, STORE));
         // A slow core is mostly one that its hypervisor shares out, which the worker's own counters show.
         let speed = (100 * PULSE_MS / self.on_core(id, PULSE_MS)).min(100);
         let worker = &mut self.workers[id as usize];
@@ -114,7 +115,7 @@ impl World<'_> {
         let is_idle = |(_, attempt): &(_, &Attempt)| attempt.started_at.is_some() && (stalled_ms > 0 || has_hung_mount);
         let idle_attempts = worker.attempts.iter().filter(is_idle).map(|(&attempt, _)| attempt).collect();
         let waits = worker.failing.iter().map(|(&source, &since)| (since, source));
-        let overdue: BTreeSet<_> = waits.filter(|(since, _)| now >= since + PULSE_MS).collect();
+        let overdue: BTreeSet<_> = waits.filter(|(since, _)| now >= since + PULSE_MS).chain(store).collect();
         let is_saturated = sickness.is_some() && worker.condition.busy_until > now;
         let wanted_bytes = if is_saturated { u64::MAX } else { worker.condition.transferred_bytes };
         worker.condition.transferred_bytes = 0;

@@ -22,6 +22,9 @@ pub struct Store {
     pub down_until: Millis,
     /// What each save takes beyond its usual time.
     pub delay_ms: Millis,
+    /// The same for each read, and until when that keeps each worker waiting.
+    pub read_delay_ms: Millis,
+    waits_until: BTreeMap<WorkerId, Millis>,
 }
 
 impl World<'_> {
@@ -52,6 +55,10 @@ impl World<'_> {
         self.now < self.workers[id as usize].reading_store_until && self.reaches_store(id)
     }
 
+    pub fn store_is_overdue(&self, id: WorkerId) -> bool {
+        self.store.waits_until.get(&id).is_some_and(|&until| self.now < until)
+    }
+
     fn reaches_store(&self, id: WorkerId) -> bool {
         let is_cut_off = self.workers[id as usize].defect == Some(crate::Defect::MissingMount);
         self.now >= self.store.down_until && !is_cut_off && !self.drops_large_packets(id)
@@ -63,10 +70,17 @@ impl World<'_> {
             let (now, worker) = (self.now, self.worker(id));
             worker.reading_store_until = worker.reading_store_until.max(now) + want.part.len() as u64 * SEGMENT_MS;
             (want.due, want.asked_store_at) = (worker.reading_store_until + REQUEST_MS, Some(now));
+            if self.store.read_delay_ms > 0 {
+                want.due += self.store.read_delay_ms.min(PATIENCE_MS);
+                self.store.waits_until.insert(id, want.due);
+                for &index in want.producers() {
+                    self.oracle.excuse_lost_save(TaskId { job, stage: want.stage, index });
+                }
+            }
             self.at(want.due, Alarm::Wake(id));
             return None;
         };
-        let answers = self.reaches_store(id);
+        let answers = self.reaches_store(id) && self.store.read_delay_ms < PATIENCE_MS;
         if !answers && self.now < asked_at + PATIENCE_MS {
             return None;
         }
