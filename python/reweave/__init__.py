@@ -39,9 +39,12 @@ class Error(Exception):
         self.exit_code, self.job_id = exit_code, job_id
 
 
-def sql(script, *, workers=None, memory=None, **how):
-    """Runs a script on this machine, with `workers` processes of `memory` each. See `Connection.sql` for the rest."""
-    return Connection(coordinator=None, workers=workers, memory=memory).sql(script, **how)
+def sql(script, *, workers=None, memory=None, warehouse=None, **how):
+    """Runs a script on this machine, with `workers` processes of `memory` each, and the named tables of `warehouse`.
+
+    See `Connection.sql` for the rest.
+    """
+    return Connection(coordinator=None, workers=workers, memory=memory, warehouse=warehouse).sql(script, **how)
 
 
 def connect(address, *, token=None, tls_ca=None, tls_name=None, patience=None):

@@ -28,7 +28,9 @@ pub async fn explain(Arguments { script, json, target }: Arguments) -> Result<()
     let stages = if target.coordinator.is_empty() {
         // The planner process could only crash on a bad option.
         reweave_storage::Stores::new(&target.storage).map_err(usage)?;
-        reweave_coordinator::explain_alone(submission, target.storage, target.local.count()).await?
+        let mut options = target.local_coordinator();
+        options.settle_warehouse().map_err(usage)?;
+        reweave_coordinator::explain_alone(submission, options, target.local.count()).await?
     } else {
         target.credentials.client(&target.coordinator, Duration::from_secs(2))?.explain(&submission).await?
     };

@@ -15,7 +15,6 @@ use bytesize::ByteSize;
 use futures::{StreamExt, TryStreamExt, stream};
 use reweave_coordinator::Coordinator;
 use reweave_protocol::{Client, Gate, Security};
-use reweave_storage::StorageOptions;
 use tempfile::TempDir;
 use tokio::process::{Child, ChildStdin, Command};
 
@@ -87,15 +86,14 @@ fn check_descriptors(workers: u32) -> Result<()> {
 
 impl LocalCluster {
     /// A cluster for one client. Its tokens keep the machine's other users out.
-    pub async fn private(options: &Options, storage: StorageOptions) -> Result<(Self, Client)> {
+    pub async fn private(options: &Options, coordinator: reweave_coordinator::Options) -> Result<(Self, Client)> {
         let folder = options.make_folder()?;
         let [user_token, worker_token] = rand::random::<[u128; 2]>().map(|secret| format!("{secret:032x}"));
         let users = folder.path().join("users");
         std::fs::write(&users, format!("local {user_token} admin"))?;
         let security = Security { worker_token: Some(worker_token), users: Some(users), ..Default::default() };
         let listen = "127.0.0.1:0".into();
-        let coordinator =
-            reweave_coordinator::Options { listen, throwaway: true, storage, security, ..Default::default() };
+        let coordinator = reweave_coordinator::Options { listen, throwaway: true, security, ..coordinator };
         let cluster = Self::start(options, folder, coordinator).await?;
         let client =
             Client::new(vec![cluster.coordinator.local_address()], Gate::default(), Some(user_token), PATIENCE);
@@ -112,6 +110,7 @@ impl LocalCluster {
         check_descriptors(options.count())?;
         coordinator.state.get_or_insert_with(|| folder.path().join("state").display().to_string());
         coordinator.expected_workers = options.count();
+        coordinator.settle_warehouse().map_err(usage)?;
         let mut arguments = coordinator.storage.to_args();
         arguments.extend(options.memory.map(|memory| format!("--memory={}", memory.as_u64())));
         // Settings that were meant for other processes, such as an address to advertise, must not reach these.

@@ -107,14 +107,15 @@ async fn run_script(arguments: Arguments) -> Result<()> {
     if let Some(client) = target.remote(patience)? {
         return run_on(&client).await;
     }
-    let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await.map_err(|error| {
-        // No table has been asked about earlier runs of the id.
-        if exit_code(&error) == 1 && submission.may_have_committed() {
-            let refusal = format!("cannot start a cluster on this machine: {error:#}; {advice}");
-            return Problem::new(ProblemKind::Unavailable, refusal).into();
-        }
-        error
-    })?;
+    let (mut cluster, client) =
+        LocalCluster::private(&target.local, target.local_coordinator()).await.map_err(|error| {
+            // No table has been asked about earlier runs of the id.
+            if exit_code(&error) == 1 && submission.may_have_committed() {
+                let refusal = format!("cannot start a cluster on this machine: {error:#}; {advice}");
+                return Problem::new(ProblemKind::Unavailable, refusal).into();
+            }
+            error
+        })?;
     // No new workers will come. The job is cancelled, and not just left, so that a commit that has begun can finish.
     let give_up = async {
         cluster.all_workers_exited().await;

@@ -9,7 +9,8 @@ use reweave_storage::StorageOptions;
 use crate::credentials::Credentials;
 use crate::local;
 
-const LOCAL_FLAGS: [&str; 6] = ["--workers", "--memory", "--dir", "--s3-endpoint", "--allow-read", "--allow-write"];
+const LOCAL_FLAGS: [&str; 7] =
+    ["--warehouse", "--workers", "--memory", "--dir", "--s3-endpoint", "--allow-read", "--allow-write"];
 
 #[derive(clap::Args)]
 pub struct Target {
@@ -17,6 +18,9 @@ pub struct Target {
     #[arg(long, env = "REWEAVE_COORDINATOR", value_name = "ADDR[,ADDR]", value_delimiter = ',')]
     #[arg(value_parser = reweave_protocol::parse_address)]
     pub coordinator: Vec<String>,
+    /// Without a coordinator: a folder, or an s3://, gs:// or az:// location, for named tables and their catalog
+    #[arg(long, env = "REWEAVE_WAREHOUSE", value_name = "URL")]
+    pub warehouse: Option<String>,
     #[command(flatten, next_help_heading = "Local cluster")]
     pub local: local::Options,
     #[command(flatten, next_help_heading = "Storage of a local cluster")]
@@ -26,6 +30,15 @@ pub struct Target {
 }
 
 impl Target {
+    /// The settings of a local cluster's coordinator.
+    pub fn local_coordinator(&self) -> reweave_coordinator::Options {
+        reweave_coordinator::Options {
+            storage: self.storage.clone(),
+            warehouse: self.warehouse.clone(),
+            ..Default::default()
+        }
+    }
+
     /// A client of the cluster that is running, if one was named.
     pub fn remote(&self, patience: Duration) -> Result<Option<Client>> {
         if self.coordinator.is_empty() {

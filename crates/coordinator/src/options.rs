@@ -3,13 +3,14 @@
 use std::path::PathBuf;
 use std::time::Duration;
 
+use anyhow::{Context, ensure};
 use bytesize::ByteSize;
 use clap::builder::FalseyValueParser;
 use clap::{Args, FromArgMatches};
 use humantime::parse_duration;
 use reweave_protocol::Security;
 use reweave_scheduler::Copies;
-use reweave_storage::StorageOptions;
+use reweave_storage::{StorageOptions, parse_unambiguous, show_location};
 
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7420";
 
@@ -30,6 +31,9 @@ pub struct Options {
     /// A script of tables and views that every job may use
     #[arg(long, env = "REWEAVE_CATALOG", value_name = "FILE")]
     pub catalog: Option<PathBuf>,
+    /// A folder, or an s3://, gs:// or az:// location, for named tables and their catalog
+    #[arg(long, env = "REWEAVE_WAREHOUSE", value_name = "URL")]
+    pub warehouse: Option<String>,
     /// How many jobs run at once, not counting those of a lower priority
     #[arg(long, env = "REWEAVE_MAX_RUNNING", value_name = "N", default_value_t = 64)]
     pub max_running: usize,
@@ -104,6 +108,8 @@ pub struct PlannerOptions {
     pub limits: PlanningLimits,
     #[command(flatten)]
     pub storage: StorageOptions,
+    #[arg(long)]
+    pub warehouse: Option<String>,
 }
 
 impl PlannerOptions {
@@ -115,7 +121,8 @@ impl PlannerOptions {
     pub(crate) fn to_args(&self) -> Vec<String> {
         let memory = format!("--planning-memory={}", self.limits.planning_memory.as_u64());
         let time = format!("--planning-time={}ms", self.limits.planning_time.as_millis());
-        [vec![memory, time], self.storage.to_args()].concat()
+        let warehouse = self.warehouse.iter().map(|location| format!("--warehouse={location}")).collect();
+        [vec![memory, time], warehouse, self.storage.to_args()].concat()
     }
 }
 
@@ -143,6 +150,23 @@ impl Default for Options {
 }
 
 impl Options {
+    /// Spells `--warehouse` in full, and adds it to the allowed prefixes if there are any.
+    pub fn settle_warehouse(&mut self) -> anyhow::Result<()> {
+        let Some(given) = self.warehouse.take().filter(|it| !it.is_empty()) else { return Ok(()) };
+        let location = show_location(&parse_unambiguous(&given).context("--warehouse")?);
+        ensure!(!location.contains(['*', '{', ',']), "--warehouse cannot have any of * {{ , in its path");
+        let StorageOptions { allow_read, allow_write, .. } = &mut self.storage;
+        if !(allow_write.contains(&location) || allow_read.is_empty() && allow_write.is_empty()) {
+            allow_write.push(location.clone());
+        }
+        self.warehouse = Some(location);
+        Ok(())
+    }
+
+    pub(crate) fn for_planners(&self) -> PlannerOptions {
+        PlannerOptions { limits: self.planning, storage: self.storage.clone(), warehouse: self.warehouse.clone() }
+    }
+
     pub(crate) fn scheduler_config(&self) -> reweave_scheduler::Config {
         let grace_ms = self.grace.as_millis() as u64;
         let copies = self.copy_outputs.map_or(Copies::Selective, |all| if all { Copies::All } else { Copies::None });

@@ -26,7 +26,7 @@ use crate::jobs::lookups::Lookups;
 use crate::jobs::refusals::Refusals;
 use crate::log::TAKEOVER_AFTER;
 use crate::log::mirror::Mirrored;
-use crate::options::{Options, PlannerOptions};
+use crate::options::Options;
 use crate::planning::catalog::CatalogFile;
 use crate::planning::{Planners, guard_logs};
 use crate::rations::file_lists::FileLists;
@@ -86,6 +86,7 @@ impl Process {
             "any user could read any file, even the others' tokens: give --allow-read and --allow-write, or --insecure"
         );
         let catalog = CatalogFile::open(options.catalog.clone())?;
+        options.settle_warehouse()?;
         let stores = Stores::new(&options.storage)?;
         let location = options.state.as_deref().context("give --state: a folder or s3:// location for the job log")?;
         let location = parse_location(location)?;
@@ -113,10 +114,9 @@ impl Process {
         let overflow = options.overflow.as_deref().filter(|it| !it.is_empty()).map(parse_location).transpose();
         options.overflow = overflow.context("--overflow")?.as_ref().map(show_location);
         let overflow = options.overflow.as_deref().map(|location| Overflow::open(&stores, location)).transpose()?;
-        let planner_options = || PlannerOptions { limits: options.planning, storage: options.storage.clone() };
-        guard_logs(planner_options());
+        guard_logs(options.for_planners());
         Ok(Self {
-            planners: Planners::new(planner_options()),
+            planners: Planners::new(options.for_planners()),
             room: Room::new(location.to_file_path().ok().filter(|_| !location.has_host()), options.throwaway),
             file_lists: FileLists::new(options.planning.planning_memory.as_u64()),
             options: Arc::new(options),

@@ -1,13 +1,13 @@
 //! What a tool asks before its first query: which tables there are, and what kind of server this is.
 //!
-//! The answers come from the coordinator's catalog and need no worker. Their columns are fixed by FlightSql.proto.
+//! The answers come from the coordinator's catalog and its warehouse, and need no worker. Their columns are fixed by FlightSql.proto.
 
 use std::collections::BTreeSet;
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use arrow_flight::sql::Command;
-use reweave_sql::{DEFAULT_CATALOG, DEFAULT_SCHEMA, Listing};
+use reweave_sql::{DEFAULT_CATALOG, DEFAULT_SCHEMA, Listing, Wanted};
 
 use crate::query::Call;
 use crate::replies::{Result, invalid, status, unsupported_command};
@@ -18,25 +18,34 @@ const LONGEST_FILTERS: usize = 4096;
 
 impl Call {
     pub async fn browse(&self, command: Command) -> Result<RecordBatch> {
-        let list = async |with_schemas| self.coordinator.tables(with_schemas, &self.user).await.map_err(status);
-        let tables = match &command {
-            Command::CommandGetCatalogs(_) | Command::CommandGetDbSchemas(_) => list(false).await?,
-            Command::CommandGetTables(wanted) => list(wanted.include_schema).await?,
-            _ => Vec::new(),
+        let list = async |wanted| self.coordinator.tables(wanted, &self.user).await.map_err(status);
+        // This also refuses patterns that are too long.
+        self.browsed_schema(command.clone())?;
+        let (schemas, tables) = match &command {
+            Command::CommandGetCatalogs(_) | Command::CommandGetDbSchemas(_) => list(Wanted::default()).await?,
+            Command::CommandGetTables(wanted) => {
+                let (schema, table) =
+                    (wanted.db_schema_filter_pattern.clone(), wanted.table_name_filter_pattern.clone());
+                list(Wanted { schema, table, with_columns: wanted.include_schema }).await?
+            }
+            _ => Default::default(),
         };
-        self.answer(command, &tables)
+        self.answer(command, &schemas, &tables)
     }
 
     pub fn browsed_schema(&self, command: Command) -> Result<SchemaRef> {
-        Ok(self.answer(command, &[])?.schema())
+        Ok(self.answer(command, &[], &[])?.schema())
     }
 
-    fn answer(&self, command: Command, tables: &[Listing]) -> Result<RecordBatch> {
+    fn answer(&self, command: Command, stored: &[String], tables: &[Listing]) -> Result<RecordBatch> {
         if command.clone().into_any().value.len() > LONGEST_FILTERS {
             return Err(invalid(format!("a request's patterns and lists may be {LONGEST_FILTERS} bytes long in all")));
         }
         let declared = tables.iter().map(|table| (&*table.name.catalog, &*table.name.schema));
-        let schemas: BTreeSet<_> = declared.chain([(DEFAULT_CATALOG, DEFAULT_SCHEMA)]).collect();
+        let schemas: BTreeSet<_> = declared
+            .chain(stored.iter().map(|it| (DEFAULT_CATALOG, &**it)))
+            .chain([(DEFAULT_CATALOG, DEFAULT_SCHEMA)])
+            .collect();
         Ok(match command {
             Command::CommandGetCatalogs(wanted) => {
                 let mut rows = wanted.into_builder();
@@ -64,7 +73,9 @@ impl Call {
                 }
                 rows.build()?
             }
-            Command::CommandGetSqlInfo(wanted) => info::facts()?.record_batch(wanted.info)?,
+            Command::CommandGetSqlInfo(wanted) => {
+                info::facts(self.coordinator.warehouse().is_some())?.record_batch(wanted.info)?
+            }
             Command::CommandGetXdbcTypeInfo(wanted) => info::types()?.record_batch(wanted.data_type)?,
             Command::CommandGetPrimaryKeys(_) => no_keys(false),
             Command::CommandGetImportedKeys(_)

@@ -11,6 +11,7 @@
 //! | `GET /api/jobs/ID/events` | One JSON object a line |
 //! | `GET /api/jobs/ID/rows/PART?ended_ms=N` | An Arrow IPC stream, if the job is still the run that ended then |
 //! | `GET /api/workers` | [`WorkerStatus`] of each worker |
+//! | `GET /api/warehouse` | Its location, or `null` |
 //! | `POST /api/drain` with `true`, or `false` to end it | How many jobs are live, or still being put away |
 //! | `POST /api/explain` with a [`Submission`] | [`StageOutline`] of each stage |
 //!

@@ -132,6 +132,10 @@ impl Client {
         parse(self.get("workers").await?)
     }
 
+    pub async fn warehouse(&self) -> Result<Option<String>, Problem> {
+        parse(self.get("warehouse").await?)
+    }
+
     /// Returns the job's events, as one JSON object a line.
     pub async fn events(&self, job: &str) -> Result<Vec<u8>, Problem> {
         self.get(&format!("jobs/{job}/events")).await

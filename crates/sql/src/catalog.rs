@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use reweave_functions::session_state;
 use reweave_storage::Stores;
+use reweave_warehouse::{User, Warehouse};
 
 use crate::Result;
 use crate::information_schema::Listing;
@@ -14,30 +15,39 @@ use crate::scan::Pinned;
 use crate::scope::Scope;
 use crate::script::Script;
 use crate::source::Source;
+use crate::warehouse::browse::Wanted;
+use crate::warehouse::excerpt::Reader;
 
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     pub(crate) script: Arc<Script>,
+    pub(crate) warehouse: Option<Arc<Warehouse>>,
+    pub(crate) user: User,
 }
 
 impl Catalog {
     /// Reads CREATE EXTERNAL TABLE, VIEW and FUNCTION statements. Their locations need not exist yet.
     pub fn parse(text: &str) -> Result<Catalog> {
-        let script = Script::parse(Source::fill(text, &BTreeMap::new())?)?;
+        let script = Script::parse_declarations(Source::fill(text, &BTreeMap::new())?)?;
         if let Some(query) = &script.query {
             return Err(script.source.error_at(query.place, "a catalog only declares tables and views, and functions"));
         }
         Scope::new(&script, &Script::default(), &session_state()).check_tables()?;
-        Ok(Catalog { script: Arc::new(script) })
+        Ok(Catalog { script: Arc::new(script), ..Catalog::default() })
     }
 
-    /// The tables and views, in order of name. Without `stores`, tables have no schemas.
-    pub async fn list(&self, stores: Option<&Arc<Stores>>) -> Vec<Listing> {
+    /// With the warehouse behind it, which is changed on behalf of this user.
+    pub fn with_warehouse(&self, warehouse: Option<Arc<Warehouse>>, user: User) -> Catalog {
+        Catalog { script: self.script.clone(), warehouse, user }
+    }
+
+    /// The warehouse's schemas, and all tables and views in order of name.
+    pub async fn list(&self, wanted: &Wanted, stores: &Stores) -> Result<(Vec<String>, Vec<Listing>)> {
+        let (schemas, stored) = Reader::new(self, stores).list(wanted).await?;
         let (no_script, state) = (Script::default(), session_state());
         let scope = Scope::new(&self.script, &no_script, &state);
-        match stores {
-            Some(stores) => scope.list(&scope.pin_readable(None, stores).await),
-            None => scope.list(&Pinned::new()),
-        }
+        let tables = if wanted.with_columns { scope.pin_readable(None, stores).await } else { Pinned::new() };
+        let all = stored.into_iter().chain(scope.list(&tables)).map(|listing| (listing.name.clone(), listing));
+        Ok((schemas, BTreeMap::from_iter(all).into_values().collect()))
     }
 }

@@ -24,6 +24,6 @@ pub struct Prepared {
 impl From<Prepared> for crate::Prepared {
     fn from(Prepared { catalog, script, tables, now, destination, explain, .. }: Prepared) -> Self {
         let tables = tables.into_iter().map(|(key, table)| (key, Arc::new(table.into()))).collect();
-        Self { catalog, script, tables, now, destination, explain, plan: None }
+        Self { catalog, script, tables, now, destination, explain, excerpt: Default::default(), plan: None }
     }
 }

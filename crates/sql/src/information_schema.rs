@@ -29,7 +29,7 @@ struct FullName {
 
 /// Where a table is, if its name does not say.
 pub const CATALOG: &str = "reweave";
-pub const SCHEMA: &str = "public";
+pub const SCHEMA: &str = reweave_warehouse::DEFAULT_SCHEMA;
 
 /// The one table that needs every other table's files to be looked at.
 pub const COLUMNS: &str = "columns";
@@ -39,14 +39,15 @@ pub fn in_full(name: &TableReference) -> ResolvedTableReference {
     name.clone().resolve(CATALOG, SCHEMA)
 }
 
-pub fn table(name: &str, listings: &[Listing]) -> Result<LogicalPlan> {
+pub fn table(name: &str, schemas: &[String], listings: &[Listing]) -> Result<LogicalPlan> {
     let text = || lit("");
     let name_columns = || [("table_catalog", text()), ("table_schema", text()), ("table_name", text())];
     let name_of = |Listing { name, .. }: &Listing| [lit(&*name.catalog), lit(&*name.schema), lit(&*name.table)];
     match name {
         "schemata" => {
             let declared = listings.iter().map(|listing| (&*listing.name.catalog, &*listing.name.schema));
-            let schemas = declared.chain([(CATALOG, SCHEMA)]).sorted().dedup();
+            let schemas =
+                declared.chain(schemas.iter().map(|it| (CATALOG, &**it))).chain([(CATALOG, SCHEMA)]).sorted().dedup();
             values(&[("catalog_name", text()), ("schema_name", text())], schemas.map(|(a, b)| vec![lit(a), lit(b)]))
         }
         "tables" => {

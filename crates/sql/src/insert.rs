@@ -3,14 +3,16 @@
 //! Invariant: as in a COPY, a value is stored exactly or fails the job.
 
 use datafusion::arrow::datatypes::{DataType, Schema};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast, lit};
 use datafusion::sql::sqlparser::ast::{Ident, Value};
 use itertools::Itertools;
 use reweave_tables::WriteOptions;
 
-use crate::script::{Output, Privilege, Query, QueryKind, Target};
+use crate::script::{Output, Privilege, Query, QueryKind, Target, parse_text};
 use crate::syntax::name_among;
+use crate::warehouse::in_quotes;
 use crate::words::Words;
 
 /// Which of the table's columns get which values. The others get NULL.
@@ -24,6 +26,13 @@ pub struct Assignment {
 }
 
 pub fn parse(mut words: Words) -> Result<Option<Query>> {
+    if words.eat("TRUNCATE") {
+        words.eat("TABLE");
+        let table = words.table_name()?;
+        let no_rows = QueryKind::Rows(parse_text(&format!("SELECT * FROM {} WHERE false", in_quotes(&table)))?);
+        words.expect_end()?;
+        return Ok(Some(Query::new(no_rows, Some(Output::new(Target::Table(table), &[Privilege::Delete])))));
+    }
     if !words.eat("INSERT") {
         return Ok(None);
     }
@@ -52,13 +61,10 @@ pub fn parse(mut words: Words) -> Result<Option<Query>> {
             None => ("mode", "overwrite_partitions".into()),
         },
     };
-    let needs: &[_] = if option == ("mode", "append".into()) {
-        &[Privilege::Insert]
-    } else {
-        &[Privilege::Insert, Privilege::Delete]
-    };
+    let options = WriteOptions::parse([option]).or_else(|problem| plan_err!("{problem}"))?;
+    let needs = options.needs();
     let output = Output {
-        options: WriteOptions::parse([option]).or_else(|problem| plan_err!("{problem}"))?,
+        options,
         assignment: Some(Assignment { listed, is_by_name, partition }),
         ..Output::new(Target::Table(table), needs)
     };
@@ -133,8 +139,13 @@ impl Assignment {
     }
 }
 
-/// A time is commonly given as text. The writer makes every other cast, and checks that it loses nothing.
+/// A time is commonly given as text, and a constant such as 0.1 is no more a DOUBLE than a FLOAT. The writer makes every other
+/// cast, and checks that it loses nothing.
 fn stored_as(value: Expr, rows: &LogicalPlan, to: &DataType) -> Expr {
-    let is_text = value.get_type(rows.schema()).is_ok_and(|from| from.is_string());
-    if is_text && matches!(to, DataType::Timestamp(..)) { cast(value, to.clone()) } else { value }
+    let is_constant = || rows.exists(|it| Ok(matches!(it, LogicalPlan::TableScan(_)))).is_ok_and(|scans| !scans);
+    match (value.get_type(rows.schema()), to) {
+        (Ok(from), DataType::Timestamp(..)) if from.is_string() => cast(value, to.clone()),
+        (Ok(DataType::Float64), DataType::Float32) if is_constant() => cast(value, to.clone()),
+        _ => value,
+    }
 }

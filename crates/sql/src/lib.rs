@@ -35,6 +35,7 @@ mod subqueries;
 mod syntax;
 #[cfg(test)]
 mod tests;
+mod warehouse;
 mod words;
 
 use std::collections::BTreeMap;
@@ -44,8 +45,9 @@ use std::sync::Arc;
 use chrono::{DateTime, SubsecRound, Utc};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
+use futures::{StreamExt, TryStreamExt, stream};
 use reweave_storage::{Stores, parse_location, parse_unambiguous};
-use reweave_tables::Destination;
+use reweave_tables::{Destination, JobIdentity, Verdict};
 use serde::{Deserialize, Serialize};
 
 pub use catalog::Catalog;
@@ -63,9 +65,14 @@ use scan::Pinned;
 pub use scan::{predicate_of, scanned_table, scans_text};
 use scope::Scope;
 pub use script::Explain;
-use script::{Output, Script, Target};
+use script::{Script, Target};
 use source::Source;
-pub use statements::{Declared, declared_by, split};
+pub use statements::{Declared, declared_by, is_query, split};
+pub use warehouse::browse::Wanted;
+pub use warehouse::change::{NOT_STORED, Outputs};
+use warehouse::excerpt::{Excerpt, Reader};
+
+const TABLES_ASKED_AT_ONCE: usize = 16;
 
 /// A script with everything that could change fixed: its parameters, its tables' files, and the time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -76,9 +83,33 @@ pub struct Prepared {
     now: DateTime<Utc>,
     destination: Option<Destination>,
     explain: Option<Explain>,
+    /// An earlier release's encoding ends before this.
+    #[serde(deserialize_with = "unless_ended")]
+    excerpt: Excerpt,
     /// Preparing has to plan in order to find errors, and keeps the plan. A decoded copy has none, and plans again.
     #[serde(skip)]
     plan: Option<LogicalPlan>,
+}
+
+fn unless_ended<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Excerpt, D::Error> {
+    Ok(Excerpt::deserialize(from).unwrap_or_default())
+}
+
+/// Takes what the script needs from the warehouse, and returns that with all that is declared before the script. The script's
+/// query gives way to the `replacement`, or to the answer to its inquiry.
+async fn look_up(
+    script: &mut Script,
+    replacement: Option<String>,
+    folder: Option<&Path>,
+    warehouse: &mut Reader<'_>,
+) -> Result<(Excerpt, Arc<Script>)> {
+    let (mut excerpt, catalog) = (warehouse.excerpt_for(script).await?, &warehouse.catalog.script);
+    excerpt.query = replacement;
+    if let Some(inquiry) = script.query()?.inquiry.clone() {
+        let (declared, state) = (excerpt.apply(catalog, script)?, reweave_functions::session_state());
+        excerpt.query = Some(warehouse.answer(&inquiry, &Scope::new(&declared, script, &state), folder).await?);
+    }
+    excerpt.apply(catalog, script).map(|declared| (excerpt, declared))
 }
 
 /// Checks a script, and pins the tables that its query uses. Relative paths start from `folder`, the client's.
@@ -89,24 +120,33 @@ pub async fn prepare(
     catalog: &Catalog,
     stores: &Arc<Stores>,
 ) -> Result<Prepared> {
-    let script = Script::parse(Source::fill(script, parameters)?)?;
+    let mut script = Script::parse(Source::fill(script, parameters)?)?;
+    let mut warehouse = Reader::new(catalog, stores);
+    let definition = warehouse.define(&script, folder).await?;
+    let replacement = definition.as_ref().and_then(|it| it.query.clone());
+    let (excerpt, declared) = look_up(&mut script, replacement, folder, &mut warehouse).await?;
     // A finer time could not be compared with a column of milliseconds in the files' statistics.
     let now = Utc::now().trunc_subsecs(3);
     let state = state_at(now);
-    let scope = Scope::new(&catalog.script, &script, &state);
+    let scope = Scope::new(&declared, &script, &state);
     scope.refuse_foreign_settings(folder)?;
     scope.refuse_copy_to_name(folder)?;
     let mut tables = scope.pin(folder, stores).await?;
     let plan = optimized_plan(&scope, &tables)?;
     let plan = scan::narrow(plan, &mut tables, &state, stores).await?;
-    let destination = match script.query()?.output.as_ref().zip(scope.output_location(folder)?) {
+    let location = scope.output_location(folder)?.as_deref().map(parse_unambiguous).transpose()?;
+    let location = location.or(definition.as_ref().map(|it| it.location.clone()));
+    let destination = match script.query()?.output.as_ref().zip(location) {
         None => None,
         Some((output, location)) => {
-            let location = parse_unambiguous(&location)?;
+            warehouse.check_write(output, &location, definition.as_ref()).await?;
             let written = lookalikes::has_lookalikes(&plan).then(|| scope.plan_query(&tables)).transpose()?;
             let rows =
                 &lookalikes::offered_columns(&plan, written.as_ref(), &state).map_err(|it| scope.diagnose(&it))?;
-            let Output { partition_by, options, .. } = output;
+            let (partition_by, options) = match definition.as_ref().and_then(|it| it.options.as_ref()) {
+                Some(options) => (&[][..], options),
+                None => (&output.partition_by[..], &output.options),
+            };
             let plan_condition =
                 |text: &str, kind, schema: &_| limits::restored_for(|| conditions::plan(text, kind, schema, &state));
             let destination = Destination::prepare(&location, rows, partition_by, options, plan_condition, stores);
@@ -122,28 +162,36 @@ pub async fn prepare(
                 destination.add_scan(&table, &filters, stores).await?;
             }
             limits::lifted_for(destination.note_read_files(stores)).await?;
+            definition.into_iter().for_each(|it| it.complete(&mut destination));
             Some(destination)
         }
     };
     let (catalog, explain) = (catalog.script.source.clone(), script.query()?.explain);
-    Ok(Prepared { catalog, script: script.source, tables, now, destination, explain, plan: Some(plan) })
+    Ok(Prepared { catalog, script: script.source, tables, now, destination, explain, excerpt, plan: Some(plan) })
 }
 
-/// What the table that a script commits to has on record of the job. No input is touched.
-pub async fn find_commit(
-    output: &str,
-    job: &reweave_tables::JobIdentity,
-    stores: &Stores,
-) -> Result<Option<(String, reweave_tables::Verdict)>> {
-    let table = parse_location(output)?;
-    let verdict = stores.watch_mount(&table, reweave_tables::find_commit(&table, job, stores));
-    let verdict = limits::lifted_for(verdict).await?;
-    Ok(verdict.map(|verdict| (reweave_storage::show_location(&table), verdict)))
+/// What the tables that a script may have committed to have on record of the job. No input is touched.
+pub async fn find_commit(outputs: &[String], job: &JobIdentity, stores: &Stores) -> Result<Option<(String, Verdict)>> {
+    let find = async |output: &String| -> Result<_> {
+        let table = parse_location(output)?;
+        let verdict = stores.watch_mount(&table, reweave_tables::find_commit(&table, job, stores)).await?;
+        Ok(verdict.map(|verdict| (reweave_storage::show_location(&table), verdict)))
+    };
+    let verdicts = stream::iter(outputs).map(find).buffered(TABLES_ASKED_AT_ONCE).try_collect::<Vec<_>>();
+    Ok(limits::lifted_for(verdicts).await?.into_iter().flatten().rev().max_by_key(|(_, verdict)| match *verdict {
+        Verdict::Committed(_) | Verdict::IdTaken => u64::MAX,
+        Verdict::Aborted(runs) | Verdict::Barred(runs) => runs.into(),
+    }))
 }
 
-/// Whether the log of the table that a script commits to may name the job. The log is searched, and not replayed.
-pub async fn may_have_committed(output: &str, job: &reweave_tables::JobIdentity, stores: &Stores) -> Result<bool> {
-    Ok(limits::lifted_for(reweave_tables::may_have_committed(&parse_location(output)?, job, stores)).await?)
+/// Whether the log of any of those tables may name the job. The logs are searched, and not replayed.
+pub async fn may_have_committed(outputs: &[String], job: &JobIdentity, stores: &Stores) -> Result<bool> {
+    for output in outputs {
+        if limits::lifted_for(reweave_tables::may_have_committed(&parse_location(output)?, job, stores)).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// The table that the script commits to, if it names that by a relative path.
@@ -153,23 +201,25 @@ pub fn relative_output(
     folder: &Path,
     catalog: &Catalog,
 ) -> Result<Option<String>> {
-    let output = output_of(script, parameters, None, catalog)?;
-    let located = output_of(script, parameters, Some(folder), catalog)?.filter(|it| Some(it) != output.as_ref());
+    let (script, state) = (Script::parse(Source::fill(script, parameters)?)?, reweave_functions::session_state());
+    let locate = |folder| Scope::new(&catalog.script, &script, &state).output_location(folder).ok().flatten();
+    let located = locate(Some(folder)).filter(|it| Some(it) != locate(None).as_ref());
     Ok(located.as_deref().map(parse_location).transpose()?.as_ref().map(reweave_storage::show_location))
 }
 
-/// The table that the script commits to, if any.
-pub fn output_of(
+/// The tables that the script commits to, or may have.
+pub async fn outputs_of(
     script: &str,
     parameters: &BTreeMap<String, String>,
     folder: Option<&Path>,
     catalog: &Catalog,
-) -> Result<Option<String>> {
+    stores: &Stores,
+) -> Result<Outputs> {
     let script = Script::parse(Source::fill(script, parameters)?)?;
     if script.query()?.explain.is_some() {
-        return Ok(None);
+        return Ok(Outputs::default());
     }
-    Scope::new(&catalog.script, &script, &reweave_functions::session_state()).output_location(folder)
+    Reader::new(catalog, stores).outputs_of(&script, folder).await
 }
 
 /// The script's query as it was written, with no types coerced and no rule applied. Tests judge the optimizer by it.
@@ -216,7 +266,9 @@ impl Prepared {
         let plan = match &self.plan {
             Some(plan) => plan.clone(),
             None => {
-                let (catalog, script) = (Script::parse(self.catalog.clone())?, Script::parse(self.script.clone())?);
+                let mut script = Script::parse(self.script.clone())?;
+                let catalog =
+                    self.excerpt.apply(&Script::parse_declarations(self.catalog.clone())?.into(), &mut script)?;
                 optimized_plan(&Scope::new(&catalog, &script, &state), &self.tables)?
             }
         };

@@ -17,12 +17,12 @@ use crate::syntax::{
     each_expression, has_subquery, is_draw, last_name, name_of_call, normalized, parser, plain_arguments, take,
 };
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Macro {
     pub name: String,
-    parameters: Vec<(String, DataType)>,
+    pub parameters: Vec<(String, DataType)>,
     /// The expression, with a cast to the declared type of the result around it.
-    body: Expr,
+    pub body: Expr,
 }
 
 impl Macro {

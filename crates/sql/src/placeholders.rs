@@ -22,8 +22,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::plans::{compared_parts, compares};
 use crate::scope::Scope;
-use crate::script::{Query, Script};
+use crate::script::{Output, Query, Script, Target};
 use crate::source::{Source, SourceSpan, check_length};
+use crate::warehouse::excerpt::Reader;
 use crate::{Catalog, Result};
 
 /// The key of the metadata that marks a parameter beside an integer for which a client may send a double.
@@ -39,9 +40,16 @@ pub struct Description {
 
 /// Describes a script that may have placeholders, without running it.
 pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Result<Description> {
-    let script = Script::parse(Source::fill(script, &BTreeMap::new())?)?;
+    let mut script = Script::parse(Source::fill(script, &BTreeMap::new())?)?;
+    // Whether its query will run at all depends on what the warehouse has by then.
+    if let (Some(Output { target: Target::Catalog(..), .. }), None) =
+        (&script.query()?.output, undescribed(&script.source))
+    {
+        return Ok(Description { parameters: Schema::empty().into(), rows: Schema::empty().into() });
+    }
     let state = reweave_functions::session_state();
-    let scope = Scope::new(&catalog.script, &script, &state);
+    let (_, declared) = crate::look_up(&mut script, None, None, &mut Reader::new(catalog, stores)).await?;
+    let scope = Scope::new(&declared, &script, &state);
     let tables = scope.pin(None, stores).await?;
     let planned = scope.plan_query(&tables);
     let description = match planned.and_then(|plan| describe_plan(plan, &scope).map_err(|error| scope.diagnose(&error)))

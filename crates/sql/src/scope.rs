@@ -1,6 +1,6 @@
 //! What a table's name means, and the planning of statements in that light.
 //!
-//! The catalog's declarations come first and the script's after them. A statement can name those before it, and the
+//! The catalog's declarations come first, with the warehouse's, and the script's after them. A statement can name those before it, and the
 //! latest of a name hides the rest, also from the views before it. But a script cannot change what a catalog's view means.
 //! Nothing is pinned or planned unless the query reaches it.
 
@@ -89,7 +89,7 @@ pub fn locate(location: &str, folder: Option<&Path>) -> String {
 }
 
 /// An input's location may be a pattern, and the name of the folder that is put before it must not become part of that.
-fn locate_input(location: &str, folder: Option<&Path>) -> Result<String> {
+pub fn locate_input(location: &str, folder: Option<&Path>) -> Result<String> {
     let located = locate(location, folder);
     let added = located.strip_suffix(location).unwrap_or_default();
     if added.contains('*') || expand_braces(added)? != [added] {
@@ -99,7 +99,7 @@ fn locate_input(location: &str, folder: Option<&Path>) -> Result<String> {
     Ok(located)
 }
 
-fn is_path(name: &str) -> bool {
+pub fn is_path(name: &str) -> bool {
     name.contains(['/', '.'])
 }
 
@@ -201,7 +201,9 @@ impl<'a> Scope<'a> {
         let wanted = in_full(name);
         let namesakes = (0..visible).filter(|&index| in_full(&self.declarations[index].name) == wanted);
         namesakes.reduce(|earlier, later| match &self.declarations[later].statement {
-            Statement::CreateExternalTable(table) if table.if_not_exists => earlier,
+            Statement::CreateExternalTable(table) if table.if_not_exists && !self.declarations[earlier].is_stored => {
+                earlier
+            }
             _ => later,
         })
     }
@@ -209,6 +211,9 @@ impl<'a> Scope<'a> {
     /// The declaration that a name means in the statement at `position`. As in other engines, a view reads what has
     /// replaced its table. It may still be built on an earlier view of its own name.
     fn meaning_of(&self, name: &TableReference, position: usize) -> Option<usize> {
+        if self.declarations.get(position).is_some_and(|own| own.is_stored) {
+            return self.declaration_of(name, self.catalog.declarations.len());
+        }
         let then = self.declaration_of(name, position)?;
         match self.declarations.get(position) {
             Some(own) if in_full(&own.name) == in_full(name) => Some(then),
@@ -277,10 +282,10 @@ impl<'a> Scope<'a> {
         Err(self.script.source.error_at(query.place, message))
     }
 
-    /// Where the script writes, if it does.
+    /// Where the script writes, unless it writes nothing or defines something in the warehouse.
     pub fn output_location(&self, folder: Option<&Path>) -> Result<Option<String>> {
         match self.script.query()?.output.as_ref().map(|output| &output.target) {
-            None => Ok(None),
+            None | Some(Target::Catalog(..)) => Ok(None),
             Some(Target::Location(location, _)) => Ok(Some(locate(location, folder))),
             Some(Target::Table(name)) => self.location_of(name, folder).map(Some),
         }
@@ -408,7 +413,7 @@ impl StatementScope<'_> {
         index: usize,
         step: impl FnOnce(&StatementScope, &Statement) -> DataFusionResult<T>,
     ) -> DataFusionResult<T> {
-        let Declaration { name, statement, .. } = self.scope.declarations[index];
+        let Declaration { name, statement, is_stored, .. } = self.scope.declarations[index];
         if self.open_views.contains(&index) {
             return plan_err!("the view {name} reads itself, through another view; give it another name");
         }
@@ -416,16 +421,18 @@ impl StatementScope<'_> {
         match step(&StatementScope { visible: index, open_views, ..*self }, statement) {
             // The error's positions are in the catalog's file, which the script's author does not have.
             Err(error) if self.scope.is_in_catalog(index) => {
-                plan_err!("the catalog's view {name} is broken: {}", error.find_root().message())
+                let whose = if *is_stored { "warehouse" } else { "catalog" };
+                plan_err!("the {whose}'s view {name} is broken: {}", error.find_root().message())
             }
             outcome => outcome,
         }
     }
 
     fn list(&self) -> Vec<Listing> {
-        let mut listings = BTreeMap::new();
+        let mut listings =
+            BTreeMap::from_iter(self.scope.catalog.listings.iter().map(|it| (it.name.clone(), it.clone())));
         for (index, declaration) in self.scope.declarations[..self.visible].iter().enumerate() {
-            if self.scope.declaration_of(&declaration.name, self.visible) != Some(index) {
+            if declaration.is_stored || self.scope.declaration_of(&declaration.name, self.visible) != Some(index) {
                 continue;
             }
             let meaning = self.scope.declared(index);
@@ -481,7 +488,9 @@ impl ContextProvider for StatementScope<'_> {
         let meaning = self.scope.resolve_name(&name, self.visible);
         let plan = match &meaning {
             Some(Resolved::View(index)) => self.plan_view(*index)?,
-            Some(Resolved::InformationSchema(table)) => information_schema::table(table, &self.list())?,
+            Some(Resolved::InformationSchema(table)) => {
+                information_schema::table(table, &self.scope.catalog.schemas, &self.list())?
+            }
             _ => match meaning.as_ref().and_then(|meaning| Some((meaning, self.tables.get(&meaning.key())?))) {
                 Some((meaning, table)) => {
                     let table = Arc::new(PinnedTable(table.clone()));
@@ -492,6 +501,9 @@ impl ContextProvider for StatementScope<'_> {
                 }
                 None => {
                     let known = self.scope.declarations[..self.visible].iter().map(|known| known.name.table());
+                    let stored =
+                        self.scope.catalog.listings.iter().filter(|it| it.name.schema == in_full(&name).schema);
+                    let known = known.chain(stored.map(|known| &*known.name.table));
                     let hint = match suggest(name.table(), known) {
                         hint if !hint.is_empty() && name.schema().is_none() => hint,
                         _ => format!("; to read a file or folder, write './{name}'"),

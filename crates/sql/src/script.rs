@@ -13,22 +13,26 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use itertools::Itertools;
 use reweave_tables::WriteOptions;
+use reweave_warehouse::Key;
+pub use reweave_warehouse::Privilege;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::diagnostics::diagnose;
 use crate::fixes::{comments, ignored_clauses};
-use crate::information_schema::in_full;
+use crate::information_schema::{Listing, in_full};
 use crate::insert::Assignment;
 use crate::macros::Macro;
 use crate::plans::MATERIALIZED;
 use crate::source::{SECRET, Source, SourceSpan};
 use crate::syntax::normalized;
+use crate::warehouse::browse::{self, Inquiry};
+use crate::warehouse::ddl::{self, Ddl};
 use crate::words::Words;
 
 /// Each takes a statement that it knows by its first words, before the library's parser is asked.
 type OwnParser = fn(Words) -> DataFusionResult<Option<Query>>;
-const OWN_PARSERS: &[OwnParser] = &[crate::insert::parse];
+const OWN_PARSERS: &[OwnParser] = &[crate::insert::parse, ddl::parse, browse::parse];
 
 #[derive(Debug, Default)]
 pub struct Script {
@@ -36,14 +40,19 @@ pub struct Script {
     pub declarations: Vec<Declaration>,
     pub macros: Vec<Macro>,
     pub query: Option<Query>,
+    /// What `information_schema` shows besides the declarations.
+    pub listings: Vec<Listing>,
+    pub schemas: Vec<String>,
 }
 
 /// A CREATE EXTERNAL TABLE or a CREATE VIEW.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Declaration {
     pub name: TableReference,
     pub statement: Statement,
     pub place: SourceSpan,
+    /// Whether it is from the warehouse, whose entries have no order.
+    pub is_stored: bool,
 }
 
 #[derive(Debug)]
@@ -51,13 +60,15 @@ pub struct Query {
     pub kind: QueryKind,
     pub output: Option<Output>,
     pub explain: Option<Explain>,
+    /// Its answer takes the place of the query.
+    pub inquiry: Option<Inquiry>,
     pub place: SourceSpan,
 }
 
 impl Query {
     /// Its place is filled in when it is added to a script.
     pub fn new(kind: QueryKind, output: Option<Output>) -> Self {
-        Query { kind, output, explain: None, place: SourceSpan::START }
+        Query { kind, output, explain: None, inquiry: None, place: SourceSpan::START }
     }
 }
 
@@ -93,11 +104,18 @@ pub enum QueryKind {
     Columns(Statement),
 }
 
+impl QueryKind {
+    /// They name all that it reads.
+    pub fn statements(&self) -> Vec<&Statement> {
+        let (Self::Rows(query) | Self::Columns(query)) = self;
+        vec![query]
+    }
+}
+
 #[derive(Debug)]
 pub struct Output {
     pub target: Target,
     /// What the user must be allowed to do, if the table is somebody's own.
-    #[expect(dead_code)]
     pub needs: &'static [Privilege],
     pub partition_by: Vec<String>,
     pub options: WriteOptions,
@@ -110,14 +128,8 @@ pub enum Target {
     /// With the location as a table's name, unless it is in single quotes.
     Location(String, Option<TableReference>),
     Table(TableReference),
-}
-
-#[derive(Debug)]
-#[allow(dead_code)]
-pub enum Privilege {
-    Insert,
-    Update,
-    Delete,
+    /// An entry of the warehouse.
+    Catalog(Key, Box<Ddl>),
 }
 
 impl Output {
@@ -128,6 +140,15 @@ impl Output {
 
 impl Script {
     pub fn parse(source: Source) -> Result<Script> {
+        Script::parse_as(source, true)
+    }
+
+    /// Unlike in a job's script, a view or a function at the end is declared like any other.
+    pub fn parse_declarations(source: Source) -> Result<Script> {
+        Script::parse_as(source, false)
+    }
+
+    fn parse_as(source: Source, is_job: bool) -> Result<Script> {
         let tokens = source.tokens()?;
         source.refuse_unquoted_dates(&tokens)?;
         if let Some(comment) = tokens.iter().find(|it| comments::hides_a_line(&it.token)) {
@@ -135,6 +156,7 @@ impl Script {
             return Err(source.error_at(comment.span.into(), message));
         }
         let mut script = Script { source, ..Script::default() };
+        let end = Words::new(&tokens, &script.source).tokens.last().filter(|_| is_job).map(|last| last.span);
         for tokens in tokens.split_inclusive(|token| token.token == Token::SemiColon) {
             let mut words = tokens.iter().filter(|token| !matches!(token.token, Token::Whitespace(_)));
             let Some(first) = words.next().filter(|first| first.token != Token::SemiColon) else { continue };
@@ -146,7 +168,8 @@ impl Script {
             let last = words.next_back().unwrap_or(first).span.into();
             // The parser names no place when it runs out of tokens.
             let unparsed = |error| diagnose(&error, &script.source, last);
-            let added = match parse_own(Words::new(tokens, &script.source)).map_err(unparsed)? {
+            let is_last = tokens.iter().any(|token| Some(token.span) == end);
+            let added = match parse_own(Words::new(tokens, &script.source), is_last).map_err(unparsed)? {
                 Some(query) => script.check_is_open().map(|()| script.query = Some(Query { place, ..query })),
                 None => script.add(parse_one(tokens).map_err(unparsed)?, place),
             };
@@ -228,7 +251,7 @@ impl Script {
             }
             Statement::Reset(_) => return refuse(),
         };
-        self.query = Some(Query { kind, output, explain: None, place });
+        self.query = Some(Query { place, ..Query::new(kind, output) });
         Ok(())
     }
 
@@ -247,7 +270,12 @@ impl Script {
         if !replaces && self.declares(&name)? {
             return plan_err!("{name} already exists; say CREATE OR REPLACE to hide the earlier one");
         }
-        self.declarations.push(Declaration { name: object_name_to_table_reference(name, true)?, statement, place });
+        self.declarations.push(Declaration {
+            name: object_name_to_table_reference(name, true)?,
+            statement,
+            place,
+            is_stored: false,
+        });
         Ok(())
     }
 }
@@ -259,11 +287,18 @@ fn holds_credentials(table: &CreateExternalTable) -> bool {
 
 fn refuse<T>() -> DataFusionResult<T> {
     plan_err!(
-        "this statement is not allowed: a script is CREATE EXTERNAL TABLE, VIEW and FUNCTION, then a SELECT or a COPY"
+        "this statement is not allowed: a script is CREATE EXTERNAL TABLE, VIEW and FUNCTION, then a SELECT, a COPY or one change to a table"
     )
 }
 
-fn parse_own(mut words: Words) -> DataFusionResult<Option<Query>> {
+pub fn parse_text(text: &str) -> DataFusionResult<Statement> {
+    parse_one(&tokens_of(text))
+}
+
+fn parse_own(mut words: Words, is_last: bool) -> DataFusionResult<Option<Query>> {
+    if is_last && let Some(stored) = ddl::parse_last(words)? {
+        return Ok(Some(stored));
+    }
     let explain = words.eat("EXPLAIN").then_some(Explain::Plan);
     let query = OWN_PARSERS.iter().find_map(|parse| parse(words).transpose()).transpose()?;
     Ok(query.map(|query| Query { explain, ..query }))
@@ -563,10 +598,12 @@ fn output_of(copy: &CopyToStatement, source: &Source) -> DataFusionResult<Output
         }
         _ => None,
     });
+    let options = options.map_err(DataFusionError::Plan)?;
+    let needs = options.needs();
     Ok(Output {
-        options: options.map_err(DataFusionError::Plan)?,
+        options,
         partition_by: copy.partitioned_by.iter().map(|name| column_name(name)).collect(),
-        ..Output::new(Target::Location(copy.target.clone(), name), &[Privilege::Insert, Privilege::Delete])
+        ..Output::new(Target::Location(copy.target.clone(), name), needs)
     })
 }
 

@@ -8,6 +8,8 @@ use crate::Result;
 use crate::fixes::comments::hides_a_line;
 use crate::script::Script;
 use crate::source::Source;
+use crate::warehouse::{ddl, in_quotes};
+use crate::words::Words;
 
 /// A chain of operators nests as deeply as it is long, and the shell parses in its own process, which must outlive any statement.
 const STACK_PER_BYTE: usize = 1 << 10;
@@ -39,6 +41,16 @@ pub struct Declared {
     pub check: String,
     /// The statement's text, with its `${names}` filled.
     pub text: String,
+    /// Whether a warehouse would store it, if it ended a script.
+    pub may_be_stored: bool,
+}
+
+/// Whether it is a statement that only reads, or a COPY.
+pub fn is_query(statement: &str) -> bool {
+    let source = Source::new(statement.replace("${", "__"));
+    let tokens = source.tokens().unwrap_or_default();
+    let words = Words::new(&tokens, &source);
+    words.starts_query() || ["COPY", "EXPLAIN", "DESCRIBE", "DESC", "SHOW"].iter().any(|it| words.starts_with(it))
 }
 
 pub fn declared_by(statement: &str, parameters: &BTreeMap<String, String>) -> Result<Option<Declared>> {
@@ -49,11 +61,15 @@ pub fn declared_by(statement: &str, parameters: &BTreeMap<String, String>) -> Re
 }
 
 fn declared_in(source: Source) -> Result<Option<Declared>> {
-    let Script { source, declarations, macros, .. } = Script::parse(source)?;
-    let quoted = |part: &String| format!("\"{}\"", part.replace('"', "\"\""));
-    let name = declarations.first().map(|declared| declared.name.to_vec().iter().map(quoted).collect::<Vec<_>>());
-    let check = name.map(|parts| format!("DESCRIBE {}", parts.join("."))).or(macros.first().map(|_| "SELECT 1".into()));
-    Ok(check.map(|check| Declared { check, text: source.text }))
+    let may_be_stored = ddl::parse_last(Words::new(&source.tokens()?, &source)).is_ok_and(|it| it.is_some());
+    let Script { source, declarations, macros, .. } = match Script::parse_declarations(source.clone()) {
+        // Only the warehouse has CREATE FUNCTION IF NOT EXISTS.
+        Err(_) if Words::new(&source.tokens()?, &source).starts_with("CREATE FUNCTION IF") => return Ok(None),
+        script => script?,
+    };
+    let check = declarations.first().map(|declared| format!("DESCRIBE {}", in_quotes(&declared.name)));
+    let check = check.or(macros.first().map(|_| "SELECT 1".into()));
+    Ok(check.map(|check| Declared { check, text: source.text, may_be_stored }))
 }
 
 #[test]

@@ -55,7 +55,6 @@ impl<'a> Words<'a> {
         if self.eat(words) { Ok(()) } else { self.expected(words) }
     }
 
-    #[allow(dead_code)]
     pub fn expect_end(self) -> Result<()> {
         if self.tokens.is_empty() { Ok(()) } else { self.expected("the end of the statement") }
     }

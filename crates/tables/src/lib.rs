@@ -43,7 +43,7 @@ mod text_options;
 mod types;
 
 pub use file::{File, FilePart, Format};
-pub use output::{ConditionKind, Destination, WriteOptions, with_notes, write};
+pub use output::{CATALOG_COLUMN, Columns, ConditionKind, Destination, WriteOptions, with_notes, write};
 pub use read::{Reading, read};
 use reweave_delta::column_mapping;
 pub use reweave_delta::commit::{JobIdentity, Verdict, WrittenFile, find_commit, may_have_committed};

@@ -1,6 +1,7 @@
 //! `reweave sql`: runs statements one at a time.
 //!
-//! The coordinator keeps no sessions. The shell remembers the CREATE statements, and sends them before each query.
+//! The coordinator keeps no sessions. The shell remembers the CREATE statements that no warehouse stores, and sends them
+//! before each query.
 
 mod editor;
 mod names;
@@ -14,6 +15,7 @@ use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use reweave_protocol::Client;
 use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind, Submission, plural};
+use reweave_sql::{Declared, NOT_STORED, is_query};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::inspect::print_lines;
@@ -30,7 +32,8 @@ use crate::usage;
 const HELP: &str = "\
 End each statement with a semicolon.
   SELECT * FROM 'some/file.csv';      query a file or a folder by its path
-  CREATE EXTERNAL TABLE, CREATE VIEW  remembered until you leave
+  CREATE EXTERNAL TABLE, TEMP VIEW    remembered until you leave, as is any view without a warehouse
+  CREATE TABLE, VIEW; INSERT; DROP    change the warehouse, for all users
   SHOW TABLES;  DESCRIBE name;  EXPLAIN [ANALYZE] SELECT ...;  COPY (...) TO '...' STORED AS DELTA;
   .format table|csv|json              how to print rows
   Tab                                 complete the name of a table or a column
@@ -80,19 +83,19 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
         // Once there has been a listener, a signal that finds none is lost. So this one lasts until the end.
         let mut interrupts = Interrupts::listen()?;
         for text in &texts {
-            session.run_all(text, &mut interrupts).await?;
+            session.run_all(text, true, &mut interrupts).await?;
         }
         let text = match command {
             Some(text) => text,
             None if is_interactive => return session.interact(terminate).await,
             None => read_input(&mut interrupts).await?,
         };
-        session.run_all(&text, &mut interrupts).await
+        session.run_all(&text, false, &mut interrupts).await
     };
     let outcome = match target.remote(PATIENCE)? {
         Some(client) => converse(&client).await,
         None => {
-            let (mut cluster, client) = LocalCluster::private(&target.local, target.storage).await?;
+            let (mut cluster, client) = LocalCluster::private(&target.local, target.local_coordinator()).await?;
             let outcome = tokio::select! {
                 outcome = converse(&client) => outcome,
                 () = cluster.all_workers_exited() => give_up(&client).await,
@@ -161,7 +164,7 @@ impl Session<'_> {
             let mut interrupts = Interrupts::listen()?;
             for step in steps(&text) {
                 let outcome = match step.trim().trim_end_matches(';').split_whitespace().collect::<Vec<_>>()[..] {
-                    _ if !is_meta(&step) => self.run_all(&step, &mut interrupts).await,
+                    _ if !is_meta(&step) => self.run_all(&step, false, &mut interrupts).await,
                     [".quit" | ".exit" | "\\q" | "quit" | "exit"] => return Ok(()),
                     [".format", name] => Format::from_str(name, true).map(|it| self.format = it).map_err(usage),
                     _ => print_lines(vec![HELP.to_owned()]),
@@ -176,19 +179,56 @@ impl Session<'_> {
     }
 
     /// Stops at the first statement that fails. The last one needs no semicolon.
-    async fn run_all(&mut self, text: &str, interrupts: &mut Interrupts) -> Result<()> {
+    async fn run_all(&mut self, text: &str, is_file: bool, interrupts: &mut Interrupts) -> Result<()> {
         let (statements, last) = reweave_sql::split(text.trim_start_matches('\u{feff}'));
-        for statement in statements.into_iter().chain([last]).filter(|statement| !statement.is_empty()) {
+        let statements: Vec<_> =
+            statements.into_iter().chain([last]).filter(|statement| !statement.is_empty()).collect();
+        let parameters = self.settings.parameters.iter().cloned().collect();
+        let declared: Vec<_> = statements.iter().map(|it| reweave_sql::declared_by(it, &parameters)).collect();
+        // Declarations with queries, or a file of them, mean the same with a warehouse as without one.
+        let is_plain =
+            statements.iter().zip(&declared).all(|(it, declared)| matches!(declared, Ok(Some(_))) || is_query(it));
+        let may_store = !(is_plain && (is_file || statements.last().is_some_and(|it| is_query(it))));
+        for (statement, declared) in statements.into_iter().zip(declared) {
             ensure!(!self.was_interrupted, "interrupted");
-            self.run(statement, interrupts).await?;
+            match declared.map_err(usage)? {
+                Some(it) if may_store && it.may_be_stored && self.store(statement, interrupts).await? => {}
+                declared => self.run(statement, declared, interrupts).await?,
+            }
             self.was_interrupted = interrupts.has_come;
         }
         Ok(())
     }
 
-    async fn run(&mut self, statement: &str, interrupts: &mut Interrupts) -> Result<()> {
-        let parameters = self.settings.parameters.iter().cloned().collect();
-        if let Some(declared) = reweave_sql::declared_by(statement, &parameters).map_err(usage)? {
+    /// Puts a view or a function into the warehouse. Returns false if there is none, or if only this session could use it.
+    async fn store(&mut self, statement: &str, interrupts: &mut Interrupts) -> Result<bool> {
+        let warehouse = tokio::select! {
+            warehouse = self.client.warehouse() => warehouse?,
+            () = interrupts.next() => bail!("interrupted"),
+        };
+        if warehouse.is_none() {
+            return Ok(false);
+        }
+        let status = self.follow(&self.submission(statement)?, interrupts).await?;
+        if let Some(why) =
+            status.error.as_ref().and_then(|it| it.lines().next()).filter(|it| it.starts_with(NOT_STORED))
+        {
+            say!("note: {why}. So it lasts until you leave");
+            return Ok(false);
+        }
+        self.count_commit(&status);
+        conclude(&status).map(|()| true)
+    }
+
+    fn count_commit(&mut self, status: &JobStatus) {
+        if status.commit.is_some() {
+            self.commits.set(self.commits.get() + 1);
+            self.known_names.clear();
+        }
+    }
+
+    async fn run(&mut self, statement: &str, declared: Option<Declared>, interrupts: &mut Interrupts) -> Result<()> {
+        if let Some(declared) = declared {
             // Describing it finds a wrong path or column now, rather than in every later query.
             let check = self.submission(&format!("{statement}\n;{}", declared.check))?;
             let status = self.follow(&check, interrupts).await?;
@@ -201,7 +241,7 @@ impl Session<'_> {
             return Ok(());
         }
         let status = self.follow(&self.submission(statement)?, interrupts).await?;
-        self.commits.set(self.commits.get() + u64::from(status.commit.is_some()));
+        self.count_commit(&status);
         if status.row_parts == 0 {
             return conclude(&status);
         }

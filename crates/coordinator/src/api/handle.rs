@@ -16,7 +16,7 @@ use reweave_protocol::api::{
     self, Commit, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus,
 };
 use reweave_scheduler::JobId;
-use reweave_sql::{Description, Listing};
+use reweave_sql::{Description, Listing, Wanted};
 use reweave_storage::{Stores, probe_create_if_absent};
 use reweave_tables::{JobIdentity, Verdict};
 use serde::de::DeserializeOwned;
@@ -194,6 +194,10 @@ impl Coordinator {
         address.to_string()
     }
 
+    pub fn warehouse(&self) -> Option<String> {
+        self.process.options.warehouse.clone()
+    }
+
     pub fn stores(&self) -> &Arc<Stores> {
         &self.process.stores
     }
@@ -274,7 +278,7 @@ impl Coordinator {
         let repeated = match opened? {
             Some((id, job)) => {
                 tracing::info!(job = name, user = user.name, "job submitted");
-                driver::spawn(&active, id, job, Some(submission));
+                driver::spawn(&active, id, job, Some((submission, user)));
                 None
             }
             None => Some(submission),
@@ -391,7 +395,12 @@ impl Coordinator {
     pub async fn as_its_table_shows(&self, mut run: JobStatus, user: &User) -> JobStatus {
         let is_in_doubt = run.state.is_failed_or_cancelled() && !run.id_was_taken;
         let Some(table) = run.table.clone().filter(|_| is_in_doubt) else { return run };
-        let job = JobIdentity { id: run.id.clone(), fingerprint: JobIdentity::ANY_SCRIPT, had_table: run.had_table };
+        let job = JobIdentity {
+            id: run.id.clone(),
+            fingerprint: JobIdentity::ANY_SCRIPT,
+            had_table: run.had_table,
+            ..Default::default()
+        };
         let why = match timeout(REPEAT_WAITS_FOR_TABLE, self.look_up(Table::At(table), job, run.submitted_ms, user))
             .await
         {
@@ -426,7 +435,7 @@ impl Coordinator {
     pub async fn aborted_runs(&self, submission: Submission, user: &User) -> Result<Option<u32>, Problem> {
         self.active()?;
         api::check_job_id(&submission.id)?;
-        let job = JobIdentity { id: submission.id.clone(), fingerprint: JobIdentity::ANY_SCRIPT, had_table: false };
+        let job = JobIdentity { id: submission.id.clone(), fingerprint: JobIdentity::ANY_SCRIPT, ..Default::default() };
         let (nonce, table) = (submission.nonce, Table::Of(submission));
         Ok(match timeout(REPEAT_WAITS_FOR_TABLE, self.look_up(table, job, nonce, user)).await {
             Ok(Ok(Some((_, Verdict::Aborted(runs) | Verdict::Barred(runs))))) => Some(runs),
@@ -603,9 +612,9 @@ impl Coordinator {
         self.preview(Question::Bind(script, values), user).await
     }
 
-    /// The catalog's tables and views, in order of name. Only finding their schemas touches the storage.
-    pub async fn tables(&self, with_schemas: bool, user: &User) -> Result<Vec<Listing>, Problem> {
-        self.preview(Question::ListTables { with_schemas }, user).await
+    /// The warehouse's schemas, and all tables and views in order of name.
+    pub async fn tables(&self, wanted: Wanted, user: &User) -> Result<(Vec<String>, Vec<Listing>), Problem> {
+        self.preview(Question::ListTables(wanted), user).await
     }
 
     async fn preview<T: DeserializeOwned + Send>(&self, question: Question, user: &User) -> Result<T, Problem> {

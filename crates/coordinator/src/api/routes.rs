@@ -73,6 +73,7 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
         .route("/api/jobs/{job}/rows/{part}", get(rows))
         .route("/api/aborted-runs", post(aborted_runs))
         .route("/api/workers", get(workers))
+        .route("/api/warehouse", get(async |here: Here| Json(here.warehouse())))
         .route("/api/drain", post(drain))
         .route("/api/explain", post(explain))
         .layer(DefaultBodyLimit::max(LARGEST_SCRIPT))

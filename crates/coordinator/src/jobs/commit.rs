@@ -66,7 +66,8 @@ pub async fn decide(
     };
     let identity = job.borrow().request().identity();
     table.site().tidy(&identity, end, &active.process.stores).await;
-    let location = show_location(&table.location);
+    let is_new_table = matches!(end, End::Committed(FoundCommit { is_of_new_table: true, .. }));
+    let location = show_location(if is_new_table { &table.location } else { table.site().location });
     Some(Ending::Outcome(match end {
         End::Committed(found) if found.has_own_files && job.borrow().computed.is_some() => {
             Outcome::Succeeded(Some(shown(found, location)))
@@ -99,7 +100,7 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
         Decision::new(table.site().run, wish, role, Duration::from_millis(computed_ms), options.retention);
     let mut pending = PendingCommit::new(table.site(), &identity, table.change(&files), stores);
     let (silences, mut silence) = unbounded_channel();
-    let mut watching = pin!(watch_storage(&table.location, stores, silences));
+    let mut watching = pin!(watch_storage(table.site().location, stores, silences));
     let (mut command, mut pauses) = (Command::Read, PAUSES.build());
     let mut outage: Option<String> = None;
     loop {
@@ -249,7 +250,7 @@ pub async fn clean_up(active: &Active, job: &Job) {
     }
     let Some(tag) = job.borrow().settings.as_ref().map(|settings| settings.job_tag.clone()) else { return };
     let Some(destination) = job.borrow().script.as_ref().and_then(|it| it.destination.clone()) else { return };
-    let committed = job.borrow().status.commit.as_ref().map(|commit| commit.version);
+    let committed = job.borrow().status.commit.as_ref().map(|commit| commit.location.clone());
     let has_reruns = job.borrow().full_status().stages.iter().any(|stage| stage.rerun > 0);
     let may_have_orphans = job.borrow().may_have_orphans;
     let keep = if committed.is_some() { files(job) } else { Vec::new() };
@@ -266,7 +267,7 @@ pub async fn clean_up(active: &Active, job: &Job) {
             let _ = timeout(ORPHAN_WAIT, process.closing.run_until_cancelled(nudge.notified())).await;
             delete_spare_files().await?;
         }
-        Ok::<_, tables::Error>(())
+        destination.tidy_warehouse(committed.as_deref(), &process.stores).await
     };
     if let Err(error) = clean_up.await {
         tracing::warn!(job = job.borrow().status.id, "cannot delete unused output files: {error}");

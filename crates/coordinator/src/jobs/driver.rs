@@ -14,6 +14,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use reweave_delta::commit::{OUTAGE_PATIENCE, Role, Verdict, Wish, next_run};
 use reweave_planner::Settings;
+use reweave_protocol::User;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission, TABLE_NOT_ASKED};
 use reweave_scheduler::{JobId, StageId};
 use reweave_tables::{Destination, WrittenFile};
@@ -49,6 +50,8 @@ struct Driver {
     active: Arc<Active>,
     id: JobId,
     job: Job,
+    /// Rights are checked as the job is prepared, so a successor need not know this.
+    is_admins: bool,
     /// The room that the job's prepared script takes, if that is large.
     room: parking_lot::Mutex<Option<OwnedSemaphorePermit>>,
     /// The room in `--state` for the rows in its reports, which is kept until they are in the history.
@@ -56,12 +59,14 @@ struct Driver {
 }
 
 /// A resumed job has no submission, since its script is in the ledger.
-pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<Submission>) {
+pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<(Submission, &User)>) {
+    let (submission, user) = submission.unzip();
+    let is_admins = user.is_some_and(|user| user.admin);
     let priority = job.borrow().status.priority;
     let script = job.borrow().script.clone();
     // A resumed job has its script in memory already, whether or not there is room.
     let room = script.and_then(|it| active.process.file_lists.take(priority, it.prepared.len()).now_or_never()?);
-    let driver = Driver { active: active.clone(), id, job, room: room.into(), inline_room: None.into() };
+    let driver = Driver { active: active.clone(), id, job, is_admins, room: room.into(), inline_room: None.into() };
     active.spawn(active.process.drivers.track_future(async move {
         let run = async {
             // Without its driver the job would never end, so a broken invariant here fails this job, and no other.
@@ -190,7 +195,15 @@ impl Driver {
             return Ok(Some(commit::found_aborted(&submission.id, aborted_runs, &table)));
         };
         self.job.send_modify(|progress| progress.has_asked_table = true);
-        self.enqueue(submission, run).await.map(|()| None)
+        let Err(problem) = self.enqueue(submission.clone(), run).await else { return Ok(None) };
+        // What stands in a statement's way, such as a table of its name, may be what its own id has just done on another cluster.
+        if problem.kind == ProblemKind::BadRequest
+            && self.active.process.options.warehouse.is_some()
+            && let Some((table, Verdict::Committed(found))) = self.find_commit(&submission).await?
+        {
+            return Ok(Some(Outcome::FoundCommitted(commit::shown(found, table))));
+        }
+        Err(problem)
     }
 
     /// Returns once the job has written more files than a commit can list. The coordinator holds them all until then.
@@ -281,7 +294,8 @@ impl Driver {
     async fn enqueue(&self, submission: Submission, run: u32) -> Result<(), Problem> {
         let (priority, options) = read_options(&submission)?;
         let may_have_successor = !self.active.process.options.throwaway;
-        let question = Question::Prepare { submission: submission.clone(), run, may_have_successor };
+        let user = reweave_warehouse::User { name: self.asker().user, is_admin: self.is_admins };
+        let question = Question::Prepare { submission: submission.clone(), run, may_have_successor, user };
         let prepare = || self.ask::<PreparedScript>(question.clone(), &submission, STORAGE_PATIENCE);
         let mut answer = prepare().await?;
         let room = loop {

@@ -439,7 +439,7 @@ impl JobProgress {
 
     fn end(&mut self, time_ms: u64, outcome: Outcome) {
         self.add_first_event();
-        self.status.table = self.target().map(|it| show_location(&it.location)).or(self.status.table.take());
+        self.status.table = self.target().map(|it| show_location(it.site().location)).or(self.status.table.take());
         let job = self.status.id.clone();
         let (state, error) = match outcome.clone() {
             Outcome::Succeeded(commit) => {

@@ -128,7 +128,12 @@ impl JobRequest {
     /// Tables keep this for ever, so it must not change between versions.
     pub fn identity(&self) -> JobIdentity {
         let hash = twox_hash::XxHash3_64::oneshot(format!("{} {}", self.script_hash, self.user).as_bytes());
-        JobIdentity { id: self.name.clone(), fingerprint: (hash >> 1) as i64, had_table: false }
+        JobIdentity {
+            id: self.name.clone(),
+            fingerprint: (hash >> 1) as i64,
+            had_table: false,
+            user: self.user.clone(),
+        }
     }
 }
 

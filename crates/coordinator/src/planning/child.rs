@@ -18,8 +18,9 @@ use reweave_child::{Receiver, Sender};
 use reweave_operators::{Report, Sink};
 use reweave_planner::{CostModel, Finished, Runner, Settings, Stage};
 use reweave_protocol::api::{Problem, ProblemKind, Submission};
-use reweave_sql::{Catalog, Prepared, limits};
+use reweave_sql::{Catalog, Outputs, Prepared, limits};
 use reweave_storage::{Stores, parse_location, show_location};
+use reweave_warehouse::{User, Warehouse};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
@@ -44,9 +45,11 @@ const MAX_MESSAGE_BYTES: usize = 64 << 10;
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Serves the parent's requests until it is gone.
-pub async fn serve_as_planner(PlannerOptions { storage, limits }: PlannerOptions) -> anyhow::Result<()> {
+pub async fn serve_as_planner(PlannerOptions { storage, limits, warehouse }: PlannerOptions) -> anyhow::Result<()> {
     let ((sender, requests), stores) = (reweave_child::connect()?, Stores::new(&storage)?);
-    let server = Server { sender, requests, stores, limits, catalog: Default::default(), last_prepared: None };
+    let warehouse = warehouse.as_deref().map(parse_location).transpose()?.map(|it| Arc::new(Warehouse::at(it)));
+    let server =
+        Server { sender, requests, stores, limits, warehouse, catalog: Default::default(), last_prepared: None };
     let (runtime, (running, ended)) = (tokio::runtime::Handle::current(), oneshot::channel::<()>());
     std::thread::Builder::new().name("planner".into()).stack_size(STACK_BYTES).spawn(move || {
         let _running = running;
@@ -63,6 +66,7 @@ struct Server {
     requests: Receiver<Request>,
     stores: Arc<Stores>,
     limits: PlanningLimits,
+    warehouse: Option<Arc<Warehouse>>,
     /// The last catalog that was parsed, with its text.
     catalog: (Arc<str>, Catalog),
     /// The last script that was prepared, with its encoding. Unlike a decoded copy, it holds the optimized plan.
@@ -116,13 +120,24 @@ impl Server {
         if self.catalog.0 != catalog_text {
             self.catalog = (catalog_text.clone(), Catalog::parse(&catalog_text).map_err(rejected)?);
         }
-        let (catalog, stores) = (&self.catalog.1, &self.stores);
+        let user = match &question {
+            Question::Prepare { user, .. } => user.clone(),
+            // No other question leads to a change.
+            _ => User { is_admin: true, ..User::default() },
+        };
+        let (catalog, stores) = (&self.catalog.1.with_warehouse(self.warehouse.clone(), user), &self.stores);
+        let locate = async |table| match table {
+            Table::Of(it) => {
+                reweave_sql::outputs_of(&it.script, &it.parameters, it.folder.as_deref(), catalog, stores).await
+            }
+            Table::At(location) => Ok(Outputs { all: vec![location], present: None }),
+        };
         let prepare = async |Submission { script, parameters, folder, .. }: &Submission| {
             reweave_sql::prepare(script, parameters, folder.as_deref(), catalog, stores).await
         };
         let mut payload = Vec::new();
         let answer = match question {
-            Question::Prepare { submission, run, may_have_successor } => {
+            Question::Prepare { submission, run, may_have_successor, .. } => {
                 let mut prepared = prepare(&submission).await.map_err(rejected_for_now)?;
                 prepared.begin_run(&submission.id, run, may_have_successor);
                 let (text, destination) = (prepared.text(), prepared.destination().cloned());
@@ -139,10 +154,7 @@ impl Server {
                 answer
             }
             Question::FindCommit(table, job) => {
-                let found = match locate(table, catalog)? {
-                    Some(table) => reweave_sql::find_commit(&table, &job, stores).await,
-                    None => Ok(None),
-                };
+                let found = async { reweave_sql::find_commit(&locate(table).await?.all, &job, stores).await }.await;
                 json(found.map_err(|error| match error {
                     reweave_sql::Error::Storage(error) if error.is_denied() => {
                         Problem::new(ProblemKind::Forbidden, error)
@@ -151,9 +163,11 @@ impl Server {
                 })?)
             }
             Question::SearchLog(table, job) => {
-                let is_named = match locate(table, catalog) {
-                    Ok(Some(table)) => reweave_sql::may_have_committed(&table, &job, stores).await,
-                    _ => Ok(false),
+                let is_named = match locate(table).await {
+                    Ok(tables) => reweave_sql::may_have_committed(&tables.all, &job, stores).await,
+                    // Without the warehouse's catalog, nobody knows which table to ask.
+                    Err(error) if !error.is_bad_script() => Err(error),
+                    Err(_) => Ok(false),
                 };
                 match is_named {
                     Ok(true) => return Err(Problem::new(ProblemKind::Forbidden, "its log may name the job")),
@@ -169,7 +183,11 @@ impl Server {
             }
             Question::Output(submission) => {
                 // Only a sound location is given, since any other may hold a key.
-                let table = locate(Table::Of(submission), catalog)?.and_then(|table| parse_location(&table).ok());
+                let table = locate(Table::Of(submission))
+                    .await
+                    .map_err(rejected)?
+                    .present
+                    .and_then(|table| parse_location(&table).ok());
                 json(table.as_ref().map(show_location))
             }
             Question::Explain(submission, cluster) => {
@@ -185,7 +203,7 @@ impl Server {
                 let values = read_values(&values).map_err(|error| Problem::new(ProblemKind::BadRequest, error))?;
                 json(reweave_sql::bind(&script, &values).map_err(rejected)?)
             }
-            Question::ListTables { with_schemas } => json(catalog.list(with_schemas.then_some(stores)).await),
+            Question::ListTables(wanted) => json(catalog.list(&wanted, stores).await.map_err(rejected)?),
             Question::CheckCatalog => json(()),
         };
         self.sender.send_with(&Reply::Answer(answer), payload);
@@ -231,15 +249,6 @@ impl Server {
                 }
             }
         }
-    }
-}
-
-fn locate(table: Table, catalog: &Catalog) -> Result<Option<String>, Problem> {
-    match table {
-        Table::Of(it) => {
-            reweave_sql::output_of(&it.script, &it.parameters, it.folder.as_deref(), catalog).map_err(rejected)
-        }
-        Table::At(location) => Ok(Some(location)),
     }
 }
 

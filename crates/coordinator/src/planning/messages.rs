@@ -31,6 +31,7 @@ pub enum Question {
         submission: Submission,
         run: u32,
         may_have_successor: bool,
+        user: reweave_warehouse::User,
     },
     /// The answer is the table and its verdict on the job, if it has one.
     FindCommit(Table, JobIdentity),
@@ -43,9 +44,7 @@ pub enum Question {
     Describe(String),
     /// A script, and its values as an Arrow IPC stream.
     Bind(String, Bytes),
-    ListTables {
-        with_schemas: bool,
-    },
+    ListTables(reweave_sql::Wanted),
     CheckCatalog,
     /// The answer is the table that the script commits to, if any. It is only parsed.
     Output(Submission),

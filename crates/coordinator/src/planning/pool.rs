@@ -16,7 +16,6 @@ use parking_lot::Mutex;
 use reweave_child::{Child, Exit, exceeds, private_bytes};
 use reweave_protocol::api::{Problem, ProblemKind, StageOutline, Submission};
 use reweave_scheduler::JobId;
-use reweave_storage::StorageOptions;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -385,10 +384,10 @@ impl Lease<'_> {
 /// The stages that a script would run on this many slots, found without a coordinator.
 pub async fn explain_alone(
     submission: Submission,
-    storage: StorageOptions,
+    options: crate::Options,
     slots: u32,
 ) -> Result<Vec<StageOutline>, Problem> {
-    let planners = Planners::new(PlannerOptions { storage, limits: crate::options::Options::default().planning });
+    let planners = Planners::new(options.for_planners());
     let question = Question::Explain(submission, settings(Default::default(), slots, None));
     let answer = planners.ask(question, "".into(), Asker::default(), drop).await;
     planners.close().await;

@@ -14,9 +14,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use twox_hash::XxHash3_64;
 
+use super::EntryChange;
 use super::witness::{JOB_TAG, JobIdentity};
 use crate::Result;
-use crate::log::{Commit, FILE_BYTES, Header, LiveFile, Log, MAX_REPLAY_BYTES, PinnedVersion};
+use crate::log::{Commit, Entries, FILE_BYTES, Header, LiveFile, Log, MAX_REPLAY_BYTES, PinnedVersion, apply_changes};
 
 const ENGINE: &str = concat!("Reweave ", env!("CARGO_PKG_VERSION"));
 pub(super) const ABORT: &str = "ABORT";
@@ -35,6 +36,7 @@ pub struct Change<'a> {
     pub rewritten: &'a [LiveFile],
     pub added: &'a [WrittenFile],
     pub rules: &'a dyn Rules,
+    pub entries: Option<EntryChange<'a>>,
 }
 
 /// The parts of a change that take a knowledge of types and conditions.
@@ -97,6 +99,8 @@ pub(super) struct TableState {
     pub header: Option<Header>,
     /// The table's files, by path. Neither an abort nor a blind append loads them.
     pub files: BTreeMap<String, LiveFile>,
+    /// Only a commit that edits them loads them.
+    pub entries: Entries,
 }
 
 impl TableState {
@@ -116,13 +120,15 @@ impl TableState {
         let (protocol, metadata) = self.header.take().map(|header| (header.protocol, header.metadata)).unzip();
         let (protocol, metadata) = (commit.protocol.or(protocol), commit.metadata.or(metadata));
         self.header = protocol.zip(metadata).map(|(protocol, metadata)| Header { protocol, metadata });
+        apply_changes(&mut self.entries, commit.entries);
         self.next_version += 1;
         Ok(changed)
     }
 
     /// The first actions of the next version. The header's two are written only if they change, because either makes every
     /// other writer's open transaction fail.
-    fn opening(&self, mut info: Value, header: &Header, now: i64) -> Vec<Value> {
+    fn opening(&self, mut info: Value, header: &Header, job: &JobIdentity, now: i64) -> Vec<Value> {
+        info["userName"] = job.user.as_str().into();
         (info["timestamp"], info["engineInfo"]) = (now.into(), ENGINE.into());
         let mut actions = vec![json!({"commitInfo": info})];
         if self.header.as_ref().is_none_or(|old| old.protocol != header.protocol) {
@@ -162,7 +168,7 @@ impl Change<'_> {
 
     pub(super) fn commit_actions(&self, table: &TableState, job: &JobIdentity, now: i64) -> Result<Vec<Value>, String> {
         let changed = |problem| format!("the table was changed while the job ran: {problem}");
-        let header = self.rules.header_after(table.header.as_ref()).map_err(changed)?;
+        let header = self.adopted(self.rules.header_after(table.header.as_ref()).map_err(changed)?, table)?;
         let is_as_read =
             |file: &LiveFile| table.files.get(&file.path).is_some_and(|it| it.deletion_vector == file.deletion_vector);
         if let Some(file) = self.rewritten.iter().find(|file| !is_as_read(file)) {
@@ -174,7 +180,10 @@ impl Change<'_> {
             "isBlindAppend": self.is_blind_append(),
             JOB_TAG: job.id,
         });
-        let mut actions = table.opening(info, &header, now);
+        let mut actions = table.opening(info, &header, job, now);
+        if let Some(entries) = &self.entries {
+            actions.extend(entries.actions(&table.entries, job)?);
+        }
         actions.extend(job.commit_actions(table.next_version, self.added));
         let live = table.files.values().collect_vec();
         let replaced = self.rules.replaces(&live, self.added)?;
@@ -206,11 +215,27 @@ impl Change<'_> {
     }
 
     /// A version that changes no row, and holds only this `txn` action. If there is no table yet, it makes an empty one.
-    pub(super) fn abort_actions(&self, table: &TableState, abort: Value, now: i64) -> Result<Vec<Value>, String> {
-        let header = table.header.clone().map_or_else(|| self.rules.header_after(None), Ok)?;
+    pub(super) fn abort_actions(
+        &self,
+        table: &TableState,
+        job: &JobIdentity,
+        run: u32,
+        now: i64,
+    ) -> Result<Vec<Value>, String> {
+        let header = self.adopted(table.header.clone().map_or_else(|| self.rules.header_after(None), Ok)?, table)?;
         if let Some(feature) = header.unknown_feature() {
             return Err(format!("this Delta table now uses {feature}"));
         }
-        Ok([table.opening(json!({"operation": ABORT, "isBlindAppend": true}), &header, now), vec![abort]].concat())
+        let opening = table.opening(json!({"operation": ABORT, "isBlindAppend": true}), &header, job, now);
+        Ok([opening, vec![job.abort_action(run)]].concat())
+    }
+
+    fn adopted(&self, mut header: Header, table: &TableState) -> Result<Header, String> {
+        self.entries.iter().try_for_each(|it| it.edit.adopt(&mut header, table.header.is_none()))?;
+        Ok(header)
+    }
+
+    pub(super) fn new_table(&self) -> Option<&super::NewTable<'_>> {
+        self.entries.as_ref()?.new_table.as_ref()
     }
 }

@@ -68,7 +68,8 @@ impl Base {
         let (log, number) = (&self.log, version.snapshot.version());
         let files = if with_files { log.files(version).await? } else { Vec::new() };
         let files = files.into_iter().map(|file| (file.path.clone(), file)).collect();
-        self.table = TableState { next_version: number + 1, header: Some(version.header.clone()), files };
+        self.table =
+            TableState { next_version: number + 1, header: Some(version.header.clone()), files, ..Default::default() };
         self.anchor = match version.header.property(LOG_RETENTION) {
             None => Anchor::Needless,
             Some(_) => log.head(&log.commit_path(number)).await?.map_or(Anchor::Missing, Anchor::Commit),
@@ -107,6 +108,9 @@ impl<'a> PendingCommit<'a> {
         let newest = log.load(None).await?;
         let aborted_runs = match self.job.read(&log, newest.as_ref(), self.change.added).await? {
             Reading::Uncommitted(standing) => standing.aborted_runs,
+            Reading::Committed(found) if let Some((table, newest)) = self.change.new_table().zip(newest.as_ref()) => {
+                return table.tell(found, (&log, newest), self.job, self.stores).await;
+            }
             other => return Ok(other),
         };
         let (known_gates, has_stake) = tokio::try_join!(Gates::list(&log), self.site.has_stake(&log))?;
@@ -162,6 +166,9 @@ impl<'a> PendingCommit<'a> {
         if let Some(conflict) = self.follow_from_read_version(base, newest, end).await? {
             return Ok(Some(conflict));
         }
+        if let Some(newest) = newest.filter(|_| self.change.entries.is_some()) {
+            base.table.entries = base.log.entries(newest).await?;
+        }
         let lines = match self.lines(Side::Commit, &base.table).and_then(|lines| within(room, lines)) {
             Ok(lines) => lines,
             Err(unsuitable) => return Ok(Some(unsuitable)),
@@ -171,6 +178,9 @@ impl<'a> PendingCommit<'a> {
                 Err(Error::Data(problem)) => return Ok(Some(problem)),
                 checked => self.is_known_to_decode = checked.map(|_| true)?,
             }
+        }
+        if let Some(table) = self.change.new_table() {
+            return table.make(self.job, self.stores).await;
         }
         // This comes last, so that a VACUUM has little time to go unnoticed.
         let (lost, written_ms) = look_for(&base.log, self.change.added).await?;
@@ -234,7 +244,7 @@ impl<'a> PendingCommit<'a> {
         let now = chrono::Utc::now().timestamp_millis().max(self.store_ms);
         let actions = match side {
             Side::Commit => self.change.commit_actions(table, self.job, now)?,
-            Side::Abort => self.change.abort_actions(table, self.job.abort_action(self.site.run), now)?,
+            Side::Abort => self.change.abort_actions(table, self.job, self.site.run, now)?,
         };
         Ok(actions.iter().map(|action| format!("{action}\n")).collect())
     }

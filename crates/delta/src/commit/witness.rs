@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `reweave/ID` | A hash of the script, values and user that the id has committed with |
 //! | `reweave/ID/version`, `reweave/ID/files`, `reweave/ID/rows` | What it committed |
+//! | `reweave/ID/named` | In a catalog, a hash of the location of the table that it has made |
 //! | `reweave/ID/aborted` | The runs up to this number never commit |
 
 use std::collections::{BTreeMap, HashMap};
@@ -50,6 +51,8 @@ pub struct JobIdentity {
     pub fingerprint: i64,
     /// Whether the table is known to have existed. If it is missing, it may then be under a mount that is absent.
     pub had_table: bool,
+    /// Whose name its versions bear.
+    pub user: String,
 }
 
 /// What a table has on record of a job.
@@ -72,6 +75,8 @@ pub struct FoundCommit {
     pub rows: u64,
     /// Whether it is proved to hold the very files of the run that asks, and not those of another run of its id.
     pub has_own_files: bool,
+    /// Whether this tells of the [table](super::NewTable) that the commit has named, and not of the commit itself.
+    pub is_of_new_table: bool,
 }
 
 /// What the newest version of the table says of the job. A table that has never existed says nothing.
@@ -170,7 +175,7 @@ impl JobIdentity {
     /// The fingerprint of one who only asks whether the id has committed, with whatever script.
     pub const ANY_SCRIPT: i64 = i64::MIN;
 
-    fn app_id(&self, detail: &str) -> String {
+    pub(super) fn app_id(&self, detail: &str) -> String {
         format!("{PREFIX}{}{detail}", self.id)
     }
 
@@ -192,7 +197,7 @@ impl JobIdentity {
             return Ok(Reading::IdTaken);
         }
         let (version, files, rows) = (detail("/version").await?, detail("/files").await?, detail("/rows").await?);
-        let checked = self.check(log, FoundCommit { version, files, rows, has_own_files: false }, own_files).await;
+        let checked = self.check(log, FoundCommit { version, files, rows, ..Default::default() }, own_files).await;
         checked.map_err(|error| if error.is_transient() { error } else { Error::InDoubt(error.to_string()) })
     }
 
@@ -288,6 +293,6 @@ impl JobIdentity {
 }
 
 /// Spark drops an action without a time as soon as its table is told to let them expire, which may be done later.
-fn transaction(app_id: String, version: i64) -> Value {
+pub(super) fn transaction(app_id: String, version: i64) -> Value {
     json!({"txn": {"appId": app_id, "version": version, "lastUpdated": NEVER_EXPIRES_MS}})
 }

@@ -19,6 +19,8 @@ pub struct Commit {
     pub transactions: Vec<String>,
     pub removed: Vec<(String, bool)>,
     pub added: Vec<(LiveFile, bool)>,
+    /// The new text of each [entry](super::Entries) that it changes, or none if it removes it.
+    pub entries: Vec<(String, Option<String>)>,
     pub protocol: Option<Protocol>,
     pub metadata: Option<Value>,
     /// Why one of its actions could not be understood.
@@ -41,6 +43,10 @@ impl Commit {
         self.transactions.extend(take("txn").and_then(|txn| text(&txn["appId"])));
         if let Some(remove) = take("remove") {
             self.removed.extend(text(&remove["path"]).map(|path| (path, remove["dataChange"] != false)));
+        }
+        if let Some(entry) = take("domainMetadata") {
+            let kept = text(&entry["configuration"]).filter(|_| entry["removed"] != true);
+            self.entries.extend(text(&entry["domain"]).map(|key| (key, kept)));
         }
         if let Some(add) = take("add") {
             bytes += FILE_BYTES

@@ -51,6 +51,18 @@ const ROWS_AT_ONCE: usize = 1000;
 /// How often the newest version of a table is sought while other writers keep changing its log.
 const LOAD_TRIES: u32 = 8;
 
+/// The `configuration` of each `domainMetadata` action, by its domain.
+pub type Entries = BTreeMap<String, String>;
+
+pub fn apply_changes(entries: &mut Entries, changes: impl IntoIterator<Item = (String, Option<String>)>) {
+    for (key, text) in changes {
+        match text {
+            Some(text) => entries.insert(key, text),
+            None => entries.remove(&key),
+        };
+    }
+}
+
 pub struct Log {
     pub location: Url,
     pub store: Arc<dyn ObjectStore>,
@@ -271,6 +283,16 @@ impl Log {
             tokio::task::spawn_blocking(move || snapshot.get_app_id_version(&app_id, &*engine))
         };
         self.in_turn(search).await.map_err(|error| self.explain(error))?.map_err(|error| self.explain(error))
+    }
+
+    pub async fn entries(&self, version: &Version) -> Result<Entries> {
+        let snapshot = version.snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
+        let replay = || {
+            let (snapshot, engine) = (snapshot.clone(), self.log_store(version.cache.clone()).engine(None));
+            tokio::task::spawn_blocking(move || snapshot.get_all_domain_metadata(&*engine))
+        };
+        let found = self.in_turn(replay).await.map_err(|error| self.explain(error))?.map_err(|it| self.explain(it))?;
+        Ok(found.iter().map(|entry| (entry.domain().to_owned(), entry.configuration().to_owned())).collect())
     }
 
     /// Where a path in the log points. It is relative, or a URL of its own.

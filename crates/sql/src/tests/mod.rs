@@ -228,7 +228,11 @@ fn a_catalog_is_listed_described_and_not_changed_by_scripts() {
     assert_eq!(rows("DESCRIBE public.two"), ["n Int64 NO"]);
     assert_eq!(rows("SELECT column_name FROM information_schema.columns"), ["n", "item", "price", "day", "n"]);
     assert_eq!(rows("CREATE VIEW one AS SELECT 10 AS n; SELECT * FROM one, two"), ["10 2"]);
-    let listed = block_on(|stores| async move { catalog.list(Some(&stores)).await });
+    let listed = block_on(|stores| async move {
+        catalog.list(&crate::Wanted { with_columns: true, ..Default::default() }, &stores).await
+    })
+    .unwrap()
+    .1;
     assert_eq!(listed.iter().map(|table| table.schema.is_some()).collect_vec(), [false, true, true, true]);
     assert!(rows_of("SHOW TABLES").is_empty());
 }

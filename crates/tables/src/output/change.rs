@@ -48,7 +48,7 @@ impl Destination {
         if let Some(condition) = &self.options.replace_where {
             parameters["predicate"] = json!(condition);
         }
-        Change {
+        self.as_statement(Change {
             operation: "WRITE",
             parameters,
             read_version: self.read_version.as_ref(),
@@ -57,7 +57,8 @@ impl Destination {
             rewritten: &[],
             added,
             rules: self,
-        }
+            entries: None,
+        })
     }
 
     fn partitions_of_live(&self, files: &[&LiveFile]) -> datafusion::error::Result<RecordBatch> {
@@ -84,7 +85,7 @@ impl Destination {
 impl Rules for Destination {
     /// The files were written for the table as it was when the job began, so they must still suit it.
     fn header_after(&self, table: Option<&Header>) -> Result<Header, String> {
-        let header = header::after_write(table, &self.schema, &self.partition_by, &self.options)?;
+        let header = self.amend(table, header::after_write(table, &self.schema, &self.partition_by, &self.options)?)?;
         let schema = header::schema(&header)?;
         let differs = |field: &&FieldRef| match self.schema.fields().find(field.name()) {
             Some((_, written)) => written != *field,

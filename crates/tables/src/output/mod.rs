@@ -7,6 +7,7 @@ mod change;
 mod cleanup;
 mod condition;
 mod header;
+mod named;
 mod nesting;
 mod options;
 mod schema;
@@ -28,6 +29,7 @@ use url::Url;
 
 pub use condition::ConditionKind;
 pub use header::with_notes;
+pub use named::{CATALOG_COLUMN, Columns};
 pub use options::WriteOptions;
 pub use write::write;
 
@@ -72,6 +74,8 @@ enum Run {
     First,
     FirstWithInode(u64, Option<Duration>),
     Numbered(u32),
+    /// That of a statement on a named table.
+    Named(u32, #[serde(with = "named::as_json")] Box<named::Named>),
 }
 
 impl Destination {
@@ -153,13 +157,18 @@ impl Destination {
     }
 
     pub fn site(&self) -> Site<'_> {
-        let run = if let Run::Numbered(run) = self.run { run } else { 1 };
-        Site { location: &self.location, table_id: self.table_id.as_deref(), stake: self.stake.as_deref(), run }
+        let run = if let Run::Numbered(run) | Run::Named(run, _) = self.run { run } else { 1 };
+        let Destination { location, table_id, .. } = self.judge();
+        Site { location, table_id: table_id.as_deref(), stake: self.stake.as_deref(), run }
     }
 
     /// Numbers the run. One that `may_have_successor` gets a stake, which [`Site::claim`] must then make.
     pub fn begin_run(&mut self, job_id: &str, run: u32, may_have_successor: bool) {
-        (self.run, self.stake) = (Run::Numbered(run), may_have_successor.then(|| stake_name(job_id, run)));
+        self.stake = may_have_successor.then(|| stake_name(job_id, run));
+        match &mut self.run {
+            Run::Named(number, _) => *number = run,
+            other => *other = Run::Numbered(run),
+        }
     }
 
     /// Notes that the job reads `table` with these filters. If that is the table which it writes, the commit will check

@@ -1,5 +1,6 @@
 //! The OPTIONS of a COPY.
 
+use reweave_warehouse::Privilege;
 use serde::{Deserialize, Serialize};
 
 /// Which of the table's rows a write removes.
@@ -55,6 +56,15 @@ impl WriteOptions {
             return Err("overwrite_schema replaces the whole table, so it goes with no other option".into());
         }
         Ok(parsed)
+    }
+
+    /// What a user who does not own the table must have been granted.
+    pub fn needs(&self) -> &'static [Privilege] {
+        match self.mode {
+            _ if self.merge_schema || self.overwrite_schema => Privilege::ALL,
+            Mode::Append => &[Privilege::Insert],
+            _ => &[Privilege::Insert, Privilege::Delete],
+        }
     }
 
     fn replaces_all(&self) -> bool {

@@ -213,7 +213,7 @@ async fn a_table_outlives_its_early_commits() {
     let verdict = async |job| find_commit(&table, &job, &place.stores).await.unwrap();
     assert_eq!(
         verdict(identity("3")).await,
-        Some(Verdict::Committed(FoundCommit { version: 3, files: 1, rows: 1, has_own_files: false }))
+        Some(Verdict::Committed(FoundCommit { version: 3, files: 1, rows: 1, ..Default::default() }))
     );
     assert_eq!(verdict(JobIdentity { fingerprint: 1, ..identity("3") }).await, Some(Verdict::IdTaken));
     assert_eq!(verdict(identity("35")).await, None);

@@ -1,0 +1,246 @@
+//! Every statement that changes something runs as a COPY. This finds where that writes, and which log gives its verdict.
+//!
+//! | Statement | Writes its rows to | Its verdict is in |
+//! |---|---|---|
+//! | COPY, INSERT and their like | The table | The table |
+//! | CREATE OR REPLACE of a Delta table that exists, and ADD COLUMN | The table, which so keeps its history | The table |
+//! | Any other CREATE TABLE without a LOCATION | A new folder | The catalog |
+//! | All others, which have no rows | | The catalog |
+
+use std::path::Path;
+
+use itertools::Itertools;
+use reweave_storage::{parse_unambiguous, show_location};
+use reweave_tables::{CATALOG_COLUMN, Columns, Destination, WriteOptions};
+use reweave_warehouse::{Action, Edit, Entry, IfExists, Key, Kind, Root, Snapshot};
+use url::Url;
+
+use super::ddl::{Column, Ddl};
+use super::excerpt::{Mentions, Reader, declaration, declared_in, is_registered};
+use super::{key_of, literal, quoted, spelled};
+use crate::limits::lifted_for;
+use crate::scope::{Scope, locate, locate_input};
+use crate::script::{Output, Script, Target};
+use crate::source::Source;
+use crate::{Error, Result};
+
+/// How the refusal begins of a view or a function that only its own script could use.
+pub const NOT_STORED: &str = "this cannot be stored in the warehouse";
+
+/// A statement of [`Ddl`], in the light of the catalog.
+pub struct Definition {
+    pub location: Url,
+    /// The query that runs in place of the statement's own.
+    pub query: Option<String>,
+    /// How that query is written.
+    pub options: Option<WriteOptions>,
+    columns: Option<Columns>,
+    edit: Option<(Snapshot, Edit)>,
+}
+
+impl Definition {
+    fn at(location: Url) -> Self {
+        Definition { location, query: None, options: None, columns: None, edit: None }
+    }
+
+    fn without_rows(catalog: &Snapshot, edit: Edit) -> Self {
+        Definition {
+            query: Some(format!("SELECT '' AS {CATALOG_COLUMN} WHERE false")),
+            options: WriteOptions::parse([("mode", "append".into())]).ok(),
+            edit: Some((catalog.clone(), edit)),
+            ..Definition::at(catalog.root.catalog())
+        }
+    }
+
+    pub fn complete(self, destination: &mut Destination) {
+        let (catalog, edit) = self.edit.unzip();
+        destination.for_named_table(self.columns, catalog.as_ref().zip(edit));
+    }
+}
+
+/// The logs that may have a verdict on a script's id.
+#[derive(Default)]
+pub struct Outputs {
+    /// The one that a run would commit to now.
+    pub present: Option<String>,
+    /// With each table that has had the statement's name. A new table comes before the catalog, since it tells more.
+    pub all: Vec<String>,
+}
+
+impl Reader<'_> {
+    pub async fn outputs_of(&mut self, script: &Script, folder: Option<&Path>) -> Result<Outputs> {
+        let Some(Output { target, .. }) = &script.query()?.output else { return Ok(Outputs::default()) };
+        let is_declared = |key: &Key| [script, &self.catalog.script].iter().any(|it| declared_in(it).contains(key));
+        let (key, ddl) = match target {
+            Target::Catalog(key, ddl) => (Some(key.clone()), Some(&**ddl)),
+            Target::Table(name) => (key_of(name).filter(|key| !is_declared(key)), None),
+            Target::Location(..) => (None, None),
+        };
+        let Some(key) = key else {
+            let state = reweave_functions::session_state();
+            let present = Scope::new(&self.catalog.script, script, &state).output_location(folder)?;
+            return Ok(Outputs { all: Vec::from_iter(present.clone()), present });
+        };
+        let Some(warehouse) = &self.catalog.warehouse else { return Ok(Outputs::default()) };
+        let catalog = ddl.map(|_| show_location(&warehouse.root.catalog()));
+        if let Some(Ddl::Edit(_) | Ddl::Register { .. }) = ddl {
+            return Ok(Outputs { all: Vec::from_iter(catalog.clone()), present: catalog });
+        }
+        let snapshot = self.snapshot().await?.expect("there is a warehouse");
+        let table = delta_table(&snapshot, &key)?.as_ref().map(show_location);
+        let former = snapshot.formerly(&key)?.iter().map(show_location).collect_vec();
+        let all = table.iter().chain(&former).chain(&catalog).unique().cloned().collect();
+        let is_always_new = matches!(ddl, Some(Ddl::CreateTable { if_exists: IfExists::Fail | IfExists::Skip, .. }));
+        Ok(Outputs { present: table.filter(|_| !is_always_new).or(catalog), all })
+    }
+
+    /// Refuses a write to a table that is another's. That of a statement which edits the catalog is judged with its edit.
+    pub async fn check_write(
+        &mut self,
+        output: &Output,
+        location: &Url,
+        definition: Option<&Definition>,
+    ) -> Result<()> {
+        if definition.is_none_or(|it| it.edit.is_none())
+            && let Some(snapshot) = self.snapshot().await?
+        {
+            lifted_for(snapshot.check_write(&self.catalog.user, output.needs, location)).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn define(&mut self, script: &Script, folder: Option<&Path>) -> Result<Option<Definition>> {
+        let query = script.query()?;
+        let Some(Output { target: Target::Catalog(key, ddl), .. }) = &query.output else { return Ok(None) };
+        let refuse = |problem: String| Err(script.source.error_at(query.place, problem));
+        let Some(snapshot) = self.snapshot().await? else {
+            let rule = "a script must end with a SELECT or a COPY, or with a change to a table that it declares";
+            return refuse(format!("this statement is not allowed without --warehouse: {rule}"));
+        };
+        let new_name = if let Ddl::Edit(Action::Rename { to, .. }) = &**ddl { to } else { key };
+        if let Some(taken) = [key, new_name].into_iter().find(|key| declared_in(&self.catalog.script).contains(key)) {
+            return refuse(format!("{taken} is declared by the --catalog file, so no statement can change it"));
+        }
+        // A table may well be made from files that the script declares under the same name.
+        if !matches!(**ddl, Ddl::CreateTable { .. }) && declared_in(script).contains(key) {
+            let start =
+                if let Ddl::Edit(Action::Create(..)) = **ddl { NOT_STORED } else { "this changes only the warehouse" };
+            return refuse(format!("{start}: {key} is declared by this script or session"));
+        }
+        match self.define_in(&snapshot, key, ddl, script, folder).await {
+            Err(Error::BadScript(problem)) if !problem.contains('\n') => refuse(problem),
+            defined => defined.map(Some),
+        }
+    }
+
+    async fn define_in(
+        &mut self,
+        catalog: &Snapshot,
+        key: &Key,
+        ddl: &Ddl,
+        script: &Script,
+        folder: Option<&Path>,
+    ) -> Result<Definition> {
+        let (user, exists) = (&self.catalog.user, catalog.get(key)?.is_some());
+        let edit = |action| catalog.edit(user, key.clone(), action);
+        let action = match ddl {
+            Ddl::CreateTable { if_exists: IfExists::Skip, .. }
+            | Ddl::Register { if_exists: IfExists::Skip, .. }
+            | Ddl::Edit(Action::Create(_, IfExists::Skip))
+                if exists =>
+            {
+                Action::Nothing
+            }
+            Ddl::AddColumns { if_table_exists: true, .. } if !exists => Action::Nothing,
+            Ddl::CreateTable { if_exists, not_null } => {
+                let columns = Some(Columns::Define { not_null: not_null.clone() });
+                if let (IfExists::Replace, Some(location)) = (if_exists, delta_table(catalog, key)?) {
+                    return Ok(Definition { columns, ..Definition::at(location) });
+                }
+                let new = Root::new_folder(&key.to_string().replace('.', "-"));
+                let (location, entry) = (catalog.root.table(&new)?, Entry { folder: Some(new), ..Entry::default() });
+                let edit = Some((catalog.clone(), edit(Action::Create(entry, *if_exists))?));
+                return Ok(Definition { columns, edit, ..Definition::at(location) });
+            }
+            Ddl::AddColumns { if_not_exists, columns, .. } => {
+                let missing = || Error::BadScript(format!("the warehouse has no Delta table named {key}"));
+                return self
+                    .add_columns(delta_table(catalog, key)?.ok_or_else(missing)?, columns, *if_not_exists)
+                    .await;
+            }
+            Ddl::Register { if_exists, location, clauses: None } => {
+                let location = parse_unambiguous(&locate(location, folder))?;
+                lifted_for(catalog.check_registration(user, &location)).await?;
+                Action::Create(Entry { location: Some(show_location(&location)), ..Entry::default() }, *if_exists)
+            }
+            Ddl::Register { if_exists, location, clauses: Some(clauses) } => {
+                let sql = format!("{} LOCATION {}", clauses.trim(), literal(&locate_input(location, folder)?));
+                Action::Create(Entry { sql: Some(sql), ..Entry::default() }, *if_exists)
+            }
+            Ddl::Edit(action) => action.clone(),
+        };
+        let edit = edit(action.clone())?;
+        if let Action::Create(entry, _) = action
+            && entry.kind != Kind::Schema
+        {
+            self.check_usable(key, &entry, catalog.after(&edit)?, script).await?;
+        }
+        Ok(Definition::without_rows(catalog, edit))
+    }
+
+    /// It appends no rows, with more columns.
+    async fn add_columns(&mut self, table: Url, columns: &[Column], if_not_exists: bool) -> Result<Definition> {
+        let known = lifted_for(self.columns_at(&table)).await?;
+        let mut names = known.fields().iter().map(|field| field.name().to_lowercase()).collect_vec();
+        let mut items = known.fields().iter().map(|field| format!("NULL AS {}", quoted(field.name()))).collect_vec();
+        for column in columns {
+            match names.contains(&column.name.to_lowercase()) {
+                true if if_not_exists => continue,
+                true => return Err(Error::BadScript(format!("the table already has a column named {}", column.name))),
+                false => names.push(column.name.to_lowercase()),
+            }
+            items.push(column.as_null());
+        }
+        Ok(Definition {
+            query: Some(format!("SELECT {} WHERE false", items.join(", "))),
+            options: WriteOptions::parse([("mode", "append".into()), ("merge_schema", "true".into())]).ok(),
+            columns: Some(Columns::Add(items.len() - known.fields().len())),
+            ..Definition::at(table)
+        })
+    }
+
+    /// Tries a new entry as another user's script would, on the catalog as it will be `after` the statement.
+    async fn check_usable(&mut self, key: &Key, entry: &Entry, after: Snapshot, script: &Script) -> Result<()> {
+        let declared = Script::parse_declarations(Source::new(declaration(key, entry, &after)?))?;
+        if let Some(tie) = Mentions::of(&declared).tie_to(script) {
+            return Err(Error::BadScript(format!("{NOT_STORED}: {tie}")));
+        }
+        let call = |arguments| format!("SELECT {}({})", spelled(key), vec!["NULL"; arguments].join(", "));
+        let trial = match declared.macros.first() {
+            None => format!("SELECT * FROM {}", spelled(key)),
+            Some(function) => {
+                // Many built-in functions are only other spellings, which no registry lists.
+                let (bare, mut is_free) = (Default::default(), !is_registered(&function.name));
+                for arguments in 0..4 {
+                    let error = Reader::new(&bare, self.stores).columns_of(call(arguments)).await.err();
+                    let unknown = ["Invalid function", "there is no function named"];
+                    is_free &= error.is_some_and(|error| unknown.iter().any(|it| error.to_string().starts_with(it)));
+                }
+                if !is_free {
+                    return Err(Error::BadScript(format!("{key} is built in; give the function another name")));
+                }
+                call(function.parameters.len())
+            }
+        };
+        let tried = Reader { snapshot: Some(after), ..*self }.columns_of(trial).await;
+        if tried.is_err() && entry.kind == Kind::View {
+            // This error points into the script.
+            self.columns_of(script.source.text.clone()).await?;
+        }
+        tried.map(drop)
+    }
+}
+
+fn delta_table(catalog: &Snapshot, key: &Key) -> Result<Option<Url>> {
+    Ok(catalog.get(key)?.map(|entry| catalog.location_of(&entry)).transpose()?.flatten())
+}

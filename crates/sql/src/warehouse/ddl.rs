@@ -1,0 +1,278 @@
+//! Parses the statements that define things in the warehouse. They are spelled as in Spark with Delta.
+
+use datafusion::common::{Result, plan_err};
+use datafusion::sql::sqlparser::ast::Ident;
+use itertools::Itertools;
+use reweave_tables::WriteOptions;
+use reweave_warehouse::{Action, DEFAULT_SCHEMA, Entry, IfExists, Key, Kind, Privilege};
+
+use super::{is_fit, literal, quoted};
+use crate::information_schema::CATALOG;
+use crate::script::{Output, Query, QueryKind, Target, parse_text};
+use crate::syntax::normalized;
+use crate::words::Words;
+
+#[derive(Debug)]
+pub enum Ddl {
+    /// Its rows, if any, and its columns are the query's.
+    CreateTable {
+        if_exists: IfExists,
+        not_null: Vec<String>,
+    },
+    /// `clauses` are those of a CREATE EXTERNAL TABLE, without the location. A Delta table has none.
+    Register {
+        if_exists: IfExists,
+        location: String,
+        clauses: Option<String>,
+    },
+    AddColumns {
+        if_table_exists: bool,
+        if_not_exists: bool,
+        columns: Vec<Column>,
+    },
+    Edit(Action),
+}
+
+#[derive(Debug)]
+pub struct Column {
+    pub name: String,
+    data_type: String,
+    is_nullable: bool,
+}
+
+impl Column {
+    /// An item of a SELECT that has its name and its type.
+    pub fn as_null(&self) -> String {
+        format!("CAST(NULL AS {}) AS {}", self.data_type, quoted(&self.name))
+    }
+}
+
+pub fn parse(mut words: Words) -> Result<Option<Query>> {
+    let words = &mut words;
+    let (key, ddl) = if words.eat("CREATE TABLE") {
+        return create_table(words, false).map(Some);
+    } else if words.eat("CREATE OR REPLACE TABLE") {
+        return create_table(words, true).map(Some);
+    } else if words.eat("CREATE SCHEMA") || words.eat("CREATE DATABASE") {
+        let action = Action::Create(Entry { kind: Kind::Schema, ..Entry::default() }, if_exists(words, false)?);
+        (key(words, Kind::Schema)?, Ddl::Edit(action))
+    } else if let Some(kind) = kind_after(words, "DROP") {
+        let (if_exists, key) = (words.eat("IF EXISTS"), key(words, kind)?);
+        let cascades = !words.eat("RESTRICT") && words.eat("CASCADE");
+        (key, Ddl::Edit(Action::Drop { kind, if_exists, cascades }))
+    } else if let Some(kind) = kind_after(words, "ALTER") {
+        alter(words, kind)?
+    } else if words.starts_with("GRANT") || words.starts_with("REVOKE") {
+        grant(words)?
+    } else {
+        return Ok(None);
+    };
+    words.expect_end()?;
+    Ok(Some(statement(key, ddl, QueryKind::Rows(parse_text("SELECT 1")?))))
+}
+
+/// A view or a function is stored only if nothing follows it in its script, and it is not TEMPORARY.
+pub fn parse_last(mut words: Words) -> Result<Option<Query>> {
+    let (words, replaces) = (&mut words.clone(), words.eat("CREATE OR REPLACE"));
+    let Some(kind @ (Kind::View | Kind::Function)) =
+        kind_after(words, if replaces { "CREATE OR REPLACE" } else { "CREATE" })
+    else {
+        return Ok(None);
+    };
+    let (if_exists, key) = (if_exists(words, replaces)?, key(words, kind)?);
+    let entry = Entry { kind, sql: Some(words.text().into()), ..Entry::default() };
+    let rows = if kind == Kind::View {
+        words.starts_with("(").then(|| words.list_in_brackets(name)).transpose()?;
+        words.expect("AS").and_then(|()| words.rest_as_query())?
+    } else {
+        parse_text("SELECT 1")?
+    };
+    Ok(Some(statement(key, Ddl::Edit(Action::Create(entry, if_exists)), QueryKind::Rows(rows))))
+}
+
+fn statement(key: Key, ddl: Ddl, rows: QueryKind) -> Query {
+    Query::new(rows, Some(Output::new(Target::Catalog(key, ddl.into()), Privilege::ALL)))
+}
+
+fn kind_after(words: &mut Words, verb: &str) -> Option<Kind> {
+    use Kind::{Function, Schema, Table, View};
+    let kinds = [("TABLE", Table), ("VIEW", View), ("SCHEMA", Schema), ("DATABASE", Schema), ("FUNCTION", Function)];
+    kinds.into_iter().find(|(word, _)| words.eat(&format!("{verb} {word}"))).map(|(_, kind)| kind)
+}
+
+fn if_exists(words: &mut Words, replaces: bool) -> Result<IfExists> {
+    match (replaces, words.eat("IF NOT EXISTS")) {
+        (true, true) => plan_err!("say OR REPLACE or IF NOT EXISTS, but not both"),
+        (true, false) => Ok(IfExists::Replace),
+        (false, true) => Ok(IfExists::Skip),
+        (false, false) => Ok(IfExists::Fail),
+    }
+}
+
+fn identifier(words: &mut Words) -> Result<Ident> {
+    words.parse(|it| it.parse_identifier())
+}
+
+fn name(words: &mut Words) -> Result<String> {
+    identifier(words).map(|it| normalized(&it))
+}
+
+pub(super) fn key(words: &mut Words, kind: Kind) -> Result<Key> {
+    key_in(DEFAULT_SCHEMA, words, kind)
+}
+
+fn key_in(default_schema: &str, words: &mut Words, kind: Kind) -> Result<Key> {
+    let mut parts = vec![name(words)?];
+    while words.eat(".") {
+        parts.push(name(words)?);
+    }
+    if let Some(unfit) = parts.iter().find(|part| !is_fit(part)) {
+        return plan_err!("nothing in the warehouse can be named {unfit:?}: a name has up to 255 bytes, and no . or /");
+    }
+    Ok(match (kind, &parts.iter().map(String::as_str).collect_vec()[..]) {
+        (Kind::Schema, &[name] | &[CATALOG, name]) => Key::Schema(name.into()),
+        (Kind::Function, &[name]) => Key::Function(name.into()),
+        (Kind::Function, _) => return plan_err!("a function's name takes no schema"),
+        (Kind::Table | Kind::View, &[name]) => Key::Relation(default_schema.into(), name.into()),
+        (Kind::Table | Kind::View, &[schema, name] | &[CATALOG, schema, name]) => {
+            Key::Relation(schema.into(), name.into())
+        }
+        _ => return plan_err!("{} is not in the warehouse, whose catalog is named {CATALOG}", parts.join(".")),
+    })
+}
+
+fn column(words: &mut Words) -> Result<Column> {
+    let (name, start) = (name(words)?, *words);
+    words.parse(|it| it.parse_data_type())?;
+    let data_type = start.text_before(*words).into();
+    Ok(Column { name, data_type, is_nullable: words.eat("NULL") || !words.eat("NOT NULL") })
+}
+
+fn create_table(words: &mut Words, replaces: bool) -> Result<Query> {
+    let (if_exists, key, start) = (if_exists(words, replaces)?, key(words, Kind::Table)?, *words);
+    let mut columns = if words.starts_with("(") { words.list_in_brackets(column)? } else { Vec::new() };
+    // These are kept as a CREATE EXTERNAL TABLE spells them, in case a LOCATION follows.
+    let mut clauses = start.text_before(*words).to_owned();
+    let (mut format, mut partition_by, mut location, mut has_options) = (None, Vec::new(), None, false);
+    loop {
+        let start = *words;
+        if format.is_none() && (words.eat("USING") || words.eat("STORED AS")) {
+            format = Some(name(words)?.to_lowercase());
+        } else if partition_by.is_empty() && words.eat("PARTITIONED BY") {
+            partition_by = words.list_in_brackets(|words| partition_column(words, &mut columns))?;
+            clauses += &format!(" {}", start.text_before(*words));
+        } else if location.is_none() && words.eat("LOCATION") {
+            location = Some(words.parse(|it| it.parse_literal_string())?);
+        } else if !has_options && words.eat("OPTIONS") {
+            clauses += &format!(" OPTIONS ({})", words.list_in_brackets(option)?.join(", "));
+            has_options = true;
+        } else {
+            break;
+        }
+    }
+    let format = format.filter(|format| format != "delta");
+    if let Some(unknown) = format.as_ref().and_then(|format| format.parse::<reweave_tables::Format>().err()) {
+        return plan_err!("{unknown}");
+    }
+    if let Some(location) = location {
+        if words.starts_with("AS") || format.is_none() && !clauses.is_empty() {
+            return plan_err!(
+                "LOCATION registers a table as it is: leave LOCATION out, or all else that defines the table"
+            );
+        }
+        words.expect_end()?;
+        let clauses = format.map(|format| format!("{clauses} STORED AS {format}"));
+        let rows = QueryKind::Rows(parse_text("SELECT 1")?);
+        return Ok(statement(key, Ddl::Register { if_exists, location, clauses }, rows));
+    }
+    let rows = match &columns[..] {
+        _ if format.is_some() || has_options => {
+            return plan_err!(
+                "the warehouse makes Delta tables, without OPTIONS; to register other files, give their LOCATION"
+            );
+        }
+        [] => words.expect("AS").and_then(|()| words.rest_as_query())?,
+        _ if words.starts_with("AS") => {
+            return plan_err!("give the columns or AS, but not both; cast them in the query");
+        }
+        _ => {
+            words.expect_end()?;
+            parse_text(&format!("SELECT {} WHERE false", columns.iter().map(Column::as_null).join(", ")))?
+        }
+    };
+    if let Some(twice) = columns.iter().map(|column| column.name.to_lowercase()).duplicates().next() {
+        return plan_err!("the table has two columns named {twice}");
+    }
+    let not_null = columns.into_iter().filter(|column| !column.is_nullable).map(|column| column.name).collect();
+    let output = Output {
+        partition_by,
+        options: WriteOptions::parse([("overwrite_schema", "true".into())]).expect("it is a valid option"),
+        ..Output::new(Target::Catalog(key, Ddl::CreateTable { if_exists, not_null }.into()), Privilege::ALL)
+    };
+    Ok(Query::new(QueryKind::Rows(rows), Some(output)))
+}
+
+/// As in Hive, one that has a type is a further column.
+fn partition_column(words: &mut Words, columns: &mut Vec<Column>) -> Result<String> {
+    let (start, name) = (*words, name(words)?);
+    if !words.starts_with(",") && !words.starts_with(")") {
+        *words = start;
+        columns.push(column(words)?);
+    }
+    Ok(name)
+}
+
+fn option(words: &mut Words) -> Result<String> {
+    let name = identifier(words)?.value;
+    words.eat("=");
+    let value = words.parse(|it| it.parse_value())?.value;
+    Ok(format!("{} {}", literal(&name), literal(&value.clone().into_string().unwrap_or(value.to_string()))))
+}
+
+fn alter(words: &mut Words, kind: Kind) -> Result<(Key, Ddl)> {
+    let (if_exists, key) = (words.eat("IF EXISTS"), key(words, kind)?);
+    let ddl = match &key {
+        Key::Relation(schema, _) if words.eat("RENAME TO") => {
+            Ddl::Edit(Action::Rename { to: key_in(schema, words, kind)?, if_exists, is_of_view: kind == Kind::View })
+        }
+        _ if words.eat("OWNER TO") || words.eat("SET OWNER TO") => Ddl::Edit(Action::GiveTo(identifier(words)?.value)),
+        _ if kind == Kind::Table && words.eat("ADD") => {
+            let _ = words.eat("COLUMN") || words.eat("COLUMNS");
+            let if_not_exists = words.eat("IF NOT EXISTS");
+            let another = |words: &mut Words| {
+                words.eat("ADD COLUMN");
+                column(words)
+            };
+            let columns = if words.starts_with("(") { words.list_in_brackets(column)? } else { words.list(another)? };
+            if columns.iter().any(|column| !column.is_nullable) {
+                return plan_err!("a new column cannot be NOT NULL, since it is NULL in the rows that the table has");
+            }
+            Ddl::AddColumns { if_table_exists: if_exists, if_not_exists, columns }
+        }
+        _ if kind == Kind::Table => return words.expected("RENAME TO, ADD COLUMN or OWNER TO"),
+        _ => return words.expected(if kind == Kind::View { "RENAME TO or OWNER TO" } else { "OWNER TO" }),
+    };
+    Ok((key, ddl))
+}
+
+fn grant(words: &mut Words) -> Result<(Key, Ddl)> {
+    let revokes = !words.eat("GRANT") && words.eat("REVOKE");
+    let privileges = words.list(|words| match Privilege::ALL.iter().find(|it| words.eat(&it.to_string())) {
+        Some(&one) => Ok(vec![one]),
+        None if ["ALL PRIVILEGES", "ALL", "MODIFY"].iter().any(|all| words.eat(all)) => Ok(Privilege::ALL.to_vec()),
+        None if words.starts_with("SELECT") => {
+            plan_err!("SELECT is not granted or revoked: every user may read every table")
+        }
+        None => words.expected("INSERT, UPDATE, DELETE, MODIFY or ALL"),
+    })?;
+    words.expect("ON")?;
+    words.eat("TABLE");
+    let (key, privileges) = (key(words, Kind::Table)?, privileges.concat());
+    words.expect(if revokes { "FROM" } else { "TO" })?;
+    // The users file minds the case of a name.
+    let users = words.list(|words| Ok(identifier(words)?.value))?;
+    Ok((
+        key,
+        Ddl::Edit(if revokes { Action::Revoke { privileges, users } } else { Action::Grant { privileges, users } }),
+    ))
+}

@@ -1,0 +1,202 @@
+//! What one script needs of the warehouse, as of one version of its catalog. It is kept with the job, so that a successor plans
+//! the same query whatever has been dropped since.
+//!
+//! The warehouse is asked only for names that neither the script nor `--catalog` declares, and that no built-in function has. So
+//! nothing that a user stores changes what others' scripts mean, and a script that needs no warehouse does not wait for one.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use datafusion::common::TableReference;
+use datafusion::sql::parser::Statement;
+use datafusion::sql::resolve::resolve_table_references;
+use datafusion::sql::sqlparser::ast::{Expr, Statement as Sql, VisitMut};
+use reweave_storage::{Stores, show_location};
+use reweave_warehouse::{Entry, Key, Kind, Snapshot};
+use serde::{Deserialize, Serialize};
+
+use super::browse::Wanted;
+use super::{key_of, literal, spelled};
+use crate::information_schema::{COLUMNS, Listing};
+use crate::limits::lifted_for;
+use crate::script::{QueryKind, Script, Target, parse_text};
+use crate::source::Source;
+use crate::syntax::{each_expression, name_of_call};
+use crate::{Catalog, Error, Result};
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Excerpt {
+    /// A CREATE for each entry that the script reaches.
+    declarations: Vec<String>,
+    /// For `information_schema`, and to suggest a name.
+    listings: Vec<Listing>,
+    schemas: Vec<String>,
+    /// The query that runs in place of the last statement's own.
+    pub query: Option<String>,
+}
+
+/// One question's access to the warehouse. It reads the catalog once at most.
+pub struct Reader<'a> {
+    pub catalog: &'a Catalog,
+    pub stores: &'a Stores,
+    pub(super) snapshot: Option<Snapshot>,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(catalog: &'a Catalog, stores: &'a Stores) -> Self {
+        Reader { catalog, stores, snapshot: None }
+    }
+
+    /// There is none without a warehouse.
+    pub async fn snapshot(&mut self) -> Result<Option<Snapshot>> {
+        if let (None, Some(warehouse)) = (&self.snapshot, &self.catalog.warehouse) {
+            self.snapshot = Some(lifted_for(warehouse.read(self.stores)).await?);
+        }
+        Ok(self.snapshot.clone())
+    }
+
+    pub async fn excerpt_for(&mut self, script: &Script) -> Result<Excerpt> {
+        let (mut excerpt, listing) = self.declarations_for(script).await?;
+        if let Some(wanted) = listing {
+            (excerpt.schemas, excerpt.listings) = self.list(&wanted).await?;
+        }
+        Ok(excerpt)
+    }
+
+    /// An excerpt without its listing, and what that would have to hold.
+    pub(super) async fn declarations_for(&mut self, script: &Script) -> Result<(Excerpt, Option<Wanted>)> {
+        let mut excerpt = Excerpt::default();
+        if self.catalog.warehouse.is_none() {
+            return Ok((excerpt, None));
+        }
+        let (mut mentions, mut seen) = (Mentions::of(script), declared_in(&self.catalog.script));
+        let mut wanted: Vec<Key> = mentions.keys().difference(&declared_in(script)).cloned().collect();
+        let mut lacks_table = false;
+        while let Some(key) = wanted.pop() {
+            let is_built_in = matches!(&key, Key::Function(name) if is_registered(name));
+            if is_built_in || !seen.insert(key.clone()) {
+                continue;
+            }
+            let snapshot = self.snapshot().await?.expect("there is a warehouse");
+            let Some(entry) = snapshot.get(&key)? else {
+                lacks_table |= matches!(key, Key::Relation(..));
+                continue;
+            };
+            let text = declaration(&key, &entry, &snapshot)?;
+            let further = Mentions::of(&Script::parse_declarations(Source::new(text.clone()))?);
+            wanted.extend(further.keys());
+            mentions.tables.extend(further.tables);
+            excerpt.declarations.push(text);
+        }
+        mentions.tables.retain(|table| table.schema() == Some("information_schema"));
+        let with_columns = mentions.tables.iter().any(|table| table.table() == COLUMNS);
+        let listing = match mentions.tables.len() {
+            0 => lacks_table.then(Wanted::default),
+            1 => Some(Wanted { with_columns, ..Wanted::by(script) }),
+            _ => Some(Wanted { with_columns, ..Wanted::default() }),
+        };
+        Ok((excerpt, listing))
+    }
+}
+
+impl Excerpt {
+    /// Puts its query into the script, and returns all that is declared before the script: `--catalog`, and then its own part.
+    pub fn apply(&self, catalog: &Arc<Script>, script: &mut Script) -> Result<Arc<Script>> {
+        if let Some((query, text)) = script.query.as_mut().zip(self.query.as_ref()) {
+            query.kind = QueryKind::Rows(parse_text(text).map_err(|error| Error::BadScript(error.message().into()))?);
+        }
+        if self.declarations.is_empty() && self.listings.is_empty() && self.schemas.is_empty() {
+            return Ok(catalog.clone());
+        }
+        let mut all = Script {
+            source: catalog.source.clone(),
+            declarations: catalog.declarations.clone(),
+            macros: catalog.macros.clone(),
+            listings: self.listings.clone(),
+            schemas: self.schemas.clone(),
+            query: None,
+        };
+        for text in &self.declarations {
+            let mut stored = Script::parse_declarations(Source::new(text.clone()))?;
+            stored.declarations.iter_mut().for_each(|declaration| declaration.is_stored = true);
+            all.declarations.extend(stored.declarations);
+            all.macros.extend(stored.macros);
+        }
+        Ok(Arc::new(all))
+    }
+}
+
+pub(super) fn declaration(key: &Key, entry: &Entry, snapshot: &Snapshot) -> Result<String> {
+    let kind = if entry.kind == Kind::Table { "EXTERNAL TABLE".into() } else { entry.kind.to_string().to_uppercase() };
+    let rest = match snapshot.location_of(entry)? {
+        Some(location) => format!("STORED AS DELTA LOCATION {}", literal(&show_location(&location))),
+        None => entry.sql.clone().unwrap_or_default(),
+    };
+    Ok(format!("CREATE {kind} {} {rest}", spelled(key)))
+}
+
+pub(super) fn is_registered(function: &str) -> bool {
+    static NAMES: std::sync::LazyLock<BTreeSet<String>> = std::sync::LazyLock::new(|| {
+        let state = reweave_functions::session_state();
+        let of_rows = state.scalar_functions().keys().chain(state.higher_order_functions().keys());
+        of_rows.chain(state.aggregate_functions().keys()).chain(state.window_functions().keys()).cloned().collect()
+    });
+    NAMES.contains(function)
+}
+
+pub fn declared_in(script: &Script) -> BTreeSet<Key> {
+    let functions = script.macros.iter().map(|function| Key::Function(function.name.clone()));
+    script.declarations.iter().filter_map(|declared| key_of(&declared.name)).chain(functions).collect()
+}
+
+/// The tables, views and functions that a script's statements name.
+#[derive(Default)]
+pub struct Mentions {
+    pub tables: Vec<TableReference>,
+    functions: BTreeSet<String>,
+}
+
+impl Mentions {
+    pub fn of(script: &Script) -> Self {
+        let mut mentions = Mentions::default();
+        let views = script.declarations.iter().filter_map(|declaration| match &declaration.statement {
+            Statement::Statement(sql) if let Sql::CreateView(view) = &**sql => {
+                Some(Statement::Statement(Sql::Query(view.query.clone()).into()))
+            }
+            _ => None,
+        });
+        for mut statement in views.chain(script.query.iter().flat_map(|query| query.kind.statements()).cloned()) {
+            mentions.tables.extend(resolve_table_references(&statement, true).unwrap_or_default().0);
+            if let Statement::Statement(sql) = &mut statement {
+                mentions.add_calls(sql);
+            }
+        }
+        script.macros.iter().for_each(|function| mentions.add_calls(&mut function.body.clone()));
+        if let Some(Target::Table(table)) = script.query.as_ref().and_then(|it| it.output.as_ref()).map(|it| &it.target)
+        {
+            mentions.tables.push(table.clone());
+        }
+        mentions
+    }
+
+    fn add_calls(&mut self, tree: &mut impl VisitMut) {
+        each_expression(tree, |part| {
+            if let Expr::Function(call) = part {
+                self.functions.insert(name_of_call(call));
+            }
+        });
+    }
+
+    pub fn keys(&self) -> BTreeSet<Key> {
+        self.tables.iter().filter_map(key_of).chain(self.functions.iter().cloned().map(Key::Function)).collect()
+    }
+
+    /// Why what has these mentions would mean something else to other scripts than to this one.
+    pub fn tie_to(&self, script: &Script) -> Option<String> {
+        let is_relative = |path: &str| crate::scope::is_path(path) && !path.starts_with('/') && !path.contains("://");
+        let relative = self.tables.iter().find(|table| table.schema().is_none() && is_relative(table.table()));
+        let own = self.keys().intersection(&declared_in(script)).next().cloned();
+        let own = own.map(|key| format!("it uses {key}, which only this script or session declares"));
+        own.or(relative.map(|path| format!("it reads '{}', which is a relative path", path.table())))
+    }
+}

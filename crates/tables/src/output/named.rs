@@ -1,0 +1,141 @@
+//! What a statement on a named table adds to the COPY that it runs as.
+//!
+//! One that edits the catalog has its verdict there, whether it writes the files of a new table or none at all.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use itertools::Itertools;
+use reweave_delta::commit::{Change, EntryChange, NewTable};
+use reweave_storage::{Stores, show_location};
+use reweave_warehouse::{Edit, Root, Snapshot};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+
+use super::{Destination, Run, WriteOptions, header};
+use crate::Result;
+use crate::delta::Header;
+
+/// The one column of a catalog's table, which has no rows. Delta's readers want one.
+pub const CATALOG_COLUMN: &str = "unused";
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct Named {
+    columns: Option<Columns>,
+    catalog: Option<CatalogCommit>,
+}
+
+/// What the statement does to its table's columns.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Columns {
+    Define {
+        not_null: Vec<String>,
+    },
+    /// It adds the last so many.
+    Add(usize),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct CatalogCommit {
+    root: Root,
+    table: Destination,
+    edit: Edit,
+}
+
+/// The job log's own encoding names no fields, so that none could ever be added.
+pub(super) mod as_json {
+    use serde::{Deserialize, Deserializer, Serializer, de, ser};
+
+    pub fn serialize<S: Serializer>(named: &super::Named, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_str(&serde_json::to_string(named).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Box<super::Named>, D::Error> {
+        serde_json::from_str(&String::deserialize(from)?).map_err(de::Error::custom)
+    }
+}
+
+impl Destination {
+    fn named(&self) -> Option<&Named> {
+        if let Run::Named(_, named) = &self.run { Some(named) } else { None }
+    }
+
+    fn catalog(&self) -> Option<&CatalogCommit> {
+        self.named()?.catalog.as_ref()
+    }
+
+    /// Call it before [`Destination::begin_run`].
+    pub fn for_named_table(&mut self, columns: Option<Columns>, edit: Option<(&Snapshot, Edit)>) {
+        if let Some(Columns::Define { not_null }) = &columns {
+            let fields =
+                self.schema.fields().iter().map(|it| (**it).clone().with_nullable(!not_null.contains(it.name())));
+            self.schema = Arc::new(Schema::new_with_metadata(fields.collect_vec(), self.schema.metadata().clone()));
+        }
+        let catalog = edit.map(|(catalog, edit)| {
+            let column = Field::new(CATALOG_COLUMN, DataType::Utf8, true);
+            let table = Destination {
+                location: catalog.root.catalog(),
+                table_id: catalog.table_id().map(String::from),
+                schema: Arc::new(Schema::new(vec![column])),
+                partition_by: Vec::new(),
+                options: WriteOptions { mode: super::Mode::Append, ..WriteOptions::default() },
+                ..self.clone()
+            };
+            CatalogCommit { root: catalog.root.clone(), table, edit }
+        });
+        self.run = Run::Named(1, Box::new(Named { columns, catalog }));
+    }
+
+    /// The table whose log gives the verdict.
+    pub(super) fn judge(&self) -> &Destination {
+        self.catalog().map_or(self, |catalog| &catalog.table)
+    }
+
+    /// The whole statement's change, given that of its COPY.
+    pub(super) fn as_statement<'a>(&'a self, mut copy: Change<'a>) -> Change<'a> {
+        let Some(Named { columns, catalog }) = self.named() else { return copy };
+        copy.operation = match columns {
+            Some(Columns::Add(_)) => "ADD COLUMNS",
+            _ if catalog.is_some() => "CREATE TABLE",
+            _ => "CREATE OR REPLACE TABLE",
+        };
+        let Some(CatalogCommit { table, edit, .. }) = catalog else { return copy };
+        let new_table = edit.new_folder().map(|_| NewTable { location: &self.location, first_version: copy.into() });
+        let ((operation, key), entries) = (edit.operation(), Some(EntryChange { edit, new_table }));
+        Change { operation, parameters: json!({"key": key}), entries, ..table.change(&[]) }
+    }
+
+    /// The table's header after the statement, given the one after its COPY.
+    pub(super) fn amend(&self, before: Option<&Header>, mut after: Header) -> Result<Header, String> {
+        match self.named().and_then(|named| named.columns.as_ref()) {
+            Some(Columns::Define { not_null }) if !not_null.is_empty() => {
+                let mut schema: Value = after.schema_text().parse().map_err(|_| "its schema is not JSON")?;
+                for column in schema["fields"].as_array_mut().into_iter().flatten() {
+                    column["nullable"] = not_null.iter().all(|name| column["name"] != **name).into();
+                }
+                after.metadata["schemaString"] = schema.to_string().into();
+            }
+            // A table that has been replaced meanwhile must not get its old columns back.
+            Some(Columns::Add(count)) => {
+                let (now, then) = (header::schema(before.ok_or("it is gone")?)?, self.schema.fields());
+                if let Some(lost) = then[..then.len() - count].iter().find(|it| now.fields().find(it.name()).is_none())
+                {
+                    return Err(format!("it no longer has the column {}", lost.name()));
+                }
+            }
+            _ => {}
+        }
+        Ok(after)
+    }
+
+    /// Deletes the folders that the run's verdict has left without an entry: its own new table, unless that is what it has
+    /// `committed` to, and the dropped tables that its commit has forgotten.
+    pub async fn tidy_warehouse(&self, committed: Option<&str>, stores: &Stores) -> Result<()> {
+        let Some(CatalogCommit { root, edit, .. }) = self.catalog() else { return Ok(()) };
+        let unnamed = edit.new_folder().filter(|_| committed != Some(&show_location(&self.location)));
+        for folder in edit.expired_folders().filter(|_| committed.is_some()).chain(unnamed).collect_vec() {
+            root.delete_table(folder, stores).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,196 @@
+//! What a statement does to the catalog's entries.
+//!
+//! An edit is judged when its job is prepared, and again on top of each version that its commit tries to follow. So statements
+//! take effect one after another, in the order of the log, and two that concern different names never conflict.
+
+use std::collections::BTreeMap;
+
+use reweave_delta::commit;
+use reweave_delta::log::{Entries, Header};
+use serde::{Deserialize, Serialize};
+
+use crate::entry::{DROPPED, RELATIONS, check_format, get, mark_as_catalog, under};
+use crate::{DEFAULT_SCHEMA, Entry, Key, Kind, Privilege, User};
+
+type Changes = BTreeMap<String, Option<Entry>>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Edit {
+    pub(crate) key: Key,
+    pub(crate) action: Action,
+    pub(crate) user: User,
+    pub(crate) time_ms: i64,
+    /// The dropped tables that it forgets, by key. Their folders are deleted once it has committed.
+    pub(crate) expired: BTreeMap<String, Option<String>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Action {
+    Create(Entry, IfExists),
+    Drop {
+        kind: Kind,
+        if_exists: bool,
+        cascades: bool,
+    },
+    Rename {
+        to: Key,
+        if_exists: bool,
+        is_of_view: bool,
+    },
+    Grant {
+        privileges: Vec<Privilege>,
+        users: Vec<String>,
+    },
+    Revoke {
+        privileges: Vec<Privilege>,
+        users: Vec<String>,
+    },
+    GiveTo(String),
+    /// A statement that has found nothing to do still commits, so that its id can do nothing later either.
+    Nothing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum IfExists {
+    Fail,
+    Replace,
+    Skip,
+}
+
+impl commit::Edit for Edit {
+    fn adopt(&self, header: &mut Header, is_new: bool) -> Result<(), String> {
+        if is_new {
+            mark_as_catalog(header);
+        }
+        check_format(header)
+    }
+
+    fn changes(&self, entries: &Entries) -> Result<BTreeMap<String, Option<String>>, String> {
+        let encode = |entry: Entry| serde_json::to_string(&entry).expect("plain data always encodes");
+        let changes = self.apply(entries)?.into_iter().map(|(key, entry)| (key, entry.map(encode)));
+        Ok(self.expired.keys().map(|key| (key.clone(), None)).chain(changes).collect())
+    }
+}
+
+impl Edit {
+    /// What the catalog's history shows of it.
+    pub fn operation(&self) -> (&'static str, String) {
+        let verb = match self.action {
+            Action::Create(..) => "CREATE",
+            Action::Drop { .. } => "DROP",
+            Action::Rename { .. } => "RENAME",
+            Action::Grant { .. } => "GRANT",
+            Action::Revoke { .. } => "REVOKE",
+            Action::GiveTo(_) => "SET OWNER",
+            Action::Nothing => "NOTHING",
+        };
+        (verb, self.key.stored())
+    }
+
+    /// The folder of the table that it makes, if any.
+    pub fn new_folder(&self) -> Option<&str> {
+        if let Action::Create(entry, _) = &self.action { entry.folder.as_deref() } else { None }
+    }
+
+    pub fn expired_folders(&self) -> impl Iterator<Item = &str> {
+        self.expired.values().flatten().map(String::as_str)
+    }
+
+    fn apply(&self, entries: &Entries) -> Result<Changes, String> {
+        let (key, only) = (&self.key, |entry| Changes::from([(self.key.stored(), Some(entry))]));
+        let Some(mut entry) = find(entries, key)? else {
+            return match &self.action {
+                Action::Create(new, _) => {
+                    check_schema_of(entries, key).map(|()| only(Entry { owner: self.user.name.clone(), ..new.clone() }))
+                }
+                Action::Drop { if_exists: true, .. } | Action::Rename { if_exists: true, .. } | Action::Nothing => {
+                    Ok(Changes::new())
+                }
+                Action::Drop { kind, .. } => Err(format!("the warehouse has no {kind} named {key}")),
+                _ => Err(format!("the warehouse has nothing named {key}")),
+            };
+        };
+        let check_own = |kind| match entry.kind == kind {
+            true => self.user.check_owns(key, &entry),
+            false => Err(format!("{key} is a {}, not a {kind}", entry.kind)),
+        };
+        match &self.action {
+            Action::Nothing | Action::Create(_, IfExists::Skip) => Ok(Changes::new()),
+            Action::Create(_, IfExists::Fail) => Err(format!("the {} {key} already exists", entry.kind)),
+            _ if is_default_schema(key) => Err(format!("the schema {key} is everybody's, and is always there")),
+            Action::Create(new, IfExists::Replace) => {
+                check_own(new.kind)?;
+                let new = Entry { owner: entry.owner.clone(), grants: entry.grants.clone(), ..new.clone() };
+                Ok(self.removal(key, entry).chain(only(new)).collect())
+            }
+            &Action::Drop { kind, cascades, .. } => {
+                check_own(kind)?;
+                Ok(self.removal_of_contents(entries, cascades)?.into_iter().chain(self.removal(key, entry)).collect())
+            }
+            Action::Rename { to, is_of_view, .. } => {
+                check_own(if *is_of_view { Kind::View } else { entry.kind })?;
+                check_schema_of(entries, to)?;
+                if let Some(other) = find(entries, to)? {
+                    return Err(format!("the {} {to} already exists", other.kind));
+                }
+                entry.former_keys.extend(entry.is_delta().then(|| key.stored()));
+                Ok(Changes::from([(key.stored(), None), (to.stored(), Some(entry))]))
+            }
+            Action::Grant { privileges, users } => {
+                check_own(Kind::Table)?;
+                users.iter().for_each(|user| entry.grants.entry(user.clone()).or_default().extend(privileges));
+                Ok(only(entry))
+            }
+            Action::Revoke { privileges, users } => {
+                check_own(Kind::Table)?;
+                entry.grants.retain(|user, held| {
+                    held.retain(|privilege| !(users.contains(user) && privileges.contains(privilege)));
+                    !held.is_empty()
+                });
+                Ok(only(entry))
+            }
+            Action::GiveTo(owner) => check_own(entry.kind).map(|()| only(Entry { owner: owner.clone(), ..entry })),
+        }
+    }
+
+    /// The changes that empty the schema which is dropped, if it is one.
+    fn removal_of_contents(&self, entries: &Entries, cascades: bool) -> Result<Changes, String> {
+        let (Key::Schema(schema), mut changes) = (&self.key, Changes::new()) else { return Ok(Changes::new()) };
+        for (name, entry) in under(entries, &format!("{RELATIONS}{schema}/"))? {
+            let key = Key::Relation(schema.clone(), name.into());
+            if !cascades {
+                return Err(format!("the schema {schema} still holds {key}; add CASCADE to drop all that it holds"));
+            }
+            self.user.check_owns(&key, &entry)?;
+            changes.extend(self.removal(&key, entry));
+        }
+        Ok(changes)
+    }
+
+    fn removal(&self, key: &Key, mut entry: Entry) -> impl Iterator<Item = (String, Option<Entry>)> {
+        entry.former_keys.insert(key.stored());
+        entry.dropped_ms = Some(self.time_ms);
+        let kept = entry.is_delta().then(|| (format!("{DROPPED}{}", uuid::Uuid::new_v4().simple()), Some(entry)));
+        kept.into_iter().chain([(key.stored(), None)])
+    }
+}
+
+fn is_default_schema(key: &Key) -> bool {
+    matches!(key, Key::Schema(name) if name == DEFAULT_SCHEMA)
+}
+
+fn find(entries: &Entries, key: &Key) -> Result<Option<Entry>, String> {
+    if is_default_schema(key) {
+        return Ok(Some(Entry { kind: Kind::Schema, ..Entry::default() }));
+    }
+    get(entries, &key.stored())
+}
+
+fn check_schema_of(entries: &Entries, key: &Key) -> Result<(), String> {
+    match key {
+        Key::Relation(schema, _) if find(entries, &Key::Schema(schema.clone()))?.is_none() => {
+            Err(format!("the warehouse has no schema named {schema}; make it with CREATE SCHEMA"))
+        }
+        _ => Ok(()),
+    }
+}

@@ -1,0 +1,133 @@
+//! The catalog's stored format. Every later release must read this, and any change that an earlier one would misread takes a new
+//! [`FORMAT`].
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::{self, Display};
+
+use reweave_delta::log::{Entries, Header};
+use serde::{Deserialize, Serialize};
+
+const FORMAT_PROPERTY: &str = "reweave.catalog.format";
+const FORMAT: &str = "1";
+/// It always exists, has no entry, and is nobody's.
+pub const DEFAULT_SCHEMA: &str = "public";
+pub(crate) const RELATIONS: &str = "relation/";
+/// A table that has been dropped keeps an entry under this prefix for as long as it keeps its files.
+pub(crate) const DROPPED: &str = "dropped/";
+
+/// Tables and views share their names. No name holds a slash.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Key {
+    Schema(String),
+    Relation(String, String),
+    Function(String),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Schema,
+    #[default]
+    Table,
+    View,
+    Function,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Privilege {
+    Insert,
+    Update,
+    Delete,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub kind: Kind,
+    pub owner: String,
+    /// The name under `tables/` of a table that the warehouse has made.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub folder: Option<String>,
+    /// Where a Delta table is that was only registered.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub location: Option<String>,
+    /// What follows the name in the CREATE of a view, a function or any other external table.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sql: Option<String>,
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub grants: BTreeMap<String, BTreeSet<Privilege>>,
+    /// The keys that a table has had. A job that wrote to it under one of those must still find its verdict there.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub former_keys: BTreeSet<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dropped_ms: Option<i64>,
+}
+
+impl Entry {
+    pub fn is_delta(&self) -> bool {
+        self.folder.is_some() || self.location.is_some()
+    }
+}
+
+impl Key {
+    pub(crate) fn stored(&self) -> String {
+        match self {
+            Key::Schema(name) => format!("schema/{name}"),
+            Key::Relation(schema, name) => format!("{RELATIONS}{schema}/{name}"),
+            Key::Function(name) => format!("function/{name}"),
+        }
+    }
+}
+
+impl Privilege {
+    pub const ALL: &[Privilege] = &[Privilege::Insert, Privilege::Update, Privilege::Delete];
+}
+
+impl Display for Key {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Key::Relation(schema, name) if schema != DEFAULT_SCHEMA => write!(to, "{schema}.{name}"),
+            Key::Schema(name) | Key::Relation(_, name) | Key::Function(name) => to.write_str(name),
+        }
+    }
+}
+
+impl Display for Kind {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        to.write_str(&format!("{self:?}").to_lowercase())
+    }
+}
+
+impl Display for Privilege {
+    fn fmt(&self, to: &mut fmt::Formatter) -> fmt::Result {
+        to.write_str(&format!("{self:?}").to_uppercase())
+    }
+}
+
+fn decode(key: &str, text: &str) -> Result<Entry, String> {
+    serde_json::from_str(text).map_err(|error| format!("the catalog's entry {key} is damaged: {error}"))
+}
+
+pub(crate) fn get(entries: &Entries, key: &str) -> Result<Option<Entry>, String> {
+    entries.get(key).map(|text| decode(key, text)).transpose()
+}
+
+/// The entries whose keys start with `prefix`, each with the rest of its key.
+pub(crate) fn under<'a>(entries: &'a Entries, prefix: &str) -> Result<Vec<(&'a str, Entry)>, String> {
+    let found = entries.range(prefix.to_owned()..).take_while(|(key, _)| key.starts_with(prefix));
+    found.map(|(key, text)| Ok((&key[prefix.len()..], decode(key, text)?))).collect()
+}
+
+/// Makes the header of a new table that of a catalog.
+pub(crate) fn mark_as_catalog(header: &mut Header) {
+    header.metadata["configuration"][FORMAT_PROPERTY] = FORMAT.into();
+    (header.protocol.min_writer_version, header.protocol.writer_features) = (7, Some(vec!["domainMetadata".into()]));
+}
+
+pub(crate) fn check_format(header: &Header) -> Result<(), String> {
+    match header.property(FORMAT_PROPERTY) {
+        Some(FORMAT) => Ok(()),
+        Some(other) => Err(format!("the catalog has format {other}, and this release of Reweave knows only {FORMAT}")),
+        None => Err("this Delta table is not the catalog of a warehouse".into()),
+    }
+}

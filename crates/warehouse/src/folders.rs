@@ -1,0 +1,61 @@
+//! The two folders that a warehouse owns: `_catalog`, and `tables` with a folder for each table that it has made.
+//!
+//! Invariant: a table's folder is never used for another, and nothing but such a folder is ever deleted.
+
+use futures::{StreamExt, TryStreamExt};
+use reweave_delta::log::Log;
+use reweave_delta::{Error, Result};
+use reweave_storage::{Access, Stores};
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+/// So many characters of a table's first name begin the name of its folder, for people who browse the store.
+const NAME_IN_FOLDER: usize = 64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Root(pub(crate) Url);
+
+fn is_plain(character: char) -> bool {
+    character.is_ascii_alphanumeric() || "_-".contains(character)
+}
+
+fn child(parent: &Url, name: &str) -> Url {
+    let mut url = parent.clone();
+    url.path_segments_mut().expect("locations have paths").pop_if_empty().push(name);
+    url
+}
+
+impl Root {
+    pub fn catalog(&self) -> Url {
+        child(&self.0, "_catalog")
+    }
+
+    pub(crate) fn tables(&self) -> Url {
+        child(&self.0, "tables")
+    }
+
+    pub fn table(&self, folder: &str) -> Result<Url> {
+        if folder.is_empty() || !folder.chars().all(is_plain) {
+            return Err(Error::about(&self.catalog(), format!("it is damaged: no table's folder is named {folder:?}")));
+        }
+        Ok(child(&self.tables(), folder))
+    }
+
+    pub fn new_folder(table: &str) -> String {
+        let name: String = table.chars().filter(|&it| is_plain(it)).take(NAME_IN_FOLDER).collect();
+        format!("{name}-{}", uuid::Uuid::new_v4().simple()).trim_start_matches(['_', '-']).to_owned()
+    }
+
+    pub async fn delete_table(&self, folder: &str, stores: &Stores) -> Result<()> {
+        let table = Log::open(&self.table(folder)?, Access::Write, stores).await?;
+        // Unlike a listing, this follows no link out of the folder.
+        if let Some(folder) = table.folder() {
+            return match tokio::fs::remove_dir_all(folder).await {
+                Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(table.explain(error)),
+                _ => Ok(()),
+            };
+        }
+        let files = table.store.list(Some(&table.root)).map_ok(|file| file.location);
+        table.store.delete_stream(files.boxed()).map_ok(drop).try_collect().await.map_err(|error| table.explain(error))
+    }
+}

@@ -1,0 +1,26 @@
+//! A warehouse is a folder of Delta tables, and a catalog that gives them names and owners.
+//!
+//! The catalog is itself the log of a Delta table, so a statement that changes it is a job like any COPY, with the same
+//! [verdict](reweave_delta::commit). A table's rows and columns are only in its own log. No statement has to change both.
+//!
+//! | Module | Holds |
+//! |---|---|
+//! | `entry` | The stored format, which docs/warehouse.md promises |
+//! | `edit` | What each statement does to the entries, as a pure function |
+//! | `snapshot` | Reads the catalog |
+//! | `folders` | Where things lie, and the deletion of a table's folder |
+//! | `rights` | Who may write to a location |
+//!
+//! See journal/a-catalog-in-a-delta-log.md.
+
+mod edit;
+mod entry;
+mod folders;
+mod rights;
+mod snapshot;
+
+pub use edit::{Action, Edit, IfExists};
+pub use entry::{DEFAULT_SCHEMA, Entry, Key, Kind, Privilege};
+pub use folders::Root;
+pub use rights::User;
+pub use snapshot::{Snapshot, Warehouse};

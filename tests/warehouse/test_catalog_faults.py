@@ -1,0 +1,190 @@
+"""A statement takes effect once for its id, or not at all if it is reported as failed, whatever dies or races."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+from harness import run_local, wait_for
+from harness.commits import RETRY, crash_at, wait_for_state
+from harness.warehouse import Session, commits_of, with_warehouse
+
+
+class Store:
+    """Where a test's warehouse is, and the folder in which its files can be seen."""
+
+    def __init__(self, tmp_path, s3):
+        self.tmp_path, self.env = tmp_path, s3.env if s3 else {}
+        self.folder = (s3.bucket("lake") if s3 else tmp_path) / "warehouse"
+        self.location = "s3://lake/warehouse" if s3 else str(self.folder)
+
+    def cluster(self, name="cluster", **how):
+        return with_warehouse(self.tmp_path / name, self.location, **{"workers": 1, "env": self.env} | how)
+
+    def run(self, script, arguments=(), **how):
+        """On a cluster that remembers nothing."""
+        arguments = ["--warehouse", self.location, *arguments]
+        return run_local(self.tmp_path, script, workers=1, arguments=arguments, env=self.env, **how)
+
+    def column(self, query):
+        return self.run(query).rows[0].to_pylist()
+
+    def tables(self):
+        """The folders that hold any file."""
+        return {file.relative_to(self.folder).parts[1] for file in self.files() if "tables" in file.parts}
+
+    def files(self):
+        return [Path(folder, name) for folder, _, names in os.walk(self.folder) for name in names]
+
+
+@pytest.fixture(params=["folder", "bucket"])
+def store(request, tmp_path):
+    return Store(tmp_path, request.getfixturevalue("s3") if request.param == "bucket" else None)
+
+
+NAMES = "SELECT table_name FROM information_schema.tables"
+
+
+@pytest.mark.parametrize("step", ["before_intent", "after_intent", "after_commit", "after_log"])
+def test_a_coordinator_that_dies_in_each_commit(store, step):
+    statements = [
+        "CREATE TABLE t AS SELECT 1 AS n",
+        "ALTER TABLE t RENAME TO u",
+        "CREATE TABLE t AS FROM u",
+        "DROP TABLE u",
+    ]
+    with store.cluster() as cluster:
+        for statement in statements:
+            cluster.coordinator.process.kill()
+            cluster.coordinator.start(crash_at(step))
+            job = cluster.submit(statement)
+            assert cluster.coordinator.process.wait() == -9
+            cluster.coordinator.start()
+            job.wait()
+        # This waits until the jobs have deleted all that they would.
+        cluster.command("drain")
+    assert (store.column(NAMES), store.column("FROM t"), len(store.tables())) == (["t"], [1], 2)
+    assert [it["operation"] for it in commits_of(store.folder / "_catalog")] == ["CREATE", "RENAME", "CREATE", "DROP"]
+
+
+def test_an_id_does_nothing_again_whatever_has_become_of_its_names(store):
+    statements = [
+        "DROP TABLE IF EXISTS t",
+        "CREATE OR REPLACE TABLE t AS SELECT 1 AS n",
+        "INSERT INTO t VALUES (2)",
+        "ALTER TABLE t ADD COLUMN m INT",
+        "ALTER TABLE t RENAME TO kept",
+        "CREATE TABLE t (n INT)",
+        "INSERT INTO t VALUES (3)",
+        "CREATE OR REPLACE TABLE t AS SELECT 4 AS n",
+        "DROP TABLE t",
+        "CREATE VIEW gone AS SELECT 1",
+        "CREATE TABLE IF NOT EXISTS gone (n INT)",
+        "DROP VIEW gone",
+        "CREATE TABLE t AS SELECT 5 AS n",
+    ]
+    told = []
+    for name in ("first", "second"):
+        with store.cluster(name) as cluster:
+            results = [cluster.run(statement, id=f"s{number}") for number, statement in enumerate(statements)]
+            told.append([cluster.records("status", result.id)[0]["commit"] for result in results])
+    assert told[0] == told[1]
+    with store.cluster("third") as cluster:
+        cluster.run("INSERT INTO t VALUES (6)", id="s2", code=2)
+    assert (store.column(NAMES), store.column("FROM kept ORDER BY n")) == (["kept", "t"], [1, 2])
+    assert store.run("FROM t").rows.to_pylist() == [{"n": 5}]
+
+
+@pytest.mark.parametrize("statement", ["CREATE TABLE new AS SELECT 1 AS n", "DROP TABLE old"])
+def test_a_cancelled_statement_stays_without_effect_when_an_older_state_is_restored(store, tmp_path, statement):
+    store.run("CREATE TABLE old (n INT)")
+    with store.cluster(workers=0) as cluster:
+        job = cluster.submit(statement)
+        wait_for_state(cluster, job, "queued")
+        cluster.coordinator.process.kill()
+        shutil.copytree(cluster.state, tmp_path / "backup")
+        cluster.coordinator.start()
+        wait_for_state(cluster, job, "queued")
+        wait_for(lambda: cluster.command("cancel", job.id, check=False).returncode == 0, "the cancel to be final")
+        job.wait(1)
+    with store.cluster("restored", state=tmp_path / "backup") as restored:
+        restored.run(statement, id=job.id, code=1)
+    store.run(statement, id=job.id, code=1)
+    assert store.column(NAMES) == ["old"]
+    store.run(statement, RETRY, id=job.id)
+    assert store.column(NAMES) == ([] if "DROP" in statement else ["new", "old"])
+
+
+@pytest.mark.parametrize(
+    ("statement", "meanwhile", "code", "rows"),
+    [
+        ("CREATE TABLE s.t", "CREATE TABLE s.t AS SELECT 2 AS n", 1, [2]),
+        ("CREATE TABLE IF NOT EXISTS s.t", "CREATE TABLE s.t AS SELECT 2 AS n", 0, [2]),
+        ("CREATE OR REPLACE TABLE s.t", "CREATE TABLE s.t AS SELECT 2 AS n", 0, [1]),
+        ("CREATE TABLE s.t", "DROP SCHEMA s", 1, []),
+    ],
+)
+def test_a_statement_is_judged_again_at_its_commit(store, statement, meanwhile, code, rows):
+    store.run("CREATE SCHEMA s")
+    with store.cluster(coordinator_env=crash_at("before_intent")) as cluster:
+        job = cluster.submit(f"{statement} AS SELECT 1 AS n")
+        cluster.coordinator.process.wait()
+        [own] = store.tables()
+        store.run(meanwhile)
+        cluster.coordinator.start()
+        job.wait(code)
+        if rows != [1]:
+            wait_for(lambda: own not in store.tables(), "the table that has no name to be deleted")
+    assert store.column("FROM s.t" if rows else NAMES) == rows
+
+
+def test_a_new_table_whose_coordinator_died_before_naming_it_is_not_seen(store):
+    store.run("CREATE SCHEMA s")
+    statement = "CREATE TABLE t AS SELECT uuid() AS id"
+    with store.cluster(coordinator_env=crash_at("after_intent")) as cluster:
+        job = cluster.submit(statement)
+        cluster.coordinator.process.wait()
+        assert list(store.folder.glob("tables/*/_delta_log/*.json")) and store.column(NAMES) == []
+        with store.cluster("other") as other:
+            other.run(statement, id=job.id)
+        rows = store.column("FROM t")
+        cluster.coordinator.start()
+        assert "already committed" in job.wait().stderr
+    assert store.column("FROM t") == rows
+
+
+def test_two_clusters_race_on_a_new_warehouse(store):
+    with store.cluster("a") as a, store.cluster("b") as b:
+
+        def race(*scripts, **how):
+            jobs = [(a, b)[number % 2].submit(script, **how) for number, script in enumerate(scripts)]
+            return [job.wait(None).code for job in jobs]
+
+        codes = race(*(f"CREATE TABLE t{number // 4} AS SELECT {number} AS n" for number in range(12)))
+        winners = [number for number, code in enumerate(codes) if code == 0]
+        assert (
+            set(codes) <= {0, 1, 2}
+            and store.column("FROM t0 UNION ALL FROM t1 UNION ALL FROM t2 ORDER BY n") == winners
+        )
+        assert race(*(f"ALTER TABLE t0 RENAME TO r{number}" for number in range(4))).count(0) == 1
+        for number, script in enumerate(["CREATE TABLE x (n INT)", "INSERT INTO x VALUES (1)", "DROP TABLE t1"]):
+            assert race(script, script, id=f"shared-{number}") == [0, 0]
+        assert set(
+            race(*(f"ALTER TABLE x ADD COLUMN c{n} INT" for n in range(3)), *["INSERT INTO x (n) VALUES (2)"] * 3)
+        ) == {0}
+        with Session(a) as sql:
+            assert sql("FROM x ORDER BY n") == [(n, None, None, None) for n in (1, 2, 2, 2)]
+            assert [name[0] for name in sql.names()] == ["r", "t", "x"]
+
+
+def test_a_store_that_fails_before_and_after_its_writes(tmp_path, s3):
+    store = Store(tmp_path, s3)
+    with store.cluster() as cluster:
+        for number in range(3):
+            s3.misbehave(fail=0.2, fail_after_write=0.5, only="_delta_log", times=6, seed=number)
+            cluster.run(f"CREATE TABLE new AS SELECT {number} AS n")
+            s3.misbehave(fail_after_write=1, only="_catalog/_delta_log", times=1)
+            cluster.run(f"ALTER TABLE new RENAME TO t{number}")
+            assert s3.fired()["fail_after_write"]
+    assert store.column("FROM t0 UNION ALL FROM t1 UNION ALL FROM t2 ORDER BY n") == [0, 1, 2]
+    assert len(commits_of(store.folder / "_catalog")) == 6
