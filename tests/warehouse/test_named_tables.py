@@ -115,6 +115,7 @@ def test_a_statement_that_is_refused_or_has_nothing_to_do_changes_nothing(sql, c
         ("CREATE FUNCTION f(x INT) RETURNS INT RETURN f(x)", "Invalid function"),
         ("INSERT INTO v VALUES (1)", "is a view"),
         ("INSERT INTO x VALUES (1)", "no table named x"),
+        ("COPY s.t TO v STORED AS DELTA", "v names a view"),
         ("DROP TABLE v", "is a view"),
         ("DROP VIEW IF EXISTS s.t", "is a table"),
         ("DROP TABLE s.t PURGE", "found PURGE"),

@@ -1,10 +1,13 @@
-//! Questions about tables, answered while planning: each answer is a VALUES list, which runs like any other query.
+//! Questions about tables, answered while planning: each answer is made of constants, and runs like any other query.
 
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
-use datafusion::common::{ResolvedTableReference, Result, TableReference, plan_err};
-use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use datafusion::common::utils::SingleRowListArrayBuilder;
+use datafusion::common::{
+    Column, ResolvedTableReference, Result, ScalarValue, TableReference, UnnestOptions, plan_err,
+};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -73,24 +76,36 @@ pub fn describe(schema: &Schema) -> Result<LogicalPlan> {
     values(&column_heading(), column_rows(schema))
 }
 
-fn column_heading() -> [(&'static str, Expr); 3] {
+fn column_heading() -> [(&'static str, ScalarValue); 3] {
     ["column_name", "data_type", "is_nullable"].map(|name| (name, lit("")))
 }
 
-fn column_rows(schema: &Schema) -> impl Iterator<Item = Vec<Expr>> {
+fn column_rows(schema: &Schema) -> impl Iterator<Item = Vec<ScalarValue>> {
     schema.fields().iter().map(|field| {
-        vec![lit(field.name()), lit(field.data_type().to_string()), lit(if field.is_nullable() { "YES" } else { "NO" })]
+        vec![
+            lit(field.name().as_str()),
+            lit(field.data_type().to_string()),
+            lit(if field.is_nullable() { "YES" } else { "NO" }),
+        ]
     })
 }
 
 /// `heading` has each column's name and an example of its values, which gives it a type even if there are no rows.
-fn values(heading: &[(&str, Expr)], rows: impl Iterator<Item = Vec<Expr>>) -> Result<LogicalPlan> {
-    let rows: Vec<_> = rows.collect();
-    let values = match rows.is_empty() {
-        true => LogicalPlanBuilder::values(vec![heading.iter().map(|(_, example)| example.clone()).collect()])?
-            .filter(lit(false))?,
-        false => LogicalPlanBuilder::values(rows)?,
-    };
-    let columns = values.schema().columns().into_iter().zip(heading);
-    values.project(columns.map(|(column, (name, _))| Expr::Column(column).alias(*name)))?.build()
+///
+/// Each column is one list. A VALUES of as many rows would take a hundred times as long to plan.
+fn values(heading: &[(&str, ScalarValue)], rows: impl Iterator<Item = Vec<ScalarValue>>) -> Result<LogicalPlan> {
+    let mut columns = heading.iter().map(|(_, example)| vec![example.clone()]).collect_vec();
+    rows.for_each(|row| columns.iter_mut().zip(row).for_each(|(column, value)| column.push(value)));
+    let lists = columns.into_iter().zip(heading).map(|(values, (name, _))| {
+        let values = ScalarValue::iter_to_array(values)?;
+        let list = SingleRowListArrayBuilder::new(values.slice(1, values.len() - 1)).build_list_scalar();
+        Ok(Expr::Literal(list, None).alias(*name))
+    });
+    let names = heading.iter().map(|(name, _)| Column::new_unqualified(*name)).collect();
+    let lists = LogicalPlanBuilder::empty(true).project(lists.collect::<Result<Vec<_>>>()?)?;
+    lists.unnest_columns_with_options(names, UnnestOptions::new().with_preserve_nulls(false))?.build()
+}
+
+fn lit(value: impl Into<ScalarValue>) -> ScalarValue {
+    value.into()
 }

@@ -179,7 +179,16 @@ impl Script {
     }
 
     pub fn query(&self) -> Result<&Query> {
-        let missing = || self.source.error_at(self.source.end(), "a script must end with a SELECT or a COPY");
+        const KEEP: &str = "; to keep a table's name in the warehouse, write CREATE TABLE ... LOCATION";
+        let missing = || {
+            self.source.error_at(
+                self.source.end(),
+                format!(
+                    "a script must end with a SELECT or a COPY{}",
+                    if self.declarations.is_empty() { "" } else { KEEP }
+                ),
+            )
+        };
         self.query.as_ref().ok_or_else(missing)
     }
 

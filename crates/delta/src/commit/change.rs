@@ -184,7 +184,9 @@ impl Change<'_> {
         if let Some(entries) = &self.entries {
             actions.extend(entries.actions(&table.entries, job)?);
         }
-        actions.extend(job.commit_actions(table.next_version, self.added));
+        // A catalog keeps these for every statement, so it goes without the counts, which are 0.
+        let recorded = if self.entries.is_some() { 2 } else { 4 };
+        actions.extend(job.commit_actions(table.next_version, self.added).into_iter().take(recorded));
         let live = table.files.values().collect_vec();
         let replaced = self.rules.replaces(&live, self.added)?;
         let removed = replaced.set_indices().map(|index| live[index]).chain(self.rewritten);

@@ -172,7 +172,8 @@ impl Mentions {
             }
         }
         script.macros.iter().for_each(|function| mentions.add_calls(&mut function.body.clone()));
-        if let Some(Target::Table(table)) = script.query.as_ref().and_then(|it| it.output.as_ref()).map(|it| &it.target)
+        if let Some(Target::Table(table) | Target::Location(_, Some(table))) =
+            script.query.as_ref().and_then(|it| it.output.as_ref()).map(|it| &it.target)
         {
             mentions.tables.push(table.clone());
         }
