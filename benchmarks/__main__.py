@@ -14,6 +14,7 @@ from harness import ROOT
 
 from . import fleets, jobs, losses, operators, overruns, parquet, queries, results, rough, sharing, sickness, stores
 from .bench import Bench
+from .warehouse import warehouse
 
 BENCHMARKS = [
     jobs.local,
@@ -38,6 +39,7 @@ BENCHMARKS = [
     results.results,
     parquet.selective,
     sharing.sharing,
+    warehouse,
 ]
 ON_REQUEST = [losses.soak, rough.rough, fleets.fleets]
 

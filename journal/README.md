@@ -83,6 +83,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [When bad lines, or one bad worker, should fail a job](bad-lines-and-bad-workers.md)
 - [Writing Delta tables](delta-output.md)
 - [One verdict: the table's log decides whether a job has committed](one-verdict.md)
+- [A catalog in a Delta log](a-catalog-in-a-delta-log.md)
 - [Sharing a table: what a commit checks, and when](sharing-a-table.md)
 - [Reading tables that others wrote, and the size of our own](reading-others-tables.md)
 - [When the store's answer is lost](lost-answers-from-the-store.md)

@@ -57,6 +57,13 @@ def test_a_query_with_a_token_and_a_copy_with_a_password(driver, cluster, data):
     assert int(count) == len(read_delta(output)) > 0
 
 
+def test_statements_on_named_tables_are_updates(driver, tmp_path):
+    arguments = ["--warehouse", tmp_path / "output"]
+    with guarded_cluster(tmp_path, tls=True, workers=1, coordinator_arguments=arguments) as cluster:
+        statements = ["CREATE TABLE t AS FROM range(3)", "INSERT INTO t VALUES (1)", "DROP TABLE t"]
+        assert [rows(start(driver, cluster, "update", it)) for it in statements] == [[("3",)], [("1",)], [("0",)]]
+
+
 def test_a_prepared_statement(driver, cluster, data):
     query = "SELECT count(*) FROM scans WHERE hub_id = ? AND event <> ?"
     expected = [as_text(data.connect().sql(query, params=[hub, "TEST"]))[0] for hub in (1, 2)]

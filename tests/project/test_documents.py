@@ -50,6 +50,10 @@ def test_tables(tmp_path):
     assert DeltaTable(tmp_path / "daily").version() == 3
 
 
+def test_warehouse(tmp_path):
+    follow("docs/warehouse.md", tmp_path)
+
+
 def test_scheduling(tmp_path):
     [operator] = blocks("docs/scheduling.md", "python")
     command = re.search(r'bash_command="(.*)"', operator)[1].replace("{{ ds }}", "2027-01-05")

@@ -198,6 +198,16 @@ def test_outcomes_are_told_where_sigchld_is_ignored(home, tmp_path):
     python(home, program, tmp_path)
 
 
+def test_named_tables_outlast_a_call(home, tmp_path):
+    program = """if True:
+        import reweave
+
+        assert reweave.sql("CREATE TABLE t AS SELECT 1 AS n", warehouse="tables").num_rows == 0
+        assert reweave.sql("FROM t", warehouse="tables").to_pylist() == [{"n": 1}]
+    """
+    python(home, program, tmp_path)
+
+
 def test_a_copy_that_has_committed_raises_nothing_whatever_is_said_beside_it(home, tmp_path):
     """A caller that took it for a failure would append again."""
     program = r"""if True:

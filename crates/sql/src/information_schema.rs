@@ -92,7 +92,7 @@ fn column_rows(schema: &Schema) -> impl Iterator<Item = Vec<ScalarValue>> {
 
 /// `heading` has each column's name and an example of its values, which gives it a type even if there are no rows.
 ///
-/// Each column is one list. A VALUES of as many rows would take a hundred times as long to plan.
+/// Each column is one list. A VALUES of as many rows would take several times as long.
 fn values(heading: &[(&str, ScalarValue)], rows: impl Iterator<Item = Vec<ScalarValue>>) -> Result<LogicalPlan> {
     let mut columns = heading.iter().map(|(_, example)| vec![example.clone()]).collect_vec();
     rows.for_each(|row| columns.iter_mut().zip(row).for_each(|(column, value)| column.push(value)));

@@ -155,7 +155,7 @@ fn errors_point_at_the_mistake_and_name_the_nearest() {
         ("SELECT * FROM parcels\nWHERE (weight", ["Expected", "line 4"]),
         ("SELECT 'open", ["Unterminated", "line 3, column 8"]),
         ("CREATE VIEW v AS\nSELECT wait FROM parcels;\nSELECT * FROM v", ["did you mean weight?", "line 4, column 8"]),
-        ("", ["must end with a SELECT", "line 2"]),
+        ("", ["must end with a SELECT", "line 1"]),
     ] {
         let error = error_of(&format!("{view}{query}"));
         assert!(parts.iter().all(|part| error.contains(part)), "{error}");
