@@ -10,6 +10,7 @@ macro_rules! say {
 
 mod allocator;
 mod credentials;
+mod csv;
 mod demo;
 mod explain;
 mod generate;

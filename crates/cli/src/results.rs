@@ -1,6 +1,9 @@
 //! Fetches a query's rows and prints them as they arrive, in order and in bounded memory.
 //!
-//! Fetching, decoding, rendering and writing all overlap, and the two in the middle take several threads.
+//! Fetching, decoding, rendering and writing all overlap, and the two in the middle take several threads. Arrow needs
+//! neither of those.
+
+use std::io::Write;
 
 use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
@@ -8,8 +11,8 @@ use arrow::buffer::Buffer;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamDecoder;
 use futures::channel::mpsc::{Sender, channel};
-use futures::future::{join_all, pending, ready};
-use futures::{SinkExt, Stream, StreamExt, TryStreamExt, stream};
+use futures::future::{RemoteHandle, pending, ready};
+use futures::{FutureExt, SinkExt, Stream, StreamExt, TryStreamExt, stream};
 use reweave_protocol::Client;
 use reweave_protocol::api::JobStatus;
 
@@ -18,29 +21,53 @@ use crate::rows::{Format, Printer};
 
 const PARTS_AT_ONCE: usize = 4;
 const MOST_RENDERING_THREADS: usize = 16;
+const END_OF_STREAM: [u8; 8] = [0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0];
 
 /// Stops after `most` rows, and says so if there were more. It also stops once nobody reads them.
 pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
-    let (sender, parts) = channel(0);
+    let (sender, parts) = channel(PARTS_AT_ONCE - 1);
+    let parts = parts.then(|part| part);
+    let printing = async {
+        match format {
+            Format::Arrow => pass_on(parts).await,
+            _ => print(parts, format, most).await,
+        }
+    };
     let fetching = async {
         fetch(client, status, sender).await;
         pending().await
     };
     let printed = tokio::select! {
-        printed = print(parts, format, most) => printed,
+        printed = printing => printed,
         never = fetching => never,
     };
     printed.or_else(|error| if is_closed_pipe(&error) { Ok(()) } else { Err(error) })
 }
 
-/// Requests run to their end before any answer is passed on. One left half done while the reader pauses would time out.
-async fn fetch(client: &Client, status: &JobStatus, mut parts: Sender<Result<Vec<u8>>>) {
-    for first in (0..status.row_parts).step_by(PARTS_AT_ONCE) {
-        let requests = (first..status.row_parts).take(PARTS_AT_ONCE).map(|part| client.rows(status, part));
-        for part in join_all(requests).await {
-            let _ = parts.send(part.map_err(Into::into)).await;
-        }
-    }
+/// Requests run to their end whether or not their answers are awaited. One left half done while the reader pauses would time out.
+async fn fetch(client: &Client, status: &JobStatus, answers: Sender<RemoteHandle<Result<Vec<u8>>>>) {
+    let requests = stream::unfold((0..status.row_parts, answers), |(mut parts, mut answers)| async move {
+        let (request, answer) = client.rows(status, parts.next()?).map(|part| Ok(part?)).remote_handle();
+        answers.feed(answer).await.ok()?;
+        Some((request, (parts, answers)))
+    });
+    requests.for_each_concurrent(PARTS_AT_ONCE, |request| request).await
+}
+
+/// Each part is a whole Arrow stream, with the same schema and no dictionaries. So one stream is the first's schema, the
+/// batches of all, and an end.
+async fn pass_on(parts: impl Stream<Item = Result<Vec<u8>>>) -> Result<()> {
+    let write = |is_first: bool, part: Vec<u8>| {
+        on_thread(move || {
+            let schema_bytes = 8 + u32::from_le_bytes(part.get(4..8).context("a part is empty")?.try_into()?) as usize;
+            let messages =
+                part.get(if is_first { 0 } else { schema_bytes }..).and_then(|it| it.strip_suffix(&END_OF_STREAM));
+            std::io::stdout().write_all(messages.context("a part is cut short")?)?;
+            Ok(false)
+        })
+    };
+    parts.try_fold(true, write).await?;
+    on_thread(|| Ok(std::io::stdout().write_all(&END_OF_STREAM).and_then(|()| std::io::stdout().flush())?)).await
 }
 
 async fn print(parts: impl Stream<Item = Result<Vec<u8>>>, format: Format, most: Option<usize>) -> Result<()> {
@@ -74,8 +101,12 @@ async fn print(parts: impl Stream<Item = Result<Vec<u8>>>, format: Format, most:
         .buffered(threads);
 
     let printer = on_thread(move || Printer::new(format, schema)).await?;
-    let print_one = async |mut printer: Printer, batch| on_thread(move || printer.print(batch).map(|()| printer)).await;
-    let printer = rendered.try_fold(printer, print_one).await?;
+    // All that is ready is written at once, since a change of threads takes about as long as the write of one batch.
+    let print_some = async |mut printer: Printer, batches: Vec<Result<_>>| {
+        let batches = batches.into_iter().collect::<Result<Vec<_>>>()?;
+        on_thread(move || batches.into_iter().try_for_each(|batch| printer.print(batch)).map(|()| printer)).await
+    };
+    let printer = rendered.ready_chunks(threads).map(Ok).try_fold(printer, print_some).await?;
     on_thread(move || printer.finish()).await?;
     if let (true, Some(most)) = (is_cut, most) {
         say!("only the first {most} rows are shown: for all of them, use the format csv, or redirect the output");

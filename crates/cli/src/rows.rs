@@ -1,21 +1,22 @@
 //! The formats in which rows are printed. What is printed reads back as the same value.
 
-use std::borrow::Cow;
 use std::collections::HashSet;
-use std::io::{BufWriter, Stdout, Write};
+use std::io::Write;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use arrow::array::timezone::Tz;
-use arrow::array::{Array, ArrayRef, AsArray, RecordBatch, RecordBatchOptions, make_array};
+use arrow::array::{Array, AsArray, RecordBatch, RecordBatchOptions, make_array};
 use arrow::compute::cast;
 use arrow::datatypes::{DataType, FieldRef, Int64Type, Schema, SchemaRef, TimeUnit, TimestampSecondType};
 use arrow::error::ArrowError;
+use arrow::json;
 use arrow::json::writer::{NullableEncoder, make_encoder};
 use arrow::temporal_conversions::as_datetime_with_timezone;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use arrow::util::pretty::pretty_format_batches_with_options;
-use arrow::{ipc, json};
+
+use crate::csv;
 
 /// A table's columns are sized from its rows, so a long result is printed as several tables.
 const ROWS_PER_TABLE: usize = 10_000;
@@ -40,11 +41,9 @@ pub enum Rendered {
 impl Format {
     /// Does all that needs no other batch, so that many threads can share the work.
     pub fn render(self, batch: RecordBatch) -> Result<Rendered> {
-        if !matches!(self, Self::Arrow) {
-            batch.columns().iter().try_for_each(|column| check_offsets(column))?;
-        }
+        batch.columns().iter().try_for_each(|column| check_offsets(column))?;
         Ok(match self {
-            Self::Csv => Rendered::Text(csv_lines(&batch)?),
+            Self::Csv => Rendered::Text(csv::lines(&batch)?),
             Self::Json => Rendered::Text(json_lines(&batch)?),
             Self::Table | Self::Arrow => Rendered::Batch(batch),
         })
@@ -54,7 +53,6 @@ impl Format {
 pub enum Printer {
     Table { waiting: Vec<RecordBatch>, rows: usize },
     Text,
-    Arrow(Box<ipc::writer::StreamWriter<BufWriter<Stdout>>>),
 }
 
 impl Printer {
@@ -63,14 +61,17 @@ impl Printer {
             // An empty batch brings out the header, even if no rows follow.
             Format::Table => Self::Table { waiting: vec![RecordBatch::new_empty(schema)], rows: 0 },
             Format::Csv => {
-                let names: Vec<_> = schema.fields().iter().map(|field| csv_field(field.name())).collect();
-                writeln!(std::io::stdout(), "{}", names.join(","))?;
+                let mut header = Vec::new();
+                for field in schema.fields() {
+                    header.extend((!header.is_empty()).then_some(b','));
+                    csv::write_text(field.name(), &mut header);
+                }
+                header.push(b'\n');
+                std::io::stdout().write_all(&header)?;
                 Self::Text
             }
             Format::Json => Self::Text,
-            Format::Arrow => {
-                Self::Arrow(ipc::writer::StreamWriter::try_new_buffered(std::io::stdout(), &schema)?.into())
-            }
+            Format::Arrow => unreachable!("its parts are passed on without being decoded"),
         })
     }
 
@@ -85,7 +86,6 @@ impl Printer {
                 *rows += batch.num_rows();
                 waiting.push(batch);
             }
-            (Self::Arrow(writer), Rendered::Batch(batch)) => writer.write(&batch)?,
             (Self::Text, Rendered::Batch(_)) => unreachable!("its formats render text"),
         }
         Ok(())
@@ -95,7 +95,6 @@ impl Printer {
         match self {
             Self::Table { waiting, .. } => print_table(&waiting)?,
             Self::Text => {}
-            Self::Arrow(writer) => writer.into_inner()?.flush()?,
         }
         Ok(())
     }
@@ -124,7 +123,7 @@ fn with_distinct_names(schema: &Schema) -> SchemaRef {
 }
 
 /// A value that cannot be written must be an error, and not have the error's text in its place.
-const AS_TEXT: FormatOptions = FormatOptions::new().with_null("NULL").with_display_error(false);
+pub const AS_TEXT: FormatOptions = FormatOptions::new().with_null("NULL").with_display_error(false);
 
 fn check_can_be_written(values: &dyn Array) -> Result<(), ArrowError> {
     let formatter = ArrayFormatter::try_new(values, &AS_TEXT)?;
@@ -140,49 +139,21 @@ fn check_offsets(values: &dyn Array) -> Result<()> {
     if &**name == "UTC" {
         return Ok(());
     }
-    let per_second = match unit {
-        TimeUnit::Second => 1,
-        TimeUnit::Millisecond => 1_000,
-        TimeUnit::Microsecond => 1_000_000,
-        TimeUnit::Nanosecond => 1_000_000_000,
-    };
     let (zone, numbers): (Tz, _) = (name.parse()?, cast(values, &DataType::Int64)?);
     for number in numbers.as_primitive::<Int64Type>().iter().flatten() {
-        let time = as_datetime_with_timezone::<TimestampSecondType>(number.div_euclid(per_second), zone);
+        let time = as_datetime_with_timezone::<TimestampSecondType>(number.div_euclid(per_second(*unit)), zone);
         let is_exact = time.is_none_or(|time| (time.naive_local() - time.naive_utc()).num_seconds() % 60 == 0);
         ensure!(is_exact, "an old time in {name} cannot be written exactly: cast it to TIMESTAMPTZ, which is in UTC");
     }
     Ok(())
 }
 
-/// NULL is nothing and empty text is `""`, as our reader takes them. Arrow's writer cannot tell the two apart.
-fn csv_lines(batch: &RecordBatch) -> Result<Vec<u8>> {
-    // Without quotes, the list of `a, b` would be that of `a` and `b`.
-    fn formatter(column: &ArrayRef) -> Result<ArrayFormatter<'_>, ArrowError> {
-        ArrayFormatter::try_new(column, &AS_TEXT.with_quoted_strings(column.data_type().is_nested()))
-    }
-    let formatters = batch.columns().iter().map(formatter);
-    let formatters = formatters.collect::<Result<Vec<_>, _>>()?;
-    let nulls: Vec<_> = batch.columns().iter().map(|column| column.logical_nulls()).collect();
-    let (mut lines, mut value) = (String::new(), String::new());
-    for row in 0..batch.num_rows() {
-        for (column, (formatter, nulls)) in formatters.iter().zip(&nulls).enumerate() {
-            lines.extend((column > 0).then_some(','));
-            if nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
-                value.clear();
-                formatter.value(row).write(&mut value)?;
-                lines += &csv_field(&value);
-            }
-        }
-        lines.push('\n');
-    }
-    Ok(lines.into_bytes())
-}
-
-fn csv_field(text: &str) -> Cow<'_, str> {
-    match text.is_empty() || text.bytes().any(|byte| b",\"\n\r".contains(&byte)) {
-        true => format!("\"{}\"", text.replace('"', "\"\"")).into(),
-        false => text.into(),
+pub fn per_second(unit: TimeUnit) -> i64 {
+    match unit {
+        TimeUnit::Second => 1,
+        TimeUnit::Millisecond => 1_000,
+        TimeUnit::Microsecond => 1_000_000,
+        TimeUnit::Nanosecond => 1_000_000_000,
     }
 }
 

@@ -380,7 +380,9 @@ impl History {
 
     pub async fn store_rows(&self, job: JobId, part: &str, rows: Bytes) -> Result<()> {
         let name = format!("{job}-{part}");
-        self.rows.put("rows", &name, with_checksum(&name, &rows)).await
+        let sum = Bytes::copy_from_slice(&checksum(&name, &rows));
+        self.rows.store.put(&self.rows.path("rows", &name), [rows, sum].into_iter().collect()).await?;
+        Ok(())
     }
 
     /// Deletes all that a job has stored.
