@@ -128,7 +128,8 @@ impl Planners {
     pub async fn keep_one_ready(&self) {
         let is_empty = self.idle.lock().is_empty();
         if is_empty && let Ok(planner) = self.start().await {
-            self.idle.lock().push(Idle { planner, since: Instant::now(), prepared_job: None });
+            // Another may have become idle meanwhile. That one is warm, and must stay the next to be taken.
+            self.idle.lock().insert(0, Idle { planner, since: Instant::now(), prepared_job: None });
         }
     }
 
