@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import ROOT
 
-from . import fleets, jobs, losses, operators, overruns, parquet, queries, results, rough, sharing, sickness, stores
+from . import analysts, fleets, jobs, losses, operators, overruns, parquet, queries, results, rough, sharing, sickness, stores
 from .bench import Bench
 from .warehouse import warehouse
 
@@ -34,6 +34,8 @@ BENCHMARKS = [
     operators.operators,
     queries.tpch,
     queries.tpcds,
+    analysts.web_logs,
+    analysts.everyday,
     queries.traps,
     queries.latency,
     results.results,

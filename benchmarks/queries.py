@@ -106,7 +106,11 @@ def run_suite(bench, suite):
     listed = connect_with(suite, 1).sql(f"SELECT query_nr, query FROM {suite}_queries()").fetchall()
     queries = {f"q{number:02}": query for number, query in listed}
     results = compare(bench, [tpc_data(bench, suite, bench.tpc_scale)], queries, ["DuckDB", *bench.peers])
+    print(f"Scale {bench.tpc_scale:g}.\n")
+    print_suite(results)
 
+
+def print_suite(results):
     rows = [
         {"Query": name, **{f"{engine} s": own.every("wall") for engine, own in runs.items()}}
         for name, runs in results.items()
@@ -129,7 +133,6 @@ def run_suite(bench, suite):
     def beyond_50_ms(name):
         return (results[name]["Reweave"].median("wall") - 0.05) / results[name]["DuckDB"].median("wall")
 
-    print(f"Scale {bench.tpc_scale:g}.\n")
     print_table(rows)
     print_table([totals(engine) for engine in next(iter(results.values()))])
     worst = ", ".join(f"{name} {beyond_50_ms(name):.2f}" for name in sorted(results, key=beyond_50_ms)[:-6:-1])
