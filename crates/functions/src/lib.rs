@@ -7,6 +7,7 @@ mod arithmetic;
 mod average;
 pub mod blame;
 pub mod casts;
+mod formats;
 pub mod intervals;
 mod json;
 pub mod lookalikes;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::BooleanArray;
 use datafusion::arrow::buffer::NullBuffer;
-use datafusion::arrow::compute::nullif;
+use datafusion::arrow::compute::{nullif, take};
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::{Result, ScalarValue};
 use datafusion::functions::datetime::to_char;
@@ -15,6 +15,7 @@ use datafusion::logical_expr::{
     ColumnarValue, ReturnFieldArgs, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature,
 };
 
+use crate::formats::keep_one_of_each_period;
 use crate::simple::are_constants;
 
 pub(crate) fn functions() -> [Arc<ScalarUDF>; 4] {
@@ -74,6 +75,11 @@ impl ScalarUDFImpl for Strict {
         }
         if !are_constants(&call.args) {
             call.args[0] = call.args[0].to_array(call.number_rows)?.into();
+        }
+        let periods = if self.name == "to_char" { keep_one_of_each_period(&mut call.args) } else { None };
+        if let Some((number_rows, places)) = periods {
+            let texts = self.stock.invoke_with_args(ScalarFunctionArgs { number_rows, ..call })?;
+            return Ok(take(&texts.into_array(number_rows)?, &places, None)?.into());
         }
         let result = self.stock.invoke_with_args(call)?;
         let Some(nulls) = nulls else { return Ok(result) };

@@ -10,7 +10,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, DictionaryArray, NullArray, RecordBatch, RecordBatchOptions, UInt32Array, new_null_array,
+    Array, ArrayRef, AsArray, DictionaryArray, Int32Array, NullArray, RecordBatch, RecordBatchOptions, StringArray,
+    UInt32Array, new_null_array,
 };
 use arrow::compute::{concat, take};
 use arrow::datatypes::{Int32Type, SchemaRef};
@@ -25,6 +26,9 @@ use itertools::Itertools;
 use reweave_tables::encoded::is_encoded;
 
 use crate::expression::{column, evaluate, schema_of};
+
+/// Longer texts are expanded at once, so that the projection that makes them sees their size, and takes fewer rows at a time.
+const MAX_ENCODED_TEXT_BYTES: usize = 128;
 
 /// The column as a dictionary, if it is one although its plan says otherwise.
 fn dictionary<'a>(batch: &'a RecordBatch, planned: &SchemaRef, index: usize) -> Option<&'a DictionaryArray<Int32Type>> {
@@ -63,7 +67,7 @@ fn places(dictionary: &DictionaryArray<Int32Type>) -> Vec<u32> {
     places
 }
 
-/// The result is encoded only if the expression is such a column.
+/// The result is encoded only if the expression is such a column, or makes short texts of one.
 pub(crate) fn evaluate_on_values(
     expression: &PhysicalExprRef,
     batch: &RecordBatch,
@@ -86,7 +90,8 @@ pub(crate) fn evaluate_on_values(
                 None
             }
             // It may fail for a value that no row has, or that the query guards against. Then its parts are tried.
-            dictionary => dictionary.and_then(|dictionary| for_each_value(&part, index, dictionary)),
+            dictionary => dictionary
+                .and_then(|dictionary| for_each_value(&part, index, dictionary, Arc::ptr_eq(&part, expression))),
         };
         let Some(result) = result else { return Ok(Transformed::no(part)) };
         columns.push(result);
@@ -96,7 +101,12 @@ pub(crate) fn evaluate_on_values(
     evaluate(&rest, &batch_of(columns, batch.num_rows())?)
 }
 
-fn for_each_value(part: &PhysicalExprRef, index: usize, dictionary: &DictionaryArray<Int32Type>) -> Option<ArrayRef> {
+fn for_each_value(
+    part: &PhysicalExprRef,
+    index: usize,
+    dictionary: &DictionaryArray<Int32Type>,
+    may_encode: bool,
+) -> Option<ArrayRef> {
     let (values, count) = (dictionary.values(), dictionary.values().len() + 1);
     if count > dictionary.len() || is_volatile(part) {
         return None;
@@ -104,6 +114,13 @@ fn for_each_value(part: &PhysicalExprRef, index: usize, dictionary: &DictionaryA
     let mut columns = vec![Arc::new(NullArray::new(count)) as ArrayRef; index];
     columns.push(concat(&[values, &new_null_array(values.data_type(), 1)]).ok()?);
     let results = evaluate(part, &batch_of(columns, count).ok()?).ok()?;
+    let is_short = |texts: &StringArray| texts.offsets().lengths().all(|length| length <= MAX_ENCODED_TEXT_BYTES);
+    if may_encode && results.as_string_opt().is_some_and(is_short) {
+        // As in a scan's dictionaries, only the keys say which rows are NULL.
+        let keys: Int32Array = (0..count).map(|place| results.is_valid(place).then_some(place as i32)).collect();
+        let keys = take(&keys, &UInt32Array::from(places(dictionary)), None).ok()?;
+        return Some(Arc::new(DictionaryArray::<Int32Type>::try_new(keys.as_primitive().clone(), results).ok()?));
+    }
     take(&results, &UInt32Array::from(places(dictionary)), None).ok()
 }
 

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::common::{DFSchema, Result, ScalarValue};
+use datafusion::functions::expr_fn::octet_length;
 use datafusion::logical_expr::physical_planning_context::PhysicalPlanningContext;
+use datafusion::logical_expr::{BinaryExpr, Operator, lit};
 use datafusion::logical_expr::{Expr, SortExpr};
 use datafusion::physical_expr::expressions::{Column, Literal};
 use datafusion::physical_expr::utils::collect_columns;
@@ -74,8 +76,21 @@ impl Planner<'_> {
 
     fn compile_guarded(&self, expression: &Expr, input: &DFSchema) -> Result<PhysicalExprRef> {
         let context = PhysicalPlanningContext::default();
-        renumbered(&create_physical_expr(expression, input, self.state.execution_props(), &context)?, |index| index)
+        let expression = expression.clone().transform_up(|part| Ok(by_length(part)))?.data;
+        renumbered(&create_physical_expr(&expression, input, self.state.execution_props(), &context)?, |index| index)
     }
+}
+
+/// A comparison with empty text tests the length. `memcmp` would look at that text's address, where there is no memory, and that
+/// takes some processors hundreds of cycles.
+fn by_length(mut part: Expr) -> Transformed<Expr> {
+    if let Expr::BinaryExpr(BinaryExpr { left, op: Operator::Eq | Operator::NotEq, right }) = &mut part
+        && **right == lit("")
+    {
+        (**left, **right) = (octet_length(std::mem::take(left)), lit(0_i32));
+        return Transformed::yes(part);
+    }
+    Transformed::no(part)
 }
 
 /// Collects the expressions that an operator needs as columns of its input. Each distinct expression is computed once.
