@@ -12,13 +12,16 @@ HITS = """SELECT i AS id, TIMESTAMP '2027-01-01' + to_milliseconds(i * 259200000
     concat_ws('.', hash(visitor) % 223, hash(visitor, 1) % 256, hash(visitor, 2) % 256, hash(visitor, 3) % 256) AS ip,
     (pow(hash(i, 2) % 1000000 / 1e6, 4) * 199999)::INT AS page,
     'https://' || ['www', 'shop', 'blog', 'help'][page % 4 + 1] || '.example.com/'
-        || ['products', 'search', 'articles', 'cart', 'account'][page % 5 + 1] || '/' || md5(page::VARCHAR)[:8 + page % 20]
-        || if(hash(i, 3) % 4 = 0, '?utm_source=mail' || hash(i, 4) % 50 || '&ref=' || hash(i, 5) % 1000, '') AS url,
-    if(hash(i, 6) % 3 = 0, '', 'https://www.site' || (pow(hash(i, 7) % 1000 / 1e3, 3) * 5000)::INT || '.org/' || hash(i, 8) % 300)
-        AS referrer,
-    if(hash(i, 9) % 8 = 0, 'how to ' || md5((pow(hash(i, 10) % 100000 / 1e5, 2) * 300000)::INT::VARCHAR)[:12], '') AS phrase,
-    'Mozilla/5.0 (' || ['Windows NT 10.0', 'Macintosh', 'iPhone', 'Linux; Android 14', 'compatible; Bot'][visitor % 5 + 1]
-        || ') AppleWebKit/537.36 Chrome/' || 90 + hash(visitor, 4) % 40 || '.0' AS agent,
+        || ['products', 'search', 'articles', 'cart', 'account'][page % 5 + 1] || '/'
+        || md5(page::VARCHAR)[:8 + page % 20]
+        || if(hash(i, 3) % 4 = 0, '?utm_source=mail' || hash(i, 4) % 50 || '&ref=' || hash(i, 5) % 1000, '')
+        AS url,
+    if(hash(i, 6) % 3 = 0, '', 'https://www.site' || (pow(hash(i, 7) % 1000 / 1e3, 3) * 5000)::INT
+        || '.org/' || hash(i, 8) % 300) AS referrer,
+    if(hash(i, 9) % 8 = 0, 'how to '
+        || md5((pow(hash(i, 10) % 100000 / 1e5, 2) * 300000)::INT::VARCHAR)[:12], '') AS phrase,
+    'Mozilla/5.0 (' || ['Windows NT 10.0', 'Macintosh', 'iPhone', 'Linux; Android 14', 'compatible; Bot']
+        [visitor % 5 + 1] || ') AppleWebKit/537.36 Chrome/' || 90 + hash(visitor, 4) % 40 || '.0' AS agent,
     'C' || (pow(hash(visitor, 5) % 1000 / 1e3, 3) * 150)::INT AS country,
     [200, 200, 200, 200, 200, 200, 304, 301, 404, 500][(hash(i, 11) % 10)::INT + 1] AS status,
     (hash(i, 12) % 200000)::INT AS bytes, hash(i, 13) % 300000 / 100 AS ms
@@ -62,7 +65,8 @@ EVERYDAY = {
         WHERE d < DATE '2027-03-31') SELECT d, coalesce(n, 0) FROM days
         LEFT JOIN (SELECT seen::DATE AS d, count(*) AS n FROM hits GROUP BY 1) USING (d)""",
     "descendants": """WITH RECURSIVE tree(page, depth) AS (SELECT page, 0 FROM pages WHERE parent IS NULL UNION ALL
-        SELECT p.page, depth + 1 FROM pages p JOIN tree ON p.parent = tree.page) SELECT depth, count(*) FROM tree GROUP BY 1""",
+        SELECT p.page, depth + 1 FROM pages p JOIN tree ON p.parent = tree.page)
+        SELECT depth, count(*) FROM tree GROUP BY 1""",
     "ancestors": """WITH RECURSIVE up(page, parent) AS (SELECT page, parent FROM pages WHERE page = 199999 UNION
         SELECT p.page, p.parent FROM pages p JOIN up ON p.page = up.parent) SELECT * FROM up""",
     "sessions": """SELECT sum(if(gap IS NULL OR gap > INTERVAL 30 MINUTE, 1, 0))
@@ -88,7 +92,8 @@ EVERYDAY = {
     "landing pages": "SELECT count(DISTINCT p) FROM (SELECT arg_min(page, id) AS p FROM hits GROUP BY visitor)",
     "never failed": """SELECT count(*) FROM pages p
         WHERE NOT EXISTS (SELECT 1 FROM hits h WHERE h.page = p.page AND status = 500)""",
-    "either key": "SELECT count(*) FROM pages a JOIN pages b ON a.page = b.page OR a.parent = b.page WHERE a.page < 2000",
+    "either key": """SELECT count(*) FROM pages a JOIN pages b ON a.page = b.page OR a.parent = b.page
+        WHERE a.page < 2000""",
 }
 
 

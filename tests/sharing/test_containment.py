@@ -46,6 +46,10 @@ def deep_type(depth):
     return f"SELECT arrow_cast(NULL, '{'List(' * depth}Int8{')' * depth}') AS x"
 
 
+# Small rounds would share a task, and so one plan. With a LIMIT, each round has a plan of its own.
+LAST_ROUND = "(FROM t LIMIT 1)"
+
+
 def endless_recursion(columns):
     return f"""WITH RECURSIVE t AS (SELECT 1 AS n, {many("1 AS c#", columns)} UNION SELECT n + 1, {many("c#", columns)} FROM t)
                SELECT count(*) FROM t"""
@@ -116,8 +120,8 @@ def test_a_wide_recursion_without_an_end_fills_no_process(tmp_path, much_memory)
 
 
 def test_a_recursion_ends_before_its_plans_fill_a_process(tmp_path, much_memory):
-    script = """WITH RECURSIVE t AS (SELECT 1 AS n UNION ALL SELECT n + ascii(n || repeat('x', 1000000)) FROM t)
-                SELECT count(*) FROM t"""
+    script = f"""WITH RECURSIVE t AS (SELECT 1 AS n UNION ALL SELECT n + ascii(n || repeat('x', 1000000))
+                 FROM {LAST_ROUND}) SELECT count(*) FROM t"""
     with confined_cluster(tmp_path) as cluster:
         assert "see that each recursion in it ends" in cluster.run(script, code=1).stderr
 
@@ -126,9 +130,8 @@ def test_a_recursion_ends_before_its_plans_fill_a_process(tmp_path, much_memory)
 def test_the_plans_of_many_jobs_do_not_add_up(tmp_path, much_memory):
     """Each stays within its own limit for 170 rounds. Their constant cannot be compressed."""
     text = base64.b64encode(random.Random(1).randbytes(700_000)).decode()
-    script = (
-        f"WITH RECURSIVE t AS (SELECT 1 AS n UNION ALL SELECT n + ascii(n || '{text}') FROM t) SELECT count(*) FROM t"
-    )
+    script = f"""WITH RECURSIVE t AS (SELECT 1 AS n UNION ALL SELECT n + ascii(n || '{text}') FROM {LAST_ROUND})
+                 SELECT count(*) FROM t"""
     with Cluster(tmp_path, workers=1) as cluster:
         jobs = [cluster.submit(script) for _ in range(8)]
         first = wait_for(lambda: next((job for job in jobs if not job.client.running), None), "one to end")
@@ -197,7 +200,7 @@ def test_neither_low_priorities_nor_late_files_multiply_the_room_for_file_lists(
 def test_low_priorities_do_not_multiply_the_room_for_plans(tmp_path, much_memory):
     """Each job stops growing at some 100 MiB, and then computes for hours. Each is more urgent than those before it."""
     text = base64.b64encode(random.Random(1).randbytes(700_000)).decode()
-    step = f"SELECT n + least(1, ascii(n || '{text}')) FROM t WHERE n < 160"
+    step = f"SELECT n + least(1, ascii(n || '{text}')) FROM {LAST_ROUND} WHERE n < 160"
     script = f"""WITH RECURSIVE t AS (SELECT 1 AS n UNION ALL {step})
                  SELECT levenshtein(repeat('a', 1000000 + max(n)), repeat('b', 1000000)) FROM t"""
 

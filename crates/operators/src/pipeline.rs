@@ -33,6 +33,7 @@ const FEW_ROWS_ONE_IN: usize = 5;
 pub(crate) struct Sources {
     pub files: Option<Files>,
     pub reads: std::vec::IntoIter<(Read, Staged)>,
+    pub held: Vec<RecordBatch>,
     pub memory: Memory,
     pub scratch: PathBuf,
     pub rows_in: Arc<AtomicU64>,
@@ -73,6 +74,8 @@ fn open_operator(node: &Node, sources: &mut Sources) -> Result<Batches> {
             let plan = datafusion_proto::bytes::physical_plan_from_bytes(&encoded, &DATAFUSION)?;
             output.of_each(execute(&*plan, BATCH_ROWS)?)
         }
+        Operator::Recurse(recursion) => recursion.run(node, inputs, output, sources)?,
+        Operator::Held(input) => output.of_each(Box::new(std::iter::once(Ok(sources.held[input].clone())))),
         Operator::Unnest(unnest) => unnest.open(inputs.remove(0), output),
         Operator::Project(lists) => project(paced(inputs.remove(0)), &lists, &input_schemas[0], output)?,
         Operator::Filter(predicate) => {

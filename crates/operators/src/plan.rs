@@ -10,7 +10,7 @@ use reweave_shuffle::{OutputStatistics, Read, Routing, SortKey};
 use reweave_tables::{Destination, FilePart, Layout, SkippedLines, WrittenFile};
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, BloomFilter, Expression, Join, Profile, Unnest, Window, WindowCall};
+use crate::{Aggregate, BloomFilter, Expression, Join, Profile, Recursion, Unnest, Window, WindowCall};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StagePlan {
@@ -89,6 +89,9 @@ pub enum Operator {
         most: i64,
         chunk_bytes: u64,
     },
+    Recurse(Recursion),
+    /// Gives the rows that the recursion round it holds for this input.
+    Held(usize),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -73,6 +73,7 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
     let mut sources = Sources {
         files,
         reads: reads.into_iter(),
+        held: Vec::new(),
         memory,
         scratch: context.scratch.clone(),
         rows_in: Arc::new(AtomicU64::new(0)),

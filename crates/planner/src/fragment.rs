@@ -127,6 +127,14 @@ impl Fragment {
         self.groups.iter().map(|group| group.tasks.len() as u64).sum()
     }
 
+    /// The same operators, run by the sampling tasks.
+    pub fn into_sample(mut self) -> Self {
+        for group in &mut self.groups {
+            group.tasks = group.sampling_tasks.drain(..).map(|(task, _)| task).collect();
+        }
+        Self { splits: Vec::new(), last_operator: None, is_preliminary: true, ..self }
+    }
+
     /// Adds a step to the stage's title.
     pub fn step(mut self, step: &'static str) -> Self {
         if !self.steps.contains(&step) {

@@ -43,7 +43,8 @@ impl<'a> Planner<'a> {
 fn label_of(operator: &Operator, plan: Option<&LogicalPlan>) -> String {
     let name = match operator {
         Operator::Scan { .. } => "scan",
-        Operator::Read { .. } => "read",
+        Operator::Read { .. } | Operator::Held(_) => "read",
+        Operator::Recurse(_) => "rounds of a recursion",
         Operator::Values(_) => "values",
         Operator::Unnest(_) => "unnest",
         Operator::Project(_) => "project",

@@ -10,9 +10,11 @@
 //! | `join`, `aggregate`, `window`, `limit` | Each operator's stages, and what it does with a key that is too large for one task |
 //! | `shuffle`, `exchange` | How a stage's output is shuffled, and how it can then be read |
 //! | `partition`, `cuts`, `repartition` | How rows are divided evenly by key and order, even inside a hot key |
+//! | `window_totals` | Whether a window over few keys is an aggregate and a join instead |
 //! | `summaries` | How each piece of a window's hot key learns what it needs of the others |
 //! | `estimate`, `runtime_filter` | How large a side of a join may be, and how a Bloom filter of its keys thins the other |
 //! | `subquery`, `subquery_guards`, `scan_limit` | Which small stages run first, for a value that the rest of the plan needs |
+//! | `recursion`, `small_rounds` | When a recursion ends, and which of its rounds one task runs |
 //! | `used_fields` | Which durations inside structs must have one unit in all files |
 //! | `settings` | How large tasks, buckets and samples are |
 //! | `cost`, `explain`, `labels` | Nothing: they describe the job to its user |
@@ -48,6 +50,7 @@ mod runtime_filter;
 mod scan_limit;
 mod settings;
 mod shuffle;
+mod small_rounds;
 mod stage;
 mod subquery;
 mod subquery_guards;
@@ -57,6 +60,7 @@ mod tests;
 mod trace;
 mod used_fields;
 mod window;
+mod window_totals;
 
 use std::collections::HashSet;
 use std::sync::Arc;

@@ -109,13 +109,7 @@ impl Planner<'_> {
         routing: &Routing,
         distribution: &Distribution,
     ) -> Result<(Spread, u64)> {
-        let mut sampling =
-            Fragment { splits: Vec::new(), last_operator: None, is_preliminary: true, ..fragment.clone() };
-        let mut weights = Vec::new();
-        for group in &mut sampling.groups {
-            weights.extend(group.sampling_tasks.iter().map(|(_, weight)| *weight));
-            group.tasks = group.sampling_tasks.drain(..).map(|(task, _)| task).collect();
-        }
+        let weights = fragment.groups.iter().flat_map(|group| &group.sampling_tasks).map(|it| it.1).collect_vec();
         let forced = |total| self.settings.forced_buckets(total, fragment.peak_bytes);
         let finest = forced(fragment.bytes).map_or(u64::MAX, |buckets| fragment.bytes / u64::from(buckets) / 16);
         let stride = self.settings.sample_bytes_for_cuts(fragment.bytes).min(finest) as f64;
@@ -123,7 +117,7 @@ impl Planner<'_> {
             let weight = fragment.groups[group].sampling_tasks[0].1;
             Sink::Sample { routing: routing.clone(), sample_bytes: (stride / weight) as u64 }
         };
-        let finished = self.run(sampling, "sample", sink).await?;
+        let finished = self.run(fragment.clone().into_sample(), "sample", sink).await?;
 
         let samples = finished.reports.iter().zip(weights).flat_map(|(report, weight)| {
             report

@@ -1,5 +1,5 @@
 //! Plans `WITH RECURSIVE`. Each round runs a stage or more over the rows that the last round added, until one adds none,
-//! or until a `LIMIT` that reads them has enough.
+//! or until a `LIMIT` that reads them has enough. [Small rounds](crate::small_rounds) share a task instead.
 
 use datafusion::common::{Result, exec_err};
 use datafusion::logical_expr::{LogicalPlan, RecursiveQuery};
@@ -9,6 +9,7 @@ use reweave_operators::{Aggregate, Emit, Join, JoinKind};
 
 use crate::Planner;
 use crate::fragment::Fragment;
+use crate::small_rounds::Rounds;
 
 /// With UNION, each round of a recursion reads the rows of all before it. Once those are in this many places they are
 /// stored together, or the plans would grow with the square of the rounds.
@@ -39,13 +40,18 @@ impl Planner<'_> {
     }
 
     fn read(&self, rows: Fragment, reader: &Reader) -> Result<Fragment> {
-        reader.steps.iter().rev().try_fold(rows, |rows, step| match step {
+        reader.steps.iter().rev().try_fold(rows, |rows, step| self.by_row(rows, step))
+    }
+
+    /// Adds a filter, a projection or an alias.
+    pub(crate) fn by_row(&self, rows: Fragment, step: &LogicalPlan) -> Result<Fragment> {
+        match step {
             LogicalPlan::Filter(it) => rows.filter(&self.compile_condition(&it.predicate, it.input.schema())?),
             LogicalPlan::Projection(it) => {
                 rows.project(it.expr.iter().map(|value| self.compile(value, it.input.schema())).try_collect()?)
             }
             _ => Ok(rows),
-        })
+        }
     }
 
     pub(crate) async fn lower_recursion(&self, plan: &RecursiveQuery, reader: Reader) -> Result<Fragment> {
@@ -53,22 +59,23 @@ impl Planner<'_> {
         let columns = (0..added.types().len()).collect_vec();
         let mut all: Option<Fragment> = None;
         let (is_filtered, mut found) = (reader.steps.iter().any(|it| matches!(it, LogicalPlan::Filter(_))), 0);
-        let max_rounds = self.settings.options.max_recursion();
-        for _ in 0..=max_rounds {
+        let max_rounds = u64::from(self.settings.options.max_recursion());
+        let (mut rounds, mut small_step) = (0, None);
+        while rounds <= max_rounds {
             if plan.is_distinct {
                 added = self
                     .reduce(added, Aggregate { keys: columns.clone(), calls: Vec::new(), emit: Emit::Values }, &[])
                     .await?;
                 if let Some(all) = &all {
-                    let keys = [columns.clone(), columns.clone()];
-                    let join = Join { kind: JoinKind::Anti, keys, null_equals_null: true, condition: None, build: 1 };
+                    let join = without_repeats(columns.len());
                     added = self.join([added, all.clone()], [u64::MAX; 2], &join, &[]).await?;
                 }
             }
-            let (round, count) = self.materialize(added).await?;
+            let (ordered, stored) = (added.ordered, self.store(added).await?);
+            let (round, count) = (Fragment { ordered, ..self.read_stored(&stored) }, stored.rows);
             // As in other engines, the repeated part runs once even if it starts from no rows. An aggregate then gives one.
             let may_end = all.is_some();
-            let so_far = all.map_or(Ok(round.clone()), |all| all.union(round.clone()))?;
+            let mut so_far = all.map_or(Ok(round.clone()), |all| all.union(round.clone()))?;
             if may_end && count == 0 && self.is_empty(&round, "check the end").await? {
                 return self.read(so_far, &reader);
             }
@@ -79,10 +86,29 @@ impl Planner<'_> {
                     return Ok(first);
                 }
             }
-            all = Some(match plan.is_distinct && so_far.groups.len() >= MAX_ROUNDS_APART {
-                true => self.materialize(so_far).await?.0,
-                false => so_far,
-            });
+            if plan.is_distinct && so_far.groups.len() >= MAX_ROUNDS_APART {
+                so_far = self.materialize(so_far).await?.0;
+            }
+            let is_small =
+                rounds < max_rounds && self.is_small_round(if plan.is_distinct { so_far.bytes } else { round.bytes });
+            if is_small && small_step.is_none() {
+                small_step = Some(self.small_step(plan, round.types()).await?);
+            }
+            if is_small && let Some(Some(step)) = &small_step {
+                let seen = if plan.is_distinct && rounds > 0 { Some(self.store(so_far.clone()).await?) } else { None };
+                let seen = plan.is_distinct.then(|| seen.as_ref().unwrap_or(&stored));
+                let lacking = reader.wanted.map_or(u64::MAX, |wanted| wanted.saturating_sub(found));
+                let Rounds { done, last } =
+                    self.small_rounds(step, &stored, seen, max_rounds - rounds, lacking).await?;
+                let so_far = so_far.union(done.clone())?;
+                let Some((ran, last)) = last else { return self.read(so_far, &reader) };
+                if reader.wanted.is_some() {
+                    found += self.store(self.read(done, &reader)?).await?.rows;
+                }
+                (all, added, rounds) = (Some(so_far), last, rounds + ran);
+                continue;
+            }
+            (all, rounds) = (Some(so_far), rounds + 1);
             let mut inner = self.clone();
             inner.work_tables.push((plan.name.clone(), round));
             added = inner.lower(&plan.recursive_term).await?;
@@ -92,4 +118,10 @@ impl Planner<'_> {
             plan.name
         )
     }
+}
+
+/// Keeps the rows of its left side that its right side does not have.
+pub(crate) fn without_repeats(columns: usize) -> Join {
+    let keys = [(); 2].map(|()| (0..columns).collect());
+    Join { kind: JoinKind::Anti, keys, null_equals_null: true, condition: None, build: 1 }
 }

@@ -23,6 +23,7 @@ use reweave_operators::{Rows, Sink};
 use crate::Planner;
 use crate::aggregate::aggregate_in;
 use crate::estimate::{Domain, estimate};
+use crate::exchange::Exchange;
 use crate::fragment::Fragment;
 use crate::runtime_filter::{MAX_SELECTIVITY, RuntimeFilter};
 
@@ -112,8 +113,11 @@ impl Planner<'_> {
     pub(crate) async fn materialize(&self, rows: Fragment) -> Result<(Fragment, u64)> {
         let ordered = rows.ordered;
         let stored = self.store(rows).await?;
-        let slices = stored.slices(0, stored.bytes.div_ceil(self.settings.coalesced_bytes(stored.bytes)));
-        Ok((Fragment { ordered, ..stored.read_by(&slices) }, stored.rows))
+        Ok((Fragment { ordered, ..self.read_stored(&stored) }, stored.rows))
+    }
+
+    pub(crate) fn read_stored(&self, stored: &Exchange) -> Fragment {
+        stored.read_by(&stored.slices(0, stored.bytes.div_ceil(self.settings.coalesced_bytes(stored.bytes))))
     }
 
     /// Runs the scalar subqueries of this one operator, and puts their values in their places.

@@ -19,6 +19,7 @@ use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{
     self, BinaryExpr, Expr, LogicalPlan, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
 };
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use itertools::Itertools;
 use reweave_operators::{Bound, Expression, Frame, Function, Operator, Units, Window, WindowCall, WindowFunction};
 
@@ -47,8 +48,13 @@ impl Planner<'_> {
         let window =
             Window { keys, order, calls: calls.iter().map(|call| lower_call(call, &mut columns)).try_collect()? };
         let results = types_of(&plan.schema.fields()[width..]);
+        let columns_vary = columns.expressions.iter().any(is_volatile);
         let mut rows = rows.project(columns.expressions)?;
         let computed = rows.types().len();
+        let kept = (0..width).chain(computed..computed + results.len()).collect_vec();
+        if !columns_vary && let Some(rows) = self.with_totals(input, &rows, &window).await? {
+            return Ok(rows.select(&kept));
+        }
         if let Some((call, most)) = filter.and_then(|filter| top_rows(filter, &window, &plan.schema)) {
             let window = Window { calls: vec![window.calls[call].clone()], ..window.clone() };
             let rank_limit = Operator::RankLimit { window, most, chunk_bytes: self.settings.flush_bytes() };
@@ -88,7 +94,7 @@ impl Planner<'_> {
         }
         let mut rows = evaluating(&window, &key_groups, &neighbours, &results)?.step("window");
         rows.bytes += key_groups.exchange.rows * width_of(&results);
-        Ok(rows.select(&(0..width).chain(computed..computed + results.len()).collect_vec()))
+        Ok(rows.select(&kept))
     }
 }
 

@@ -8,7 +8,7 @@ mod buckets;
 mod extremes;
 mod grid;
 pub(crate) mod order;
-mod risky_keys;
+pub(crate) mod risky_keys;
 mod start;
 pub(crate) mod wanted_pairs;
 
@@ -33,7 +33,7 @@ use crate::columns::{Columns, columns_in, name_of, narrowed, position_of};
 use crate::estimate::{Domain, Estimate, estimate};
 use crate::exchange::{Exchange, by_hash};
 use crate::fragment::{Fragment, TaskGroup};
-use crate::nodes::{distinct, join_node, reader, types_of};
+use crate::nodes::{distinct, join_node, project, reader, select, types_of};
 use crate::runtime_filter::{MAX_SELECTIVITY, RuntimeFilter};
 
 /// A side whose estimate is within this factor of the limit is run first, in case its filters make it small.
@@ -102,12 +102,17 @@ impl Planner<'_> {
             self.join(sides.into(), estimates.map(|it| it.bytes()), &join, &names).await?
         };
 
-        // The keys that were computed for the join are no part of its result.
-        let [left, right] = inputs.each_ref().map(|input| input.plan.schema().fields().len());
-        let added = if join.kind.gives_pairs() { right } else { usize::from(join.kind == JoinKind::Mark) };
-        let joined = joined.select(&(0..left).chain((inputs[0].expressions.len()..).take(added)).collect_vec());
-        let is_mirrored = matches!(plan.join_type, JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark);
-        Ok((joined, [0, 1].map(|side| inputs[side ^ usize::from(is_mirrored)].has_failures.get() == Some(&true))))
+        let joined = joined.select(&result_columns(&join, &inputs));
+        Ok((joined, [0, 1].map(|side| inputs[side ^ usize::from(is_mirrored(plan))].has_failures.get() == Some(&true))))
+    }
+
+    /// Joins two sides that one task has whole, and of which it holds the one numbered `build`.
+    pub(crate) fn join_in_one_task(&self, plan: &logical_expr::Join, [a, b]: [Node; 2], build: usize) -> Result<Node> {
+        let (join, inputs, _) = self.read_join(plan, &[Vec::new(), Vec::new()], [None, None])?;
+        let (left, right, build) = if is_mirrored(plan) { (b, a, 1 - build) } else { (a, b, build) };
+        let read = |side: usize, rows| project(rows, std::slice::from_ref(&inputs[side].expressions));
+        let columns = result_columns(&join, &inputs);
+        Ok(select(join_node([read(0, left)?, read(1, right)?], Join { build, ..join }, false), &columns))
     }
 
     /// Translates the logical join to column positions, and returns it with its inputs and its keys' names. A semi,
@@ -352,6 +357,17 @@ impl Planner<'_> {
         let is_lopsided = bytes > (large.bytes / tasks).max(limit / LIKELY_BROADCAST_DIVISOR.pow(2));
         fits && !is_lopsided && (bytes - spared) * (tasks - 1) <= large.bytes.min(expected) / BUILD_COST + limit
     }
+}
+
+fn is_mirrored(plan: &logical_expr::Join) -> bool {
+    matches!(plan.join_type, JoinType::RightSemi | JoinType::RightAnti | JoinType::RightMark)
+}
+
+/// The keys that were computed for the join are no part of its result.
+fn result_columns(join: &Join, inputs: &[Input; 2]) -> Vec<usize> {
+    let [left, right] = inputs.each_ref().map(|input| input.plan.schema().fields().len());
+    let added = if join.kind.gives_pairs() { right } else { usize::from(join.kind == JoinKind::Mark) };
+    (0..left).chain((inputs[0].expressions.len()..).take(added)).collect()
 }
 
 /// The low and the high end of an interval on each side, if the condition holds only where those overlap.

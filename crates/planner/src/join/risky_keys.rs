@@ -21,7 +21,7 @@ use crate::Planner;
 use crate::fragment::Fragment;
 use crate::runtime_filter::RuntimeFilter;
 
-pub(super) struct RiskyKeys {
+pub(crate) struct RiskyKeys {
     /// The join on all keys, of which the risky ones are NULL where they fail.
     pub keyed: Join,
     /// An inner join on the other keys, which has the risky ones among its conditions.

@@ -1,0 +1,82 @@
+//! Runs many rounds of a `WITH RECURSIVE` in one task, for as long as their rows are few.
+//!
+//! Invariant: it stops only between rounds, at a point that depends on nothing but its plan and its rows.
+
+use arrow::array::RecordBatch;
+use datafusion::common::{Result, ScalarValue};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+
+use crate::batches::{Batches, bytes_of};
+use crate::memory::collect;
+use crate::pipeline::{self, Sources};
+use crate::profile::Profiler;
+use crate::selection::Selection;
+use crate::{Node, schema_of};
+
+const HELD: &str = "the rows of a recursion";
+
+/// Its inputs are the last round's rows, the rows that no round may repeat, and the tables that a round joins.
+///
+/// It gives the rows of the later rounds, with one more column. If it had to stop before the recursion's end, that has the
+/// number of rounds that it ran, for the rows of the last of them. Otherwise it is NULL.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Recursion {
+    /// One round. Its leaves are [`Held`](crate::Operator::Held).
+    pub step: Box<Node>,
+    /// Whether each round's rows are added to the second input.
+    pub is_distinct: bool,
+    /// No round starts once those before it have reached one of these together.
+    pub rounds: u64,
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+impl Recursion {
+    pub const LAST_ROUND: usize = 0;
+    pub const SEEN: usize = 1;
+
+    pub(crate) fn run(&self, node: &Node, inputs: Vec<Batches>, output: Selection, task: &Sources) -> Result<Batches> {
+        let (memory, plain) = (task.memory, Selection::all(schema_of(&node.inputs[Self::LAST_ROUND].types)));
+        let hold = |(rows, input): (Batches, &Node)| collect(rows, &schema_of(&input.types), memory, HELD);
+        let mut sources = Sources {
+            files: None,
+            reads: Default::default(),
+            held: inputs.into_iter().zip(&node.inputs).map(hold).try_collect()?,
+            memory,
+            scratch: task.scratch.clone(),
+            rows_in: Default::default(),
+            profiler: Profiler::start(),
+        };
+        let marked = move |batch: RecordBatch, round: Option<u64>| {
+            let mark = || ScalarValue::UInt64(round).to_array_of_size(batch.num_rows());
+            output.build(batch.num_rows(), |index| batch.columns().get(index).cloned().map_or_else(mark, Ok))
+        };
+        let (mut done, mut round, mut rows, mut bytes) = (Vec::new(), 0, 0, 0);
+        loop {
+            (round, sources.profiler) = (round + 1, Profiler::start());
+            let (mut added, mut rest) = (Vec::new(), plain.clone().of_each(pipeline::open(&self.step, &mut sources)?));
+            while let Some(batch) = rest.next().transpose()? {
+                if batch.num_rows() == 0 {
+                    continue;
+                }
+                (rows, bytes) = (rows + batch.num_rows() as u64, bytes + bytes_of(&batch) as u64);
+                added.push(Ok(batch));
+                if round >= self.rounds || rows >= self.rows || bytes >= self.bytes {
+                    let last = added.into_iter().chain(rest).map(move |batch| marked(batch?, Some(round)));
+                    return Ok(Box::new(done.into_iter().chain(last)));
+                }
+            }
+            if added.is_empty() {
+                return Ok(Box::new(done.into_iter()));
+            }
+            let added = collect(added.into_iter(), &plain.schema, memory, HELD)?;
+            if self.is_distinct {
+                let seen = [sources.held[Self::SEEN].clone(), added.clone()];
+                sources.held[Self::SEEN] = collect(seen.into_iter().map(Ok), &plain.schema, memory, HELD)?;
+            }
+            done.push(marked(added.clone(), None));
+            sources.held[Self::LAST_ROUND] = added;
+        }
+    }
+}

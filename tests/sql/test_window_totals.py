@@ -1,0 +1,41 @@
+"""A window over a few whole keys shuffles no rows."""
+
+import pytest
+from answers import Tables
+
+CALLS = "sum(x) OVER w, avg(x) OVER w, count(*) OVER w, min(name) OVER w, sum(price) FILTER (WHERE id < 3) OVER w"
+
+
+@pytest.fixture(scope="module")
+def tables(tmp_path_factory):
+    rows = """SELECT i AS id, 'name ' || nullif(i % 4, 0) AS name, nullif(i % 9, 3)::INT AS x,
+        (i / 4)::DECIMAL(9, 2) AS price,
+        ['0.0', '-0.0', 'NaN', '-NaN', NULL][i % 5 + 1]::DOUBLE AS odd FROM range(20000) r(i)"""
+    return Tables(tmp_path_factory.mktemp("totals")).add("t", rows, rows_per_file=1000)
+
+
+@pytest.mark.parametrize(
+    ("window", "is_joined"),
+    [
+        ("", True),
+        ("PARTITION BY name", True),
+        ("PARTITION BY odd", True),
+        ("PARTITION BY name, x % 2", True),
+        ("PARTITION BY id // 2", False),
+        ("PARTITION BY name ORDER BY id", False),
+    ],
+)
+def test_the_totals_of_few_keys_are_joined_to_their_rows(cluster, tables, window, is_joined):
+    result = tables.check(cluster, f"SELECT id, {CALLS} FROM t WINDOW w AS ({window})", task_bytes="64KiB")
+    assert any("window" in stage["title"] for stage in result.events.of("stage_planned")) != is_joined
+
+
+@pytest.mark.parametrize("rows", ["(SELECT random() AS r FROM t)", "(SELECT id AS r FROM t WHERE random() < 0.5)"])
+def test_random_rows_are_drawn_once(cluster, tables, rows):
+    query = f"SELECT sum(share) FROM (SELECT r::DOUBLE / sum(r) OVER () AS share FROM {rows})"
+    tables.check(cluster, query, reference="SELECT 1::DOUBLE", task_bytes="16KiB")
+
+
+def test_a_random_key_is_drawn_once(cluster, tables):
+    query = "SELECT sum(1 / n::DOUBLE) FROM (SELECT id, count(id) OVER (PARTITION BY random() < 0.5) AS n FROM t)"
+    tables.check(cluster, query, reference="SELECT 2::DOUBLE", task_bytes="16KiB")
