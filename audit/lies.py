@@ -9,7 +9,8 @@ from typing import Any
 
 import drains
 import pyarrow as pa
-from records import Event, Job, Record
+from meanings import ADMIN
+from records import Event, Job, Record, Version
 from traffic import Query, wrong_rows
 from verdicts import aborts
 
@@ -50,6 +51,18 @@ class Forgery:
     def abort(self, job: Job, run: int) -> None:
         versions = self.record["versions"][job["table"]]
         versions.append(versions[-1] | {"by": None, "files": 0, "aborts": {job["id"]: run}})
+
+    def statement(self, verb: str, test: Callable[[Job], Any] = bool) -> tuple[Job, list[Version], Version]:
+        """A statement that succeeded, the log that it committed to, and its version."""
+        logs = self.record.get("warehouse", {"catalog": [], "tables": {}})
+        return next(
+            (job, log, version)
+            for job in self.record["jobs"]
+            if job.get("verb") == verb and job["kind"] != "foreign" and job.get("code") == 0 and test(job)
+            for log in (logs["catalog"], *logs["tables"].values())
+            for version in log
+            if version["authors"] == [job["name"]]
+        )
 
     def retell(self, *events: Event, harm: str = "", node: str = "a") -> None:
         """Gives a job this story: worker `a` made an output for one reader, `node` was harmed, and these followed."""
@@ -319,6 +332,63 @@ def a_commit_after_a_drain_had_returned(it: Forgery) -> Expected:
 def a_job_that_a_drained_cluster_took(it: Forgery) -> Expected:
     drain(it, it.append(), while_closed=0)
     return "drain", "was not refused"
+
+
+def a_statement_that_committed_twice(it: Forgery) -> Expected:
+    _, log, version = it.statement("insert")
+    log.append(version)
+    return "once", "and committed"
+
+
+def a_drop_that_failed_and_took_effect(it: Forgery) -> Expected:
+    for one in it.statement("drop")[0]["tries"]:
+        one["code"] = 1
+    return "once", "and committed [('_catalog'"
+
+
+def an_insert_that_succeeded_without_a_commit(it: Forgery) -> Expected:
+    it.statement("insert")[2]["authors"] = []
+    return "once", "and committed []"
+
+
+def a_rename_that_kept_the_old_name(it: Forgery) -> Expected:
+    job, _, version = it.statement("rename")
+    version["entries"] = version["entries"] | {job["target"]: version["entries"][job["to"]]}
+    return "catalog", "(rename)"
+
+
+def a_drop_by_a_stranger(it: Forgery) -> Expected:
+    job, _, version = it.statement("drop")
+    job["user"] = version["user"] = "stranger"
+    return "owners", "should have been refused"
+
+
+def an_insert_by_a_stranger(it: Forgery) -> Expected:
+    job, _, version = it.statement("insert")
+    job["user"] = version["user"] = "stranger"
+    return "owners", "could not insert"
+
+
+def a_refusal_of_an_admin(it: Forgery) -> Expected:
+    it.job("inserts", lambda job: job["verb"] == "insert" and job["manner"] == "plain", code=2)["user"] = ADMIN
+    return "it ends", f"by {ADMIN}"
+
+
+def a_merge_that_doubled_its_rows(it: Forgery) -> Expected:
+    job, _, version = it.statement("upsert", lambda job: "shared" in job["target"])
+    version["added"]["again"] = job["source"]
+    return "statements", "(upsert) lacks 0"
+
+
+def a_file_that_went_without_a_vacuum(it: Forgery) -> Expected:
+    it.statement("insert", lambda job: "shared" in job["target"])[2]["added"]["gone"] = None
+    return "retention", "is missing"
+
+
+def a_read_by_name_that_doubled_a_row(it: Forgery) -> Expected:
+    rows = it.job("look", lambda job: "shared" in str(job["target"]) and job["tries"][0].get("state"))["tries"][0]
+    rows["state"].append(rows["state"][0])
+    return "atomic", "read no version"
 
 
 LIES = [lie for name, lie in list(globals().items()) if name.startswith(("a_", "an_"))]

@@ -38,9 +38,12 @@ sys.dont_write_bytecode = True
 import deltalake
 import drains
 import lies
+import meanings
 import reference
+import statements
 import traffic
 import verdicts
+import warehouse
 from traffic import PROGRAM
 
 PORT, FOREVER = 8300, float("inf")
@@ -293,14 +296,18 @@ class Cluster:
         self.addresses = ",".join(head.listen for head in self.heads)
 
     def secure(self):
-        """TLS, tokens and allowed prefixes, as the guide to deploying has them. The clients are not admins."""
+        """TLS, tokens and allowed prefixes, as the guide to deploying has them. Only the warehouse has an admin client."""
         sh(
             "openssl req -x509 -newkey rsa:2048 -nodes -days 999 -subj /CN=reweave -keyout tls.key -out tls.crt "
             "-addext subjectAltName=DNS:reweave -addext basicConstraints=critical,CA:FALSE",
             cwd=self.folder,
             capture_output=True,
         )
-        (self.folder / "users").write_text(f"bo {(token := os.urandom(16).hex())}\n")
+        self.tokens = {user: os.urandom(16).hex() for user in meanings.USERS}
+        (self.folder / "users").write_text(
+            "".join(f"{user} {token}{' admin' * (user == meanings.ADMIN)}\n" for user, token in self.tokens.items())
+        )
+        token = self.tokens["bo"]
         os.environ.update(REWEAVE_TOKEN=token, REWEAVE_TLS_CA=f"{self.folder}/tls.crt", REWEAVE_TLS_NAME="reweave")
         self.env |= {
             "REWEAVE_WORKER_TOKEN": os.urandom(16).hex(),
@@ -309,6 +316,7 @@ class Cluster:
             "REWEAVE_TLS_KEY": f"{self.folder}/tls.key",
             "REWEAVE_ALLOW_READ": self.input,
             "REWEAVE_ALLOW_WRITE": self.out,
+            "REWEAVE_WAREHOUSE": f"{self.out}/warehouse",
         }
         self.tls = ssl.create_default_context(cafile=self.folder / "tls.crt")
         self.tls.check_hostname = False
@@ -819,7 +827,7 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
             job["id"]: time.sleep(rng.uniform(0, 0.5)) or traffic.cancel_at(address, job["id"])
             for job in map(json.loads, listed.splitlines())
             if job["state"] in ("queued", "running", "committing")
-            and job["id"].startswith(("ledger", "counter", "report"))
+            and job["id"].startswith(("ledger", "counter", "report", "names", "inserts", "edits"))
             and rng.random() < 0.4
         }
         time.sleep(seconds)
@@ -1297,9 +1305,11 @@ def judge(record, story):
             return True  # A driver knows one address.
         if job["kind"] == "flight" and "drain" in said:
             return drains.was_closed(record, job["start"], job["end"])
-        is_unsaved = any(job["end"] - GRACE < h["end"] for h in during("unsaved"))
-        if record.get("disk") and is_unsaved and "every worker's disk is full" in said:
-            return job["code"] == 1 and job["end"] - job["start"] > GRACE  # The disks alone could not hold it.
+        if record.get("disk") and "--overflow" in record["argv"] and "every worker's disk is full" in said:
+            # The disks alone could not hold it, and the store was harmed until the last.
+            lately = [h for h in during("unsaved", "damaged", "store") if job["end"] - GRACE < h["end"]]
+            is_unsaved = any(h["node"] == STORE or h["harm"] == "store" for h in lately)
+            return job["code"] == 1 and job["end"] - job["start"] > GRACE and is_unsaved
         # Errors must span a minute, and be the store's own or leave no worker well.
         count, workers = lambda *harms: len({h["node"] for h in during(*harms)}), record.get("workers", 5)
         none_well = (
@@ -1315,6 +1325,7 @@ def judge(record, story):
 
     yield from traffic.judge(record, may_fail)
     yield from verdicts.judge(record)
+    yield from warehouse.judge(record, may_fail)
     yield from judge_takeovers(record)
     yield from drains.judge(record)
     # What a lost or copied `--state` has saved may stay for a day.
@@ -1386,6 +1397,8 @@ def verdict(record, folder, tamper):
         count(f"{job['kind']}:{job.get('code')}" for job in record["jobs"]),
         count(job.get("manner") for job in ours),
     )
+    if "warehouse" in record:
+        print("statements:", count(sorted(f"{job['verb']}:{job.get('code')}" for job in ours if "verb" in job)))
     print(
         f"{len(ours)} jobs, {len(record['faults'])} faults, {len(record['polls'])} polls, {sum(map(len, record['versions'].values()))} versions, "
         f"{sum('other_script' in job for job in ours)} ids asked again, {sum(job.get('relay', 0) for job in ours)} jobs with a relay, "
@@ -1451,6 +1464,8 @@ def campaign(cluster, clients, args):
             0.5,
         ),
     ]
+    if has_warehouse := isinstance(clients, statements.Statements):
+        watchers.append(pool.submit(watch, clients.logs.follow, 0.1))
     if any("restless" in kinds for kinds in args.lanes):
         watchers.append(pool.submit(watch, clients.inputs.reorder, 0.3))
     lanes = [
@@ -1475,6 +1490,8 @@ def campaign(cluster, clients, args):
         it.result()
     follow()
     list(pool.map(clients.reread, list(clients.versions)))
+    if has_warehouse:
+        record["warehouse"] = clients.logs.record()
     record["panics"] = cluster.inspect()
     (cluster.folder / "record.json").write_text(json.dumps(record))
     return record
@@ -1498,7 +1515,7 @@ if __name__ == "__main__":
     )
     # This checks the promises of security too, a gain that was not measured. It is off because a cluster has no
     # credentials by default. Turn it on for some campaigns of each check. See journal/tests-changed-after-failing.md.
-    parser.add_argument("--secure", action="store_true", help="with TLS, tokens and allowed prefixes")
+    parser.add_argument("--secure", action="store_true", help="with TLS, tokens, allowed prefixes and a warehouse")
     parser.add_argument("--workers", type=int, default=5)
     parser.add_argument("--slots", type=int, default=1)
     parser.add_argument("--memory", type=words, default=["1GiB"], help="each worker draws one of these")
@@ -1546,7 +1563,8 @@ if __name__ == "__main__":
         "--lanes",
         type=words,
         default=LANES,
-        help="what each client sends: " + ",".join(LANES) + ", or hostile, cleaner, and with --store s3 restless",
+        help=f"what each client sends: {','.join(LANES)}, or hostile, cleaner, with --store s3 restless, "
+        "and with --secure names, inserts, edits, look, outsider",
     )
     parser.add_argument("--keep", type=Path, help="a new folder for the logs, the tables and record.json")
     # This saves a new campaign, a gain that was not measured. It is off because it tests nothing new of the engine.
@@ -1575,6 +1593,7 @@ if __name__ == "__main__":
     cluster = Cluster(folder, args)
     inputs = traffic.Inputs(folder / "store" / "input", cluster.input, args.rows, args.seed)
     cluster.start()
-    failed = verdict(campaign(cluster, traffic.Traffic(cluster, inputs), args), folder, args.tamper)
+    clients = (statements.Statements if args.secure else traffic.Traffic)(cluster, inputs)
+    failed = verdict(campaign(cluster, clients, args), folder, args.tamper)
     args.keep or shutil.rmtree(folder, ignore_errors=True)
     os._exit(failed)

@@ -7,3 +7,7 @@ Job = dict[str, Any]
 Event = dict[str, Any]
 # The promise, where it was broken, and how.
 Violation = tuple[str, str, str]
+# One commit to a table of the warehouse, or to its catalog.
+Version = dict[str, Any]
+# Its day, the job that wrote it, its id and its value.
+Row = tuple[int, str, int, int]

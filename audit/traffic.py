@@ -106,6 +106,10 @@ HOSTILE = {
 }
 
 
+def writes(job):
+    return "mode" in job or "verb" in job
+
+
 def is_forgotten(job, rollbacks):
     """Whether the cluster's state was put back to before this job's end."""
     return any(job["start"] < it["at"] and it["since"] - 1 < job.get("end", it["at"]) for it in rollbacks)
@@ -299,9 +303,9 @@ def tuples(rows):
     return zip(*(rows[name].to_pylist() for name in LEDGER.names))
 
 
-def cancel_at(coordinators, id):
+def cancel_at(coordinators, id, env=None):
     start, command = time.time(), [PROGRAM, "cancel", id, "--coordinator", coordinators]
-    done = subprocess.run(command, capture_output=True, text=True)
+    done = subprocess.run(command, capture_output=True, text=True, env=env)
     return {"code": done.returncode, "said": (done.stdout + done.stderr)[-200:], "start": start, "end": time.time()}
 
 
@@ -329,9 +333,12 @@ class Traffic:
 
     # Clients
 
+    def env(self, job):
+        return os.environ | {"REWEAVE_TOKEN": self.cluster.tokens[job["user"]]} if "user" in job else None
+
     def query(self, verb, job, *flags):
         command = [PROGRAM, verb, job["id"], "--coordinator", self.cluster.addresses, *flags]
-        return subprocess.run(command, capture_output=True)
+        return subprocess.run(command, capture_output=True, env=self.env(job))
 
     def status(self, job):
         return json.loads(self.query("status", job, "--json").stdout or "{}").get("state")
@@ -361,6 +368,7 @@ class Traffic:
                 ],
                 stdout=subprocess.PIPE,
                 stderr=said,
+                env=self.env(job),
             )
             if interrupt:
                 threading.Timer(after, process.send_signal, [interrupt]).start()
@@ -371,7 +379,7 @@ class Traffic:
                 "said": (said.seek(0), text := said.read().decode())[1][-700:],
             }
             one["version"] = next(map(int, re.findall(r"^committed .* as version (\d+)", text, re.MULTILINE)), None)
-            if one["version"] is not None and not script:
+            if one["version"] is not None and not script and "table" in job:
                 is_there = self.log_file(job["table"], one["version"]).exists()
                 one["is_there"] = is_there or one["version"] < len(self.versions[job["table"]])  # Read, and cleaned.
             one["skipped"] = next(map(int, re.findall(r"skipped (\d+)", text)), 0)
@@ -379,12 +387,14 @@ class Traffic:
                 self.keep_events(job, Path(scratch, "events").read_bytes(), f"{base}.events.gz")
                 if one["code"] == 1 and b'"stage_planned"' in Path(scratch, "events").read_bytes():
                     job["denied"] = min(one["end"], job.get("denied", one["end"]))
-        if one["code"] == 0 and "mode" not in job:
+        if one["code"] == 0 and not writes(job):
             try:
                 rows = pa.ipc.open_stream(out).read_all()
                 one |= (
                     {"state": {f"{day} {name}": sums for day, name, *sums in zip(*rows.to_pydict().values())}}
                     if job["kind"] == "audit"
+                    else {"state": sorted(zip(*rows.to_pydict().values()))}
+                    if job["kind"] == "look"
                     else {"wrong": wrong_rows(self.asked[job["name"]], rows)}
                 )
             except Exception as error:
@@ -440,7 +450,7 @@ class Traffic:
                 if "end" in job:
                     return
                 time.sleep(0.02)
-            job["cancel"] = cancel_at(self.cluster.addresses, job["id"])
+            job["cancel"] = cancel_at(self.cluster.addresses, job["id"], self.env(job))
             if job["cancel"]["code"] == 0 and b'"stage_planned"' in self.query("events", job).stdout:
                 job["denied"] = min(job["cancel"]["end"], job.get("denied", time.time()))
 
@@ -730,7 +740,7 @@ class Traffic:
             and job.get("end", 0) > time.time() - self.cluster.args.retention + 30
             and not job.get("goes_on")
             and (
-                ("mode" in job and (job["code"] == 0 or "denied" in job))
+                (writes(job) and (job["code"] == 0 or "denied" in job))
                 or not is_forgotten(job, self.cluster.rollbacks)
             )
         ]
@@ -878,7 +888,7 @@ def judge(record, may_fail):
         sure = [
             one
             for one in job["tries"]
-            if one["code"] in (0, 1, 2) and ("mode" in job or not one["said"].endswith("error: interrupted\n"))
+            if one["code"] in (0, 1, 2) and (writes(job) or not one["said"].endswith("error: interrupted\n"))
         ]
         forgot = max(
             (
@@ -889,7 +899,7 @@ def judge(record, may_fail):
             ),
             default=0,
         )
-        sure = [one for one in sure if one["end"] > forgot or ("mode" in job and one["code"] == 0)]
+        sure = [one for one in sure if one["end"] > forgot or (writes(job) and one["code"] == 0)]
         # Of two calls with --retry, one may hear of a run's failure, and the other start the next.
         retries = [one for one in job["tries"] if one.get("retry") and "again" not in one]
         if len(retries) > 1 and (done := [one["end"] for one in sure if one["code"] == 0]):
@@ -935,6 +945,8 @@ def judge(record, may_fail):
             and not lost_records(job, record)
         ):
             yield "events", name, f"{job['events_lost']} were told, and then forgotten"
+        if "target" in job:
+            continue  # warehouse.py judges the rest.
         told = {one["version"] for one in sure if one.get("version") is not None} | set(job["told"])
         if "mode" in job and (
             len(told) != (job["code"] == 0) or len(job["told"]) > 1 or (job["code"] != 0 and name in written)

@@ -1,0 +1,136 @@
+"""The clients of a warehouse. Three users change a few names, and the rows of a few tables, all at once.
+
+Each job notes what it asked for, in the terms of meanings.py. Every table has the columns of traffic.LEDGER, and a row
+bears the name of the job that last wrote it.
+"""
+
+import time
+from random import Random
+from typing import Any
+
+import deltalake
+import pyarrow as pa
+import traffic
+from meanings import ADMIN, PRIVILEGES, USERS
+from records import Job
+from warehouse_logs import Logs
+
+NAMES = ["public.n0", "public.n1", "public.n2", "s.n0"]
+COLUMNS = "day, job, id, v"
+IDS = 200  # So few that statements meet on the same rows.
+EPOCH = 60
+SQL = {
+    "create_schema": "CREATE SCHEMA s",
+    "drop_schema": "DROP SCHEMA s CASCADE",
+    "create": "CREATE TABLE {target} PARTITIONED BY (day) AS {query}",
+    "create_if": "CREATE TABLE IF NOT EXISTS {target} PARTITIONED BY (day) AS {query}",
+    "replace": "CREATE OR REPLACE TABLE {target} PARTITIONED BY (day) AS {query}",
+    "drop": "DROP TABLE {target}",
+    "drop_if": "DROP TABLE IF EXISTS {target}",
+    "rename": "ALTER TABLE {target} RENAME TO {to}",
+    "give": "ALTER TABLE {target} OWNER TO {whom}",
+    "grant": "GRANT {privilege} ON {target} TO {whom}",
+    "revoke": "REVOKE {privilege} ON {target} FROM {whom}",
+    "add_column": "ALTER TABLE {target} ADD COLUMN {column} INT",
+    "insert": f"INSERT INTO {{target}} ({COLUMNS}) {{query}}",
+    "copy": "COPY ({query}) TO '{location}' STORED AS DELTA OPTIONS ('mode' 'append')",
+    "overwrite": f"INSERT OVERWRITE {{target}} ({COLUMNS}) {{query}}",
+    "overwrite_day": "INSERT OVERWRITE {target} PARTITION (day = {day}) SELECT job, id, v FROM ({query})",
+    "count": "INSERT INTO {target} BY NAME SELECT {day} AS day, '{name}' AS job, {low} AS id, count(*) AS v "
+    "FROM {target} WHERE day = {day}",
+    "delete": "DELETE FROM {target} WHERE id >= {low} AND id < {high}",
+    "delete_day": "DELETE FROM {target} WHERE day = {day}",
+    "update": "UPDATE {target} SET v = v + 1, job = '{name}' WHERE day = {day} AND id IN (SELECT id FROM ({query}))",
+    "move": "UPDATE {target} SET day = {day}, job = '{name}' WHERE id >= {low} AND id < {high}",
+    "upsert": "MERGE INTO {target} t USING ({query}) s ON t.id = s.id "
+    "WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *",
+    "insert_new": "MERGE INTO {target} t USING ({query}) s ON t.id = s.id WHEN NOT MATCHED THEN INSERT *",
+    "merge_day": "MERGE INTO {target} t USING ({query}) s ON t.id = s.id AND t.day = {day} "
+    "WHEN MATCHED AND t.v % 3 = 0 THEN DELETE WHEN MATCHED THEN UPDATE SET v = t.v + s.v, job = s.job "
+    "WHEN NOT MATCHED THEN INSERT * WHEN NOT MATCHED BY SOURCE AND t.day = {day} AND t.id % 5 = 0 THEN DELETE",
+    "optimize": "OPTIMIZE {target}",
+    "vacuum": "VACUUM {target} RETAIN 0 HOURS FORCE",
+    "restore": "RESTORE TABLE {target} TO VERSION AS OF {old}",
+}
+ON_NAMES = ["create", "create_if", "replace", "insert", "rename", "grant"] * 2
+ON_NAMES += ["create_schema", "drop_schema", "drop", "drop_if", "give", "revoke", "add_column", "overwrite"]
+INSERTS = ["insert"] * 3 + ["copy", "overwrite_day", "count"]
+EDITS = ["delete", "update", "move", "upsert", "insert_new", "merge_day", "optimize"] * 2 + ["delete_day", "restore"]
+
+
+class Statements(traffic.Traffic):
+    def __init__(self, cluster: Any, inputs: traffic.Inputs) -> None:
+        super().__init__(cluster, inputs)
+        self.logs = Logs(cluster.out_folder / "warehouse")
+
+    def send(self, kind: str, verb: str, target: str, user: str, rng: Random, **fixed: Any) -> None:
+        low, day = rng.randrange(IDS), rng.choice(traffic.DAYS)
+        job: Job = self.begin(kind, verb=verb, target=target, user=user, low=low, day=day)
+        job |= {"high": low + rng.choice([1, 10, 60]), "to": rng.choice(NAMES), "whom": rng.choice(USERS)}
+        job |= {"privilege": rng.choice([*PRIVILEGES, "all"]), "column": job["name"].replace(".", "_")} | fixed
+        job["doomed"] = verb in ("create", "replace", "insert", "overwrite", "upsert") and rng.random() < 0.05
+        job["source"] = [(day, job["name"], id, self.inputs.ranks[id]) for id in range(low, job["high"])]
+        value = f"v / (id - {low})" if job["doomed"] else "v"
+        query = f"SELECT CAST({day} AS INT) AS day, '{job['name']}' AS job, id, {value} AS v "
+        query += f"FROM {self.inputs.ranked} WHERE id >= {low} AND id < {job['high']}"
+        script = self.inputs.tables["numbers"] + SQL[verb].format(query=query, **job)
+        self.submit(job, script, rng.choice(traffic.SIZES[:6]), rng)
+
+    def names(self, rng: Random) -> None:
+        """Most statements come from the owner, so that they have an effect."""
+        owner = self.logs.entry(target := rng.choice(NAMES)).get("owner", ADMIN)
+        self.send("names", rng.choice(ON_NAMES), target, rng.choice([owner, owner, *USERS]), rng)
+
+    def lasting(self, family: str) -> str:
+        """A table that keeps its name. The `shared` ones have another writer, and the `swept` ones meet VACUUM."""
+        return f"public.{family}{int((time.time() - self.began) // EPOCH)}"
+
+    def change_rows(self, kind: str, verb: str, rng: Random) -> None:
+        target = self.lasting("swept" if verb == "vacuum" else rng.choice(["shared", "swept"]))
+        if not (entry := self.logs.entry(target)):
+            return self.send(kind, "create_if", target, "bo", rng)
+        if rng.random() < 0.05:
+            return self.send(kind, rng.choice(["grant", "grant", "revoke"]), target, "bo", rng, whom="cy")
+        old = max(0, len(self.logs.tables.get(folder := entry["folder"], [])) - rng.randint(1, 6))
+        user = rng.choice(["bo", "bo", *USERS])
+        return self.send(kind, verb, target, user, rng, old=old, location=self.location(folder))
+
+    def location(self, folder: str) -> str:
+        return f"{self.cluster.out}/warehouse/tables/{folder}"
+
+    def inserts(self, rng: Random) -> None:
+        self.change_rows("inserts", rng.choice(INSERTS), rng)
+
+    def edits(self, rng: Random) -> None:
+        self.change_rows("edits", rng.choice([*EDITS, "vacuum", "vacuum"]), rng)
+
+    def look(self, rng: Random) -> None:
+        """Reads a table by its name, or the list of names."""
+        target = rng.choice([None, rng.choice(NAMES), self.lasting("shared"), self.lasting("swept")])
+        slow = f"WHERE id IN (SELECT id FROM {self.inputs.ranked} WHERE v > 0)" * rng.randrange(2)
+        listing = "SELECT table_schema || '.' || table_name FROM information_schema.tables"
+        script = f"{self.inputs.tables['numbers']} SELECT {COLUMNS} FROM {target} {slow}" if target else listing
+        self.submit(self.begin("look", target=target, user=rng.choice(USERS)), script, {}, rng)
+
+    def outsider(self, rng: Random) -> None:
+        """The deltalake package, which knows no owners. Its commits carry their names."""
+        time.sleep(rng.uniform(0.5, 3))
+        if not (entry := self.logs.entry(target := self.lasting("shared"))):
+            return
+        verb, low = rng.choice(["insert", "insert", "optimize", "checkpoint"]), rng.randrange(IDS)
+        job = self.begin("foreign", verb=verb, target=target, table=None, mode=None)
+        job["source"] = [(rng.choice(traffic.DAYS), job["name"], id, 1) for id in range(low, low + 3)]
+        named = deltalake.CommitProperties(custom_metadata={"nemesis": job["name"]})
+        try:
+            table = deltalake.DeltaTable(self.location(entry["folder"]), storage_options=self.cluster.storage_options)
+            if verb == "insert":
+                rows = pa.table(list(map(list, zip(*job["source"], strict=True))), schema=traffic.LEDGER)
+                deltalake.write_deltalake(table, rows, mode="append", commit_properties=named)
+            elif verb == "optimize":
+                table.optimize.compact(commit_properties=named)
+            else:
+                table.create_checkpoint()
+            job["code"] = 0
+        except Exception as error:
+            job |= {"code": 75, "said": str(error)[:200]}
+        job["end"] = time.time()

@@ -1,0 +1,188 @@
+"""Holds a warehouse's logs against what the clients of statements.py asked and were told.
+
+The logs give the order. Each version must be what its author's statement makes of the version before it. Each answer,
+and each refusal, must suit a catalog and a table that were current at some time between the request and the answer.
+"""
+
+import re
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterator
+
+import traffic
+import verdicts
+from meanings import NEEDS, Entries, catalog_after, folder_for, rows_after
+from records import Job, Record, Row, Version, Violation
+
+CATALOG, NEVER = "_catalog", float("inf")
+APPENDS = "insert", "copy"
+MAY_MISS_APPENDS = "delete", "delete_day", "update", "move"
+MAY_CONFLICT = *MAY_MISS_APPENDS, "count", "upsert", "insert_new", "merge_day", "optimize", "restore"
+CONFLICT = f"changed|meanwhile|{verdicts.FOUND_ABORTED}"
+
+
+def contents(versions: list[Version]) -> Iterator[Counter[Row] | None]:
+    """The rows of each version, unless one of its files was gone before we could read it."""
+    files: dict[str, list[Row]] = {}
+    for version in versions:
+        files = {path: rows for path, rows in files.items() if path not in version["removed"]} | version["added"]
+        yield None if None in files.values() else counted([row for rows in files.values() for row in rows])
+
+
+def counted(rows: list) -> Counter:
+    return Counter(map(tuple, rows))
+
+
+class Judge:
+    def __init__(self, record: Record, may_fail: Callable[[Job], bool]) -> None:
+        self.record, self.may_fail = record, may_fail
+        self.catalog, self.tables = record["warehouse"]["catalog"], record["warehouse"]["tables"]
+        self.logs = self.tables | {CATALOG: self.catalog}
+        self.jobs = {job["name"]: job for job in record["jobs"] if "target" in job}
+        self.rows = {folder: list(contents(versions)) for folder, versions in self.tables.items()}
+        self.commits, self.aborts = defaultdict(list), defaultdict(list)
+        self.known_at = {log: [version["seen"] for version in versions] for log, versions in self.logs.items()}
+        for log, versions in self.logs.items():
+            # A table's first version counts only through the catalog's commit that names it.
+            for number, version in list(enumerate(versions))[log != CATALOG :]:
+                for name in version["authors"]:
+                    self.commits[name].append((log, number))
+                    told = [one["end"] for one in self.jobs.get(name, {}).get("tries", []) if one["code"] == 0]
+                    self.known_at[log][number] = min([version["seen"], *told])
+                for name in version["aborts"]:
+                    self.aborts[name].append(version["time"])
+
+    def during(self, job: Job, log: str) -> range:
+        """The versions that may have been the newest while the job ran. That before the first is -1."""
+        first = max((n for n, at in enumerate(self.known_at[log]) if at < job["start"]), default=-1)
+        end = max([job.get("end", NEVER), *(one["end"] for one in job["tries"] if "again" not in one)])
+        return range(first, max((n for n, it in enumerate(self.logs[log]) if it["time"] < end), default=-1) + 1)
+
+    def entries(self, number: int) -> Entries:
+        return self.catalog[number]["entries"] if number >= 0 else {}
+
+    def catalogs(self, job: Job) -> list[Entries]:
+        return [self.entries(number) for number in self.during(job, CATALOG)]
+
+    def folders(self, job: Job) -> set[str | None]:
+        return {folder_for(job, entries) for entries in self.catalogs(job)}
+
+    def all(self) -> Iterator[Violation]:
+        for log, versions in self.logs.items():
+            for number in range(len(versions)):
+                yield from ((promise, f"{log} version {number}", why) for promise, why in self.version(log, number))
+        for name, job in self.jobs.items():
+            if job["kind"] != "foreign" and "end" in job:
+                yield from ((promise, name, why) for promise, why in self.job(job))
+        for seen in self.record["warehouse"]["rereads"]:
+            if "error" in seen or counted(seen["rows"]) != self.rows[seen["folder"]][seen["version"]]:
+                yield "atomic", f"{seen['folder']} version {seen['version']}", f"deltalake reads {str(seen)[:400]}"
+
+    def version(self, log: str, number: int) -> Iterator[tuple[str, str]]:
+        version = self.logs[log][number]
+        if not version["authors"] and version["aborts"]:
+            is_same = log != CATALOG or self.entries(number) == self.entries(number - 1)
+            if version.get("added") or version.get("removed") or not is_same:
+                yield "atomic", "an abort has changed something"
+        elif len(version["authors"]) != 1 or not (job := self.jobs.get(version["authors"][0])):
+            yield "once", f"it is claimed by {version['authors']}"
+        else:
+            if job["kind"] != "foreign" and version["user"] != job["user"]:
+                yield "owners", f"it names {version['user']}, and {job['user']} made it"
+            yield from self.change_of_names(job, number) if log == CATALOG else self.change_of_rows(job, log, number)
+
+    def change_of_names(self, job: Job, number: int) -> Iterator[tuple[str, str]]:
+        before, after = self.entries(number - 1), self.entries(number)
+        folder = after.get(job["target"], {}).get("folder") if not job["verb"].endswith("schema") else None
+        if (expected := catalog_after(job, before, folder)) is None:
+            yield "owners", f"{job['name']} ({job['verb']} by {job['user']}) should have been refused"
+        elif expected != after:
+            yield "catalog", f"{job['name']} ({job['verb']}): {traffic.difference(expected, after)}"
+        for new in {it["folder"] for it in after.values()} - {it["folder"] for it in before.values()} - {None}:
+            if [version["authors"] for version in self.tables[new][:1]] != [[job["name"]]]:
+                yield "catalog", f"{job['name']} names {new}, which it has not made"
+
+    def change_of_rows(self, job: Job, folder: str, number: int) -> Iterator[tuple[str, str]]:
+        versions, rows, verb = self.tables[folder], self.rows[folder], job["verb"]
+        if number and job["kind"] != "foreign" and (verb not in NEEDS or folder not in self.folders(job)):
+            yield "owners", f"{job['user']} could not {verb} it as {job['target']} while {job['name']} ran"
+        columns = versions[number - 1]["columns"] if number and verb != "replace" else traffic.LEDGER.names
+        if versions[number]["columns"] != sorted(columns + [job.get("column")] * (verb == "add_column")):
+            yield "statements", f"{job['name']} ({verb}) left the columns {versions[number]['columns']}"
+        before, after = rows[number - 1] if number else Counter(), rows[number]
+        if after is None and not any(self.verb_of(later) == "vacuum" for later in versions[number:]):
+            yield "retention", "one of its files is missing"
+        if verb == "restore":
+            before = rows[job["old"]]
+            if None in versions[number]["added"].values():
+                yield "retention", f"{job['name']} has restored a file that is gone"
+        if before is None or after is None:
+            return
+        allowed, unseen = [rows_after(job, before)], Counter[Row]()
+        for other in reversed(versions[self.during(job, folder).start + 1 : number] * (verb in MAY_MISS_APPENDS)):
+            if self.verb_of(other) in APPENDS:
+                unseen += counted(self.jobs[other["authors"][0]]["source"]) & before
+                allowed.append(rows_after(job, before - unseen) + unseen)
+        if after not in allowed:
+            lacks, extra = list((allowed[0] - after).elements()), list((after - allowed[0]).elements())
+            why = f"lacks {len(lacks)} rows, as {lacks[:3]}, and has {len(extra)} too many, as {extra[:3]}"
+            yield "statements", f"{job['name']} ({verb}) {why}"
+
+    def verb_of(self, version: Version) -> str | None:
+        return next((self.jobs[name]["verb"] for name in version["authors"] if name in self.jobs), None)
+
+    def job(self, job: Job) -> Iterator[tuple[str, str]]:
+        if "verb" in job:
+            commits, aborts = self.commits[job["name"]], self.aborts[job["name"]]
+            if len(commits) != any(one["code"] == 0 for one in job["tries"]):
+                yield "once", f"it exited with {[one['code'] for one in job['tries']]}, and committed {commits}"
+            if commits and aborts:
+                yield "one verdict", f"it has an abort, and committed {commits}"
+            has_log = self.during(job, CATALOG).start >= 0
+            if "denied" in job and has_log and min(aborts, default=NEVER) > job["denied"]:
+                yield "one verdict", "it was called failed or cancelled before any log showed an abort"
+        for answer in (counted(one["state"]) for one in job["tries"] if "state" in one and "again" not in one):
+            if not any(it is None or it == answer for it in self.answers(job)):
+                yield "atomic", f"it read no version of {job['target'] or 'the catalog'} that was current meanwhile"
+        said = [one for one in job["tries"] if "again" not in one][-1]["said"]
+        if job["code"] != 0 and not self.has_cause(job, said) and not self.may_fail(job):
+            yield "it ends", f"{job.get('verb')} {job['target']} by {job['user']}, exit {job['code']}: {said[-400:]}"
+        if job["code"] == 0 and job.get("doomed"):
+            yield "exact", "it divided by zero and succeeded"
+
+    def answers(self, job: Job) -> Iterator[Counter | None]:
+        if not job["target"]:
+            yield from (Counter((name,) for name in entries if "." in name) for entries in self.catalogs(job))
+        for folder in filter(None, self.folders(job)):
+            yield from (self.rows[folder][number] for number in self.during(job, folder) if number >= 0)
+
+    def has_cause(self, job: Job, said: str) -> bool:
+        """Whether it may fail without any fault."""
+        verb = job.get("verb")
+        if "cancel" in said and (job["manner"] == "terminated" or verdicts.cancels(job, self.record)):
+            return True
+        if job.get("doomed") and re.search(f"by zero|{verdicts.FOUND_ABORTED}", said):
+            return True
+        if verb == "replace" or (verb and verb not in NEEDS):
+            if any(catalog_after(job, entries) is None for entries in self.catalogs(job)):
+                return True
+        elif job["target"] and None in self.folders(job):
+            return True
+        return verb in NEEDS and any(self.met_another(job, it, said) for it in self.folders(job) if it)
+
+    def met_another(self, job: Job, folder: str, said: str) -> bool:
+        versions, during, verb = self.tables[folder], self.during(job, folder), job["verb"]
+        if verb == "restore" and re.search(f"VACUUM|deleted|missing|{verdicts.FOUND_ABORTED}", said):
+            sweeps = (it for it in self.jobs.values() if it.get("verb") == "vacuum" and it["target"] == job["target"])
+            if any(it["start"] < job["end"] and versions[job["old"]]["time"] < it.get("end", NEVER) for it in sweeps):
+                return True
+        if len({tuple(versions[number]["columns"]) for number in during if number >= 0}) > 1:
+            return bool(re.search(f"column|{CONFLICT}", said))
+        others = [versions[number] for number in during[1:] if versions[number]["added"] or versions[number]["removed"]]
+        harmless = APPENDS if verb in (*MAY_MISS_APPENDS, "optimize") else ("optimize",) * (verb == "count")
+        has_rival = any(self.verb_of(other) not in harmless for other in others)
+        return verb in MAY_CONFLICT and has_rival and bool(re.search(CONFLICT, said))
+
+
+def judge(record: Record, may_fail: Callable[[Job], bool]) -> Iterator[Violation]:
+    if "warehouse" in record:
+        yield from Judge(record, may_fail).all()
