@@ -1305,7 +1305,7 @@ def judge(record, story):
             return True  # A driver knows one address.
         if job["kind"] == "flight" and "drain" in said:
             return drains.was_closed(record, job["start"], job["end"])
-        if record.get("disk") and "--overflow" in record["argv"] and "every worker's disk is full" in said:
+        if record.get("disk") and "--overflow" in record["argv"] and re.search("disk is full|disks cannot hold", said):
             # The disks alone could not hold it, and the store was harmed until the last.
             lately = [h for h in during("unsaved", "damaged", "store") if job["end"] - GRACE < h["end"]]
             is_unsaved = any(h["node"] == STORE or h["harm"] == "store" for h in lately)

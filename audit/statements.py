@@ -52,8 +52,8 @@ SQL = {
     "vacuum": "VACUUM {target} RETAIN 0 HOURS FORCE",
     "restore": "RESTORE TABLE {target} TO VERSION AS OF {old}",
 }
-ON_NAMES = ["create", "create_if", "replace", "insert", "rename", "grant"] * 2
-ON_NAMES += ["create_schema", "drop_schema", "drop", "drop_if", "give", "revoke", "add_column", "overwrite"]
+ON_NAMES = ["create", "create_if", "replace", "insert", "rename", "rename", "drop", "grant"] * 2
+ON_NAMES += ["create_schema", "drop_schema", "drop_if", "give", "revoke", "add_column", "overwrite"]
 INSERTS = ["insert"] * 3 + ["copy", "overwrite_day", "count"]
 EDITS = ["delete", "update", "move", "upsert", "insert_new", "merge_day", "optimize"] * 2 + ["delete_day", "restore"]
 
@@ -79,7 +79,8 @@ class Statements(traffic.Traffic):
     def names(self, rng: Random) -> None:
         """Most statements come from the owner, so that they have an effect."""
         owner = self.logs.entry(target := rng.choice(NAMES)).get("owner", ADMIN)
-        self.send("names", rng.choice(ON_NAMES), target, rng.choice([owner, owner, *USERS]), rng)
+        to = rng.choice([rng.choice(NAMES), *[name for name in NAMES if not self.logs.entry(name)] * 3])
+        self.send("names", rng.choice(ON_NAMES), target, rng.choice([owner, owner, *USERS]), rng, to=to)
 
     def lasting(self, family: str) -> str:
         """A table that keeps its name. The `shared` ones have another writer, and the `swept` ones meet VACUUM."""

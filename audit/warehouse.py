@@ -93,6 +93,9 @@ class Judge:
     def change_of_names(self, job: Job, number: int) -> Iterator[tuple[str, str]]:
         before, after = self.entries(number - 1), self.entries(number)
         folder = after.get(job["target"], {}).get("folder") if not job["verb"].endswith("schema") else None
+        earlier = [self.entries(n) for n in range(self.during(job, CATALOG).start, number)]
+        if before == after and any(catalog_after(job, entries) == entries for entries in earlier):
+            return  # It takes its place in the order where it found nothing to do.
         if (expected := catalog_after(job, before, folder)) is None:
             yield "owners", f"{job['name']} ({job['verb']} by {job['user']}) should have been refused"
         elif expected != after:
