@@ -20,6 +20,7 @@
 mod block;
 mod buffer;
 mod column;
+mod cut_index;
 mod integers;
 mod output;
 mod places;
