@@ -254,9 +254,12 @@ impl Settings {
     }
 
     /// How many bytes a shuffle writer buffers: few enough to stay in the processor's cache, unless that makes blocks
-    /// tiny.
+    /// tiny. With very many buckets a large slot spares more, so that a task's output is usually one run: each further run
+    /// repeats every block's header, and its handling by two workers.
     pub(crate) fn run_bytes(&self, buckets: u32) -> u64 {
-        (u64::from(buckets) * 32 * KIB).max(8 * MIB).min(self.slot_memory / 16).min(512 * MIB)
+        let usual = (u64::from(buckets) * 32 * KIB).max(8 * MIB).min(self.slot_memory / 16);
+        let spare = self.slot_memory.saturating_sub(256 * MIB) / 5;
+        usual.max((u64::from(buckets) * 9 * KIB).min(spare)).min(512 * MIB)
     }
 
     /// An operator that only thins rows before a shuffle, such as a partial aggregate, passes on what it holds at this

@@ -23,8 +23,8 @@ fn batch<const N: usize>(rows: &[[Option<i64>; N]], narrow: &[usize]) -> RecordB
     RecordBatch::try_from_iter_with_nullable((0..N).map(|at| (format!("c{at}"), column(at), true))).unwrap()
 }
 
-fn measure(name: &str, rows: &[[Option<i64>; 5]], routing: &Routing) {
-    for modulus in [i64::MAX, 1_000_003] {
+fn measure(name: &str, rows: &[[Option<i64>; 5]], routing: &Routing, modulus: i64) {
+    for run_mib in [109, 288] {
         let rows = Vec::from_iter(rows.iter().map(|&[id, a, b, c, d]| [id.map(|id| id % modulus), a, b, c, d]));
         let batches = Vec::from_iter(rows.chunks(8192).map(|rows| batch(rows, &[2, 3])));
         let (schema, count) = (batches[0].schema(), rows.len() as f64);
@@ -33,7 +33,7 @@ fn measure(name: &str, rows: &[[Option<i64>; 5]], routing: &Routing) {
         for _ in 0..5 {
             file.clear();
             let start = Instant::now();
-            let mut writer = Writer::new(&mut file, routing, 109 << 20, 4 << 20, 0);
+            let mut writer = Writer::new(&mut file, routing, run_mib << 20, 4 << 20, 0);
             batches.iter().for_each(|batch| writer.write(batch.clone()).unwrap());
             writer.finish().unwrap();
             write = write.min(start.elapsed().as_nanos() as f64 / count);
@@ -43,8 +43,10 @@ fn measure(name: &str, rows: &[[Option<i64>; 5]], routing: &Routing) {
                 .for_each(|batch| drop(batch.unwrap()));
             read = read.min(start.elapsed().as_nanos() as f64 / count);
         }
-        let pushed = if modulus < i64::MAX { ", remainder pushed" } else { "" };
-        println!("{name}{pushed}: write {write:.1} ns, read {read:.1} ns, {:.2} bytes", file.len() as f64 / count);
+        println!(
+            "{name}, runs of {run_mib} MiB: write {write:.1} ns, read {read:.1} ns, {:.2} bytes",
+            file.len() as f64 / count
+        );
     }
 }
 
@@ -75,7 +77,7 @@ fn main() {
             rows.push([Some(id), parcel, hub, Some(leg), Some(1_798_761_600_000 + time)]);
         }
     }
-    measure("by parcel", &rows, &by_parcel);
+    measure("by parcel", &rows, &by_parcel, i64::MAX);
 
     let mut parcels = Vec::new();
     while parcels.len() < 6000 {
@@ -102,5 +104,5 @@ fn main() {
     let cuts = (1..BUCKETS).map(|cut| points[cut * points.len() / BUCKETS]);
     let cuts = cuts.map(|((hash, order), tie)| Cut { point: Point { hash, order: order.data().into() }, tie });
     by_delay.spread = Spread::Cuts(cuts.collect());
-    measure("by hub and delay", &rows, &by_delay);
+    measure("by hub and delay", &rows, &by_delay, 1_000_003);
 }
