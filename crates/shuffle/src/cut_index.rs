@@ -10,6 +10,8 @@ use std::ops::Range;
 
 /// Enough that two hot keys seldom share a scale.
 const MAX_SCALE_BITS: u32 = 12;
+/// So few prefixes stay in the nearest cache, where searching them costs less than a distance. Each scale is then one cell.
+const FEW_PREFIXES: usize = 2048;
 /// Most cells lie at distances that no row has, and are never looked at.
 const CELLS_PER_CUT: usize = 8;
 /// A signed logarithm of 64 bits, as a float's exponent and fraction, has this many bits.
@@ -45,13 +47,14 @@ impl CutIndex {
         }
         cuts_before.push(cuts.len() as u16);
 
-        let scale_bits = ((prefixes.len() + 1).ilog2() + 3).min(MAX_SCALE_BITS);
+        let scale_bits = ((prefixes.len() + 1).ilog2() + 5).min(MAX_SCALE_BITS);
+        let cells_per_cut = if prefixes.len() > FEW_PREFIXES { CELLS_PER_CUT } else { 0 };
         let (mut rest, mut cell_count) = (&prefixes[..], 0);
         let scale = |high_bits: u128| {
             let own;
             let is_own = |prefix: &&u128| *prefix >> (u128::BITS - scale_bits) == high_bits;
             (own, rest) = rest.split_at(rest.iter().take_while(is_own).count());
-            let (first_cell, cells) = (cell_count as u32, (own.len() * CELLS_PER_CUT).next_power_of_two());
+            let (first_cell, cells) = (cell_count as u32, (own.len() * cells_per_cut).next_power_of_two());
             cell_count += cells;
             let middle = own.get(own.len() / 2).map_or(0, |middle| (middle >> IGNORED_BITS) as i128);
             Scale { middle, first_cell, shift: LOGARITHM_BITS - cells.ilog2() }
@@ -71,15 +74,20 @@ impl CutIndex {
     pub fn locate(&self, rows: &[u128], settle: impl Fn(usize, Range<usize>) -> usize) -> Vec<u16> {
         let (prefixes, last) = (&self.prefixes[..], self.prefixes.len() - 1);
         // Each step has a loop of its own, so that its misses of the cache overlap.
-        let cell = |&row: &u128| *self.cells[cell_of(&self.scales, row)..].first_chunk().expect("a cell has an end");
+        let span = |cell: usize| *self.cells[cell..].first_chunk().expect("a cell has an end");
         let mut spans: Vec<[u16; 2]> = Vec::with_capacity(rows.len() + LANES);
-        spans.extend(rows.iter().map(cell));
+        let is_large = last > FEW_PREFIXES;
+        if is_large {
+            spans.extend(rows.iter().map(|&row| span(cell_of(&self.scales, row))));
+        } else {
+            spans.extend(rows.iter().map(|&row| span(scale_of(&self.scales, row))));
+        }
         spans.resize(rows.len().next_multiple_of(LANES), [0; 2]);
         let (spans, (groups, rest)) = (spans.as_chunks::<LANES>().0, rows.as_chunks::<LANES>());
         let padded = std::array::from_fn(|lane| rest.get(lane).copied().unwrap_or(0));
         let (mut found, mut ties) = (Vec::with_capacity(spans.len()), Vec::with_capacity(spans.len()));
         for (group, (rows, own)) in groups.iter().chain([&padded]).zip(spans).enumerate() {
-            for &[start, _] in spans.get(group + 2).into_iter().flatten() {
+            for &[start, _] in spans.get(group + 2).filter(|_| is_large).into_iter().flatten() {
                 crate::prefetch(&prefixes[usize::from(start).min(last)]);
             }
             let mut passed = own.map(|[start, _]| usize::from(start));
@@ -106,8 +114,13 @@ impl CutIndex {
 }
 
 #[inline(always)]
+fn scale_of(scales: &[Scale], prefix: u128) -> usize {
+    (((prefix >> 96) as u64 * scales.len() as u64) >> 32) as usize
+}
+
+#[inline(always)]
 fn cell_of(scales: &[Scale], prefix: u128) -> usize {
-    let scale = &scales[(((prefix >> 96) as u64 * scales.len() as u64) >> 32) as usize];
+    let scale = &scales[scale_of(scales, prefix)];
     let distance = (prefix >> IGNORED_BITS) as i128 - scale.middle;
     let sign = (distance >> 127) as i64;
     let magnitude = ((distance ^ i128::from(sign)) as u128).min(i64::MAX as u128) as i64;
@@ -125,7 +138,7 @@ mod tests {
     #[test]
     fn it_agrees_with_counting() {
         let random = &mut StdRng::seed_from_u64(0);
-        for count in (0..200).chain([5000, u16::MAX.into()]) {
+        for count in (0..70).chain((2000..6000).step_by(100)).chain([u16::MAX.into()]) {
             // Prefixes lie at every scale of distance from a few centres, among them both ends of the range.
             let centres = [0, u128::MAX, random.random(), random.random(), random.random::<u128>() << 96];
             let mut draw = |_| {
