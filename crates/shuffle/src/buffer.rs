@@ -10,6 +10,8 @@
 //!
 //! Invariant: the rows of a bucket stay in the order in which they came.
 
+use std::mem::MaybeUninit;
+
 use arrow::array::{Array, BinaryArray, RecordBatch};
 use arrow::datatypes::{DataType, SchemaRef};
 use arrow::error::ArrowError;
@@ -51,7 +53,8 @@ pub struct RunBuffer {
     run_bytes: usize,
     /// How many rows a page has. It is a power of two.
     page_rows: usize,
-    memory: Vec<u8>,
+    /// It is not zeroed, since a page has left the cache again long before it is full.
+    memory: Vec<MaybeUninit<u8>>,
     /// The bucket of each page that is in use.
     pages: Vec<u16>,
     /// For each bucket, the row of `memory` that it fills next. If that is the first of a page, the bucket's last page
@@ -114,7 +117,10 @@ impl RunBuffer {
             let field = &mut self.fields[index];
             if let Some(nulls) = &column.nulls {
                 let (byte, bit) = *field.null_flag.insert((self.flags_offset + index / 8, 1 << (index % 8)));
-                (!nulls.inner()).set_indices().for_each(|row| self.memory[starts[row] + byte] |= bit);
+                for row in (!nulls.inner()).set_indices() {
+                    // SAFETY: `fill` has just cleared the row's flags.
+                    *unsafe { self.memory[starts[row] + byte].assume_init_mut() } |= bit;
+                }
             }
             if has_fixed_size(array.data_type()) {
                 let bytes = array.to_data().get_slice_memory_size()? / array.len().max(1);
@@ -127,23 +133,26 @@ impl RunBuffer {
     /// Finds room for a row in each of these buckets, and returns where each starts in `memory`.
     fn allocate(&mut self, buckets: &[u16]) -> Vec<usize> {
         let (page_rows, row_bytes) = (self.page_rows as u32, self.row_bytes);
-        let (pages, next_rows) = (&mut self.pages, &mut self.next_rows[..]);
-        let take_row = |&bucket: &u16| {
+        let (mut used, mut starts) = (self.pages.len(), vec![0; buckets.len()]);
+        self.pages.resize(used + buckets.len(), 0);
+        let (pages, next_rows) = (&mut self.pages[..], &mut self.next_rows[..]);
+        // Which rows begin a page cannot be predicted, so there is no branch for it.
+        for (&bucket, start) in buckets.iter().zip(&mut starts) {
             let next = &mut next_rows[usize::from(bucket)];
-            if *next & (page_rows - 1) == 0 {
-                *next = pages.len() as u32 * page_rows;
-                pages.push(bucket);
-            }
-            std::mem::replace(next, *next + 1) as usize * row_bytes
-        };
-        let starts = buckets.iter().map(take_row).collect();
+            let is_full = *next & (page_rows - 1) == 0;
+            let row = std::hint::select_unpredictable(is_full, used as u32 * page_rows, *next);
+            pages[used] = bucket;
+            used += usize::from(is_full);
+            (*next, *start) = (row + 1, row as usize * row_bytes);
+        }
+        self.pages.truncate(used);
         let needed = self.pages.len() * self.page_bytes();
         if needed > self.memory.capacity().max(SMALL_RUN_BYTES) {
             // An eighth more is reserved, because the buffer is found to be full only after a whole batch has been
             // added.
             self.memory.reserve_exact(needed.max(self.run_bytes) + self.run_bytes / 8 - self.memory.len());
         }
-        self.memory.resize(self.memory.len().max(needed), 0);
+        self.memory.resize_with(self.memory.len().max(needed), MaybeUninit::uninit);
         starts
     }
 
@@ -183,7 +192,11 @@ impl RunBuffer {
                     // Pages are too short for the processor to see for itself what is coming.
                     let later = ahead.next().map_or(&[][..], |start| &self.memory[start..start + page_bytes]);
                     later.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
-                    rows.extend_from_slice(&self.memory[start..end.min(start + page_bytes)]);
+                    // SAFETY: only a bucket's last page has rows that are not allocated, from `end` on. And `push` fills every byte
+                    // of the rows that it allocates before it can return.
+                    rows.extend_from_slice(unsafe {
+                        self.memory[start..end.min(start + page_bytes)].assume_init_ref()
+                    });
                 }
                 write(self, bucket, &rows)?;
             }
@@ -244,8 +257,14 @@ impl Field {
 }
 
 #[inline(always)]
-fn scatter<const BYTES: usize>(memory: &mut [u8], starts: &[usize], values: impl Iterator<Item = [u8; BYTES]>) {
-    starts.iter().zip(values).for_each(|(&start, value)| memory[start..start + BYTES].copy_from_slice(&value));
+fn scatter<const BYTES: usize>(
+    memory: &mut [MaybeUninit<u8>],
+    starts: &[usize],
+    values: impl Iterator<Item = [u8; BYTES]>,
+) {
+    for (&start, value) in starts.iter().zip(values) {
+        memory[start..start + BYTES].write_copy_of_slice(&value);
+    }
 }
 
 fn texts<'a>(values: &'a BinaryArray, first: usize, long: &'a mut Vec<u8>) -> impl Iterator<Item = [u8; 16]> {
