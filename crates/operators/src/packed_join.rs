@@ -25,6 +25,8 @@ pub(crate) struct PackedJoin {
     /// The first held row of each group of the table, and for each held row the next with its key, or `NONE`.
     first: Vec<u32>,
     next: Vec<u32>,
+    /// Which groups have several rows, unless none has. It stays in the cache where `next` would not.
+    is_repeated: Option<BooleanBuffer>,
     output: Selection,
 }
 
@@ -51,7 +53,9 @@ impl PackedJoin {
                 *link = std::mem::replace(&mut first[*link as usize], row as u32);
             }
         }
-        Ok(Self { join: join.clone(), held, table, first, next, output })
+        let has_more = |group: usize| next.get(first[group] as usize).is_some_and(|&next| next != NONE);
+        let is_repeated = (first.len() < next.len()).then(|| BooleanBuffer::collect_bool(first.len(), has_more));
+        Ok(Self { join: join.clone(), held, table, first, next, is_repeated, output })
     }
 
     pub fn stream(self, streamed: Batches) -> Batches {
@@ -68,9 +72,14 @@ impl PackedJoin {
     fn probe(self: Arc<Self>, batch: RecordBatch) -> Batches {
         let side = 1 - self.join.build;
         let mut matches = self.table.groups_of(&keys_of(&batch, &self.join.keys[side]));
-        matches.iter_mut().for_each(|found| *found = self.first.get(*found as usize).copied().unwrap_or(NONE));
-        let has_more = |found: u32| self.next.get(found as usize).is_some_and(|&next| next != NONE);
-        let repeated: Vec<(u32, u32)> = (0..).zip(matches.iter().copied()).filter(|&(_, at)| has_more(at)).collect();
+        let mut repeated: Vec<(u32, u32)> = Vec::new();
+        if let Some(is_repeated) = &self.is_repeated {
+            let groups = (0..).zip(matches.iter().map(|&group| group as usize));
+            let groups = groups.filter(|&(_, group)| group < is_repeated.len() && is_repeated.value(group));
+            repeated.extend(groups.map(|(row, group)| (row, self.first[group])));
+        }
+        let first = &self.first[..];
+        matches.iter_mut().for_each(|found| *found = first.get(*found as usize).copied().unwrap_or(NONE));
 
         let is_matched = NullBuffer::new(BooleanBuffer::collect_bool(matches.len(), |row| matches[row] != NONE));
         let firsts = if is_matched.null_count() == 0 {
