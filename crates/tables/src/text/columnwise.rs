@@ -3,19 +3,25 @@
 //! Within a line, each value must be measured before the next can be found, and each has another type. Across lines
 //! the same work is repeated, and none of it waits for the rest, so the loop is short and the processor overlaps its turns.
 //!
-//! Each line is first tried against a [stencil](super::stencil), and only those that do not match are measured.
+//! A field is first tried against a [`Pattern`], and measured only in the lines that do not match.
 //!
 //! Only the usual spellings are read here. Any other line is marked as a misfit, and left to the caller.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
+use arrow::datatypes::TimeUnit;
+
 use super::column::{Column, Kind, in_unit};
+use super::pattern::{Pattern, VECTOR_BYTES};
 use super::quick::{self, Dates, Window};
 use super::shape::{Shape, Step, Then};
 
 /// A group has this many lines, so that a set of them fits in one word.
-pub(super) const LINES: usize = u64::BITS as usize;
+const LINES: usize = u64::BITS as usize;
 const NEAREST_CACHE_BYTES: usize = 32 << 10;
+/// Patterns are learned only this often, which bounds what is wasted on fields that have no usual width.
+const GROUPS_BETWEEN_NEW_PATTERNS: u64 = 16;
 
 /// Some neighbouring lines, and the values of those that fit.
 pub(super) struct LineGroup {
@@ -26,78 +32,92 @@ pub(super) struct LineGroup {
     pub misfits: u64,
     /// How far each line has been read.
     cursors: [u32; LINES],
+    groups_read: u64,
     dates: Dates,
     /// The values of each column, followed by those of unknown keys.
     values: Vec<Values>,
 }
 
 #[derive(Clone)]
-pub(super) struct Values {
+struct Values {
     /// As in [`Column::words`], except that a string is its offset in the text, above its length.
-    pub words: [i64; LINES],
-    pub nulls: u64,
+    words: [i64; LINES],
+    nulls: u64,
 }
 
 impl Default for LineGroup {
     fn default() -> Self {
-        Self { count: 0, starts: [0; _], misfits: 0, cursors: [0; _], dates: Dates::default(), values: Vec::new() }
+        Self {
+            count: 0,
+            starts: [0; _],
+            misfits: 0,
+            cursors: [0; _],
+            groups_read: 0,
+            dates: Dates::default(),
+            values: Vec::new(),
+        }
     }
 }
 
 impl LineGroup {
     /// Reads the first lines of `text`, and leaves the columns as they are.
     pub fn read(&mut self, shape: &mut Shape, text: &[u8], columns: &[Column]) {
+        self.find_lines(text, shape.shortest_line);
         self.misfits = 0;
         self.values.resize(columns.len() + 1, Values { words: [0; _], nulls: 0 });
-        self.values.iter_mut().for_each(|values| values.nulls = 0);
         shape.missing.iter().for_each(|&column| self.values[column].nulls = u64::MAX);
-        let Some(mut stencils) = shape.stencils.for_group(shape.shortest_line) else {
-            self.find_lines(text, shape.shortest_line, |_, _, _, _| {});
-            self.measure(shape, text, 0, columns);
-            return;
-        };
-        self.find_lines(
-            text,
-            shape.shortest_line,
-            #[inline(always)]
-            |line, text, length, values| stencils.try_line(line, text, length, values),
-        );
-        let matched = stencils.convert(text, &self.cursors[..self.count], columns, &mut self.values);
-        let measured = self.measure(shape, text, matched, columns);
-        stencils.learn(shape, text, &self.starts, measured, columns);
-        shape.stencils.review(stencils, matched, measured);
-    }
-
-    /// Reads all but the `matched` lines, and returns those of them that fit.
-    fn measure(&mut self, shape: &Shape, text: &[u8], matched: u64, columns: &[Column]) -> u64 {
-        let mut lines = u64::MAX.unbounded_shr((LINES - self.count) as u32) & !matched;
-        for step in &shape.steps {
-            if lines == 0 {
-                break;
-            }
-            let (index, column) = match step.then {
-                Then::Column(index) => (index, Some(&columns[index])),
-                _ => (columns.len(), None),
-            };
-            let is_nullable = column.is_none_or(|column| column.field.is_nullable());
-            self.read_values(Field { text, step, lines, index, is_nullable }, column);
-            lines &= !self.misfits;
+        for (step, pattern) in shape.steps.iter().zip(&mut shape.patterns) {
+            self.read_field(text, step, pattern, columns);
         }
-        for line in members(lines) {
+        self.groups_read += 1;
+        for line in 0..self.count {
             self.misfits |= u64::from(self.cursors[line] as usize != self.starts[line + 1]) << line;
         }
-        lines & !self.misfits
+    }
+
+    /// Takes one step in every line, and learns another pattern if few lines matched this one.
+    fn read_field(&mut self, text: &[u8], step: &Step, pattern: &mut Option<Pattern>, columns: &[Column]) {
+        let (index, column) = match step.then {
+            Then::Column(index) => (index, Some(&columns[index])),
+            _ => (columns.len(), None),
+        };
+        let starts = self.cursors;
+        let matched = pattern.map_or(0, |pattern| match (step.length() + pattern.value_bytes) / VECTOR_BYTES {
+            0 => self.match_pattern::<1>(text, step.length(), &pattern),
+            1 => self.match_pattern::<2>(text, step.length(), &pattern),
+            _ => self.match_pattern::<3>(text, step.length(), &pattern),
+        });
+        if let Some((pattern, column)) = pattern.zip(column) {
+            let words = &mut self.values[index].words[..self.count];
+            self.misfits |= matched & convert(text, &starts, step.length(), &pattern, column, &mut self.dates, words);
+        }
+        let lines = u64::MAX.unbounded_shr((LINES - self.count) as u32) & !matched & !self.misfits;
+        let is_nullable = column.is_none_or(|column| column.field.is_nullable());
+        self.read_values(Field { text, step, lines, index, is_nullable }, column);
+
+        let examples = lines & !self.misfits & !self.values[index].nulls;
+        let has_patterns = column.map_or(step.then == Then::Unknown, |column| match column.kind {
+            Kind::Integer { .. } | Kind::Text | Kind::Timestamp { .. } => true,
+            kind => kind == Kind::Float && !column.is_wanted && !column.is_inferred,
+        });
+        if examples.count_ones() > matched.count_ones() {
+            *pattern = None;
+        }
+        if has_patterns
+            && pattern.is_none()
+            && examples != 0
+            && self.groups_read.is_multiple_of(GROUPS_BETWEEN_NEW_PATTERNS)
+        {
+            let line = examples.trailing_zeros() as usize;
+            let value_bytes = (self.cursors[line] - starts[line]) as usize - step.length();
+            let is_time = column.is_some_and(|column| matches!(column.kind, Kind::Timestamp { .. }));
+            *pattern = Pattern::of(&text[starts[line] as usize..], step.length(), value_bytes, is_time)
+                .filter(|pattern| column.is_none_or(|column| is_always_in_range(pattern, column.kind)));
+        }
     }
 
     /// A line that is shorter than `least_bytes` is taken together with the next, and the two are a misfit.
-    /// `found` gets each line's number, the text from its start, and its length.
-    #[inline(never)]
-    fn find_lines(
-        &mut self,
-        text: &[u8],
-        least_bytes: usize,
-        mut found: impl FnMut(usize, &[u8], usize, &mut [Values]),
-    ) {
+    fn find_lines(&mut self, text: &[u8], least_bytes: usize) {
         // Each line's end leads to the next, so their cache misses would come one after another. Here they overlap.
         let likely = &text[..text.len().min(LINES * least_bytes).min(NEAREST_CACHE_BYTES)];
         std::hint::black_box(likely.as_chunks::<64>().0.iter().fold(0, |all, cache_line| all ^ cache_line[0]));
@@ -106,11 +126,22 @@ impl LineGroup {
             && let Some(more) = text.get(start + least_bytes - 1..).and_then(quick::line_end)
         {
             self.cursors[count] = start as u32;
-            found(count, &text[start..], least_bytes + more, &mut self.values);
             (count, start) = (count + 1, start + least_bytes + more);
             self.starts[count] = start;
         }
         self.count = count;
+    }
+
+    /// Moves past the field in the lines that match, and returns which they are.
+    #[inline(never)]
+    fn match_pattern<const VECTORS: usize>(&mut self, text: &[u8], key_bytes: usize, pattern: &Pattern) -> u64 {
+        let (mut matched, length) = (0, (key_bytes + pattern.value_bytes) as u32);
+        for cursor in self.cursors[..self.count].iter_mut().rev() {
+            let is_match = bytes_at(text, *cursor).is_some_and(|ahead| pattern.matches::<VECTORS>(ahead));
+            *cursor += select_unpredictable(is_match, length, 0);
+            matched = matched * 2 + u64::from(is_match);
+        }
+        matched
     }
 
     /// Each arm compiles to a loop of its own.
@@ -118,47 +149,47 @@ impl LineGroup {
         let text = field.text;
         let Some(column) = column else {
             return match field.step.then {
-                Then::Nothing => self.read_each(field, |_, _, _| Some((0, 0))),
-                _ => self.read_each(field, |window, at, _| Some((0, quick::length(window, &text[at..])?))),
+                Then::Nothing => self.read_each(field, |_, _| Some((0, 0))),
+                _ => self.read_each(field, |window, at| Some((0, quick::length(window, &text[at..])?))),
             };
         };
         match column.kind {
-            Kind::Integer { least, most } => self.read_each(field, |window, _, _| {
+            Kind::Integer { least, most } => self.read_each(field, |window, _| {
                 quick::integer(window).filter(|(value, _)| (least..=most).contains(value))
             }),
-            Kind::Float if column.is_wanted => self.read_each(field, |window, _, _| {
-                quick::float(window, true).map(|(value, length)| (value.to_bits() as i64, length))
+            Kind::Float => self.read_each(field, |window, _| {
+                quick::float(window, column.is_wanted).map(|(value, length)| (value.to_bits() as i64, length))
             }),
-            Kind::Float => self.read_each(field, |window, _, _| Some((0, quick::float(window, false)?.1))),
-            Kind::Timestamp { unit, is_utc } => self.read_each(field, |window, _, dates| {
-                let (seconds, nanoseconds, length) = quick::timestamp(window, is_utc, Some(dates))?;
+            Kind::Timestamp { unit, is_utc } => self.read_each(field, |window, _| {
+                let (seconds, nanoseconds, length) = quick::timestamp(window, is_utc)?;
                 Some((in_unit(seconds, nanoseconds, unit)?, length))
             }),
-            Kind::Boolean => self.read_each(field, |window, _, _| quick::boolean(window)),
-            Kind::Text => self.read_each(field, |_, at, _| {
+            Kind::Boolean => self.read_each(field, |window, _| quick::boolean(window)),
+            Kind::Text => self.read_each(field, |_, at| {
                 quick::string(&text[at..]).map(|inside| (span(at, inside.len()), inside.len() + 2))
             }),
-            _ => self.read_each(field, |_, _, _| None),
+            _ => self.read_each(field, |_, _| None),
         }
     }
 
     /// `read` gets a value's first bytes and its offset, and gives its word and its length.
     #[inline(never)]
-    fn read_each(&mut self, field: Field, read: impl Fn(&Window, usize, &mut Dates) -> Option<(i64, usize)>) {
-        let Field { text, step, lines, index, is_nullable } = field;
-        let (step, values) = (*step, &mut self.values[index]);
-        for line in members(lines) {
+    fn read_each(&mut self, field: Field, read: impl Fn(&Window, usize) -> Option<(i64, usize)>) {
+        let Field { text, step, mut lines, index, is_nullable } = field;
+        let values = &mut self.values[index];
+        values.nulls = 0;
+        while lines != 0 {
+            let line = lines.trailing_zeros() as usize;
+            lines &= lines - 1;
             let window = step.window_after(text, self.cursors[line] as usize);
+            let length;
             let at = self.cursors[line] as usize + step.length();
-            if let Some(window) = window
-                && let Some((word, length)) = read(window, at, &mut self.dates)
-            {
-                (values.words[line], self.cursors[line]) = (word, (at + length) as u32);
-            } else {
+            (values.words[line], length) = window.and_then(|window| read(window, at)).unwrap_or_else(|| {
                 let is_null = is_nullable && window.is_some_and(|window| window.starts_with(b"null"));
                 *if is_null { &mut values.nulls } else { &mut self.misfits } |= 1 << line;
-                self.cursors[line] = (at + "null".len()) as u32;
-            }
+                (0, "null".len())
+            });
+            self.cursors[line] = (at + length) as u32;
         }
     }
 
@@ -193,18 +224,84 @@ struct Field<'a> {
     is_nullable: bool,
 }
 
-/// The numbers of the lines in a set.
 #[inline(always)]
-pub(super) fn members(mut lines: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let line = std::num::NonZero::new(lines)?.trailing_zeros();
-        lines &= lines - 1;
-        Some(line as usize)
-    })
+fn bytes_at<const BYTES: usize>(text: &[u8], at: u32) -> Option<&[u8; BYTES]> {
+    text.get(at as usize..at as usize + BYTES)?.first_chunk()
+}
+
+/// Gives each line the word for its value, which starts `key_bytes` after the line's entry in `starts`, as if the line
+/// matched the pattern. Returns the lines whose digits make no value. Words of lines that did not match are replaced later.
+#[inline(never)]
+fn convert(
+    text: &[u8],
+    starts: &[u32],
+    key_bytes: usize,
+    pattern: &Pattern,
+    column: &Column,
+    dates: &mut Dates,
+    words: &mut [i64],
+) -> u64 {
+    let sign = usize::from(pattern.is_negative);
+    let (lines, values) = (words.iter_mut().zip(starts), text.get(key_bytes + sign..).unwrap_or_default());
+    match column.kind {
+        // With constants, the loops for the usual units and fractions are shorter.
+        Kind::Timestamp { unit, .. } => {
+            return match (pattern.places, unit) {
+                (0, TimeUnit::Microsecond) => convert_times(lines, values, 0, TimeUnit::Microsecond, dates),
+                (3, TimeUnit::Microsecond) => convert_times(lines, values, 3, TimeUnit::Microsecond, dates),
+                (6, TimeUnit::Microsecond) => convert_times(lines, values, 6, TimeUnit::Microsecond, dates),
+                (places, unit) => convert_times(lines, values, places, unit, dates),
+            };
+        }
+        _ if !column.is_wanted => {}
+        Kind::Text => {
+            lines.for_each(|(word, &start)| *word = span(start as usize + key_bytes, pattern.value_bytes - 2))
+        }
+        _ => {
+            macro_rules! for_count {
+                ($($count:literal)*) => {
+                    match pattern.value_bytes - sign {
+                        $($count => lines.for_each(|(word, &start)| {
+                            *word = bytes_at(values, start).map_or(0, quick::known_digits::<$count>) as i64
+                        }),)*
+                        _ => unreachable!("no pattern of a longer integer is kept"),
+                    }
+                };
+            }
+            for_count!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
+            words.iter_mut().filter(|_| pattern.is_negative).for_each(|word| *word = word.wrapping_neg());
+        }
+    }
+    0
+}
+
+#[inline(always)]
+fn convert_times<'a>(
+    lines: impl Iterator<Item = (&'a mut i64, &'a u32)>,
+    values: &[u8],
+    places: usize,
+    unit: TimeUnit,
+    dates: &mut Dates,
+) -> u64 {
+    let mut invalid = 0;
+    for (line, (word, &start)) in lines.enumerate() {
+        let time = bytes_at(values, start).and_then(|text| quick::known_timestamp(text, dates.days(text)?, places));
+        *word = time.and_then(|(seconds, nanoseconds)| in_unit(seconds, nanoseconds, unit)).unwrap_or_else(|| {
+            invalid |= 1 << line;
+            0
+        });
+    }
+    invalid
 }
 
 /// The word for a string whose opening quote is at this offset.
-#[inline(always)]
-pub(super) fn span(quote: usize, length: usize) -> i64 {
+fn span(quote: usize, length: usize) -> i64 {
     ((quote + 1) << 32 | length) as i64
+}
+
+/// Whether no integer that matches needs to be compared with its column's limits.
+fn is_always_in_range(pattern: &Pattern, kind: Kind) -> bool {
+    let Kind::Integer { least, most } = kind else { return true };
+    let digits = pattern.value_bytes - usize::from(pattern.is_negative);
+    digits <= 16 && 10_i64.pow(digits as u32) <= if pattern.is_negative { -(least + 1) } else { most }
 }

@@ -12,11 +12,11 @@ mod inference;
 mod inferred_type;
 mod json;
 mod lines;
+mod pattern;
 mod quick;
 mod sampled_texts;
 mod shape;
 mod spelling;
-mod stencil;
 mod value;
 
 use std::sync::{Arc, Mutex};

@@ -11,7 +11,7 @@ pub(super) type Window = [u8; 40];
 
 const ONES: u64 = u64::from_ne_bytes([1; 8]);
 const HIGH_BITS: u64 = ONES * 0x80;
-pub(super) const POWERS_OF_TEN: [u64; 17] = {
+const POWERS_OF_TEN: [u64; 17] = {
     let (mut powers, mut exponent) = ([1; 17], 1);
     while exponent < powers.len() {
         powers[exponent] = powers[exponent - 1] * 10;
@@ -81,23 +81,30 @@ pub(super) fn integer(window: &Window) -> Option<(i64, usize)> {
     Some((if is_negative { -value } else { value }, length))
 }
 
+/// The number that the first 1 to 16 bytes spell, if they are digits.
+#[inline(always)]
+pub(super) fn known_digits<const COUNT: usize>(text: &[u8; 16]) -> u64 {
+    let number = |at: usize, count: usize| match count {
+        0..=3 => text[at..at + count].iter().fold(0, |number, &digit| number * 10 + u64::from(digit & 0x0f)),
+        _ => first_digits(word_at(text, at).unwrap_or(0), count),
+    };
+    match COUNT.checked_sub(8) {
+        None => number(0, COUNT),
+        Some(leading) => number(0, leading) * POWERS_OF_TEN[8] + number(leading, 8),
+    }
+}
+
 /// The bytes of a vector at which `test` holds, as bits.
 #[inline(always)]
 fn positions(text: &[u8; 16], test: impl Fn(i8x16) -> i8x16) -> u32 {
-    test(bytemuck::cast(*text)).move_mask() as u32
-}
-
-/// Where a byte is among the first 32, as bits. Shorter text has none.
-#[inline(always)]
-pub(super) fn early_positions(text: &[u8], byte: u8) -> u32 {
-    let found = |half: &[u8; 16]| positions(half, |bytes| bytes.cmp_eq(i8x16::splat(byte as i8)));
-    if let [first, second, ..] = text.as_chunks().0 { found(first) | found(second) << 16 } else { 0 }
+    test(i8x16::new(text.map(u8::cast_signed))).move_mask() as u32
 }
 
 /// Where the first newline is. Its caller expects one soon, and a call to `memchr` takes longer than that to begin.
 #[inline(always)]
 pub(super) fn line_end(text: &[u8]) -> Option<usize> {
-    let found = early_positions(text, b'\n');
+    let newlines = |half: &[u8; 16]| positions(half, |bytes| bytes.cmp_eq(i8x16::splat(b'\n' as i8)));
+    let found = if let [first, second, ..] = text.as_chunks().0 { newlines(first) | newlines(second) << 16 } else { 0 };
     if found != 0 { Some(found.trailing_zeros() as usize) } else { memchr(b'\n', text) }
 }
 
@@ -156,7 +163,7 @@ pub(super) fn string(text: &[u8]) -> Option<&[u8]> {
 /// `"2027-01-04T11:06:50.335Z"`, with or without the fraction, as seconds and nanoseconds since 1970. It may have a
 /// space for the `T`, and may lack the `Z` if the column `is_utc`.
 #[inline(always)]
-pub(super) fn timestamp(window: &Window, is_utc: bool, dates: Option<&mut Dates>) -> Option<(i64, i64, usize)> {
+pub(super) fn timestamp(window: &Window, is_utc: bool) -> Option<(i64, i64, usize)> {
     // Where the pattern has a zero the text must have a digit, and elsewhere the same byte.
     let matches = |at: usize, pattern: &[u8; 8]| {
         let punctuation = u64::from_le_bytes(pattern.map(|byte| if byte == b'0' { 0 } else { 0xff }));
@@ -169,8 +176,7 @@ pub(super) fn timestamp(window: &Window, is_utc: bool, dates: Option<&mut Dates>
     }
     let places = if window[20] == b'.' { Some(digits(window, 21)?.1).filter(|&places| places <= 9)? } else { 0 };
     let text = window.first_chunk()?;
-    let days = if let Some(dates) = dates { dates.days(text) } else { days_of_timestamp(text) };
-    let (seconds, nanoseconds) = known_timestamp(text, days?, places)?;
+    let (seconds, nanoseconds) = known_timestamp(text, days_of_timestamp(text)?, places)?;
     let end = 20 + usize::from(places > 0) + places;
     match window.get(end..)? {
         [b'Z', b'"', ..] => Some((seconds, nanoseconds, end + 2)),

@@ -10,8 +10,8 @@ use jiter::Jiter;
 use memchr::memchr;
 
 use super::column::{Column, Kind, in_unit};
+use super::pattern::Pattern;
 use super::quick::{self, Window};
-use super::stencil::Stencils;
 use super::value::{Gap, read_value};
 
 const LITERAL_BYTES: usize = size_of::<u128>();
@@ -22,11 +22,12 @@ pub(super) struct Shape {
     pub missing: Vec<usize>,
     /// The length of the shortest line that is known to fit.
     pub shortest_line: usize,
-    pub stencils: Stencils,
+    /// For each step, how its value was lately spelt.
+    pub patterns: Vec<Option<Pattern>>,
 }
 
 /// Some bytes that must be there, and what follows them.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(PartialEq)]
 pub(super) struct Step {
     literal: u128,
     mask: u128,
@@ -54,7 +55,7 @@ impl Shape {
         let mut is_present = vec![false; columns];
         gaps.iter().filter_map(|(_, column)| *column).for_each(|column| is_present[column] = true);
         let missing = (0..columns).filter(|&column| !is_present[column]).collect();
-        Shape { stencils: Stencils::default(), steps, missing, shortest_line: line.len() }
+        Shape { patterns: vec![None; steps.len()], steps, missing, shortest_line: line.len() }
     }
 
     /// The length of the first line of `text`, if it fits. If not, some columns may have got a value from it.
@@ -111,7 +112,7 @@ fn read_quickly(window: &Window, text: &[u8], column: &mut Column) -> Option<usi
             quick::float(window, column.is_wanted).map(|(value, length)| (value.to_bits() as i64, length))?
         }
         Kind::Timestamp { unit, is_utc } => {
-            let (seconds, nanoseconds, length) = quick::timestamp(window, is_utc, None)?;
+            let (seconds, nanoseconds, length) = quick::timestamp(window, is_utc)?;
             (in_unit(seconds, nanoseconds, unit)?, length)
         }
         Kind::Boolean => quick::boolean(window)?,
