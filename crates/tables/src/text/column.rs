@@ -178,6 +178,28 @@ impl Column {
         self.words.push(end as i64);
     }
 
+    /// Pushes parts of `text`. Each span is an offset, above a length of 32 bits.
+    pub fn push_spans(&mut self, text: &[u8], spans: &[i64]) {
+        const SHORT_BYTES: usize = 32;
+        let (mut at, mut end) = (self.bytes.len(), self.bytes.len());
+        self.words.extend(spans.iter().map(|&span| {
+            end += span as u32 as usize;
+            end as i64
+        }));
+        self.bytes.resize(end + SHORT_BYTES, 0);
+        let bytes = self.bytes.as_mut_slice();
+        for (start, length) in spans.iter().map(|&span| ((span >> 32) as u32 as usize, span as u32 as usize)) {
+            match text.get(start..start + SHORT_BYTES).and_then(<[u8]>::first_chunk::<SHORT_BYTES>) {
+                Some(short) if length <= SHORT_BYTES => {
+                    *bytes[at..at + SHORT_BYTES].first_chunk_mut().expect("it has that length") = *short
+                }
+                _ => copy_long(&mut bytes[at..at + length], &text[start..start + length]),
+            }
+            at += length;
+        }
+        self.bytes.truncate(end);
+    }
+
     /// Makes one value of what the children have been given since the last.
     pub fn push_nested(&mut self) {
         self.words.push(self.children.first().map_or(0, |child| child.words.len() as i64));
@@ -306,6 +328,12 @@ impl Column {
         nulls.append_n_non_nulls(self.words.len() - nulls.len());
         nulls.finish()
     }
+}
+
+/// If this were inlined, the compiler would merge a short copy beside it into the same call.
+#[inline(never)]
+fn copy_long(to: &mut [u8], from: &[u8]) {
+    to.copy_from_slice(from);
 }
 
 /// Takes the values, and leaves room for as many, since the next batch will be about as large.

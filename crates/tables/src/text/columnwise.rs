@@ -7,7 +7,7 @@
 //!
 //! Only the usual spellings are read here. Any other line is marked as a misfit, and left to the caller.
 
-use std::hint::select_unpredictable;
+use std::hint::{cold_path, select_unpredictable};
 use std::ops::Range;
 
 use arrow::datatypes::TimeUnit;
@@ -117,6 +117,7 @@ impl LineGroup {
     }
 
     /// A line that is shorter than `least_bytes` is taken together with the next, and the two are a misfit.
+    #[inline(never)]
     fn find_lines(&mut self, text: &[u8], least_bytes: usize) {
         // Each line's end leads to the next, so their cache misses would come one after another. Here they overlap.
         let likely = &text[..text.len().min(LINES * least_bytes).min(NEAREST_CACHE_BYTES)];
@@ -149,60 +150,60 @@ impl LineGroup {
         let text = field.text;
         let Some(column) = column else {
             return match field.step.then {
-                Then::Nothing => self.read_each(field, |_, _| Some((0, 0))),
-                _ => self.read_each(field, |window, at| Some((0, quick::length(window, &text[at..])?))),
+                Then::Nothing => self.read_each(field, |_, _, _| Some((0, 0))),
+                _ => self.read_each(field, |window, at, _| Some((0, quick::length(window, &text[at..])?))),
             };
         };
         match column.kind {
-            Kind::Integer { least, most } => self.read_each(field, |window, _| {
+            Kind::Integer { least, most } => self.read_each(field, |window, _, _| {
                 quick::integer(window).filter(|(value, _)| (least..=most).contains(value))
             }),
-            Kind::Float => self.read_each(field, |window, _| {
-                quick::float(window, column.is_wanted).map(|(value, length)| (value.to_bits() as i64, length))
+            Kind::Float if column.is_wanted => self.read_each(field, |window, _, _| {
+                quick::float(window).map(|(value, length)| (value.to_bits() as i64, length))
             }),
-            Kind::Timestamp { unit, is_utc } => self.read_each(field, |window, _| {
-                let (seconds, nanoseconds, length) = quick::timestamp(window, is_utc)?;
+            Kind::Float => self.read_each(field, |window, _, _| Some((0, quick::number_length(window)?))),
+            Kind::Timestamp { unit, is_utc } => self.read_each(field, |window, _, dates| {
+                let (seconds, nanoseconds, length) = quick::timestamp(window, is_utc, |text| dates.days(text))?;
                 Some((in_unit(seconds, nanoseconds, unit)?, length))
             }),
-            Kind::Boolean => self.read_each(field, |window, _| quick::boolean(window)),
-            Kind::Text => self.read_each(field, |_, at| {
-                quick::string(&text[at..]).map(|inside| (span(at, inside.len()), inside.len() + 2))
+            Kind::Boolean => self.read_each(field, |window, _, _| quick::boolean(window)),
+            Kind::Text => self.read_each(field, |window, at, _| {
+                quick::string(window, &text[at..]).map(|inside| (span(at, inside), inside + 2))
             }),
-            _ => self.read_each(field, |_, _| None),
+            _ => self.read_each(field, |_, _, _| None),
         }
     }
 
     /// `read` gets a value's first bytes and its offset, and gives its word and its length.
     #[inline(never)]
-    fn read_each(&mut self, field: Field, read: impl Fn(&Window, usize) -> Option<(i64, usize)>) {
-        let Field { text, step, mut lines, index, is_nullable } = field;
-        let values = &mut self.values[index];
+    fn read_each(&mut self, field: Field, read: impl Fn(&Window, usize, &mut Dates) -> Option<(i64, usize)>) {
+        let Field { text, step, lines, index, is_nullable } = field;
+        let (step, values) = (*step, &mut self.values[index]);
         values.nulls = 0;
-        while lines != 0 {
-            let line = lines.trailing_zeros() as usize;
-            lines &= lines - 1;
+        for line in members(lines) {
             let window = step.window_after(text, self.cursors[line] as usize);
-            let length;
             let at = self.cursors[line] as usize + step.length();
-            (values.words[line], length) = window.and_then(|window| read(window, at)).unwrap_or_else(|| {
+            if let Some(window) = window
+                && let Some((word, length)) = read(window, at, &mut self.dates)
+            {
+                (values.words[line], self.cursors[line]) = (word, (at + length) as u32);
+            } else {
                 let is_null = is_nullable && window.is_some_and(|window| window.starts_with(b"null"));
                 *if is_null { &mut values.nulls } else { &mut self.misfits } |= 1 << line;
-                (0, "null".len())
-            });
-            self.cursors[line] = (at + length) as u32;
+                self.cursors[line] = (at + "null".len()) as u32;
+            }
         }
     }
 
     /// Adds lines that fit to the wanted columns.
+    #[inline(never)]
     pub fn append(&self, lines: Range<usize>, text: &[u8], columns: &mut [Column]) {
         for (column, values) in columns.iter_mut().zip(&self.values).filter(|(column, _)| column.is_wanted) {
             let mut line = lines.start;
             while line < lines.end {
                 let end = lines.end.min(line + (values.nulls >> line).trailing_zeros() as usize);
                 match column.kind {
-                    Kind::Text => values.words[line..end]
-                        .iter()
-                        .for_each(|&span| column.push_prefix(&text[(span >> 32) as usize..], span as u32 as usize)),
+                    Kind::Text => column.push_spans(text, &values.words[line..end]),
                     _ => column.words.extend_from_slice(&values.words[line..end]),
                 }
                 if end < lines.end {
@@ -222,6 +223,16 @@ struct Field<'a> {
     /// An index into [`LineGroup::values`].
     index: usize,
     is_nullable: bool,
+}
+
+/// The numbers of the lines in a set.
+#[inline(always)]
+fn members(mut lines: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let line = std::num::NonZero::new(lines)?.trailing_zeros();
+        lines &= lines - 1;
+        Some(line as usize)
+    })
 }
 
 #[inline(always)]
@@ -285,11 +296,16 @@ fn convert_times<'a>(
 ) -> u64 {
     let mut invalid = 0;
     for (line, (word, &start)) in lines.enumerate() {
-        let time = bytes_at(values, start).and_then(|text| quick::known_timestamp(text, dates.days(text)?, places));
-        *word = time.and_then(|(seconds, nanoseconds)| in_unit(seconds, nanoseconds, unit)).unwrap_or_else(|| {
+        if let Some(text) = bytes_at(values, start)
+            && let Some(days) = dates.days(text)
+            && let Some((seconds, nanoseconds)) = quick::known_timestamp(text, days, places)
+            && let Some(time) = in_unit(seconds, nanoseconds, unit)
+        {
+            *word = time;
+        } else {
+            cold_path();
             invalid |= 1 << line;
-            0
-        });
+        }
     }
     invalid
 }

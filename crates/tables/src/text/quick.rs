@@ -4,7 +4,7 @@
 //! that it is not sure: the spelling is rare or wrong, or the text ends too soon for a whole word to be loaded.
 
 use memchr::memchr;
-use wide::{CmpEq, i8x16};
+use wide::{CmpEq, CmpGt, CmpLt, i8x16};
 
 /// Room for any number or timestamp that is read here, so that one bounds check serves a whole value.
 pub(super) type Window = [u8; 40];
@@ -108,9 +108,23 @@ pub(super) fn line_end(text: &[u8]) -> Option<usize> {
     if found != 0 { Some(found.trailing_zeros() as usize) } else { memchr(b'\n', text) }
 }
 
-/// Unless the value `is_wanted`, only its length is right.
+/// The length of a number without an exponent. As in [`float`], a long whole part is left to the full parser.
 #[inline(always)]
-pub(super) fn float(window: &Window, is_wanted: bool) -> Option<(f64, usize)> {
+pub(super) fn number_length(window: &Window) -> Option<usize> {
+    let sign = usize::from(window[0] == b'-');
+    let is_digit = |bytes: i8x16| bytes.cmp_gt(i8x16::splat(b'/' as i8)) & bytes.cmp_lt(i8x16::splat(b':' as i8));
+    let [first, second, ..] = window[sign..].as_chunks().0 else { return None };
+    let others = !u64::from(positions(first, is_digit) | positions(second, is_digit) << 16);
+    let (whole, next) = (others.trailing_zeros() as usize, (others & (others - 1)).trailing_zeros() as usize);
+    if whole == 0 || sign + whole > 15 || (window[sign] == b'0') & (whole > 1) {
+        return None;
+    }
+    let end = if window[sign + whole] == b'.' { next } else { whole };
+    (end != whole + 1 && end < 32 && window[sign + end] | 0x20 != b'e').then_some(sign + end)
+}
+
+#[inline(always)]
+pub(super) fn float(window: &Window) -> Option<(f64, usize)> {
     let (is_negative, whole, point) = whole_part(window)?;
     let (fraction, places) = if *window.get(point)? == b'.' { digits(window, point + 1)? } else { (0, 0) };
     let length = point + usize::from(places > 0) + places;
@@ -118,9 +132,7 @@ pub(super) fn float(window: &Window, is_wanted: bool) -> Option<(f64, usize)> {
     if *window.get(length)? | 0x20 == b'e' || point > 15 {
         return None;
     }
-    let value = if !is_wanted {
-        0.0
-    } else if point + places <= 15 {
+    let value = if point + places <= 15 {
         // Both numbers are exact as floats, so their quotient is rounded once, and correctly.
         let size = (whole * POWERS_OF_TEN[places] + fraction) as i64 as f64 / POWERS_OF_TEN[places] as i64 as f64;
         f64::from_bits(size.to_bits() | u64::from(is_negative) << 63)
@@ -138,12 +150,21 @@ pub(super) fn boolean(window: &Window) -> Option<(i64, usize)> {
 /// The length of a string or a number whose value is not wanted.
 #[inline(always)]
 pub(super) fn length(window: &Window, text: &[u8]) -> Option<usize> {
-    string(text).map(|inside| inside.len() + 2).or_else(|| Some(float(window, false)?.1))
+    if window[0] == b'"' { Some(string(window, text)? + 2) } else { number_length(window) }
 }
 
-/// A string without escapes. Its length, with the quotes, is two more than that of the result.
+/// The bytes inside a string without escapes. `window` is the start of `text`.
 #[inline(always)]
-pub(super) fn string(text: &[u8]) -> Option<&[u8]> {
+pub(super) fn string(window: &Window, text: &[u8]) -> Option<usize> {
+    let is = |bytes: i8x16, byte: u8| bytes.cmp_eq(i8x16::splat(byte as i8));
+    // With a sign, what is not ASCII is less than a space too.
+    let stops = |chunk| positions(chunk, |bytes| is(bytes, b'"') | is(bytes, b'\\') | bytes.cmp_lt(i8x16::splat(32)));
+    let stop = (stops(window[1..].first_chunk()?) as u16).trailing_zeros() as usize;
+    if window[0] == b'"' && window[1 + stop] == b'"' { Some(stop) } else { long_string(text) }
+}
+
+#[inline(always)]
+fn long_string(text: &[u8]) -> Option<usize> {
     let text = text.strip_prefix(b"\"")?;
     let mut not_ascii = 0;
     for (chunk, at) in text.as_chunks().0.iter().zip((0..).step_by(16)) {
@@ -154,7 +175,7 @@ pub(super) fn string(text: &[u8]) -> Option<&[u8]> {
         if stops != 0 {
             let (inside, rest) = text.split_at_checked(at + stops.trailing_zeros() as usize)?;
             let is_valid = not_ascii == 0 || std::str::from_utf8(inside).is_ok();
-            return (is_valid && rest.first() == Some(&b'"')).then_some(inside);
+            return (is_valid && rest.first() == Some(&b'"')).then_some(inside.len());
         }
     }
     None
@@ -163,7 +184,11 @@ pub(super) fn string(text: &[u8]) -> Option<&[u8]> {
 /// `"2027-01-04T11:06:50.335Z"`, with or without the fraction, as seconds and nanoseconds since 1970. It may have a
 /// space for the `T`, and may lack the `Z` if the column `is_utc`.
 #[inline(always)]
-pub(super) fn timestamp(window: &Window, is_utc: bool) -> Option<(i64, i64, usize)> {
+pub(super) fn timestamp(
+    window: &Window,
+    is_utc: bool,
+    days: impl FnOnce(&[u8; 30]) -> Option<i32>,
+) -> Option<(i64, i64, usize)> {
     // Where the pattern has a zero the text must have a digit, and elsewhere the same byte.
     let matches = |at: usize, pattern: &[u8; 8]| {
         let punctuation = u64::from_le_bytes(pattern.map(|byte| if byte == b'0' { 0 } else { 0xff }));
@@ -176,7 +201,7 @@ pub(super) fn timestamp(window: &Window, is_utc: bool) -> Option<(i64, i64, usiz
     }
     let places = if window[20] == b'.' { Some(digits(window, 21)?.1).filter(|&places| places <= 9)? } else { 0 };
     let text = window.first_chunk()?;
-    let (seconds, nanoseconds) = known_timestamp(text, days_of_timestamp(text)?, places)?;
+    let (seconds, nanoseconds) = known_timestamp(text, days(text)?, places)?;
     let end = 20 + usize::from(places > 0) + places;
     match window.get(end..)? {
         [b'Z', b'"', ..] => Some((seconds, nanoseconds, end + 2)),
@@ -187,17 +212,21 @@ pub(super) fn timestamp(window: &Window, is_utc: bool) -> Option<(i64, i64, usiz
 
 /// The same for text that has digits where a timestamp does, `places` of them in its fraction. `days` are those of its date.
 #[inline(always)]
-pub(super) fn known_timestamp(text: &[u8; 30], days: i64, places: usize) -> Option<(i64, i64)> {
+pub(super) fn known_timestamp(text: &[u8; 30], days: i32, places: usize) -> Option<(i64, i64)> {
     // A byte gets its high bit if the hour is over 23, or the minute or the second over 59.
     const EXCESS: u64 = u64::from_le_bytes([128 - 24, 0, 0, 128 - 60, 0, 0, 128 - 60, 0]);
     let clock = pairs_of_digits(text, 12) & u64::from_le_bytes([0xff, 0, 0, 0xff, 0, 0, 0xff, 0]);
     if (clock + EXCESS) & HIGH_BITS != 0 {
         return None;
     }
-    let [hour, _, _, minute, _, _, second, _] = clock.to_le_bytes().map(i64::from);
-    let ninth_digit = if places == 9 { text[29] & 0x0f } else { 0 };
-    let fraction = first_digits(word_at(text, 21)?, places.min(8)) * POWERS_OF_TEN[9 - places.min(8)];
-    Some((days * 86_400 + hour * 3600 + minute * 60 + second, fraction as i64 + i64::from(ninth_digit)))
+    let seconds = (clock.wrapping_mul(60 << 24 | 1) >> 24 & 0xffff) * 60 + (clock >> 48);
+    let digit = |at: usize| u64::from(text[at] & 0x0f);
+    let fraction = match places {
+        3 => (digit(21) * 100 + digit(22) * 10 + digit(23)) * POWERS_OF_TEN[6],
+        9 => first_digits(word_at(text, 21)?, 8) * 10 + digit(29),
+        _ => first_digits(word_at(text, 21)?, places) * POWERS_OF_TEN.get(9 - places)?,
+    };
+    Some((i64::from(days) * 86_400 + seconds as i64, fraction as i64))
 }
 
 /// Each byte of the result is the number that the digit there makes with the next.
@@ -208,7 +237,7 @@ fn pairs_of_digits(text: &[u8; 30], at: usize) -> u64 {
 }
 
 #[inline(always)]
-fn days_of_timestamp(text: &[u8; 30]) -> Option<i64> {
+pub(super) fn days_of_timestamp(text: &[u8; 30]) -> Option<i32> {
     let pairs = |at: usize| pairs_of_digits(text, at).to_le_bytes().map(u32::from);
     let ([century, _, year, _, _, month, ..], [day, ..]) = (pairs(1), pairs(9));
     days_since_1970(century * 100 + year, month, day)
@@ -216,15 +245,16 @@ fn days_of_timestamp(text: &[u8; 30]) -> Option<i64> {
 
 /// The date that was last met for each day of the month, as it is written, and its days since 1970. Most files have few dates.
 #[derive(Default)]
-pub(super) struct Dates([([u8; 10], Option<i64>); 32]);
+pub(super) struct Dates([([u8; 10], Option<i32>); 32]);
 
 impl Dates {
     /// That of the timestamp that `text` starts with.
     #[inline(always)]
-    pub fn days(&mut self, text: &[u8; 30]) -> Option<i64> {
+    pub fn days(&mut self, text: &[u8; 30]) -> Option<i32> {
         let date: [u8; 10] = *text[1..].first_chunk()?;
         let known = &mut self.0[(usize::from(date[8]) * 10 + usize::from(date[9])) % 32];
         if known.0 != date {
+            std::hint::cold_path();
             *known = (date, days_of_timestamp(text));
         }
         known.1
@@ -232,11 +262,11 @@ impl Dates {
 }
 
 #[inline(always)]
-fn days_since_1970(year: u32, month: u32, day: u32) -> Option<i64> {
+fn days_since_1970(year: u32, month: u32, day: u32) -> Option<i32> {
     // Years are counted from March, so that a leap day is the last of its year.
     const DAYS_SINCE_MARCH: [u32; 12] = [306, 337, 0, 31, 61, 92, 122, 153, 184, 214, 245, 275];
     const DAYS_IN_MONTH: [u32; 12] = [31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31];
-    const DAYS_BEFORE_1970: i64 = 719_468;
+    const DAYS_BEFORE_1970: i32 = 719_468;
     let is_leap = || year.is_multiple_of(4) && (!year.is_multiple_of(100) || year.is_multiple_of(400));
     let (earlier_months, earlier_days) = (month.wrapping_sub(1) as usize, day.wrapping_sub(1));
     if year == 0 || earlier_days >= *DAYS_IN_MONTH.get(earlier_months)? && !(month == 2 && day == 29 && is_leap()) {
@@ -244,7 +274,7 @@ fn days_since_1970(year: u32, month: u32, day: u32) -> Option<i64> {
     }
     let years = year - u32::from(month <= 2);
     let days = years * 365 + years / 4 - years / 100 + years / 400 + DAYS_SINCE_MARCH[earlier_months] + earlier_days;
-    Some(i64::from(days) - DAYS_BEFORE_1970)
+    Some(days as i32 - DAYS_BEFORE_1970)
 }
 
 #[cfg(test)]

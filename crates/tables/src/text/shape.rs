@@ -8,13 +8,14 @@
 
 use jiter::Jiter;
 use memchr::memchr;
+use wide::u8x16;
 
 use super::column::{Column, Kind, in_unit};
 use super::pattern::Pattern;
 use super::quick::{self, Window};
 use super::value::{Gap, read_value};
 
-const LITERAL_BYTES: usize = size_of::<u128>();
+const LITERAL_BYTES: usize = size_of::<u8x16>();
 
 pub(super) struct Shape {
     pub steps: Vec<Step>,
@@ -27,10 +28,10 @@ pub(super) struct Shape {
 }
 
 /// Some bytes that must be there, and what follows them.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub(super) struct Step {
-    literal: u128,
-    mask: u128,
+    literal: u8x16,
+    mask: u8x16,
     length: u8,
     pub then: Then,
 }
@@ -92,15 +93,15 @@ impl Step {
     #[inline(always)]
     pub fn window_after<'a>(&self, text: &'a [u8], at: usize) -> Option<&'a Window> {
         let ahead = text.get(at..at + LITERAL_BYTES + size_of::<Window>())?;
-        let is_there = u128::from_le_bytes(*ahead.first_chunk()?) & self.mask == self.literal;
+        let is_there = u8x16::new(*ahead.first_chunk()?) & self.mask == self.literal;
         ahead[self.length()..].first_chunk().filter(|_| is_there)
     }
 
     fn expecting(bytes: &[u8]) -> Step {
         let mut literal = [0; LITERAL_BYTES];
         literal[..bytes.len()].copy_from_slice(bytes);
-        let mask = u128::MAX >> (8 * (LITERAL_BYTES - bytes.len()));
-        Step { literal: u128::from_le_bytes(literal), mask, length: bytes.len() as u8, then: Then::Nothing }
+        let mask = u8x16::new((u128::MAX >> (8 * (LITERAL_BYTES - bytes.len()))).to_le_bytes());
+        Step { literal: u8x16::new(literal), mask, length: bytes.len() as u8, then: Then::Nothing }
     }
 }
 
@@ -108,20 +109,19 @@ impl Step {
 fn read_quickly(window: &Window, text: &[u8], column: &mut Column) -> Option<usize> {
     let (word, length) = match column.kind {
         Kind::Integer { least, most } => quick::integer(window).filter(|(value, _)| (least..=most).contains(value))?,
-        Kind::Float => {
-            quick::float(window, column.is_wanted).map(|(value, length)| (value.to_bits() as i64, length))?
-        }
+        Kind::Float if !column.is_wanted => (0, quick::number_length(window)?),
+        Kind::Float => quick::float(window).map(|(value, length)| (value.to_bits() as i64, length))?,
         Kind::Timestamp { unit, is_utc } => {
-            let (seconds, nanoseconds, length) = quick::timestamp(window, is_utc)?;
+            let (seconds, nanoseconds, length) = quick::timestamp(window, is_utc, quick::days_of_timestamp)?;
             (in_unit(seconds, nanoseconds, unit)?, length)
         }
         Kind::Boolean => quick::boolean(window)?,
         Kind::Text => {
-            let inside = quick::string(text)?;
+            let inside = quick::string(window, text)?;
             if column.is_wanted {
-                column.push_bytes(inside);
+                column.push_prefix(&text[1..], inside);
             }
-            return Some(inside.len() + 2);
+            return Some(inside + 2);
         }
         _ => return None,
     };
