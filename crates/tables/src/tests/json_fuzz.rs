@@ -123,22 +123,33 @@ fn expected_row(line: &[u8]) -> Option<Vec<String>> {
 }
 
 /// Lines as a program writes them, which are read in groups and by patterns: each is one good line with its digits changed.
-/// A few have another value, or are damaged.
+/// A few have another value, or are damaged. Now and then a field is spelt in a new way from there on, which breaks its chain.
 fn steady_lines(random: &mut StdRng) -> Vec<Vec<u8>> {
     // Lists are never read in a group.
-    let keys: Vec<usize> = (0..KEYS.len()).filter(|&key| key != 6 && random.random_bool(0.8)).collect();
+    let mut keys: Vec<usize> = (0..KEYS.len()).filter(|&key| key != 6 && random.random_bool(0.8)).collect();
+    keys.shuffle(random);
     let usual = |random: &mut StdRng, key: usize| match key {
         0 | 1 => (random.random_range(-3200..3200)
             * if key == 0 { 10_i64.pow(random.random_range(0..15)) } else { 10 })
         .to_string(),
-        2 | 7 if random.random() => format!("{:.3}", random.random_range(-200.0..200.0)),
+        2 | 7 if random.random() => {
+            format!("{:.*}", [3, 3, 28, 29][random.random_range(0..4)], random.random_range(-200.0..200.0))
+        }
         2 => random.random_range(0..200).to_string(),
-        3 | 7 => ["\"\"", "\"SC-12 a\"", "\"0123456789abcdef0123456789abcdef01\""].choose(random).unwrap().to_string(),
+        3 | 7 => {
+            let part = ["SC-12 a", "é1😀", "0123456789abcdef"].choose(random).unwrap();
+            format!("\"{}\"", part.repeat([0, 1, 1, 2, 7, 8][random.random_range(0..6)]))
+        }
         4 => format!("\"2024-02-20T11:06:50{}\"", [".335Z", "Z", "", ".5", ".123456789Z"].choose(random).unwrap()),
         _ => "true".into(),
     };
-    let values: Vec<String> = keys.iter().map(|&key| usual(random, key)).collect();
+    let mut values: Vec<String> = keys.iter().map(|&key| usual(random, key)).collect();
     let mut line = || {
+        for (&key, value) in keys.iter().zip(&mut values) {
+            if random.random_bool(0.0003) {
+                *value = usual(random, key);
+            }
+        }
         let field = |(&key, usual): (&usize, &String)| {
             let mut change = |it: char| {
                 if it.is_ascii_digit() && random.random_bool(if key == 4 { 0.02 } else { 0.1 }) {
@@ -196,6 +207,19 @@ async fn agrees_with_serde_json(likely_malformed: std::ops::Range<u64>, lines: i
             assert_eq!(actual.iter().zip(&wanted).find(|(a, b)| a != b), None, "seed {seed}");
             assert_eq!((actual.len(), skipped), (wanted.len(), malformed), "seed {seed}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_value_is_read_at_any_distance_from_the_end_of_its_file() {
+    let place = Place::new();
+    let values =
+        [("Int64", "7"), ("Int64", "-123456789012"), ("Utf8", "\"abc\""), ("Timestamp(ns)", "\"2027-01-04T11:06:50\"")];
+    for ((data_type, value), before, after) in itertools::iproduct!(values, 0..16, [0, 3, 9]) {
+        place.put("a.json", format!("{{\"n\":{:before$}{value}{:after$}}}\n", "", "").repeat(300));
+        let table = place.table(Format::Json, "a.json", &format!("n {data_type}")).await;
+        let (batches, _) = place.scan(&table, How::default()).await.unwrap();
+        assert!(show(&batches) == [value.trim_matches('"'); 300], "{value}, between {before} and {after} spaces");
     }
 }
 

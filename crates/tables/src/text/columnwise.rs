@@ -7,18 +7,18 @@
 //!
 //! Only the usual spellings are read here. Any other line is marked as a misfit, and left to the caller.
 
-use std::hint::{cold_path, select_unpredictable};
+use std::hint::cold_path;
 use std::ops::Range;
 
 use arrow::datatypes::TimeUnit;
 
 use super::column::{Column, Kind, in_unit};
-use super::pattern::{Pattern, VECTOR_BYTES};
+use super::pattern::{Expected, Pattern, link};
 use super::quick::{self, Dates, Window};
 use super::shape::{Shape, Step, Then};
 
 /// A group has this many lines, so that a set of them fits in one word.
-const LINES: usize = u64::BITS as usize;
+pub(super) const LINES: usize = u64::BITS as usize;
 const NEAREST_CACHE_BYTES: usize = 32 << 10;
 /// Patterns are learned only this often, which bounds what is wasted on fields that have no usual width.
 const GROUPS_BETWEEN_NEW_PATTERNS: u64 = 16;
@@ -66,54 +66,80 @@ impl LineGroup {
         self.misfits = 0;
         self.values.resize(columns.len() + 1, Values { words: [0; _], nulls: 0 });
         shape.missing.iter().for_each(|&column| self.values[column].nulls = u64::MAX);
-        for (step, pattern) in shape.steps.iter().zip(&mut shape.patterns) {
-            self.read_field(text, step, pattern, columns);
+        let all = u64::MAX.unbounded_shr((LINES - self.count) as u32);
+        let (mut chained, mut chain_end) = (0, 0);
+        // New patterns are linked after they have been tried on one group.
+        let mut needs_links = self.groups_read % GROUPS_BETWEEN_NEW_PATTERNS == 1;
+        for (at, (step, expected)) in shape.steps.iter().zip(&mut shape.expected).enumerate() {
+            if let Some((chain, steps)) = &expected.chain {
+                (chained, chain_end) = (chain.matching(text, &self.cursors, all & !self.misfits), at + steps);
+            } else if at == chain_end {
+                chained = 0;
+            }
+            needs_links |= self.read_field(text, step, expected, all & !self.misfits, chained, columns);
+        }
+        if needs_links {
+            link(&mut shape.expected);
         }
         self.groups_read += 1;
-        for line in 0..self.count {
-            self.misfits |= u64::from(self.cursors[line] as usize != self.starts[line + 1]) << line;
+        let ends = || self.cursors.iter().zip(&self.starts[1..=self.count]).map(|(&cursor, &end)| cursor ^ end as u32);
+        if ends().fold(0, |all, gap| all | gap) != 0 {
+            self.misfits |= ends().rev().fold(0, |all, gap| all * 2 + u64::from(gap != 0));
         }
     }
 
-    /// Takes one step in every line, and learns another pattern if few lines matched this one.
-    fn read_field(&mut self, text: &[u8], step: &Step, pattern: &mut Option<Pattern>, columns: &[Column]) {
+    /// Takes one step in `lines`, of which the `chained` are known to match its pattern. Returns whether that was dropped,
+    /// because few lines matched it. Another may have been learned.
+    fn read_field(
+        &mut self,
+        text: &[u8],
+        step: &Step,
+        expected: &mut Expected,
+        lines: u64,
+        chained: u64,
+        columns: &[Column],
+    ) -> bool {
         let (index, column) = match step.then {
             Then::Column(index) => (index, Some(&columns[index])),
             _ => (columns.len(), None),
         };
-        let starts = self.cursors;
-        let matched = pattern.map_or(0, |pattern| match (step.length() + pattern.value_bytes) / VECTOR_BYTES {
-            0 => self.match_pattern::<1>(text, step.length(), &pattern),
-            1 => self.match_pattern::<2>(text, step.length(), &pattern),
-            _ => self.match_pattern::<3>(text, step.length(), &pattern),
-        });
-        if let Some((pattern, column)) = pattern.zip(column) {
-            let words = &mut self.values[index].words[..self.count];
-            self.misfits |= matched & convert(text, &starts, step.length(), &pattern, column, &mut self.dates, words);
+        let (starts, mut matched) = (self.cursors, chained);
+        if let Some(pattern) = &expected.pattern {
+            matched |= pattern.ranges.matching(text, &starts, lines & !chained);
+            let length = (step.length() + pattern.value_bytes) as u32;
+            self.cursors.iter_mut().for_each(|cursor| *cursor = cursor.wrapping_add(length));
+            if let Some(column) = column {
+                let words = &mut self.values[index].words[..self.count];
+                self.misfits |=
+                    matched & convert(text, &starts, step.length(), pattern, column, &mut self.dates, words);
+            }
         }
-        let lines = u64::MAX.unbounded_shr((LINES - self.count) as u32) & !matched & !self.misfits;
+        let lines = lines & !matched;
+        (self.values[index].nulls, expected.misses) = (0, 0);
+        if lines == 0 {
+            return false;
+        }
         let is_nullable = column.is_none_or(|column| column.field.is_nullable());
-        self.read_values(Field { text, step, lines, index, is_nullable }, column);
+        self.read_values(Field { text, step, starts: &starts, lines, index, is_nullable }, column);
+        expected.misses = (lines & !self.misfits).count_ones();
 
         let examples = lines & !self.misfits & !self.values[index].nulls;
-        let has_patterns = column.map_or(step.then == Then::Unknown, |column| match column.kind {
+        let is_dropped = expected.pattern.take_if(|_| examples.count_ones() > matched.count_ones()).is_some();
+        let has_patterns = |column: &Column| match column.kind {
             Kind::Integer { .. } | Kind::Text | Kind::Timestamp { .. } => true,
             kind => kind == Kind::Float && !column.is_wanted && !column.is_inferred,
-        });
-        if examples.count_ones() > matched.count_ones() {
-            *pattern = None;
-        }
-        if has_patterns
-            && pattern.is_none()
-            && examples != 0
-            && self.groups_read.is_multiple_of(GROUPS_BETWEEN_NEW_PATTERNS)
+        };
+        if self.groups_read.is_multiple_of(GROUPS_BETWEEN_NEW_PATTERNS)
+            && expected.pattern.is_none()
+            && column.is_none_or(has_patterns)
+            && let Some(line) = members(examples).next()
         {
-            let line = examples.trailing_zeros() as usize;
             let value_bytes = (self.cursors[line] - starts[line]) as usize - step.length();
             let is_time = column.is_some_and(|column| matches!(column.kind, Kind::Timestamp { .. }));
-            *pattern = Pattern::of(&text[starts[line] as usize..], step.length(), value_bytes, is_time)
+            expected.pattern = Pattern::of(&text[starts[line] as usize..], step.length(), value_bytes, is_time)
                 .filter(|pattern| column.is_none_or(|column| is_always_in_range(pattern, column.kind)));
         }
+        is_dropped
     }
 
     /// A line that is shorter than `least_bytes` is taken together with the next, and the two are a misfit.
@@ -131,18 +157,6 @@ impl LineGroup {
             self.starts[count] = start;
         }
         self.count = count;
-    }
-
-    /// Moves past the field in the lines that match, and returns which they are.
-    #[inline(never)]
-    fn match_pattern<const VECTORS: usize>(&mut self, text: &[u8], key_bytes: usize, pattern: &Pattern) -> u64 {
-        let (mut matched, length) = (0, (key_bytes + pattern.value_bytes) as u32);
-        for cursor in self.cursors[..self.count].iter_mut().rev() {
-            let is_match = bytes_at(text, *cursor).is_some_and(|ahead| pattern.matches::<VECTORS>(ahead));
-            *cursor += select_unpredictable(is_match, length, 0);
-            matched = matched * 2 + u64::from(is_match);
-        }
-        matched
     }
 
     /// Each arm compiles to a loop of its own.
@@ -177,12 +191,12 @@ impl LineGroup {
     /// `read` gets a value's first bytes and its offset, and gives its word and its length.
     #[inline(never)]
     fn read_each(&mut self, field: Field, read: impl Fn(&Window, usize, &mut Dates) -> Option<(i64, usize)>) {
-        let Field { text, step, lines, index, is_nullable } = field;
+        let Field { text, step, starts, lines, index, is_nullable } = field;
         let (step, values) = (*step, &mut self.values[index]);
         values.nulls = 0;
         for line in members(lines) {
-            let window = step.window_after(text, self.cursors[line] as usize);
-            let at = self.cursors[line] as usize + step.length();
+            let window = step.window_after(text, starts[line] as usize);
+            let at = starts[line] as usize + step.length();
             if let Some(window) = window
                 && let Some((word, length)) = read(window, at, &mut self.dates)
             {
@@ -219,6 +233,7 @@ impl LineGroup {
 struct Field<'a> {
     text: &'a [u8],
     step: &'a Step,
+    starts: &'a [u32; LINES],
     lines: u64,
     /// An index into [`LineGroup::values`].
     index: usize,
@@ -227,7 +242,7 @@ struct Field<'a> {
 
 /// The numbers of the lines in a set.
 #[inline(always)]
-fn members(mut lines: u64) -> impl Iterator<Item = usize> {
+pub(super) fn members(mut lines: u64) -> impl Iterator<Item = usize> {
     std::iter::from_fn(move || {
         let line = std::num::NonZero::new(lines)?.trailing_zeros();
         lines &= lines - 1;
@@ -241,7 +256,8 @@ fn bytes_at<const BYTES: usize>(text: &[u8], at: u32) -> Option<&[u8; BYTES]> {
 }
 
 /// Gives each line the word for its value, which starts `key_bytes` after the line's entry in `starts`, as if the line
-/// matched the pattern. Returns the lines whose digits make no value. Words of lines that did not match are replaced later.
+/// matched the pattern. Returns the lines whose digits make no value, or are too near the text's end to be loaded. Words of
+/// lines that did not match are replaced later.
 #[inline(never)]
 fn convert(
     text: &[u8],
@@ -272,18 +288,31 @@ fn convert(
             macro_rules! for_count {
                 ($($count:literal)*) => {
                     match pattern.value_bytes - sign {
-                        $($count => lines.for_each(|(word, &start)| {
-                            *word = bytes_at(values, start).map_or(0, quick::known_digits::<$count>) as i64
-                        }),)*
+                        $($count => convert_digits::<$count>(lines, values),)*
                         _ => unreachable!("no pattern of a longer integer is kept"),
                     }
                 };
             }
-            for_count!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
+            let invalid = for_count!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
             words.iter_mut().filter(|_| pattern.is_negative).for_each(|word| *word = word.wrapping_neg());
+            return invalid;
         }
     }
     0
+}
+
+#[inline(always)]
+fn convert_digits<'a, const COUNT: usize>(lines: impl Iterator<Item = (&'a mut i64, &'a u32)>, values: &[u8]) -> u64 {
+    let mut invalid = 0;
+    for (line, (word, &start)) in lines.enumerate() {
+        if let Some(text) = bytes_at(values, start) {
+            *word = quick::known_digits::<COUNT>(text) as i64;
+        } else {
+            cold_path();
+            invalid |= 1 << line;
+        }
+    }
+    invalid
 }
 
 #[inline(always)]

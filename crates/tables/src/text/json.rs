@@ -93,7 +93,10 @@ impl Json {
         self.gaps.clear();
         match read_line(line, columns, &mut self.gaps) {
             Ok(()) => {
-                self.learn(&text[..length], columns.len());
+                // A block's last line is no sign of a new shape: it seldom fits one, since a shape looks beyond each value.
+                if length < text.len() {
+                    self.learn(&text[..length], columns.len());
+                }
                 Record::Row(length)
             }
             Err(Problem::TooLarge) => Record::Fatal(format!("its lists hold more than {MAX_VALUES} values")),

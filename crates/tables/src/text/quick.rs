@@ -285,7 +285,7 @@ mod tests {
     #[test]
     fn dates_are_those_of_the_calendar() {
         for (year, month, day) in iproduct!((1..9999).step_by(33).chain([1900, 2000, 2024]), 0..14, 0..33) {
-            let expected = NaiveDate::from_ymd_opt(year as i32, month, day).map(|date| date.to_epoch_days().into());
+            let expected = NaiveDate::from_ymd_opt(year as i32, month, day).map(|date| date.to_epoch_days());
             assert_eq!(super::days_since_1970(year, month, day), expected);
         }
     }

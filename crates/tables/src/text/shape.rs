@@ -11,7 +11,7 @@ use memchr::memchr;
 use wide::u8x16;
 
 use super::column::{Column, Kind, in_unit};
-use super::pattern::Pattern;
+use super::pattern::Expected;
 use super::quick::{self, Window};
 use super::value::{Gap, read_value};
 
@@ -24,7 +24,7 @@ pub(super) struct Shape {
     /// The length of the shortest line that is known to fit.
     pub shortest_line: usize,
     /// For each step, how its value was lately spelt.
-    pub patterns: Vec<Option<Pattern>>,
+    pub expected: Vec<Expected>,
 }
 
 /// Some bytes that must be there, and what follows them.
@@ -56,7 +56,7 @@ impl Shape {
         let mut is_present = vec![false; columns];
         gaps.iter().filter_map(|(_, column)| *column).for_each(|column| is_present[column] = true);
         let missing = (0..columns).filter(|&column| !is_present[column]).collect();
-        Shape { patterns: vec![None; steps.len()], steps, missing, shortest_line: line.len() }
+        Shape { expected: vec![Expected::default(); steps.len()], steps, missing, shortest_line: line.len() }
     }
 
     /// The length of the first line of `text`, if it fits. If not, some columns may have got a value from it.
