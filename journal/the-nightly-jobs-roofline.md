@@ -120,5 +120,5 @@ With [fewer copies](fewer-copies-of-a-shuffle.md), and everything else since 31a
 | From JSON | 5.01, 71.3 | 4.96, 71.7 | 0.99, 1.01 |
 | From Parquet | 3.09, 42.1 | 2.65, 35.7 | 0.86, 0.85 |
 
-Parquet saves 6 s of CPU, and shares all but its scan with JSON, which saves nothing. The runs of one build differ by a quarter, so that may be noise. Or the scan of JSON
-has become dearer, which we have not checked.
+Parquet saves 6 s of CPU, and shares all but its scan with JSON, which saves nothing. The runs of one build differ by a quarter, so that may be noise. The parser of JSON
+[had not become slower](json-lines-in-chains.md).
