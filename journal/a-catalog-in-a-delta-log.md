@@ -47,6 +47,10 @@ until it is deleted, and an id that a user chose is sought in all of them.
 Two runs of one id at once showed one more gap, on paper: the slower finds that the table "already exists", and reports a failure for an id that has
 committed. So a statement that is refused asks for its verdict again.
 
+The outside check then made an id commit twice: one cluster had prepared it, the name passed to a new table, and a second cluster ran it there. We had put that among the
+assumptions. But the first run's stake lies beside the old table, so the second now waits while it is there. That leaves runs without a stake: those that have no
+cluster, or are still being prepared.
+
 ## Owners
 
 Rights are checked by location, so a name, a declaration and a path need one rule. Checking by the table's id would also see through second mounts, but would

@@ -153,6 +153,35 @@ def test_a_new_table_whose_coordinator_died_before_naming_it_is_not_seen(store):
     assert store.column("FROM t") == rows
 
 
+@pytest.mark.parametrize(
+    ("before", "statement", "meanwhile", "code", "rows"),
+    [
+        ("CREATE TABLE t (n INT)", "INSERT INTO t VALUES (1)", "ALTER TABLE t RENAME TO u", 0, [1, 2]),
+        (
+            "CREATE SCHEMA s",
+            "CREATE OR REPLACE TABLE t AS SELECT 1 // value AS n FROM range(1)",
+            "CREATE TABLE u (n INT)",
+            1,
+            [2],
+        ),
+    ],
+)
+def test_an_id_waits_for_its_run_on_another_cluster_once_its_name_has_moved(
+    store, before, statement, meanwhile, code, rows
+):
+    with store.cluster("a", workers=0) as a, store.cluster("b") as b:
+        b.run(before)
+        job = a.submit(statement)
+        wait_for_state(a, job, "queued")
+        b.run(meanwhile)
+        b.run("CREATE TABLE t AS SELECT 2 AS n")
+        assert "may yet commit" in b.run(statement, id=job.id, code=75).stderr
+        a.add_worker()
+        job.wait(code)
+        wait_for_state(b, job, "failed" if code else "succeeded")
+    assert store.column("FROM t UNION ALL FROM u ORDER BY n") == rows
+
+
 def test_two_clusters_race_on_a_new_warehouse(store):
     with store.cluster("a") as a, store.cluster("b") as b:
 

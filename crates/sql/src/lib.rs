@@ -171,7 +171,32 @@ pub async fn prepare(
 }
 
 /// What the tables that a script may have committed to have on record of the job. No input is touched.
-pub async fn find_commit(outputs: &[String], job: &JobIdentity, stores: &Stores) -> Result<Option<(String, Verdict)>> {
+///
+/// A run that was prepared before its table's name passed to another would commit where this one does not race it. While that
+/// run has its stake, the id is in doubt.
+pub async fn find_commit(outputs: &Outputs, job: &JobIdentity, stores: &Stores) -> Result<Option<(String, Verdict)>> {
+    let mut others = outputs.all.iter().filter(|&table| Some(table) != outputs.present.as_ref()).peekable();
+    let next_run = match find_verdict(&outputs.all, job, stores).await? {
+        found if others.peek().is_none() => return Ok(found),
+        found @ Some((_, Verdict::Committed(_) | Verdict::IdTaken)) => return Ok(found),
+        Some((_, Verdict::Aborted(runs) | Verdict::Barred(runs))) => runs.saturating_add(1),
+        None => 1,
+    };
+    let stake = reweave_delta::commit::stake_name(&job.id, next_run);
+    for table in others {
+        let log = reweave_delta::log::Log::open(&parse_location(table)?, reweave_storage::Access::Read, stores).await?;
+        if log.head(&log.root.clone().join(&*stake)).await?.is_some() {
+            let remedy =
+                format!("if its cluster and every copy of that one's --state are gone, delete {table}/{stake}");
+            let doubt = format!("another run of job {} may yet commit to {table}; {remedy}", job.id);
+            return Err(reweave_tables::Error::InDoubt(doubt).into());
+        }
+    }
+    // A stake goes only after its verdict.
+    find_verdict(&outputs.all, job, stores).await
+}
+
+async fn find_verdict(outputs: &[String], job: &JobIdentity, stores: &Stores) -> Result<Option<(String, Verdict)>> {
     let find = async |output: &String| -> Result<_> {
         let table = parse_location(output)?;
         let verdict = stores.watch_mount(&table, reweave_tables::find_commit(&table, job, stores)).await?;

@@ -130,7 +130,7 @@ impl Server {
             Table::Of(it) => {
                 reweave_sql::outputs_of(&it.script, &it.parameters, it.folder.as_deref(), catalog, stores).await
             }
-            Table::At(location) => Ok(Outputs { all: vec![location], present: None }),
+            Table::At(location) => Ok(Outputs { all: vec![location.clone()], present: Some(location) }),
         };
         let prepare = async |Submission { script, parameters, folder, .. }: &Submission| {
             reweave_sql::prepare(script, parameters, folder.as_deref(), catalog, stores).await
@@ -154,7 +154,7 @@ impl Server {
                 answer
             }
             Question::FindCommit(table, job) => {
-                let found = async { reweave_sql::find_commit(&locate(table).await?.all, &job, stores).await }.await;
+                let found = async { reweave_sql::find_commit(&locate(table).await?, &job, stores).await }.await;
                 json(found.map_err(|error| match error {
                     reweave_sql::Error::Storage(error) if error.is_denied() => {
                         Problem::new(ProblemKind::Forbidden, error)
