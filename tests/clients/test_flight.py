@@ -153,7 +153,6 @@ def test_a_parameter_may_count_the_days_of_an_interval(cursor):
     assert cursor.fetchall() == [(datetime.date(2027, 1, 7),)]
 
 
-@pytest.mark.xfail(reason="a bound NULL has no type that a date can be added to", strict=True)
 @pytest.mark.parametrize("days", ["?", "INTERVAL (?) DAY"])
 def test_a_bound_null_can_be_added_to_a_date(cursor, days):
     cursor.execute(f"SELECT day + {days} AS due FROM (VALUES (DATE '2027-01-04')) t (day)", [None])

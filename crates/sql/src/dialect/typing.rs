@@ -117,14 +117,15 @@ impl ExprPlanner for Typing {
     }
 }
 
-/// Reads the constant in `active = 'true'`, `active = 1`, `waited > '2 hours'` and `time + '1 day'` as its neighbour needs.
+/// Reads the constant in `active = 'true'`, `active = 1`, `waited > '2 hours'`, `time + '1 day'` and `day + NULL` as its neighbour needs.
 fn with_typed_constant(mut operation: RawBinaryExpr, schema: &DFSchema) -> RawBinaryExpr {
-    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Plus, Spaceship};
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, Multiply, NotEq, Plus, Spaceship};
     let RawBinaryExpr { op, left, right } = &mut operation;
     let (constant, other) = if right.as_literal().is_some() { (right, left) } else { (left, right) };
     let is_text = match constant.as_literal() {
         Some(ScalarValue::Utf8(_)) => true,
         Some(ScalarValue::Int64(Some(0 | 1))) => false,
+        Some(ScalarValue::Null) if matches!(op, Plus | Multiply) => false,
         _ => return operation,
     };
     let is_equality = matches!(op, Eq | NotEq | Spaceship) || is_distinct_from(op);
@@ -132,7 +133,9 @@ fn with_typed_constant(mut operation: RawBinaryExpr, schema: &DFSchema) -> RawBi
     let to = match (op, other.get_type(schema)) {
         (_, Ok(DataType::Boolean)) if is_equality => DataType::Boolean,
         (_, Ok(given)) if is_comparison && is_text && is_span(&given) => INTERVAL,
-        (Plus, Ok(DataType::Timestamp(..))) if is_text => INTERVAL,
+        (Plus, Ok(DataType::Timestamp(..))) if is_text || is_bare_null(constant) => INTERVAL,
+        (Plus, Ok(given)) if is_bare_null(constant) && is_date(&given) => DataType::Int64,
+        (Multiply, Ok(given)) if is_bare_null(constant) && is_span(&given) => DataType::Int64,
         _ => return operation,
     };
     *constant = cast(std::mem::take(constant), to);
