@@ -18,5 +18,6 @@ right answer or an error. For each we looked for a file with which the job exits
 - **A looser likeness of names.** Two names are near if over three quarters of their letters agree, and all their digits. At a half, `min_temp` would stand for
   `max_temp`. So a column that was renamed outright is NULL.
 - **The same check of JSON keys.** It was built, and the fuzzer refuted it: one damaged key failed a job that skips bad lines. In JSON a missing key is how a NULL
-  is written, and each line has its own keys.
+  is written, and each line has its own keys. But that left `user_id` NULL in every row of files that say `userId`. A narrower check stands: the names must agree but for case, `_`, `-` and
+  spaces, since a line may well have `created_by` without `created_at`, or `_id` without `id`. And the line is only malformed, so a job that skips counts a damaged one, and fails for a renamed column.
 - **Sample until a value is found.** Planning would read up to four million footers for a column that is always empty.

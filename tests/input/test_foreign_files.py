@@ -138,6 +138,23 @@ def test_no_nested_field_is_null_because_of_its_spelling(cluster, tmp_path, colu
     assert "'user_id': 3" in str(rows(cluster, script))
 
 
+@pytest.mark.parametrize("key", ["userId", "User ID", "user-id"])
+@pytest.mark.parametrize("line", ['{"%s": 2}', '{"s": {"%s": 2}}', '{"l": [{"%s": 2}]}'])
+def test_no_json_value_is_null_because_of_its_keys_spelling(cluster, tmp_path, line, key):
+    sound = (line % "user_id" + "\n") * 500
+    (tmp_path / "a").write_text(sound + line % key + "\n" + sound)
+    script = declared("user_id INT, s STRUCT<user_id INT>, l STRUCT<user_id INT>[]", "JSON", tmp_path / "a")
+    assert f"line 501: it has no user_id, but it has {key}" in cluster.run(script, code=FAILED).stderr
+    assert len(rows(cluster, script, on_malformed="skip")) == 1000
+
+
+def test_a_json_key_that_is_only_like_a_missing_one_is_left_out(cluster, tmp_path):
+    (tmp_path / "a").write_text('{"userId": 1, "user_id": 2, "_id": 3, "created_by": 4}\n{"hubId": 5}\n')
+    script = declared("user_id INT, id INT, created_at INT, hub_id INT, hubId INT", "JSON", tmp_path / "a")
+    values = [list(row.values()) for row in rows(cluster, script + " ORDER BY user_id")]
+    assert values == [[2, None, None, None, None], [None, None, None, None, 5]]
+
+
 def test_a_new_column_is_null_in_older_files(cluster, tmp_path):
     pq.write_table(pa.table({"x": [1], "address1": ["a"], "min_temp": [2]}), tmp_path / "a.parquet")
     found = rows(cluster, declared("x INT, address2 VARCHAR, max_temp INT", "PARQUET", tmp_path))

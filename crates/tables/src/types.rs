@@ -85,6 +85,15 @@ pub(crate) fn letters(name: &str) -> String {
     name.to_lowercase().replace(|it: char| !it.is_alphanumeric(), "")
 }
 
+/// Whether two names differ at most in case and in how they join their words, as `user_id` and `userId` do. `_id` is not `id`.
+pub(crate) fn is_respelled(first: &str, second: &str) -> bool {
+    let [ours, theirs] = [first, second].map(|name| {
+        let kept = name.bytes().enumerate().filter(|(at, byte)| *at == 0 || !b"_- ".contains(byte));
+        kept.map(|(_, byte)| byte.to_ascii_lowercase())
+    });
+    ours.eq(theirs)
+}
+
 /// If the file lacks this one of the `declared` fields, or a part of it: that name, and an undeclared one that is nearly the same.
 pub(crate) fn misspelling<'a>(field: &'a Field, declared: &Fields, stored: &'a Fields) -> Option<[&'a str; 2]> {
     fn within<'a>(declared: &'a DataType, stored: &'a DataType) -> Option<[&'a str; 2]> {

@@ -5,13 +5,14 @@
 //! columns are declared. As in DuckDB, a number may be in quotes if its column is declared, and a text column takes any value, as it is written.
 //! `NaN` and `Infinity`, which Python writes, are numbers.
 //! A key may differ from its column's name in case, since SQL lowers names, unless the object has the exact one too.
+//! An object that lacks `user_id` and has `userId` is malformed, since a null would hide that value.
 
 use std::ops::Range;
 
 use jiter::{Jiter, JiterError, Peek};
 
 use super::column::{Column, Kind, MAX_VALUES};
-use crate::types::is_same_name;
+use crate::types::{is_respelled, is_same_name};
 
 /// Where a line has a value, and which column that belongs to, unless its key is unknown.
 pub(super) type Gap = (Range<usize>, Option<usize>);
@@ -44,7 +45,7 @@ pub(super) fn read_line(line: &[u8], columns: &mut [Column], gaps: &mut Vec<Gap>
 }
 
 fn read_object(parser: &mut Jiter, columns: &mut [Column], mut gaps: Option<&mut Vec<Gap>>) -> Result<(), Problem> {
-    let mut seen = Seen::default();
+    let (mut seen, mut respelled) = (Seen::default(), Vec::new());
     let (mut key, mut likely) = (parser.known_object()?, 0);
     while let Some(name) = key {
         // Fields tend to come in the order of the columns.
@@ -56,6 +57,10 @@ fn read_object(parser: &mut Jiter, columns: &mut [Column], mut gaps: Option<&mut
             let variant = columns.iter().position(|column| is_same_name(column.field.name(), name));
             let is_inferred = columns.first().is_some_and(|column| column.is_inferred);
             let unknown = is_inferred.then(|| name[..name.floor_char_boundary(40)].to_owned());
+            if variant.is_none() {
+                let alike = columns.iter().position(|it| is_respelled(it.field.name(), name) && !it.has_stand_in);
+                respelled.extend(alike.map(|at| (at, name.to_owned())));
+            }
             if let Some(at) = variant
                 && !has_later_key(parser.clone(), columns[at].field.name())?
                 && seen.insert(at)
@@ -78,6 +83,9 @@ fn read_object(parser: &mut Jiter, columns: &mut [Column], mut gaps: Option<&mut
             gaps.push((start..parser.current_index(), found));
         }
         key = parser.next_key()?;
+    }
+    if let Some((at, other)) = respelled.iter().find(|(at, _)| seen.insert(*at)) {
+        return Err(Problem::Other(format!("it has no {}, but it has {other}", columns[*at].field.name())));
     }
     columns.iter_mut().enumerate().filter(|(at, _)| seen.insert(*at)).try_for_each(|(_, column)| read_null(column))
 }

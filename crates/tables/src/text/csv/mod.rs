@@ -166,7 +166,11 @@ impl Csv {
         let found = self.fields.count();
         for (at, (column, value)) in columns.iter_mut().zip(self.values().chain(std::iter::repeat(None))).enumerate() {
             match value.filter(|value| column.kind == Kind::Text || !value.trim_ascii_start().is_empty()) {
-                Some(value) => column.push_text(value).ok_or_else(|| column.complain(&format!("\"{value}\"")))?,
+                Some(value) => column.push_text(value).ok_or_else(|| {
+                    let remedy =
+                        is_missing(value).then(|| format!(": set 'null_value' '{value}' if that stands for NULL"));
+                    column.complain(&format!("\"{value}\"")) + &remedy.unwrap_or_default()
+                })?,
                 None if column.field.is_nullable() || at >= found && column.has_stand_in => column.push_null(),
                 None => return Err(column.complain("null")),
             }
