@@ -70,6 +70,28 @@ the rows. It is found in the query as written, because the optimizer drops `CAST
 - Ids were taken for numbers with some dirt. One `C536379` among invoices failed a join, and so did `12-ABC-34`, as a date in a foreign language.
   Plain integers now meet as text, and codes of one width are no lookalikes.
 
+## Tried on files that others wrote
+
+The tests had only files that we made up. So we read the 997 CSV files in the packages `pydataset`, `statsmodels` and `vega-datasets`, at b8d2858c and with DuckDB 1.5.5.
+
+| Files | Outcome |
+|---|---|
+| 924 | Read. Where DuckDB read them too, they had its numbers of rows and columns |
+| 16 | Read, where DuckDB took the header or a title for a row |
+| 57 | Refused, with the cause. 46 have no header, 3 a header of numbers, and 5 ragged lines or spaces for delimiters. 2 end their lines with CR alone, and 1 has an `NA` after the sample |
+
+We then grouped and sorted by 185 of their text columns that have digits. Fourteen were refused, and five of those needlessly. With some variants of a small file, that found:
+
+| Fault | Now |
+|---|---|
+| `<6m` and `>6m` were one value, so a plain `GROUP BY` failed. So were `10 years` and `10+ years` | The sign is part of the key |
+| `1:Sm`, `2:Med` and `3:Lg` were quantities | They are names. One id `207b` among numbers is still refused a sort |
+| `–1.5`, with an en dash, went by the alphabet | It is a number |
+| One `about 50` or `8..5` among fewer than eleven different numbers made codes of them all | Those are no codes. We first dropped the rule wherever a fraction stood, which refused `1.9`, `1.10` and `10.0.1` |
+| `AUD 9.50` was a name | A short word before an amount with cents makes a quantity, so no list of currencies grows |
+| A file whose dates had all become `########` or `#VALUE!` emptied its day | Such a column cannot meet a date. Beside sound dates, such a cell still counts as NULL, as an empty one does |
+| `9 kg` went by the alphabet if the sample had only NULLs | There each text is judged alone, and the two that disagree are judged as a sample would be. Giving such a column the two readings of quantities outright would refuse every address |
+
 ## What it costs
 
 CPU seconds of a job over 3 million rows: the range of three runs, by turns with 31a55ce. The machine's load was about 200 on 32 cores, so only large differences count.
@@ -94,7 +116,9 @@ all rows where the query needs three. It has since been [halved](analysts-slow-p
 ## What it does not do
 
 - Nothing tells `Week 9` from `Hub 9`, or the range `5-9` from a score. Those are text, as they are in every other engine.
-- Text that is added to a column which exists takes that column's type, and gets no note.
+  Inference has not fallen back there: no option or cast reads `Week 9` as a number, so the alphabet is the answer that SQL defines.
+- Text that is added to a column which exists takes that column's type, and gets no note. The table's schema has declared it, for Spark and DuckDB too. A note
+  would change the metadata, which fails other programs' concurrent writes, and one night's file would then put years of sound rows in doubt.
 - Versions that all have one point cannot be told from fractions, so sorting them takes `CAST(v AS VARCHAR)`.
 
 `tests/input/test_lookalikes.py` asks 61 kinds of query of values that mislead and of values that do not, and follows the advice of each error to the right answer.

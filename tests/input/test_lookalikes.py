@@ -67,6 +67,7 @@ ASCENDING = [
     ["9%", "10%"],
     ["(9.50)", "(1.25)"],
     ["-3", "+9", "+10"],
+    ["\u20132.5", "\u20131.5", "0.5"],
     ["25/01/2027", "03/02/2027"],
     ["12/25/2026", "01/03/2027"],
     ["25.01.2027", "3.2.2027"],
@@ -228,6 +229,10 @@ MUST_NOT_BE_WRONG = [
     ("csv", ["25/01/2027 10:00"], "SELECT n FROM t WHERE substr(v, 1, 10) = '2027-01-25'", REFUSED),
     ("csv", ["25/01/2027"] * 50 + ["TBD", "pending"], "SELECT n FROM t WHERE v = '2027-01-25'", REFUSED),
     ("csv", ["9", "100"] * 50 + ["unknown", "refused"], "SELECT n FROM t WHERE v > '50'", REFUSED),
+    ("csv", ["9", "about 50", "100"], "SELECT v FROM t ORDER BY v", REFUSED),
+    ("csv", ["9", "50 kg", "100"], "SELECT max(v) FROM t", REFUSED),
+    ("late csv", ["9", "50 kg", "100"], "SELECT max(v) FROM t", REFUSED),
+    ("csv", ["9.5", "8..5", "100.25"], "SELECT max(v) FROM t", REFUSED),
     ("csv", ["9", "100", "07"], "SELECT max(v) FROM t", REFUSED),
     ("csv", [*map(str, range(101)), "007"], "SELECT max(v) FROM t", REFUSED),
     ("csv", ["25/01/2027 09:30"], "SELECT n FROM t WHERE v LIKE '2027-01-25%'", REFUSED),
@@ -328,6 +333,8 @@ MUST_STILL_ANSWER = [
         f"SELECT count(if(TRY_CAST(v AS DATE) IS NOT NULL, TRY_CAST(v AS DATE), {EUROPEAN})) FROM t",
         [2],
     ),
+    ("csv", ["< 1 year", "1 year", "10 years", "10+ years"], "SELECT count(*) FROM t GROUP BY v", [1] * 4),
+    ("csv", ["< 1 year", "1 year"], "SELECT n FROM t WHERE v = '1 year'", [2]),
     ("csv", ["9 kg", "100 kg"], "SELECT max(replace(v, ' kg', '')::INT) FROM t WHERE v <> '9 kg'", [100]),
     ("csv", ["25/01/2027"], "SELECT n FROM t WHERE substr(v, 7, 4) || '-' || substr(v, 4, 2) = '2027-01'", [1]),
     ("csv", ["1 bed", "2 bed", "studio"], "SELECT count(*) FROM t WHERE v <> '1 bed'", [2]),
@@ -369,6 +376,8 @@ RARER = [
     ["9h30", "10h15"],
     ["5'9\"", "5'11\""],
     ["9th", "21st"],
+    ["AUD 9.50", "AUD 100.25"],
+    ["< 1 year", "1 year"],
     ["₩900", "₩1,000"],
     ["5-9 years", "10+ years"],
     ["9am", "10am"],
@@ -386,9 +395,10 @@ RARER = [
 ]
 
 
+@pytest.mark.parametrize("place", ["json", "late json"])
 @pytest.mark.parametrize("values", RARER, ids=str)
-def test_rarer_spellings_do_not_go_by_the_alphabet(ask, tmp_path, values):
-    table = table_of(tmp_path, "json", values)
+def test_rarer_spellings_do_not_go_by_the_alphabet(ask, tmp_path, values, place):
+    table = table_of(tmp_path, place, values)
     for query, right in [
         ("SELECT v FROM t ORDER BY v", values),
         ("SELECT max(v) FROM t", values[-1:]),
@@ -409,7 +419,10 @@ def test_rarer_spellings_do_not_go_by_the_alphabet(ask, tmp_path, values):
         ["Jan 25 09:30", "Jan 25 10:00", "Jan 26 08:00"],
         ["Q1 2027", "Q2 2027"],
         ["1 bed", "2 bed", "3 bed", "studio"],
+        ["< 20 yrs", "> 20 yrs"],
+        ["<=3cm", ">3cm"],
         # These are names and codes.
+        ["1:Sm", "2:Med", "3:Lg"],
         ["Hub 10", "Hub 9"],
         ["P-100", "P-17"],
         ["10 Main Road", "9 High Street"],
@@ -425,8 +438,9 @@ def test_rarer_spellings_do_not_go_by_the_alphabet(ask, tmp_path, values):
     ],
     ids=str,
 )
-def test_words_and_numbers_that_do_not_mislead_are_sorted(ask, tmp_path, values):
-    assert ask(table_of(tmp_path, "csv", values[::-1]) + "SELECT v FROM t ORDER BY v") == values
+@pytest.mark.parametrize("place", ["csv", "late csv"])
+def test_words_and_numbers_that_do_not_mislead_are_sorted(ask, tmp_path, values, place):
+    assert ask(table_of(tmp_path, place, values[::-1]) + "SELECT v FROM t ORDER BY v") == values
 
 
 @pytest.mark.parametrize("values", [["9 kg", "100 kg"], ["Jan 25 09:30", "Feb  3 09:30"]], ids=str)
@@ -596,7 +610,7 @@ DAILY = """COPY (SELECT day, sum(parcels) AS parcels FROM {} WHERE day = '{day}'
            TO 'daily' STORED AS DELTA PARTITIONED BY (day) OPTIONS ('replace_where' 'day = ''{day}''')"""
 SAVED = ["%d/%m/%Y", "%m/%d/%Y", "%-m/%-d/%y", "%d.%m.%Y", "%-d.%-m.%y", "%y-%m-%d", "%d-%b-%y", "%d%b%Y", "%Y.%m.%d"]
 SAVED += ["%A, %B %-d, %Y", "%d/%m/%Y 00:00", "%Y%m%d", "%d%m%Y", "%Y年%-m月%-d日", "%-d sty %Y", "%-d. Januar %Y"]
-SAVED += ["'%Y-%m-%d", "%Y-%m-%d 00:00:00", " %Y-%m-%d", "%d-%b", "%d.%m.", "%G-W%V-%u", "464%d"]
+SAVED += ["'%Y-%m-%d", "%Y-%m-%d 00:00:00", " %Y-%m-%d", "%d-%b", "%d.%m.", "%G-W%V-%u", "464%d", "########", "#VALUE!"]
 
 
 @pytest.mark.parametrize("last_line", ["", "NA,1\n", "Total,5\n"])

@@ -144,7 +144,7 @@ fn for_numbers(column: &str, reading: Reading, texts: &[&str]) -> Remedy {
         let cast = format!("CAST({column} AS {})", if are_long { "DECIMAL(38, 0)" } else { "DOUBLE" });
         return Remedy { cast, options: (!others.contains(&'+')).then(Vec::new) };
     }
-    let (signs, dropped): (Vec<char>, Vec<char>) = others.iter().partition(|mark| matches!(mark, '(' | '−'));
+    let (signs, dropped): (Vec<char>, Vec<char>) = others.iter().partition(|mark| matches!(mark, '(' | '−' | '–'));
     let is_comma = reading == Reading::European;
     let from: String = signs
         .iter()

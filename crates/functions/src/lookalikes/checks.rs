@@ -17,7 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::reading::{Value, has_digit, is_foreign_date, is_plain_integer, write_key_of_integer};
-use super::{Kind, Lookalike, Reading, advice, is_missing, measures, starts_with_year};
+use super::{Kind, Lookalike, Reading, advice, is_lost, is_missing, measures, starts_with_year};
 use crate::simple::{Body, Naming, Simple, are_constants, as_first, cast};
 
 pub(crate) const ALL: [Simple; 5] = [VALUE_KEY, LOOSE_KEY, AGREED, READ_IN_FULL, SPELLED_AS_SQL];
@@ -39,9 +39,14 @@ pub enum Key {
 
 impl Key {
     pub fn of(self, text: Expr, reading: Reading, lookalike: &Lookalike) -> Expr {
-        VALUE_KEY.call([text, setting(&(self, reading, &lookalike.name))])
+        VALUE_KEY
+            .call([text, setting(&KeySetting(self, reading, lookalike.name.clone(), lookalike.kind == Kind::Unseen))])
     }
 }
+
+/// It ends with the lookalike's name, and whether that is unseen, so that each text must show if it is a quantity.
+#[derive(Serialize, Deserialize)]
+struct KeySetting(Key, Reading, String, #[serde(default)] bool);
 
 /// A key that is equal for any two texts that some reading finds equal, and for few others. A join can pair rows by it.
 pub fn loose_key(text: Expr) -> Expr {
@@ -115,7 +120,7 @@ fn refuse_unread(results: &ArrayRef, texts: &ArrayRef, lookalike: &Lookalike) ->
     let is_day = matches!(to, DataType::Date32 | DataType::Timestamp(..));
     let is_value = |text: &&str| match Value::of(text) {
         // Where the sample has no date that is known, whatever has a digit may be one.
-        _ if is_day && lacks_dates => has_digit(text),
+        _ if is_day && lacks_dates => has_digit(text) || is_lost(text),
         // A number that the cast can read is out of its range.
         Some(Value::Number { .. }) => to.is_numeric() && text.trim().parse::<f64>().is_err(),
         Some(Value::Clock { seconds, .. }) => to.is_temporal() && !is_day && seconds < advice::SECONDS_IN_A_DAY,
@@ -155,7 +160,7 @@ const VALUE_KEY: Simple = Simple {
     naming: Naming::Call,
     result: as_first,
     body: Body::Call(|call| {
-        with_setting(call, |values, (form, reading, name): (Key, Reading, String)| {
+        with_setting(call, |values, KeySetting(form, reading, name, is_unseen)| {
             map_texts(&values[0], &|text, key| {
                 if form == Key::BackToText {
                     key.push_str(text.split_once('\0').map_or(text, |(_, text)| text));
@@ -169,7 +174,15 @@ const VALUE_KEY: Simple = Simple {
                         write_key_of_integer(text, key);
                         Some(())
                     }
-                    _ => reading.prefer(text).map(|value| value.write_key(key)),
+                    _ => {
+                        let (value, is_european) = (reading.prefer(text), reading == Reading::European);
+                        // `25 Jan` may be a month of 2025. One reading takes it so, and the other two as a day.
+                        let may_be_day = |it: &Value| it.is_partial_date() && reading != Reading::American;
+                        match is_unseen && value.as_ref().is_none_or(may_be_day) && measures::is_measure(text) {
+                            true => measures::key_of(text, is_european, is_european).map(|it| *key = it),
+                            false => value.map(|value| value.write_key(key)),
+                        }
+                    }
                 };
                 match (written, form) {
                     (Some(()), _) => {}
@@ -235,8 +248,11 @@ fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use
             texts.iter().map(|&it| *plainness.entry(it).or_insert_with(|| Value::of(it).map(|it| it.is_plain())));
         let are_plain = are_plain.collect_vec();
         let is_ordinary_text = || {
-            let mut words = texts.iter().zip(&are_plain).filter(|(_, is_plain)| is_plain.is_none());
-            words.clone().count() == texts.len().max(1) || words.any(|(word, _)| !is_missing(word))
+            let words = texts.iter().zip(&are_plain).filter(|(_, is_plain)| is_plain.is_none());
+            let (missing, words): (Vec<&str>, Vec<&str>) = words.map(|(word, _)| *word).partition(|it| is_missing(it));
+            let are_quantities =
+                || words.iter().all(|it| measures::is_measure(it)) && measures::readings_of(&words).is_some();
+            missing.len() == texts.len().max(1) || !words.is_empty() && !are_quantities()
         };
         if may_take_values && !texts.is_empty() && are_plain.iter().all(|it| *it == Some(true)) {
             takes_values[row] = true;

@@ -4,7 +4,8 @@
 //! as in `900 g` and `1 kg`, their order is unknown: two readings order the words in opposite ways, so that the alphabet
 //! cannot agree with both.
 //!
-//! A text that starts with a word, as `Hub 9` and `P-17` do, is a name, unless all its words are the calendar's.
+//! A text that starts with a word, as `Hub 9` and `P-17` do, is a name, unless all its words are the calendar's, or it is
+//! a price like `AUD 9.50`.
 
 use std::sync::LazyLock;
 
@@ -29,7 +30,7 @@ struct Measure<'a> {
 impl<'a> Measure<'a> {
     fn of(text: &'a str) -> Option<Self> {
         static PART: LazyLock<Regex> = LazyLock::new(|| {
-            let number = r"(?:^[-−]?\.?)?[0-9]+(?:[.,][0-9]+|[ '\u{a0}\u{202f}][0-9]{3}\b)*";
+            let number = r"(?:^[-−–]?\.?)?[0-9]+(?:[.,][0-9]+|[ '\u{a0}\u{202f}][0-9]{3}\b)*";
             Regex::new(&format!(r#"{number}|[\p{{L}}\p{{Sc}}°%'"]+"#)).expect("a valid pattern")
         });
         let text = Some(text.trim()).filter(|text| text.len() <= 64 && has_digit(text))?;
@@ -66,11 +67,20 @@ impl<'a> Measure<'a> {
     /// A number that is joined to a word by a hyphen, as in `1-URGENT`, only numbers it, as one does in `9.jpg`.
     fn is_quantity(&self) -> bool {
         static START: LazyLock<Regex> = LazyLock::new(|| {
-            Regex::new(r"^(?:[A-Z]{0,2}\p{Sc})?[-−+<>=≤≥~. ]*[0-9][^-_]*(?:- ?[0-9][^-_]*)?$").expect("a valid pattern")
+            let (before_unit, after_currency) = (
+                r"(?:[A-Z]{0,2}\p{Sc})?[-−–+<>=≤≥~. ]*[0-9][^-_]*(?:- ?[0-9][^-_]*)?",
+                r"[A-Z]\pL\pL?\.? [0-9.,]+[.,][0-9]{2}",
+            );
+            Regex::new(&format!("^(?:{before_unit}|{after_currency})$")).expect("a valid pattern")
         });
         static NAME: LazyLock<Regex> =
-            LazyLock::new(|| Regex::new(r"@|%\pL|\.\pL\pL|[0-9]{8}").expect("a valid pattern"));
+            LazyLock::new(|| Regex::new(r"@|%\pL|[.:]\pL\pL|[0-9]{8}").expect("a valid pattern"));
         !self.words.is_empty() && self.numbers.len() <= 4 && START.is_match(self.text) && !NAME.is_match(self.text)
+    }
+
+    /// Seats and flats have letters that stand for no multiple.
+    fn is_lettered(&self) -> bool {
+        matches!(self.words[..], [letter] if letter.len() == 1 && !"kKMBGTsmhdwyglL%$'\"".contains(letter))
     }
 
     /// Units are single words, short or in lower case, where a street or a title has capitals.
@@ -83,6 +93,13 @@ impl<'a> Measure<'a> {
 
 fn is_year(number: &&str) -> bool {
     matches!(number.as_bytes(), [b'1', b'9', _, _] | [b'2', b'0', _, _])
+}
+
+/// Whether a text is a measure by itself, where no sample vouches for it. `9C` and `12ab` may be a seat and a hash.
+pub fn is_measure(text: &str) -> bool {
+    let is_hash = text.bytes().all(|it| it.is_ascii_hexdigit());
+    let is_plain = |it: Measure| it.is_of_calendar() || it.is_quantity() && it.has_plain_units() && !it.is_lettered();
+    !is_hash && Measure::of(text).is_some_and(is_plain)
 }
 
 /// The two readings of a column with these different texts, if nearly all that have a digit are measures.
@@ -100,11 +117,9 @@ pub(super) fn readings_of(texts: &[&str]) -> Option<[Reading; 2]> {
     if !prevail(all.iter().filter(|it| it.is_of_calendar()).count()) {
         let quantities = all.iter().filter(|it| it.is_quantity()).collect_vec();
         let units = quantities.iter().map(|it| &it.words).unique().count();
-        // Hashes and plates have one width, and seats and flats have letters that stand for no multiple.
+        // Hashes and plates have one width.
         let are_codes = quantities.iter().all(|it| it.text.len() == all[0].text.len().max(6) && !it.text.contains(' '))
-            || quantities.iter().any(
-                |it| matches!(it.words[..], [letter] if letter.len() == 1 && !"kKMBGTsmhdwyglL%$'\"".contains(letter)),
-            );
+            || quantities.iter().any(|it| it.is_lettered());
         let are_units = units <= MAX_UNITS && !are_codes && quantities.iter().all(|it| it.has_plain_units());
         (prevail(quantities.len()) && (units == 1 || are_units)).then_some(())?;
     }
@@ -142,5 +157,8 @@ pub(super) fn key_of(text: &str, has_comma: bool, is_reversed: bool) -> Option<S
         reading.prefer(if number.is_empty() { "0" } else { number })?.write_key(&mut key);
         key.push(' ');
     }
+    // `< 1 year` comes before `1 year`, and `1+ years` after it.
+    key.push(if text.contains(['<', '≤']) { '<' } else { '=' });
+    key.extend(text.matches(['≤', '=', '~', '≥', '>', '+']));
     Some(key)
 }

@@ -16,6 +16,7 @@ pub mod stored;
 
 use chrono::NaiveDate;
 use itertools::Itertools;
+pub use measures::is_measure;
 pub use reading::{Reading, is_plain_integer, is_whole_number};
 use reading::{Value, has_digit, is_foreign_date};
 use serde::{Deserialize, Serialize};
@@ -90,11 +91,12 @@ impl Lookalike {
     /// What an unseen column is once these different texts have been seen, unless that is ordinary text.
     pub fn with_sample(self, texts: &[&str], rows_of: &dyn Fn(&str) -> usize) -> Option<Lookalike> {
         let (missing, texts): (Vec<&str>, Vec<&str>) = texts.iter().partition(|text| is_missing(text));
+        let has_lost = missing.iter().any(|it| is_lost(it));
         self.clone().with_values(&texts, missing, rows_of).or_else(|| {
             if let Some(readings) = measures::readings_of(&texts) {
                 return Some(Lookalike { kind: Kind::Measures, readings: readings.into(), has_ids: true, ..self });
             }
-            let are_codes = 2 * texts.iter().filter(|text| has_digit(text)).count() >= texts.len();
+            let are_codes = has_lost || 2 * texts.iter().filter(|text| has_digit(text)).count() >= texts.len();
             (are_codes && !texts.iter().any(|text| starts_as_iso_date(text)))
                 .then_some(Lookalike { kind: Kind::Codes, ..self })
         })
@@ -111,7 +113,8 @@ impl Lookalike {
             }
         }
         let count = values.len() + foreign;
-        let codes = words.iter().copied().filter(|word| has_digit(word) && !is_rough_number(word)).collect_vec();
+        let codes =
+            words.iter().copied().filter(|word| has_digit(word) && !is_rough_number(word, &values)).collect_vec();
         let has_full_date = foreign > 0 || values.iter().any(|(_, value)| value.is_full_date());
         if !has_full_date && are_codes(&values.iter().map(|(text, _)| *text).collect_vec(), !codes.is_empty()) {
             return None;
@@ -168,7 +171,11 @@ impl Lookalike {
     /// Whether its sample has no date that says which day of which year it is.
     pub fn lacks_dates(&self) -> bool {
         let is_partial = |text: &String| Value::of(text).is_some_and(|it| it.is_partial_date());
-        matches!(self.kind, Kind::Numbers | Kind::Codes | Kind::Measures) || self.examples.iter().any(is_partial)
+        let are_lost =
+            self.kind == Kind::Unseen && self.origin != Origin::Table && self.examples.iter().any(|it| is_lost(it));
+        are_lost
+            || matches!(self.kind, Kind::Numbers | Kind::Codes | Kind::Measures)
+            || self.examples.iter().any(is_partial)
     }
 
     /// Whether its sample has dates whose format has another start.
@@ -247,16 +254,25 @@ fn starts_as_iso_date(text: &str) -> bool {
     text.get(..10).is_some_and(|day| day.as_bytes()[4] == b'-' && day.parse::<NaiveDate>().is_ok())
 }
 
+/// A spreadsheet saves `#VALUE!` or `####` for a value that it could not compute or show.
+fn is_lost(text: &str) -> bool {
+    text.starts_with('#') && text.ends_with(['!', '?', '#'])
+}
+
 fn is_missing(text: &str) -> bool {
     let text = text.trim();
-    let is_spreadsheets_error = text.starts_with('#') && (text.ends_with(['!', '?', '#']) || text.starts_with("#N"));
+    let is_spreadsheets_error = is_lost(text) || text.starts_with("#N");
     text.is_empty() || is_spreadsheets_error || MISSING.split(' ').any(|word| word.eq_ignore_ascii_case(text))
 }
 
-/// As `<0.5` or `100+`, which stand among measurements and not among codes.
-fn is_rough_number(text: &str) -> bool {
-    let bare = text.trim_start_matches(['<', '>', '=', '≤', '≥', '~']).trim_end_matches(['+', '*', '?']);
-    matches!(Value::of(bare), Some(Value::Number { .. }))
+/// As `<0.5`, `100+` or `about 50`, which stand among measurements and not among codes. Among fractions, so does any slip
+/// of the hand, unless it is a version like `10.0.1`.
+fn is_rough_number(text: &str, values: &[(&str, Value)]) -> bool {
+    let is_number = |text: &str| matches!(Value::of(text), Some(Value::Number { .. }));
+    let is_slip =
+        || values.iter().any(|it| it.0.contains(['.', ','])) && text.split('.').filter(|it| has_digit(it)).count() < 3;
+    is_number(text.trim_start_matches(['<', '>', '=', '≤', '≥', '~']).trim_end_matches(['+', '*', '?']))
+        || values.iter().all(|it| matches!(it.1, Value::Number { .. })) && (text.split(' ').any(is_number) || is_slip())
 }
 
 /// Whether these only seem to be values. Codes mostly have one width, as invoices like 536365 do beside C536379, or weeks

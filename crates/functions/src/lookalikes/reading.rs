@@ -69,7 +69,7 @@ impl Reading {
         let end = text.rfind(|it: char| it.is_ascii_digit())? + 1;
         let (before, after) = (&text[..start], &text[end..]);
         let is_unit = |it: &str, signs: &str| UNITS.contains(&it.trim_matches(|c| signs.contains(c) || is_space(c)));
-        (is_unit(before, "+-−(") && is_unit(after, "-)")).then_some(())?;
+        (is_unit(before, "+-−–(") && is_unit(after, "-)")).then_some(())?;
 
         let (number, exponent) = text[start..end].split_once(['e', 'E']).unwrap_or((&text[start..end], "0"));
         let (whole, fraction) = number.split_once(mark).unwrap_or((number, ""));
@@ -79,7 +79,7 @@ impl Reading {
         let all: String = number.chars().filter(char::is_ascii_digit).collect();
         let significant = all.trim_start_matches('0');
         let power = significant.len() as i32 - fraction.len() as i32 + i32::from(exponent.parse::<i8>().ok()?);
-        let is_negative = before.contains(['-', '−', '(']) || after.contains('-');
+        let is_negative = before.contains(['-', '−', '–', '(']) || after.contains('-');
         Some(match significant.trim_end_matches('0') {
             "" => Value::Number { is_negative: false, digits: String::new(), power: -300 },
             digits => Value::Number { is_negative, digits: digits.into(), power },

@@ -13,7 +13,7 @@ use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit, when};
 use itertools::Itertools;
 use reweave_functions::lookalikes::checks::{Key, Use, agreed, agreed_together, loose_key};
-use reweave_functions::lookalikes::{Constant, Kind, Lookalike, Reading, is_plain_integer};
+use reweave_functions::lookalikes::{Constant, Kind, Lookalike, Reading, is_measure, is_plain_integer};
 
 use super::lineage::{Lineage, Marks, text_of};
 use crate::plans::compared_parts;
@@ -133,7 +133,9 @@ impl Checker<'_> {
             match (constant, marks.iter().find(|it| it.lacks_dates())) {
                 // The query means the text.
                 (Constant::Word, _) => return Ok(expr),
-                (Constant::Fragment, _) if is_equality(&expr) && marks.iter().all(|it| it.kind != Kind::Measures) => {
+                (Constant::Fragment, _)
+                    if is_equality(&expr) && !marks.iter().any(|it| has_measures_like(it, text)) =>
+                {
                     return Ok(expr);
                 }
                 (Constant::IsoDate, Some(Lookalike { name, .. })) => {
@@ -157,11 +159,14 @@ impl Checker<'_> {
             let mut answer = expr.clone();
             for (operand, constant) in operands(&mut answer).into_iter().zip(&constants) {
                 let is_of_times = matches!(lookalike.kind, Kind::Dates | Kind::PlainTimes);
+                let is_measured = |text| {
+                    matches!(reading, Reading::Measure { .. }) || lookalike.kind == Kind::Unseen && is_measure(text)
+                };
                 *operand = match constant {
                     _ if chooses => Key::WithText.of(operand.clone(), reading, &lookalike),
                     // As the start of a date, such as `2027`, it can meet the keys as it is.
                     Some((start, kind))
-                        if !matches!(reading, Reading::Measure { .. })
+                        if !is_measured(start)
                             && (*kind == Constant::Fragment || *kind == Constant::Number && is_of_times) =>
                     {
                         lit(start.replace('T', " ").replace('/', "-"))
@@ -235,6 +240,10 @@ impl Checker<'_> {
         let folded = Simplifier::new(DFSchema::empty().into(), self.state).simplify(value.clone()).ok()?;
         text_of(&folded).map(|text| (text.into(), Constant::of(text)))
     }
+}
+
+fn has_measures_like(lookalike: &Lookalike, constant: &str) -> bool {
+    lookalike.kind == Kind::Measures || lookalike.kind == Kind::Unseen && is_measure(constant)
 }
 
 /// Makes one check of two that stand side by side in an AND or an OR, as for the two ends of a range. Then only the answer
