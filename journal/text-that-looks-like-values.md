@@ -92,6 +92,8 @@ We then grouped and sorted by 185 of their text columns that have digits. Fourte
 | A file whose dates had all become `########` or `#VALUE!` emptied its day | Such a column cannot meet a date. Beside sound dates, such a cell still counts as NULL, as an empty one does |
 | `9 kg` went by the alphabet if the sample had only NULLs | There each text is judged alone, and the two that disagree are judged as a sample would be. Giving such a column the two readings of quantities outright would refuse every address |
 
+On the same files, four of the five needless refusals are gone, six sorts that went by the alphabet are refused, and so is one more of mixed ids, `5297/23` beside `5298.00`.
+
 ## What it costs
 
 CPU seconds of a job over 3 million rows: the range of three runs, by turns with 31a55ce. The machine's load was about 200 on 32 cores, so only large differences count.

@@ -119,7 +119,11 @@ fn expected_row(line: &[u8]) -> Option<Vec<String>> {
     let fields: BTreeMap<String, &RawValue> = serde_json::from_str(std::str::from_utf8(line).ok()?).ok()?;
     let in_any_case = |key: &str| fields.iter().find(|(name, _)| name.eq_ignore_ascii_case(key)).map(|(_, raw)| raw);
     let value = |key: &str| fields.get(key).or_else(|| in_any_case(key)).map_or("null", |raw| raw.get());
-    KEYS[..7].iter().map(|&key| expected_value(key, value(key))).collect()
+    let spelling = |name: &str| (name.chars().next(), name.replace(['_', '-', ' '], ""));
+    let is_respelled = |key: &str| {
+        in_any_case(key).is_none() && fields.keys().any(|name| spelling(&name.to_lowercase()) == spelling(key))
+    };
+    KEYS[..7].iter().map(|&key| expected_value(key, value(key)).filter(|_| !is_respelled(key))).collect()
 }
 
 /// Lines as a program writes them, which are read in groups and by patterns: each is one good line with its digits changed.
