@@ -16,6 +16,7 @@ use reweave_shuffle::SortKey;
 use serde::{Deserialize, Serialize};
 
 use crate::codec;
+use crate::first_rows::FirstRows;
 
 pub(crate) static DATAFUSION: LazyLock<Arc<TaskContext>> =
     LazyLock::new(|| reweave_functions::session_state().task_ctx());
@@ -94,7 +95,11 @@ impl Function {
     /// Returns a function that makes new accumulators.
     pub(crate) fn accumulators(&self) -> Result<impl Fn() -> Result<Box<dyn GroupsAccumulator>> + use<>> {
         let aggregate = Arc::new(self.aggregate()?);
+        let own = FirstRows::computes(self).then(|| self.clone());
         Ok(move || {
+            if let Some(function) = &own {
+                return Ok(Box::new(FirstRows::new(function)?) as _);
+            }
             if aggregate.groups_accumulator_supported() {
                 return aggregate.create_groups_accumulator();
             }

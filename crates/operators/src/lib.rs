@@ -22,6 +22,7 @@ mod encoded;
 mod error;
 mod expression;
 mod files;
+mod first_rows;
 mod indexed;
 mod join;
 mod lazy_calls;
