@@ -18,3 +18,36 @@ Batches are formatted side by side, and not whole parts. A part of 4 MiB that ha
 **The target of 1.2 times DuckDB is missed**, and for Arrow this design cannot reach it. On a quiet machine DuckDB needs only 0.2 s, and we take 6 times that. The job alone takes longer than all of DuckDB's work, and its rows are
 in `--state` before the first is fetched, so that they outlive the workers and the coordinator. The fetch then costs about as much again. Handing out parts while the job
 runs would hide that. But a client could then have rows of a query that fails later, or of an attempt that does not count. We did not build it.
+
+## The floor
+
+Two steps follow each other, and each has a limit of its own. Both were measured once, with `dd` and 572 MiB, at a load of 26.
+
+| Step | Rate | Seconds |
+|---|---|---|
+| The rows are written to `--state` and synced | 945 MB/s | 0.63 |
+| The client writes them to one file, which Python maps | 2.5 GB/s | 0.24 |
+
+That is about 0.87 s, where the quiet machine took 1.07 and the target is 0.22. So with this disk the floor is near 5 times DuckDB's time, which stores nothing.
+
+| Way to a lower floor | Bytes a row, from 60 | CPU s to pack and unpack | Why not |
+|---|---|---|---|
+| Arrow's LZ4 | 44 | 1.2 and 0.3 | It doubles the tasks' CPU to save 0.16 s of disk |
+| Arrow's zstd, at level -3 | 45 | 1.1 and 0.6 | The same |
+| At level 1 | 28 | 2.1 and 1.0 | The disk's 0.29 s still miss the target, and the CPU is more than all of DuckDB's. It may pay for a client on a slow link |
+| Handing out parts before they are synced | | | The client's 0.24 s still miss it, and a result would no longer outlive the coordinator |
+
+The compression was tried in `pyarrow`, on a million of the rows. None of these was built.
+
+## Less work in the client
+
+The client's CPU seconds to fetch a finished result: four runs of each build in turns, at a load of 180. Each change bears on one format.
+
+| Change | Before | After |
+|---|---|---|
+| Arrow's parts are passed on without being decoded | 1.18 to 1.40 | 0.76 to 0.92 |
+| CSV's dates and times are written by our own code, its texts are copied once, and its numbers are not searched for quotes | 9.9 to 10.3 | 5.1 to 5.5 |
+
+Both builds' wall times were mostly waiting for a core: 1.9 to 3.9 s and 1.5 to 4.3 for Arrow, and 11.4 to 14.1 s and 6.0 to 10.0 for CSV. Two more changes were too small
+to see there. The client keeps four requests under way, where it waited for each four to end, and the coordinator no longer copies a part to append its checksum.
+Flight's path is as it was: the ADBC driver alone takes 1.3 to 1.7 s of CPU, and all of DuckDB 2.2 to 2.6.

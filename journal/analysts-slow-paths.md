@@ -60,3 +60,4 @@ with each reading's first rows, so only those are checked. That reads the input 
 - Plain aggregates beside several `DISTINCT`s still keep a state for each different value, which is twice DuckDB's CPU.
 - A whole sort of a lookalike is checked by a second sort: 4.2 s where declared text takes 2.2 (one run).
 - `sum(x) OVER ()` shuffles all rows: 0.54 s where DuckDB takes 0.12 (one run). As an aggregate and a join it would add stages to the usual case, a few groups.
+  Over a large scan it [now is one](everyday-queries.md).
