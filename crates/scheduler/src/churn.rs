@@ -1,4 +1,4 @@
-//! Measures how often workers are lost with their outputs.
+//! Measures how often workers are lost with their outputs, and finds the tasks that outlast most of them.
 //!
 //! A wave counts once, since it is mended all at once. A silence counts only when it has lasted, since among hundreds of
 //! machines some are always frozen for a moment. A successor begins the count anew.
@@ -15,6 +15,11 @@ const MEMORY_MS: Millis = 120_000;
 const LEAST_LOSSES: usize = 3;
 const WAVE_MS: Millis = 1_500;
 const LASTING_SILENCE_MS: Millis = 5_000;
+/// To hedge takes more evidence than to copy, and more losses than a task that kills causes by itself.
+const LOSSES_BEFORE_HEDGING: usize = 2 * crate::MAX_DEATHS as usize;
+const RUNS_BEFORE_HEDGING: u32 = 3;
+/// If one attempt in six ends, one of this many does in every other round.
+pub(crate) const HEDGED_ATTEMPTS: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Churn {
@@ -25,7 +30,7 @@ pub(crate) struct Churn {
 }
 
 impl Churn {
-    pub fn handle_tick(&mut self, state: &State) {
+    pub fn handle_tick(&mut self, state: &mut State) {
         self.losses.retain(|&time| state.now < time + MEMORY_MS);
         let silent = state.workers_where(|worker| {
             let has_lasted = state.now >= worker.liveness.last_heard + LASTING_SILENCE_MS;
@@ -35,6 +40,9 @@ impl Churn {
             self.count(state.now);
         }
         self.silent = silent.into_iter().collect();
+        if state.config.has_overflow && self.losses.len() >= LOSSES_BEFORE_HEDGING {
+            hedge_long_tasks(state);
+        }
     }
 
     pub fn handle_loss(&mut self, state: &State, id: WorkerId) {
@@ -54,5 +62,17 @@ impl Churn {
     pub fn interval_ms(&self, state: &State) -> Option<Millis> {
         let count = self.losses.len();
         (count >= LEAST_LOSSES).then(|| (state.now - self.losses[0]) / (count as u64 - 1))
+    }
+}
+
+/// A long task that keeps starting over holds up its job while the other workers idle. So it is *hedged* from then on: it runs in
+/// several idle slots at once, and its output is saved before it is read. Without a store, that output would soon be lost again.
+fn hedge_long_tasks(state: &mut State) {
+    let steady = state.schedulable_workers().flat_map(|(_, worker)| worker.attempts.values());
+    let long = steady.filter(|it| it.running_ms(state.now) > state.config.speculation_floor_ms);
+    for task in long.filter(|it| it.run >= Some(RUNS_BEFORE_HEDGING)).map(|it| it.id.task).collect::<Vec<_>>() {
+        if !std::mem::replace(&mut state.task_mut(task).is_hedged, true) {
+            state.stale_tasks.insert(task);
+        }
     }
 }

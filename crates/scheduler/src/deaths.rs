@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 
+use crate::churn::HEDGED_ATTEMPTS;
 use crate::config::MAX_DEATHS;
 use crate::state::State;
 use crate::vocabulary::*;
@@ -54,13 +55,14 @@ pub(crate) fn kills_its_workers(state: &State, task: TaskId) -> bool {
     own >= MOST_DEATHS || (own >= MAX_DEATHS && is_beyond_chance(own, share_by_chance(state, task)))
 }
 
-/// How many of the fleet's deaths by chance came to one worker, from a little before the task's first.
+/// How many of the fleet's deaths by chance came to as many workers as run the task, from a little before the task's first.
 fn share_by_chance(state: &State, task: TaskId) -> f64 {
     let (Deaths(deaths), began) = (&state.deaths, state.task(task).failures.first_death.unwrap_or(0));
     let first = deaths.iter().position(|death| death.time >= began && death.tasks.contains(&task)).unwrap_or(0);
     let recent = deaths.range(first.saturating_sub(MAX_DEATHS as usize)..).filter(|it| it.time + LOOK_BACK_MS >= began);
     let by_chance = recent.filter(|death| death.suspects.is_empty() && !death.tasks.contains(&task));
-    by_chance.count() as f64 / state.schedulable_workers().count().max(1) as f64
+    let exposed = if state.task(task).is_hedged { HEDGED_ATTEMPTS } else { 1 };
+    (exposed * by_chance.count()) as f64 / state.schedulable_workers().count().max(1) as f64
 }
 
 /// Deaths by chance follow Poisson's distribution.

@@ -117,6 +117,8 @@ pub(crate) struct Task {
     pub needs_input: bool,
     /// Whether `backoff` keeps it out of the queue for now.
     pub is_backing_off: bool,
+    /// Whether `churn` has found that it outlasts most workers.
+    pub is_hedged: bool,
     pub queued: Option<Urgency>,
     /// The worker that it is kept for until its first launch, because that worker is prefetching its input.
     pub home: Option<WorkerId>,

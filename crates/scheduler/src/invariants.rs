@@ -52,10 +52,8 @@ pub(crate) fn check_state(state: &State) {
         for (id, task) in job.tasks(job_id) {
             let location = state.stage(id).locations.get(id.index);
             assert!(task.holders.iter().all(|holder| state.workers[holder].outputs.contains(&id)));
-            assert!(
-                location.map_or(task.holders.is_empty() || task.is_saved, |it| task.holders.contains(&it)),
-                "readers find {id:?}"
-            );
+            let needs_none = task.holders.is_empty() || task.is_saved || state.withheld.contains(&id);
+            assert!(location.map_or(needs_none, |it| task.holders.contains(&it)), "readers find {id:?}");
             assert!(task.product.is_some() || task.holders.is_empty(), "{id:?} has an output but no result");
             (attempts, outputs) = (attempts + task.attempt_workers.len(), outputs + task.holders.len());
             active += state.attempts_of(id).iter().filter(|attempt| !attempt.is_blocked).count();

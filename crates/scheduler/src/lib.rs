@@ -24,7 +24,7 @@
 //! | `copies`               | Which outputs are copied or deleted                          | Copies under way     |
 //! | `checkpoints`          | Which stages are worth a second copy of every output         |                      |
 //! | `overflow`             | When the store is asked to hold an output, and counted on    | Saves under way      |
-//! | `churn`                | Nothing: it measures how often workers are lost              | The latest losses    |
+//! | `churn`                | How often workers are lost, and which tasks are hedged       | The latest losses    |
 //! | `homes`                | Which worker prefetches which part of a shuffle              |                      |
 //! | `need`                 | Which tasks must run, first or again. **Read this first**    |                      |
 //! | `attempts`, `ledger`   | Nothing: they change the facts, and log each change          |                      |
@@ -223,6 +223,7 @@ impl Scheduler {
         let was_finished = state.is_finished(task.job, task.stage);
         let is_first = state.find_task(task).is_some_and(|task| task.product.is_none());
         if results::handle_result(state, copier, backoff, worker, attempt, product) {
+            overflow::handle_task_finished(state, worker, task);
             if is_first {
                 stagnation.ms = 0;
             }
@@ -254,6 +255,7 @@ impl Scheduler {
         self.churn.handle_tick(state);
         copier.handle_tick(state);
         self.drains.handle_tick(state, copier);
+        overflow::handle_tick(state);
         copier.copy_checkpoints(state, self.churn.interval_ms(state));
         dispatcher.handle_tick(state);
         state.publish_due_locations();

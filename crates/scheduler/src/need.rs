@@ -7,12 +7,13 @@
 //! Whatever changes a fact marks the task as stale, and [`review_stale_tasks`] applies the rule until none is left.
 //! A review may make other tasks stale: need flows from readers to producers, and readiness from producers to readers.
 
+use crate::churn::HEDGED_ATTEMPTS;
 use crate::config::TICK_MS;
 use crate::queue::Urgency;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
-use crate::{attempts, disks, fallback};
+use crate::{attempts, deaths, disks, fallback};
 
 /// How many attempts may wait on a worker for an output that cannot be read.
 pub(crate) const BLOCKED_PER_SLOT: u32 = 3;
@@ -55,8 +56,10 @@ fn review(state: &mut State, id: TaskId) {
     fallback::review(state, id);
 
     let missing_input = if must_run { state.missing_input(id) } else { None };
+    // A task that kills fails its job only while no other attempt is getting on.
+    let is_hedged = is_computing && state.task(id).is_hedged && !deaths::kills_its_workers(state, id);
     // A speculative attempt is not worth recomputing an input for.
-    let is_speculative = missing_input.is_none() && viable.iter().any(|attempt| attempt.is_slow);
+    let is_speculative = missing_input.is_none() && (is_hedged || viable.iter().any(|attempt| attempt.is_slow));
     let wants_another = must_run && (!is_computing || is_speculative);
     for &attempt in &attempts {
         // A running attempt may finish even if nobody needs its output now, since the next stage often will. A new
@@ -78,7 +81,8 @@ fn review(state: &mut State, id: TaskId) {
     let urgency = if !must_run || state.task(id).is_backing_off {
         None
     } else if !viable.is_empty() {
-        (is_speculative && attempts.len() == 1).then_some(Urgency::Backup)
+        let has_too_few = if is_hedged { viable.len() < HEDGED_ATTEMPTS } else { attempts.len() == 1 };
+        (is_speculative && has_too_few).then_some(Urgency::Backup)
     } else if state.stage(id).has_readers {
         Some(Urgency::Blocking)
     } else if attempts.is_empty() && state.task(id).holders.is_empty() {
@@ -104,12 +108,13 @@ fn locate_output(state: &mut State, id: TaskId) -> Reachability {
     let reachability = location.map_or(Reachability::Unreachable, |holder| state.reachability(holder));
     let copies = state.task(id).holders.iter().filter(|&&it| state.reachability(it) != Reachability::Unreachable);
     let saved = state.task(id).product.filter(|_| state.task(id).is_saved);
-    let is_lone = reachability == Reachability::Reachable && copies.count() == 1 && saved.is_none();
     let stays = reachability == Reachability::Reachable && location.is_some_and(|it| !state.workers[&it].is_leaving());
     let (location, reachability) = match saved.filter(|_| !stays) {
         Some(Product { digest, bytes, .. }) => (Some(Place::Store(Saved { digest, bytes })), Reachability::Reachable),
+        None if state.withheld.contains(&id) => (None, reachability.max(Reachability::Awaited)),
         None => (location.map(Place::Worker), reachability),
     };
+    let is_lone = reachability == Reachability::Reachable && copies.count() == 1 && saved.is_none();
     let is_unsaved = state.config.has_overflow && reachability == Reachability::Reachable && saved.is_none();
 
     let stage = state.stage_mut(id);

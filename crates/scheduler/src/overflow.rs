@@ -14,7 +14,7 @@ use crate::estimates::{redo_output_ms, wall_ms};
 use crate::graph::{Job, Stage, Task};
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::worker::Reachability;
+use crate::worker::{Reachability, Worker};
 use crate::{disks, ledger};
 
 /// How many saves a worker is given at once. More would only keep later and dearer ones waiting.
@@ -125,6 +125,29 @@ pub(crate) fn save(state: &mut State, task: TaskId, holder: WorkerId) -> bool {
         state.order(holder, Order::Save(task));
     }
     begins
+}
+
+/// Readers would take most of the link from a hedged task's save, and the output would often be lost after all. So they wait.
+pub(crate) fn handle_task_finished(state: &mut State, holder: WorkerId, task: TaskId) {
+    if state.task(task).is_hedged && !state.stage(task).shape.durable && save(state, task, holder) {
+        state.withheld.insert(task);
+    }
+}
+
+pub(crate) fn handle_tick(state: &mut State) {
+    // A store that is asked for nothing loses no trust.
+    let is_content = |worker: &Worker| worker.saves.under_way.is_empty() && worker.saves.failures == 0;
+    if state.now < state.store_trusted_until && state.schedulable_workers().all(|(_, it)| is_content(it)) {
+        state.store_trusted_until += crate::TICK_MS;
+    }
+    // Readers wait for a save only while it is counted on.
+    for task in std::mem::take(&mut state.withheld) {
+        match state.find_task(task) {
+            Some(it) if !it.is_saved && is_saved_or_will_be(state, task) => state.withheld.insert(task),
+            Some(_) => state.stale_tasks.insert(task),
+            None => continue,
+        };
+    }
 }
 
 /// Saves as many of the stage's outputs as their holders have time for.

@@ -64,7 +64,10 @@ pub(crate) fn suits(state: &State, task: TaskId) -> impl Fn(WorkerId) -> bool {
     let waited_ms = state.now - failures.last_setback;
     // The wait does not grow for a worker that hangs, since that is not about to have a free slot.
     let is_worth_a_wait = |(_, other): &(WorkerId, &Worker)| {
-        other.memory >= least_memory && (waited_ms < state.config.holdup_ms() || !state.has_hung_attempt(other))
+        let has_its_share = state.task(task).is_hedged && other.attempts.get(&task).is_some_and(Attempt::has_started);
+        !has_its_share
+            && other.memory >= least_memory
+            && (waited_ms < state.config.holdup_ms() || !state.has_hung_attempt(other))
     };
     let fewest_doubts = match (hangs && setbacks == 0) || waited_ms < state.config.holdup_ms().saturating_mul(setbacks)
     {

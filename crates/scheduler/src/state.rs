@@ -35,6 +35,8 @@ pub(crate) struct State {
     pub late_since: BTreeMap<WorkerId, Millis>,
     /// Until when saves are counted on, since one has lately ended in time.
     pub store_trusted_until: Millis,
+    /// The outputs that readers get only once they are saved.
+    pub withheld: BTreeSet<TaskId>,
     pub deaths: Deaths,
     pub fallback: Fallback,
     /// Until when a successor expects more workers to come back and say what they have prefetched.

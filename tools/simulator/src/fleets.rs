@@ -138,6 +138,30 @@ mod tests {
         }
     }
 
+    /// A worker lives for 10 s on average, and one scan takes 15 s.
+    fn long_task_amid_kills(seed: u64) -> Setup {
+        let mut setup = Setup { seed, deadline_ms: 600_000, size_predicts_time: false, ..chain(1) };
+        setup.jobs[0].stages[0].work[0].compute_ms = 15_000;
+        setup.jobs[0].stages[0].shape_mut().tasks[0].input_bytes *= 25;
+        Setup { checks_invariants: seed == 0, ..setup }.with_overflow().with_churn(830, Fault::Kill)
+    }
+
+    #[test]
+    fn a_task_that_outlasts_most_workers_has_no_long_tail() {
+        let mut times: Vec<_> = (0..40).map(|seed| run(&long_task_amid_kills(seed)).unwrap().wall_ms[&0]).collect();
+        times.sort_unstable();
+        assert!(times[36] < 90_000, "{times:?}");
+    }
+
+    #[test]
+    fn a_long_task_that_kills_is_named_although_it_is_hedged() {
+        for seed in 0..5 {
+            let mut setup = long_task_amid_kills(seed);
+            setup.jobs[0].stages[0].work[0].flaw = Some(Flaw::KillsItsWorker);
+            assert!(run(&setup).unwrap().wall_ms.is_empty());
+        }
+    }
+
     #[test]
     fn nothing_is_saved_without_need() {
         let wave = chain(6).with_losses_at([5_000; 4].into_iter(), Fault::Vanish);

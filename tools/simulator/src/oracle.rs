@@ -56,6 +56,9 @@ pub struct Oracle<'a> {
     /// The saved outputs that a reader could not get, and whether the store has ever been down.
     unreadable: BTreeSet<TaskId>,
     store_was_down: bool,
+    /// The workers that were lost or fell silent, and the tasks that have started three times.
+    gone: BTreeSet<WorkerId>,
+    third_runs: BTreeSet<TaskId>,
 }
 
 /// What a worker has been given since its last exclusion, and for how long it has computed at that.
@@ -121,6 +124,8 @@ impl<'a> Oracle<'a> {
             misread: BTreeSet::new(),
             unreadable: BTreeSet::new(),
             store_was_down: false,
+            gone: BTreeSet::new(),
+            third_runs: BTreeSet::new(),
         }
     }
 
@@ -280,6 +285,7 @@ impl<'a> Oracle<'a> {
                 task.last_attempt = attempt.number;
             }
             Record::TaskStarted { attempt, run, worker, reason } => {
+                self.third_runs.extend((run >= 3).then_some(attempt.task));
                 *outcome.starts.entry(reason).or_default() += 1;
                 self.task_mut(attempt.task).attempts.insert(attempt.number, (worker, true));
                 self.require((run == 1) == (reason == Reason::First), "only a first run is called so", record);
@@ -348,6 +354,7 @@ impl<'a> Oracle<'a> {
             Record::SourceReported { .. } => outcome.source_reports += 1,
             Record::WorkerSuspected { evidence: Evidence::Silent, .. } if self.setup.config.wait_out_silence => {}
             Record::WorkerSuspected { worker, evidence: Evidence::Silent, .. } => {
+                self.gone.insert(worker);
                 self.doubted.outputs.insert(worker);
                 self.doubted.attempts.insert(worker);
             }
@@ -366,6 +373,7 @@ impl<'a> Oracle<'a> {
             Record::WorkerReturned { worker } => self.doubted.remove(worker),
             Record::WorkerLost { worker, .. } => {
                 self.require(self.may_be_lost(worker), "no false deaths: a worker was given up", record);
+                self.gone.insert(worker);
                 self.doubted.remove(worker);
                 for task in self.holdings.remove(&worker).unwrap_or_default() {
                     self.task_mut(task).holders.retain(|&holder| holder != worker);
@@ -390,6 +398,10 @@ impl<'a> Oracle<'a> {
             self.require(!self.is_at_hand(id, &self.doubted), "precise: reran what has a copy", attempt);
             let has_excuse = task.holders.iter().chain([&task.maker]).all(|&worker| self.is_excused(worker));
             self.require(has_excuse || task.was_evicted, "precise: reran the output of a sound worker", attempt);
+        }
+        let may_hedge = self.setup.config.has_overflow && self.gone.len() >= 10 && self.third_runs.contains(&id);
+        if may_hedge && task.attempts.values().filter(|(worker, _)| !self.is_excused(*worker)).count() < 4 {
+            return;
         }
         for (number, (worker, started)) in task.attempts {
             let is_slow = self.slow.contains(&worker) || self.slow_attempts.contains(&AttemptId { number, ..attempt });
