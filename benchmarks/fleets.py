@@ -1,15 +1,18 @@
 """What a fleet of spot machines meets: waves of reclaims, churn, small disks, two zones and a distant store.
 
 Input, output and job log are on an S3 server, and each worker's link is held to a low rate. So a small job lasts
-long beside the shipped timeouts, and takes little CPU.
+long beside the shipped timeouts, and takes so little CPU that several run side by side.
 """
 
 import contextlib
+import multiprocessing
 import os
 import random
 import shutil
 import signal
+import subprocess
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 from functools import partial
 from typing import Any, Self
@@ -17,6 +20,7 @@ from typing import Any, Self
 from faults import Network, disks
 from harness import S3, Cluster, chain, job_files
 from harness.cluster import Node
+from harness.processes import PROGRAMS
 
 from .bench import Bench, Runs, print_table
 from .losses import Run
@@ -27,12 +31,14 @@ ROWS = 10_000_000
 LINKS = {"nightly": "20mbit", "chain": "50mbit"}
 # A run is given up after this many times the calm run's time.
 PATIENCE = 7
+CORES_PER_FLEET = 2
+REAL_WORKERS = 600
 
 
 @dataclass
 class Scenario:
     target: float
-    strike: Callable[["Fleet"], None] = lambda _: None
+    strike: Callable[["Fleet"], None] | None = None
     jobs: tuple[str, ...] = ("nightly", "chain")
     disk: str | None = None
     notice_s: int = 0
@@ -43,17 +49,20 @@ class Scenario:
     rows: int = ROWS
 
 
+def work_of(bench: Bench, job: str, rows: int) -> tuple[Any, ...]:
+    """The job's script, the folder of its input, which is made on first use, and its answer."""
+    if job == "chain":
+        folder = bench.kept(f"chain-{rows}", partial(chain.generate, rows=rows))
+        return chain.SCRIPT, folder, chain.answer(folder)
+    data = bench.dataset(scans=rows)
+    return job_files(job), data.folder, bench.answer(data, job)
+
+
 class Fleet(Run):
     """A cluster under a scenario. Without the calm run's time, it is that calm run."""
 
     def __init__(self, bench: Bench, job: str, scenario: Scenario, seed: int = 0, calm_s: float = 0) -> None:
-        if job == "chain":
-            folder = bench.kept(f"chain-{scenario.rows}", partial(chain.generate, rows=scenario.rows))
-            work = chain.SCRIPT, folder, chain.answer(folder)
-        else:
-            data = bench.dataset(scans=scenario.rows)
-            work = job_files(job), data.folder, bench.answer(data, job)
-        super().__init__(bench, WORKERS, work=work)
+        super().__init__(bench, WORKERS, work=work_of(bench, job, scenario.rows))
         self.link = None if scenario.store_delay_ms else LINKS[job]
         self.scenario = scenario if calm_s else Scenario(1)
         self.draw, self.calm_s = random.Random(seed), calm_s
@@ -135,8 +144,6 @@ SCENARIOS = {
     "Disks of 18 MiB": Scenario(1.2, jobs=("chain",), disk="18m"),
     "Disks of 30 MiB, and one loss": Scenario(1.6, partial(wave, count=1), ("chain",), disk="30m"),
     "Half a turnover": Scenario(2.5, partial(churn, turns=0.5)),
-    "One turnover": Scenario(3.5, partial(churn, turns=1)),
-    "Three turnovers, by kills": Scenario(5, partial(churn, turns=3, is_silent=False)),
     "Overflow: disks of 5 MiB": Scenario(2, jobs=("chain",), disk="5m", has_overflow=True),
     "Overflow: one turnover": Scenario(3.5, partial(churn, turns=1), has_overflow=True),
     "Overflow: three turnovers, by kills": Scenario(5, partial(churn, turns=3, is_silent=False), has_overflow=True),
@@ -152,29 +159,80 @@ def play(bench: Bench, job: str, scenario: Scenario, seed: int) -> dict[str, Any
     with Fleet(bench, job, scenario) as fleet:
         calm = fleet.job()
     with Fleet(bench, job, scenario, seed, calm["wall"]) as fleet:
-        scenario.strike(fleet)
+        if scenario.strike:
+            scenario.strike(fleet)
         figures = fleet.job(patience_s=PATIENCE * calm["wall"])
-    return {**figures, "calm": calm["wall"], **{name: figures[name] / calm[name] for name in ("wall", "cpu")}}
+    assert not fleet.events.of("job_resumed"), "the coordinator began anew"
+    ratios = {name: figures[name] / calm[name] for name in ("wall", "cpu")}
+    return {**figures, **ratios, "calm": calm["wall"], "load": os.getloadavg()[0]}
+
+
+def play_all(bench: Bench, names: list[str], at_once: int) -> list[dict[str, str]]:
+    """A process for each run, since a run moves its thread into a network of its own."""
+    cases = [(name, job) for name in names for job in SCENARIOS[name].jobs]
+    for name, job in cases:
+        work_of(bench, job, SCENARIOS[name].rows)
+    with ProcessPoolExecutor(at_once, multiprocessing.get_context("spawn")) as pool:
+        seeds = range(bench.repeats)
+        plays = [[pool.submit(play, bench, job, SCENARIOS[name], seed) for seed in seeds] for name, job in cases]
+        runs = [Runs(each.result() for each in own) for own in plays]
+    return [row(name, job, own, SCENARIOS[name].target) for (name, job), own in zip(cases, runs, strict=True)]
+
+
+# For each, the target, and the times of the silent losses for a calm run's time in ms.
+SIMULATED: dict[str, tuple[float, Callable[[random.Random, int], list[int]]]] = {
+    "Simulated: the whole fleet once an hour": (
+        1.3,
+        lambda draw, ms: [draw.randrange(2 * ms) for _ in range(REAL_WORKERS * 2 * ms // 3_600_000)],
+    ),
+    "Simulated: 30% at once, halfway": (1.25, lambda _, ms: [ms // 2] * (REAL_WORKERS * 3 // 10)),
+    "Simulated: 30% at once, at 80% of the job": (1.25, lambda _, ms: [ms * 4 // 5] * (REAL_WORKERS * 3 // 10)),
+}
+
+
+def simulate(losses: list[list[int]]) -> list[int]:
+    """The wall time in ms of the nightly job at 40 TB with `--overflow`, under each list of silent losses."""
+    lines = "".join(f"silent {' '.join(map(str, times))}\n" for times in losses)
+    output = subprocess.check_output([PROGRAMS / "simulate", "predict", "real+overflow"], input=lines, text=True)
+    return [int(line.split()[0]) for line in output.splitlines()]
+
+
+def simulate_all(names: list[str], seeds: int) -> list[dict[str, str]]:
+    rows, calm = [], simulate([[]] * seeds) if names else []
+    for name in names:
+        target, times = SIMULATED[name]
+        losses = [times(random.Random(seed), ms) for seed, ms in enumerate(calm)]
+        pairs = zip(calm, simulate(losses), strict=True)
+        runs = Runs({"calm": calm_ms / 1000, "wall": wall_ms / calm_ms} for calm_ms, wall_ms in pairs)
+        rows.append(row(name, "40 TB", runs, target))
+    return rows
+
+
+def row(name: str, job: str, runs: Runs, target: float) -> dict[str, str]:
+    def every(figure: str, digits: int) -> str:
+        return runs.every(figure, digits) if figure in runs[0] else ""
+
+    return {
+        "Scenario": name,
+        "Job": job,
+        "Calm s": every("calm", 1),
+        "Wall / calm": every("wall", 2),
+        "CPU / calm": every("cpu", 2),
+        "Reruns": every("reruns", 0),
+        "Load": every("load", 0),
+        "Target": str(target),
+        "Met": "yes" if runs.worst("wall") <= target else "**no**",
+    }
 
 
 def fleets(bench: Bench) -> None:
     """Two jobs on 12 workers with slow links, under waves, churn, small disks, zones and a distant store."""
     assert not (reason := Network.why_unavailable()), reason
-    rows = []
-    for name in bench.chosen(SCENARIOS):
-        for job in (scenario := SCENARIOS[name]).jobs:
-            runs = Runs(play(bench, job, scenario, seed) for seed in range(bench.repeats))
-            rows.append(
-                {
-                    "Scenario": name,
-                    "Job": job,
-                    "Calm s": runs.every("calm", 1),
-                    "Wall / calm": runs.every("wall"),
-                    "CPU / calm": runs.every("cpu"),
-                    "Lost": runs.every("struck", 0),
-                    "Reruns": runs.every("reruns", 0),
-                    "Target": str(scenario.target),
-                    "Met": "yes" if runs.worst("wall") <= scenario.target else "**no**",
-                }
-            )
-    print_table(rows)
+    names = bench.chosen(SCENARIOS)
+    at_full_speed = [name for name in names if SCENARIOS[name].store_delay_ms]
+    slowed = [name for name in names if name not in at_full_speed]
+    print_table(
+        play_all(bench, slowed, max(1, bench.cores // CORES_PER_FLEET))
+        + play_all(bench, at_full_speed, 1)
+        + simulate_all(bench.chosen(SIMULATED), bench.repeats)
+    )
