@@ -12,7 +12,7 @@ use crate::config::{Copies, REQUEST_BYTES};
 use crate::estimates::{TRANSFER_BYTES_PER_MS, redo_output_ms};
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::worker::{Reachability, Worker};
+use crate::worker::{Drain, Reachability, Worker};
 use crate::{checkpoints, ledger, need, overflow};
 
 /// Few outputs are ever lost, so a copy must be this many times cheaper than a rerun.
@@ -161,12 +161,14 @@ impl Copier {
     /// Returns whether there was a worker to receive the copy now.
     pub fn copy(&mut self, state: &mut State, task: TaskId, from: WorkerId) -> bool {
         let bytes = state.task(task).output_bytes().max(LEAST_COPY_BYTES);
+        let can_wait = matches!(state.workers[&from].drain, Some(Drain::Working { .. }));
         let takes_it = |(id, worker): &(&WorkerId, &Worker)| {
             let coming = self.receiving.get(id).copied().unwrap_or(0);
             // Its own tasks need room too.
             let has_room = worker.disk.is_none_or(|disk| 2 * (coming + bytes) <= disk.free_bytes);
             let is_ready = coming < RECEIVER_WINDOW_BYTES && takes_copies(worker) && !state.is_late(**id);
-            is_ready && has_room && !worker.outputs.contains(&task)
+            let needs_its_link = can_wait && worker.has_idle_slot() && worker.next_to_start().is_some();
+            is_ready && has_room && !needs_its_link && !worker.outputs.contains(&task)
         };
         let in_turn = || state.workers.range(self.last_receiver..).skip(1).chain(&state.workers).filter(takes_it);
         // The workers of one zone may vanish together.

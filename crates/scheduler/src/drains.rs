@@ -1,8 +1,9 @@
 //! Makes the most of the time between a worker's notice and its reclaim.
 //!
 //! From the notice on, the outputs that would go with it are copied to workers that stay: those in use first, and of those
-//! the dearest to redo, whichever of the leaving workers has them. The others follow if there is time, since a later loss
-//! may make them needed. Meanwhile the worker takes tasks for as long as they would end well before its deadline.
+//! the dearest to redo, whichever of the leaving workers has them. The others follow in the second half of the notice, since
+//! only a later loss may make them needed. Meanwhile the worker takes tasks for as long as they would end well before its
+//! deadline, and its copies pass over the workers whose tasks wait for their links.
 //!
 //! An output in use that no peer can take now goes to the store, if there is one.
 
@@ -40,8 +41,8 @@ struct AtRisk {
 
 impl Drains {
     pub fn handle_notice(&mut self, state: &mut State, copier: &mut Copier, id: WorkerId, left_ms: Millis) {
-        let deadline = state.now.saturating_add(left_ms);
-        state.worker_mut(id).drain.get_or_insert(Drain::Working { deadline });
+        let [halfway, deadline] = [left_ms / 2, left_ms].map(|ms| state.now.saturating_add(ms));
+        state.worker_mut(id).drain.get_or_insert(Drain::Working { halfway, deadline });
         copier.cancel_copies_to(id);
         stop_work_if_due(state, id);
         self.survey(state, copier, id);
@@ -86,7 +87,9 @@ impl Drains {
             redo_ms: redo_output_ms(state, task),
             task: Reverse(task),
         };
-        self.queues.insert(id, at_risk(state, id).filter(|&task| copier.may_copy(state, task)).map(weigh).collect());
+        let is_early = matches!(state.workers[&id].drain, Some(Drain::Working { halfway, .. }) if state.now < halfway);
+        let outputs = at_risk(state, id).filter(|&task| copier.may_copy(state, task)).map(weigh);
+        self.queues.insert(id, outputs.filter(|it| it.is_in_use || !is_early).collect());
     }
 
     fn advance(&mut self, state: &mut State, copier: &mut Copier, id: WorkerId) {
@@ -152,7 +155,7 @@ fn is_at_risk(state: &State, task: TaskId) -> bool {
 /// A new task may wait behind one that is computing. Without any job, there is nothing to stay for.
 fn stop_work_if_due(state: &mut State, id: WorkerId) {
     let worker = &state.workers[&id];
-    let Some(Drain::Working { deadline }) = worker.drain else { return };
+    let Some(Drain::Working { deadline, .. }) = worker.drain else { return };
     let task_ms = worker.attempts.keys().map(|&task| worker.speed.scale(expected_ms(state, task))).max();
     if state.jobs.is_empty() || state.now + 2 * task_ms.unwrap_or(0) + HANDOVER_MS >= deadline {
         state.worker_mut(id).drain = Some(Drain::HandingOver);

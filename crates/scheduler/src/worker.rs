@@ -93,6 +93,7 @@ pub(crate) struct Exclusion {
 pub(crate) enum Drain {
     /// It still takes tasks.
     Working {
+        halfway: Millis,
         deadline: Millis,
     },
     HandingOver,
