@@ -15,8 +15,8 @@ const MEMORY_MS: Millis = 120_000;
 const LEAST_LOSSES: usize = 3;
 const WAVE_MS: Millis = 1_500;
 const LASTING_SILENCE_MS: Millis = 5_000;
-/// To hedge takes more evidence than to copy, and more losses than a task that kills causes by itself.
-const LOSSES_BEFORE_HEDGING: usize = 2 * crate::MAX_DEATHS as usize;
+/// To hedge takes more evidence than to copy. The deaths under the task itself are none.
+const LOSSES_BEFORE_HEDGING: usize = 10;
 const RUNS_BEFORE_HEDGING: u32 = 3;
 /// If one attempt in six ends, one of this many does in every other round.
 pub(crate) const HEDGED_ATTEMPTS: usize = 4;
@@ -41,7 +41,7 @@ impl Churn {
         }
         self.silent = silent.into_iter().collect();
         if state.config.has_overflow && self.losses.len() >= LOSSES_BEFORE_HEDGING {
-            hedge_long_tasks(state);
+            hedge_long_tasks(state, self.losses.len());
         }
     }
 
@@ -67,11 +67,12 @@ impl Churn {
 
 /// A long task that keeps starting over holds up its job while the other workers idle. So it is *hedged* from then on: it runs in
 /// several idle slots at once, and its output is saved before it is read. Without a store, that output would soon be lost again.
-fn hedge_long_tasks(state: &mut State) {
+fn hedge_long_tasks(state: &mut State, losses: usize) {
     let steady = state.schedulable_workers().flat_map(|(_, worker)| worker.attempts.values());
     let long = steady.filter(|it| it.running_ms(state.now) > state.config.speculation_floor_ms);
     for task in long.filter(|it| it.run >= Some(RUNS_BEFORE_HEDGING)).map(|it| it.id.task).collect::<Vec<_>>() {
-        if !std::mem::replace(&mut state.task_mut(task).is_hedged, true) {
+        let others_die_too = losses >= LOSSES_BEFORE_HEDGING + state.task(task).failures.deaths as usize;
+        if others_die_too && !std::mem::replace(&mut state.task_mut(task).is_hedged, true) {
             state.stale_tasks.insert(task);
         }
     }

@@ -89,7 +89,7 @@ impl World<'_> {
             let task = TaskId { job, stage: want.stage, index };
             // To look up which version the reader was told of is slow, and seldom needed.
             let mut versions = self.store.files.range((task, 0)..=(task, Digest::MAX)).map(|((_, digest), _)| *digest);
-            let told = || self.tables.place(self.workers[id as usize].tables[&(job, want.stage)], index);
+            let told = || self.tables.place(*self.workers[id as usize].tables.get(&(job, want.stage))?, index);
             let (first, has_several) = (versions.next(), versions.next().is_some());
             let digest = match has_several.then(told).flatten() {
                 Some(Place::Store(saved)) => saved.digest,
