@@ -1107,7 +1107,15 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
         known = {}
         return any(other[0] < task[0] and other[0] in evicted and needed(other, known) for other in list(readers))
 
-    done, planned, evicted = set(), set(), set()
+    def may_be_hedged(task):
+        """With a store and amid ten losses, a task that has started three times may run on four workers."""
+        if len(starts[task]) < 3 or now - starts[task][2] < TWIN_AFTER - 0.5:
+            return False
+        losses = sum(h["harm"] in ("dead", "cut") and job["start"] - 120 < h["start"] <= now for h in hits)
+        sound = sum(not harmed(*attempt) for attempt in running[task].items())
+        return losses >= 10 and sound < 4 and any(STORE in held for held in holders.values())
+
+    done, planned, evicted, starts = set(), set(), set(), collections.defaultdict(list)
     may_differ = job["kind"] == "restless" and job.get("differed")
     for event in events:
         kind, worker, task, now = (
@@ -1126,7 +1134,7 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
                     "precise",
                     f"{task} ran again at {now - job['start']:.1f} s, though {'nothing needed it' if missing(task) else f'{sorted(holders[task])} held it'}",
                 )
-            for other, since in running[task].items():
+            for other, since in () if may_be_hedged(task) else running[task].items():
                 stalled = sum(
                     max(0, min(now, h["end"]) - max(since, h["start"]))
                     for h in hits + stalls
@@ -1138,6 +1146,7 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
                         f"{task} started again at {now - job['start']:.1f} s, {now - since:.1f} s after it did on {other}",
                     )
             running[task][worker] = now
+            starts[task].append(now)
         elif kind in ("task_finished", "output_copied"):
             holders[task][worker] = running[task].get(worker, now)
             done.add(task), running[task].clear()

@@ -14,7 +14,7 @@ import subprocess
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
-from functools import partial
+from functools import cache, partial
 from typing import Any, Self
 
 from faults import Network, disks
@@ -34,6 +34,8 @@ PATIENCE = 7
 CORES_PER_FLEET = 2
 REAL_WORKERS = 600
 
+Work = tuple[Any, ...]
+
 
 @dataclass
 class Scenario:
@@ -49,7 +51,8 @@ class Scenario:
     rows: int = ROWS
 
 
-def work_of(bench: Bench, job: str, rows: int) -> tuple[Any, ...]:
+@cache
+def work_of(bench: Bench, job: str, rows: int) -> Work:
     """The job's script, the folder of its input, which is made on first use, and its answer."""
     if job == "chain":
         folder = bench.kept(f"chain-{rows}", partial(chain.generate, rows=rows))
@@ -61,8 +64,8 @@ def work_of(bench: Bench, job: str, rows: int) -> tuple[Any, ...]:
 class Fleet(Run):
     """A cluster under a scenario. Without the calm run's time, it is that calm run."""
 
-    def __init__(self, bench: Bench, job: str, scenario: Scenario, seed: int = 0, calm_s: float = 0) -> None:
-        super().__init__(bench, WORKERS, work=work_of(bench, job, scenario.rows))
+    def __init__(self, bench: Bench, job: str, work: Work, scenario: Scenario, seed: int = 0, calm_s: float = 0) -> None:
+        super().__init__(bench, WORKERS, work=work)
         self.link = None if scenario.store_delay_ms else LINKS[job]
         self.scenario = scenario if calm_s else Scenario(1)
         self.draw, self.calm_s = random.Random(seed), calm_s
@@ -154,11 +157,11 @@ SCENARIOS = {
 }
 
 
-def play(bench: Bench, job: str, scenario: Scenario, seed: int) -> dict[str, Any]:
+def play(bench: Bench, job: str, work: Work, scenario: Scenario, seed: int) -> dict[str, Any]:
     """The figures of one run, over those of a calm run just before it. A job that does not commit takes for ever."""
-    with Fleet(bench, job, scenario) as fleet:
+    with Fleet(bench, job, work, scenario) as fleet:
         calm = fleet.job()
-    with Fleet(bench, job, scenario, seed, calm["wall"]) as fleet:
+    with Fleet(bench, job, work, scenario, seed, calm["wall"]) as fleet:
         if scenario.strike:
             scenario.strike(fleet)
         figures = fleet.job(patience_s=PATIENCE * calm["wall"])
@@ -170,11 +173,9 @@ def play(bench: Bench, job: str, scenario: Scenario, seed: int) -> dict[str, Any
 def play_all(bench: Bench, names: list[str], at_once: int) -> list[dict[str, str]]:
     """A process for each run, since a run moves its thread into a network of its own."""
     cases = [(name, job) for name in names for job in SCENARIOS[name].jobs]
-    for name, job in cases:
-        work_of(bench, job, SCENARIOS[name].rows)
+    settings = [(job, work_of(bench, job, SCENARIOS[name].rows), SCENARIOS[name]) for name, job in cases]
     with ProcessPoolExecutor(at_once, multiprocessing.get_context("spawn")) as pool:
-        seeds = range(bench.repeats)
-        plays = [[pool.submit(play, bench, job, SCENARIOS[name], seed) for seed in seeds] for name, job in cases]
+        plays = [[pool.submit(play, bench, *setting, seed) for seed in range(bench.repeats)] for setting in settings]
         runs = [Runs(each.result() for each in own) for own in plays]
     return [row(name, job, own, SCENARIOS[name].target) for (name, job), own in zip(cases, runs, strict=True)]
 

@@ -17,6 +17,8 @@ from dataclasses import dataclass, field
 BYPASSED = "what it holds is redone"
 # No attempt may be doubled for slowness sooner. The shipped value is 5 s; the rest is for the events' rounding.
 SPECULATION_FLOOR_MS = 4_500
+# With a store, a task may be hedged after so many losses, once a run of this number or a later one has passed that floor.
+HEDGE_LOSSES, HEDGE_RUN, HEDGED_ATTEMPTS = 10, 3, 4
 # The holder of what is saved in `--overflow`. No worker has this name.
 STORE = "the store"
 
@@ -38,6 +40,7 @@ class Task:
     # The `task_started` events of the attempts that have not ended, by attempt.
     running: dict = field(default_factory=dict)
     starts: int = 0
+    may_be_hedged: bool = False
     # The gaps that no start has answered yet.
     unanswered: list = field(default_factory=list)
 
@@ -54,6 +57,7 @@ class Lineage:
         # Each rerun's position, event, task, unanswered gaps, and whether it doubled a slow attempt.
         self._reruns = []
         self._now = 0
+        self._has_store, self._gone = False, set()
         self.follow(events)
 
     def follow(self, events):
@@ -134,22 +138,31 @@ class Lineage:
 
     def _on_task_started(self, event):
         task = self._task(event)
+        self._note_long_runs(task, event)
         if task.starts:
             slow = len(task.running) == 1 and all(
                 (event["time_ms"] - first["time_ms"] >= SPECULATION_FLOOR_MS or first["worker"] in self._excluded)
                 and first["worker"] not in self._stalled
                 for first in task.running.values()
             )
-            self._reruns.append((self._now, event, task, task.unanswered, slow))
+            in_reach = sum(other["worker"] not in self._out_of_reach for other in task.running.values())
+            hedged = task.may_be_hedged and in_reach < HEDGED_ATTEMPTS
+            self._reruns.append((self._now, event, task, task.unanswered, slow or hedged))
         task.starts += 1
         task.unanswered = []
-        task.running[event["attempt"]] = event
+        task.running[event["attempt"]] = event | {"run": task.starts}
         # A start ends a gap even on a worker that only some peers can reach.
         task.gaps[-1].end = min(task.gaps[-1].end, self._now)
         self._review(task)
 
+    def _note_long_runs(self, task, event):
+        if self._has_store and len(self._gone) >= HEDGE_LOSSES:
+            later = [start["time_ms"] for start in task.running.values() if start["run"] >= HEDGE_RUN]
+            task.may_be_hedged |= any(event["time_ms"] - since >= SPECULATION_FLOOR_MS for since in later)
+
     def _on_task_finished(self, event):
         task = self._task(event)
+        self._note_long_runs(task, event)
         task.has_result = True
         task.running.clear()
         if not task.durable:
@@ -158,6 +171,7 @@ class Lineage:
 
     def _on_task_stopped(self, event):
         task = self._task(event)
+        self._note_long_runs(task, event)
         if task.running.pop(event["attempt"], None) and not task.running and not task.has_result:
             self.setbacks.append(event)
         self._review(task)
@@ -171,6 +185,7 @@ class Lineage:
         self._review(self._task(event))
 
     def _on_output_saved(self, event):
+        self._has_store = True
         self._on_output_copied(event | {"worker": STORE})
 
     def _on_saved_output_lost(self, event):
@@ -181,6 +196,8 @@ class Lineage:
         if detail := event.get("detail") or "":
             self._excluded.add(event["worker"])
             self._stalled.discard(event["worker"])
+        if event["evidence"] == "silent":
+            self._gone.add(event["worker"])
         if event["evidence"] == "stalled":
             self._stalled.add(event["worker"])
         elif event["evidence"] == "silent" or BYPASSED in detail:
@@ -195,6 +212,7 @@ class Lineage:
 
     def _on_worker_lost(self, event):
         """Its name may come back, on a process that has nothing."""
+        self._gone.add(event["worker"])
         for task in self.tasks.values():
             task.holders.discard(event["worker"])
             task.running = {number: e for number, e in task.running.items() if e["worker"] != event["worker"]}
