@@ -64,7 +64,9 @@ def work_of(bench: Bench, job: str, rows: int) -> Work:
 class Fleet(Run):
     """A cluster under a scenario. Without the calm run's time, it is that calm run."""
 
-    def __init__(self, bench: Bench, job: str, work: Work, scenario: Scenario, seed: int = 0, calm_s: float = 0) -> None:
+    def __init__(
+        self, bench: Bench, job: str, work: Work, scenario: Scenario, seed: int = 0, calm_s: float = 0
+    ) -> None:
         super().__init__(bench, WORKERS, work=work)
         self.link = None if scenario.store_delay_ms else LINKS[job]
         self.scenario = scenario if calm_s else Scenario(1)

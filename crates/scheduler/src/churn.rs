@@ -15,7 +15,7 @@ const MEMORY_MS: Millis = 120_000;
 const LEAST_LOSSES: usize = 3;
 const WAVE_MS: Millis = 1_500;
 const LASTING_SILENCE_MS: Millis = 5_000;
-/// To hedge takes more evidence than to copy. The deaths under the task itself are none.
+/// To hedge takes more evidence than to copy.
 const LOSSES_BEFORE_HEDGING: usize = 10;
 const RUNS_BEFORE_HEDGING: u32 = 3;
 /// If one attempt in six ends, one of this many does in every other round.
@@ -71,7 +71,7 @@ fn hedge_long_tasks(state: &mut State, losses: usize) {
     let steady = state.schedulable_workers().flat_map(|(_, worker)| worker.attempts.values());
     let long = steady.filter(|it| it.running_ms(state.now) > state.config.speculation_floor_ms);
     for task in long.filter(|it| it.run >= Some(RUNS_BEFORE_HEDGING)).map(|it| it.id.task).collect::<Vec<_>>() {
-        let others_die_too = losses >= LOSSES_BEFORE_HEDGING + state.task(task).failures.deaths as usize;
+        let others_die_too = losses > 2 * state.task(task).failures.deaths as usize;
         if others_die_too && !std::mem::replace(&mut state.task_mut(task).is_hedged, true) {
             state.stale_tasks.insert(task);
         }

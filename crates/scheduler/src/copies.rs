@@ -12,7 +12,7 @@ use crate::config::{Copies, REQUEST_BYTES};
 use crate::estimates::{TRANSFER_BYTES_PER_MS, redo_output_ms};
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::worker::{Drain, Reachability, Worker};
+use crate::worker::{Attempt, Drain, Reachability, Worker};
 use crate::{checkpoints, ledger, need, overflow};
 
 /// Few outputs are ever lost, so a copy must be this many times cheaper than a rerun.
@@ -167,7 +167,8 @@ impl Copier {
             // Its own tasks need room too.
             let has_room = worker.disk.is_none_or(|disk| 2 * (coming + bytes) <= disk.free_bytes);
             let is_ready = coming < RECEIVER_WINDOW_BYTES && takes_copies(worker) && !state.is_late(**id);
-            let needs_its_link = can_wait && worker.has_idle_slot() && worker.next_to_start().is_some();
+            let fetches = |it: Attempt| !state.shape(it.id.task).dependencies.is_empty();
+            let needs_its_link = can_wait && worker.has_idle_slot() && worker.next_to_start().is_some_and(fetches);
             is_ready && has_room && !needs_its_link && !worker.outputs.contains(&task)
         };
         let in_turn = || state.workers.range(self.last_receiver..).skip(1).chain(&state.workers).filter(takes_it);
