@@ -66,6 +66,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Working through a notice](working-through-a-notice.md)
 - [Copying more amid churn](copying-amid-churn.md)
 - [Saving to a store](saving-to-a-store.md)
+- [A task that outlasts most workers](hedging-a-long-task.md)
 
 **Right answers, from input to output**
 

@@ -46,10 +46,11 @@ pays 5 to 17% and the store's fees for all that it shuffles, and because it lose
 model and was not measured on S3, a wave's 10,800 outputs cost every reader 21 s. Redoing them once is cheaper. So the store cannot bring the silent wave from 28% to the 25%
 that was aimed at. A calm job has saved nothing by then in any case.
 
-**Not met reliably: the nightly job at three turnovers.** A worker then lives 9 s on average. The job's largest scan takes 14 s on its slow link, so one attempt in five
-ends, and the upload then shares that link with twelve readers. In two runs whose events we read, that one output was made two and three times and never saved. Eight runs by
-an earlier script took 2.0 to 3.6 times the calm time. Of five by `benchmarks/`, two took 3.1 and 3.4, and three had not ended at 5. To keep readers off a dear output until it is saved
-might halve that tail, and was not tried. The rest needs smaller tasks.
+**Where the wave's 28% go.** It strikes after 470 s of 588, and costs 165 s. Of those, 135 s are the slots' time for the 20,907 outputs that are redone, which is 23% and near
+the 30% of 80% that was lost. Then 21 s pass in which the summaries wait for 600 GB that lost homes had prefetched, and 8 s in which slots are empty or missing. To give those buckets new
+homes during the join would hide only part of the 21 s, since a transfer takes 72% of a core. We estimate 26% for that, and did not build it.
+
+The nightly job at three turnovers needed [a rule of its own](hedging-a-long-task.md).
 
 ## Small disks
 
@@ -73,7 +74,22 @@ The simulator has a store that stops answering, and one that takes 15 s for each
    if there were no store.
 
 With real processes, a store that hung on reads cost a small job 183 s, since reader after reader waited its 20 s. A worker now remembers that for as long, and it costs 21 s.
-A store that answers each read after 17 s is still waited for, and a job then crawls.
+
+**A store that answers each read after 17 s** was waited for at every read, and a small job had not ended after 300 s. The rule against that asked for two holdups of one task, on
+different workers, and most tasks got their input before the second. Now a worker names the store among its overdue sources while no request is answered. That time adds up for each worker, and
+runs down while the store answers. From 20 s, and the time that redoing takes, its readers' input is redone. A simulated chain on two workers takes:
+
+| Each read is slower by | 0 s | 2 s | 4 s | 10 s | 19 s | No answer |
+|---|---|---|---|---|---|---|
+| Before | 510 | 544 | 586 | 712 | 901 | 608 |
+| Now | 510 | 539 | 612 | 625 | 630 | 607 |
+
+At 4 s, waiting would have been better. That is the price of not knowing how many reads are to come.
+
+**An output that the store had lost three times was never saved again.** So a job on disks of half the least failed at 166 s, though the store had recovered at 120 s. The limit
+cannot just go: with a folder that the machines do not share, a job that fits would save, evict and redo for ever. To forget losses after a time has the same flaw, and to double that time
+still fails a job on old evidence. So the limit is lifted where full disks would fail a job, and the job fails only at a further third loss, with an error that names the store.
+The longest pause after a failed save was 64 s, which outlasted the grace in the same way. It is now 8 s.
 
 Of 40,000 random seeds with a store, one broke a promise (4000012183). Its store was down for good, and a sound worker among unreachable ones was called `partitioned`, which is a known issue.
 

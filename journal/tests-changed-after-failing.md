@@ -836,3 +836,11 @@ but noted that it does not check why the coordinator stood by.
 
 The test that a useless index costs no request once counted ten downloads against nine. It had warmed up the planner's memory of its two tables. But each planning process has its own, and a spare one is
 started if the only one is busy at the turn of a second. Each query now reads its file under a new name, so the planner's requests always count too.
+
+## Hedged tasks, and a slow store
+
+[Hedging](hedging-a-long-task.md) changes guarantee 4, so the simulator's oracle, `Lineage` and the audit's judge each allow it: with a store, after ten losses, from a task's third run on, and four
+attempts at most. The first versions of the rule also struck without a store, and broke older tests. The rule was narrowed, and those tests are as they were. The oracle lost its excuse for a saved
+output that is given up because a reader was held up.
+
+The new test of a slow store first asked that it cost at most 5 s more than one that does not answer, and failed by 13 s. The rule waits for as long as redoing takes, and so the test now allows twice the redoing. The old code fails it.

@@ -22,7 +22,17 @@ measured apart. Here the gain is the first one's, since the job now ends before 
 | The nightly job | 2.51, with 8 outputs redone | 1.19, with none |
 | The chain | 1.54, with 12 | 1.09, with none |
 
-[The benchmarks](../docs/benchmarks.md#spot-fleets) have more runs.
+**The copies then slowed the job that they were to insure.** The nightly job took up to 1.46 times its calm time, with no rerun. The survivor's link was full of copies, so a stage of 4 s took up to 9.
+And once the replacements had joined, all 143 MB of outputs went to them, although most had been read: the last five stages took up to 9 s for 2.5. Two changes, under a load of 76 before and about 200 after:
+
+| | Wall time over calm |
+|---|---|
+| Before | 1.17, 1.41, 1.38, 1.46 |
+| Outputs that have been read wait for the second half of the notice | 1.28, 1.19, 1.21, 1.10 |
+| While its sender works, a copy passes over a worker whose idle slot waits for input | 1.39, 1.41, 1.44, 1.37 |
+| **Both** | 1.10, 1.13, 1.11, 1.06 |
+
+The price is that read outputs have half the time. Those that miss it are redone only if a later loss needs them. [The benchmarks](../docs/benchmarks.md#spot-fleets) have more runs.
 
 **Why it is not the default.** The worker cannot know its notice: Kubernetes may promise 130 s and give 15. If it assumes too
 much, it is still computing when it is killed. It then loses only its running tasks and their latest outputs, but that is more than without the flag.
