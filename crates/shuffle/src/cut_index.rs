@@ -25,7 +25,7 @@ pub struct CutIndex {
     scales: Vec<Scale>,
     /// For each cell, how many of the prefixes are in earlier ones. Then the number of all.
     cells: Vec<u16>,
-    /// The cuts' distinct prefixes, and then `u128::MAX`.
+    /// The cuts' distinct prefixes, and then `u128::MAX` up to a power of two that is over twice their number.
     prefixes: Vec<u128>,
     /// For each of those, how many cuts have a lower one. Then the number of all.
     cuts_before: Vec<u16>,
@@ -65,41 +65,39 @@ impl CutIndex {
             cells.resize(cell_of(&scales, prefix) + 1, earlier as u16);
         }
         cells.resize(cell_count + 1, prefixes.len() as u16);
-        prefixes.push(u128::MAX);
+        prefixes.resize((2 * prefixes.len() + 1).next_power_of_two(), u128::MAX);
         Self { scales, cells, prefixes, cuts_before }
     }
 
     /// How many cuts come before each row. Where some cuts have a row's very prefix, `settle` is given the row and those cuts,
     /// and says how many of them do.
     pub fn locate(&self, rows: &[u128], settle: impl Fn(usize, Range<usize>) -> usize) -> Vec<u16> {
-        let (prefixes, last) = (&self.prefixes[..], self.prefixes.len() - 1);
+        let last = self.prefixes.len() - 1;
+        let prefixes = &self.prefixes[..=last];
         // Each step has a loop of its own, so that its misses of the cache overlap.
-        let span = |cell: usize| *self.cells[cell..].first_chunk().expect("a cell has an end");
-        let mut spans: Vec<[u16; 2]> = Vec::with_capacity(rows.len() + LANES);
-        let is_large = last > FEW_PREFIXES;
-        if is_large {
-            spans.extend(rows.iter().map(|&row| span(cell_of(&self.scales, row))));
-        } else {
-            spans.extend(rows.iter().map(|&row| span(scale_of(&self.scales, row))));
+        let (cells, scales, is_large) = (&self.cells[..], &self.scales[..], self.cells.len() > self.scales.len() + 1);
+        let mut spans = vec![[0u16; 2]; rows.len().next_multiple_of(LANES)];
+        for (span, &row) in spans.iter_mut().zip(rows) {
+            let cell = if is_large { cell_of(scales, row) } else { scale_of(scales, row) };
+            *span = [cells[cell], cells[cell + 1]];
         }
-        spans.resize(rows.len().next_multiple_of(LANES), [0; 2]);
         let (spans, (groups, rest)) = (spans.as_chunks::<LANES>().0, rows.as_chunks::<LANES>());
         let padded = std::array::from_fn(|lane| rest.get(lane).copied().unwrap_or(0));
         let (mut found, mut ties) = (Vec::with_capacity(spans.len()), Vec::with_capacity(spans.len()));
         for (group, (rows, own)) in groups.iter().chain([&padded]).zip(spans).enumerate() {
             for &[start, _] in spans.get(group + 2).filter(|_| is_large).into_iter().flatten() {
-                crate::prefetch(&prefixes[usize::from(start).min(last)]);
+                crate::prefetch(&prefixes[usize::from(start) & last]);
             }
             let mut passed = own.map(|[start, _]| usize::from(start));
             let most = own.iter().fold(0, |most, [start, end]| most | (end - start));
             for level in (0..u16::BITS - most.leading_zeros()).rev() {
                 // Otherwise the compiler tries to keep the rows in registers too, and there are too few.
                 for (passed, row) in passed.iter_mut().zip(std::hint::black_box(rows)) {
-                    // A choice in place of the shift would become a branch.
-                    *passed += usize::from(prefixes[(*passed + (1 << level) - 1).min(last)] < *row) << level;
+                    // The mask spares a check of the bounds. A choice in place of the shift would become a branch.
+                    *passed += usize::from(prefixes[(*passed + (1 << level) - 1) & last] < *row) << level;
                 }
             }
-            let is_tied = |lane: usize| prefixes[passed[lane].min(last)] == rows[lane];
+            let is_tied = |lane: usize| prefixes[passed[lane] & last] == rows[lane];
             ties.push((0..LANES).fold(0, |ties, lane| ties | u8::from(is_tied(lane)) << lane));
             found.push(passed.map(|passed| passed as u16));
         }
