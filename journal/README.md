@@ -39,6 +39,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 **Shuffles, and losses at scale**
 
 - [The shuffle transport](shuffle-transport.md), and [fewer copies of it](fewer-copies-of-a-shuffle.md)
+- [After the scan: the real night's profile, and one run for each task](after-the-scan.md)
 - [Homes against bundles: prefetching a shuffle](homes-or-bundles.md)
 - [Pacing prefetches](pacing-prefetches.md), and [keeping what they have fetched](keeping-prefetched-input.md)
 - [Waiting for a source](waiting-for-a-source.md)
