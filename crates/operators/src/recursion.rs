@@ -2,7 +2,8 @@
 //!
 //! Invariant: it stops only between rounds, at a point that depends on nothing but its plan and its rows.
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, UInt32Array};
+use arrow::compute::take_record_batch;
 use datafusion::common::{Result, ScalarValue};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ use crate::selection::Selection;
 use crate::{Node, schema_of};
 
 const HELD: &str = "the rows of a recursion";
+/// What a column of one round takes besides its values.
+const ARRAY_BYTES: u64 = 256;
 
 /// Its inputs are the last round's rows, the rows that no round may repeat, and the tables that a round joins.
 ///
@@ -71,6 +74,9 @@ impl Recursion {
                 return Ok(Box::new(done.into_iter()));
             }
             let added = collect(added.into_iter(), &plain.schema, memory, HELD)?;
+            // An operator may give a few rows in buffers that have room for a whole batch, so a copy is kept.
+            let added = take_record_batch(&added, &UInt32Array::from_iter_values(0..added.num_rows() as u32))?;
+            bytes += ARRAY_BYTES * added.num_columns() as u64;
             if self.is_distinct {
                 let seen = [sources.held[Self::SEEN].clone(), added.clone()];
                 sources.held[Self::SEEN] = collect(seen.into_iter().map(Ok), &plain.schema, memory, HELD)?;
