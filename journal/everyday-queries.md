@@ -29,7 +29,8 @@ So the gains err on the low side, and we compare no wall times. Only one of the 
 round. Running rounds in the planner would put users' rows in the coordinator. So [an operator](../crates/operators/src/recursion.rs) loops in one task. It stops between rounds once
 it has a small task's worth of rows, and marks the last round's, from which the planner goes on as before. The mark reaches the planner as a value,
 so a rerun that differs still has the job planned again. Each round hashes its own few rows, and streams the joined table past them. That works for every kind of join, but
-costs a pass over the table.
+costs a pass over the table. At first the task counted only the values that it held, and a test with 1,500 columns ran it out of memory. It now keeps a tight
+copy of each round, and counts each array too.
 
 **A window over whole keys.** We first meant to rewrite all of them, as medians are. By hand, the window and the join took 1.16 and 0.38 s with 150 keys, 0.75 and 0.59 with
 200,000, 0.85 and 0.91 with 400,000, and 1.00 and 1.67 with a key for each row. Nothing tells how many values a text has, so a sampling stage counts them. The input is read twice, and
