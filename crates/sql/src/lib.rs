@@ -150,7 +150,14 @@ pub async fn prepare(
             let plan_condition =
                 |text: &str, kind, schema: &_| limits::restored_for(|| conditions::plan(text, kind, schema, &state));
             let destination = Destination::prepare(&location, rows, partition_by, options, plan_condition, stores);
-            let mut destination = limits::lifted_for(stores.watch_mount(&location, destination)).await?;
+            let destination = limits::lifted_for(stores.watch_mount(&location, destination)).await;
+            // An INSERT has read its table twice by now. If the columns changed in between, it is prepared again.
+            if let (Err(_), Some(then)) = (&destination, tables.get(scope::TARGET))
+                && limits::lifted_for(warehouse.columns_at(&location)).await?.fields() != then.schema.fields()
+            {
+                return Err(reweave_tables::Error::Transient("the table's columns have just changed".into()).into());
+            }
+            let mut destination = destination?;
             if let (Target::Table(name), false) = (&output.target, destination.had_table()) {
                 return Err(reweave_tables::Error::about(&location, format!("the table {name} is not there")).into());
             }

@@ -57,7 +57,7 @@ pub struct Scope<'a> {
 }
 
 /// The key under which the columns of an INSERT's table are pinned.
-const TARGET: &str = "target";
+pub const TARGET: &str = "target";
 
 /// Only a struct has them.
 type FieldNames = Option<Vec<String>>;

@@ -147,7 +147,7 @@ impl Reader<'_> {
         Ok((catalog.schemas()?, listings))
     }
 
-    pub(super) async fn columns_at(&self, table: &Url) -> Result<SchemaRef> {
+    pub async fn columns_at(&self, table: &Url) -> Result<SchemaRef> {
         Ok(Table::pin(&path_table::delta(show_location(table)), self.stores).await?.schema)
     }
 
