@@ -14,6 +14,7 @@ from harness import ROOT
 
 from . import analysts, fleets, jobs, losses, operators, overruns, parquet, queries, results, rough, sharing, sickness, stores
 from .bench import Bench
+from .merge import merge
 from .warehouse import warehouse
 
 BENCHMARKS = [
@@ -42,6 +43,7 @@ BENCHMARKS = [
     parquet.selective,
     sharing.sharing,
     warehouse,
+    merge,
 ]
 ON_REQUEST = [losses.soak, rough.rough, fleets.fleets]
 

@@ -50,6 +50,10 @@ def test_tables(tmp_path):
     assert DeltaTable(tmp_path / "daily").version() == 3
 
 
+def test_changing_tables(tmp_path):
+    follow("docs/changing-tables.md", tmp_path)
+
+
 def test_warehouse(tmp_path):
     follow("docs/warehouse.md", tmp_path)
 

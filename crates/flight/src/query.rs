@@ -183,10 +183,13 @@ impl Call {
         stream::iter(0..parts).map(read).buffered(2).try_flatten().boxed()
     }
 
-    /// Returns how many rows it wrote.
+    /// Returns how many rows it wrote. Those of a rewritten file are not the rows that changed, whose number is unknown: -1.
     pub async fn update(&self, statement: Handle) -> Result<i64> {
+        let script = format!("{}\n;", statement.script.to_uppercase());
+        let is_edit = |last: &&str| ["MERGE", "UPDATE", "DELETE"].iter().any(|verb| last.starts_with(verb));
+        let is_edit = reweave_sql::split(&script).0.last().is_some_and(is_edit);
         let job = self.wait_for_success(&self.submit(statement).await?).await?;
-        Ok(job.commit.map_or(0, |commit| commit.rows as i64))
+        Ok(job.commit.map_or(0, |commit| if is_edit { -1 } else { commit.rows as i64 }))
     }
 
     pub async fn cancel(&self, query: FlightInfo) -> Result<CancelStatus> {

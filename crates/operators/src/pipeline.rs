@@ -84,6 +84,7 @@ fn open_operator(node: &Node, sources: &mut Sources) -> Result<Batches> {
             let once = Selection { schema: input_schemas[0].project(&wanted)?.into(), columns: wanted.clone() };
             output.among(&wanted).of_each(filter(paced(inputs.remove(0)), &predicate, &input_schemas[0], once)?)
         }
+        Operator::Patch(patch) => patch.open(inputs, output),
         Operator::Number => number(inputs.remove(0), output),
         Operator::BuildBloomFilter(bloom) => bloom.build(inputs.remove(0), output),
         Operator::TestBloomFilter(bloom) => {

@@ -10,7 +10,7 @@ use reweave_shuffle::{OutputStatistics, Read, Routing, SortKey};
 use reweave_tables::{Destination, FilePart, Layout, SkippedLines, WrittenFile};
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, BloomFilter, Expression, Join, Profile, Recursion, Unnest, Window, WindowCall};
+use crate::{Aggregate, BloomFilter, Expression, Join, Patch, Profile, Recursion, Unnest, Window, WindowCall};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StagePlan {
@@ -92,6 +92,7 @@ pub enum Operator {
     Recurse(Recursion),
     /// Gives the rows that the recursion round it holds for this input.
     Held(usize),
+    Patch(Patch),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -146,6 +147,13 @@ pub struct Report {
     pub files: Vec<WrittenFile>,
     pub rows: Vec<Rows>,
     pub profile: Profile,
+    /// The log's entries for the table's files that `files` replace. An earlier release's encoding ends before this.
+    #[serde(deserialize_with = "unless_ended")]
+    pub rewritten: Vec<String>,
+}
+
+fn unless_ended<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Vec<String>, D::Error> {
+    Ok(Vec::deserialize(from).unwrap_or_default())
 }
 
 /// A whole Arrow IPC stream, or the name under which the coordinator keeps one.

@@ -48,6 +48,7 @@ fn label_of(operator: &Operator, plan: Option<&LogicalPlan>) -> String {
         Operator::Values(_) => "values",
         Operator::Unnest(_) => "unnest",
         Operator::Project(_) => "project",
+        Operator::Patch(_) => "apply the edits",
         Operator::Number => "number the rows",
         Operator::Filter(_) => "filter",
         Operator::Limit { .. } => "limit",

@@ -15,6 +15,7 @@
 //! | `estimate`, `runtime_filter` | How large a side of a join may be, and how a Bloom filter of its keys thins the other |
 //! | `subquery`, `subquery_guards`, `scan_limit` | Which small stages run first, for a value that the rest of the plan needs |
 //! | `recursion`, `small_rounds` | When a recursion ends, and which of its rounds one task runs |
+//! | `rewrite` | Which files a MERGE, UPDATE, DELETE or OPTIMIZE writes anew |
 //! | `used_fields` | Which durations inside structs must have one unit in all files |
 //! | `settings` | How large tasks, buckets and samples are |
 //! | `cost`, `explain`, `labels` | Nothing: they describe the job to its user |
@@ -46,6 +47,7 @@ mod nodes;
 mod partition;
 mod recursion;
 mod repartition;
+mod rewrite;
 mod runtime_filter;
 mod scan_limit;
 mod settings;
@@ -152,7 +154,12 @@ async fn drive_as(
         work_tables,
         operator: None,
     };
+    let work = prepared.copy_target().and_then(|table| Some((table.work()?, table)));
     let (mut rows, fields, destination) = match explain {
+        None if let Some((work, table)) = work => {
+            let (rows, schema) = planner.rows_to_write(work, table).await?;
+            (rows, schema.fields().clone(), Some(table))
+        }
         None => (planner.lower_query(&plan).await?, plan.schema().fields().clone(), prepared.copy_target()),
         Some(how) => (planner.explain(how, &plan, prepared).await?, how.schema().fields().clone(), None),
     };
@@ -168,7 +175,9 @@ async fn drive_as(
             ("return", Sink::Rows { schema, inline_bytes: settings::inline_bytes(rows.task_count()) })
         }
         Some(destination) => {
-            rows = planner.gather_for_files(rows, &schema, &destination.partition_by).await?;
+            if work.is_none() {
+                rows = planner.gather_for_files(rows, &schema, &destination.partition_by).await?;
+            }
             let (destination, job_tag) = (Box::new(destination.clone()), settings.job_tag.clone());
             ("write", Sink::Table { schema: schema.clone(), destination, job_tag })
         }

@@ -167,7 +167,11 @@ impl Planner<'_> {
                 let range = table.value_ranges.get(scan.projected_schema.field(key).name());
                 let may_pay = range.is_none_or(|range| range.is_clustered) || for_each_slot > LONG_SCAN_BYTES;
                 let is_useful = is_partition_column(scan, key) || may_skip_row_groups && is_cheap && may_pay;
-                if is_comparable && is_useful && side.bytes <= self.settings.task_bytes(side.bytes) {
+                // The source of a MERGE is wide, and only its keys are decoded here.
+                let is_merged = table.layout.place_column().is_some() && may_skip_row_groups && may_pay;
+                let most =
+                    if is_merged { self.settings.max_held_bytes() } else { self.settings.task_bytes(side.bytes) };
+                if is_comparable && (is_useful || is_merged) && side.bytes <= most {
                     conditions.push(self.key_condition(scan, key, source, own_key));
                 }
             }

@@ -141,7 +141,7 @@ impl Assignment {
 
 /// A time is commonly given as text, and a constant such as 0.1 is no more a DOUBLE than a FLOAT. The writer makes every other
 /// cast, and checks that it loses nothing.
-fn stored_as(value: Expr, rows: &LogicalPlan, to: &DataType) -> Expr {
+pub fn stored_as(value: Expr, rows: &LogicalPlan, to: &DataType) -> Expr {
     let is_constant = || rows.exists(|it| Ok(matches!(it, LogicalPlan::TableScan(_)))).is_ok_and(|scans| !scans);
     match (value.get_type(rows.schema()), to) {
         (Ok(from), DataType::Timestamp(..)) if from.is_string() => cast(value, to.clone()),

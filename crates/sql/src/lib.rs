@@ -12,6 +12,7 @@ mod conditions;
 mod desugar;
 mod diagnostics;
 mod dialect;
+mod edits;
 mod error;
 mod fixes;
 pub mod format_9;
@@ -35,6 +36,7 @@ mod subqueries;
 mod syntax;
 #[cfg(test)]
 mod tests;
+mod upkeep;
 mod warehouse;
 mod words;
 
@@ -141,8 +143,12 @@ pub async fn prepare(
         Some((output, location)) => {
             warehouse.check_write(output, &location, definition.as_ref()).await?;
             let written = lookalikes::has_lookalikes(&plan).then(|| scope.plan_query(&tables)).transpose()?;
-            let rows =
-                &lookalikes::offered_columns(&plan, written.as_ref(), &state).map_err(|it| scope.diagnose(&it))?;
+            let rows = &match tables.get(edits::TARGET) {
+                Some(table) => datafusion::arrow::datatypes::Schema::new(upkeep::own_columns(table)),
+                None => {
+                    lookalikes::offered_columns(&plan, written.as_ref(), &state).map_err(|it| scope.diagnose(&it))?
+                }
+            };
             let (partition_by, options) = match definition.as_ref().and_then(|it| it.options.as_ref()) {
                 Some(options) => (&[][..], options),
                 None => (&output.partition_by[..], &output.options),
@@ -163,8 +169,14 @@ pub async fn prepare(
             }
             let partitioning = output.assignment.as_ref().map(|it| it.check_partitioning(&destination.partition_by));
             partitioning.transpose().map_err(|it| scope.diagnose(&it))?;
+            if let Some(intent) = &output.intent {
+                let work = intent.settle(&plan, &scope, &tables, &mut destination, stores).await?;
+                destination.set_work(work);
+            }
             let mut scans = Vec::new();
             scan::for_each_scan(&plan, |table, filters| scans.push((table.clone(), filters.to_vec())));
+            // A compaction depends on no row, but only on the files that it replaces.
+            scans.retain(|_| !matches!(output.intent, Some(upkeep::Intent::Compact)));
             for (table, filters) in scans {
                 destination.add_scan(&table, &filters, stores).await?;
             }
@@ -271,6 +283,12 @@ impl Prepared {
     /// What the user should know of how the tables are read.
     pub fn notices(&self) -> Vec<String> {
         self.tables.values().flat_map(|table| table.notices.clone()).collect()
+    }
+
+    /// The data files that the job needs, as URIs.
+    pub fn input_files(&self) -> impl Iterator<Item = &str> {
+        let restored = self.destination.iter().filter_map(Destination::restoration).flat_map(|it| it.paths());
+        self.tables.values().flat_map(|table| &table.files).map(|file| file.url.as_str()).chain(restored)
     }
 
     /// The table that the job commits to. Neither a SELECT nor an EXPLAIN has one.

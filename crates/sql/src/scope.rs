@@ -27,8 +27,8 @@ use datafusion::sql::sqlparser::ast::{ObjectName, Query, Statement as Sql};
 use futures::FutureExt;
 use futures::future::{join_all, ready};
 use itertools::Itertools;
-use reweave_storage::{Stores, absolute_location, expand_braces};
-use reweave_tables::{Definition, Format, Table};
+use reweave_storage::{Stores, absolute_location, expand_braces, parse_location};
+use reweave_tables::{Clause, Definition, Format, Table};
 
 use crate::diagnostics::diagnose;
 use crate::dialect::typing::Typing;
@@ -42,7 +42,8 @@ use crate::macros::Macros;
 use crate::scan::{Pinned, PinnedTable};
 use crate::script::{Declaration, Output, QueryKind, Script, Target, column_name};
 use crate::source::SourceSpan;
-use crate::{Error, Result, desugar, information_schema, optimizer, path_table};
+use crate::upkeep::{Intent, own_columns};
+use crate::{Error, Result, desugar, edits, information_schema, optimizer, path_table};
 
 pub struct Scope<'a> {
     pub state: &'a SessionState,
@@ -50,6 +51,8 @@ pub struct Scope<'a> {
     script: &'a Script,
     declarations: Vec<&'a Declaration>,
     labels: desugar::Labels,
+    /// Those of a MERGE, an UPDATE or a DELETE, once its query has been planned.
+    pub clauses: OnceLock<Vec<Clause>>,
     /// The column names of each view, by the position of its declaration. They are found when they are first needed.
     view_columns: Vec<OnceLock<Vec<String>>>,
     /// What each `unnest` has been found to be, by the position of its statement and its number there.
@@ -119,6 +122,7 @@ impl<'a> Scope<'a> {
             script,
             declarations,
             labels: Default::default(),
+            clauses: OnceLock::new(),
             view_columns,
             unnested_fields: Default::default(),
         }
@@ -138,6 +142,14 @@ impl<'a> Scope<'a> {
             let table = lifted_for(Table::pin(&path_table::delta(self.location_of(name, folder)?), stores)).await?;
             let columns = table.schema.fields().iter().map(|field| (**field).clone()).collect();
             pinned.insert(TARGET.into(), Arc::new(Table::without_rows(columns)));
+        }
+        if let Some(Output { target: Target::Table(name), intent: Some(_), .. }) = &self.script.query()?.output {
+            let location = self.location_of(name, folder)?;
+            let (url, definition) = (parse_location(&location)?, path_table::delta(location));
+            pinned.insert(
+                edits::TARGET.into(),
+                Arc::new(lifted_for(Table::pin_with_places(&definition, &url, stores)).await?),
+            );
         }
         Ok(pinned)
     }
@@ -342,9 +354,16 @@ impl<'a> Scope<'a> {
         let only_reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
         let plan = plan
             .and_then(|plan| only_reads.verify_plan(&plan).and_then(|()| unnamed_subqueries::hide_added_names(plan)));
-        let plan = match self.script.query()?.output.as_ref().and_then(|output| output.assignment.as_ref()) {
-            Some(assignment) => plan.and_then(|rows| assignment.apply(rows, &tables[TARGET].schema)),
-            None => plan,
+        let plan = match &self.script.query()?.output {
+            Some(Output { assignment: Some(assignment), .. }) => {
+                plan.and_then(|rows| assignment.apply(rows, &tables[TARGET].schema))
+            }
+            Some(Output { intent: Some(Intent::Edit(actions)), .. }) => plan.and_then(|rows| {
+                let (edits, clauses) = actions.bind(rows, &own_columns(&tables[edits::TARGET]))?;
+                self.clauses.get_or_init(|| clauses);
+                Ok(edits)
+            }),
+            _ => plan,
         };
         plan.map_err(|error| self.diagnose(&error))
     }
@@ -485,6 +504,9 @@ impl desugar::Declared for StatementScope<'_> {
 
 impl ContextProvider for StatementScope<'_> {
     fn get_table_source(&self, name: TableReference) -> DataFusionResult<Arc<dyn TableSource>> {
+        if let Some(table) = self.tables.get(edits::TARGET).filter(|_| name.table() == edits::TARGET) {
+            return Ok(Arc::new(PinnedTable(table.clone())));
+        }
         let meaning = self.scope.resolve_name(&name, self.visible);
         let plan = match &meaning {
             Some(Resolved::View(index)) => self.plan_view(*index)?,

@@ -32,7 +32,8 @@ use crate::words::Words;
 
 /// Each takes a statement that it knows by its first words, before the library's parser is asked.
 type OwnParser = fn(Words) -> DataFusionResult<Option<Query>>;
-const OWN_PARSERS: &[OwnParser] = &[crate::insert::parse, ddl::parse, browse::parse];
+const OWN_PARSERS: &[OwnParser] =
+    &[crate::insert::parse, crate::edits::parse, crate::upkeep::parse, ddl::parse, browse::parse];
 
 #[derive(Debug, Default)]
 pub struct Script {
@@ -121,6 +122,8 @@ pub struct Output {
     pub options: WriteOptions,
     /// Without this, the query's columns are matched to the table's by name.
     pub assignment: Option<Assignment>,
+    /// With this, the query does not give the table's rows, but says which to change.
+    pub intent: Option<crate::upkeep::Intent>,
 }
 
 #[derive(Debug)]
@@ -134,7 +137,14 @@ pub enum Target {
 
 impl Output {
     pub fn new(target: Target, needs: &'static [Privilege]) -> Self {
-        Output { target, needs, partition_by: Vec::new(), options: WriteOptions::default(), assignment: None }
+        Output {
+            target,
+            needs,
+            partition_by: Vec::new(),
+            options: WriteOptions::default(),
+            assignment: None,
+            intent: None,
+        }
     }
 }
 
@@ -568,7 +578,7 @@ fn keep_lists_of_subqueries(tokens: &mut Vec<TokenWithSpan>) {
 }
 
 /// The tokens have no positions, since the text is not in the script.
-fn tokens_of(text: &str) -> Vec<TokenWithSpan> {
+pub fn tokens_of(text: &str) -> Vec<TokenWithSpan> {
     let tokens = Source::new(text.to_owned()).tokens().unwrap_or_default();
     tokens.into_iter().map(|token| TokenWithSpan::wrap(token.token)).collect()
 }

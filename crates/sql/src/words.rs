@@ -74,6 +74,29 @@ impl<'a> Words<'a> {
         Ok(taken)
     }
 
+    /// Takes an expression or a table. It ends before any of these words or a closing bracket, outside its own brackets and CASEs.
+    pub fn until(&mut self, ends: &[&str]) -> Result<Vec<TokenWithSpan>> {
+        let (all, mut brackets, mut cases, mut before) = (self.tokens, 0, 0, String::new());
+        while let Some(next) = self.tokens.first().map(|next| next.to_string().to_uppercase()) {
+            match next.as_str() {
+                "(" | "[" | "{" => brackets += 1,
+                ")" | "]" | "}" if brackets == 0 => break,
+                ")" | "]" | "}" => brackets -= 1,
+                _ if brackets > 0 || before == "." || before == "DISTINCT" => {}
+                "CASE" => cases += 1,
+                "END" if cases > 0 => cases -= 1,
+                word if cases == 0 && ends.contains(&word) => break,
+                _ => {}
+            }
+            before = next;
+            self.skip(1);
+        }
+        match Words::new(&all[..all.len() - self.tokens.len()], self.source).tokens {
+            [] => self.expected("an expression"),
+            taken => Ok(taken.to_vec()),
+        }
+    }
+
     pub fn table_name(&mut self) -> Result<TableReference> {
         object_name_to_table_reference(self.parse(|it| it.parse_object_name(false))?, true)
     }

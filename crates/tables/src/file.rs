@@ -43,6 +43,7 @@ pub struct File {
     #[serde(default)]
     pub(crate) checksum: Option<u64>,
     /// The value of each partition column, as text, and then the folder's value for each of the layout's repeated columns.
+    /// A table with [places](crate::places) has two more.
     pub(crate) partition_values: Vec<Option<String>>,
     /// An estimate of its size once it is decompressed, which is taken for the cost of reading it.
     pub(crate) scan_bytes: u64,
@@ -89,7 +90,7 @@ impl File {
 }
 
 impl FilePart {
-    pub(crate) fn whole(file: &File) -> FilePart {
+    pub fn whole(file: &File) -> FilePart {
         FilePart { file: file.clone(), piece: 0, pieces: 1 }
     }
 

@@ -29,6 +29,7 @@ mod other_tables;
 mod output;
 mod partitions;
 mod pin;
+pub mod places;
 mod pruning;
 mod read;
 mod sample;
@@ -43,7 +44,10 @@ mod text_options;
 mod types;
 
 pub use file::{File, FilePart, Format};
-pub use output::{CATALOG_COLUMN, Columns, ConditionKind, Destination, WriteOptions, with_notes, write};
+pub use output::{
+    CATALOG_COLUMN, Clause, Columns, ConditionKind, Destination, FilesInUse, Verb, Work, WriteOptions, cast_exactly,
+    check_assignment, full_file_bytes, with_notes, write,
+};
 pub use read::{Reading, read};
 use reweave_delta::column_mapping;
 pub use reweave_delta::commit::{JobIdentity, Verdict, WrittenFile, find_commit, may_have_committed};

@@ -72,7 +72,7 @@ pub fn read(scan: Scan, parts: Vec<FilePart>, stores: Arc<Stores>, skipped: Arc<
 fn assemble(scan: &Scan, schema: &SchemaRef, file: &File, decoded: Decoded) -> Result<RecordBatch, DataFusionError> {
     let Decoded { rows, mut columns } = decoded;
     for (&column, value) in scan.layout.partition_columns.iter().zip(&file.partition_values) {
-        if scan.projection.contains(&column) {
+        if scan.projection.contains(&column) && scan.layout.place_column() != Some(column) {
             let value = partitions::parse([value], scan.layout.schema.field(column).data_type())?;
             columns[column] = Some(datafusion::scalar::ScalarValue::try_from_array(&value, 0)?.to_array_of_size(rows)?);
         }

@@ -12,6 +12,7 @@ use object_store::ObjectStoreExt;
 use reweave_delta::commit::{
     Command, Decision, End, Event, FoundCommit, PendingCommit, Race, Role, SITE_FOLDER, Trouble, Wish, WrittenFile,
 };
+use reweave_delta::log::LiveFile;
 use reweave_protocol::api::{Commit, JobState, unix_ms};
 use reweave_scheduler::JobId;
 use reweave_storage::{Access, Stores, show_location};
@@ -56,7 +57,14 @@ pub async fn decide(
     wish: Wish,
     role: Role,
 ) -> Option<Ending> {
-    let mut deciding = pin!(run_decision(active, id, job, table, wish, role));
+    let mut deciding = pin!(async {
+        let decision = run_decision(active, id, job, table, wish, role);
+        match table.restoration() {
+            // A VACUUM that began before this job may be deleting the very files that it brings back.
+            Some(_) => active.process.clean_alone(&table.location, Box::pin(decision)).await,
+            None => decision.await,
+        }
+    });
     let end = match timeout(PLACE_PATIENCE, &mut deciding).await {
         Ok(end) => end,
         Err(_) => {
@@ -94,11 +102,11 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let (options, stores, began) = (&active.process.options, &active.process.stores, Instant::now());
     let identity = job.borrow().request().identity();
     let nudge = job.borrow().nudge.clone();
-    let files = files(job);
+    let (files, rewritten) = (files(job), rewritten_files(job));
     let computed_ms = job.borrow().status.started_ms.map_or(0, |ms| unix_ms().saturating_sub(ms));
     let mut decision =
         Decision::new(table.site().run, wish, role, Duration::from_millis(computed_ms), options.retention);
-    let mut pending = PendingCommit::new(table.site(), &identity, table.change(&files), stores);
+    let mut pending = PendingCommit::new(table.site(), &identity, table.change_replacing(&files, &rewritten), stores);
     let (silences, mut silence) = unbounded_channel();
     let mut watching = pin!(watch_storage(table.site().location, stores, silences));
     let (mut command, mut pauses) = (Command::Read, PAUSES.build());
@@ -272,6 +280,11 @@ pub async fn clean_up(active: &Active, job: &Job) {
     if let Err(error) = clean_up.await {
         tracing::warn!(job = job.borrow().status.id, "cannot delete unused output files: {error}");
     }
+}
+
+fn rewritten_files(job: &Job) -> Vec<LiveFile> {
+    let decode = |entry: &String| serde_json::from_str(entry).expect("the planner has encoded it");
+    job.borrow().results().flat_map(|report| &report.rewritten).map(decode).collect()
 }
 
 fn files(job: &Job) -> Vec<WrittenFile> {

@@ -27,7 +27,7 @@ use crate::jobs::commit::{self, Ending};
 use crate::jobs::ledger::{self, Job, JobProgress, wait_for};
 use crate::jobs::lookups;
 use crate::jobs::submission::{failed, read_options};
-use crate::jobs::time_left;
+use crate::jobs::{time_left, vacuum};
 use crate::log::record::{Outcome, PlannedStage, Record, Script};
 use crate::planning::{Asker, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::rations::room::Promise;
@@ -40,7 +40,7 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 const ROOM_PAUSE: Duration = Duration::from_millis(100);
 /// Errors of storage fail a job that is being prepared only once they are this many, over this long, as they do a task.
 const STORAGE_ERRORS: u32 = 8;
-const STORAGE_PATIENCE: Duration = Duration::from_secs(60);
+pub const STORAGE_PATIENCE: Duration = Duration::from_secs(60);
 /// The coordinator, its log and the workers keep a job's plans until it ends. Jobs whose plans are large share a budget.
 const LARGE_PLANS_BYTES: usize = 16 << 20;
 const SHARED_PLANS_BYTES: usize = 384 << 20;
@@ -131,7 +131,8 @@ impl Driver {
                 problem = self.too_many_files(), if script.destination.is_some() => Err(problem),
                 // The last report may have come since the files were last weighed.
                 computed = self.compute(&script, &settings) => self.too_many_files().now_or_never().map_or(computed, Err),
-            }
+            }?;
+            vacuum::delete_old_files(&self.active, &self.job).await
         };
         let computed = tokio::select! {
             biased;

@@ -10,3 +10,4 @@ pub(crate) mod overflow;
 pub(crate) mod refusals;
 pub(crate) mod submission;
 pub(crate) mod time_left;
+pub(crate) mod vacuum;

@@ -17,6 +17,13 @@ use crate::jobs::event::{PlannedRead, PlannedTask};
 /// a different query by another.
 pub const SCRIPT_TAG: [u8; 8] = [0, 0, 0, b'p', b'l', b'a', b'n', crate::log::FORMAT as u8];
 
+pub fn decode_prepared(encoded: &[u8]) -> postcard::Result<reweave_sql::Prepared> {
+    match encoded.strip_prefix(&SCRIPT_TAG) {
+        Some(script) => postcard::from_bytes(script),
+        None => postcard::from_bytes::<reweave_sql::format_9::Prepared>(encoded).map(Into::into),
+    }
+}
+
 #[derive(Serialize, Deserialize)]
 pub enum Record {
     Submitted(JobId, JobRequest),

@@ -26,7 +26,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::messages::{PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::jobs::submission::{failed, read_options};
-use crate::log::record::{PlannedStage, SCRIPT_TAG};
+use crate::log::record::{PlannedStage, SCRIPT_TAG, decode_prepared};
 use crate::options::{PlannerOptions, PlanningLimits};
 
 /// Planning recurses as deeply as the query nests. Only the pages that it touches cost memory.
@@ -220,11 +220,8 @@ impl Server {
         self.limit_stages(input_bytes);
         let prepared = match self.last_prepared.take() {
             Some((last, prepared)) if last == encoded => prepared,
-            _ => match encoded.strip_prefix(&SCRIPT_TAG) {
-                Some(script) => postcard::from_bytes(script),
-                None => postcard::from_bytes::<reweave_sql::format_9::Prepared>(&encoded).map(Into::into),
-            }
-            .map_err(|_| failed("the job was planned by another release of Reweave; --retry runs it anew"))?,
+            _ => decode_prepared(&encoded)
+                .map_err(|_| failed("the job was planned by another release of Reweave; --retry runs it anew"))?,
         };
         let runner = RemoteRunner { sender: self.sender.clone(), stages: Default::default() };
         let mut planning = std::pin::pin!(reweave_planner::drive(&prepared, settings, &runner));

@@ -35,8 +35,27 @@ pub struct Change<'a> {
     /// It removes these files too, each of which must be just as it was read.
     pub rewritten: &'a [LiveFile],
     pub added: &'a [WrittenFile],
+    /// Files of an older version that it adds again, with their statistics.
+    pub restored: &'a [(LiveFile, Option<String>)],
+    pub effect: Effect,
     pub rules: &'a dyn Rules,
     pub entries: Option<EntryChange<'a>>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Effect {
+    /// What it writes may depend on the absence of rows, so it conflicts with an append to what it has read.
+    Write,
+    /// It only changes or deletes rows that it has seen, and counts as made before any append that it has not.
+    Edit,
+    /// It changes no row, and says so.
+    Move,
+}
+
+/// The files whose rows another writer has changed.
+pub(super) struct Changed {
+    files: Vec<LiveFile>,
+    is_append: bool,
 }
 
 /// The parts of a change that take a knowledge of types and conditions.
@@ -66,6 +85,12 @@ pub struct WrittenFile {
 impl WrittenFile {
     /// The most that a job's files may [weigh](Self::weight). Nobody here could replay a log with more.
     pub const MAX_WEIGHT: u64 = MAX_REPLAY_BYTES;
+
+    /// As much of a logged file as it takes to look for it.
+    pub(super) fn of(file: &LiveFile) -> Self {
+        let path = percent_encoding::percent_decode_str(&file.path).decode_utf8_lossy().into_owned();
+        WrittenFile { path, bytes: file.size, ..Default::default() }
+    }
 
     /// About what its entry adds to a replay of the log.
     pub fn weight(&self) -> u64 {
@@ -105,11 +130,11 @@ pub(super) struct TableState {
 
 impl TableState {
     /// Follows another writer's commit, and returns the files whose rows it changed. A compaction changes none, and says so.
-    pub fn follow(&mut self, commit: Commit) -> Result<Vec<LiveFile>, String> {
+    pub fn follow(&mut self, commit: Commit) -> Result<Changed, String> {
         if let Some(flaw) = commit.flaw {
             return Err(flaw.to_string());
         }
-        let mut changed = Vec::new();
+        let (mut changed, is_append) = (Vec::new(), commit.removed.is_empty());
         for (path, changes_rows) in commit.removed {
             changed.extend(self.files.remove(&path).filter(|_| changes_rows));
         }
@@ -122,7 +147,7 @@ impl TableState {
         self.header = protocol.zip(metadata).map(|(protocol, metadata)| Header { protocol, metadata });
         apply_changes(&mut self.entries, commit.entries);
         self.next_version += 1;
-        Ok(changed)
+        Ok(Changed { files: changed, is_append })
     }
 
     /// The first actions of the next version. The header's two are written only if they change, because either makes every
@@ -142,14 +167,19 @@ impl TableState {
 }
 
 impl Change<'_> {
+    pub(super) fn restored_files(&self) -> Vec<WrittenFile> {
+        self.restored.iter().map(|(file, _)| WrittenFile::of(file)).collect()
+    }
+
     pub(super) fn is_blind_append(&self) -> bool {
         !self.replaces_partitions && self.read_version.is_none() && self.rewritten.is_empty()
     }
 
     /// Whether a job that read the table has read, or would replace, the partition of any of these files.
-    pub(super) fn conflicts_with(&self, changed: &[LiveFile]) -> bool {
-        let changed = changed.iter().collect_vec();
+    pub(super) fn conflicts_with(&self, Changed { files, is_append }: &Changed) -> bool {
+        let changed = files.iter().collect_vec();
         self.read_version.is_some()
+            && !(*is_append && self.effect == Effect::Edit)
             && !changed.is_empty()
             && (self.rules.replaces(&changed, self.added).ok().is_none_or(|replaced| replaced.count_set_bits() > 0)
                 || self.rules.has_read(&changed))
@@ -161,9 +191,8 @@ impl Change<'_> {
         let now = digests(table.files.values());
         let changed = before.keys().chain(now.keys()).filter(|values| before.get(*values) != now.get(*values));
         let values = changed.map(|values| serde_json::from_str(values).unwrap_or_default());
-        !self.conflicts_with(
-            &values.map(|partition_values| LiveFile { partition_values, ..Default::default() }).collect_vec(),
-        )
+        let files = values.map(|partition_values| LiveFile { partition_values, ..Default::default() }).collect();
+        !self.conflicts_with(&Changed { files, is_append: false })
     }
 
     pub(super) fn commit_actions(&self, table: &TableState, job: &JobIdentity, now: i64) -> Result<Vec<Value>, String> {
@@ -194,7 +223,7 @@ impl Change<'_> {
             json!({"remove": {
                 "path": file.path,
                 "deletionTimestamp": now,
-                "dataChange": true,
+                "dataChange": self.effect != Effect::Move,
                 "extendedFileMetadata": true,
                 "partitionValues": file.partition_values.clone().unwrap_or_default(),
                 "size": file.size,
@@ -202,15 +231,21 @@ impl Change<'_> {
             }})
         }));
         let partition_by = header.partition_columns();
-        actions.extend(self.added.iter().map(|file| {
-            let values = partition_by.iter().cloned().zip(file.partition_values.iter().map(|value| json!(value)));
+        let added = self.added.iter().map(|file| {
+            let values = partition_by.iter().cloned().zip(file.partition_values.iter().cloned());
+            (file.uri(), values.collect(), file.bytes, Some(&file.statistics))
+        });
+        let restored = self.restored.iter().map(|(file, statistics)| {
+            (file.path.clone(), file.partition_values.clone().unwrap_or_default(), file.size, statistics.as_ref())
+        });
+        actions.extend(added.chain(restored).map(|(path, values, size, statistics)| {
             json!({"add": {
-                "path": file.uri(),
-                "partitionValues": Value::Object(values.collect()),
-                "size": file.bytes,
+                "path": path,
+                "partitionValues": values,
+                "size": size,
                 "modificationTime": now,
-                "dataChange": true,
-                "stats": file.statistics,
+                "dataChange": self.effect != Effect::Move,
+                "stats": statistics,
             }})
         }));
         Ok(actions)

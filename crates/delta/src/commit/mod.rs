@@ -11,6 +11,7 @@
 //! | `witness` | How a table records a verdict |
 //! | `change` | What a commit does to a table, and which other commits it conflicts with |
 //! | `entries` | The same for the catalog of a warehouse, whose commit may name a new table |
+//! | `restore` | The change that brings an older version back |
 //! | `site` | The table that a run is for, and the two files that it may have beside the log |
 //!
 //! It cannot prevent what no writer of Delta can: a VACUUM that deletes a new file, a log that has lost its newest
@@ -20,14 +21,16 @@ mod change;
 mod decision;
 mod entries;
 mod pending;
+mod restore;
 mod site;
 mod witness;
 
-pub use change::{Change, PartitionDigests, Rules, WrittenFile, digests};
+pub use change::{Change, Effect, PartitionDigests, Rules, WrittenFile, digests};
 pub use decision::{
     Command, Decision, End, Event, OUTAGE_PATIENCE, Race, Reading, Role, Side, Standing, Trouble, Wish, next_run,
 };
 pub use entries::{Edit, EntryChange, NewTable};
 pub use pending::{LOG_RETENTION, PendingCommit};
-pub use site::{SITE_FOLDER, Site, check_writable, gate_of_stake, is_passed_gate, stake_name};
+pub use restore::Restoration;
+pub use site::{SITE_FOLDER, Site, check_writable, gate_of_stake, is_passed_gate, stake_name, store_time_ms};
 pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit, may_have_committed};

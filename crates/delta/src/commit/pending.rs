@@ -106,7 +106,9 @@ impl<'a> PendingCommit<'a> {
             let _ = log.write_checkpoint().await;
         }
         let newest = log.load(None).await?;
-        let aborted_runs = match self.job.read(&log, newest.as_ref(), self.change.added).await? {
+        let restored = self.change.restored_files();
+        let own_files = if restored.is_empty() { self.change.added } else { &restored };
+        let aborted_runs = match self.job.read(&log, newest.as_ref(), own_files).await? {
             Reading::Uncommitted(standing) => standing.aborted_runs,
             Reading::Committed(found) if let Some((table, newest)) = self.change.new_table().zip(newest.as_ref()) => {
                 return table.tell(found, (&log, newest), self.job, self.stores).await;
@@ -181,6 +183,10 @@ impl<'a> PendingCommit<'a> {
         }
         if let Some(table) = self.change.new_table() {
             return table.make(self.job, self.stores).await;
+        }
+        let restored = self.change.restored_files();
+        if let Some(file) = look_for(&base.log, &restored).await?.0.first() {
+            return Ok(Some(format!("the file {}, which was to be restored, is gone, as after a VACUUM", file.path)));
         }
         // This comes last, so that a VACUUM has little time to go unnoticed.
         let (lost, written_ms) = look_for(&base.log, self.change.added).await?;
@@ -289,8 +295,7 @@ impl<'a> PendingCommit<'a> {
                 }
                 // A VACUUM may have taken the job's files.
                 let is_vacuum = commit.operation.as_ref().is_some_and(|name| name.starts_with("VACUUM"));
-                let is_harmless =
-                    |changed: Vec<_>| side == Side::Abort || !(is_vacuum || self.change.conflicts_with(&changed));
+                let is_harmless = |changed| side == Side::Abort || !(is_vacuum || self.change.conflicts_with(&changed));
                 if self.job.is_named_in(&commit) || !base.table.follow(commit).is_ok_and(is_harmless) {
                     return Ok(false);
                 }

@@ -170,7 +170,7 @@ fn gate_path(log: &Log, job: &JobIdentity, run: u32) -> Path {
 }
 
 /// The store's own time, for a job that has no file which would show it.
-pub(super) async fn store_time_ms(log: &Log) -> Result<i64> {
+pub async fn store_time_ms(log: &Log) -> Result<i64> {
     let probe = log.root.clone().join(LOG_FOLDER).join(format!(".probe-{}", uuid::Uuid::new_v4()));
     log.store.put(&probe, "".into()).await.map_err(|error| log.explain(error))?;
     let found = log.head(&probe).await;

@@ -204,10 +204,8 @@ impl JobIdentity {
     /// A commit counts only while readers can read it. Once the log is cleaned of it, only its own run knows its files.
     async fn check(&self, log: &Log, found: FoundCommit, own_files: &[WrittenFile]) -> Result<Reading> {
         let commit = log.sound_commit_at(found.version).await?.filter(|it| self.is_committed_by(it));
-        let logged: Option<Vec<_>> = commit.map(|commit| {
-            let files = commit.added.into_iter().map(|(file, _)| (file.path.replace("%25", "%"), file.size));
-            files.map(|(path, bytes)| WrittenFile { path, bytes, ..Default::default() }).collect()
-        });
+        let logged: Option<Vec<_>> =
+            commit.map(|commit| commit.added.iter().map(|(file, _)| WrittenFile::of(file)).collect());
         if let Some(file) = lost_file(log, found.version, logged.as_deref().unwrap_or(own_files)).await? {
             let (table, id, version) = (show_location(&log.location), &self.id, found.version);
             return Ok(Reading::Broken(format!(

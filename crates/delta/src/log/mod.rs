@@ -3,6 +3,7 @@
 mod checkpoint;
 mod commit_file;
 mod features;
+mod history;
 mod log_cache;
 mod no_http;
 mod turn;
@@ -114,7 +115,7 @@ pub struct Protocol {
 }
 
 /// The parts of an `add` action that we use.
-#[derive(Clone, Default, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct LiveFile {
     /// A URI, exactly as the log spells it: a `remove` with another spelling would remove nothing.

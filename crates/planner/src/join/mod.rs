@@ -34,6 +34,7 @@ use crate::estimate::{Domain, Estimate, estimate};
 use crate::exchange::{Exchange, by_hash};
 use crate::fragment::{Fragment, TaskGroup};
 use crate::nodes::{distinct, join_node, project, reader, select, types_of};
+use crate::rewrite::is_target;
 use crate::runtime_filter::{MAX_SELECTIVITY, RuntimeFilter};
 
 /// A side whose estimate is within this factor of the limit is run first, in case its filters make it small.
@@ -192,6 +193,14 @@ impl Planner<'_> {
     /// The side to run before the other is even planned, if a runtime filter may come of it.
     fn filtering_side(&self, join: &Join, inputs: &[Input; 2]) -> Option<usize> {
         let (limit, estimates) = (self.settings.broadcast_limit(), inputs.each_ref().map(|input| input.estimate));
+        // The source of a MERGE is usually a small part of its table, without any filter to show it.
+        if let Some(target) = inputs.iter().position(|input| is_target(input.plan))
+            && estimates[1 - target].unfiltered_rows <= MAX_SELECTIVITY * estimates[target].unfiltered_rows
+            && !join.keys[0].is_empty()
+            && !keeps_unmatched(join, target)
+        {
+            return Some(1 - target);
+        }
         // The selectivity counts twice, because it makes its own side small, and then the other.
         let cost = |estimate: Estimate| {
             (estimate.unfiltered_bytes() > limit, estimate.unfiltered_rows * estimate.selectivity.powi(2))
@@ -265,8 +274,11 @@ impl Planner<'_> {
         let first = Arc::new(self.shuffle_input(inputs, side, join).await?);
         let domain = |side: usize| Some(Domain::of(inputs[side].plan, &inputs[side].columns_of(&join.keys[side])?));
         let domains = [0, 1].map(|side| domain(side).unwrap_or(Domain::UNKNOWN));
-        let filter =
-            self.runtime_filter(&first, join, side, inputs.each_ref().map(|input| input.estimate), domains).await?;
+        let mut estimates = inputs.each_ref().map(|input| input.estimate);
+        if is_target(inputs[1 - side].plan) {
+            estimates[side].unfiltered_rows = estimates[1 - side].unfiltered_rows;
+        }
+        let filter = self.runtime_filter(&first, join, side, estimates, domains).await?;
         Ok((first, filter))
     }
 

@@ -26,6 +26,8 @@ use crate::syntax::normalized;
 use crate::words::Words;
 use crate::{Error, Result, path_table};
 
+/// An answer is stored as the text of a query, which is limited.
+const MAX_HISTORY: u64 = 2000;
 const TABLES_OPENED_AT_ONCE: usize = 32;
 
 /// What a client asks to have listed. It may be given more.
@@ -42,6 +44,8 @@ pub struct Wanted {
 pub enum Inquiry {
     Detail(TableReference),
     Grants(TableReference),
+    /// So many of its newest versions.
+    History(TableReference, u64),
 }
 
 pub fn parse(mut words: Words) -> DataFusionResult<Option<Query>> {
@@ -55,7 +59,14 @@ pub fn parse(mut words: Words) -> DataFusionResult<Option<Query>> {
     ahead = words;
     // A table may be named `detail`.
     let is_detail = (ahead.eat("DESCRIBE DETAIL") || ahead.eat("DESC DETAIL")) && !ahead.tokens.is_empty();
-    let (query, inquiry) = if is_detail && !ahead.starts_with(".") {
+    let mut history = words;
+    let is_history = (history.eat("DESCRIBE HISTORY") || history.eat("DESC HISTORY")) && !history.tokens.is_empty();
+    let (query, inquiry) = if is_history && !history.starts_with(".") {
+        words = history;
+        let table = words.table_name()?;
+        let limit = if words.eat("LIMIT") { words.parse(|it| it.parse_literal_uint())? } else { u64::MAX };
+        (format!("SELECT * FROM {}", in_quotes(&table)), Some(Inquiry::History(table, limit)))
+    } else if is_detail && !ahead.starts_with(".") {
         words = ahead;
         let table = words.table_name()?;
         (format!("SELECT * FROM {}", in_quotes(&table)), Some(Inquiry::Detail(table)))
@@ -167,14 +178,13 @@ impl Reader<'_> {
         scope: &Scope<'_>,
         folder: Option<&std::path::Path>,
     ) -> Result<String> {
+        let locate = |name, lack: &str| match scope.location_of(name, folder) {
+            Err(Error::BadScript(why)) => Err(Error::BadScript(why.replace("cannot be changed", lack))),
+            location => Ok(parse_location(&location?)?),
+        };
         match inquiry {
-            Inquiry::Detail(name) => {
-                let location = scope.location_of(name, folder).map_err(|error| match error {
-                    Error::BadScript(why) => Error::BadScript(why.replace("cannot be changed", "has no DETAIL")),
-                    other => other,
-                });
-                lifted_for(self.detail(name, &parse_location(&location?)?)).await
-            }
+            Inquiry::Detail(name) => lifted_for(self.detail(name, &locate(name, "has no DETAIL")?)).await,
+            Inquiry::History(name, limit) => lifted_for(self.history(&locate(name, "has no HISTORY")?, *limit)).await,
             Inquiry::Grants(name) => {
                 let entry = self.snapshot().await?.zip(key_of(name)).map(|(catalog, key)| catalog.get(&key));
                 let missing = || Error::BadScript(format!("the warehouse has nothing named {name}"));
@@ -186,6 +196,33 @@ impl Reader<'_> {
                 Ok(format!("SELECT * FROM (VALUES {rows}) AS grants (grantee, privilege)"))
             }
         }
+    }
+
+    /// Some of Spark's columns, and the job's id.
+    async fn history(&self, location: &Url, limit: u64) -> Result<String> {
+        const TEXTS: [&str; 5] = ["userName", "operation", "operationParameters", "engineInfo", "reweaveJob"];
+        let log = Log::open(location, Access::Read, self.stores).await?;
+        let history = log.history(limit.clamp(1, MAX_HISTORY + 1) as usize).await?;
+        if history.is_empty() {
+            return Err(reweave_tables::Error::about(location, "there is no Delta table here").into());
+        } else if history.len() as u64 > MAX_HISTORY {
+            return Err(Error::BadScript(format!(
+                "the table's history is too long: end with LIMIT {MAX_HISTORY}, or less"
+            )));
+        }
+        let rows = history.iter().map(|(version, time_ms, info)| {
+            let texts = TEXTS.map(|name| match &info[name] {
+                value if value.is_null() => "NULL::TEXT".into(),
+                value => literal(value.as_str().unwrap_or(&value.to_string())),
+            });
+            format!("({version}, {time_ms}, {})", texts.join(", "))
+        });
+        let (rows, texts) = (rows.format(", "), TEXTS.map(|name| format!("\"{name}\"")).join(", "));
+        Ok(format!(
+            "SELECT version::BIGINT AS version, to_timestamp_millis(ms)::TIMESTAMPTZ AS \"timestamp\", {texts} \
+             FROM (VALUES {rows}) AS history (version, ms, {texts}) ORDER BY 1 DESC LIMIT {}",
+            limit.min(MAX_HISTORY)
+        ))
     }
 
     /// Those of Spark's columns that need no other reading than a query's.

@@ -17,6 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow::array::Int64Array;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, TimeUnit};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -159,8 +160,10 @@ impl OpenFile {
             return Ok(stream::empty().boxed());
         }
         let earlier = self.footer.metadata.row_groups()[..index].iter().map(|group| group.num_rows() as u64);
-        let mut undeleted = self.deleted.clone().map(|it| it.filter_from(earlier.sum::<u64>() + rows.start as u64));
+        let mut next_row = earlier.sum::<u64>() + rows.start as u64;
+        let mut undeleted = self.deleted.clone().map(|it| it.filter_from(next_row));
         let group = self.wanted.row_group(index, rows);
+        let place_column = group.scan.layout.place_column().filter(|column| group.scan.projection.contains(column));
         if !has_all_columns {
             drop(stored);
             stored = fetch_all(self.tail.clone(), without_small_gaps(group.worth_fetching())).await?;
@@ -169,7 +172,26 @@ impl OpenFile {
             Some(undeleted) => Ok(undeleted(batch?)?),
             None => batch,
         });
-        Ok(stream::iter(batches).map(move |batch| self.wanted.decode(batch)).boxed())
+        let decode = move |batch| {
+            let mut decoded = self.wanted.decode(batch)?;
+            if let Some(column) = place_column {
+                decoded.columns[column] = Some(Arc::new(self.places(&mut next_row, decoded.rows)));
+            }
+            Ok(decoded)
+        };
+        Ok(stream::iter(batches).map(decode).boxed())
+    }
+
+    /// The [places](crate::places) of so many rows that are not deleted, from `next_row` on, which is moved past them.
+    fn places(&self, next_row: &mut u64, count: usize) -> Int64Array {
+        let first = self.tail.source.file.first_place();
+        let place = |row: u64| first + row as i64;
+        let places: Vec<i64> = match &self.deleted {
+            Some(deleted) => (*next_row..).filter(|&row| !deleted.contains(row)).take(count).map(place).collect(),
+            None => (*next_row..*next_row + count as u64).map(place).collect(),
+        };
+        *next_row = places.last().map_or(*next_row, |last| (last - first) as u64 + 1);
+        places.into()
     }
 }
 

@@ -56,6 +56,10 @@ impl DeletionVector {
 }
 
 impl DeletedRows {
+    pub fn contains(&self, row: u64) -> bool {
+        self.0.contains(row)
+    }
+
     /// Returns a filter for consecutive batches of the file, of which the first starts at `row`.
     pub fn filter_from(self: Arc<Self>, mut row: u64) -> impl FnMut(RecordBatch) -> Result<RecordBatch, ArrowError> {
         move |batch| {

@@ -10,13 +10,13 @@ use arrow::row::{RowConverter, SortField};
 use async_trait::async_trait;
 use futures::future::OptionFuture;
 use itertools::Itertools;
-use reweave_delta::commit::{Change, Rules, digests};
+use reweave_delta::commit::{Change, Effect, Rules, digests};
 use reweave_storage::{Access, Stores, describe};
 use serde_json::json;
 
 use super::condition::Condition;
 use super::options::Mode;
-use super::{Destination, WrittenFile, header, nesting};
+use super::{Destination, Work, WrittenFile, header, nesting};
 use crate::delta::{Header, LiveFile, Log};
 use crate::types::find;
 use crate::{Result, partitions};
@@ -56,6 +56,8 @@ impl Destination {
             replaces_partitions: !is_append,
             rewritten: &[],
             added,
+            restored: &[],
+            effect: Effect::Write,
             rules: self,
             entries: None,
         })
@@ -100,6 +102,8 @@ impl Rules for Destination {
             Err("it is partitioned in another way".into())
         } else if let Some(new) = new_constraint {
             Err(format!("{new} is new"))
+        } else if let Some(Work::Restore(restoration)) = self.work() {
+            restoration.header_after(header)
         } else {
             Ok(header)
         }
@@ -107,7 +111,7 @@ impl Rules for Destination {
 
     fn replaces(&self, live: &[&LiveFile], written: &[WrittenFile]) -> Result<BooleanBuffer, String> {
         let replaced = || match (self.options.mode, &self.replace_where) {
-            (Mode::Append, _) => Ok(BooleanBuffer::new_unset(live.len())),
+            (Mode::Append | Mode::Statement(_), _) => Ok(BooleanBuffer::new_unset(live.len())),
             (Mode::Overwrite, None) => Ok(BooleanBuffer::new_set(live.len())),
             (Mode::Overwrite, Some(condition)) => condition.evaluate_partitions(&self.partitions_of_live(live)?),
             (Mode::OverwritePartitions, _) => {

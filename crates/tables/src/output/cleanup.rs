@@ -34,14 +34,7 @@ impl Destination {
             return Ok(0);
         }
         let count = files.len();
-        let mut deletions = log.store.delete_stream(stream::iter(files).map(|file| Ok(file.location)).boxed());
-        while let Some(deletion) = deletions.next().await {
-            match deletion {
-                Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(log.explain(error)),
-            }
-        }
-        Ok(count)
+        delete(&log, files).await.map(|()| count)
     }
 
     /// Deletes the half-written commits that killed coordinators left beside the log, which a VACUUM would never look at.
@@ -62,8 +55,19 @@ impl Destination {
     }
 }
 
+pub(super) async fn delete(log: &Log, files: Vec<ObjectMeta>) -> Result<()> {
+    let mut deletions = log.store.delete_stream(stream::iter(files).map(|file| Ok(file.location)).boxed());
+    while let Some(deletion) = deletions.next().await {
+        match deletion {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(log.explain(error)),
+        }
+    }
+    Ok(())
+}
+
 /// Files are told apart by their names alone, and in any case, since links and mounts can spell a path in many ways.
-fn name_in(path: &str) -> String {
+pub(super) fn name_in(path: &str) -> String {
     path.rsplit('/').next().unwrap_or_default().to_lowercase()
 }
 
@@ -79,7 +83,7 @@ pub(super) fn job_of(path: &str) -> Option<&str> {
 }
 
 /// A tag without dots, so that no job's files can be taken for another's.
-fn escape(tag: &str) -> String {
+pub(super) fn escape(tag: &str) -> String {
     let plain = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'-';
     tag.bytes().map(|byte| if plain(byte) { char::from(byte).to_string() } else { format!("_{byte:02x}") }).collect()
 }

@@ -169,12 +169,15 @@ fn set_columns(table: &mut Header, mut kept: Vec<Value>, added: &Schema, rows: &
 }
 
 /// Names a rule of the table that our commit would break.
-fn unsupported_feature(table: &Header, mode: Mode) -> Option<&str> {
+pub(super) fn unsupported_feature(table: &Header, mode: Mode) -> Option<&str> {
     let is_append_only = table.property("delta.appendOnly").is_some_and(|it| it.eq_ignore_ascii_case("true"));
     let of_a_column = COLUMN_FEATURES.iter().find(|(key, _)| table.schema_text().contains(&format!("\"{key}\"")));
     table
         .unknown_feature()
         .or(table.column_mapping().map(|_| "column mapping"))
-        .or((is_append_only && mode != Mode::Append).then_some("delta.appendOnly"))
+        .or(match mode {
+            Mode::Statement(verb) => verb.obstacle_in(table),
+            _ => (is_append_only && mode != Mode::Append).then_some("delta.appendOnly"),
+        })
         .or(of_a_column.map(|(_, feature)| *feature))
 }

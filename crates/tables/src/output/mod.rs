@@ -11,7 +11,9 @@ mod named;
 mod nesting;
 mod options;
 mod schema;
+mod statement;
 mod statistics;
+mod upkeep;
 mod write;
 
 use std::os::unix::fs::MetadataExt;
@@ -31,7 +33,10 @@ pub use condition::ConditionKind;
 pub use header::with_notes;
 pub use named::{CATALOG_COLUMN, Columns};
 pub use options::WriteOptions;
-pub use write::write;
+pub use schema::cast_exactly;
+pub use statement::{Clause, Verb, Work, check_assignment};
+pub use upkeep::FilesInUse;
+pub use write::{full_file_bytes, write};
 
 use crate::delta::{LOG_FOLDER, Log, PinnedVersion};
 use crate::listing::enclosing_table;

@@ -12,7 +12,7 @@ use reweave_warehouse::{Edit, Root, Snapshot};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{Destination, Run, WriteOptions, header};
+use super::{Destination, Run, Work, WriteOptions, header};
 use crate::Result;
 use crate::delta::Header;
 
@@ -23,6 +23,7 @@ pub const CATALOG_COLUMN: &str = "unused";
 pub(super) struct Named {
     columns: Option<Columns>,
     catalog: Option<CatalogCommit>,
+    work: Option<Work>,
 }
 
 /// What the statement does to its table's columns.
@@ -83,7 +84,16 @@ impl Destination {
             };
             CatalogCommit { root: catalog.root.clone(), table, edit }
         });
-        self.run = Run::Named(1, Box::new(Named { columns, catalog }));
+        self.run = Run::Named(1, Box::new(Named { columns, catalog, work: None }));
+    }
+
+    pub fn work(&self) -> Option<&Work> {
+        self.named()?.work.as_ref()
+    }
+
+    /// Call it before [`Destination::begin_run`].
+    pub fn set_work(&mut self, work: Work) {
+        self.run = Run::Named(1, Box::new(Named { work: Some(work), ..Named::default() }));
     }
 
     /// The table whose log gives the verdict.
@@ -93,7 +103,7 @@ impl Destination {
 
     /// The whole statement's change, given that of its COPY.
     pub(super) fn as_statement<'a>(&'a self, mut copy: Change<'a>) -> Change<'a> {
-        let Some(Named { columns, catalog }) = self.named() else { return copy };
+        let Some(Named { columns, catalog, work: None }) = self.named() else { return copy };
         copy.operation = match columns {
             Some(Columns::Add(_)) => "ADD COLUMNS",
             _ if catalog.is_some() => "CREATE TABLE",

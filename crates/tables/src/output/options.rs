@@ -12,6 +12,8 @@ pub(super) enum Mode {
     Append,
     /// Those of the partitions for which the query yields rows.
     OverwritePartitions,
+    /// Those of the files that the statement chooses.
+    Statement(super::Verb),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

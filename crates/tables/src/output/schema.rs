@@ -106,7 +106,7 @@ pub(super) fn is_same_kind(from: &DataType, to: &DataType) -> bool {
     }
 }
 
-pub(super) fn cast_exactly(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+pub fn cast_exactly(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     use DataType::*;
     if column.logical_null_count() == column.len() {
         return Ok(new_null_array(to, column.len()));

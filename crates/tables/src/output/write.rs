@@ -52,6 +52,16 @@ const UPLOADS_AT_ONCE: usize = 16;
 /// What it costs to note a row's place among the held batches.
 const PLACE_BYTES: usize = size_of::<(usize, usize)>();
 
+/// The size at which a writer with this much memory ends a file.
+pub fn full_file_bytes(memory: usize) -> usize {
+    held_room(memory) / 2
+}
+
+/// Held rows get a third of the memory. The rest is for the rows once encoded, and for the encoder.
+fn held_room(memory: usize) -> usize {
+    (memory / 3).min(MAX_HELD_BYTES)
+}
+
 /// Returns once the files are durable. No rows make no files.
 pub async fn write(
     to: &Destination,
@@ -66,9 +76,9 @@ pub async fn write(
     let is_stored = |column: &usize| !keys.contains(column) && !to.schema.field(*column).data_type().is_null();
     let stored: Vec<usize> = (0..to.schema.fields().len()).filter(is_stored).collect();
     let schema = Arc::new(Schema::new(to.schema.project(&stored)?.fields));
-    // Held rows get a third of the memory. The rest is for the rows once encoded, and for the encoder.
-    let room = (memory / 3).min(MAX_HELD_BYTES);
-    let (properties, file_bytes, (open, uploads, files)) = (properties(&schema)?, room / 2, Default::default());
+    let room = held_room(memory);
+    let (properties, file_bytes, (open, uploads, files)) =
+        (properties(&schema)?, full_file_bytes(memory), Default::default());
     let mut writer =
         Writer { to, job_tag, attempt_tag, stores, keys, stored, schema, properties, file_bytes, open, uploads, files };
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 
 use arrow::compute::kernels::cast_utils::string_to_datetime;
-use arrow::datatypes::Field;
+use arrow::datatypes::{DataType, Field};
 use chrono::Utc;
 use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -16,6 +16,7 @@ use url::Url;
 use crate::delta::{FileStatistics, Log, PinnedVersion, Version};
 use crate::fetch::Source;
 use crate::file::DeletionVector;
+use crate::places::{self, PLACE};
 use crate::sample::Inferred;
 use crate::text_options::TextOptions;
 use crate::types::{find, plain};
@@ -44,6 +45,7 @@ pub(super) async fn pin(
     definition: &Definition,
     location: &Url,
     mut fields: Vec<Field>,
+    has_places: bool,
     stores: &Stores,
 ) -> Result<Table> {
     let log = Log::open(location, Access::Read, stores).await?;
@@ -82,8 +84,13 @@ pub(super) async fn pin(
 
     let (mut live, mut files) = (log.files(&version).await?, Vec::new());
     live.sort_unstable_by(|a, b| a.path.cmp(&b.path));
+    if has_places {
+        partition_columns.push(fields.len());
+        fields.push(Field::new(PLACE, DataType::Int64, true));
+    }
     for file in live {
-        let partition_values = partition_keys.iter().map(|key| file.partition_value(key)).collect();
+        let added = has_places.then(|| places::values_of(files.len(), &file)).into_iter().flatten();
+        let partition_values = partition_keys.iter().map(|key| file.partition_value(key)).chain(added).collect();
         let deletion_vector =
             file.deletion_vector.map(|it| DeletionVector::locate(it, &log).map(Box::new)).transpose()?;
         files.push(File { partition_values, deletion_vector, ..File::new(log.resolve(&file.path)?, file.size, None) });
@@ -155,7 +162,11 @@ async fn listed_versions(files: &[File], stores: &Stores) -> Result<HashMap<Url,
 }
 
 /// The version that the table's OPTIONS ask for, if any. A time without a zone is in UTC.
-async fn chosen_version(log: &Log, newest: &Version, options: &BTreeMap<String, String>) -> Result<Option<u64>> {
+pub(crate) async fn chosen_version(
+    log: &Log,
+    newest: &Version,
+    options: &BTreeMap<String, String>,
+) -> Result<Option<u64>> {
     let bad_option = |problem: &str| Error::Script(format!("the option {problem}"));
     match version_option(options)? {
         None => Ok(None),

@@ -15,6 +15,7 @@ use reweave_storage::{Stores, show_location};
 use url::Url;
 
 use self::cache::Listing;
+pub(crate) use self::delta::chosen_version;
 use crate::fetch::note_checksums;
 use crate::listing::{self, Listed};
 use crate::pruning::Pruner;
@@ -46,7 +47,7 @@ impl Table {
         match format {
             Format::Delta if locations.len() > 1 => return Err(Error::Script("a Delta table has one location".into())),
             Format::Delta => {
-                return stores.watch_mount(location, delta::pin(definition, location, fields, stores)).await;
+                return stores.watch_mount(location, delta::pin(definition, location, fields, false, stores)).await;
             }
             _ => {}
         }
@@ -63,6 +64,11 @@ impl Table {
         cache::remember(listing, &table);
         table.notices.extend(notices);
         Ok(table)
+    }
+
+    /// Pins a Delta table with the columns of its log, and with [places](crate::places).
+    pub async fn pin_with_places(definition: &Definition, location: &Url, stores: &Stores) -> Result<Table> {
+        stores.watch_mount(location, delta::pin(definition, location, Vec::new(), true, stores)).await
     }
 
     /// This Delta table with only the files that may have rows for some scan, and with sizes from a sample of those. Each

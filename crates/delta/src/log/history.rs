@@ -1,0 +1,75 @@
+//! What a log tells of its table's past: who made each version, and which files those versions had.
+
+use arrow::array::AsArray;
+use arrow::datatypes::Int64Type;
+use delta_kernel::engine::arrow_data::EngineDataArrowExt;
+use delta_kernel::schema::{DataType, StructField, StructType};
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use object_store::{ObjectMeta, ObjectStoreExt};
+use serde_json::Value;
+
+use super::{Log, Version};
+use crate::{Error, Result};
+
+const COMMITS_READ_AT_ONCE: usize = 8;
+
+impl Log {
+    /// The newest commits that are still there, from the last one back: the version, its time, and its `commitInfo`.
+    pub async fn history(&self, limit: usize) -> Result<Vec<(u64, i64, Value)>> {
+        let read = async |(version, file): (u64, ObjectMeta)| {
+            let bytes = match self.store.get(&file.location).await {
+                Err(object_store::Error::NotFound { .. }) => return Ok(None),
+                found => found?.bytes().await?,
+            };
+            let mut actions = serde_json::Deserializer::from_slice(&bytes).into_iter::<Value>().map_while(Result::ok);
+            let info = actions.find_map(|mut action| action.get_mut("commitInfo").map(Value::take)).unwrap_or_default();
+            // This is the time by which an older version is chosen.
+            let time = info["inCommitTimestamp"].as_i64().unwrap_or(file.last_modified.timestamp_millis());
+            Ok::<_, object_store::Error>(Some((version, time, info)))
+        };
+        let commits = self.commits().await?.into_iter().sorted_by_key(|(version, _)| *version).rev().take(limit);
+        let history =
+            stream::iter(commits.map(read).collect_vec()).buffered(COMMITS_READ_AT_ONCE).try_collect::<Vec<_>>();
+        Ok(history.await.map_err(|error| self.explain(error))?.into_iter().flatten().collect())
+    }
+
+    /// The files of every version from that time on, as the log spells them.
+    pub async fn paths_in_use_since(&self, newest: &Version, time_ms: i64) -> Result<Vec<String>> {
+        let mut paths = self.in_turn(|| self.removed_since(newest, time_ms)).await?;
+        paths.extend(self.replay_files(newest, false).await?.into_iter().map(|file| file.path));
+        // A checkpoint has forgotten what was removed before the table's own retention.
+        for (version, file) in self.commits().await? {
+            if file.last_modified.timestamp_millis() > time_ms
+                && let Some(commit) = self.commit_at(version, &self.new_cache()).await?
+            {
+                paths.extend(commit.removed.into_iter().map(|(path, _)| path));
+                paths.extend(commit.added.into_iter().map(|(file, _)| file.path));
+            }
+        }
+        Ok(paths)
+    }
+
+    async fn removed_since(&self, newest: &Version, time_ms: i64) -> Result<Vec<String>> {
+        let snapshot = newest.snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
+        let engine = self.log_store(newest.cache.clone()).engine(None);
+        let read = move || {
+            let fields = [("path", DataType::STRING), ("deletionTimestamp", DataType::LONG)];
+            let remove = StructType::try_new(fields.map(|(name, kind)| StructField::nullable(name, kind)))?;
+            let (schema, mut paths) = (StructType::try_new([StructField::nullable("remove", remove)])?, Vec::new());
+            for batch in snapshot.log_segment().read_actions(&*engine, schema.into())? {
+                let batch = batch?.actions.try_into_record_batch()?;
+                let removes = batch["remove"].as_struct();
+                let pairs = removes["path"]
+                    .as_string::<i32>()
+                    .iter()
+                    .zip(removes["deletionTimestamp"].as_primitive::<Int64Type>());
+                let recent = pairs.filter(|(_, time)| time.is_none_or(|time| time > time_ms));
+                paths.extend(recent.filter_map(|(path, _)| path.map(String::from)));
+            }
+            Ok::<_, delta_kernel::Error>(paths)
+        };
+        let paths = tokio::task::spawn_blocking(read).await.map_err(|error| Error::about(&self.location, error))?;
+        paths.map_err(|error| self.explain(error))
+    }
+}

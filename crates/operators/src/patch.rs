@@ -1,0 +1,137 @@
+//! Applies the edits of a MERGE, an UPDATE or a DELETE to the rows of a table's files, as those are read.
+//!
+//! Rows and edits both come in the order of their [places](reweave_tables::places), so neither is held. Edits for places that the
+//! task does not read are another task's, and are passed over.
+//!
+//! Invariant: the rows keep their order, and each takes at most one edit, or the job fails.
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, MutableArrayData, RecordBatch, make_array, new_null_array};
+use arrow::compute::{concat_batches, filter, filter_record_batch};
+use arrow::datatypes::Int64Type;
+use arrow::util::display::array_value_to_string;
+use datafusion::common::{Result, exec_datafusion_err, exec_err, internal_datafusion_err};
+use itertools::Itertools;
+use reweave_tables::{Clause, cast_exactly};
+use serde::{Deserialize, Serialize};
+
+use crate::batches::Batches;
+use crate::selection::Selection;
+
+/// A message shows so many of a row's values.
+const SHOWN_COLUMNS: usize = 4;
+
+/// Its inputs are a scan whose last column has the places, and the sorted edits. Without the scan, each edit makes a new row.
+/// Without the edits, the rows pass as they are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Patch {
+    pub has_scan: bool,
+    /// Those of the table's columns, for messages.
+    pub names: Vec<String>,
+    pub clauses: Vec<Clause>,
+}
+
+fn integers(batch: &RecordBatch, column: usize) -> &[i64] {
+    batch.column(column).as_primitive::<Int64Type>().values()
+}
+
+impl Patch {
+    pub(crate) fn open(self, mut inputs: Vec<Batches>, output: Selection) -> Batches {
+        let first = inputs.remove(0);
+        if !self.has_scan {
+            return Box::new(first.map(move |edits| {
+                let edits = edits?;
+                let (count, types) = (edits.num_rows(), output.schema.fields());
+                assert_eq!(edits.column(0).null_count(), count, "a new row has no place");
+                let nulls = output.build(count, |column| Ok(new_null_array(types[column].data_type(), count)))?;
+                self.apply(&nulls, &edits, &(0..count).collect_vec(), &output)
+            }));
+        }
+        let Some(edits) = inputs.pop() else { return output.of_each(first) };
+        let mut edits = itertools::put_back(edits.fuse());
+        Box::new(first.filter_ok(|rows| rows.num_rows() > 0).map(move |rows| {
+            let rows = rows?;
+            let places = integers(&rows, self.names.len());
+            let (mut own, mut edited) = (Vec::new(), Vec::new());
+            while let Some(batch) = edits.next().transpose()? {
+                let wanted = integers(&batch, 0);
+                let start = wanted.partition_point(|place| *place < places[0]);
+                let end = wanted.partition_point(|place| *place <= places[places.len() - 1]);
+                for place in &wanted[start..end] {
+                    let row =
+                        places.binary_search(place).map_err(|_| internal_datafusion_err!("an edit has no row"))?;
+                    if edited.last() == Some(&row) {
+                        return self.refuse_second_edit(&rows, row);
+                    }
+                    edited.push(row);
+                }
+                own.extend((start < end).then(|| batch.slice(start, end - start)));
+                if end < wanted.len() {
+                    edits.put_back(Ok(batch.slice(end, wanted.len() - end)));
+                    break;
+                }
+            }
+            let Some(schema) = own.first().map(RecordBatch::schema) else { return output.of(&rows) };
+            self.apply(&rows, &concat_batches(&schema, &own)?, &edited, &output)
+        }))
+    }
+
+    /// `edited` has the row of each edit.
+    fn apply(
+        &self,
+        rows: &RecordBatch,
+        edits: &RecordBatch,
+        edited: &[usize],
+        output: &Selection,
+    ) -> Result<RecordBatch> {
+        let mut is_kept = vec![true; rows.num_rows()];
+        for (&row, &clause) in edited.iter().zip(integers(edits, 1)) {
+            is_kept[row] = self.clauses[clause as usize] != Clause::Delete;
+        }
+        let assigned =
+            output.build(rows.num_rows(), |column| self.assign(column, rows.column(column), edits, edited))?;
+        Ok(filter_record_batch(&assigned, &is_kept.into())?)
+    }
+
+    /// One column's values after the edits.
+    fn assign(&self, column: usize, old: &ArrayRef, edits: &RecordBatch, edited: &[usize]) -> Result<ArrayRef> {
+        let numbers = integers(edits, 1);
+        // The old values are the first source. Each clause that gives the column some values is another.
+        let (mut sources, mut source_of) = (vec![old.to_data()], vec![None; self.clauses.len()]);
+        for (number, clause) in self.clauses.iter().enumerate() {
+            if let Clause::Assign(pairs) = clause
+                && let Some(&(_, from)) = pairs.iter().find(|(to, _)| *to == column)
+            {
+                let is_own = BooleanArray::from_iter(numbers.iter().map(|&it| Some(it == number as i64)));
+                let values = cast_exactly(&filter(edits.column(from), &is_own)?, old.data_type()).map_err(|error| {
+                    exec_datafusion_err!("{} does not fit in the Delta table: {}", self.names[column], error.message())
+                })?;
+                source_of[number] = Some(sources.len());
+                sources.push(values.to_data());
+            }
+        }
+        if sources[1..].iter().all(|values| values.is_empty()) {
+            return Ok(old.clone());
+        }
+        let mut new = MutableArrayData::new(sources.iter().collect(), false, old.len());
+        let mut taken = vec![0; sources.len()];
+        for (&row, &number) in edited.iter().zip(numbers) {
+            let Some(source) = source_of[number as usize] else { continue };
+            new.try_extend(0, taken[0], row)?;
+            new.try_extend(source, taken[source], taken[source] + 1)?;
+            (taken[0], taken[source]) = (row + 1, taken[source] + 1);
+        }
+        new.try_extend(0, taken[0], old.len())?;
+        Ok(make_array(new.freeze()))
+    }
+
+    fn refuse_second_edit(&self, rows: &RecordBatch, row: usize) -> Result<RecordBatch> {
+        let values = self.names.iter().zip(rows.columns()).filter(|(_, values)| values.is_valid(row));
+        let shown = values
+            .take(SHOWN_COLUMNS)
+            .map(|(name, values)| format!("{name} = {:.40}", array_value_to_string(values, row).unwrap_or_default()));
+        exec_err!(
+            "more than one row of the source would change one row of the table ({}); remove the source's duplicates",
+            shown.format(", ")
+        )
+    }
+}

@@ -1,0 +1,130 @@
+"""A statement that rewrites files commits once and whole, whatever dies, and never undoes another writer's work."""
+
+import deltalake
+import pyarrow as pa
+import pyarrow.compute as pc
+import pytest
+from harness import Cluster, wait_for
+from harness.commits import crash_at, wait_for_state
+
+UPSERT = "ON t.id = s.id WHEN MATCHED THEN UPDATE SET n = t.n + s.n WHEN NOT MATCHED THEN INSERT *"
+MERGE = f"MERGE INTO t USING (VALUES (1, 0, 1), (9, 0, 1)) s (id, part, n) {UPSERT}"
+
+
+def append(table, id, part=0):
+    rows = pa.table({"id": [id], "part": [part], "n": [0]})
+    deltalake.write_deltalake(table, rows, mode="append", partition_by=["part"])
+
+
+def rows_of(table):
+    return sorted((row["id"], row["n"]) for row in deltalake.DeltaTable(table).to_pyarrow_table().to_pylist())
+
+
+def declared(table):
+    return f"CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION '{table}';"
+
+
+@pytest.fixture
+def table(tmp_path):
+    append(tmp_path / "t", 1)
+    append(tmp_path / "t", 2)
+    return tmp_path / "t"
+
+
+RIVALS = {
+    "append": lambda table: append(table, 9),
+    "append elsewhere": lambda table: append(table, 8, part=1),
+    "compact": lambda table: deltalake.DeltaTable(table).optimize.compact(),
+    "update": lambda table: deltalake.DeltaTable(table).update({"n": "5"}, predicate="id = 1"),
+    "start a feed": lambda table: deltalake.DeltaTable(table).alter.set_table_properties(
+        {"delta.enableChangeDataFeed": "true"}
+    ),
+}
+
+
+@pytest.mark.parametrize(
+    ("statement", "rival", "expected"),
+    [
+        ("DELETE FROM t WHERE id <> 2", "append", [(2, 0), (9, 0)]),
+        ("UPDATE t SET n = 1", "append", [(1, 1), (2, 1), (9, 0)]),
+        ("OPTIMIZE t", "append", [(1, 0), (2, 0), (9, 0)]),
+        (MERGE.replace(" ON ", " ON t.part = 0 AND "), "append elsewhere", [(1, 1), (2, 0), (8, 0), (9, 1)]),
+        (MERGE, "append", None),
+        (MERGE, "compact", None),
+        ("DELETE FROM t WHERE id = 1", "compact", None),
+        ("DELETE FROM t WHERE id = 1", "update", None),
+        ("DELETE FROM t WHERE id = 1", "start a feed", None),
+        ("OPTIMIZE t", "compact", None),
+        ("OPTIMIZE t", "update", None),
+        ("RESTORE t TO VERSION AS OF 0", "append", None),
+        ("RESTORE t TO VERSION AS OF 0", "compact", None),
+    ],
+)
+def test_another_writer_commits_first(tmp_path, table, statement, rival, expected):
+    with Cluster(tmp_path / "cluster", 0) as cluster:
+        job = cluster.submit(declared(table) + statement)
+        wait_for_state(cluster, job, "queued", "running")
+        RIVALS[rival](table)
+        theirs = rows_of(table)
+        cluster.add_worker()
+        result = job.wait(code=0 if expected else 1)
+    assert expected or "was changed while the job ran" in result.stderr
+    assert rows_of(table) == (expected or theirs)
+
+
+def test_two_merges_never_insert_one_key(tmp_path, table):
+    script = f"{declared(table)} MERGE INTO t USING (VALUES (9, 0, 1)) s (id, part, n) {UPSERT}"
+    with Cluster(tmp_path / "cluster", 0) as cluster:
+        jobs = [cluster.submit(script) for _ in range(2)]
+        for job in jobs:
+            wait_for_state(cluster, job, "queued", "running")
+        cluster.add_worker()
+        assert sorted(job.wait(code=None).code for job in jobs) == [0, 1]
+    assert rows_of(table) == [(1, 0), (2, 0), (9, 1)]
+
+
+@pytest.mark.parametrize("step", ["before_intent", "after_intent", "after_commit", "after_log"])
+def test_a_coordinator_that_dies_in_each_commit(tmp_path, table, step):
+    statements = {
+        MERGE: [(1, 1), (2, 0), (9, 1)],
+        "UPDATE t SET n = n + 1": [(1, 2), (2, 1), (9, 2)],
+        "DELETE FROM t WHERE id = (SELECT min(id) FROM t)": [(2, 1), (9, 2)],
+        "RESTORE t TO VERSION AS OF 2": [(1, 1), (2, 0), (9, 1)],
+        "OPTIMIZE t": [(1, 1), (2, 0), (9, 1)],
+        "VACUUM t RETAIN 0 HOURS FORCE": [(1, 1), (2, 0), (9, 1)],
+    }
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        for statement, expected in statements.items():
+            cluster.coordinator.process.kill()
+            cluster.coordinator.start(crash_at(step))
+            job = cluster.submit(declared(table) + statement, id=statement.split()[0])
+            assert cluster.coordinator.process.wait() == -9
+            cluster.coordinator.start()
+            job.wait()
+            assert rows_of(table) == expected
+    with Cluster(tmp_path / "another", 1) as cluster:
+        assert "had already committed" in cluster.run(declared(table) + MERGE, id="MERGE").stderr
+    assert deltalake.DeltaTable(table).version() == 1 + len(statements)
+    assert len(list(table.rglob("*.parquet"))) == 1
+
+
+@pytest.mark.parametrize("victim", ["worker", "coordinator"])
+def test_a_loss_while_files_are_rewritten(tmp_path, victim):
+    table, count = tmp_path / "t", 400_000
+    rows = f"SELECT value AS id, value % 50 AS part, 1 AS n FROM range({count})"
+    source = f"SELECT value AS id, value % 50 AS part, 1 AS n FROM range(0, {2 * count}, 7)"
+    with Cluster(tmp_path / "cluster", 3) as cluster:
+        cluster.run(f"COPY ({rows}) TO '{table}' STORED AS DELTA PARTITIONED BY (part)")
+        before = set(table.glob("*/*.parquet"))
+        job = cluster.submit(
+            f"{declared(table)} MERGE INTO t USING ({source}) s {UPSERT}", options={"task_bytes": 30_000}
+        )
+        wait_for(lambda: set(table.glob("*/*.parquet")) > before, "the first rewritten file")
+        node = cluster.workers["w1"] if victim == "worker" else cluster.coordinator
+        node.process.kill()
+        node.start()
+        job.wait()
+    after, merged = deltalake.DeltaTable(table).to_pyarrow_table(), range(0, 2 * count, 7)
+    assert sorted(after["id"].to_pylist()) == sorted({*range(count), *merged})
+    assert sorted(after.filter(pc.field("n") != 1)["id"].to_pylist()) == list(range(0, count, 7))
+    assert pc.max(after["n"]).as_py() == 2 and deltalake.DeltaTable(table).version() == 1

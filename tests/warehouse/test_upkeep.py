@@ -1,0 +1,98 @@
+"""OPTIMIZE, VACUUM, DESCRIBE HISTORY and RESTORE."""
+
+import os
+from pathlib import Path
+
+import adbc_driver_manager as adbc
+import deltalake
+import pyarrow as pa
+import pytest
+from harness import wait_for
+from harness.delta import actions
+from harness.warehouse import Session, with_warehouse
+
+VACUUM_ALL = "VACUUM t RETAIN 0 HOURS FORCE"
+
+
+def stored(table):
+    return set(Path(table).glob("**/[!0]*.parquet"))
+
+
+def live(table):
+    return set(map(Path, deltalake.DeltaTable(table).file_uris()))
+
+
+def test_optimize_joins_the_small_files_of_each_partition(sql):
+    sql("CREATE TABLE t (day INT, n INT) PARTITIONED BY (day)", *["INSERT INTO t VALUES (1, 1), (2, 2)"] * 3)
+    table = Path(sql.location("t"))
+    with pytest.raises(adbc.Error, match="only partition columns"):
+        sql("OPTIMIZE t WHERE n = 1")
+    for statement, count in [("OPTIMIZE t WHERE day = 1", 4), ("OPTIMIZE t", 2), ("OPTIMIZE t", 2)]:
+        assert sql(statement, "SELECT count(*), sum(n) FROM t") == [(6, 9)] and len(live(table)) == count
+    assert [it["dataChange"] for kind in ("add", "remove") for it in actions(table, 5, kind)] == [False] * 4
+    assert not actions(table, 6, "add")
+
+
+def test_vacuum_takes_only_what_no_recent_version_has(sql):
+    sql("CREATE TABLE t AS SELECT 1 AS n", "UPDATE t SET n = 2")
+    table = Path(sql.location("t"))
+    others = [table / it for it in ("notes.txt", "_own/a.parquet", "inner/a.parquet", "inner/_delta_log/0.json")]
+    for file in [*others, table / "orphan.parquet"]:
+        file.parent.mkdir(exist_ok=True)
+        file.touch()
+    # Only the checkpoint still tells that an old file was removed just now.
+    deltalake.DeltaTable(table).create_checkpoint()
+    for file in table.rglob("*"):
+        os.utime(file, (1e9, 1e9))
+    before = stored(table)
+    sql("VACUUM t")
+    assert before - stored(table) == {table / "orphan.parquet"}
+
+    with pytest.raises(adbc.Error, match="168 hours.*FORCE"):
+        sql("VACUUM t RETAIN 167 HOURS")
+    assert sql(VACUUM_ALL, "FROM t") == [(2,)]
+    assert stored(table) - set(others) == live(table) and all(file.exists() for file in others)
+    with pytest.raises(adbc.Error, match="version 0 cannot be restored.*VACUUM"):
+        sql("RESTORE t TO VERSION AS OF 0")
+
+
+def test_vacuum_spares_the_input_and_the_output_of_a_live_job(tmp_path):
+    with with_warehouse(tmp_path, workers=4) as cluster, Session(cluster) as sql:
+        sql("CREATE TABLE t AS SELECT 1 AS n")
+        table = sql.location("t")
+        first = stored(table)
+        endless = (
+            "INSERT INTO t SELECT n FROM t UNION ALL SELECT value FROM range(1000000000000000) WHERE value % 7 = 9"
+        )
+        job = cluster.submit(endless, options={"task_bytes": 100_000})
+        wait_for(lambda: stored(table) > first, "the job's first file")
+        in_use = stored(table)
+        sql("UPDATE t SET n = 2")
+        unused = live(table)
+        sql("UPDATE t SET n = 3", VACUUM_ALL)
+        assert in_use < stored(table) and not unused & stored(table)
+        cluster.command("cancel", job.id)
+        assert "cancelled" in job.wait(code=1).stderr
+        sql(VACUUM_ALL)
+        assert stored(table) == live(table)
+
+
+def test_restore_brings_back_rows_and_columns_and_history_tells(sql):
+    sql("CREATE TABLE t AS SELECT 1 AS n", "CREATE OR REPLACE TABLE t PARTITIONED BY (b) AS SELECT 'x' AS a, 2 AS b")
+    assert sql("RESTORE TABLE t TO VERSION AS OF 0", "FROM t") == [(1,)]
+    assert deltalake.DeltaTable(sql.location("t")).to_pyarrow_table().to_pylist() == [{"n": 1}]
+    history = sql.table("DESCRIBE HISTORY t LIMIT 2").to_pylist()
+    assert [(it["version"], it["operation"]) for it in history] == [(2, "RESTORE"), (1, "CREATE OR REPLACE TABLE")]
+    assert sql(f"RESTORE t TO TIMESTAMP AS OF '{history[1]['timestamp'].isoformat()}'", "FROM t") == [("x", 2)]
+    with pytest.raises(adbc.Error, match="no version 9"):
+        sql("RESTORE t TO VERSION AS OF 9")
+
+
+def test_upkeep_of_another_writers_escaped_paths(sql, tmp_path):
+    table, rows = tmp_path / "t", pa.table({"city": ["São Paulo", "50% a/b"], "n": [1, 2]})
+    deltalake.write_deltalake(table, rows, partition_by=["city"])
+    declared = f"CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION '{table}';"
+    first = stored(table)
+    sql(*(declared + it for it in ["UPDATE t SET n = 0", "RESTORE t TO VERSION AS OF 0", VACUUM_ALL]))
+    assert stored(table) == first
+    assert deltalake.DeltaTable(table).to_pyarrow_table().sort_by("n").to_pylist() == rows.to_pylist()
