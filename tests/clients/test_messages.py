@@ -31,7 +31,7 @@ DECLARE = "CREATE EXTERNAL TABLE t {} STORED AS CSV LOCATION 'r.csv' {}; SELECT 
         ("SELECT year(day) FROM 'days.csv'", 1, "to_date(x, "),
         ("SELECT * FROM 'latin.csv'", 1, "iconv"),
         ("SELECT * FROM 'array.json'", 1, "jq -c"),
-        ("COPY (SELECT 1) TO 'out.csv'", 2, "--format csv > FILE"),
+        ("COPY (SELECT 1) TO 'out.csv'", 2, "STORED AS CSV"),
         ("SELECT * FROM '~/r.csv'", 2, "write the home folder in full"),
     ],
 )

@@ -302,7 +302,7 @@ def test_writing_is_confined_to_the_prefixes(cluster):
         "DROP TABLE t",
         "PREPARE p AS SELECT 1",
         "EXPLAIN ANALYZE COPY t TO 'output/x' STORED AS DELTA",
-        "COPY t TO 'output/x.csv' STORED AS CSV",
+        "COPY t TO 'output/x.avro' STORED AS AVRO",
     ],
 )
 def test_only_the_listed_statements_run(cluster, statement):

@@ -10,7 +10,6 @@ macro_rules! say {
 
 mod allocator;
 mod credentials;
-mod csv;
 mod demo;
 mod explain;
 mod generate;

@@ -189,7 +189,9 @@ pub fn summary(status: &JobStatus) -> Vec<String> {
     }
     if let Some(commit) = &status.commit {
         let (rows, files) = (plural(commit.rows, "row"), plural(commit.files, "file"));
-        lines.push(format!("committed {rows} in {files} to {} as version {}", commit.location, commit.version));
+        let is_export = status.table.as_ref().is_some_and(|table| reweave_tables::shown_output(table) != *table);
+        let version = if is_export { String::new() } else { format!(" as version {}", commit.version) };
+        lines.push(format!("committed {rows} in {files} to {}{version}", commit.location));
     }
     let (id, state, cpu) = (&status.id, status.state.name(), duration(total(|stage| stage.cpu_ms)));
     let (elapsed, tasks) = (duration(elapsed_ms(status)), plural(tasks, "task"));

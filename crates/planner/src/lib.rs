@@ -175,9 +175,12 @@ async fn drive_as(
             ("return", Sink::Rows { schema, inline_bytes: settings::inline_bytes(rows.task_count()) })
         }
         Some(destination) => {
-            if work.is_none() {
-                rows = planner.gather_for_files(rows, &schema, &destination.partition_by).await?;
-            }
+            rows = match destination.export().is_some_and(|export| export.is_one_file) {
+                true if rows.task_count() == 1 => rows,
+                true => planner.store(rows).await.map(|stored| stored.read_by(&[stored.read_all()]))?,
+                false if work.is_some() => rows,
+                false => planner.gather_for_files(rows, &schema, &destination.partition_by).await?,
+            };
             let (destination, job_tag) = (Box::new(destination.clone()), settings.job_tag.clone());
             ("write", Sink::Table { schema: schema.clone(), destination, job_tag })
         }

@@ -140,6 +140,11 @@ pub async fn prepare(
     let location = location.or(definition.as_ref().map(|it| it.location.clone()));
     let destination = match script.query()?.output.as_ref().zip(location) {
         None => None,
+        Some((output, location)) if let Some(export) = output.export => {
+            warehouse.check_write(output, &location, None).await?;
+            let destination = Destination::prepare_export(&location, plan.schema().as_arrow(), export, stores);
+            Some(limits::lifted_for(stores.watch_mount(&location, destination)).await?)
+        }
         Some((output, location)) => {
             warehouse.check_write(output, &location, definition.as_ref()).await?;
             let written = lookalikes::has_lookalikes(&plan).then(|| scope.plan_query(&tables)).transpose()?;

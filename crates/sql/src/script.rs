@@ -12,7 +12,7 @@ use datafusion::sql::sqlparser::ast::{ObjectName, Statement as Sql, Value};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use itertools::Itertools;
-use reweave_tables::WriteOptions;
+use reweave_tables::{Export, Format, WriteOptions};
 use reweave_warehouse::Key;
 pub use reweave_warehouse::Privilege;
 use serde::{Deserialize, Serialize};
@@ -124,6 +124,8 @@ pub struct Output {
     pub assignment: Option<Assignment>,
     /// With this, the query does not give the table's rows, but says which to change.
     pub intent: Option<crate::upkeep::Intent>,
+    /// Without this, it writes a Delta table.
+    pub export: Option<Export>,
 }
 
 #[derive(Debug)]
@@ -144,6 +146,7 @@ impl Output {
             options: WriteOptions::default(),
             assignment: None,
             intent: None,
+            export: None,
         }
     }
 }
@@ -601,13 +604,16 @@ fn copied_rows(copy: &CopyToStatement) -> DataFusionResult<Statement> {
 }
 
 fn output_of(copy: &CopyToStatement, source: &Source) -> DataFusionResult<Output> {
-    if !copy.stored_as.as_ref().is_some_and(|format| format.eq_ignore_ascii_case("DELTA")) {
-        return plan_err!(
-            "COPY writes a Delta table: end it with STORED AS DELTA. For a CSV file, run the SELECT with --format csv > FILE"
-        );
-    }
+    let Some(Ok(format)) = copy.stored_as.as_ref().map(|format| format.parse()) else {
+        return plan_err!("end the COPY with STORED AS DELTA for a table, or with STORED AS CSV, JSON or PARQUET");
+    };
     let text = |value: &Value| value.clone().into_string().unwrap_or_else(|| value.to_string());
-    let options = WriteOptions::parse(copy.options.iter().map(|(name, value)| (name.as_str(), text(value))));
+    let options = copy.options.iter().map(|(name, value)| (name.as_str(), text(value)));
+    let how = match format {
+        Format::Delta => WriteOptions::parse(options).map(|options| (options, None)),
+        _ if !copy.partitioned_by.is_empty() => Err("only a table that is STORED AS DELTA can be partitioned".into()),
+        _ => Export::parse(&copy.target, format, options).map(|export| (WriteOptions::default(), Some(export))),
+    };
     // The parser does not say how the target was quoted.
     let tokens = source.tokens().unwrap_or_default();
     let tokens = tokens.iter().rev().filter(|it| !matches!(it.token, Token::Whitespace(_)));
@@ -617,10 +623,11 @@ fn output_of(copy: &CopyToStatement, source: &Source) -> DataFusionResult<Output
         }
         _ => None,
     });
-    let options = options.map_err(DataFusionError::Plan)?;
+    let (options, export) = how.map_err(DataFusionError::Plan)?;
     let needs = options.needs();
     Ok(Output {
         options,
+        export,
         partition_by: copy.partitioned_by.iter().map(|name| column_name(name)).collect(),
         ..Output::new(Target::Location(copy.target.clone(), name), needs)
     })

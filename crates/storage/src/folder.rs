@@ -22,12 +22,13 @@ use object_store::local::LocalFileSystem;
 use object_store::path::Path;
 use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, RenameTargetMode, Result,
 };
 use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat};
 use rustix::io::Errno;
 
 use crate::disk::{self, Walk, forbidden};
+use crate::folder_upload::Upload;
 use crate::location::{Allowed, Held, on_disk};
 
 /// How the temporary name of a table's data file begins. Programs that read a folder pass over it as hidden, yet a VACUUM
@@ -118,6 +119,21 @@ impl Folders {
         }
     }
 
+    /// A file's folder, and a path to the file that no change of a link can lead elsewhere while that is held.
+    fn hold_name(&self, path: &Path) -> Result<(Held, PathBuf)> {
+        self.check(path)?;
+        let (folder, name) = (on_disk(&path.parent().unwrap_or_default()), path.filename().unwrap_or_default());
+        let held = self.allowed.hold(&folder, name, path).map_err(|error| disk::failure(on_disk(path), error))?;
+        let file = held.name.join(name);
+        Ok((held, file))
+    }
+
+    pub(crate) fn open_to_write(&self, path: &Path) -> Result<File> {
+        let (_held, file) = self.hold_name(path)?;
+        let opened = rustix::fs::open(file, OFlags::WRONLY | OFlags::NOFOLLOW | OFlags::CLOEXEC, Mode::empty());
+        opened.map(File::from).map_err(|error| disk::failure(on_disk(path), error.into()))
+    }
+
     fn unsupported<T>(&self, operation: &str) -> Result<T> {
         Err(Error::NotImplemented { operation: operation.into(), implementer: self.to_string() })
     }
@@ -145,8 +161,8 @@ impl ObjectStore for Folders {
         }
     }
 
-    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
-        self.unsupported("an upload in parts")
+    async fn put_multipart_opts(&self, path: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        Ok(Box::new(Upload::begin(self.clone(), path.clone()).await?))
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
@@ -190,6 +206,20 @@ impl ObjectStore for Folders {
 
     async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
         self.unsupported("a copy")
+    }
+
+    /// The new name's folder must exist.
+    async fn rename_opts(&self, from: &Path, to: &Path, options: RenameOptions) -> Result<()> {
+        if options.target_mode != RenameTargetMode::Overwrite {
+            return self.unsupported("a conditional rename");
+        }
+        let (this, from, to) = (self.clone(), from.clone(), to.clone());
+        let rename = move || {
+            let ((_held, old), (folder, new)) = (this.hold_name(&from)?, this.hold_name(&to)?);
+            let renamed = fs::rename(old, new).and_then(|()| File::open(&folder.name)?.sync_all());
+            renamed.map_err(|error| disk::failure(on_disk(&to), error))
+        };
+        tokio::task::spawn_blocking(rename).await?
     }
 }
 

@@ -10,6 +10,7 @@ mod confined;
 mod create;
 mod disk;
 mod folder;
+mod folder_upload;
 mod list;
 mod location;
 mod messages;

@@ -1,4 +1,4 @@
-//! Tables in durable storage: JSON lines, CSV, Parquet and Delta in, Delta out.
+//! Tables in durable storage: JSON lines, CSV, Parquet and Delta, in and out.
 //!
 //! ```text
 //! coordinator   Definition --pin--> Table --divide--> FileParts         Destination --commit--> a version
@@ -30,6 +30,7 @@ mod output;
 mod partitions;
 mod pin;
 pub mod places;
+pub mod printing;
 mod pruning;
 mod read;
 mod sample;
@@ -44,13 +45,14 @@ mod text_options;
 mod types;
 
 pub use file::{File, FilePart, Format};
+pub use output::export::{Export, MUST_BE_NEW, Pending, find_commit, may_have_committed, shown_output};
 pub use output::{
     CATALOG_COLUMN, Clause, Columns, ConditionKind, Destination, FilesInUse, Verb, Work, WriteOptions, cast_exactly,
     check_assignment, full_file_bytes, with_notes, write,
 };
 pub use read::{Reading, read};
 use reweave_delta::column_mapping;
-pub use reweave_delta::commit::{JobIdentity, Verdict, WrittenFile, find_commit, may_have_committed};
+pub use reweave_delta::commit::{JobIdentity, Verdict, WrittenFile};
 pub use reweave_delta::{Error, Result, is_inaccessible, is_transient};
 pub use sample::ValueRange;
 pub use scan::{Layout, Scan};

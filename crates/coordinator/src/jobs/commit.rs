@@ -10,13 +10,13 @@ use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
 use reweave_delta::commit::{
-    Command, Decision, End, Event, FoundCommit, PendingCommit, Race, Role, SITE_FOLDER, Trouble, Wish, WrittenFile,
+    Command, Decision, End, Event, FoundCommit, Race, Role, SITE_FOLDER, Trouble, Wish, WrittenFile,
 };
 use reweave_delta::log::LiveFile;
-use reweave_protocol::api::{Commit, JobState, unix_ms};
+use reweave_protocol::api::{Commit, JobState, is_generated_id, unix_ms};
 use reweave_scheduler::JobId;
 use reweave_storage::{Access, Stores, show_location};
-use reweave_tables::{self as tables, Destination};
+use reweave_tables::{self as tables, Destination, Pending, shown_output};
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep, timeout};
@@ -106,7 +106,7 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let computed_ms = job.borrow().status.started_ms.map_or(0, |ms| unix_ms().saturating_sub(ms));
     let mut decision =
         Decision::new(table.site().run, wish, role, Duration::from_millis(computed_ms), options.retention);
-    let mut pending = PendingCommit::new(table.site(), &identity, table.change_replacing(&files, &rewritten), stores);
+    let mut pending = Pending::new(table, &identity, &files, &rewritten, stores);
     let (silences, mut silence) = unbounded_channel();
     let mut watching = pin!(watch_storage(table.site().location, stores, silences));
     let (mut command, mut pauses) = (Command::Read, PAUSES.build());
@@ -236,7 +236,7 @@ pub async fn stop(active: &Active, id: JobId, job: &Job, failure: Outcome) {
 }
 
 pub fn shown(FoundCommit { version, files, rows, .. }: FoundCommit, location: String) -> Commit {
-    Commit { location, version, files, rows }
+    Commit { location: shown_output(&location), version, files, rows }
 }
 
 pub fn found_aborted(job: &str, run: u32, table: &str) -> Outcome {
@@ -249,11 +249,15 @@ pub fn found_aborted(job: &str, run: u32, table: &str) -> Outcome {
 /// a VACUUM.
 pub async fn clean_up(active: &Active, job: &Job) {
     let process = &active.process;
-    // Nobody then knows which of its files were committed.
-    if matches!(
-        *job.borrow(),
-        JobProgress { is_damaged: true, .. } | JobProgress { end: ledger::End::Final(Outcome::FoundCommitted(_)), .. }
-    ) {
+    // Nobody then knows which of its files were committed. An export's have been moved, so what is left is spare.
+    let is_export = job.borrow().target().is_some_and(|it| it.export().is_some());
+    if !is_export
+        && matches!(
+            *job.borrow(),
+            JobProgress { is_damaged: true, .. }
+                | JobProgress { end: ledger::End::Final(Outcome::FoundCommitted(_)), .. }
+        )
+    {
         return;
     }
     let Some(tag) = job.borrow().settings.as_ref().map(|settings| settings.job_tag.clone()) else { return };
@@ -267,7 +271,7 @@ pub async fn clean_up(active: &Active, job: &Job) {
         || process.clean_alone(&destination.location, destination.clean_up(&tag, &keep, &process.stores));
     let clean_up = async {
         // Each of these lists the whole table, which a job that adds one day of a thousand should seldom pay for.
-        if may_have_orphans || has_reruns {
+        if may_have_orphans || has_reruns || is_export {
             delete_spare_files().await?;
         }
         destination.sweep_log(&process.stores).await?;
@@ -275,6 +279,8 @@ pub async fn clean_up(active: &Active, job: &Job) {
             let _ = timeout(ORPHAN_WAIT, process.closing.run_until_cancelled(nudge.notified())).await;
             delete_spare_files().await?;
         }
+        let identity = job.borrow().request().identity();
+        destination.tidy_export(&identity, !is_generated_id(&identity.id), &process.stores).await?;
         destination.tidy_warehouse(committed.as_deref(), &process.stores).await
     };
     if let Err(error) = clean_up.await {

@@ -198,8 +198,9 @@ impl Driver {
         self.job.send_modify(|progress| progress.has_asked_table = true);
         let Err(problem) = self.enqueue(submission.clone(), run).await else { return Ok(None) };
         // What stands in a statement's way, such as a table of its name, may be what its own id has just done on another cluster.
-        if problem.kind == ProblemKind::BadRequest
-            && self.active.process.options.warehouse.is_some()
+        let is_by_warehouse =
+            problem.kind == ProblemKind::BadRequest && self.active.process.options.warehouse.is_some();
+        if (is_by_warehouse || problem.message.contains(reweave_tables::MUST_BE_NEW))
             && let Some((table, Verdict::Committed(found))) = self.find_commit(&submission).await?
         {
             return Ok(Some(Outcome::FoundCommitted(commit::shown(found, table))));

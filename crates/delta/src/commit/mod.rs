@@ -32,5 +32,5 @@ pub use decision::{
 pub use entries::{Edit, EntryChange, NewTable};
 pub use pending::{LOG_RETENTION, PendingCommit};
 pub use restore::Restoration;
-pub use site::{SITE_FOLDER, Site, check_writable, gate_of_stake, is_passed_gate, stake_name, store_time_ms};
-pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit, may_have_committed};
+pub use site::{SITE_FOLDER, Site, check_writable, discard, gate_of_stake, is_passed_gate, stake_name, store_time_ms};
+pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit, look_for, may_have_committed};

@@ -77,7 +77,7 @@ impl Site<'_> {
             .map(|_| folder.join(format!(".room.{:016x}.tmp", XxHash3_64::oneshot(job.id.as_bytes()))))
     }
 
-    pub(super) async fn free_room(&self, log: &Log, job: &JobIdentity) {
+    pub async fn free_room(&self, log: &Log, job: &JobIdentity) {
         discard(log, self.room_path(log, job)).await
     }
 
@@ -94,7 +94,7 @@ impl Site<'_> {
         }
     }
 
-    pub(super) async fn has_stake(&self, log: &Log) -> Result<bool> {
+    pub async fn has_stake(&self, log: &Log) -> Result<bool> {
         let Some(stake) = self.stake_path(log) else { return Ok(true) };
         Ok(log.head(&stake).await?.is_some_and(|found| found.size == 0))
     }
@@ -115,7 +115,7 @@ impl Site<'_> {
 }
 
 /// No outcome depends on a deletion, so a policy may forbid them all.
-async fn discard(log: &Log, file: Option<Path>) {
+pub async fn discard(log: &Log, file: Option<Path>) {
     if let Some(file) = file {
         let _ = timeout(DELETION_WAIT, log.store.delete(&file)).await;
     }

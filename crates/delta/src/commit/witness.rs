@@ -127,7 +127,7 @@ async fn open(table: &Url, stores: &Stores) -> Result<Log> {
 }
 
 /// The files that are no longer as they were written, and the store's time for the newest of the rest.
-pub(super) async fn look_for<'a>(log: &Log, files: &'a [WrittenFile]) -> Result<(Vec<&'a WrittenFile>, i64)> {
+pub async fn look_for<'a>(log: &Log, files: &'a [WrittenFile]) -> Result<(Vec<&'a WrittenFile>, i64)> {
     let look = |index: usize| async move {
         let path = Path::parse(format!("{}/{}", log.root, files[index].path)).map_err(|error| log.explain(error))?;
         Ok::<_, Error>((&files[index], log.head(&path).await?))

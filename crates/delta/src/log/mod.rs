@@ -163,7 +163,7 @@ impl Log {
     }
 
     /// Syncs a folder within the table's. Whoever wrote a file there may have died between naming it and doing so.
-    pub(crate) async fn sync_folder(&self, name: &'static str) -> Result<()> {
+    pub async fn sync_folder(&self, name: &'static str) -> Result<()> {
         let Some(table) = self.folder() else { return Ok(()) };
         let sync = tokio::task::spawn_blocking(move || std::fs::File::open(table.join(name))?.sync_all());
         let synced = sync.await.map_err(|error| self.explain(error))?;

@@ -183,7 +183,7 @@ fn only_the_listed_statements_are_allowed() {
         "SELECT 1 AS a INTO t",
         "DROP TABLE t",
         "SELECT 1; SELECT 2",
-        "COPY (SELECT 1) TO 'out' STORED AS CSV",
+        "COPY (SELECT 1) TO 'out' STORED AS AVRO",
         "CREATE VIEW v AS SELECT 1; CREATE VIEW v AS SELECT 2; SELECT * FROM v",
         "CREATE VIEW v AS SELECT * FROM v; SELECT * FROM v",
         "SELECT $1",

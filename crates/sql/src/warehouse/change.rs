@@ -10,7 +10,7 @@
 use std::path::Path;
 
 use itertools::Itertools;
-use reweave_storage::{parse_unambiguous, show_location};
+use reweave_storage::{parse_location, parse_unambiguous, show_location};
 use reweave_tables::{CATALOG_COLUMN, Columns, Destination, WriteOptions};
 use reweave_warehouse::{Action, Edit, Entry, IfExists, Key, Kind, Root, Snapshot};
 use url::Url;
@@ -69,7 +69,7 @@ pub struct Outputs {
 
 impl Reader<'_> {
     pub async fn outputs_of(&mut self, script: &Script, folder: Option<&Path>) -> Result<Outputs> {
-        let Some(Output { target, .. }) = &script.query()?.output else { return Ok(Outputs::default()) };
+        let Some(Output { target, export, .. }) = &script.query()?.output else { return Ok(Outputs::default()) };
         let is_declared = |key: &Key| [script, &self.catalog.script].iter().any(|it| declared_in(it).contains(key));
         let (key, ddl) = match target {
             Target::Catalog(key, ddl) => (Some(key.clone()), Some(&**ddl)),
@@ -79,6 +79,10 @@ impl Reader<'_> {
         let Some(key) = key else {
             let state = reweave_functions::session_state();
             let present = Scope::new(&self.catalog.script, script, &state).output_location(folder)?;
+            let present = match present.as_ref().zip(*export) {
+                Some((output, export)) => Some(show_location(&export.site_of(&parse_location(output)?)?)),
+                None => present,
+            };
             return Ok(Outputs { all: Vec::from_iter(present.clone()), present });
         };
         let Some(warehouse) = &self.catalog.warehouse else { return Ok(Outputs::default()) };

@@ -18,6 +18,9 @@ impl Destination {
     /// Deletes the files that the job wrote, apart from those that it `committed`. Returns how many.
     pub async fn clean_up(&self, job_tag: &str, committed: &[WrittenFile], stores: &Stores) -> Result<usize> {
         let (log, job) = (Log::open(&self.location, Access::Write, stores).await?, escape(job_tag));
+        if self.export().is_some() {
+            return super::export::delete_drafts(&log, job_tag).await;
+        }
         let committed: HashSet<String> = committed.iter().map(|file| name_in(&file.path)).collect();
         let is_spare = |path: &str| job_of(path) == Some(&job) && !committed.contains(&name_in(path));
         let files = log.store.list(Some(&log.root)).try_filter(|file| {

@@ -6,6 +6,7 @@
 mod change;
 mod cleanup;
 mod condition;
+pub mod export;
 mod header;
 mod named;
 mod nesting;
@@ -81,6 +82,7 @@ enum Run {
     Numbered(u32),
     /// That of a statement on a named table.
     Named(u32, #[serde(with = "named::as_json")] Box<named::Named>),
+    Export(u32, export::Export),
 }
 
 impl Destination {
@@ -100,6 +102,9 @@ impl Destination {
         // The library reads no commit below such a folder, so the job's could never be confirmed.
         if log.root.parts().any(|name| name.as_ref() == LOG_FOLDER) {
             return Err(Error::about(location, format!("a table cannot be in a folder named {LOG_FOLDER}")));
+        }
+        if export::is_site(location) {
+            return Err(Error::about(location, "this name is kept for the drafts of exports"));
         }
         let (writable, outer, newest) =
             tokio::join!(check_writable(&log), enclosing_table(location, stores), log.load(None));
@@ -162,7 +167,7 @@ impl Destination {
     }
 
     pub fn site(&self) -> Site<'_> {
-        let run = if let Run::Numbered(run) | Run::Named(run, _) = self.run { run } else { 1 };
+        let run = if let Run::Numbered(run) | Run::Named(run, _) | Run::Export(run, _) = self.run { run } else { 1 };
         let Destination { location, table_id, .. } = self.judge();
         Site { location, table_id: table_id.as_deref(), stake: self.stake.as_deref(), run }
     }
@@ -171,7 +176,7 @@ impl Destination {
     pub fn begin_run(&mut self, job_id: &str, run: u32, may_have_successor: bool) {
         self.stake = may_have_successor.then(|| stake_name(job_id, run));
         match &mut self.run {
-            Run::Named(number, _) => *number = run,
+            Run::Named(number, _) | Run::Export(number, _) => *number = run,
             other => *other = Run::Numbered(run),
         }
     }

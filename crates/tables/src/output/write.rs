@@ -71,6 +71,9 @@ pub async fn write(
     stores: &Stores,
     memory: usize,
 ) -> Result<Vec<WrittenFile>> {
+    if let Some(export) = to.export() {
+        return super::export::write(to, export, [job_tag, attempt_tag], rows, stores, memory).await;
+    }
     let keys = to.partition_by.iter().map(|name| to.schema.index_of(name)).collect::<Result<Vec<_>, _>>()?;
     // No file holds a column of the type void. Spark cannot read one that does.
     let is_stored = |column: &usize| !keys.contains(column) && !to.schema.field(*column).data_type().is_null();
@@ -102,7 +105,7 @@ pub async fn write(
 }
 
 /// The rows in the table's columns and types, if they keep its rules.
-fn conform(batch: &RecordBatch, to: &Destination) -> Result<RecordBatch> {
+pub(super) fn conform(batch: &RecordBatch, to: &Destination) -> Result<RecordBatch> {
     let columns = to.schema.fields().iter().map(|field| {
         let (name, data_type) = (field.name(), field.data_type());
         let column = match find(batch.schema_ref().fields(), name) {
@@ -126,7 +129,7 @@ fn conform(batch: &RecordBatch, to: &Destination) -> Result<RecordBatch> {
     Ok(batch)
 }
 
-fn properties(schema: &Schema) -> Result<WriterProperties> {
+pub(super) fn properties(schema: &Schema) -> Result<WriterProperties> {
     let leaves = ArrowSchemaConverter::new().with_coerce_types(true).convert(schema).map_err(ArrowError::from)?;
     let properties = WriterProperties::builder()
         .set_compression(Compression::SNAPPY)

@@ -9,7 +9,7 @@ use arrow::temporal_conversions::{SECONDS_IN_DAY, UNIX_EPOCH_DAY};
 use arrow::util::display::ArrayFormatter;
 use chrono::{Datelike, NaiveDate};
 
-use crate::rows::{AS_TEXT, per_second};
+use super::{AS_TEXT, per_second};
 
 /// Appends the value of a row that is not NULL.
 type Column<'a> = Box<dyn FnMut(usize, &mut Vec<u8>) -> Result<()> + 'a>;

@@ -1,0 +1,175 @@
+//! An export: a COPY to one CSV, JSON or Parquet file, or to a new folder of them.
+//!
+//! Tasks [`write`] *drafts* into a hidden folder, the export's *site*. Its [`verdict`] is a file there too, and only after that
+//! do the drafts get their names. So no reader sees a part of a file, the file of a lost attempt, or any of a job that fails.
+//!
+//! To the rest of the engine the site is the job's table. See journal/exports.md.
+
+mod verdict;
+mod write;
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use futures::{StreamExt, TryStreamExt};
+use itertools::Itertools;
+use object_store::path::{Path, PathPart};
+use reweave_delta::commit::check_writable;
+use reweave_storage::{Access, Stores, show_location, url_of};
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+pub use verdict::{Pending, find_commit, may_have_committed};
+pub(super) use write::write;
+
+use super::{Destination, Run, WriteOptions, schema};
+use crate::delta::Log;
+use crate::listing::enclosing_table;
+use crate::types::plain;
+use crate::{Error, Format, Result};
+
+/// The site of a folder has this name, and is inside it. That of the file `a.csv` is `.a.csv.reweave-export` beside it.
+const SITE: &str = ".reweave-export";
+pub const MUST_BE_NEW: &str = "an export's folder must be new";
+const DRAFT: &str = "draft-";
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Export {
+    format: Format,
+    pub is_one_file: bool,
+    has_header: bool,
+}
+
+impl Export {
+    /// A location is a folder unless its last name has an ending.
+    pub fn parse<'a>(
+        location: &str,
+        format: Format,
+        options: impl IntoIterator<Item = (&'a str, String)>,
+    ) -> Result<Export, String> {
+        let ending = location.rsplit('/').next().and_then(|name| std::path::Path::new(name).extension()?.to_str());
+        if let Some(ending @ ("gz" | "gzip" | "zst" | "zstd" | "bz2" | "xz" | "zip" | "tsv")) = ending {
+            return Err(format!("an export cannot be a .{ending} file: CSV has commas, and text is not compressed"));
+        }
+        if let Some(other) = ending.filter(|it| it.parse().is_ok_and(|named: Format| named != format)) {
+            return Err(format!("the file ends in .{other}, but is STORED AS another format"));
+        }
+        let mut export = Export { format, is_one_file: ending.is_some(), has_header: format == Format::Csv };
+        for (name, value) in options {
+            match (name.to_lowercase().trim_start_matches("format."), value.to_lowercase().parse()) {
+                ("has_header", Ok(has_header)) if format == Format::Csv => export.has_header = has_header,
+                _ => return Err("the only option of an export is CSV's has_header, which is true or false".into()),
+            }
+        }
+        Ok(export)
+    }
+
+    pub fn site_of(self, output: &Url) -> Result<Url> {
+        let path = Path::from_url_path(output.path()).map_err(|error| Error::about(output, error))?;
+        let site = match (path.parent(), path.filename()) {
+            (Some(folder), Some(name)) if self.is_one_file => format!("{folder}/.{name}{SITE}"),
+            _ => format!("{path}/{SITE}"),
+        };
+        Ok(url_of(output, &Path::parse(site).map_err(|error| Error::about(output, error))?))
+    }
+}
+
+/// What users know a job's table as: if it is the site of an export, then as that file or folder.
+pub fn shown_output(table: &str) -> String {
+    match table.strip_suffix(SITE).and_then(|rest| rest.rsplit_once('/')) {
+        Some((folder, "")) => folder.into(),
+        Some((folder, name)) => format!("{folder}/{}", name.strip_prefix('.').unwrap_or(name)),
+        None => table.into(),
+    }
+}
+
+pub(super) fn is_site(location: &Url) -> bool {
+    location.path().ends_with(SITE)
+}
+
+/// The name of the file that is exported from this site, unless that is a folder's.
+fn one_file_of(site: &Log) -> Option<&str> {
+    site.root.filename()?.strip_suffix(SITE)?.strip_prefix('.')
+}
+
+/// A path in the folder that holds the site, where the output appears.
+fn beside(site: &Log, name: &str) -> Result<Path> {
+    Ok(site.root.parent().unwrap_or_default().join(PathPart::parse(name).map_err(|error| site.explain(error))?))
+}
+
+/// Why the output cannot be put in its place.
+async fn obstacle_at(site: &Log) -> Result<Option<String>> {
+    let output = one_file_of(site).map_or(Ok(site.root.parent().unwrap_or_default()), |name| beside(site, name))?;
+    let on_disk = site.folder().map(|_| tokio::fs::metadata(format!("/{output}")));
+    let is_folder = futures::future::OptionFuture::from(on_disk).await.and_then(Result::ok).map(|it| it.is_dir());
+    let is_foreign = |file: &Path| {
+        let name = file.filename().unwrap_or_default();
+        *file != output && !file.prefix_matches(&site.root) && !name.starts_with(".probe-")
+    };
+    let mut files = site.store.list(Some(&output)).try_filter(|file| std::future::ready(is_foreign(&file.location)));
+    let held = if is_folder == Some(false) { None } else { files.try_next().await.map_err(|it| site.explain(it))? };
+    Ok(match (one_file_of(site), held) {
+        (Some(_), held) if held.is_some() || is_folder == Some(true) => Some("it is a folder; end it with a /".into()),
+        (None, Some(file)) => Some(format!("{MUST_BE_NEW}, but it holds /{}", file.location)),
+        _ => None,
+    })
+}
+
+impl Destination {
+    /// Checks, before any work is done, that the export could succeed. It leaves nothing behind.
+    pub async fn prepare_export(output: &Url, rows: &Schema, export: Export, stores: &Stores) -> Result<Self> {
+        stores.open_async(output, Access::Write).await?;
+        let site = Log::open(&export.site_of(output)?, Access::Write, stores).await?;
+        check_writable(&site).await?;
+        // The search for a table ends at a hidden folder, but an export must replace no file of a table's log either.
+        let folders = std::iter::successors(Some(site.root.clone()), Path::parent);
+        for hidden in folders.filter(|it| it.filename().is_some_and(reweave_storage::is_hidden)).collect_vec() {
+            let neighbour = url_of(output, &hidden.parent().unwrap_or_default().join("any"));
+            if let Some(table) = enclosing_table(&neighbour, stores).await?.as_ref().map(show_location) {
+                return Err(Error::about(output, format!("an export cannot go into the Delta table {table}")));
+            }
+        }
+        if let Some(obstacle) = obstacle_at(&site).await? {
+            return Err(Error::about(output, obstacle));
+        }
+        let schema = match export.format {
+            Format::Parquet => {
+                let as_for_parquet = |why: String| Error::Script(why.replace("a Delta table", "a Parquet export"));
+                schema::for_delta(rows, &[]).map_err(as_for_parquet)?.0
+            }
+            _ => Schema::new(
+                rows.fields().iter().map(|it| Field::new(it.name(), plain(it.data_type()), true)).collect_vec(),
+            ),
+        };
+        Ok(Destination {
+            location: site.location,
+            schema: Arc::new(schema),
+            run: Run::Export(1, export),
+            options: WriteOptions::default(),
+            partition_by: Vec::new(),
+            table_id: None,
+            has_own_log_retention: false,
+            stake: None,
+            replace_where: None,
+            constraints: Vec::new(),
+            read_version: None,
+            read_partitions: Vec::new(),
+            read_files: None,
+            notice: None,
+        })
+    }
+
+    pub fn export(&self) -> Option<Export> {
+        if let Run::Export(_, export) = self.run { Some(export) } else { None }
+    }
+}
+
+/// Deletes what is left of the drafts of a run that has ended, and returns how many. Those of its commit have been moved by then.
+pub(super) async fn delete_drafts(site: &Log, job_tag: &str) -> Result<usize> {
+    let start = format!("{DRAFT}{job_tag}-");
+    let is_own =
+        move |file: &Path| file.filename().is_some_and(|name| name.trim_start_matches('.').starts_with(&start));
+    let files = site.store.list(Some(&site.root)).map_ok(|file| file.location);
+    let drafts = files.try_filter(move |file| std::future::ready(is_own(file)));
+    Ok(site.store.delete_stream(drafts.boxed()).count().await)
+}
