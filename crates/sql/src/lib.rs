@@ -14,6 +14,7 @@ mod diagnostics;
 mod dialect;
 mod edits;
 mod error;
+mod file_names;
 mod fixes;
 pub mod format_9;
 mod information_schema;

@@ -43,7 +43,7 @@ use crate::scan::{Pinned, PinnedTable};
 use crate::script::{Declaration, Output, QueryKind, Script, Target, column_name};
 use crate::source::SourceSpan;
 use crate::upkeep::{Intent, own_columns};
-use crate::{Error, Result, desugar, edits, information_schema, optimizer, path_table};
+use crate::{Error, Result, desugar, edits, file_names, information_schema, optimizer, path_table};
 
 pub struct Scope<'a> {
     pub state: &'a SessionState,
@@ -138,6 +138,9 @@ impl<'a> Scope<'a> {
         for (key, table) in self.pin_all(reached, folder, stores).await {
             pinned.insert(key, table?);
         }
+        if self.calls_for_file_names() {
+            file_names::pin_again(&mut pinned);
+        }
         if let Some(Output { target: Target::Table(name), assignment: Some(_), .. }) = &self.script.query()?.output {
             let table = lifted_for(Table::pin(&path_table::delta(self.location_of(name, folder)?), stores)).await?;
             let columns = table.schema.fields().iter().map(|field| (**field).clone()).collect();
@@ -152,6 +155,12 @@ impl<'a> Scope<'a> {
             );
         }
         Ok(pinned)
+    }
+
+    fn calls_for_file_names(&self) -> bool {
+        let calls = |text: &str| text.to_lowercase().contains(file_names::FUNCTION);
+        [self.catalog, self.script].iter().any(|script| calls(&script.source.text))
+            || self.declarations.iter().any(|it| it.is_stored && calls(&it.statement.to_string()))
     }
 
     /// Pins every declared table that can be read. It is for listings, which one broken table must not spoil.
@@ -354,6 +363,8 @@ impl<'a> Scope<'a> {
         let only_reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
         let plan = plan
             .and_then(|plan| only_reads.verify_plan(&plan).and_then(|()| unnamed_subqueries::hide_added_names(plan)));
+        let plan =
+            if self.calls_for_file_names() { plan.and_then(|it| file_names::as_columns(it, tables)) } else { plan };
         let plan = match &self.script.query()?.output {
             Some(Output { assignment: Some(assignment), .. }) => {
                 plan.and_then(|rows| assignment.apply(rows, &tables[TARGET].schema))

@@ -57,5 +57,5 @@ pub use reweave_delta::{Error, Result, is_inaccessible, is_transient};
 pub use sample::ValueRange;
 pub use scan::{Layout, Scan};
 pub use skipped::SkippedLines;
-pub use table::{Definition, Table, spread_over_stores};
+pub use table::{Definition, FILE_NAME, Table, spread_over_stores};
 pub use types::unshared;

@@ -17,6 +17,7 @@ use crate::sample::{Inferred, ValueRange};
 use crate::text_options::TextOptions;
 use crate::{File, FilePart, Format, Layout, partitions};
 
+pub const FILE_NAME: &str = "__reweave_file_name";
 /// A task's files are limited, because opening one costs a round trip however small it is.
 const MAX_FILES_IN_A_TASK: usize = 256;
 
@@ -77,6 +78,21 @@ impl Table {
             notices: Vec::new(),
             lookalikes: inferred.lookalikes.clone(),
         }
+    }
+
+    /// The table with one more partition column, which has the location of each file.
+    pub fn with_file_names(&self) -> Table {
+        let (mut table, column) =
+            (self.clone(), Arc::new(Field::new(FILE_NAME, arrow::datatypes::DataType::Utf8, true)));
+        table.layout.partition_columns.push(self.schema.fields().len());
+        table.schema = Arc::new(Schema::new([&self.schema.fields()[..], &[column]].concat()));
+        table.layout.schema = table.schema.clone();
+        table.column_weights.push(self.column_weights.iter().sum());
+        table.files.iter_mut().for_each(|file| {
+            file.partition_values
+                .insert(self.layout.partition_columns.len(), Some(reweave_storage::show_location(&file.url)))
+        });
+        table
     }
 
     /// A table to plan an expression against.
