@@ -66,4 +66,5 @@ anybody can change, so only admins register, and others make a view.
   others, and 335 ms after 100,000. They now have two. Those of generated ids could expire, within format 1, but do not yet.
 - `information_schema` was a `VALUES` list, and 100,000 columns took 26 s. As one list for each column they take 5.5 s.
 
-Random statements against DuckDB found one bug: `CREATE TABLE IF NOT EXISTS ... PARTITIONED BY` failed if the table was there.
+Random statements against DuckDB found one bug: `CREATE TABLE IF NOT EXISTS ... PARTITIONED BY` failed if the table was there. A race of two clusters found
+another, only on an overloaded machine: an `INSERT` reads its table twice as it is prepared, and failed if a column was added in between.

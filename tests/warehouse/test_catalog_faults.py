@@ -217,3 +217,18 @@ def test_a_store_that_fails_before_and_after_its_writes(tmp_path, s3):
             assert s3.fired()["fail_after_write"]
     assert store.column("FROM t0 UNION ALL FROM t1 UNION ALL FROM t2 ORDER BY n") == [0, 1, 2]
     assert len(commits_of(store.folder / "_catalog")) == 6
+
+
+@pytest.mark.xfail(reason="a known issue: a job that is cancelled as it is prepared may leave its stake")
+def test_an_id_that_was_cancelled_as_it_was_prepared_can_be_retried_once_its_name_has_moved(tmp_path, s3):
+    with Store(tmp_path, s3).cluster() as cluster:
+        cluster.run("CREATE TABLE t (n INT)")
+        s3.misbehave(hang_after_write=1, only="stake")
+        job = cluster.submit("INSERT INTO t VALUES (1)")
+        wait_for(lambda: list(s3.root.glob("lake/warehouse/tables/*/_reweave.stake-*")), "the stake")
+        cluster.command("cancel", job.id)
+        job.wait(1)
+        s3.misbehave()
+        cluster.run("ALTER TABLE t RENAME TO u")
+        cluster.run("CREATE TABLE t (n INT)")
+        cluster.run("INSERT INTO t VALUES (1)", id=job.id, arguments=RETRY)
