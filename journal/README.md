@@ -87,6 +87,8 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [One verdict: the table's log decides whether a job has committed](one-verdict.md)
 - [A catalog in a Delta log](a-catalog-in-a-delta-log.md)
 - [Exports: drafts, a verdict, and then their names](exports.md)
+- [MERGE shuffles edits, and not the table](edits-by-place.md)
+- [A VACUUM beside live jobs](vacuum-beside-live-jobs.md)
 - [Sharing a table: what a commit checks, and when](sharing-a-table.md)
 - [Reading tables that others wrote, and the size of our own](reading-others-tables.md)
 - [When the store's answer is lost](lost-answers-from-the-store.md)

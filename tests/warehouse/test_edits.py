@@ -105,6 +105,12 @@ def test_mistakes_change_nothing(sql):
     assert sql("FROM t ORDER BY id") == [(1, 1), (2, 2)]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is hidden like the value of a setting")
+def test_an_error_shows_the_assignment(sql):
+    sql("CREATE TABLE t (n INT)")
+    refused(sql, "UPDATE t SET n = missing + 1", r"SET n = missing \+ 1")
+
+
 @pytest.mark.parametrize("property", ["delta.appendOnly", "delta.enableChangeDataFeed"])
 def test_a_table_that_must_keep_or_report_its_rows_takes_only_new_ones(sql, tmp_path, property):
     table = tmp_path / "t"

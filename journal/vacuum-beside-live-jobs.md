@@ -1,0 +1,27 @@
+# A VACUUM beside live jobs
+
+**The problem.** Until its commit, a job's file looks like an orphan, and its input may belong to a version that has since been replaced.
+Another program's `VACUUM` can [take either](one-verdict.md#what-no-writer-can-prevent). Ours should take neither, whatever its retention.
+
+| Option | Against |
+|---|---|
+| Refuse a short retention | A job may outlast any retention, and an erasure may need a short one |
+| Each job leaves a lease beside every table that it reads | A write for each query, also where it may only read, and leases need a clock |
+| Abort the table's live jobs first | Upkeep would fail the nightly job |
+| Workers delete, as tasks | A task may run long after it was planned, and cannot ask what is live |
+| **The coordinator deletes, and asks its own jobs** | It knows only its own cluster, and holds the listing in memory |
+
+None was timed: the choice is about safety.
+
+**The order matters.** The folder is listed, then the live jobs, and then the log is read. A job that commits in between is in the one or the
+other. Jobs that are being prepared are waited for, since they may have chosen their files.
+
+**The time is fixed when the `VACUUM` is prepared**, as the earlier of the store's clock and ours. So a successor can repeat it, and a deposed
+coordinator that goes on takes nothing of jobs that it never knew. It deletes before it commits, so an id that has committed has done all its work.
+
+**`RESTORE` is the one statement that makes an old file live again.** One that starts while files are being deleted would look for them, find
+them, commit, and lose them. So on one coordinator its commit and the deletion take turns. Between clusters only the retention keeps them apart, as it
+does from a deposed coordinator. A query of an expired version that starts during the deletion may fail, as it would a moment later.
+
+`deltalake`'s own vacuum would have been one call, but cannot be told to spare a job's files, and loads the table in a way that refuses some of
+Spark's partition values. Files are compared by name alone, so a doubt about how a path is spelled spares a file. Deletion vectors are never deleted.
