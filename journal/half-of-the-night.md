@@ -10,3 +10,8 @@ was wrong about [the first run](the-first-run-at-40-tb.md).
 
 We meant to run Full itself, but could have at most 500 machines, and it needs 922. Half of it has the same depth: 100 billion scans, 300 workers, 160 stores, a head and a spare.
 It is not Full, and cannot show a cliff that lies between the two. One trial, with a profile of two workers.
+
+## A second question, again written first
+
+Does the rule for [limping workers](../crates/scheduler/src/limps.rs) help on real links? The simulator's bad link is our own guess, and here the kernel cannot delay packets.
+Forty workers with a quarter of the depth will do, since the trouble is one worker's and not the crowd's. Three pairs of trials, with and without the rule, while two links are bad at any time.

@@ -15,6 +15,7 @@
 //! | `stagnation`           | Whether a standby's workers should have the jobs instead     | The time lost        |
 //! | `stragglers`           | Which workers hold the others up, and what is done about it  | Each one's `account` |
 //! | `waits`                | Which end of a slow or failing fetch is at fault             | Who waited for whom  |
+//! | `limps`                | Whether a worker's pauses are really a bad link              | Each unbroken wait   |
 //! | `zones`                | Whether it is the link between two zones instead             | The time lost to it  |
 //! | `holdups`              | Which attempts are no longer counted on, whoever is at fault |                      |
 //! | `lateness`             | Which workers are paused just now, and what a wait will cost | Since when           |
@@ -73,6 +74,7 @@ mod homes;
 mod invariants;
 mod lateness;
 mod ledger;
+mod limps;
 mod locations;
 mod need;
 mod offers;

@@ -9,7 +9,8 @@
 //! 3. When many workers look sick at once, the cause is a common one, and little of that time is held against any.
 //!
 //! A worker that makes no progress at all may be about to go on at full speed. So a stall counts as delay only for its
-//! first moments, and is otherwise waited out until its worker's recent stalls outlast `Config::stall_ms`.
+//! first moments, and is otherwise waited out until its worker's recent stalls outlast `Config::stall_ms`. `limps`
+//! tells such stalls from a bad link.
 //!
 //! The waits for several sick workers must not add up. So a cut's time runs for both its ends, and all disks are checked
 //! as soon as anybody is in trouble.
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::account::{Account, MOST_OFFENCES, PATIENCE_MS, PROBATION_MS, Symptom};
 use crate::health::{Health, QUIET_MS};
+use crate::limps::Limps;
 use crate::speed::{Rates, SLOW_FACTOR};
 use crate::state::State;
 use crate::vocabulary::*;
@@ -36,6 +38,7 @@ const COMMON_PART: f64 = 0.25;
 #[derive(Default)]
 pub(crate) struct Stragglers {
     pub waits: Waits,
+    limps: Limps,
     zones: Zones,
     /// An account outlives its worker's loss while it has offences, since the worker may connect again.
     accounts: BTreeMap<WorkerId, Account>,
@@ -134,13 +137,15 @@ impl Stragglers {
         // Other jobs may keep every slot busy for ever while one waits, so a sick worker counts as a slot at least.
         let idle_slots: u32 = state.workers.values().map(|it| it.slots.count.saturating_sub(it.busy_slots())).sum();
         self.spent_ms = self.spent_ms.saturating_sub(elapsed_ms * u64::from(idle_slots).max(sick as u64));
+        let part = if now < self.common_trouble_until { COMMON_PART } else { 1.0 };
         for (id, (symptom, lag)) in findings {
-            let part = if lag > 0.0 && now < self.common_trouble_until { COMMON_PART } else { 1.0 };
-            self.charge(state, id, symptom, elapsed_ms, lag * part);
+            self.charge(state, id, symptom, elapsed_ms, if lag > 0.0 { lag * part } else { lag });
             if lag > 0.0 {
                 self.judge(state, health, id, symptom);
             }
         }
+        self.limps.handle_check(state, self.peers, elapsed_ms as f64 * part);
+        self.limps.all().into_iter().for_each(|id| self.judge(state, health, id, Symptom::Limping));
         if let Some(side) = side {
             self.judge_zone(state, health, side);
         }
@@ -230,11 +235,12 @@ impl Stragglers {
             }
             // Its only reader may as well be the slow end.
             Symptom::Serving { .. } => (account.awaited_ms, state.config.stall_ms()),
+            Symptom::Limping => (self.limps.awaited_ms(id), HEARTBEAT_MS),
             _ => (0, 0),
         };
         let is_waited_out = waited_ms > 0 && (waited_ms >= least_ms || account.was_awaited_in_vain());
         let symptom = if symptom == Symptom::Stalled && is_waited_out { Symptom::Stuck } else { symptom };
-        let is_at_fault = symptom == Symptom::Stuck || account.is_out_of_patience();
+        let is_at_fault = matches!(symptom, Symptom::Stuck | Symptom::Limping) || account.is_out_of_patience();
         let is_spared = !is_at_fault || state.is_last(id);
         let (now, account) = (state.now, self.account_mut(id));
         match &mut state.worker_mut(id).exclusion {
@@ -317,7 +323,8 @@ impl Stragglers {
             let (worker, is_first) = (&state.workers[&id], self.accounts[&id].offences == 1);
             // A first stall is forgiven as soon as it ends.
             let is_over = |it: &Exclusion| state.now >= it.until || (it.symptom == Symptom::Stuck && is_first);
-            let is_due = worker.exclusion.as_ref().is_some_and(is_over) || (nobody_gets_on && !state.hangs(worker));
+            let is_due = (worker.exclusion.as_ref().is_some_and(is_over) && !self.limps.has(id))
+                || (nobody_gets_on && !state.hangs(worker));
             if nobody_is_left || fallback == Some(id) || (is_due && worker.stall_ms(state.now) == 0) {
                 self.readmit(state, health, id);
             }
@@ -346,6 +353,7 @@ impl Stragglers {
             Symptom::Fetching { is_cut: true, .. } => "its fetches keep failing".into(),
             Symptom::Serving { .. } => format!("it kept its readers waiting for {wait}, {moving}"),
             Symptom::Fetching { .. } => format!("it waited {delay} for its input, {moving}"),
+            Symptom::Limping => format!("it is heard only in spells, {moving}"),
             Symptom::Computing => {
                 let [own, usual] = [worker.speed.rates, self.peers].map(|rates| rates.cpu_fraction * 100.0);
                 format!("its tasks fell {delay} behind, with {own:.0}% of a core where its peers have {usual:.0}%")

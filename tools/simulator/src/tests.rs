@@ -455,6 +455,16 @@ fn the_reactions_to_a_rough_night_do_not_feed_each_other() {
     }
 }
 
+/// Without `limps` these nights take four to six times the calm one. `simulate ailing half 3` plays larger ones.
+#[test]
+fn links_that_stay_bad_and_hold_up_heartbeats_too_are_soon_gone_round() {
+    let calm_ms = run(&night::calm(long(), 0)).unwrap().wall_ms[&0];
+    for outcome in seeds::in_parallel(0..4, |seed| run(&night::ailing(long(), seed)).unwrap()) {
+        assert!(outcome.fetched_bytes * 4 < outcome.shuffle_bytes * 5, "{outcome:?}");
+        assert!(outcome.wall_ms[&0] * 2 < calm_ms * 3, "{outcome:?}");
+    }
+}
+
 #[test]
 fn on_long_a_freeze_of_20_s_in_the_first_half_of_the_scan_reruns_nothing() {
     let calm = run(&long()).unwrap();
