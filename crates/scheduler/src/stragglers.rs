@@ -158,7 +158,8 @@ impl Stragglers {
     fn fade(&mut self, state: &State, elapsed_ms: Millis) {
         for (&id, worker) in &state.workers {
             self.account_mut(id);
-            if worker.liveness.suspicion.is_some() || worker.reported_stall_ms() > CHARGED_STALL_MS {
+            let is_absent = worker.liveness.suspicion.is_some() || worker.vitals.hears_no_orders();
+            if is_absent || worker.reported_stall_ms() > CHARGED_STALL_MS {
                 self.waits.forget_trouble_with(id);
             }
         }

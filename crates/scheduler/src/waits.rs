@@ -109,7 +109,7 @@ impl Waits {
         }
     }
 
-    /// Trouble with a worker that is absent or stalled says nothing about its peers.
+    /// Trouble with a worker that is absent, stalled or hears no orders says nothing about its peers.
     pub fn forget_trouble_with(&mut self, id: WorkerId) {
         for peer in self.troubles.remove(&id).unwrap_or_default().into_keys() {
             self.troubles.entry(peer).and_modify(|peers| _ = peers.remove(&id));
