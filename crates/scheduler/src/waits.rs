@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::account::Symptom;
 use crate::api::Record;
+use crate::config::MOST_OVERDUE_SOURCES;
 use crate::health::QUIET_MS;
 use crate::state::State;
 use crate::vocabulary::*;
@@ -130,8 +131,8 @@ impl Waits {
         // What a quiet worker last said may be long out of date.
         let complains = |it: &Worker| !it.vitals.heartbeat.overdue_sources.is_empty() && !it.is_quiet(state.now);
         for (&reader, worker) in state.workers.iter().filter(|(_, it)| complains(it)) {
-            let sources = worker.vitals.heartbeat.overdue_sources.iter().filter(|&&it| is_in_use(state, it));
-            let all = sources.map(|&source| Wait { reader, source, is_cut: self.is_cut(reader, source) });
+            let sources = self.awaited_sources(state, reader);
+            let all = sources.iter().map(|&source| Wait { reader, source, is_cut: self.is_cut(reader, source) });
             // A cut holds up a job even while other jobs keep the slots busy, and may hide behind a source that stalls.
             let lacks_input = is_in_use(state, reader) && is_there(reader) && worker.attempts.values().any(is_fetching);
             let cuts: Vec<Wait> = all.clone().filter(|it| it.is_cut && lacks_input && is_there(it.source)).collect();
@@ -142,6 +143,17 @@ impl Waits {
             waits.extend(cuts);
         }
         waits
+    }
+
+    /// A heartbeat names only the oldest few. If those have all been given up on, they must not hide the reader's other cuts.
+    fn awaited_sources(&self, state: &State, reader: WorkerId) -> Vec<WorkerId> {
+        let named = &state.workers[&reader].vitals.heartbeat.overdue_sources;
+        let mut sources: Vec<WorkerId> = named.iter().copied().filter(|&it| is_in_use(state, it)).collect();
+        if sources.is_empty() && named.len() == MOST_OVERDUE_SOURCES {
+            let cuts = self.cuts.range((reader, 0)..=(reader, WorkerId::MAX));
+            sources.extend(cuts.map(|(&(_, source), _)| source).filter(|&it| is_in_use(state, it)));
+        }
+        sources
     }
 
     /// Blames one end of each wait, and returns the gravest symptom of each worker that is blamed.

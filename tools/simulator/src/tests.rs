@@ -75,6 +75,12 @@ fn a_job_ends_when_most_workers_keep_coming_and_going() {
     [2_000_010_111, 2_000_012_308, 2_000_019_638].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
 }
 
+/// The one sound worker of twelve waits for more sources than its heartbeat can name.
+#[test]
+fn a_job_ends_when_bypassed_sources_hide_the_others() {
+    run(&seeds::setup(2_000_014_859)).unwrap();
+}
+
 /// The only other worker hangs on its mount in another task, so it is no use to wait ever longer for it.
 #[test]
 fn a_task_that_kills_workers_fails_its_job_while_another_worker_hangs() {
