@@ -122,3 +122,13 @@ With [fewer copies](fewer-copies-of-a-shuffle.md), and everything else since 31a
 
 Parquet saves 6 s of CPU, and shares all but its scan with JSON, which saves nothing. The runs of one build differ by a quarter, so that may be noise. The parser of JSON
 [had not become slower](json-lines-in-chains.md).
+
+The same comparison at d596d78, with that page's parser and a faster router and writer:
+
+| | 31a55ce: wall s, CPU s | d596d78 | Ratio |
+|---|---|---|---|
+| From JSON | 4.75, 67.9 | 4.23, 61.1 | 0.89, 0.90 |
+| From Parquet | 2.99, 40.3 | 2.76, 37.1 | 0.92, 0.92 |
+
+**Parquet's ratio is worse than at 2c85de2.** Round by round it was 0.95, 0.96 and 0.78, and DuckDB's own time moved from 3.95 to 4.80 s. JSON gained more than the profiles explain. So six runs seem unable to
+resolve 7%, in either direction. We did not run 2c85de2 against d596d78, which would rule out a slowdown.
