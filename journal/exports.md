@@ -20,3 +20,6 @@ file each id has verdicts of its own, or a nightly export would read all earlier
 export leaves only its file.
 
 One file is written by one task, which uploads it in parts. The coordinator could join the parts of a CSV file, but not of a Parquet file.
+
+A first outside try found two faults. A link to a table's partition or log hid the table, and an export replaced its files, so links are now resolved first.
+And bytes were written as hex digits, which read back as other bytes. A text export now refuses them.

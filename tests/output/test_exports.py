@@ -86,9 +86,21 @@ def test_what_is_refused(cluster, tmp_path):
         (export(tmp_path / "a") + " PARTITIONED BY (n)", 2, "partitioned"),
         (export(tmp_path / "a") + " OPTIONS ('mode' 'append')", 2, "only option"),
         (export(tmp_path / "a", "SELECT INTERVAL '1 day' AS i", "PARQUET"), 2, "cannot hold i"),
+        (export(tmp_path / "a.csv", "SELECT decode('ff00', 'hex') AS b"), 2, "b has bytes"),
+        (export(tmp_path / "a", "SELECT [{'x': decode('ff', 'hex')}] AS b", "JSON"), 2, "b has bytes"),
     ]:
         assert why in cluster.run(script, code=code).stderr
     assert (visible(tmp_path), visible(tmp_path / "empty")) == (["empty", "folder.csv", "table"], ["_SUCCESS"])
+
+
+def test_a_link_leads_no_export_into_a_table(cluster, tmp_path):
+    table = tmp_path / "table"
+    cluster.run(export(table, "SELECT 1 AS n, 'a' AS p", "DELTA") + " PARTITIONED BY (p)")
+    for format, file in {"JSON": table / f"_delta_log/{0:020}.json", "PARQUET": next(table.glob("p=a/*"))}.items():
+        before = file.read_bytes()
+        (tmp_path / format).symlink_to(file.parent)
+        assert "Delta table" in cluster.run(export(tmp_path / format / file.name, format=format), code=1).stderr
+        assert file.read_bytes() == before
 
 
 def test_an_export_stays_within_the_prefixes_and_out_of_the_warehouse(tmp_path):

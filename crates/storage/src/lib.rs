@@ -37,7 +37,7 @@ pub use create::{NumberedFiles, create_if_absent, probe_create_if_absent};
 pub use disk::{NOT_A_FILE, agree_but_for_inodes, inode_in, is_named_as_upload, version_on_disk};
 pub use folder::DATA_DRAFT_PREFIX;
 pub use list::{MAX_FILES, is_hidden, list_folder};
-pub use location::{absolute_location, parse_location, parse_unambiguous, show_location, url_of};
+pub use location::{absolute_location, parse_location, parse_unambiguous, resolve_links, show_location, url_of};
 pub use messages::{describe, is_denial};
 pub use options::StorageOptions;
 pub use overflow::{OVERFLOW_PART_BYTES, Overflow, refuse_link_into_overflow};

@@ -258,7 +258,7 @@ fn may_hang<T>(calls: impl FnOnce() -> T) -> T {
 }
 
 /// Where a path really is, or would be if it were created. A broken link leads nowhere that can be checked.
-pub(crate) fn resolve_links(path: &std::path::Path) -> Option<PathBuf> {
+pub fn resolve_links(path: &std::path::Path) -> Option<PathBuf> {
     for ancestor in path.ancestors() {
         match ancestor.canonicalize() {
             Ok(real) => return Some(real.join(path.strip_prefix(ancestor).ok()?)),

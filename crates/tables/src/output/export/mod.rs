@@ -10,12 +10,12 @@ mod write;
 
 use std::sync::Arc;
 
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use futures::{StreamExt, TryStreamExt};
 use itertools::Itertools;
 use object_store::path::{Path, PathPart};
 use reweave_delta::commit::check_writable;
-use reweave_storage::{Access, Stores, show_location, url_of};
+use reweave_storage::{Access, Stores, resolve_links, show_location, url_of};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -115,20 +115,29 @@ async fn obstacle_at(site: &Log) -> Result<Option<String>> {
     })
 }
 
+async fn refuse_site_in_table(output: &Url, site: &Log, stores: &Stores) -> Result<()> {
+    let folder = site.folder();
+    let real = stores.runtime().spawn_blocking(|| resolve_links(&folder?)).await.map_err(|it| site.explain(it))?;
+    let real = real.map(Path::from_absolute_path).transpose().map_err(|it| site.explain(it))?;
+    // The search for a table ends at a hidden folder, but an export must replace no file of a table's log either.
+    let folders =
+        [Some(site.root.clone()), real].into_iter().dedup().flat_map(|it| std::iter::successors(it, Path::parent));
+    for hidden in folders.filter(|it| it.filename().is_some_and(reweave_storage::is_hidden)).collect_vec() {
+        let neighbour = url_of(output, &hidden.parent().unwrap_or_default().join("any"));
+        if let Some(table) = enclosing_table(&neighbour, stores).await?.as_ref().map(show_location) {
+            return Err(Error::about(output, format!("an export cannot go into the Delta table {table}")));
+        }
+    }
+    Ok(())
+}
+
 impl Destination {
     /// Checks, before any work is done, that the export could succeed. It leaves nothing behind.
     pub async fn prepare_export(output: &Url, rows: &Schema, export: Export, stores: &Stores) -> Result<Self> {
         stores.open_async(output, Access::Write).await?;
         let site = Log::open(&export.site_of(output)?, Access::Write, stores).await?;
         check_writable(&site).await?;
-        // The search for a table ends at a hidden folder, but an export must replace no file of a table's log either.
-        let folders = std::iter::successors(Some(site.root.clone()), Path::parent);
-        for hidden in folders.filter(|it| it.filename().is_some_and(reweave_storage::is_hidden)).collect_vec() {
-            let neighbour = url_of(output, &hidden.parent().unwrap_or_default().join("any"));
-            if let Some(table) = enclosing_table(&neighbour, stores).await?.as_ref().map(show_location) {
-                return Err(Error::about(output, format!("an export cannot go into the Delta table {table}")));
-            }
-        }
+        refuse_site_in_table(output, &site, stores).await?;
         if let Some(obstacle) = obstacle_at(&site).await? {
             return Err(Error::about(output, obstacle));
         }
@@ -141,6 +150,13 @@ impl Destination {
                 rows.fields().iter().map(|it| Field::new(it.name(), plain(it.data_type()), true)).collect_vec(),
             ),
         };
+        let has_bytes = |field: &&FieldRef| schema::contains(field.data_type(), DataType::is_binary);
+        if let Some(field) = schema.fields().iter().find(has_bytes).filter(|_| export.format != Format::Parquet) {
+            return Err(Error::Script(format!(
+                "{} has bytes, which text cannot hold: export encode(..., 'hex') of them, or Parquet",
+                field.name()
+            )));
+        }
         Ok(Destination {
             location: site.location,
             schema: Arc::new(schema),
