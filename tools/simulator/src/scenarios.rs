@@ -39,6 +39,20 @@ w2 finds map/0 bad on w1",
     assert!(transcript.ends_with("nothing\n"), "{transcript}");
 }
 
+/// A known issue: the zone is let back as soon as all the other workers have waited 5 s for their files.
+#[test]
+#[should_panic(expected = "w4 is back")]
+fn a_zone_stays_away_while_the_other_redoes_its_scans_from_a_slow_store() {
+    let transcript = play(
+        "= A zone makes way, and its outputs are redone slowly
+given w1 joins zone a, w2 joins zone a, w3 joins zone b, w4 joins zone b
+given stage map 4, finish all of map, stage out 2 reads map durable, wait 4s
+given w1 waits for w3 w4, w2 waits for w3 w4, wait 5s, w1 recovers, w2 recovers
+w1 hangs on its mount in map/2#2, w2 hangs on its mount in map/3#2, wait 10s",
+    );
+    assert!(!transcript.contains("is back"), "{transcript}");
+}
+
 /// Nobody is called slow while most workers are behind, and no fetch fails. So only the fallback worker's word can end this.
 #[test]
 fn a_source_that_sends_a_trickle_makes_way_in_the_end_although_most_workers_hang() {
