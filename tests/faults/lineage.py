@@ -19,6 +19,7 @@ BYPASSED = "what it holds is redone"
 SPECULATION_FLOOR_MS = 4_500
 # With a store, a task may be hedged after so many losses, once a run of this number or a later one has passed that floor.
 HEDGE_LOSSES, HEDGE_RUN, HEDGED_ATTEMPTS = 10, 3, 4
+HEDGE_WINDOW_MS = 120_000
 # The holder of what is saved in `--overflow`. No worker has this name.
 STORE = "the store"
 
@@ -57,7 +58,7 @@ class Lineage:
         # Each rerun's position, event, task, unanswered gaps, and whether it doubled a slow attempt.
         self._reruns = []
         self._now = 0
-        self._has_store, self._gone = False, set()
+        self._has_store, self._gone = False, {}
         self.follow(events)
 
     def follow(self, events):
@@ -156,9 +157,10 @@ class Lineage:
         self._review(task)
 
     def _note_long_runs(self, task, event):
-        if self._has_store and len(self._gone) >= HEDGE_LOSSES:
-            later = [start["time_ms"] for start in task.running.values() if start["run"] >= HEDGE_RUN]
-            task.may_be_hedged |= any(event["time_ms"] - since >= SPECULATION_FLOOR_MS for since in later)
+        for since in (start["time_ms"] for start in task.running.values() if start["run"] >= HEDGE_RUN):
+            losses = sum(time >= since - HEDGE_WINDOW_MS for time in self._gone.values())
+            is_long = event["time_ms"] - since >= SPECULATION_FLOOR_MS
+            task.may_be_hedged |= self._has_store and is_long and losses >= HEDGE_LOSSES
 
     def _on_task_finished(self, event):
         task = self._task(event)
@@ -197,7 +199,7 @@ class Lineage:
             self._excluded.add(event["worker"])
             self._stalled.discard(event["worker"])
         if event["evidence"] == "silent":
-            self._gone.add(event["worker"])
+            self._gone[event["worker"]] = event["time_ms"]
         if event["evidence"] == "stalled":
             self._stalled.add(event["worker"])
         elif event["evidence"] == "silent" or BYPASSED in detail:
@@ -212,7 +214,7 @@ class Lineage:
 
     def _on_worker_lost(self, event):
         """Its name may come back, on a process that has nothing."""
-        self._gone.add(event["worker"])
+        self._gone[event["worker"]] = event["time_ms"]
         for task in self.tasks.values():
             task.holders.discard(event["worker"])
             task.running = {number: e for number, e in task.running.items() if e["worker"] != event["worker"]}

@@ -59,6 +59,8 @@ pub struct Oracle<'a> {
     /// The workers that were lost or fell silent, and the tasks that have started three times.
     gone: BTreeSet<WorkerId>,
     third_runs: BTreeSet<TaskId>,
+    /// The tasks of which an attempt was long enough to be doubled at all.
+    pub long_tasks: BTreeSet<TaskId>,
 }
 
 /// What a worker has been given since its last exclusion, and for how long it has computed at that.
@@ -126,6 +128,7 @@ impl<'a> Oracle<'a> {
             store_was_down: false,
             gone: BTreeSet::new(),
             third_runs: BTreeSet::new(),
+            long_tasks: BTreeSet::new(),
         }
     }
 
@@ -399,7 +402,10 @@ impl<'a> Oracle<'a> {
             let has_excuse = task.holders.iter().chain([&task.maker]).all(|&worker| self.is_excused(worker));
             self.require(has_excuse || task.was_evicted, "precise: reran the output of a sound worker", attempt);
         }
-        let may_hedge = self.setup.config.has_overflow && self.gone.len() >= 10 && self.third_runs.contains(&id);
+        let may_hedge = self.setup.config.has_overflow
+            && self.gone.len() >= 10
+            && self.third_runs.contains(&id)
+            && self.long_tasks.contains(&id);
         if may_hedge && task.attempts.values().filter(|(worker, _)| !self.is_excused(*worker)).count() < 4 {
             return;
         }
