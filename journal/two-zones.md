@@ -28,5 +28,6 @@ With real processes, a small job then sometimes got single workers blamed. Two r
 
 The bytes that cross are counted by their readers, and are not logged, so that the job log's format stays. After a takeover the summary says "at least".
 
-**Not solved: a zone may be let back too soon.** Of six later runs of the nightly job with the slow link, one took 2.82 times the calm time, and one 4.48. In the latter's events the zone made way twice, and was
+**A zone was let back too soon.** Of six later runs of the nightly job with the slow link, one took 2.82 times the calm time, and one 4.48. In the latter's events the zone made way twice, and was
 back 5.7 s later each time. Excluded workers are readmitted when all the others hang, and a task counts as hanging once it has waited 5 s for a store. That fits six workers which all redo scans over thin links.
+A zone now returns for that reason only once each of the others has been held up for 30 s. A scenario shows it; the real runs have not been repeated.

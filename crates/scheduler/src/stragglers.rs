@@ -320,12 +320,15 @@ impl Stragglers {
         let fallback = fallback::take_excluded(state);
         let nobody_is_left = state.schedulable_workers().next().is_none();
         let nobody_gets_on = state.schedulable_workers().all(|(_, worker)| state.hangs(worker));
+        // To redo a zone's outputs, all the others wait for their files at once. So it is let back only after a whole holdup.
+        let nobody_has_got_on = state.schedulable_workers().all(|(_, it)| it.attempts.values().any(|it| it.is_held_up));
         for id in state.workers_where(|worker| worker.exclusion.is_some()) {
             let (worker, is_first) = (&state.workers[&id], self.accounts[&id].offences == 1);
             // A first stall is forgiven as soon as it ends.
             let is_over = |it: &Exclusion| state.now >= it.until || (it.symptom == Symptom::Stuck && is_first);
+            let is_remote = worker.exclusion.as_ref().is_some_and(|it| matches!(it.symptom, Symptom::Remote { .. }));
             let is_due = (worker.exclusion.as_ref().is_some_and(is_over) && !self.limps.has(id))
-                || (nobody_gets_on && !state.hangs(worker));
+                || (nobody_gets_on && !state.hangs(worker) && (!is_remote || nobody_has_got_on));
             if nobody_is_left || fallback == Some(id) || (is_due && worker.stall_ms(state.now) == 0) {
                 self.readmit(state, health, id);
             }

@@ -39,9 +39,7 @@ w2 finds map/0 bad on w1",
     assert!(transcript.ends_with("nothing\n"), "{transcript}");
 }
 
-/// A known issue: the zone is let back as soon as all the other workers have waited 5 s for their files.
 #[test]
-#[should_panic(expected = "w4 is back")]
 fn a_zone_stays_away_while_the_other_redoes_its_scans_from_a_slow_store() {
     let transcript = play(
         "= A zone makes way, and its outputs are redone slowly

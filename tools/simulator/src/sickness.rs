@@ -107,7 +107,8 @@ impl World<'_> {
         let stalled_ms = worker.condition.hung_since.filter(|_| sickness.is_some()).map_or(0, |since| now - since);
         for (&attempt, started_at) in worker.attempts.iter().filter_map(|(id, it)| Some((id, it.started_at?))) {
             self.oracle.note_hang(attempt, stalled_ms.min(now.saturating_sub(started_at)));
-            let is_long = now + crate::oracle::SLACK_MS >= started_at + self.setup.config.speculation_floor_ms;
+            let is_long =
+                now + crate::oracle::SLACK_MS >= started_at.saturating_add(self.setup.config.speculation_floor_ms);
             self.oracle.long_tasks.extend(is_long.then_some(attempt.task));
         }
         for (attempt, ms) in worker.stalls.drain(..) {
