@@ -1573,7 +1573,7 @@ if __name__ == "__main__":
         type=words,
         default=LANES,
         help=f"what each client sends: {','.join(LANES)}, or hostile, cleaner, with --store s3 restless, "
-        "and with --secure names, inserts, edits, look, outsider",
+        "and with --secure names, inserts, edits, sweeps, look, outsider",
     )
     parser.add_argument("--keep", type=Path, help="a new folder for the logs, the tables and record.json")
     # This saves a new campaign, a gain that was not measured. It is off because it tests nothing new of the engine.

@@ -87,7 +87,7 @@ class Statements(traffic.Traffic):
         return f"public.{family}{int((time.time() - self.began) // EPOCH)}"
 
     def change_rows(self, kind: str, verb: str, rng: Random) -> None:
-        target = self.lasting("swept" if verb == "vacuum" else rng.choice(["shared", "swept"]))
+        target = self.lasting("swept" if kind == "sweeps" else rng.choice(["shared", "swept"]))
         if not (entry := self.logs.entry(target)):
             return self.send(kind, "create_if", target, "bo", rng)
         if rng.random() < 0.05:
@@ -103,7 +103,10 @@ class Statements(traffic.Traffic):
         self.change_rows("inserts", rng.choice(INSERTS), rng)
 
     def edits(self, rng: Random) -> None:
-        self.change_rows("edits", rng.choice([*EDITS, "vacuum", "vacuum"]), rng)
+        self.change_rows("edits", rng.choice(EDITS), rng)
+
+    def sweeps(self, rng: Random) -> None:
+        self.change_rows("sweeps", rng.choice(["vacuum", "vacuum", "vacuum", "restore", "overwrite_day"]), rng)
 
     def look(self, rng: Random) -> None:
         """Reads a table by its name, or the list of names."""

@@ -120,15 +120,23 @@ class Judge:
                 yield "retention", f"{job['name']} has restored a file that is gone"
         if before is None or after is None:
             return
-        allowed, unseen = [rows_after(job, before)], Counter[Row]()
-        for other in reversed(versions[self.during(job, folder).start + 1 : number] * (verb in MAY_MISS_APPENDS)):
-            if self.verb_of(other) in APPENDS:
-                unseen += counted(self.jobs[other["authors"][0]]["source"]) & before
-                allowed.append(rows_after(job, before - unseen) + unseen)
-        if after not in allowed:
-            lacks, extra = list((allowed[0] - after).elements()), list((after - allowed[0]).elements())
+        expected = rows_after(job, before)
+        if after != expected and not (verb in MAY_MISS_APPENDS and after in self.if_earlier(job, folder, number)):
+            lacks, extra = list((expected - after).elements()), list((after - expected).elements())
             why = f"lacks {len(lacks)} rows, as {lacks[:3]}, and has {len(extra)} too many, as {extra[:3]}"
             yield "statements", f"{job['name']} ({verb}) {why}"
+
+    def if_earlier(self, job: Job, folder: str, number: int) -> Iterator[Counter[Row]]:
+        """What the table holds if the job counts as older than some of the commits that were made while it ran."""
+        first, before = max(0, self.during(job, folder).start), self.rows[folder][number - 1] or Counter()
+        for start in range(first, number - 1):
+            others = [self.jobs[name] for it in self.tables[folder][start + 1 : number] for name in it["authors"]]
+            unseen = counted([row for it in others if it["verb"] in APPENDS for row in it["source"]]) & before
+            yield rows_after(job, before - unseen) + unseen
+            if (rows := self.rows[folder][start]) is not None and all(it["verb"] != "restore" for it in others):
+                for it in job, *others:
+                    rows = rows_after(it, rows)
+                yield rows
 
     def verb_of(self, version: Version) -> str | None:
         return next((self.jobs[name]["verb"] for name in version["authors"] if name in self.jobs), None)
