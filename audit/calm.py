@@ -1125,6 +1125,43 @@ def p132_p133_saved_outputs_are_hidden_and_deleted():
     call("cancel", "one"), until(lambda: not files())
 
 
+def p147_a_vacuum_spares_jobs_that_another_coordinator_prepared():
+    head, first = coordinator("--warehouse", "house"), worker()
+    run("CREATE TABLE t AS SELECT value AS n FROM range(3)")
+    [table] = Path("house/tables").iterdir()
+    write_deltalake(table, pa.table({"n": [7]}), mode="overwrite")
+    first.kill()
+    reader = held("reader", f"CREATE EXTERNAL TABLE o STORED AS DELTA LOCATION '{table}' OPTIONS ('version' '0');"
+                  "SELECT sum(n) AS n FROM o", "--option=priority=-5")  # fmt: skip
+    sweeper = held("sweeper", "VACUUM t RETAIN 0 HOURS FORCE", "--option=priority=5")
+    until(lambda: [job["state"] for job in records("jobs")].count("queued") == 2)
+    head.kill(), head.wait(), start(*head.args[1:]), worker(slots=1)
+    assert sweeper.wait(90) == 0 and reader.wait(90) == 0 and "\n3\n" in reader.said(), reader.said()
+    until(lambda: run("VACUUM t RETAIN 0 HOURS FORCE") and len(list(table.rglob("*.parquet"))) == 1)
+    assert column(table) == [7]
+
+
+def p149_statements_that_would_break_a_table():
+    coordinator(), worker()
+    for table, key in ("t", None), ("feed", "delta.enableChangeDataFeed"), ("only", "delta.appendOnly"):
+        write_deltalake(table, pa.table({"n": [1, 2]}), configuration=key and {key: "true"})
+    DeltaTable("t").alter.add_constraint({"small": "n < 10"})
+    for script in (
+        "MERGE INTO './t' t USING (VALUES (1), (1)) s (n) ON t.n = s.n WHEN MATCHED THEN UPDATE SET n = 5",
+        "MERGE INTO './t' t USING (SELECT value % 99999 AS n FROM range(300000)) s ON t.n = s.n WHEN MATCHED THEN DELETE",
+        "UPDATE './t' SET n = n + 8",
+        "UPDATE './t' SET n = n * 1.5",
+        "VACUUM './t' RETAIN 1 HOURS",
+        "DELETE FROM './feed' WHERE n = 1",
+        "UPDATE './only' SET n = 3",
+    ):
+        assert "expected" not in run(script, code=(1, 2)).lower()
+    assert column("t") == column("feed") == column("only") == [1, 2]
+    run("DELETE FROM './t' WHERE n = 1"), run("VACUUM './t' RETAIN 0 HOURS FORCE")
+    run("RESTORE './t' TO VERSION AS OF 0", code=(1, 2))
+    assert column("t") == [2]
+
+
 def stop():
     for process in started:
         process.kill(), process.wait()

@@ -17,6 +17,7 @@ CATALOG, NEVER = "_catalog", float("inf")
 APPENDS = "insert", "copy"
 MAY_MISS_APPENDS = "delete", "delete_day", "update", "move"
 MAY_CONFLICT = *MAY_MISS_APPENDS, "count", "upsert", "insert_new", "merge_day", "optimize", "restore"
+READ_ONE_DAY = "count", "delete_day", "update", "merge_day"
 CONFLICT = f"changed|meanwhile|{verdicts.FOUND_ABORTED}"
 
 
@@ -188,7 +189,9 @@ class Judge:
                 return True
         if len({tuple(versions[number]["columns"]) for number in during if number >= 0}) > 1:
             return bool(re.search(f"column|{CONFLICT}", said))
-        others = [versions[number] for number in during[1:] if versions[number]["added"] or versions[number]["removed"]]
+        read = f"day={job['day']}/" if verb in READ_ONE_DAY else ""
+        later = (versions[number] for number in during[1:])
+        others = [it for it in later if any(path.startswith(read) for path in [*it["added"], *it["removed"]])]
         harmless = APPENDS if verb in (*MAY_MISS_APPENDS, "optimize") else ("optimize",) * (verb == "count")
         has_rival = any(self.verb_of(other) not in harmless for other in others)
         return verb in MAY_CONFLICT and has_rival and bool(re.search(CONFLICT, said))
