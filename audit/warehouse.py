@@ -17,7 +17,7 @@ CATALOG, NEVER = "_catalog", float("inf")
 APPENDS = "insert", "copy"
 MAY_MISS_APPENDS = "delete", "delete_day", "update", "move"
 MAY_CONFLICT = *MAY_MISS_APPENDS, "count", "upsert", "insert_new", "merge_day", "optimize", "restore"
-READ_ONE_DAY = "count", "delete_day", "update", "merge_day"
+READ_ONE_DAY = "count", "delete_day", "update"
 CONFLICT = f"changed|meanwhile|{verdicts.FOUND_ABORTED}"
 
 
