@@ -391,6 +391,17 @@ def a_read_by_name_that_doubled_a_row(it: Forgery) -> Expected:
     return "atomic", "read no version"
 
 
+def an_export_that_failed_and_is_there(it: Forgery) -> Expected:
+    for one in it.job("export", lambda job: job["is_folder"])["tries"]:
+        one["code"] = 1
+    return "exports", "has rows of"
+
+
+def an_export_that_succeeded_and_is_missing(it: Forgery) -> Expected:
+    it.job("export", bool)["sights"][0] |= {"is_done": False, "authors": []}
+    return "exports", "was missing"
+
+
 LIES = [lie for name, lie in list(globals().items()) if name.startswith(("a_", "an_"))]
 
 

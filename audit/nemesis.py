@@ -37,6 +37,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 import deltalake
 import drains
+import exports
 import lies
 import meanings
 import reference
@@ -827,7 +828,7 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
             job["id"]: time.sleep(rng.uniform(0, 0.5)) or traffic.cancel_at(address, job["id"])
             for job in map(json.loads, listed.splitlines())
             if job["state"] in ("queued", "running", "committing")
-            and job["id"].startswith(("ledger", "counter", "report", "names", "inserts", "edits"))
+            and job["id"].startswith(("ledger", "counter", "report", "names", "inserts", "edits", "export"))
             and rng.random() < 0.4
         }
         time.sleep(seconds)
@@ -1335,6 +1336,7 @@ def judge(record, story):
     yield from traffic.judge(record, may_fail)
     yield from verdicts.judge(record)
     yield from warehouse.judge(record, may_fail)
+    yield from exports.judge(record, may_fail)
     yield from judge_takeovers(record)
     yield from drains.judge(record)
     # What a lost or copied `--state` has saved may stay for a day.
@@ -1501,6 +1503,7 @@ def campaign(cluster, clients, args):
     list(pool.map(clients.reread, list(clients.versions)))
     if has_warehouse:
         record["warehouse"] = clients.logs.record()
+        exports.look_again(clients)
     record["panics"] = cluster.inspect()
     (cluster.folder / "record.json").write_text(json.dumps(record))
     return record
@@ -1573,7 +1576,7 @@ if __name__ == "__main__":
         type=words,
         default=LANES,
         help=f"what each client sends: {','.join(LANES)}, or hostile, cleaner, with --store s3 restless, "
-        "and with --secure names, inserts, edits, sweeps, look, outsider",
+        "and with --secure names, inserts, edits, sweeps, look, outsider, export",
     )
     parser.add_argument("--keep", type=Path, help="a new folder for the logs, the tables and record.json")
     # This saves a new campaign, a gain that was not measured. It is off because it tests nothing new of the engine.

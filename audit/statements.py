@@ -9,6 +9,7 @@ from random import Random
 from typing import Any
 
 import deltalake
+import exports
 import pyarrow as pa
 import traffic
 from meanings import ADMIN, PRIVILEGES, USERS
@@ -115,6 +116,9 @@ class Statements(traffic.Traffic):
         listing = "SELECT table_schema || '.' || table_name FROM information_schema.tables"
         script = f"{self.inputs.tables['numbers']} SELECT {COLUMNS} FROM {target} {slow}" if target else listing
         self.submit(self.begin("look", target=target, user=rng.choice(USERS)), script, {}, rng)
+
+    def export(self, rng: Random) -> None:
+        exports.export(self, rng)
 
     def outsider(self, rng: Random) -> None:
         """The deltalake package, which knows no owners. Its commits carry their names."""

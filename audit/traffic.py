@@ -945,8 +945,8 @@ def judge(record, may_fail):
             and not lost_records(job, record)
         ):
             yield "events", name, f"{job['events_lost']} were told, and then forgotten"
-        if "target" in job:
-            continue  # warehouse.py judges the rest.
+        if "target" in job or "place" in job:
+            continue  # warehouse.py or exports.py judges the rest.
         told = {one["version"] for one in sure if one.get("version") is not None} | set(job["told"])
         if "mode" in job and (
             len(told) != (job["code"] == 0) or len(job["told"]) > 1 or (job["code"] != 0 and name in written)
