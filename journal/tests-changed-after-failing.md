@@ -844,3 +844,21 @@ attempts at most. The first versions of the rule also struck without a store, an
 output that is given up because a reader was held up.
 
 The new test of a slow store first asked that it cost at most 5 s more than one that does not answer, and failed by 13 s. The rule waits for as long as redoing takes, and so the test now allows twice the redoing. The old code fails it.
+
+## The second reading of the changes since b8d2858
+
+The reader wrote none of them.
+
+| Change | As strict? |
+|---|---|
+| The oracle, `Lineage` and the audit's judge allow a hedged task | **No.** Guarantee 4 and P48 are weaker, in time only. Runs without a store, or with under ten losses, are judged as before. The first versions excused more than the guarantee does: the oracle lacked the 5 s, and it and `Lineage` lacked the two minutes. The oracle still lacks the latter, and none of the three asks that most losses were under other tasks |
+| The oracle no longer excuses a saved output that is given up for a reader that was held up | Stricter. Its new excuse needs the new fault of slow reads, but holds however slight the delay |
+| The new test of a slow store allows twice the redoing | It was loosened after it failed, before it had ever passed. Its limit is now that of the guide |
+| Three tests of containment give their recursion a `LIMIT`, so that each round keeps a plan of its own | Yes, with the same limits and assertions. The old script of the first now ends at `max_recursion`, after 5 s |
+| The test of statements that may not run tries Avro in place of CSV | Yes. CSV is now an export, and `test_exports.py` holds it to the prefixes |
+| The JSON fuzzer's oracle takes a respelled key for a malformed line | Yes. It follows a new refusal, and still compares every value |
+| The simulator's bad links, and the fault tests of the catalog and of edits | They only add. `test_a_loss_while_files_are_rewritten` does not assert that its kill came before the job's end |
+
+The reader also changed the audit's judge, and nobody else has read that. It is stricter about full disks under `--overflow`: an error of the store must now have lasted until 45 s before
+the failure. But damage to saved outputs in that time now counts as one, as the guide says. Its new rules for a warehouse were
+[corrected three times](what-the-audits-found.md#with-a-warehouse-exports-and-hedging).
