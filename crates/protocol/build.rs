@@ -5,8 +5,19 @@
 use std::error::Error;
 use std::hash::Hasher;
 
-const CRATES: [&str; 10] =
-    ["child", "delta", "functions", "operators", "protocol", "scheduler", "shuffle", "storage", "tables", "worker"];
+const CRATES: [&str; 11] = [
+    "child",
+    "delta",
+    "functions",
+    "operators",
+    "protocol",
+    "scheduler",
+    "shuffle",
+    "storage",
+    "tables",
+    "warehouse",
+    "worker",
+];
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut hasher = twox_hash::XxHash32::with_seed(0);
