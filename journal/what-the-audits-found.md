@@ -176,3 +176,36 @@ time limit stopped it. `spot_checks.py` and `many_workers.py` were not run. With
 | 9132, 5 times | An unread output was dropped within 0.1 s of a takeover | The judge's, by our reading. Each followed a slow or lost write of the job log, so the output was most likely saved and dropped ahead of it, which guarantee 8 allows |
 | 9120 | A retry committed after `cancel` had exited with 0 | The judge's. A restored `--state` had brought the run before it back, and the cancel met that one. The retry was accepted 0.15 s later |
 | 9121 and 9123, 184 times | Outputs were redone although their neighbours held them | The rig's. A worker did not see disks that were mounted after its start. Once it did, the campaign of 9121 had no complaint (9134) |
+
+## With a warehouse, exports and hedging
+
+A checker who wrote none of the engine added P137 to P151, with their clients and judge. The catalog and each table have a log, so the judge need not search for an
+order: it replays each log against a model of the statements, and asks that every answer and refusal suits a version that was current meanwhile.
+
+Up to seven campaigns ran side by side on 32 shared cores, at a load of 40 to 250, on folders and on `test-s3`.
+
+| Engine | Seeds | Jobs | Struck | Faults |
+|---|---|---|---|---|
+| b3c61cc | 10000 to 10003, 8503, 9132 | 3,010 | 764 | 174 |
+| `MERGE` before it landed | 10004 to 10009, 10011 | 3,096 | 777 | 163 |
+| d596d78, 6951d99 and bccdf70 | 10010, 10012 to 10014 | 1,776 | 438 | 62 |
+| d33c008 | 10020 to 10030, 8503, 9132 | 9,009 | 2,132 | 359 |
+| **75567dc, the last** | 10040 to 10045 | **5,995** | **1,693** | 277 |
+
+In no campaign was a row wrong, an id committed twice, a commit lost or an owner passed over. The last engine drew no complaint. The first commands of 8503 and 9132
+were not kept, so their faults were chosen from the accounts above.
+
+| Seed | What happened | Whose |
+|---|---|---|
+| By hand, on b3c61cc | One id committed twice. Two clusters ran it, and between their starts its table's name passed to another table. A second `CREATE OR REPLACE` so took a confirmed row away | **The engine's.** Mended in d596d78, unless the first run has no cluster or is still being prepared, which the guarantees now assume away. No campaign met it. We found it by asking in which log such an id has its verdict |
+| 9132, on b3c61cc | A recursion of 400 partitions had not ended 185 s after the last fault, at a load of 200. All its saved outputs had been damaged. One reader found 300 of them one by one, in a minute, and a later stage found more, which began the rounds anew | **The engine's, and open.** It kept getting on. The run on d33c008 was a minute shorter and did not meet it, which shows nothing. No job failed for full disks in either |
+| 10004 | Three jobs that were cancelled while `preparing` left their stakes | The engine's, and a known issue. The judge does not look for those |
+| 10004 to 10008, 8 times | A `MERGE` with a `BY SOURCE` clause failed for a commit to a partition that all its conditions ruled out | The engine's against its draft guide. The guide was changed, and then the judge |
+| 10002 | `CREATE TABLE IF NOT EXISTS` committed nothing, just after a `DROP` | The judge's, and corrected. The table was there while the job ran |
+| 10004 | A `DELETE` spared the row of an `INSERT` that had read the table | The judge's, and corrected. Running the `DELETE` first gives the same rows |
+| 10024, 9 times | One worker was called `stuck` after 11 s of stalls, and its outputs were redone | The judge's, which is unchanged. The worker had stalled for 24 s until 42 s before, and that sum fades by only 6 s a minute |
+
+On d33c008 and 75567dc all 58 cases of `calm.py` held, and the 21 of `fairness.py`. All 11 spot checks held on the first, and on the second the ten that do not wait ten minutes for a sweep.
+On both the nightly job ran on 300 worker processes, lost 15, and had DuckDB's rows. Planted in the records of 10002, 10020 and 10021, all 53 lies were caught.
+
+Not checked under faults: stored views and functions, registered tables, and statements from any client but `run`.
