@@ -55,3 +55,8 @@ a table a little more with each statement. Neither was tried. With 512 MiB a fil
 
 **Wrong guesses.** We expected a bare name to mean in a clause what it does in the join. But `INSERT (id) VALUES (id)` was then ambiguous, so a
 clause without a match sees only its own side. And a `RESTORE` took its own commit for an earlier run's, since that added files which no task had written.
+
+## At the full size
+
+[On a quiet machine](../docs/benchmarks.md#merge), the clustered case lost by 3.8 times, where the busy one had shown 1.7. It used 2.2 s of CPU in 1.2 s, so most of it runs on one core.
+We have not profiled it. The hot key cost 30% more CPU, where the small runs had shown none.
