@@ -199,7 +199,7 @@ class Lineage:
             self._excluded.add(event["worker"])
             self._stalled.discard(event["worker"])
         if event["evidence"] == "silent":
-            self._gone[event["worker"]] = self._now
+            self._gone[event["worker"]] = event.get("time_ms", 0)
         if event["evidence"] == "stalled":
             self._stalled.add(event["worker"])
         elif event["evidence"] == "silent" or BYPASSED in detail:
@@ -214,7 +214,7 @@ class Lineage:
 
     def _on_worker_lost(self, event):
         """Its name may come back, on a process that has nothing."""
-        self._gone[event["worker"]] = self._now
+        self._gone[event["worker"]] = event.get("time_ms", 0)
         for task in self.tasks.values():
             task.holders.discard(event["worker"])
             task.running = {number: e for number, e in task.running.items() if e["worker"] != event["worker"]}
