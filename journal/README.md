@@ -56,6 +56,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [The first run at 40 TB](the-first-run-at-40-tb.md), and [why it collapsed](why-the-first-run-collapsed.md)
 - [An eighth of the night](an-eighth-of-the-night.md)
 - [Half of the night](half-of-the-night.md)
+- [The whole night](the-whole-night.md)
 - [Narrow, against 31a55ce](narrow-against-the-last-release.md)
 - [Reactions that cost less than the fault](reactions-that-cost-less.md)
 - [Going round a pause](going-round-a-pause.md)
