@@ -1,6 +1,6 @@
 # An eighth of the night, on real machines
 
-## The question, written before any machine was borrowed
+## The question, written before the run
 
 Do the [new reactions](reactions-that-cost-less.md) hold on real machines at the real depth, and what limits the job once they do?
 

@@ -80,7 +80,7 @@ their tasks' reports would spare Rough one round. A hung fetch is already tried 
   coordinator is paused. It must now speak. A transcript has that case, and the campaign was not run again.
 - With four of five workers sick, 5 simulated clusters of 5,000 take 47 to 50 s, where 45 are allowed. Before, as many took up to 48 s. That is a known issue.
 - A worker that is cut off from the coordinator alone no longer holds up a short job, which could then end before the suspicion that a fault test asserts. The test now waits for that first.
-  Its first replacement was weaker, as a second reader showed: a pause alone satisfied it. It now asks for the evidence `silent`.
+  Its first replacement was weaker, as a second reading showed: a pause alone satisfied it. It now asks for the evidence `silent`.
 - The transcript of a stuck worker's probation now starts that worker's task, which would otherwise move and leave it with nothing to be stuck on.
 
 ## Every run of Rough on a quiet machine

@@ -1,6 +1,6 @@
 # Half of the night: 20 TB on 300 workers
 
-## The question, written before any machine was borrowed
+## The question, written before the run
 
 Do the reactions of b8d2858 hold where links really stall, with a silent loss every two minutes, and what limits the job there?
 

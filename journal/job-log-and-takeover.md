@@ -60,7 +60,7 @@ own last slot for 6 s. With the store's packets dropped, two coordinators answer
 The audit's outage was of 9 s, on a store that also lost answers. That one did not recur by dropping packets alone, but does
 if two requests are left unanswered, which is now a test.
 
-That table is of idle coordinators. With jobs running, on shared cores, an auditor measured 3.0 to 5.5 s after five of eight
+That table is of idle coordinators. With jobs running, on shared cores, the outside check measured 3.0 to 5.5 s after five of eight
 outages of 14 to 30 s. The S3 client waits up to 5 s between tries, which would explain it, but we have not shown that.
 
 A job that has ended stays in the log until its stray files are deleted, which takes up to 10 s. A successor in that time

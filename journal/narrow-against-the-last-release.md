@@ -1,6 +1,6 @@
 # Narrow, against 31a55ce
 
-## The question, written before any machine was borrowed
+## The question, written before the run
 
 What do [fewer shuffled bytes](the-nightly-jobs-roofline.md) and fewer copies gain where each byte crosses a network? The aim is 0.8 of 31a55ce's time on the same machines.
 

@@ -1,6 +1,6 @@
 # Oracles that need no other engine
 
-**The problem.** Outside suites found seven wrong answers at f2a942f that five hunts by hand and a fuzzer had missed. Most
+**The problem.** Outside suites found seven wrong answers at f2a942f that five hunts with written-out queries and a fuzzer had missed. Most
 came from DataFusion's optimizer, so the planner's tests, which compare with DataFusion, could not see them. The fuzzer
 compares with DuckDB, but it takes a cluster and a tenth of a second for a case, and its queries are made to split hot
 keys, not to confuse an optimizer.

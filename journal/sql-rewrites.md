@@ -19,7 +19,7 @@ We met the fifth through our own mistake: the first rewrite of an uncorrelated E
 NOT NULL`, which the optimizer folded to TRUE. Each now has a rewrite and a test.
 
 **What the suites found next.** The first runs of TPC-DS, of the fuzzer, and of over a hundred awkward queries written
-by hand, all against DuckDB:
+one by one, all against DuckDB:
 
 | Symptom | Cause | Now |
 |---|---|---|
@@ -99,9 +99,9 @@ though it gives them one `epoch`. We keep to lengths, and the guide says so.
 We did not try to keep the unique keys that are true. They come back whenever a schema is worked out again, which our
 first attempt set off itself, by reporting their removal as a change.
 
-**A fourth hunt** ran over a thousand queries written by hand, and 6,700 from three generators: nested joins, groups and
+**A fourth hunt** ran over a thousand queries written one by one, and 6,700 from three generators: nested joins, groups and
 subqueries; typed expressions; and USING with clashing names. The generators found only the first two rows here. The
-rest came of asking, by hand, what a function or a clause takes for granted.
+rest came of asking what a function or a clause takes for granted.
 
 | Symptom | Cause | Now |
 |---|---|---|
@@ -114,7 +114,7 @@ rest came of asking, by hand, what a function or a clause takes for granted.
 | `length` of a list was that of its text | Coercion | Its items are counted |
 | `any_value(x ORDER BY y)`, `POSITIONAL JOIN`, and an aggregate of only outer columns | Ignored or misread | Mended, refused, refused |
 
-**A fifth hunt** took everyday reports: some 340 queries by hand, and 1,000 generated ones with joins, stacked windows,
+**A fifth hunt** took everyday reports: some 340 written-out queries, and 1,000 generated ones with joins, stacked windows,
 grouping sets and mixed Parquet types, under forced splits or on workers of 128 MiB. No answer was wrong for being split
 or spilled. These were wrong everywhere:
 
@@ -127,7 +127,7 @@ or spilled. These were wrong everywhere:
 `items * 1.0` stays a double: it is exact as one, and is written to get one. `SIMILAR TO` is accepted only where DuckDB
 and the standard agree, since either reading of `%` would be a wrong answer to somebody.
 
-Somebody else then ran about 200 queries on the builds before and after those changes. `items * 0.5` had become a decimal,
+An independent check then ran about 200 queries on the builds before and after those changes. `items * 0.5` had become a decimal,
 and so met faults that only decimal columns had met:
 
 | Symptom | Cause | Now |

@@ -1,6 +1,6 @@
 # Tests that were changed after they failed
 
-A failing fault test calls for a fix to the system. Where the test was changed instead, somebody other than its author
+A failing fault test calls for a fix to the system. Where the test was changed instead, an independent review
 asked two things: was the old test wrong, and is the new one as strict? Where it was not, it was tightened (8f07af9 and
 the commit of this note).
 
@@ -43,7 +43,7 @@ the commit of this note).
 | A frame too wide to split: 13,000 rows, not 20,000 | Yes. The planner now counts a window's working space, and the guide states the lower limit | **No.** Nothing tried the sizes that were given up. From 14,000 to 24,000 rows, each must now be right or be refused by name |
 | Trap 3 in tasks of 200 bytes | In part. Its rows are half as wide, so at 400 bytes the largest task is close to the new bound of 100 rows: 88 to 96 in 40 runs | **No.** The first workload was gone. It is back beside the new one, with a bound of 200 rows where it had 250 |
 | Two hops, with real processes | Yes. The planner's test did not reach two relays | **No.** Any two relays would do. Now one must feed the window and one the join |
-| `greatest` and `least` of intervals, by hand | Yes. DuckDB says that 35 days are more than a month, yet gives the month as the greatest | Yes |
+| `greatest` and `least` of intervals, with the answers written out | Yes. DuckDB says that 35 days are more than a month, yet gives the month as the greatest | Yes |
 | Lookups correlate on plain columns | No. A subquery that matches on an expression of its own columns is refused | Not a fault, but a gap: of 15 queries tried, 12 were refused and none was wrong. The guide now says so |
 | "A batch of long lists" at 500 rows | No. It showed that a mistaken count ran for hours | **No.** The engine refuses such counts again (5000006), and the 100,000 rows are back |
 | The audit's rule on takeovers | It missed a violation | Stricter |
@@ -108,7 +108,7 @@ Only these changes were read. The Python tests were run once on 59f445d, where t
 | Change | Was the old test wrong? | Was the new one as strict? |
 |---|---|---|
 | An operator panics on a time that its zone moves out of range, not on too many centroids (6dc2db2) | Yes. Its query is now refused before anything panics, and the test itself said to find another way | Yes. Only the query changed. The worker's log shows a real panic, in `chrono`, on a slot's thread. The job must still fail with "panicked", the worker live, and the job beside it be exact with no rerun |
-| "Groups of wide NULLs" (59f445d) | It is new | It can fail: on the build before, the query had not ended after 300 s. Like the other huge queries it may end in an error, so it pins no answer. By hand, with 1 GiB, it gave the right one. The Rust test beside it was only read |
+| "Groups of wide NULLs" (59f445d) | It is new | It can fail: on the build before, the query had not ended after 300 s. Like the other huge queries it may end in an error, so it pins no answer. In a run with 1 GiB, it gave the right one. The Rust test beside it was only read |
 | `test_requests_to_the_job_log_outlast_an_outage` (14bc5d3) | It is new | Both cases can fail. On a build from before, two unanswered requests cost the term, and after six the client gave up. It does not bound the time to recover |
 
 ## The audit's spot checks
@@ -125,7 +125,7 @@ only restores the first limit for a table's log, and removes no check.
 
 ### The audit of priorities
 
-At 51d2487 three cases failed with "the jobs competed for under 3 s". An author of the engine then slowed their store from
+At 51d2487 three cases failed with "the jobs competed for under 3 s". During work on the engine, their store was then slowed from
 150 to 400 ms an answer (5542552).
 
 **The old test was wrong.** Nothing promises that a job lasts. The slots were full, the raised job held 90 to 91% of them, of
@@ -139,7 +139,7 @@ averaged the shares over 10 s, not 3 to 5, which hid shares that follow late. On
 | The changes are left out, in each of the three cases | Not tried | Caught: both changes lost, and a share of 50 to 51% | The same checks |
 | The raise comes 1.6 s late, with no fault | Caught: 87% | **Missed**: 89% | Caught: 80% in the first 3 s |
 
-The reviewer added a check that holds the first 3 s to the same limit of one slot. An author of the engine then read that addition:
+The review added a check that holds the first 3 s to the same limit of one slot. That addition then had a second reading:
 it removes no check, and its window lies inside the 3 s that the jobs must compete for.
 The test then ran once at 51d2487, on a busy machine, and all four cases of priority held.
 
@@ -165,7 +165,7 @@ outputs stopped being needed. Each look now waits out the linger first. No limit
 The `LIMIT` still strikes later than it did: its first eight readers now often end within one turn of the workers, which
 no observer can divide.
 
-**A second reviewer** found the runner as strict as at 1bc1e21, with no limit, seed or workload changed, and the `LIMIT`
+**A second review** found the runner as strict as at 1bc1e21, with no limit, seed or workload changed, and the `LIMIT`
 still struck with 6 to 8 of 24 readers finished and 16 not started. But that test asserted only that something ran again,
 and all three of its cases struck before anything had read the rows that SQL leaves open: the "147 readers" above are
 the scans, which follow a pilot, and the 24 come before the `LIMIT`. It stays, and a new test beside it strikes once a
@@ -175,7 +175,7 @@ held in 20 runs of 20 for each case.
 ## The simulator's test of fair shares
 
 `busy_jobs_hold_the_slots_that_they_are_due` was made longer after it failed, until each job had 300 tasks for each slot
-that it is due. That was before its first commit (e126239), so the first length is not known. The reviewer tried
+that it is due. That was before its first commit (e126239), so the first length is not known. The review tried
 several, and planted 13 bugs in `shares.rs`.
 
 **The short test was not wrong, and the long one was less strict.** An average over a long run hides an error that is
@@ -197,7 +197,7 @@ which only a job that cannot use its due would reach.
 worker and, at the same moment, isolated the coordinator, which was all that spoke to that worker. The later cut dropped
 the packets first, so the earlier one counted none. Striking those two in a row failed in three runs of three, on the
 engine of 1bc1e21 too. Each cut now counts its packets before any cut drops them. The seeds, the faults and the demand
-that every cut meets a packet are unchanged. Somebody else read the change and found it as strict: a cut counts exactly
+that every cut meets a packet are unchanged. An independent review found the change as strict: a cut counts exactly
 the packets that its own rule would drop, so one that meets none still fails.
 
 ## A reader left in another network
@@ -212,11 +212,11 @@ read from S3 by a new process. What is read, and what it is compared with, are u
 Every trial starts from a table whose one column is `previous`, and relied on `COPY` redefining it in silence, which is
 now refused. A trial's script therefore ends with `overwrite_schema`, which asks for the commit that it made before. The
 table of `test_jobs_that_write_one_table_commit_one_after_another` starts with both of the jobs' columns in place of one.
-The faults, seeds, limits and checks are unchanged. Somebody else read the change and found it as strict.
+The faults, seeds, limits and checks are unchanged. An independent review found the change as strict.
 
 ## A stall is now waited out for 25 s, not for the grace
 
-[Guarantee 5 changed](going-round-a-sick-worker.md), and so did the tests that stated the old one. Somebody else read
+[Guarantee 5 changed](going-round-a-sick-worker.md), and so did the tests that stated the old one. An independent review covered
 each change.
 
 | Change | Why | As strict as the new guarantee allows? |
@@ -230,7 +230,7 @@ each change.
 
 ## A review of the fault tests since f2a942f
 
-Somebody who had written none of them read the fault tests that had changed, and found nine places where they were looser
+An independent review covered the fault tests that had changed, and found nine places where they were looser
 than before, or than the guarantees allow. Each was tightened. No seed or limit changed, and the engine needed no mending.
 
 | What was loose | Now |
@@ -267,7 +267,7 @@ These changes had not been recorded:
 
 ## A second review, and a hung disk on a crowded machine
 
-A second reviewer read the tightened tests, and asked for two more things, both done: the waking worker is tested with
+A second review covered the tightened tests, and asked for two more things, both done: the waking worker is tested with
 `--wait-out-silence` as well as without, and the oracle excuses an attempt that shares its core only near the 5 s floor.
 
 With the machine at a load of about 100, three of the four tests of a hung disk failed: the worker was called `slow`
@@ -282,7 +282,7 @@ script became an error, every job's last call exited with 2, and the audit faile
 
 The test was wrong, since the [guarantees](../docs/guarantees.md) now promise that error. It now submits each id twice more.
 The other script must exit with 2, and must not reach any table. The job's own script must give the first outcome, under
-all the rules that the old call was held to. No limit, timing, workload or seed changed. A reviewer found it stricter than the old one.
+all the rules that the old call was held to. No limit, timing, workload or seed changed. A review found it stricter than the old one.
 
 ## The simulator's test of a storm of reports
 
@@ -290,9 +290,9 @@ all the rules that the old call was held to. No limit, timing, workload or seed 
 [a silent host is noticed sooner](noticing-a-loss-sooner.md), the lost outputs are redone before any reader has waited
 the 2 s after which it reports, so there were none. No promise asks for a report. The test now plays the same workload,
 fault and seed twice. With the default settings it allows at most 99 reports, and holds the reruns and the moves as before.
-With `wait_out_silence` the readers do wait, and it asks for exactly 99. A reviewer found it as strict as the old one.
+With `wait_out_silence` the readers do wait, and it asks for exactly 99. A review found it as strict as the old one.
 
-The same reviewer found two more checks that had become weaker, and both were tightened:
+The same review found two more checks that had become weaker, and both were tightened:
 
 - The storm test with real processes could now pass with no report at all. It also runs with `--wait-out-silence`, where there
   must be reports.
@@ -329,7 +329,7 @@ stated in [the guarantees](../docs/guarantees.md), and neither is mended:
 
 ## The tests of containment
 
-Somebody who had not written them read these changes, and ran the doubtful ones against the unmended program.
+An independent review covered these changes, and ran the doubtful ones against the unmended program.
 
 | Change | Was the old test wrong? | Was the new one as strict? |
 |---|---|---|
@@ -357,7 +357,7 @@ to fail, and now pass with the same commits and limits.
 
 ## When the table became the witness
 
-These tests changed with [that fix](bugs/once-rested-on-the-job-log.md). Somebody who wrote none of them read each change.
+These tests changed with [that fix](bugs/once-rested-on-the-job-log.md). An independent review covered each change.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -374,7 +374,7 @@ its log passed too, since it needs luck to meet the race, which `test_exit_0_mea
 
 ## The tests of bad workers
 
-Somebody who had written none of them read every change to the fault tests and the simulator since c7543f7. `test_worker_faults.py`, the old
+An independent review covered every change to the fault tests and the simulator since c7543f7. `test_worker_faults.py`, the old
 transcripts and the old seeds' workloads are unchanged, and `tests/faults` has only gained tools.
 
 | Change | Was the old test wrong? | Was the new one as strict? |
@@ -394,7 +394,7 @@ oracle that splits a condition in three failed. The grammar wrote an outer colum
 that had two columns of that name. So the test was wrong: PostgreSQL and DuckDB refuse that too.
 
 The first change (46274a7) **was not as strict**. It added that error to the fair ones, so that any wrong refusal of a name
-would have passed. Somebody else took it out again, and changed the grammar instead: one of the subquery's own columns
+would have passed. An independent review took it out again, and changed the grammar instead: one of the subquery's own columns
 takes the place of such a name. Nor does the grammar write a bare outer name that is also an alias of the subquery, which
 is now refused, and had left four more cases without a reference. The seeds and their number are the same, and all 3,500
 pass with the three fair errors that there were before.
@@ -404,7 +404,7 @@ query's rows are checked instead, and the refusal is demanded of `UNION BY NAME`
 
 ## When the optimizer's rules and the binding of names were replaced
 
-Somebody who had written none of these changes read them.
+An independent review covered them.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -418,7 +418,7 @@ Somebody who had written none of these changes read them.
 
 ## The judge of the checks from outside
 
-Somebody who had written none of it compared the judge in `audit/outside` with the one that first found the bugs. It was
+An independent review compared the judge in `audit/outside` with the one that first found the bugs. It was
 read, not run. Nothing below has been tightened yet.
 
 | Change | Was the old judge wrong? | Is the new one as strict? |
@@ -468,7 +468,7 @@ Guarantee 1 also says too much: it dropped its caveat on changed files, but a De
 
 ## Since ea3462e
 
-Each change was judged by somebody who had not written it.
+Each change was judged in an independent review.
 
 ### Commits and exit codes
 
@@ -608,7 +608,7 @@ These are costs of fixes.
 
 ## Since ad0dabd
 
-Each change was judged by somebody who had not written it. The old forms of the tests in Python that were expected to fail were run again
+Each change was judged in an independent review. The old forms of the tests in Python that were expected to fail were run again
 on 87c7c20. The simulator's changes were only read.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
@@ -659,7 +659,7 @@ These limits were there before, and are now admitted. Most are [known issues](..
 
 ## Since 87c7c20
 
-The tester of each fix judged its changes. Where a verdict led to a further change, the last column says so.
+The testing of each fix judged its changes. Where a verdict led to a further change, the last column says so.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -691,7 +691,7 @@ The tester of each fix judged its changes. Where a verdict led to a further chan
 
 ## Since 441de95
 
-The tester of each fix judged its changes. No fault test had its limits, timing, workload or seed changed.
+The testing of each fix judged its changes. No fault test had its limits, timing, workload or seed changed.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -712,7 +712,7 @@ The tester of each fix judged its changes. No fault test had its limits, timing,
 
 ## Since 31a55ce
 
-The author of the outside check, who wrote none of these changes, read each one.
+Each of these changes had an independent review, beside the outside check.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -746,7 +746,7 @@ The author of the outside check, who wrote none of these changes, read each one.
 | The calm case of a missing location requires an empty folder to be refused, until it has `_SUCCESS` | The guide now says so. It is a narrower promise |
 | Five deaths no longer excuse a failed job | Stricter: no task of the check kills its worker |
 
-The first four followed a failure. A later checker, who wrote none of them, read each:
+The first four followed a failure. A later, independent review covered each:
 
 | Change | Was the old check wrong? | Is the new one as strict? |
 |---|---|---|
@@ -781,7 +781,7 @@ request for events now waits until the log has what was decided before it.
 
 ## Since 79d9909: the second reading
 
-The outside checker, who wrote none of these changes, read each one. That includes those of the two sections above.
+Each of these changes had an independent review, beside the outside check. That includes those of the two sections above.
 
 | Change | Was the old test wrong? | Is the new one as strict? |
 |---|---|---|
@@ -805,7 +805,7 @@ So must a partition of only empty `.zst` files. The changelog says so. The pinne
 **The judge of evictions was loosened after it failed** (seed 9107, 4c3bb39). A full disk had shed unread outputs while an earlier stage was redone. The
 engine has done so on purpose since d3c31b9, and its documents said otherwise. They were changed, and the engine was not, so P125 is weaker. The judge excuses that only
 while an earlier stage that had outputs evicted lacks a needed one. It cannot see whether the disk was full. Its planted lie is still caught.
-A second reader accepted it: the excuse is what the reworded guarantee says, and it concerns only time.
+A second reading accepted it: the excuse is what the reworded guarantee says, and it concerns only time.
 
 ## After input in memory stopped taking a thread
 
@@ -829,7 +829,7 @@ A second reader accepted it: the excuse is what the reworded guarantee says, and
 ## An expected failure for the wrong reason
 
 The test of a log that outruns a slow snapshot waited for its job to bring on a snapshot. On a fast machine the job ended first, the wait ran out after 300 s, and that counted as the expected
-failure. The worker is now paused from the start, and changes of priority make all the entries. A timeout no longer counts, nor does a run in which no snapshot began. A second reader found it as strict,
+failure. The worker is now paused from the start, and changes of priority make all the entries. A timeout no longer counts, nor does a run in which no snapshot began. A second reading found it as strict,
 but noted that it does not check why the coordinator stood by.
 
 ## A count of downloads that relied on a cache

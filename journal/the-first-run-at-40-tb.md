@@ -1,6 +1,6 @@
 # The first run at 40 TB, on 600 machines
 
-## The question, written before any machine was borrowed
+## The question, written before the run
 
 Does 31a55ce finish the real job within its target of 30 minutes while a worker is lost every two minutes, and what limits it there?
 

@@ -50,9 +50,9 @@ they all run at once. Four values of 15 MB had taken the coordinator to 476 MiB.
 **Cost.** None that we could see. Nightly on 20M scans, in seconds of user CPU, alternately on a busy machine: 37.0,
 41.3, 34.8, 32.3, 45.9 before, and 35.7, 27.7, 38.8, 40.1, 28.8 after.
 
-## Then somebody attacked it
+## Then it was attacked
 
-A tester who had not seen this work had 20 minutes, and found 17 more ways. Eight were on workers, inside one step: a
+Twenty minutes of independent testing found 17 more ways. Eight were on workers, inside one step: a
 cast to `BIGINT[300000000]`, a pattern of 400,000 classes, a list of 50 million bytes that is then compared. Those steps
 now say beforehand what they may take. Nine were on the **coordinator**, and one of them was far worse than a lost worker:
 a `CUBE` of 26 keys passed 2 GiB *after* its job was logged, and so again after each restart.

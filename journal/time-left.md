@@ -14,7 +14,7 @@ and nothing is known of the other half of its work.
 replaces the guess at that operator's rows, and the operators above it are costed from there. **The rate** is the CPU time of the
 tasks that finished in the last third of the job so far. So the cluster's size, other jobs, losses and the network need no model.
 
-**The costs** in `crates/planner/src/cost.rs` were fitted by hand to the stages of seven queries over 100 million scans: the three
+**The costs** in `crates/planner/src/cost.rs` were fitted by trial to the stages of seven queries over 100 million scans: the three
 jobs, a sort, a `lag`, a grouping into 66 million groups and a self-join. Nanoseconds for each row:
 
 | Stage | Narrow rows | Late-scans' wide rows |

@@ -6,11 +6,11 @@ The first audit ran on ten commits up to 51d2487, mostly with some 370 faulted j
 
 | Commit | Found | How it showed |
 |---|---|---|
-| 0e7193a | A decimal result of 39 digits was wrong, with exit code 0 | By hand, without faults. [The fix](checked-arithmetic.md) |
+| 0e7193a | A decimal result of 39 digits was wrong, with exit code 0 | A single query, without faults. [The fix](checked-arithmetic.md) |
 | 4e2085f | Three reruns were stopped on healthy workers, and started again 230 ms later | In one job of 382, after a worker was cut from both coordinators. [The fix](recovery-policies.md) |
 | 0ab7b69 | A standby that had once been active took 4 to 7 s to take over | In the logs of real machines. The judge had no rule for it, and now has. [The fix](job-log-and-takeover.md) |
 | 0ab7b69 | Shares were off by more than a slot in 3 of 15 cases | Of two equal users, one held 9 slots and the other 7 for 19 s. [The fix](sharing-slots.md) |
-| a61ef7f | Some errors were missing, or gave no remedy | Somebody new to Reweave typed 170 commands, most of them mistakes. [`test_messages.py`](../tests/clients/test_messages.py) has them |
+| a61ef7f | Some errors were missing, or gave no remedy | 170 commands that a new user might type, most of them mistakes. [`test_messages.py`](../tests/clients/test_messages.py) has them |
 | e3973e1 | A priority given to a job that was still `preparing` died with the coordinator | In the smaller promises |
 | 172652a | No coordinator was active 7 s after an outage of the store had ended | On real machines. [Two causes](job-log-and-takeover.md) |
 
@@ -54,7 +54,7 @@ machine of 32 cores. The engine of 31a55ce is that of 699ab8d. The numbers are t
 
 | Commit | Campaigns | Jobs | Struck while they ran | Faults | Violations |
 |---|---|---|---|---|---|
-| 441de95, by a tester who wrote none of it, with this checker and four others | 19 | 6,485 | 1,786 | 1,157 | 36 markers stayed: see below |
+| 441de95, independently, with this checker and four others | 19 | 6,485 | 1,786 | 1,157 | 36 markers stayed: see below |
 | 18611b8 | 4 | 4,537 | 1,190 | 491 | none |
 | 1f3fb1e | 4 | 5,631 | 1,242 | 503 | none |
 | c9fc025 | 4 | 6,209 | 1,388 | 505 | none |
@@ -63,7 +63,7 @@ machine of 32 cores. The engine of 31a55ce is that of 699ab8d. The numbers are t
 - The first row was judged against every promise. The others each run the same four kinds of campaign, which lack `most_sick`, power loss and late writes.
 - On 699ab8d the nightly job ran on 300 worker processes, of which 15 were lost. Its rows were DuckDB's, and it reran 21 of 3,188 tasks.
 - All 50 cases of `calm.py` held on c9fc025, and the 21 of `audit/fairness.py` on 441de95.
-- The judge has [weak points](../audit/README.md#where-the-judge-is-weak). One of the tester's checkers raised 23 false alarms, and one campaign of power loss
+- The judge has [weak points](../audit/README.md#where-the-judge-is-weak). One of the four other checkers raised 23 false alarms, and one campaign of power loss
   was stopped unjudged, since its own disk failed. Its rerun held.
 
 No campaign lost, doubled or changed a row, and no outcome was taken back. These breaches were found, or still stand from the check before.
@@ -75,9 +75,9 @@ No campaign lost, doubled or changed a row, and no outcome was taken back. These
 | P96 | On e605964, with most workers sick for 100 s, short jobs took 47 to 53 s three times, and the judge allows 45 | [One cause is mended](bugs/waits-for-sick-workers-added-up.md), and the others are known issues |
 | P110 | Writes that a bucket applied late brought 35 markers back. One more is probably the `.broken` file of an undone commit, which is meant to stay | A known issue |
 
-Testers who read the code and aimed at it broke more: P2, P10, P14, P18, P26, P28, P31, P32, P34, P57, P60, P64, P65, P71, P78, P82, P83, P96, P100, P107 and P116.
+Tests that were aimed after reading the code broke more: P2, P10, P14, P18, P26, P28, P31, P32, P34, P57, P60, P64, P65, P71, P78, P82, P83, P96, P100, P107 and P116.
 Twice a replaced coordinator committed a job that had failed, over later rows, and both ways are mended. Each find is either
-[mended](bugs/README.md), a listed difference, or a [known issue](../docs/known-issues.md). Every fresh tester of a whole area found something, so more remain.
+[mended](bugs/README.md), a listed difference, or a [known issue](../docs/known-issues.md). Every fresh test of a whole area found something, so more remain.
 
 Not checked: a real cloud store, more than one machine, and real hardware that loses power.
 
@@ -150,11 +150,11 @@ Seed 8503 had all five complaints of the last commit.
 | 9103 | Takeovers ahead of the log, a lagging coordinator and Flight SQL | 537 | 182 | None |
 
 Guarantee 3 allows what 9102 saw, since such a job has no abort. The judge excuses it only if the client had exited before `--state` was lost. This one had its
-answer 0.1 s before, and then waited for its events. The judge is unchanged. The author of the fixes ran these three.
+answer 0.1 s before, and then waited for its events. The judge is unchanged. These three were run along with the fixes, and so not independently.
 
 ## With zones, drains, `--overflow` and neighbours
 
-A checker who wrote none of the engine ran these, up to five side by side on 32 shared cores, on folders and on `test-s3`. The first three seeds are also those of the
+These ran independently of the work on the engine, up to five side by side on 32 shared cores, on folders and on `test-s3`. The first three seeds are also those of the
 section above, with other faults. A job no longer counts as struck for copies or evictions alone.
 
 | Engine | Seeds | Jobs | Struck | Faults |
@@ -179,7 +179,7 @@ time limit stopped it. `spot_checks.py` and `many_workers.py` were not run. With
 
 ## With a warehouse, exports and hedging
 
-A checker who wrote none of the engine added P137 to P151, with their clients and judge. The catalog and each table have a log, so the judge need not search for an
+P137 to P151 were added independently of the work on the engine, with their clients and judge. The catalog and each table have a log, so the judge need not search for an
 order: it replays each log against a model of the statements, and asks that every answer and refusal suits a version that was current meanwhile.
 
 Up to seven campaigns ran side by side on 32 shared cores, at a load of 40 to 250, on folders and on `test-s3`.
@@ -197,7 +197,7 @@ were not kept, so their faults were chosen from the accounts above.
 
 | Seed | What happened | Whose |
 |---|---|---|
-| By hand, on b3c61cc | One id committed twice. Two clusters ran it, and between their starts its table's name passed to another table. A second `CREATE OR REPLACE` so took a confirmed row away | **The engine's.** Mended in d596d78, unless the first run has no cluster or is still being prepared, which the guarantees now assume away. No campaign met it. We found it by asking in which log such an id has its verdict |
+| A single case, on b3c61cc | One id committed twice. Two clusters ran it, and between their starts its table's name passed to another table. A second `CREATE OR REPLACE` so took a confirmed row away | **The engine's.** Mended in d596d78, unless the first run has no cluster or is still being prepared, which the guarantees now assume away. No campaign met it. We found it by asking in which log such an id has its verdict |
 | 9132, on b3c61cc | A recursion of 400 partitions had not ended 185 s after the last fault, at a load of 200. All its saved outputs had been damaged. One reader found 300 of them one by one, in a minute, and a later stage found more, which began the rounds anew | **The engine's, and open.** It kept getting on. The run on d33c008 was a minute shorter and did not meet it, which shows nothing. No job failed for full disks in either |
 | 10004 | Three jobs that were cancelled while `preparing` left their stakes | The engine's, and a known issue. The judge does not look for those |
 | 10004 to 10008, 8 times | A `MERGE` with a `BY SOURCE` clause failed for a commit to a partition that all its conditions ruled out | The engine's against its draft guide. The guide was changed, and then the judge |

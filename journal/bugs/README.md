@@ -1,7 +1,7 @@
 # Bugs
 
 Each page is one cause: how it showed, why, the fix, what that cost, and the tests. [What the fixes cost](../what-the-fixes-cost.md)
-in all has a page of its own. The bugs that are still open are among [the known issues](../../docs/known-issues.md).
+in all has a page of its own. A page says what was open when it was written, and [the known issues](../../docs/known-issues.md) what is open today.
 Markers, the intent and the undo have since given way to [one verdict](../one-verdict.md), and their tests have new names.
 
 - [`FETCH FIRST ? ROWS` was refused](fetch-refused-a-parameter.md)
@@ -19,7 +19,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A `COPY` failed at once while its output's folder was full](a-full-output-folder-failed-jobs.md)
 - [A `VACUUM` during the commit left the table unreadable, with exit 0](a-vacuum-broke-a-commit.md)
 - [A `VARCHAR(n)` within a list, a map or a struct took texts of any length](a-nested-varchar-took-any-length.md)
-- [A backup brought a marker back, and a cancelled job committed](a-backup-brought-a-marker-back.md), which is still open
+- [A backup brought a marker back, and a cancelled job committed](a-backup-brought-a-marker-back.md)
 - [A broken worker failed a long task that was getting on elsewhere](a-backup-failed-a-task-that-was-getting-on.md)
 - [A bucket's refusal to delete passed for an outage](a-refused-deletion-passed-for-an-outage.md)
 - [A cancel denied the commit that a coordinator on a copy of `--state` had made](a-cancel-denied-the-commit-of-a-copy.md)
@@ -80,11 +80,11 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A job that was aborted just before a crash did not say why](an-abort-lost-its-cause.md)
 - [A job that was set aside left an empty commit, or an empty table](failures-left-empty-commits.md)
 - [A job whose table was deleted for good was kept for ever](a-deleted-table-kept-its-job.md)
-- [A join that spelled out that NULLs are equal tried every pair](a-null-safe-join-tried-every-pair.md) (still open: the fix was undone)
+- [A join that spelled out that NULLs are equal tried every pair](a-null-safe-join-tried-every-pair.md)
 - [A key that may fail either failed for excluded rows, or was no key](keys-that-may-fail.md)
 - [A late heartbeat cost an excluded worker its outputs](a-late-heartbeat-cost-a-worker-its-outputs.md)
 - [A late report of a bad output dropped its sound replacement](a-late-report-dropped-a-sound-output.md)
-- [A late write brought a marker back, and a cancelled job committed](a-late-write-brought-a-marker-back.md), which is still open
+- [A late write brought a marker back, and a cancelled job committed](a-late-write-brought-a-marker-back.md)
 - [A late write let a replaced coordinator commit a job that had failed](a-late-write-let-a-replaced-coordinator-commit.md)
 - [A left join made all its pairs only to drop them](a-left-join-made-pairs-only-to-drop-them.md)
 - [A link out of the allowed prefixes revealed the name of a file beyond it](a-link-revealed-names.md)

@@ -16,4 +16,4 @@ its newer commit and got the marker back. The cancelled job committed by itself,
 
 **Test.** `test_a_backup_that_is_unpacked_over_its_table_does_not_let_a_cancelled_job_commit` in `tests/commit/test_copied_state.py`, which is expected to fail.
 
-**Found by** the tester who acted as an operator.
+**Found by** the testing of operations.

@@ -12,4 +12,4 @@ was neither waited for nor given a turn as the fallback worker. An attempt also 
 
 **Tests.** The last two transcripts of `scenarios/bad-workers.txt`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

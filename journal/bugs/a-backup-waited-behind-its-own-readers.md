@@ -15,4 +15,4 @@ it may be called `partitioned` (`the_only_worker_that_can_be_reached_is_not_call
 
 **Tests.** `a_slow_rerun_gets_a_speculative_attempt_while_its_readers_are_queued_at_their_homes`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

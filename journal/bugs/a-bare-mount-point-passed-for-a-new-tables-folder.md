@@ -17,4 +17,4 @@ last, a resumed job whose marker is gone stays `unknown` until there is a table.
 `test_a_successor_confirms_an_end_whose_marker_its_predecessor_removed_from_a_new_tables_folder` in `tests/commit/test_once.py`, and
 `test_a_bare_mount_point_with_the_inode_of_the_volumes_root_does_not_make_a_cancel_final` and the tests after it in `tests/commit/test_state.py`.
 
-**Found by** the tester of the fixes to commits, and the read-only volume by the tester who acted as an operator.
+**Found by** the testing of the fixes to commits, and the read-only volume by the testing of operations.

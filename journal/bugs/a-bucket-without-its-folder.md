@@ -13,4 +13,4 @@ error says so. `generate --shard` writes a file without rows for a table of whic
 **Tests.** `test_a_bucket_without_the_file_or_the_folder_is_named` and `test_a_shard_of_the_generator_has_a_file_of_each_table` in
 `tests/input/test_listings.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

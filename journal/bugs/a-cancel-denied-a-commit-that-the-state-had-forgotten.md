@@ -30,4 +30,4 @@ can prevent that. The guarantees rest on storage that has what it has confirmed.
 
 **Tests.** The three tests of cancels in `tests/commit/test_state.py`.
 
-**Found by** the tester who acted as an operator, and the tester of the fixes to workers, as to what is left.
+**Found by** the testing of operations, and the testing of the fixes to workers, as to what is left.

@@ -18,4 +18,4 @@ then no cancel would be final before its table's log had been read, which may wa
 **Tests.** In `tests/commit/test_copied_state.py`, `test_a_cancel_does_not_deny_the_commit_that_the_other_cluster_has_made` and `test_a_cancel_bars_the_commit_that_the_other_cluster_is_writing`.
 `test_a_cancel_does_not_deny_a_commit_that_a_copy_makes_while_the_marker_is_being_removed` is expected to fail.
 
-**Found by** the tester who acted as an operator.
+**Found by** the testing of operations.

@@ -13,4 +13,4 @@ others, so nobody waits for that slot.
 
 **Tests.** Those of hung disks in `tests/recovery/test_bad_workers.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -14,4 +14,4 @@ new rule, and would compute them for each pair. That is a known issue.
 
 **Tests.** The cases `before_a_subquery` and the two after it, in `tests/sql/test_excluded_rows.py`.
 
-**Found by** the tester of SQL.
+**Found by** the testing of SQL.

@@ -12,4 +12,4 @@ of a `UNION ALL`, which had been refused, set out to make 2^40 rows, so that `te
 **Tests.** `test_a_long_chain_of_steps_that_each_read_the_last_twice_is_quick_to_plan` and the one after it, in `tests/sharing/test_planning.py`, are
 expected to fail.
 
-**Found by** a developer, trying plans that double.
+**Found by** trying plans that double.

@@ -21,4 +21,4 @@ has a new field, and versions have another format.
 `test_permissions_may_change_while_a_file_is_pinned_and_read` and
 `test_other_permissions_do_not_hide_a_rewrite`. `test_a_large_input_may_get_other_permissions` is expected to fail.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -14,4 +14,4 @@ planning takes the field only if the column's type has it.
 **Tests.** `test_an_inner_column_does_not_hide_the_columns_of_an_outer_table_of_its_name` and
 `test_a_subquerys_column_does_not_hide_an_outer_table_of_its_name` in `tests/sql/test_names.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

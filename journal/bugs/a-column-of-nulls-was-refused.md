@@ -11,4 +11,4 @@ always NULL. DuckDB stores such a column as integers, and pandas as doubles. No 
 
 **Tests.** `test_a_column_without_values_may_be_stored_as_any_type` in `tests/input/test_exact_reading.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

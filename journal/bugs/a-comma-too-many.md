@@ -24,4 +24,4 @@ first rows do, or if its only row does and its header does not. So in a file of 
 **Tests.** `test_a_comma_too_many_does_not_move_values_into_an_empty_last_column`, `test_lines_may_all_end_in_a_delimiter`,
 `test_one_odd_line_does_not_condemn_those_that_end_in_a_delimiter` and `test_a_delimiter_that_ends_a_line_does_not_pass_for_a_missing_field`, in `tests/input/test_exact_reading.py`.
 
-**Found by** the tester who worked as an analyst.
+**Found by** the testing of an analyst's work.

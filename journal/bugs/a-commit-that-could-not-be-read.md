@@ -14,4 +14,4 @@ in another process, before the job logs its intent.
 **Tests.** `test_a_destination_in_a_folder_named_as_a_log_is_refused` in `tests/output/test_tables.py`. `test_a_commit_that_would_make_the_log_too_large_is_not_made`
 and `test_a_commit_that_is_too_heavy_to_decode_is_not_made` in `tests/sharing/test_containment.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -14,4 +14,4 @@ a double. A constant that has become a column is still a double, which the guide
 
 **Tests.** `test_a_constant_keeps_an_amount_exact_however_it_is_written` in `tests/sql/test_implied_casts.py`.
 
-**Found by** the tester of SQL, comparing an analyst's queries with DuckDB.
+**Found by** the testing of SQL, comparing an analyst's queries with DuckDB.

@@ -19,4 +19,4 @@ A real fix must let the stage planner price that join (`test_a_subquery_that_joi
 
 **Test.** `test_a_cross_join_in_a_subquery_is_not_made_in_full` in `tests/sql/test_join_plans.py`.
 
-**Found by** a developer, reading the planner.
+**Found by** reading the planner.

@@ -15,4 +15,4 @@ gives 75 once its table is deleted. Submissions have the new field `nonce`, and 
 **Tests.** In `tests/commit/test_once.py`, from `test_an_id_that_only_a_checkpoint_names_is_not_called_failed_while_the_log_cannot_be_read` to
 `test_a_failure_is_not_repeated_on_the_strength_of_a_look_that_began_before_the_commit`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

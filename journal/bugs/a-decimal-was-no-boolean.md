@@ -12,4 +12,4 @@
 
 **Tests.** Those with `BOOLEAN` in `test_queries`, in `tests/sql/test_dialect.py`.
 
-**Found by** the tester of an analyst's work, comparing releases.
+**Found by** the testing of an analyst's work, comparing releases.

@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_client_whose_folder_was_deleted_does_not_write_in_the_coordinators` in `tests/commit/test_exit_codes.py`.
 
-**Found by** the tester of the clients.
+**Found by** the testing of the clients.

@@ -13,4 +13,4 @@ No table gets the id twice in either case. A retry while the mount is still abse
 
 **Tests.** `test_a_job_whose_table_is_deleted_for_good_is_forgotten_as_an_ended_one_is` in `tests/commit/test_commit_faults.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -17,4 +17,4 @@ job whose record in the history is unusable is forgotten, so its id asks the tab
 `test_a_failure_is_not_repeated_until_the_table_has_answered`, `test_an_id_whose_record_in_the_history_is_lost_asks_its_table` and
 the two `test_an_id_that_has_committed_is_not_called_failed_…` in `tests/commit/test_once.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -9,9 +9,9 @@
 
 - Doubles for all such arithmetic passed the tests, but `0.1::FLOAT * 3` became 0.30000000447034836, and each such result had another type than in DuckDB.
   A `COPY` of `price * a_float` to the table that the same script had made failed, since its doubles did not fit the `FLOAT` column.
-- Doubles only beside a whole constant such as `1000.0` made the type depend on a parameter's value, as the tester of that fix found. A nightly append
+- Doubles only beside a whole constant such as `1000.0` made the type depend on a parameter's value, as the testing of that fix found. A nightly append
   worked with 2.5 and failed with 2.0, and `ceil(n * 10.0 * f)` was no longer DuckDB's.
 
 **Test.** `test_an_amount_keeps_its_cents_beside_a_float` in `tests/sql/test_implied_casts.py` is expected to fail.
 
-**Found by** the tester of an analyst's work, comparing releases.
+**Found by** the testing of an analyst's work, comparing releases.

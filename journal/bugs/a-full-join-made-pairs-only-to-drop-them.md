@@ -19,4 +19,4 @@ that is costly is stored instead. A join stays whole if a side is grouped by its
 **Tests.** `test_no_outer_join_for_its_unmatched_rows_pairs_the_rows_of_a_hot_key`, `test_an_outer_join_for_its_nulls_gives_each_row_once`
 and the one after it, in `tests/sql/test_join_plans.py`.
 
-**Found by** a developer, trying hot keys in everyday joins.
+**Found by** trying hot keys in everyday joins.

@@ -24,4 +24,4 @@ worst 8 more, if the last untried workers have meanwhile become busy.
 **Tests.** The simulator's `twenty_workers_without_a_mount_do_not_fail_a_job_of_one_task` and its neighbour, and the last two transcripts of
 `scenarios/bad-workers.txt`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -11,4 +11,4 @@ plain text, and still gave 3. So `(j -> 'w')::INT = w::INT` became false, which 
 
 **Tests.** `test_a_half_in_json_is_cast_to_the_even_integer` in `tests/sql/test_corners.py`, which is expected to fail.
 
-**Found by** the tester of an analyst's work, comparing queries with DuckDB.
+**Found by** the testing of an analyst's work, comparing queries with DuckDB.

@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_worker_whose_hello_has_other_fields_is_told_that_its_version_differs` in `tests/sharing/test_security.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -11,4 +11,4 @@
 
 **Tests.** `test_a_table_whose_name_needs_escapes_keeps_to_its_own_folder` in `tests/output/test_delta_output.py`, and `tests/stores/test_clouds.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

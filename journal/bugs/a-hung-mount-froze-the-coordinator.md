@@ -21,5 +21,5 @@ the kernel answers for a frozen volume or a hung disk, so a job with an intent k
 `test_a_job_that_may_have_committed_is_unknown_while_its_volume_is_frozen` and
 `test_a_job_that_may_have_committed_is_unknown_and_frees_its_place_while_its_mount_hangs`.
 
-**Found by** the tester of the core, and for the prefixes by a developer, reading the storage. The timeouts and the places were found by the tester of that fix, and the frozen
-volume by the tester who acted as an operator.
+**Found by** the testing of the core, and for the prefixes by reading the storage. The timeouts and the places were found by the testing of that fix, and the frozen
+volume by the testing of operations.

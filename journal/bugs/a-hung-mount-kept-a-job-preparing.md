@@ -21,4 +21,4 @@ if a `..` leads out of it. Nor is one given if a mount begins to hang after its 
 **Tests.** `test_a_mount_that_hangs_while_a_table_is_asked_about_an_id_counts_as_an_outage`, `test_a_copy_without_an_id_says_that_its_mount_hangs` and
 `test_a_job_says_that_the_mount_of_its_input_hangs` in `tests/recovery/test_bad_workers.py`.
 
-**Found by** the tester who acted as an operator.
+**Found by** the testing of operations.

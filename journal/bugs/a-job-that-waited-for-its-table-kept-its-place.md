@@ -12,4 +12,4 @@ meanwhile. It still counts against `--max-queued` and `--max-per-user`, so such 
 
 **Tests.** `test_jobs_that_wait_for_their_output_mount_leave_a_place_for_others` and `test_resumed_jobs_that_wait_for_their_output_mount_leave_a_place_for_others`.
 
-**Found by** the tester of [the fix for hung mounts](a-hung-mount-froze-the-coordinator.md).
+**Found by** the testing of [the fix for hung mounts](a-hung-mount-froze-the-coordinator.md).

@@ -14,4 +14,4 @@ order gets them as before, and the rows are sorted by them again under a `LIMIT`
 
 **Tests.** `test_a_subquerys_order_holds_through_a_join_a_union_all_or_an_unnest` in `tests/sql/test_names.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

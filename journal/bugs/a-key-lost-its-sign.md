@@ -10,4 +10,4 @@
 
 **Tests.** `test_an_aggregate_of_its_own_key_sees_a_negative_zero` in `tests/sql/test_computed_once.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -11,4 +11,4 @@ copy up. Any other reader is told the location again, and is believed the next t
 
 **Tests.** `a_late_report_of_a_bad_output_reruns_nothing`, and a transcript in `scenarios/bad-workers.txt`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

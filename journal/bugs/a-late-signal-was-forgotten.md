@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_signal_that_is_too_late_for_one_file_stops_the_shell_before_the_next` in `tests/commit/test_exit_codes.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

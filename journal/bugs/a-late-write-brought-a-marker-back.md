@@ -16,4 +16,4 @@ the restore, it was [another bug](a-late-write-let-a-replaced-coordinator-commit
 
 **Test.** `test_a_late_write_of_its_marker_does_not_let_a_cancelled_job_commit` in `tests/commit/test_once.py`, which is expected to fail.
 
-**Found by** the tester of the core.
+**Found by** the testing of the core.

@@ -16,4 +16,4 @@ A restored `--state` has no fence, so [that case](a-late-write-brought-a-marker-
 
 **Test.** `test_a_replaced_coordinator_does_not_commit_a_failed_job_whose_marker_has_come_back` in `tests/commit/test_commit_faults.py`.
 
-**Found by** the tester who followed up others' leads.
+**Found by** following up earlier leads.

@@ -13,4 +13,4 @@ subquery. Those, and a `FULL JOIN`, [came later](a-full-join-made-pairs-only-to-
 **Tests.** `test_a_left_join_for_its_unmatched_rows_does_not_pair_the_rows_of_a_hot_key` and
 `test_a_left_join_for_its_nulls_keeps_the_pairs_that_have_them` in `tests/sql/test_join_plans.py`.
 
-**Found by** a developer, trying hot keys in everyday joins.
+**Found by** trying hot keys in everyday joins.

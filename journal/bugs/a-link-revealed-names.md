@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_link_does_not_reveal_the_names_beyond_it` in `tests/sharing/test_security.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

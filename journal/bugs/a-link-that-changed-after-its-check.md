@@ -17,4 +17,4 @@ Without `/proc` there is only the first check.
 **Tests.** `a_link_that_changes_after_its_check_does_not_lead_out`, `a_link_that_changes_lets_nothing_outside_be_listed_deleted_or_made` and
 `a_put_below_a_pipe_does_not_wait_for_its_writer` in `crates/storage/src/tests.rs`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -11,4 +11,4 @@ to fail the job later. Since [a checksum excuses a `chmod`](a-chmod-failed-a-job
 
 **Tests.** `test_a_file_is_read_once_although_its_permissions_change_between_two_of_its_links` in `tests/input/test_listings.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -31,4 +31,4 @@ Subscripts with different orders are still refused in a `ROLLUP`.
 
 **Tests.** In `tests/sql/test_names.py`: `test_the_items_of_a_list_are_numbered_in_their_order_however_many_they_are` and the six after it.
 
-**Found by** developers, comparing with DuckDB, and what they missed by the tester of the SQL fixes.
+**Found by** comparing with DuckDB, and what they missed by the testing of the SQL fixes.

@@ -11,4 +11,4 @@ after ten minutes.
 
 **Test.** `test_a_local_run_ends_whatever_its_limit_on_open_files`.
 
-**Found by** the tester who followed the others' leads, from a lead of the one who acted as an operator.
+**Found by** following a lead from the testing of operations.

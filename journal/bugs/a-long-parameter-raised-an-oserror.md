@@ -7,10 +7,10 @@
 **Fix.** It raises `reweave.Error`, which says to write the value into the script. So it does for a NUL in a parameter, and if the program cannot be started.
 
 **What failed.** At first that last error had exit code 75 but no `job_id`. So the guide's retry dropped the id, and a `COPY` that had committed appended twice.
-Every error now keeps the id of its call. The tester of the fixes to commits found that.
+Every error now keeps the id of its call. The testing of the fixes to commits found that.
 
 **Cost.** None. Such a parameter is still refused.
 
 **Tests.** `test_a_parameter_that_no_command_can_hold_raises_our_error` and the test after it, in `tests/project/test_wheel.py`.
 
-**Found by** the tester of the clients.
+**Found by** the testing of the clients.

@@ -9,7 +9,7 @@ next term forgot it, and `run` submitted it again.
 **Fix.** A batch's first entry has 256 KiB. Each later one is sized to take 3 s at the speed of the last, up to twice that one's size, and up to 4 MiB. The same job now ends after
 47 s, in one term. Small entries throughout would have made a large batch slow on every store with some latency.
 
-**What failed.** That first took latency for a lack of bandwidth, as the tester of the fix found. Where each write took 1.6 s the entries never grew, and nobody was
+**What failed.** That first took latency for a lack of bandwidth, as the testing of the fix found. Where each write took 1.6 s the entries never grew, and nobody was
 answered for a minute. Now only the time beyond that of a small entry counts (`test_a_long_record_takes_few_entries_on_a_state_with_a_long_latency`).
 That still left clients without an answer where the whole record took a minute, since the lease was renewed only after it. Now each entry renews it
 (`test_a_coordinator_keeps_its_lease_while_it_writes_a_long_record`).
@@ -20,4 +20,4 @@ That still left clients without an answer where the whole record took a minute, 
 
 **Test.** `test_a_long_record_reaches_a_slow_state_without_ending_the_term` in `tests/commit/test_state.py`.
 
-**Found by** the tester of the core.
+**Found by** the testing of the core.

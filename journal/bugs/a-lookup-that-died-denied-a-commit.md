@@ -22,5 +22,5 @@ It now asks after every failure or cancel, unless the id was made up for this ru
 That costs a reading of the table for each such `COPY`, and 75 for 1 while the table does not answer. The tests are the two after those above, and
 `test_a_run_without_an_id_that_is_interrupted_finds_its_commit_although_the_state_is_lost`.
 
-**Found by** a developer, reading the coordinator, as to the later ways, and the run without an id by the tester of the core.
-Who found the first case was not recorded.
+**Found by** reading the coordinator, as to the later ways, and the run without an id by the testing of the core.
+How the first case was found was not recorded.

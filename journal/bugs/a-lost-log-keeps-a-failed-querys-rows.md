@@ -11,5 +11,5 @@ is deleted, so that its result is not lost.
 
 **Test.** `test_a_failed_querys_rows_are_deleted_after_the_job_log_was_lost`, which is expected to fail.
 
-**Found by** the tester who acted as an operator. That tester also saw an upgrade under a running job fail it with "the job's script is damaged".
+**Found by** the testing of operations. That testing also saw an upgrade under a running job fail it with "the job's script is damaged".
 The message now names another version as a cause too.

@@ -13,4 +13,4 @@ one priority down. So small queries at 0 starved a job at 1 beside one at 2. The
 
 **Tests.** The simulator's `only_the_difference_of_two_priorities_matters` and `small_queries_of_a_third_priority_do_not_starve_the_middle_one`.
 
-**Found by** the tester of the operator's commands, and the starving by the tester of that fix.
+**Found by** the testing of the operator's commands, and the starving by the testing of that fix.

@@ -18,4 +18,4 @@ and sets the live jobs aside.
 
 **Tests.** `test_a_coordinator_that_dies_before_it_has_logged_a_job_leaves_no_marker` in `tests/commit/test_once.py`. The one after it is expected to fail.
 
-**Found by** the outside check, and the endless removal by the tester of the fixes to commits.
+**Found by** the outside check, and the endless removal by the testing of the fixes to commits.

@@ -12,4 +12,4 @@ be rounded. A type of 38 digits has one less before its point, and a value that 
 **Tests.** `test_a_median_of_decimals_is_not_cut_to_their_scale` in `tests/sql/test_dialect.py`, and `test_a_column_keeps_its_digits`
 in `tests/sql/test_corners.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -11,4 +11,4 @@
 **Tests.** `test_a_job_that_has_read_the_partition_of_zero_conflicts_with_a_negative_zero` and
 `test_a_negative_zero_that_a_filter_computes_hides_no_conflict` in `tests/output/test_tables.py`.
 
-**Found by** the tester of the core, and the tester of the fixes to commits, as to computed floats.
+**Found by** the testing of the core, and the testing of the fixes to commits, as to computed floats.

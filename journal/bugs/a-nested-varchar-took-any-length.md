@@ -10,4 +10,4 @@
 
 **Tests.** `test_the_length_of_a_nested_varchar_is_enforced` in `tests/output/test_delta_output.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -17,4 +17,4 @@ Letting such a table wait for an ordinary key mended only the first, so all of i
 
 **Tests.** `test_an_equality_that_spells_out_its_nulls_is_a_key`, which is expected to fail, and the three after it, in `tests/sql/test_join_plans.py`.
 
-**Found by** a tester of everyday SQL, at 87c7c20.
+**Found by** the testing of everyday SQL, at 87c7c20.

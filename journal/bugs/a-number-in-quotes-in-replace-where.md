@@ -10,4 +10,4 @@
 
 **Tests.** `test_replace_where_replaces_the_rows_that_the_same_where_selects` in `tests/output/test_delta_output.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

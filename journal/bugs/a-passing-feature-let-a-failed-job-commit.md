@@ -10,11 +10,11 @@ looked only at the last protocol.
 first. So a successor comes after the reading, and any feature that it meets stops the try.
 
 **What failed.** At first no look for the marker followed the later confirmations. A table that was made anew during one got a commit on the old table's
-versions, as the tester of this fix found (`test_a_table_that_is_made_anew_while_the_term_is_confirmed_again_stays_readable`).
+versions, as the testing of this fix found (`test_a_table_that_is_made_anew_while_the_term_is_confirmed_again_stays_readable`).
 
 **Cost.** One more write of the job log each time that a `COPY` has to read its table again before it commits. A writer that commits a protocol or a `VACUUM`
 more often than such a round takes can starve the job, which then fails cleanly.
 
 **Test.** `test_a_replaced_coordinator_does_not_commit_a_job_that_failed_for_a_passing_feature`.
 
-**Found by** the tester of [the fix for a late write](a-late-write-let-a-replaced-coordinator-commit.md).
+**Found by** the testing of [the fix for a late write](a-late-write-let-a-replaced-coordinator-commit.md).

@@ -17,4 +17,4 @@ tells a user that a path is such a link, even outside the allowed prefixes, but 
 **Tests.** `test_a_path_that_goes_up_from_a_link_is_refused`, the two after it, and `test_a_url_that_has_lost_a_slash_is_not_taken_for_a_folder` in
 `tests/output/test_tables.py`.
 
-**Found by** the tester of clients, on 87c7c20. The tester of that fix found its faults.
+**Found by** the testing of clients, on 87c7c20. The testing of that fix found its faults.

@@ -16,4 +16,4 @@ coordinator, and by then its patience had run out.
 
 **Tests.** `test_a_signal_stops_a_client_whose_reader_has_paused` and the test after it, in `tests/commit/test_exit_codes.py`.
 
-**Found by** the tester of the clients.
+**Found by** the testing of the clients.

@@ -11,4 +11,4 @@ greatest value of its type, so that the whole condition judges all that row's pa
 
 **Test.** `test_a_range_join_does_not_fail_on_rows_that_its_condition_excludes` in `tests/sql/test_excluded_rows.py`.
 
-**Found by** the tester of SQL.
+**Found by** the testing of SQL.

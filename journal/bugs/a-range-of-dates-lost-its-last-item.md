@@ -12,4 +12,4 @@ step back.
 
 **Test.** `test_a_range_of_dates_keeps_its_last_item` in `tests/sql/test_corners.py`.
 
-**Found by** the tester of the fixes to SQL.
+**Found by** the testing of the fixes to SQL.

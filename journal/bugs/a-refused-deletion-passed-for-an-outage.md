@@ -14,4 +14,4 @@ first repeats each such request by itself, so three tiny jobs took 77 s, and a c
 
 **Test.** `test_jobs_end_in_a_bucket_that_deletes_nothing` in `tests/commit/test_once.py`, which is expected to fail for 501.
 
-**Found by** the tester of the core.
+**Found by** the testing of the core.

@@ -11,4 +11,4 @@ process stayed for two minutes.
 
 **Tests.** `test_a_draining_worker_hands_over_although_its_replacement_has_its_name`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

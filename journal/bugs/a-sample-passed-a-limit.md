@@ -11,4 +11,4 @@ the first five rows of that.
 
 **Tests.** `test_a_sampling_stage_sees_no_row_that_a_limit_leaves_out` in `tests/sql/test_excluded_rows.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -11,4 +11,4 @@ canonical, but the cast then made a -0.0 anew, and `IN` compares bits.
 
 **Tests.** `test_a_cast_that_gives_a_negative_zero_costs_no_row` in `tests/input/test_selective_scans.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -18,4 +18,4 @@ are promised each other's scripts.
 
 **Tests.** `test_a_secret_under_an_unknown_name_is_shown_only_to_whoever_sent_it` and the one after it in `tests/sharing/test_security.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

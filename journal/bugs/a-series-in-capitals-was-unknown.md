@@ -10,4 +10,4 @@
 
 **Test.** `test_a_series_may_be_written_in_capitals` in `tests/sql/test_names.py`.
 
-**Found by** a developer, comparing with DuckDB.
+**Found by** comparing with DuckDB.

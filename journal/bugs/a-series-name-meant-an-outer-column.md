@@ -10,4 +10,4 @@
 
 **Test.** `test_the_column_of_a_series_is_found_by_the_names_that_other_engines_give_it` in `tests/sql/test_names.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

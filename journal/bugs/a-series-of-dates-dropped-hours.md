@@ -13,4 +13,4 @@ At first that took in `INTERVAL (n) DAY` too, which then failed after 2262. A wh
 
 **Tests.** `test_a_series_between_dates_keeps_the_hours_of_its_step` and the one after it, in `tests/sql/test_corners.py`.
 
-**Found by** a developer, trying other steps for a series, and the failure after 2262 by the tester of the fixes to SQL.
+**Found by** trying other steps for a series, and the failure after 2262 by the testing of the fixes to SQL.

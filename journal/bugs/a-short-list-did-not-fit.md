@@ -11,4 +11,4 @@
 
 **Tests.** `test_a_hot_key_with_few_values_fits_a_list_of_distinct_ones` in `tests/recovery/test_memory.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

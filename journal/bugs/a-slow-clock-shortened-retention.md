@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_clock_that_is_behind_does_not_let_a_vacuum_take_the_version_that_was_just_replaced` in `tests/commit/test_once.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -17,4 +17,4 @@ and the peers' usual rate had sunk to that of the slow link (`a_sound_worker_of_
 
 **Tests.** `a_sound_source_is_not_blamed_for_a_sick_reader`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -7,7 +7,7 @@ Twelve clients that shared 10 MB/s starved each other in the same way.
 
 **Fix.** Each try for a part waits about twice as long as the last.
 
-**What failed.** The client first gave up after its longest wait, although another address had come back meanwhile, as the tester of the fix found. Now a short
+**What failed.** The client first gave up after its longest wait, although another address had come back meanwhile, as the testing of the fix found. Now a short
 round ends it (`test_a_long_wait_for_a_hung_address_does_not_hide_one_that_is_back`).
 
 **Cost.** A client whose coordinator hangs while it fetches rows may take about twice its `--patience` to give up, and longer to turn to a standby.
@@ -15,4 +15,4 @@ A part that takes longer than most of `--patience` to read still needs a larger 
 
 **Test.** `test_rows_arrive_from_a_state_that_is_slow_to_send_them`.
 
-**Found by** the testers of the clients and of the core, each alone.
+**Found by** the testing of the clients and of the core, each alone.

@@ -11,4 +11,4 @@
 
 **Test.** `test_a_sort_key_without_quotes_means_an_alias_in_any_case` in `tests/sql/test_names.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -12,4 +12,4 @@ the previous catalog, and a note says so.
 
 **Test.** `test_a_catalog_that_no_planner_could_check_is_checked_again`.
 
-**Found by** the tester who followed the others' leads, from a lead of the tester of the clients.
+**Found by** following a lead from the testing of the clients.

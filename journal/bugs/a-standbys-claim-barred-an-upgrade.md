@@ -10,4 +10,4 @@
 
 **Tests.** `another_versions_log_is_taken_over_only_if_it_was_idle` in `crates/coordinator/src/log/tests.rs`.
 
-**Found by** the tester who acted as an operator.
+**Found by** the testing of operations.

@@ -10,4 +10,4 @@
 
 **Test.** `test_a_huge_file_in_a_streams_log_is_not_read_whole`.
 
-**Found by** a developer, reading the listing.
+**Found by** reading the listing.

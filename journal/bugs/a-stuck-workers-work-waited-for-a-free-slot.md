@@ -11,4 +11,4 @@ queue their tasks ahead, and leave none. An attempt that was held up was exempt,
 
 **Tests.** The simulator's `what_stuck_workers_held_is_redone_although_other_jobs_leave_no_slot_free`, and "What a stuck worker held" in `scenarios/bad-workers.txt`.
 
-**Found by** a developer, in the simulator.
+**Found by** the simulator.

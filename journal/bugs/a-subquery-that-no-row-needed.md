@@ -15,4 +15,4 @@ above another such CASE, nor for an AND or an OR, where most queries with a subq
 **Tests.** In `tests/sql/test_excluded_rows.py`: `test_a_subquery_that_no_row_needs_does_not_fail_the_job`, and the cases named
 `uncorrelated_subquery`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

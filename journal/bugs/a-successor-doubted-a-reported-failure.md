@@ -13,4 +13,4 @@ A first fix went by the history, which may have no room for the job, and is writ
 
 **Tests.** The tests of an end that waits for the table, in `tests/commit/test_state.py`.
 
-**Found by** the tester of the fixes to commits, and a developer, as to the first fix.
+**Found by** the testing of the fixes to commits, and during development, as to the first fix.

@@ -11,4 +11,4 @@ writer may have built on.
 
 **Test.** `test_a_table_that_is_made_anew_during_the_write_of_a_commit_stays_readable`, which is expected to fail.
 
-**Found by** the tester of [the fix for a passing feature](a-passing-feature-let-a-failed-job-commit.md).
+**Found by** the testing of [the fix for a passing feature](a-passing-feature-let-a-failed-job-commit.md).

@@ -14,7 +14,7 @@ gives 0 if it has committed, and 1 if not. An id that `run` has made up has had 
 they say so instead. A field for that would have changed the job log's format. And a table whose `_delta_log` or one of its files was a link out of the prefixes
 still gave 1, since a log that could not be listed was taken to lack the id. A refusal by the prefixes is no longer taken so.
 
-That left out jobs that were cancelled while their table had not answered, as the tester of the fixes to commits found. Nothing records whether it had, so
+That left out jobs that were cancelled while their table had not answered, as the testing of the fixes to commits found. Nothing records whether it had, so
 no such denial is now made for any job that was cancelled before it was prepared. At first that spared ids that looked made up, but those are sent again too.
 
 **What is left.** Those answers speak of this cluster's run alone if another cluster commits the id afterwards. The history keeps no table to ask
@@ -24,4 +24,4 @@ no such denial is now made for any job that was cancelled before it was prepared
 
 **Tests.** `test_an_id_that_has_committed_is_not_called_failed_by_a_cluster_that_may_not_write_its_table` and the tests after it, in `tests/commit/test_once.py`.
 
-**Found by** the tester of operations.
+**Found by** the testing of operations.

@@ -11,4 +11,4 @@ planner, and the first one ended 5 ms before the second stage was planned.
 
 **Tests.** That one, in `tests/sql/test_runtime_filters.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -15,4 +15,4 @@ which they now take for integers. Then text before a date made the column text, 
 
 **Tests.** `test_a_union_that_starts_with_a_bare_null_has_the_type_of_the_rest` and the two after it, in `tests/sql/test_corners.py`.
 
-**Found by** developers, comparing with DuckDB, and text before a date by the tester of the fixes to SQL.
+**Found by** comparing with DuckDB, and text before a date by the testing of the fixes to SQL.

@@ -12,7 +12,7 @@ If others have built on the commit, or the replaced files are gone, the job is
 
 **What is left.** A `VACUUM` reads the log, then its clock, then the folder, and deletes at any later time. Until it deletes, nothing in the store differs
 from a run without it, so a job that ends at all may end before that. Only files that it passes over would be safe. Three ways to make such files were tried
-by hand on a table, against `deltalake` 1.8 with a retention of 0. Spark's `VACUUM` was not run, but its source has the same steps in the same order.
+once on a table, against `deltalake` 1.8 with a retention of 0. Spark's `VACUUM` was not run, but its source has the same steps in the same order.
 
 | The job's file | A `VACUUM` that starts while the job runs | One that is still reading a log of 3,000 commits when the job starts | Other harm |
 |---|---|---|---|
@@ -28,4 +28,4 @@ A table that the job made stays, empty.
 
 **Tests.** `test_a_vacuum_while_the_commit_is_on_its_way_does_not_break_the_table` and the tests after it in `tests/commit/test_commit_faults.py`.
 
-**Found by** the authors of the first guarantees, which admitted it.
+**Found by** writing the first guarantees, which admitted it.

@@ -14,4 +14,4 @@ is printed with every quote doubled.
 **Tests.** `test_a_parameter_cannot_end_its_quotes_however_replace_where_is_spelled` and
 `test_a_parameter_cannot_end_the_quotes_of_a_table_that_is_copied`, in `tests/clients/test_results.py`.
 
-**Found by** a tester who worked as an analyst, at 87c7c20. The table's name was found by looking for other text that is parsed twice.
+**Found by** the testing of an analyst's work, at 87c7c20. The table's name was found by looking for other text that is parsed twice.

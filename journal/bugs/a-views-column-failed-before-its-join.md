@@ -13,4 +13,4 @@ probably came from an alias that `Graph::add` does not see through.
 **Tests.** `test_a_column_of_a_view_does_not_fail_on_rows_that_a_join_excludes` in `tests/sql/test_excluded_rows.py` is expected to fail.
 `test_joins_are_reordered_past_a_computed_column_of_a_view` in `tests/sql/test_join_plans.py` guards against the hang.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded. The tester of the fix found the hang.
+**Found by** reviewing and testing the engine after 63ed452. The testing of the fix found the hang.

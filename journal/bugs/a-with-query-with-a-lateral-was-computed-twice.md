@@ -15,4 +15,4 @@ further out, or if its copies have come to differ, as a draw, a subquery of its 
 
 **Tests.** In `tests/sql/test_computed_once.py`: `test_a_with_query_that_has_a_lateral_draws_once` and the five after it.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -11,7 +11,7 @@ runtime may be poisoned, and the slot's loop outlives a panic. A slot that ran o
 that is the worker's error too.
 
 **What failed.** The first fix never tried again to make the thread that starts children. A coordinator that was short of threads as it began then
-failed every job, as the tester of the fix found. It now tries at each start. A panic in a coordinator's term used to leave a standby that never took over,
+failed every job, as the testing of the fix found. It now tries at each start. A panic in a coordinator's term used to leave a standby that never took over,
 and now ends only that term (`test_a_coordinator_that_is_short_of_threads_as_it_starts_serves_afterwards`).
 
 **Cost.** A lone worker whose slots cannot start fails a job after a minute, and not at once. A panic outside the operators that is a bug of ours fails its job only once several workers have met it.
@@ -20,4 +20,4 @@ and now ends only that term (`test_a_coordinator_that_is_short_of_threads_as_it_
 `test_workers_whose_slots_are_short_of_threads_fail_no_job` and `test_a_worker_that_was_short_of_threads_keeps_its_slot`. The first try
 of the last passed on the old engine, since its fault struck a scan.
 
-**Found by** the tester who acted as an operator.
+**Found by** the testing of operations.

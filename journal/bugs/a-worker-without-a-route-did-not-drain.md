@@ -8,4 +8,4 @@
 
 **Test.** `test_a_worker_that_waits_for_a_route_ends_when_it_is_told_to_drain`.
 
-**Found by** the tester who acted as an operator.
+**Found by** the testing of operations.

@@ -20,4 +20,4 @@ possible outside the driver (`test_a_cursor_that_is_given_no_values_does_not_app
 
 **Tests.** `test_a_batch_of_no_rows_does_not_append_the_last_values_again` and the tests after it, in `tests/clients/test_flight.py`.
 
-**Found by** the tester of the clients. A developer showed that it appends twice.
+**Found by** the testing of the clients. A later test showed that it appends twice.

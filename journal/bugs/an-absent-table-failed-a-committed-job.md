@@ -11,4 +11,4 @@ saying no. The job ran again, and failed for want of the table.
 
 **Tests.** `test_an_older_state_does_not_fail_a_job_that_has_committed_to_a_table_which_is_not_mounted` in `tests/commit/test_once.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -12,4 +12,4 @@ DataFusion shows none to a subquery, so it went on to the column.
 
 **Tests.** `test_a_name_that_may_be_an_alias_or_an_outer_column_is_refused` in `tests/sql/test_names.py`.
 
-**Found by** a developer, reading how HAVING is bound.
+**Found by** reading how HAVING is bound.

@@ -13,4 +13,4 @@ there must be a `WITH ... AS`. A word after a dot is a name, and a table's decla
 **Tests.** `test_no_select_is_implied_where_no_query_begins` and `test_a_list_of_columns_may_begin_with_one_named_from` in
 `tests/sql/test_names.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

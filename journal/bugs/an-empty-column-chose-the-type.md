@@ -20,4 +20,4 @@ A sampled file whose pages are read has its footer read again, and takes up to o
 
 **Tests.** `test_a_parquet_column_without_values_has_no_say_in_the_type` and the six after it, in `tests/input/test_exact_reading.py`.
 
-**Found by** a tester who worked as an analyst, at 87c7c20.
+**Found by** the testing of an analyst's work, at 87c7c20.

@@ -10,4 +10,4 @@
 
 **Tests.** `test_an_empty_commit_file_is_damage_unless_a_checkpoint_stands_for_it` in `tests/input/test_delta_input.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

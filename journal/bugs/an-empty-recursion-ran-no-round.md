@@ -10,4 +10,4 @@
 
 **Test.** `test_a_recursion_that_starts_from_no_rows_runs_one_round` in `tests/sql/test_names.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -10,4 +10,4 @@
 
 **Tests.** `test_one_users_error_cannot_command_anothers_terminal` in `tests/sharing/test_security.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -12,4 +12,4 @@ No table gets an id twice, and exit 0 still means that the rows are there.
 
 **Tests.** `test_an_id_that_no_cluster_remembers_is_refused_for_another_table` in `tests/commit/test_once.py` is expected to fail.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -17,4 +17,4 @@ That search began anew with each request, so one of over 4 s never ended, and th
 **Tests.** `test_an_id_is_refused_from_a_folder_in_which_its_script_writes_another_table` and
 `test_a_run_that_finds_its_id_taken_from_another_folder_after_a_takeover_is_refused` in `tests/commit/test_once.py`.
 
-**Found by** the tester of operations, and the tester of the clients. The tester of the fixes to commits found the false refusal and the endless search.
+**Found by** the testing of operations, and the testing of the clients. The testing of the fixes to commits found the false refusal and the endless search.

@@ -14,4 +14,4 @@ join is made with one side of a cross join alone, one between them no longer pre
 
 **Test.** `test_an_inequality_of_a_cross_join_does_not_fail_on_rows_that_a_later_join_excludes` in `tests/sql/test_excluded_rows.py`.
 
-**Found by** a developer, reading the optimizer.
+**Found by** reading the optimizer.

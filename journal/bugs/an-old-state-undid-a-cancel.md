@@ -18,7 +18,7 @@ neither the list of jobs, its events nor the history give the end away. At first
 mount and a denial were left open, for the sake of exit 1.
 
 A folder without a table may be a bare mount point, so there the job must itself have seen the marker go, or [know the folder](a-bare-mount-point-passed-for-a-new-tables-folder.md). The record of the end names the table too, in case the
-first records are lost. The tester of the commit's fixes found both (`test_a_cancel_stays_unknown_while_a_new_tables_marker_is_under_an_absent_mount`).
+first records are lost. The testing of the commit's fixes found both (`test_a_cancel_stays_unknown_while_a_new_tables_marker_is_under_an_absent_mount`).
 
 A removal that was merely slow made the job `unknown` after 3 s, so a busy disk could turn exit 1 into 75. For 15 s more the job is now shown as running,
 and `reweave cancel` waits.
@@ -32,4 +32,4 @@ A marker could also [outlive its job](a-marker-outlived-its-job.md).
 `test_an_older_state_does_not_run_a_job_that_was_cancelled_since`, `test_an_older_state_does_not_run_a_job_that_has_failed_since`
 and `test_a_worker_shows_that_a_state_is_old_which_was_saved_while_no_coordinator_ran` in `tests/commit/test_once.py`.
 
-**Found by** the authors of the first guarantees, which admitted it, and the slow removal by a developer, reading the coordinator.
+**Found by** writing the first guarantees, which admitted it, and the slow removal by reading the coordinator.

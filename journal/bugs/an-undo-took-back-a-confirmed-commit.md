@@ -19,4 +19,4 @@ two more requests, and the repeat of an id that no cluster remembers takes one f
 **Tests.** In `tests/commit/test_commit_faults.py`, from `test_a_commit_whose_files_are_replaced_and_vacuumed_as_they_are_checked_is_a_success`
 to `test_a_broken_commit_is_no_success_once_its_lost_file_is_struck_from_the_log`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -28,4 +28,4 @@ comes before the job's last check. That was not built: in a bucket it writes all
 
 **Tests.** `test_an_append_is_not_undone_once_a_later_writer_may_have_read_its_rows` and the one after it, in `tests/commit/test_commit_faults.py`.
 
-**Found by** the tester of the core, reading the commit, and the tester of the fixes to workers, as to earlier releases.
+**Found by** the testing of the core, reading the commit, and the testing of the fixes to workers, as to earlier releases.

@@ -19,4 +19,4 @@ step in the store, which makes the folder by way of a handle on the marker's own
 
 **Tests.** `test_a_new_tables_volume_that_goes_as_the_intent_is_logged_gives_no_false_end` and the test after it, in `tests/commit/test_state.py`.
 
-**Found by** the tester of the fixes to commits.
+**Found by** the testing of the fixes to commits.

@@ -21,4 +21,4 @@ Each `unnest` in a SELECT list has its input planned once more.
 different draws. Neither is written out now. The cases `fields_of_fields` and `fields_of_a_subquery` of
 `test_a_name_that_would_miss_what_it_is_meant_for_is_refused` show it.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -24,4 +24,4 @@ declared by its name there, or `has_header` set to true.
 **Tests.** `test_a_header_must_fit_the_declared_columns`, `test_a_first_row_does_not_pass_for_a_header`,
 `test_an_export_without_rows_is_no_error` and `test_a_header_may_look_like_a_row_if_the_script_says_that_there_is_one`, in `tests/input/test_exact_reading.py`.
 
-**Found by** the tester who worked as an analyst.
+**Found by** the testing of an analyst's work.

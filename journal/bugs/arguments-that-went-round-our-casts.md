@@ -13,4 +13,4 @@ other value is.
 **Tests.** `test_the_arguments_of_a_series_mean_what_they_do_elsewhere`, `test_a_column_keeps_its_digits` and
 `test_what_would_be_wrong_is_an_error`, in `tests/sql/test_corners.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

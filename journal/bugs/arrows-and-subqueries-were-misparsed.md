@@ -15,4 +15,4 @@ others are respelled, or named in full. The first item of a sorted list is `firs
 
 **Tests.** `test_an_arrow_takes_its_nearest_operands` and the one after it, in `tests/sql/test_names.py`.
 
-**Found by** the tester of SQL.
+**Found by** the testing of SQL.

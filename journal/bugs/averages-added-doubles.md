@@ -11,4 +11,4 @@ last digits between runs.
 
 **Tests.** `test_an_average_of_exact_numbers_is_not_rounded_on_the_way`, in `tests/sql/test_corners.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

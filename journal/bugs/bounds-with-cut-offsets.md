@@ -12,4 +12,4 @@ hand, in the form that Spark's pattern for bounds gives in the zone of Paris.
 **Tests.** `test_a_bound_whose_offset_lacks_its_seconds_hides_no_row` in `tests/input/test_delta_input.py`.
 `test_early_times_keep_only_the_files_within_a_minute` in `tests/input/test_parquet_indexes.py` shows that no more skipping is lost.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -16,4 +16,4 @@ alone would be a worse key, since it interleaves the lists of rows that tie, and
 
 **Tests.** `test_what_depends_on_the_order_of_its_rows_gets_that_of_a_sorted_subquery` and the one after it in `tests/sql/test_names.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -21,4 +21,4 @@ respelled too. That costs a cast to a double one more look at its text. `to_date
 A `TIME` still ends before `24:00:00`, since Arrow's does.
 A cast of text to a timestamp looks for a zone's name too, which took 1.3 s of CPU for 10 million texts where it had taken 1.1.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -14,4 +14,4 @@ location stands in for a declared column where a file has no value, if it fits t
 
 **Tests.** In `tests/input/test_exact_reading.py`, those of twins, of names beyond ASCII, and of folders.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

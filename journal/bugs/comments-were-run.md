@@ -12,4 +12,4 @@ for a statement's start.
 
 **Tests.** `test_no_comment_is_run_and_none_hides_a_line` in `tests/sql/test_names.py`, and the test in `crates/sql/src/statements.rs`.
 
-**Found by** the testers of SQL and of the clients.
+**Found by** the testing of SQL and of the clients.

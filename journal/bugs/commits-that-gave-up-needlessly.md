@@ -14,4 +14,4 @@ are gone. Past 20,000 partitions it does so only if the table has its own `delta
 `test_a_job_that_reads_its_table_needs_no_old_log_to_tell_that_its_partition_is_unchanged` in `tests/commit/test_commit_faults.py`, and
 `a_long_job_outlasts_a_busy_spell` in `crates/coordinator`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

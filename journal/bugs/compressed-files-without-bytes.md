@@ -22,4 +22,4 @@ bytes in its location: by its ending, or if it has none, by its whole name. Digi
 `test_a_compressed_file_without_bytes_is_truncated` in `tests/input/test_exact_reading.py`, and
 `test_a_compressed_object_without_bytes_is_not_taken_for_a_marker` and the two after it in `tests/input/test_listings.py`.
 
-**Found by** the tester who worked as an analyst.
+**Found by** the testing of an analyst's work.

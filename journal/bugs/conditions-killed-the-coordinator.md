@@ -13,4 +13,4 @@ regular expression or a cast to a list no longer narrows what counts as read.
 
 **Tests.** `test_replace_where_kills_no_coordinator` and the one after it in `tests/sharing/test_containment.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

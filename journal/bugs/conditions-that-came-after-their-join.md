@@ -19,4 +19,4 @@ a cast of text, has [a page of its own](keys-that-may-fail.md).
 **Tests.** In `tests/sql/test_excluded_rows.py`: `test_a_condition_that_may_fail_still_keeps_a_join_from_pairing_all_rows`,
 `test_a_key_that_overflows_has_no_partner` and `test_deeply_nested_conditions_that_may_fail_can_be_planned`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -18,4 +18,4 @@ rewrites now keep the name of each key of a grouping set.
 
 **Found by a second attack.** `-(0.1) + 0.3` was computed in doubles, and so was `id % 10.0`, which gave a long integer another remainder.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -13,10 +13,10 @@ one, or shares a `CASE` with one. Beside text it stays as it is.
 **Cost.** A constraint that `deltalake` wrote, such as `size < 10 * 1024 * 1024 * 1024`, now overflows as it would in Spark. Rows that overflow only in a part that
 they do not need are checked a few at a time, which takes up to 5 µs a row: 52 s for 10 million on one slot, against 2.3 s, if every second row is such.
 
-**Still open.** The tester of the fix ran 149 constraints in Spark 4.3. It had mended 47. Three still differ, in whether a part that the row does not need
+**Still open.** The testing of the fix ran 149 constraints in Spark 4.3. It had mended 47. Three still differ, in whether a part that the row does not need
 overflows. One fails only here, which is new (`test_a_constraint_overflows_in_the_same_unneeded_parts_as_in_spark`). Two fail only in Spark, and have no test, since
 that run's results were not kept.
 
 **Tests.** `test_a_constraint_overflows_and_reads_dates_as_in_spark` and the test after it, in `tests/output/test_delta_output.py`.
 
-**Found by** the tester of the core, who [ran 168 constraints in Spark](constraints-that-spark-reads-otherwise.md).
+**Found by** the testing of the core, which [ran 168 constraints in Spark](constraints-that-spark-reads-otherwise.md).

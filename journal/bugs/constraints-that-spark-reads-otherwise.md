@@ -14,4 +14,4 @@ rounds a double by its shortest text, and takes other texts for dates and Boolea
 
 **Tests.** `test_a_constraint_that_spark_reads_otherwise_is_refused` in `tests/output/test_delta_output.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded. The tester of the core made the run in Spark.
+**Found by** reviewing and testing the engine after 63ed452. The testing of the core made the run in Spark.

@@ -26,4 +26,4 @@ sooner would take stopping a sound task of another job, or killing it along with
 **Tests.** `test_a_worker_that_keeps_crashing_under_new_names_does_not_fail_a_job`, the transcripts of deaths and refusals in
 `scenarios/bad-workers.txt`, and the simulator's `refusals_wait_for_workers_that_are_only_cut_off`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

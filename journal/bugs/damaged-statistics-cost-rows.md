@@ -23,5 +23,5 @@ files apart. A damaged value in a page without a checksum is worse: the file is 
 `test_a_flipped_bit_in_the_name_of_a_parquet_column_is_noticed` in `tests/input/test_exact_reading.py`.
 `test_damaged_statistics_in_a_footer_cost_no_rows` damages both copies, and is expected to fail.
 
-**Found by** a developer, checking this page's argument, as far as the names go.
-Who found the first case was not recorded.
+**Found by** checking this page's argument, as far as the names go.
+How the first case was found was not recorded.

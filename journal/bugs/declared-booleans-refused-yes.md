@@ -15,4 +15,4 @@ A declared `TIME` still refuses `9:5:3`. An `INT` refuses 1.5 on purpose.
 
 **Tests.** `test_a_declared_csv_column_takes_what_a_cast_does` and the two after it, in `tests/input/test_exact_reading.py`.
 
-**Found by** a tester who compared inferred tables with DuckDB's, at 441de95.
+**Found by** comparing inferred tables with DuckDB's, at 441de95.

@@ -30,4 +30,4 @@ workers' outputs redone. With hundreds of workers it takes hours to fall back. A
 **Tests.** In the simulator, `a_job_ends_when_most_workers_are_broken_in_two_ways` and its neighbours, and
 `two_thousand_seeds_with_workers_that_are_broken_in_four_ways_keep_the_promises`. Transcripts in `scenarios/bad-workers.txt`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -16,4 +16,4 @@ that is computed from a draw.
 those of `map_extract`. An alias of a subquery that draws was drawn again in HAVING, QUALIFY and DISTINCT ON. These are refused
 (`test_an_operand_that_would_be_drawn_twice_is_refused`, `test_a_value_that_would_be_drawn_again_is_refused`).
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

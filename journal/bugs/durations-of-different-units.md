@@ -20,5 +20,5 @@ in the job log, which is empty in older logs.
 `test_nested_durations_of_different_units_are_not_mixed`, `test_durations_in_a_field_that_is_not_read_may_have_different_units` and
 `test_durations_in_a_field_are_compared_however_it_is_read`, in `tests/input/test_exact_reading.py`.
 
-**Found by** the tester of the clients, for nested durations, and the tester of the SQL fixes, for the needless failure.
-Who found the first case was not recorded.
+**Found by** the testing of the clients, for nested durations, and the testing of the SQL fixes, for the needless failure.
+How the first case was found was not recorded.

@@ -8,4 +8,4 @@
 
 **Test.** `test_a_small_result_keeps_no_descriptor`.
 
-**Found by** the tester of the clients.
+**Found by** the testing of the clients.

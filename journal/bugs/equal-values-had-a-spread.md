@@ -10,4 +10,4 @@
 
 **Tests.** `test_equal_values_have_no_spread_however_they_are_split`, in `tests/sql/test_corners.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

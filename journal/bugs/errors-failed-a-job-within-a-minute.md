@@ -11,4 +11,4 @@ A new coordinator kept the count of errors, and not the wait.
 
 **Tests.** The simulator's `errors_fail_no_job_within_a_minute`.
 
-**Found by** the tester of the core.
+**Found by** the testing of the core.

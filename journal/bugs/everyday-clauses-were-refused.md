@@ -16,4 +16,4 @@ such a `ROLLUP` as its sets. A view numbers its repeated names, as a subquery do
 `test_exclude_drops_a_name_from_both_joined_tables_or_from_one`, `test_a_rollup_may_repeat_a_key_or_join_two` and
 `test_group_by_all_takes_no_window_and_sees_an_aggregate_in_having` in `tests/sql/test_names.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

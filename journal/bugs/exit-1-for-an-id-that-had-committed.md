@@ -20,4 +20,4 @@ Submissions have the new field `has_new_id`.
 and `test_a_cluster_does_not_repeat_a_failure_of_an_id_that_has_committed` in `tests/commit/test_once.py`, and
 `test_a_copy_to_a_store_that_stays_down_lets_its_client_go` in `tests/commit/test_commit_faults.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

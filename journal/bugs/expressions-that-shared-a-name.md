@@ -24,4 +24,4 @@ The marker also hid that `ORDER BY (SELECT NULL)` is no order, so that a sorted 
 `test_colliding_names_mean_what_they_do_in_duckdb` and their neighbours in `tests/sql/test_names.py`, and
 `test_a_subquery_is_not_taken_for_what_has_the_name_of_its_column` and the one after it.
 
-**Found by** the tester of SQL, as to the subqueries. The rest came from a review of the code.
+**Found by** the testing of SQL, as to the subqueries. The rest came from a review of the code.

@@ -13,4 +13,4 @@ asks only whether its name is free, so there the empty commit is the only bar, a
 **Tests.** `test_a_job_that_a_successor_has_failed_is_not_committed_by_a_late_request` in `tests/commit/test_commit_faults.py`, and
 `test_whichever_slot_is_damaged_the_job_ends_rightly` in `tests/recovery/test_set_aside.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_parameter_may_count_the_rows_to_fetch` in `tests/clients/test_flight.py`, and `test_a_page_of_rows_can_be_bound` in `tests/clients/test_jdbc.py`.
 
-**Found by** the tester of SQL.
+**Found by** the testing of SQL.

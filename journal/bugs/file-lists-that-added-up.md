@@ -18,4 +18,4 @@ A job below priority 0 may wait for a less urgent one.
 **Tests.** `test_the_file_lists_of_queued_jobs_do_not_add_up` and
 `test_neither_low_priorities_nor_late_files_multiply_the_room_for_file_lists` in `tests/sharing/test_containment.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

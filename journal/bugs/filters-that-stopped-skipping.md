@@ -13,4 +13,4 @@ drops whole groups.
 
 **Tests.** `test_an_everyday_condition_skips_row_groups` and `test_a_condition_that_waits_for_another_still_skips_partitions`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -18,4 +18,4 @@ They are now compared without that mark.
 
 **Tests.** The last four of `test_values`, and those of `string_agg(DISTINCT` in `test_queries`, in `tests/sql/test_dialect.py`.
 
-**Found by** the testers of everyday SQL and of clients, at 87c7c20.
+**Found by** the testing of everyday SQL and of clients, at 87c7c20.

@@ -18,4 +18,4 @@ two or three gigabytes, which [only one job at a time](logs-that-added-up.md) ma
 **Tests.** `test_a_forged_commit_kills_no_coordinator` and the two after it in `tests/sharing/test_containment.py`, and
 `test_a_forged_commit_costs_the_coordinator_little_more_than_its_size` in `tests/output/test_delta_output.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -20,4 +20,4 @@ quoted key, and `to_time` with several formats are refused.
 number of over 4,300 digits, gave NULL for all its values. The year of `from_unixtime` of microseconds was NULL, and is now an error. `strftime`, `date_diff` and a cast to `TIMESTAMP` took
 `from_unixtime(n, 'Asia/Tokyo')` in UTC, and all else by the clocks of Tokyo, as they now do too.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -13,4 +13,4 @@
 **Later.** A constant that `REPLACE` put into a `*` was still a key, so a total of no rows was missing. It is left out like any other
 (`test_group_by_all_takes_no_constant_from_a_star`).
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

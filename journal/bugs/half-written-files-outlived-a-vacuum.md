@@ -15,4 +15,4 @@ broken, missed partitions if another writer took every 16th version, and deleted
 **Tests.** `test_a_vacuum_deletes_the_half_written_file_of_a_killed_run`, `test_a_half_written_file_in_a_partition_is_hidden_from_all_but_a_vacuum`
 and `test_a_job_leaves_the_hidden_files_of_other_writers` in `tests/commit/test_cleanup.py`.
 
-**Found by** the tester of operations. A tester of the fixes found the faults of the sweep.
+**Found by** the testing of operations. The testing of the fixes found the faults of the sweep.

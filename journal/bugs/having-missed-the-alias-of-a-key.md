@@ -16,5 +16,5 @@ that was repeated with other brackets was not recognized, so its names meant the
 `test_a_key_that_is_repeated_in_having_reads_the_input` in `tests/sql/test_names.py`, with
 `test_having_takes_neither_of_two_aggregates_with_one_alias` and the one after it.
 
-**Found by** a developer, reading the first fix, as far as the two gaps go.
-Who found the first case was not recorded.
+**Found by** reading the first fix, as far as the two gaps go.
+How the first case was found was not recorded.

@@ -11,4 +11,4 @@ query was refused.
 
 **Tests.** `test_ignore_nulls_after_an_inner_call_belongs_to_the_window` in `tests/sql/test_names.py`.
 
-**Found by** the tester of SQL.
+**Found by** the testing of SQL.

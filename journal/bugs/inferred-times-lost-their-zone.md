@@ -36,4 +36,4 @@ both types named and nothing committed. Declare such a column `VARCHAR`, since a
 
 **Tests.** In `tests/input/test_exact_reading.py`, `test_dates_and_times_are_inferred_as_in_duckdb` and those after it.
 
-**Found by** two testers, one comparing inferred tables with DuckDB's, and one checking that no value is cut to fit.
+**Found by** comparing inferred tables with DuckDB's, and by checking that no value is cut to fit.

@@ -11,4 +11,4 @@ files in Spark's Julian calendar have no nanoseconds, and are read as before. An
 
 **Test.** `test_int96_keeps_its_nanoseconds_where_they_are_declared`, in `tests/input/test_exact_reading.py`.
 
-**Found by** the tester of the clients.
+**Found by** the testing of the clients.

@@ -15,4 +15,4 @@ either answer would surprise somebody.
 **Tests.** `test_intervals_and_differences_of_times_meet_what_duckdb_lets_them` in `tests/sql/test_corners.py`, and
 `test_standard_forms_that_the_parser_lacks_are_answered` and the one after it in `tests/sql/test_names.py`.
 
-**Found by** a developer, going through the refusals that the README listed and their relatives.
+**Found by** going through the refusals that the README listed and their relatives.

@@ -40,7 +40,7 @@ and a timestamp whatever is held as a `long`. So no type carries every number wh
 fraction, whereas a double that may have been rounded is 2^53 or more.
 
 So the rule is now turned round. A double is asked for wherever a number is computed or compared with an integer. (Doing so beside a `FLOAT` too made `kg = ?`
-miss a bound 0.30, as its tester found, and was undone.) That mended
+miss a bound 0.30, as testing found, and was undone.) That mended
 `n >= ?` and `coalesce(an_int, 0) >= ?` with 1.5. An integer of 2^53 or more is bound as `may_be_rounded(...)`, which is shown the values that it is
 compared with. Rounding keeps the order of numbers, so it fails the job only if one of those rounds to the same double. That mended
 `n + 1 < ?` with `Long.MAX_VALUE`, which the earlier fix had refused.
@@ -67,4 +67,4 @@ such ids by `id > ?`, which was answered before: the loud failure was preferred 
 `test_a_bound_double_stays_one_if_it_is_whole`, `test_a_bound_value_has_the_type_of_its_setter` and
 `test_the_driver_gives_each_value_as_it_was_sent` are expected to fail.
 
-**Found by** the tester of the clients, and `day - ?`, `sum(n * ?) >= ?` and `BigDecimal`, `? - 7` and `Long.MAX_VALUE` by the tester of the fixes to SQL.
+**Found by** the testing of the clients, and `day - ?`, `sum(n * ?) >= ?` and `BigDecimal`, `? - 7` and `Long.MAX_VALUE` by the testing of the fixes to SQL.

@@ -14,4 +14,4 @@ gets the last ones: a capture showed that the driver sends them again. For a bat
 
 **Test.** `test_an_unsigned_integer_is_not_read_as_a_negative_one`, in `tests/clients/test_jdbc.py`.
 
-**Found by** the tester of the clients.
+**Found by** the testing of the clients.

@@ -19,4 +19,4 @@ few values, and a cross join stays if a left join whose ON may fail lies between
 `test_a_cross_join_below_an_outer_join_is_not_made_in_full` in `tests/sql/test_join_plans.py`, and
 `test_a_condition_that_may_fail_still_keeps_a_join_from_pairing_all_rows`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -10,4 +10,4 @@
 
 **Tests.** `test_json_has_the_keys_of_any_map_as_text`, in `tests/clients/test_results.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -19,4 +19,4 @@ so they give other days than Spark and Reweave do.
 by pyarrow, with Spark's notes. Files from Spark 3.5.3 itself were compared once with what it reads from them: 110,000 dates and times from the
 year 1 on, plain and nested, in both modes, in two zones and in all three types of timestamp. None differed, apart from the refusal above.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

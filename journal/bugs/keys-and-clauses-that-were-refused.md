@@ -16,4 +16,4 @@ hides them. Under it, the keys of a `DISTINCT ON` lead the order. A short list o
 **Later.** A column that is selected under an alias was moved too, so `SELECT id AS n, unnest(l) AS item ... ORDER BY id + item` was
 refused. It now stays, and the last of those tests has that query.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -17,4 +17,4 @@ failing row would otherwise be paired with the whole other side. Plans differ, s
 **Tests.** In `tests/sql/test_excluded_rows.py`: `test_a_key_does_not_fail_on_rows_that_need_no_partner`, and the cases named `second_key`
 and `cast_of_text`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

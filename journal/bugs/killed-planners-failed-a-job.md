@@ -12,4 +12,4 @@ since a new planner may be killed before it has asked for that stage again.
 **Tests.** `test_a_job_outlives_any_number_of_planners_that_are_killed_while_its_stage_runs` and
 `test_a_job_outlives_planners_that_are_killed_before_they_have_caught_up_with_its_running_stage`.
 
-**Found by** the tester of the core, and for quick kills by the tester of that fix.
+**Found by** the testing of the core, and for quick kills by the testing of that fix.

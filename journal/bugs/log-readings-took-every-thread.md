@@ -16,4 +16,4 @@ pool has no limit that jobs could reach.
 **Tests.** `test_a_coordinator_resumes_more_jobs_than_a_usual_pool_has_threads` and `test_the_clean_ups_of_many_jobs_do_not_stand_before_a_commit` in
 `tests/sharing/test_containment.py`, and the one in `delta/turn.rs`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

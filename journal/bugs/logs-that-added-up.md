@@ -19,4 +19,4 @@ The turn also [led to a deadlock](log-readings-took-every-thread.md).
 **Tests.** `test_jobs_that_commit_to_large_tables_at_once_do_not_add_up` and
 `test_a_large_table_on_a_slow_store_holds_up_no_commit_to_another_for_long` in `tests/sharing/test_containment.py`, and the one in `delta/turn.rs`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

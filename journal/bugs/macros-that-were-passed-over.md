@@ -12,4 +12,4 @@ are those clauses.
 
 **Tests.** `test_macros` and `test_what_is_refused_says_why` in `tests/sql/test_functions.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

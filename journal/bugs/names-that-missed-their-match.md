@@ -21,4 +21,4 @@ now named `sum(v)` and not `sum(t.v)`, also in the table that a COPY writes. The
 
 **Tests.** `test_columns_without_aliases_are_matched_as_in_duckdb` and the tests after it in `tests/sql/test_names.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -22,4 +22,4 @@ gets no runtime filter.
 `test_nanoseconds_can_be_taken_from_the_year_9999` in `tests/sql/test_corners.py`, and
 `test_a_column_of_nanoseconds_can_share_a_result_with_the_year_9999` in `tests/sql/test_implied_casts.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -12,4 +12,4 @@ bound's word names, so with a split key such a frame ended among rows that had b
 
 **Tests.** `test_a_negative_or_endless_offset_is_refused` in `tests/sql/test_window_frames.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -15,4 +15,4 @@ with all of its rows.
 **Tests.** `test_a_correlated_not_in_looks_for_its_value_and_for_nulls_in_the_same_rows` in `tests/sql/test_computed_once.py`. No input was
 found on which ties really came out differently.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -11,4 +11,4 @@ took NULL flags for none.
 
 **Tests.** `test_a_constant_and_a_column_give_what_duckdb_does` and `test_a_column_keeps_its_digits`, in `tests/sql/test_corners.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

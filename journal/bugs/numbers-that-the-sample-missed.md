@@ -15,4 +15,4 @@ the plan marked such parts, and a JSON number in one was malformed if the query 
 **Tests.** `test_a_part_of_a_column_that_is_empty_in_the_sample_is_pointed_out` and, expected to fail,
 `test_numbers_that_the_sample_missed_are_not_compared_by_the_alphabet`, in `tests/input/test_exact_reading.py`.
 
-**Found by** a tester who compared inferred tables with DuckDB's, at 441de95.
+**Found by** comparing inferred tables with DuckDB's, at 441de95.

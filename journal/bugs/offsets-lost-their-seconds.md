@@ -10,4 +10,4 @@
 
 **Tests.** `test_a_time_whose_zone_has_an_offset_with_seconds_is_not_printed_as_another` in `tests/clients/test_results.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -14,4 +14,4 @@ The log is not held back for a snapshot. With 1,100 inodes left just after they 
 
 **Tests.** `test_the_log_of_one_long_job_does_not_take_the_last_inodes`.
 
-**Found by** the tester who acted as an operator.
+**Found by** the testing of operations.

@@ -28,5 +28,5 @@ sent, and such an id must run. More copies would only change how many files have
 table is known, or fail because it may not write there, and a failed id is free on every other cluster, from which one that has lost its whole `--state` does not differ. So no fix is
 possible. The cancelled job itself never commits, since its marker is gone. It takes a new submission.
 
-**Found by** the outside check, as to both copies, and the tester of the core, as to the history. The tester of the fixes to commits found the unread copy.
+**Found by** the outside check, as to both copies, and the testing of the core, as to the history. The testing of the fixes to commits found the unread copy.
 The first case came from the outside review of 63ed452.

@@ -11,4 +11,4 @@ folder far above the table, which has the column's name by chance.
 
 **Tests.** `test_one_odd_folder_in_the_location_does_not_cost_the_others_their_values` in `tests/input/test_exact_reading.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

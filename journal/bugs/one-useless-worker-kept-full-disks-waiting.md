@@ -11,4 +11,4 @@ having started a task, does not prolong the wait for a replacement.
 
 **Tests.** Two transcripts in `scenarios/bad-workers.txt`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

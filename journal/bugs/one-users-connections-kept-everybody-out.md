@@ -11,4 +11,4 @@ have refused honest crowds while there was room.
 
 **Test.** `test_one_users_idle_connections_keep_out_neither_other_users_nor_workers`.
 
-**Found by** the tester of the operator's commands.
+**Found by** the testing of the operator's commands.

@@ -16,4 +16,4 @@ mount and a worker does not. The pinned checksum has 64 bits, and versions have 
 **Tests.** `test_a_folder_that_is_swapped_for_its_twin_is_noticed` and `test_a_rewrite_is_noticed_in_a_file_that_ends_in_its_own_checksum`
 in `tests/input/test_listings.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

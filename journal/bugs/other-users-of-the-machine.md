@@ -16,4 +16,4 @@ must run as one user.
 
 **Tests.** `tests/sharing/test_strangers.py`, as root.
 
-**Found by** the outside review of 63ed452, which gave the first cases. The tester who acted as an operator found `jobs-copy`.
+**Found by** the outside review of 63ed452, which gave the first cases. The testing of operations found `jobs-copy`.

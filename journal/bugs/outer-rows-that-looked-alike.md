@@ -16,4 +16,4 @@ correlated one.
 
 **Tests.** In `tests/sql/test_computed_once.py`: `test_a_correlated_subquery_is_computed_for_each_outer_row` and those after it.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -16,4 +16,4 @@ excludes workers.
 
 **Tests.** The transcript of late orders in `scenarios/bad-workers.txt`, and that of workers short of CPU in `scenarios/stragglers.txt`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -17,4 +17,4 @@ integer as a whole key of `ORDER BY` or `GROUP BY` is refused, as in DuckDB (`te
 (`test_a_parameter_in_brackets_is_no_position_either`). `ROWS ? PRECEDING` was refused for the brackets that binding adds, which an offset
 no longer gets (`test_a_parameter_may_be_the_offset_of_a_frame`).
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -18,4 +18,4 @@ by itself, and counts only those of its present priority and above, since the re
 **Tests.** `test_a_crowd_of_scripts_that_are_hard_to_plan_shares_one_budget` and
 `test_an_urgent_script_that_was_evicted_waits_for_no_less_urgent_one` in `tests/sharing/test_containment.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -13,4 +13,4 @@ spread jobs over priorities below 0, and so had the budget many times.
 
 **Tests.** `test_the_plans_of_many_jobs_do_not_add_up` and `test_low_priorities_do_not_multiply_the_room_for_plans` in `tests/sharing/test_containment.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -23,4 +23,4 @@ At first that refused a number as a test, since `IS TRUE` does not cast as WHEN 
 **Tests.** `test_deeply_nested_calls_of_coalesce_are_quick_to_plan`, `test_any_deeply_nested_expression_is_quick_to_plan`, and in `tests/sql/test_optimizer.py`
 `test_a_deeply_nested_operand_is_not_copied_at_each_level` and the four after it.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -16,5 +16,5 @@ random mark that the package gives the program.
 **Tests.** `test_a_copy_that_has_committed_raises_nothing_whatever_is_said_beside_it` and
 `test_a_skipped_value_cannot_pass_for_the_exit_code` in `tests/project/test_wheel.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded. The tester of clients found the
+**Found by** reviewing and testing the engine after 63ed452. The testing of clients found the
 forged exit code, on 87c7c20.

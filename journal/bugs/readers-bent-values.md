@@ -14,4 +14,4 @@ a quote or itself. `null_regex` must match a whole field. A whole number is chec
 **Tests.** In `tests/input/test_exact_reading.py`, those of declared types, `test_an_option_of_csv_changes_no_other_value`, and
 `test_ids_are_not_merged_because_their_column_is_inferred_as_doubles[with a point]`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

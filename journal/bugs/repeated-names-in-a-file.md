@@ -13,4 +13,4 @@ The guide lists the difference. Parquet's refusal is no wrong answer, and was le
 
 **Tests.** `test_repeated_names_in_a_file_are_numbered_as_in_duckdb` in `tests/input/test_exact_reading.py`, which is expected to fail.
 
-**Found by** a tester who compared inferred tables with DuckDB's, at 441de95.
+**Found by** comparing inferred tables with DuckDB's, at 441de95.

@@ -20,4 +20,4 @@ So did events, of which each download had its own copy. One user's may now take 
 `test_requests_that_come_at_once_do_not_fill_the_coordinator`, `test_the_list_of_jobs_holds_only_the_start_of_a_long_script` and
 `test_a_job_that_writes_more_files_than_a_commit_can_list_fails_alone` in `tests/sharing/test_containment.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

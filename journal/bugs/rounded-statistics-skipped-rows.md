@@ -14,4 +14,4 @@ where the cast is exact.
 
 **Test.** `test_an_unsampled_parquet_file_is_not_skipped_by_rounded_statistics`, in `tests/input/test_exact_reading.py`.
 
-**Found by** the tester of the clients.
+**Found by** the testing of the clients.

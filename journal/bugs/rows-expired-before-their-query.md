@@ -12,4 +12,4 @@ failed query from deleting the rows of an earlier one with its number, as it did
 **Tests.** `test_rows_are_kept_as_long_as_their_query_however_early_they_were_written` in `tests/clients/test_results.py`, and
 `test_a_query_that_fails_on_a_new_job_log_does_not_delete_the_rows_of_an_earlier_one` in `tests/commit/test_once.py`.
 
-**Found by** the tester of the core.
+**Found by** the testing of the core.

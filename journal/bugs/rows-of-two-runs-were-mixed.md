@@ -17,4 +17,4 @@ the job had expired and its id had been used again. It also left out a result of
 `test_a_stream_never_goes_on_with_the_rows_of_another_run_of_its_id` in `tests/clients/test_flight.py`, and
 `test_a_part_of_the_rows_is_given_only_for_the_run_that_the_client_waited_for` in `tests/clients/test_results.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

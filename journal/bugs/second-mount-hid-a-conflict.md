@@ -12,5 +12,5 @@ alone would not do, since a copy has it too. So if the ids are equal, the job wr
 
 **Tests.** `test_a_table_is_known_through_a_second_mount` and `test_a_table_is_known_by_any_route_and_is_told_from_its_copy` in `tests/output/test_tables.py`.
 
-**Found by** the tester of the core, as to other device numbers and buckets.
-Who found the first case was not recorded.
+**Found by** the testing of the core, as to other device numbers and buckets.
+How the first case was found was not recorded.

@@ -14,4 +14,4 @@ type than its left side. A chain of `UNION` without `ALL` still meets in pairs.
 
 **Tests.** `test_the_branches_of_a_set_operation_meet_in_one_type` in `tests/sql/test_implied_casts.py`.
 
-**Found by** the tester of SQL, comparing an analyst's queries with DuckDB.
+**Found by** the testing of SQL, comparing an analyst's queries with DuckDB.

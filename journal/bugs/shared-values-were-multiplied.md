@@ -14,4 +14,4 @@ into small batches afterwards. It fails the query if one row cannot be stored.
 **Tests.** `test_values_that_rows_share_are_not_multiplied_in_the_coordinator` and the one after it in `tests/sharing/test_containment.py`, and
 `test_a_result_has_types_that_pandas_and_drivers_can_read` in `tests/clients/test_results.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -34,4 +34,4 @@ two lines that are cut in different columns with no quote between, unless the sc
 **Tests.** In `tests/input/test_exact_reading.py`, from `test_a_line_that_is_malformed_before_its_quote_opens_makes_no_rows` to
 `test_a_file_whose_lines_are_not_its_records_is_refused`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

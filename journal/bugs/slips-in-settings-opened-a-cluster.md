@@ -11,4 +11,4 @@ out, such as `ada  admin`, let anybody in with the token `admin`.
 
 **Tests.** `test_only_a_true_value_makes_a_port_insecure` and `test_a_user_without_a_token_does_not_get_the_next_word_for_one`.
 
-**Found by** the tester who acted as an operator.
+**Found by** the testing of operations.

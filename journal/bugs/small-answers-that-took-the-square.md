@@ -20,4 +20,4 @@ nanoseconds, although the guide made no such exception. `LEFT JOIN ... WHERE b.i
 `test_one_long_interval_does_not_make_a_range_join_try_every_pair` in `tests/sql/test_join_plans.py`, and
 `test_a_running_median_of_a_million_rows_ends` in `tests/sql/test_window_frames.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

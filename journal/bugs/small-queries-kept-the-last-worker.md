@@ -10,4 +10,4 @@
 
 **Tests.** The simulator's `small_queries_do_not_keep_the_last_worker_for_themselves`.
 
-**Found by** a developer, with the simulator.
+**Found by** the simulator.

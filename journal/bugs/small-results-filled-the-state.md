@@ -20,9 +20,9 @@ It also turned a `COPY` away at once, where its client used to wait out a disk t
 
 And it counted the rows only after the last stage, when both copies of the log already had them. So sixteen queries of 7 MB that ran at once still filled
 200 MiB. Each query now takes room for the most that its reports can hold, three times over, before its last stage starts, and keeps it until it is in the history.
-At first such claims failed other queries, although they are hardly ever used, as the tester of that fix found. Now a query waits for them, and they
+At first such claims failed other queries, although they are hardly ever used, as the testing of that fix found. Now a query waits for them, and they
 leave room for large results (`test_queries_with_few_rows_do_not_fail_each_other_for_room`). On a small disk, queries of many tasks therefore take turns.
-The next tester saw smaller queries overtake one without end, so turns go by priority and then by age
+Later tests saw smaller queries overtake one without end, so turns go by priority and then by age
 (`test_a_query_that_waits_for_room_is_not_overtaken_by_smaller_ones`). At first `reweave priority` did not move a query in that line
 (`test_a_new_priority_moves_a_query_that_waits_for_room`). An urgent query still waits for those that have room already, which is a known issue.
 
@@ -33,4 +33,4 @@ Once queries are refused, each submission waits up to 4 s to be parsed. On a dis
 
 **Tests.** The tests of room in `tests/commit/test_state.py`.
 
-**Found by** the tester who acted as an operator. The faults of the first fix were found by a developer, by the tester of the fixes to workers, by the outside check, and by that operator.
+**Found by** the testing of operations. The faults of the first fix were found during development, by the testing of the fixes to workers, by the outside check, and by more testing of operations.

@@ -16,4 +16,4 @@ no outer column has [a page of its own](a-subquery-that-no-row-needed.md).
 
 **Tests.** The cases named `subquery_` in `tests/sql/test_excluded_rows.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -15,4 +15,4 @@ from a Boolean or an interval beside it. Arrow minds the case of a zone's name.
 **Found by attacking the fix.** `list_concat(l, NULL)` and `range(NULL::INT)` were refused too. The first now drops its bare NULL, and the second
 is handed one (`test_a_constant_means_what_is_written` and `test_the_arguments_of_a_series_mean_what_they_do_elsewhere`).
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

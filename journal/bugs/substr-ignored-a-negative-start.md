@@ -11,4 +11,4 @@ a negative start to get the whole text.
 
 **Tests.** `test_substr_counts_a_negative_start_from_the_end` in `tests/sql/test_implied_casts.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -16,4 +16,4 @@ time now compares Arrow's offset with ours, and fails if they differ. A winter, 
 **Tests.** `test_a_constant_and_a_column_give_what_duckdb_does`, `test_a_time_that_is_moved_into_a_summer_past_2099_is_an_error` and
 `test_a_time_past_2099_is_given_where_its_offset_is_known`, in `tests/sql/test_corners.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -16,4 +16,4 @@ the error says to write `sum(epoch(x))`.
 **Tests.** `test_a_total_of_spans_does_not_wrap_around` and `test_a_sum_of_nanoseconds_that_does_not_fit_is_an_error`, in
 `tests/sql/test_corners.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

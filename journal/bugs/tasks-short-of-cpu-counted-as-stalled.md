@@ -13,4 +13,4 @@ faster. The attempt still counts as held up, so it gets another elsewhere. The s
 
 **Tests.** `test_workers_whose_tasks_only_wait_for_a_core_are_not_stuck`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

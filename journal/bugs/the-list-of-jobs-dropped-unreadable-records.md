@@ -10,4 +10,4 @@
 
 **Test.** `test_the_list_of_jobs_does_not_silently_lack_one_whose_record_cannot_be_read` in `tests/commit/test_once.py`.
 
-**Found by** a tester who denied the coordinator its history.
+**Found by** denying the coordinator its history.

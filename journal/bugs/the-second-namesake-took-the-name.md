@@ -23,5 +23,5 @@ case.
 **Tests.** `test_the_first_of_two_namesakes_keeps_the_name` and the tests after it in `tests/sql/test_names.py`, and
 `test_a_column_that_a_later_star_shows_again_keeps_its_name`.
 
-**Found by** the tester of SQL, as far as `SELECT k, *` goes.
-Who found the first case was not recorded.
+**Found by** the testing of SQL, as far as `SELECT k, *` goes.
+How the first case was found was not recorded.

@@ -16,4 +16,4 @@ which includes any that comes while a statement runs, is still taken as typed: e
 **Tests.** `test_pasted_text_keeps_its_tabs_and_stops_at_an_error`, `test_commands_may_be_pasted_with_statements` and `test_a_long_line_that_comes_while_a_statement_runs_is_not_cut` in
 `tests/clients/test_shell.py`.
 
-**Found by** the tester of clients, on 87c7c20, and the pasted commands by the tester of that fix.
+**Found by** the testing of clients, on 87c7c20, and the pasted commands by the testing of that fix.

@@ -14,5 +14,5 @@
 The shell now listens for it throughout, and reads keys on another thread. It restores the terminal, and exits as above
 (`test_sigterm_ends_the_session` in `tests/clients/test_shell.py`).
 
-**Found by** a developer, reading the shell, as far as the prompt goes.
-Who found the first case was not recorded.
+**Found by** reading the shell, as far as the prompt goes.
+How the first case was found was not recorded.

@@ -10,4 +10,4 @@
 
 **Tests.** `test_the_shell_outlives_a_very_long_chain_of_operators` in `tests/clients/test_shell.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -6,4 +6,4 @@
 
 **Test.** `test_the_version_covers_every_crate_that_a_worker_uses`.
 
-**Found by** the tester who acted as an operator.
+**Found by** the testing of operations.

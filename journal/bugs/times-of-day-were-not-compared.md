@@ -12,4 +12,4 @@ a binary operator in the syntax tree.
 
 **Tests.** `test_a_stored_time_of_day_is_compared_with_a_constant_anywhere` and the one after it, in `tests/input/test_exact_reading.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -11,4 +11,4 @@ are still refused, since their text would not be DuckDB's.
 
 **Tests.** `test_times_of_day_are_united_with_text_as_text` and the one after it, in `tests/sql/test_implied_casts.py`.
 
-**Found by** the tester of the fixes to SQL.
+**Found by** the testing of the fixes to SQL.

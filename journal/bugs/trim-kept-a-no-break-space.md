@@ -12,4 +12,4 @@ The shortcut for plain spaces is no longer taken, which was not timed.
 **Tests.** The cases of `trim` in `test_a_constant_and_a_column_give_what_duckdb_does`, in `tests/sql/test_corners.py`, and in
 `test_a_constraint_means_what_it_does_in_spark`, in `tests/output/test_delta_output.py`.
 
-**Found by** the tester of an analyst's work, comparing queries with DuckDB.
+**Found by** the testing of an analyst's work, comparing queries with DuckDB.

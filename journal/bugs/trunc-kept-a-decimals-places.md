@@ -12,4 +12,4 @@
 
 **Tests.** `test_a_truncated_decimal_has_no_places_as_text` in `tests/sql/test_corners.py`, which is expected to fail.
 
-**Found by** the tester of an analyst's work, comparing queries with DuckDB.
+**Found by** the testing of an analyst's work, comparing queries with DuckDB.

@@ -17,4 +17,4 @@ now knows whether the file's folder has a value (`test_a_folder_gives_its_value_
 **Tests.** `test_a_folder_gives_its_value_to_the_truncated_rows_of_a_csv_file` and
 `test_an_empty_csv_field_does_not_take_the_value_of_a_folder`, in `tests/input/test_exact_reading.py`.
 
-**Found by** the tester of the clients. The tester of the SQL fixes found the fault of the first fix.
+**Found by** the testing of the clients. The testing of the SQL fixes found the fault of the first fix.

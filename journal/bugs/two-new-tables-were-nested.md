@@ -17,4 +17,4 @@ either table must be deleted before the other can be made.
 **Tests.** `test_two_new_tables_are_not_made_inside_each_other_by_jobs_that_overlap` and the test after it in `tests/output/test_tables.py`.
 `test_a_table_is_not_made_round_one_whose_first_commit_came_while_its_own_was_on_its_way` and the four tests after it in `tests/commit/test_commit_faults.py`.
 
-**Found by** the tester of the core, and the queued jobs and the abort by the tester of the commit's fixes.
+**Found by** the testing of the core, and the queued jobs and the abort by the testing of the commit's fixes.

@@ -15,4 +15,4 @@ one that somebody has emptied, and the right answers differ. So it fails the job
 **Tests.** `test_files_that_a_stream_has_not_committed_are_left_out` and the two after it, and `test_the_marker_of_a_streams_log_counts_as_a_log`, in
 `tests/input/test_listings.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -11,4 +11,4 @@
 
 **Tests.** `test_nulls_that_deltalake_did_not_count_are_found` in `tests/input/test_delta_input.py`.
 
-**Found by** a tester who compared filters on other writers' tables, at 441de95.
+**Found by** comparing filters on other writers' tables, at 441de95.

@@ -10,4 +10,4 @@
 
 **Test.** `test_folders_whose_escapes_are_no_utf8_keep_different_values`, in `tests/input/test_exact_reading.py`.
 
-**Found by** the tester of the clients.
+**Found by** the testing of the clients.

@@ -12,4 +12,4 @@ DataFusion miscounts repeated keys, and adds a LIMIT to its OFFSET.
 
 **Tests.** `test_a_valid_query_is_answered` in `tests/sql/test_optimizer.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

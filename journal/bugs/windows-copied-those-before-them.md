@@ -13,4 +13,4 @@ is a copy of the plan from DataFusion's SQL planner on, and every later pass wal
 
 **Test.** `test_many_windows_that_need_their_whole_key_are_quick_to_plan` in `tests/sharing/test_planning.py`.
 
-**Found by** the tester of SQL.
+**Found by** the testing of SQL.

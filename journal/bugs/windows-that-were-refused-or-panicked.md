@@ -14,4 +14,4 @@ gets one type with the values. The sort skips an empty column.
 **Tests.** `test_a_window_may_be_ordered_by_any_type_that_sorts`, `test_the_default_of_lag_and_lead_may_be_a_value_of_the_row` and
 `test_a_task_may_have_no_rows_to_sort` in `tests/sql/test_window_frames.py`.
 
-**Found by** one of those who reviewed and attacked the engine after 63ed452. Which one was not recorded.
+**Found by** reviewing and testing the engine after 63ed452.

@@ -18,7 +18,7 @@ pub struct Arguments {
     #[arg(long, default_value_t = 0)]
     seed: u64,
     // This gives the baseline that shows what skew costs: the skewed job took 1.02 times as long in docs/benchmarks.md.
-    // It is off because the customer's data is skewed. Turn it on to make that comparison, as
+    // It is off because real data is skewed. Turn it on to make that comparison, as
     // journal/where-the-nightly-jobs-time-went.md does.
     /// Make the twin without skew: equal hubs, no parcel 0 and no tied delays
     #[arg(long)]
