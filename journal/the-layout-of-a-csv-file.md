@@ -48,4 +48,4 @@ Trying relatives of these found `Leeds;1.500`, which was read as 1.5 although se
 `Ann,Leeds` over `Bo,York` has the form of `name,city` over `Bo,York`, and a last line `Total,109` that of a row. Refusing those would refuse every sound file of that form.
 A reader sees only bytes, and each of these is, byte for byte, also an ordinary sound file: `Leeds,2000,2001` is the header of a table about Leeds, and `9,5` over `3,25` a list of edges.
 So the line is drawn by which reading is the ordinary one. Where both are, the file is refused.
-[The guide](../docs/writing-jobs.md#the-layout-of-a-csv-file) lists them, each with what catches it.
+[The guide](../docs/reading-files.md#the-layout-of-a-csv-file) lists them, each with what catches it.

@@ -37,8 +37,12 @@ def test_cargo_run_knows_which_program_is_meant():
 
 
 def test_writing_jobs(tmp_path):
-    assert "skipped 1 malformed line" in follow("docs/writing-jobs.md", tmp_path)
+    follow("docs/writing-jobs.md", tmp_path)
     assert DeltaTable(tmp_path / "latest").metadata().partition_columns == ["event"]
+
+
+def test_reading_files(tmp_path):
+    assert "skipped 1 malformed line" in follow("docs/reading-files.md", tmp_path)
 
 
 def test_sql(tmp_path):
