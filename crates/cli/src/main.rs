@@ -84,7 +84,7 @@ enum Command {
     Workers(inspect::Cluster),
     /// Show a job's stages, and how it stands
     Status(inspect::Job),
-    /// Cancel a job, unless it has begun to commit
+    /// Cancel a job, unless its commit has landed
     Cancel(inspect::Job),
     /// Change the priority of a job that waits or runs
     Priority(inspect::Priority),
