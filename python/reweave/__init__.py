@@ -61,10 +61,11 @@ class Connection:
         # Settings travel in the environment, because other users can read a token on a command line.
         self._settings = {f"REWEAVE_{name.upper()}": str(it) for name, it in settings.items() if it is not None}
 
-    def sql(self, script, *, parameters=None, options=None, job_id=None, retry=False, progress=True):
+    def sql(self, script, *, parameters=None, options=None, job_id=None, retry=False, progress=True, on_notice=None):
         """Runs a script and returns its rows as a `pyarrow.Table`, which is empty for a `COPY`.
 
         `parameters`, `options`, `job_id` and `retry` are the command's `--set`, `--option`, `--job-id` and `--retry`.
+        `on_notice` is given each line that would otherwise go to `sys.stderr`.
         """
         command = [_PROGRAM, "run", "-", "--format=arrow"]
         command += [f"--set={name}={value}" for name, value in (parameters or {}).items()]
@@ -77,7 +78,7 @@ class Connection:
             # The program refuses a script that is no UTF-8, as one with a lone surrogate then is.
             text.write(script.encode(errors="surrogatepass"))
             text.seek(0)
-            _run(command, job_id, Progress(progress), stdin=text, stdout=rows, env=environment)
+            _run(command, job_id, Progress(progress), on_notice, stdin=text, stdout=rows, env=environment)
             size = os.fstat(rows.fileno()).st_size
             if size == 0:
                 return pyarrow.table({})
@@ -87,6 +88,14 @@ class Connection:
                 return pyarrow.ipc.open_stream(rows.read()).read_all()
             # The table points into the mapped file, so a large result need not fit in memory.
             return pyarrow.ipc.open_stream(mmap.mmap(rows.fileno(), 0, access=mmap.ACCESS_READ)).read_all()
+
+    def cancel(self, job_id):
+        """Asks the cluster to cancel a job. The call that runs the job tells its outcome."""
+        command = [_PROGRAM, "cancel", "--", job_id]
+        with _start(command, job_id, stdout=subprocess.DEVNULL, env=os.environ | self._settings) as program:
+            said = program.stderr.read().decode(errors="replace")
+        if program.returncode != 0:
+            raise Error(said.removeprefix("error: ").rstrip(), program.returncode, job_id)
 
 
 def _start(command, job_id, **how):
@@ -102,16 +111,16 @@ def _start(command, job_id, **how):
         raise Error(f"cannot start reweave, so nothing new was run: {error}", 75, job_id) from error
 
 
-def _run(command, given_id, progress, **how):
+def _run(command, given_id, progress, on_notice, **how):
     told, mark = {}, secrets.token_hex(16)
     command = [*command, f"--embedded={mark}"]
     with _start(command, given_id, **how) as program:
         try:
-            error = _follow(program, progress, mark, told)
+            error = _follow(program, progress, on_notice, mark, told)
         except BaseException:
             program.send_signal(signal.SIGINT)
             try:
-                _follow(program, progress, mark, told)
+                _follow(program, progress, on_notice, mark, told)
             finally:
                 # After a second Ctrl-C, this stops the program waiting for the job to end.
                 program.send_signal(signal.SIGINT)
@@ -127,7 +136,7 @@ def _run(command, given_id, progress, **how):
         raise Error(error or f"reweave ended with status {exit_code}", exit_code, job_id or given_id)
 
 
-def _follow(program, progress, mark, told):
+def _follow(program, progress, on_notice, mark, told):
     """Shows progress and passes notices on until the program ends. Fills in what it `told` us, and returns its error."""
     error = ""
     for line in (line.decode(errors="replace") for line in program.stderr):
@@ -135,7 +144,8 @@ def _follow(program, progress, mark, told):
         # code, which is lacking only if the command's flags were wrong.
         if marked := re.fullmatch(mark + r"({.*})\n", line):
             told |= json.loads(marked[1])
-            _say(error)
+            if error:
+                _say(error, on_notice)
             error = ""
         elif error or line.startswith("error: ") and (told.get("exit_code") or not told):
             error += line
@@ -144,11 +154,11 @@ def _follow(program, progress, mark, told):
                 progress.show(**json.loads(line))
         elif not re.match(r"job \S+ (succeeded|failed) ", line):
             progress.keep()
-            _say(line)
+            _say(line, on_notice)
     return error.removeprefix("error: ").rstrip()
 
 
-def _say(text):
+def _say(text, on_notice=None):
     """A stream that is closed, or cannot encode the text, must not make a job that has committed look like a failure."""
     with contextlib.suppress(Exception):
-        sys.stderr.write(text)
+        (on_notice or sys.stderr.write)(text)

@@ -1,11 +1,6 @@
 """The wheel, installed in a new environment that has no Rust."""
 
-import fcntl
-import json
-import os
-import shutil
 import subprocess
-import sys
 import sysconfig
 import time
 
@@ -14,71 +9,18 @@ import pytest
 from jupyter_client.kernelspec import KernelSpec
 from jupyter_client.manager import KernelManager
 
-from harness import REWEAVE, ROOT, wait_for
+from harness import wait_for
 from harness.clients import ENDLESS, TOKENS, guarded_cluster
 from harness.documents import blocks
-from harness.processes import PATIENCE_S, environment
+from harness.processes import PATIENCE_S
+from harness.wheel import alone, installed
 
 GUIDE = "docs/python-package.md"
 
 
-def build_wheel(folder):
-    """Runs maturin with a `cargo` that compiles nothing, since a build would replace the program under other tests."""
-    cargo, program = shutil.which("cargo"), shutil.copy(REWEAVE, folder / "reweave")
-    packages = json.loads(subprocess.check_output([cargo, "metadata", "--no-deps", "--format-version=1"], cwd=ROOT))
-    [package] = [it for it in packages["packages"] if it["name"] == "reweave"]
-    artifact = {
-        "reason": "compiler-artifact",
-        "package_id": package["id"],
-        "manifest_path": package["manifest_path"],
-        "target": next(it for it in package["targets"] if it["kind"] == ["bin"]),
-        "profile": {
-            "opt_level": "3",
-            "debuginfo": 0,
-            "debug_assertions": False,
-            "overflow_checks": False,
-            "test": False,
-        },
-        "features": [],
-        "filenames": [str(program)],
-        "executable": str(program),
-        "fresh": True,
-    }
-    stand_in = folder / "cargo"
-    stand_in.write_text(f'#!/bin/sh\n[ "$1" = rustc ] || exec {cargo} "$@"\necho \'{json.dumps(artifact)}\'\n')
-    stand_in.chmod(0o755)
-    command = [sys.executable, "-m", "maturin", "build", "--release", "--compression-level=1", "--target-dir", folder]
-    path = f"{folder}:{os.environ['PATH']}"
-    subprocess.run(command, cwd=ROOT, env=environment({"CARGO": str(stand_in), "PATH": path}), check=True)
-    [wheel] = (folder / "wheels").iterdir()
-    return wheel
-
-
-def install(home):
-    build = home.with_name("wheel-build")
-    build.mkdir(exist_ok=True)
-    subprocess.run([sys.executable, "-m", "venv", home], check=True)
-    # PyArrow, pandas and Polars are borrowed from the tests' environment, so nothing is downloaded.
-    next(home.glob("lib/*/site-packages")).joinpath("borrowed.pth").write_text(sysconfig.get_path("purelib"))
-    subprocess.run([home / "bin/pip", "install", "--no-index", build_wheel(build)], env=alone(home), check=True)
-    shutil.rmtree(build)
-
-
-def alone(home):
-    """An environment in which the only programs are those of `home`."""
-    return {"PATH": str(home / "bin"), "HOME": str(home), "TERM": "xterm", "LANG": "C.UTF-8", "REWEAVE_WORKERS": "2"}
-
-
 @pytest.fixture(scope="session")
 def home(tmp_path_factory, worker_id):
-    """Made once for all of pytest's processes."""
-    ours = tmp_path_factory.getbasetemp()
-    home = (ours if worker_id == "master" else ours.parent) / "wheel"
-    with open(home.with_suffix(".lock"), "w") as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        if not (home / "bin/reweave").exists():
-            install(home)
-    return home
+    return installed(tmp_path_factory, worker_id, sysconfig.get_path("purelib"))
 
 
 def python(home, program, folder):
@@ -253,6 +195,24 @@ def test_a_call_whose_program_is_killed_has_an_unknown_outcome_and_names_its_job
         print(failure.value.job_id)
     """
     cluster.command("cancel", python(home, program, tmp_path).stdout.strip())
+
+
+def test_notices_can_be_collected_and_another_thread_can_cancel(home, cluster, tmp_path):
+    program = f"""if True:
+        import concurrent.futures, contextlib, pytest, reweave
+
+        cluster, notices = reweave.connect({cluster.address!r}), []
+        cluster.sql("COPY (SELECT 1 AS n) TO 't' STORED AS DELTA", on_notice=notices.append)
+        assert any(line.startswith("committed 1 row") for line in notices)
+        with pytest.raises(reweave.Error, match="by-a-thread"):
+            cluster.cancel("by-a-thread")
+        job = concurrent.futures.ThreadPoolExecutor().submit(cluster.sql, {ENDLESS!r}, job_id="by-a-thread")
+        while not job.done():
+            with contextlib.suppress(reweave.Error):
+                cluster.cancel("by-a-thread")
+        assert "cancelled" in str(job.exception())
+    """
+    assert "committed" not in python(home, program, tmp_path).stderr
 
 
 @pytest.mark.parametrize("how", ["ctrl-c", "killed"])
