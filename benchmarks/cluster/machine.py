@@ -83,13 +83,14 @@ class Sampler(threading.Thread):
 
 
 class Worker(threading.Thread):
-    """Keeps one worker running. One that ends is replaced 10 s later, under a new name and port, with an empty disk."""
+    """Keeps a machine's workers running. If one ends, all are replaced 10 s later, with new names, ports and folders."""
 
-    def __init__(self, command, environment, name, host, folder, network, sampler):
+    def __init__(self, command, environment, names, host, folder, network, sampler):
         super().__init__(daemon=True)
-        self.command, self.environment, self.worker_name, self.host = command, environment, name, host
+        self.command, self.environment, self.names, self.host = command, environment, names, host
         self.data, self.log, self.network, self.sampler = folder / "worker", folder / "worker.log", network, sampler
-        self.process, self.ports = None, []
+        # The processes form one group, which the first leads.
+        self.processes, self.ports = [], []
         # The faults that are yet to come, as (Unix time, kind).
         self.due = []
         # What happened, each with its kind, its time, the worker's name, and when the machine was back.
@@ -100,11 +101,12 @@ class Worker(threading.Thread):
 
     def run(self):
         for life in itertools.count():
-            name = f"{self.worker_name}.{life}"
-            self.launch(name, FIRST_WORKER_PORT + life, OUTGOING_PORTS[life])
-            self.watch(name, OUTGOING_PORTS[life])
-            self.process.kill()
-            self.process.wait()
+            names = [f"{name}.{life}" for name in self.names]
+            self.launch(names, FIRST_WORKER_PORT + life * len(names), OUTGOING_PORTS[life])
+            self.watch(names, OUTGOING_PORTS[life])
+            for process in self.processes:
+                process.kill()
+                process.wait()
             shutil.rmtree(self.data, ignore_errors=True)
             if self.stopped.is_set() or self.stopped.wait(self.faults[-1]["until"] - time.time()):
                 return
@@ -114,40 +116,46 @@ class Worker(threading.Thread):
         self.join()
         clear_rules()
 
-    def launch(self, name, port, outgoing):
-        place = ["--name", name, "--dir", self.data]
-        place += ["--listen", f"0.0.0.0:{port}", "--advertise", f"{self.host}:{port}"]
+    def launch(self, names, first_port, outgoing):
         set_outgoing_ports(outgoing)
-        self.ports = [str(port), "{}-{}".format(*outgoing)]
-        with self.log.open("a") as log:
-            self.process = subprocess.Popen(
-                self.command + place, env=self.environment, stdout=log, stderr=log, process_group=0
-            )
-        self.sampler.pid = self.process.pid
+        self.processes, self.ports = [], ["{}-{}".format(*outgoing)]
+        for port, name in enumerate(names, first_port):
+            place = ["--name", name, "--dir", self.data / name]
+            place += ["--listen", f"0.0.0.0:{port}", "--advertise", f"{self.host}:{port}"]
+            group = self.processes[0].pid if self.processes else 0
+            with self.log.open("a") as log:
+                process = subprocess.Popen(
+                    self.command + place, env=self.environment, stdout=log, stderr=log, process_group=group
+                )
+            self.processes.append(process)
+            self.ports.append(str(port))
+        self.sampler.pid = self.processes[0].pid
 
-    def watch(self, name, outgoing):
+    def watch(self, names, outgoing):
         """Carries out the faults as they fall due, until the worker is lost or the trial is over."""
+        group = self.processes[0].pid
         while not self.stopped.wait(0.1):
-            if self.process.poll() is not None:
-                return self.record(f"exit {self.process.returncode}", name, REPLACEMENT_DELAY_S)
+            if exits := [process.returncode for process in self.processes if process.poll() is not None]:
+                return self.record(f"exit {exits[0]}", names, REPLACEMENT_DELAY_S)
             if not self.due or time.time() < self.due[0][0]:
                 continue
             _, kind = self.due.pop(0)
-            self.record(kind, name, REPLACEMENT_DELAY_S if kind == "lose" else FREEZE_S)
+            self.record(kind, names, REPLACEMENT_DELAY_S if kind == "lose" else FREEZE_S)
             set_outgoing_ports(SPARE_PORTS)
             if kind != "stall":
                 self.cut_off("add")
             if kind == "lose":
-                return self.sampler.sample_process(self.process.pid)
-            os.killpg(self.process.pid, signal.SIGSTOP)
+                return self.sampler.sample_process(group)
+            os.killpg(group, signal.SIGSTOP)
             self.stopped.wait(FREEZE_S)
             if kind == "freeze":
                 self.cut_off("delete")
             set_outgoing_ports(outgoing)
-            os.killpg(self.process.pid, signal.SIGCONT)
+            os.killpg(group, signal.SIGCONT)
 
-    def record(self, kind, name, absent_s):
-        self.faults.append({"kind": kind, "worker": name, "time": time.time(), "until": time.time() + absent_s})
+    def record(self, kind, names, absent_s):
+        now = time.time()
+        self.faults += [{"kind": kind, "worker": name, "time": now, "until": now + absent_s} for name in names]
 
     def cut_off(self, verb):
         """Nothing leaves the worker's ports: no acknowledgement, no FIN when it dies, and no RST for a later caller."""

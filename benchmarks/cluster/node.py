@@ -171,11 +171,12 @@ class WorkerNode(Node):
         for number, trial in enumerate(self.options.trials):
             shutil.rmtree(self.folder / "worker", ignore_errors=True)
             command = [self.program(trial.build), "worker", "--coordinator", self.coordinator(number)]
-            command += ["--slots", "1", "--memory", f"{self.options.memory_mib}MiB"]
+            command += ["--slots", "1", "--memory", f"{self.options.memory_mib // trial.each}MiB"]
             self.read_marker(f"{number}/coordinator")
             network = self.options.network
             sampler = Sampler(self.folder, network)
-            worker = Worker(command, self.environment(trial), f"w{me}", self.host, self.folder, network, sampler)
+            names = [f"w{me + place * self.options.workers}" for place in range(trial.each)]
+            worker = Worker(command, self.environment(trial), names, self.host, self.folder, network, sampler)
             sampler.start()
             worker.start()
             try:
@@ -258,7 +259,7 @@ class HeadNode(Node):
             sampler.start()
             wait_for(lambda: request(f"http://{address}/api/workers"), timeout_s=PATIENCE_S)
             self.write_marker(f"{number}/coordinator")
-            wait_for_most(lambda: self.ready_workers(address), self.options.workers)
+            wait_for_most(lambda: self.ready_workers(address), self.options.workers * trial.each)
             # Every victim must have read the marker before its fault is due.
             start = time.time() + (0 if trial.is_calm() else self.poll_s) + 1
             self.write_marker(f"{number}/started", time=start, calm_s=calm_s)
@@ -324,7 +325,7 @@ def main():
     parser.add_argument("--unused", type=int, default=0, help="how many machines after the stores take no part")
     parser.add_argument("--scans", type=lambda text: int(float(text)), required=True, help="such as 16e9")
     parser.add_argument("--seed", type=int, default=0, help="of the data")
-    parser.add_argument("--memory-mib", type=int, default=3500, help="of each worker")
+    parser.add_argument("--memory-mib", type=int, default=3500, help="of each machine's workers")
     parser.add_argument("--builds", type=Path, required=True, help="holds test-s3, and reweave-BUILD for each build")
     parser.add_argument("--generator", required=True, metavar="BUILD", help="the build that makes the input")
     parser.add_argument("--reference", help="DuckDB's rows for some hubs, from answers.py")

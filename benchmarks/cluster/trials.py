@@ -6,6 +6,7 @@
 | `lose`, `freeze`, `stall` | How many workers are silently lost, frozen with their machine, or stopped as a process |
 | `every` | Seconds between silent losses, from a random phase |
 | `during` | `FROM-UNTIL`, in seconds. The default is the duration of the latest calm trial of the same build and job |
+| `each` | Workers on each machine, which share its core and memory, and fail together. The default is 1 |
 | `seed` | Of the victims and the times |
 | In capitals | A variable in the environment of the coordinator and the workers |
 | Any other | An option of the job |
@@ -35,6 +36,7 @@ class Trial:
         settings = dict(pair.split("=", 1) for pair in pairs)
         self.job = settings.pop("job", "nightly")
         self.seed = int(settings.pop("seed", 1))
+        self.each = int(settings.pop("each", 1))
         self.victims = {kind: int(settings.pop(kind, 0)) for kind in FAULT_KINDS}
         self.every_s = float(settings.pop("every", 0))
         self.during_s = tuple(map(float, settings.pop("during").split("-"))) if "during" in settings else None
@@ -46,7 +48,7 @@ class Trial:
 
     def is_baseline_of(self, other):
         """Whether this is the other trial without its faults."""
-        same = ("build", "job", "environment", "options")
+        same = ("build", "job", "each", "environment", "options")
         return self.is_calm() and all(getattr(self, name) == getattr(other, name) for name in same)
 
     def needs_baseline(self):

@@ -84,3 +84,11 @@ def test_a_stopped_trial_keeps_its_record(machines):
     assert "FAILED with exit code stopped" in machines.report(0)
     events = subprocess.check_output(["tar", "-xOf", machines.results / "0.tar.gz", "0/events"], text=True)
     assert "task_started" in events
+
+
+def test_a_machine_may_have_several_workers(machines, capfd):
+    machines.start("new,each=2")
+
+    assert machines.nodes[HEAD].wait() == 0
+    assert "trial 0 starts on 4 workers" in capfd.readouterr().out
+    assert "input complete ok; totals ok; ranks ok; hubs [40] against DuckDB ok" in machines.report(0)
