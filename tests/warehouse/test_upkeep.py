@@ -1,13 +1,16 @@
 """OPTIMIZE, VACUUM, DESCRIBE HISTORY and RESTORE."""
 
+import json
 import os
+import time
 from pathlib import Path
 
 import adbc_driver_manager as adbc
 import deltalake
 import pyarrow as pa
 import pytest
-from harness import wait_for
+from harness import Cluster, wait_for
+from harness.commits import status, wait_for_state
 from harness.delta import actions
 from harness.warehouse import Session, with_warehouse
 
@@ -96,3 +99,56 @@ def test_upkeep_of_another_writers_escaped_paths(sql, tmp_path):
     sql(*(declared + it for it in ["UPDATE t SET n = 0", "RESTORE t TO VERSION AS OF 0", VACUUM_ALL]))
     assert stored(table) == first
     assert deltalake.DeltaTable(table).to_pyarrow_table().sort_by("n").to_pylist() == rows.to_pylist()
+
+
+def replaced(table, days_ago):
+    """Makes a table whose version 1 replaced version 0 so long ago, or does not say when."""
+    for n in range(2):
+        deltalake.write_deltalake(table, pa.table({"n": [n]}), mode="overwrite")
+    commit = table / "_delta_log" / f"{1:020}.json"
+    lines = [json.loads(line) for line in commit.read_text().splitlines()]
+    [removal] = [line["remove"] for line in lines if "remove" in line]
+    removal["deletionTimestamp"] = days_ago and int((time.time() - days_ago * 86400) * 1000)
+    commit.write_text("".join(json.dumps(line) + "\n" for line in lines))
+    return f"RESTORE '{table}' TO VERSION AS OF 0"
+
+
+@pytest.mark.parametrize("days_ago", [5.9, 6.1, 8, None])
+def test_restore_refuses_files_that_any_vacuum_may_soon_take(sql, tmp_path, days_ago):
+    restore = replaced(tmp_path / "t", days_ago)
+    if days_ago != 5.9:
+        with pytest.raises(adbc.Error, match="version 0 cannot be restored.*FORCE"):
+            sql(restore)
+        restore += " FORCE"
+    assert sql(restore, f"FROM '{tmp_path}/t'") == [(0,)]
+
+
+def test_a_restore_that_waits_until_its_files_expire_fails(tmp_path):
+    with Cluster(tmp_path / "cluster", 0) as cluster:
+        # A machine that is too slow to prepare it in time gets longer.
+        for seconds in (2, 10, 60):
+            table = tmp_path / f"t{seconds}"
+            job = cluster.submit(replaced(table, 6 - seconds / 86400))
+            expiry = time.time() + seconds
+            wait_for_state(cluster, job, "queued", "running", "failed")
+            if status(cluster, job)["state"] != "failed":
+                break
+        time.sleep(max(0, expiry - time.time()))
+        cluster.add_worker()
+        assert "cannot be restored any more" in job.wait(code=1).stderr
+    assert deltalake.DeltaTable(table).to_pyarrow_table().to_pylist() == [{"n": 1}]
+
+
+def test_restore_refuses_what_another_coordinators_forced_vacuum_may_yet_delete(sql, tmp_path):
+    table = tmp_path / "t"
+    restore = replaced(table, 1)
+    with Cluster(tmp_path / "other", 0) as other:
+        vacuum = other.submit(f"VACUUM '{table}' RETAIN 0 HOURS FORCE")
+        wait_for_state(other, vacuum, "queued", "running")
+        sql(*[f"VACUUM '{table}'"] * 3)
+        with pytest.raises(adbc.Error, match="a VACUUM may be deleting"):
+            sql(restore)
+        other.add_worker()
+        vacuum.wait()
+    assert len(list(table.glob("_reweave/*"))) == 2
+    assert sql(f"DELETE FROM '{table}'", f"RESTORE '{table}' TO VERSION AS OF 1", f"FROM '{table}'") == [(1,)]

@@ -29,7 +29,11 @@ pub enum Intent {
         is_forced: bool,
     },
     /// The option of a declared table that would read the wanted version, and its value.
-    Restore(&'static str, String),
+    Restore {
+        option: &'static str,
+        value: String,
+        is_forced: bool,
+    },
 }
 
 pub fn parse(mut words: Words) -> DataFusionResult<Option<Query>> {
@@ -45,13 +49,14 @@ pub fn parse(mut words: Words) -> DataFusionResult<Option<Query>> {
         }
         _ => {
             words.eat("TO");
-            if words.eat("VERSION AS OF") {
-                Intent::Restore("version", words.parse(|it| it.parse_literal_uint())?.to_string())
+            let (option, value) = if words.eat("VERSION AS OF") {
+                ("version", words.parse(|it| it.parse_literal_uint())?.to_string())
             } else if words.eat("TIMESTAMP AS OF") {
-                Intent::Restore("timestamp", words.parse(|it| it.parse_literal_string())?)
+                ("timestamp", words.parse(|it| it.parse_literal_string())?)
             } else {
                 return words.expected("TO VERSION AS OF or TO TIMESTAMP AS OF");
-            }
+            };
+            Intent::Restore { option, value, is_forced: words.eat("FORCE") }
         }
     };
     let condition = match intent {
@@ -112,7 +117,9 @@ impl Intent {
             &Intent::Vacuum { retention, is_forced } => {
                 lifted_for(table.plan_vacuum(retention, is_forced, stores)).await?
             }
-            Intent::Restore(option, value) => lifted_for(table.plan_restore(option, value, stores)).await?,
+            Intent::Restore { option, value, is_forced } => {
+                lifted_for(table.plan_restore(option, value, *is_forced, stores)).await?
+            }
         })
     }
 }

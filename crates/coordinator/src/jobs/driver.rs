@@ -319,7 +319,7 @@ impl Driver {
         };
         let (PreparedScript { text, notices, destination }, prepared) = answer;
         *self.room.lock() = room;
-        if let Some(destination) = destination.as_ref().filter(|_| may_have_successor) {
+        if let Some(destination) = destination.as_ref().filter(|it| may_have_successor || it.is_vacuum()) {
             self.claim_site(destination).await?;
         }
         let script = Script { text, options, notices, destination: destination.map(Arc::new), prepared };
@@ -329,7 +329,10 @@ impl Driver {
 
     async fn claim_site(&self, destination: &Destination) -> Result<(), Problem> {
         let (job, began) = (self.job.borrow().request().identity(), Instant::now());
-        let claim = || async { destination.site().claim(&job, &self.active.process.stores).await };
+        let claim = || async {
+            destination.announce_vacuum(&self.active.process.stores).await?;
+            destination.site().claim(&job, &self.active.process.stores).await
+        };
         let tries =
             claim.retry(commit::PAUSES).when(|error| error.is_transient() && began.elapsed() < STORAGE_PATIENCE);
         let waiting_for = |what| self.job.send_modify(|it| it.status.waiting_for = Some(what));

@@ -37,6 +37,8 @@ pub struct Change<'a> {
     pub added: &'a [WrittenFile],
     /// Files of an older version that it adds again, with their statistics.
     pub restored: &'a [(LiveFile, Option<String>)],
+    /// After this time a VACUUM may be about to take those.
+    pub deadline_ms: Option<i64>,
     pub effect: Effect,
     pub rules: &'a dyn Rules,
     pub entries: Option<EntryChange<'a>>,
@@ -196,6 +198,9 @@ impl Change<'_> {
     }
 
     pub(super) fn commit_actions(&self, table: &TableState, job: &JobIdentity, now: i64) -> Result<Vec<Value>, String> {
+        if self.deadline_ms.is_some_and(|deadline| now > deadline) {
+            return Err(format!("that version cannot be restored any more: {}", super::restore::EXPIRED));
+        }
         let changed = |problem| format!("the table was changed while the job ran: {problem}");
         let header = self.adopted(self.rules.header_after(table.header.as_ref()).map_err(changed)?, table)?;
         let is_as_read =

@@ -31,6 +31,6 @@ pub use decision::{
 };
 pub use entries::{Edit, EntryChange, NewTable};
 pub use pending::{LOG_RETENTION, PendingCommit};
-pub use restore::Restoration;
+pub use restore::{Restoration, announce_vacuum};
 pub use site::{SITE_FOLDER, Site, check_writable, discard, gate_of_stake, is_passed_gate, stake_name, store_time_ms};
 pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit, look_for, may_have_committed};

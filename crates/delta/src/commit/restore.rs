@@ -1,16 +1,47 @@
 //! RESTORE: a new version with the files and the metadata of an older one. No data file is written.
 //!
 //! Invariant: it is committed only if no row has changed since it was worked out, and the files that it brings back are there.
+//! Nor may a VACUUM have resolved to delete them. Any program's spares what was removed within the table's retention. Ours may be
+//! forced to take more, and so first announce their time, in the name of an empty file.
 
 use std::collections::HashSet;
 
+use chrono::{TimeDelta, Utc};
+use futures::TryStreamExt;
+use itertools::Itertools;
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::site::{discard, store_time_ms};
 use super::witness::look_for;
-use super::{Change, WrittenFile};
+use super::{Change, SITE_FOLDER, WrittenFile};
 use crate::log::{Header, LiveFile, Log, PinnedVersion, Version};
 use crate::{Error, Result};
+
+const ANNOUNCEMENT: &str = "vacuum-";
+pub(super) const EXPIRED: &str = "its files are near the end of their retention, or past it, so a VACUUM may be deleting \
+    them; end the RESTORE with FORCE, once you are sure that none is running";
+
+/// Tells later RESTOREs that files which were removed by this time may be deleted at any moment.
+pub async fn announce_vacuum(log: &Log, before_ms: i64) -> Result<()> {
+    let path = log.root.clone().join(SITE_FOLDER).join(format!("{ANNOUNCEMENT}{before_ms}"));
+    log.store.put(&path, "".into()).await.map_err(|error| log.explain(error))?;
+    // The last but one stays too, or a listing that is under way might see neither.
+    for (_, superseded) in announcements(log).await?.into_iter().rev().skip(2) {
+        discard(log, Some(superseded)).await;
+    }
+    Ok(())
+}
+
+/// In the order of their times.
+async fn announcements(log: &Log) -> Result<Vec<(i64, Path)>> {
+    let listing = log.store.list(Some(&log.root.clone().join(SITE_FOLDER)));
+    let files: Vec<ObjectMeta> = listing.try_collect().await.map_err(|error| log.explain(error))?;
+    let time = |file: &Path| file.filename()?.strip_prefix(ANNOUNCEMENT)?.parse().ok();
+    Ok(files.into_iter().filter_map(|file| Some((time(&file.location)?, file.location))).sorted().collect())
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Restoration {
@@ -21,10 +52,12 @@ pub struct Restoration {
     removed: Vec<LiveFile>,
     /// Each comes with its statistics.
     restored: Vec<(LiveFile, Option<String>)>,
+    deadline_ms: Option<i64>,
 }
 
 impl Restoration {
-    pub async fn new(log: &Log, newest: &Version, wanted: &Version) -> Result<Self> {
+    /// `retention` is the table's, unless the user vouches that no VACUUM is running.
+    pub async fn new(log: &Log, newest: &Version, wanted: &Version, retention: Option<TimeDelta>) -> Result<Self> {
         let (mut removed, mut restored) = (log.files(newest).await?, log.replay_files(wanted, true).await?);
         let key = |file: &LiveFile| json!([file.path, file.deletion_vector]).to_string();
         let [now, then] = [&removed, &restored].map(|files| files.iter().map(key).collect::<HashSet<_>>());
@@ -42,6 +75,18 @@ impl Restoration {
         if let Some(lost) = look_for(log, &needed).await?.0.first() {
             return refuse(format!("its file {} is gone, as after a VACUUM", lost.path));
         }
+        let mut deadline_ms = None;
+        if let Some(retention) = retention
+            && let Some(removed_ms) = first_removal(log, newest, &restored).await?
+        {
+            // The last seventh, which is usually a day, allows for wrong clocks and for a commit that is slow to land.
+            let deadline = removed_ms.saturating_add(retention.num_milliseconds() / 7 * 6);
+            let now = store_time_ms(log).await?.max(Utc::now().timestamp_millis());
+            if now > deadline || announcements(log).await?.iter().any(|(before_ms, _)| removed_ms <= *before_ms) {
+                return refuse(EXPIRED.into());
+            }
+            deadline_ms = Some(deadline);
+        }
         let (table_id, number) = (newest.snapshot.metadata().id().to_owned(), newest.snapshot.version());
         Ok(Restoration {
             version,
@@ -49,6 +94,7 @@ impl Restoration {
             metadata: [newest, wanted].map(|it| it.header.metadata.clone()),
             removed,
             restored: restored.into_iter().map(|file| (file.clone(), file.statistics)).collect(),
+            deadline_ms,
         })
     }
 
@@ -59,7 +105,14 @@ impl Restoration {
 
     pub fn as_change<'a>(&'a self, empty: Change<'a>) -> Change<'a> {
         let (parameters, read_version) = (json!({"version": self.version.to_string()}), Some(&self.read));
-        Change { parameters, read_version, rewritten: &self.removed, restored: &self.restored, ..empty }
+        Change {
+            parameters,
+            read_version,
+            rewritten: &self.removed,
+            restored: &self.restored,
+            deadline_ms: self.deadline_ms,
+            ..empty
+        }
     }
 
     /// The protocol stays, since it never goes back.
@@ -72,4 +125,10 @@ impl Restoration {
         }
         Ok(header)
     }
+}
+
+/// Since when one of these files has been out of the table. A removal whose time the log lacks counts as long ago.
+async fn first_removal(log: &Log, newest: &Version, files: &[LiveFile]) -> Result<Option<i64>> {
+    let times = log.removals(newest).await?.into_iter().into_grouping_map().max();
+    Ok(files.iter().map(|file| times.get(&file.path).copied().flatten().unwrap_or(0)).min())
 }

@@ -36,7 +36,8 @@ impl Log {
 
     /// The files of every version from that time on, as the log spells them.
     pub async fn paths_in_use_since(&self, newest: &Version, time_ms: i64) -> Result<Vec<String>> {
-        let mut paths = self.in_turn(|| self.removed_since(newest, time_ms)).await?;
+        let recent = self.removals(newest).await?.into_iter().filter(|(_, time)| time.is_none_or(|it| it > time_ms));
+        let mut paths = recent.map(|(path, _)| path).collect_vec();
         paths.extend(self.replay_files(newest, false).await?.into_iter().map(|file| file.path));
         // A checkpoint has forgotten what was removed before the table's own retention.
         for (version, file) in self.commits().await? {
@@ -50,7 +51,12 @@ impl Log {
         Ok(paths)
     }
 
-    async fn removed_since(&self, newest: &Version, time_ms: i64) -> Result<Vec<String>> {
+    /// Each removal of a file that the log remembers, with its time if the writer gave one.
+    pub(crate) async fn removals(&self, newest: &Version) -> Result<Vec<(String, Option<i64>)>> {
+        self.in_turn(|| self.read_removals(newest)).await
+    }
+
+    async fn read_removals(&self, newest: &Version) -> Result<Vec<(String, Option<i64>)>> {
         let snapshot = newest.snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
         let engine = self.log_store(newest.cache.clone()).engine(None);
         let read = move || {
@@ -64,8 +70,7 @@ impl Log {
                     .as_string::<i32>()
                     .iter()
                     .zip(removes["deletionTimestamp"].as_primitive::<Int64Type>());
-                let recent = pairs.filter(|(_, time)| time.is_none_or(|time| time > time_ms));
-                paths.extend(recent.filter_map(|(path, _)| path.map(String::from)));
+                paths.extend(pairs.filter_map(|(path, time)| Some((path?.to_owned(), time))));
             }
             Ok::<_, delta_kernel::Error>(paths)
         };

@@ -57,6 +57,7 @@ impl Destination {
             rewritten: &[],
             added,
             restored: &[],
+            deadline_ms: None,
             effect: Effect::Write,
             rules: self,
             entries: None,

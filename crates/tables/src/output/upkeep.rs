@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use percent_encoding::percent_decode_str;
-use reweave_delta::commit::{Restoration, store_time_ms};
+use reweave_delta::commit::{Restoration, announce_vacuum, store_time_ms};
 use reweave_storage::{Access, Stores};
 
 use super::cleanup::{delete, escape, job_of, name_in};
@@ -55,13 +55,7 @@ impl Destination {
 
     pub async fn plan_vacuum(&self, retention: Option<TimeDelta>, is_forced: bool, stores: &Stores) -> Result<Work> {
         let (log, newest) = self.newest(stores).await?;
-        let own = newest.snapshot.table_properties().deleted_file_retention_duration;
-        let own = match (own.and_then(|own| TimeDelta::from_std(own).ok()), newest.header.property(RETENTION)) {
-            (None, Some(text)) => {
-                return Err(Error::about(&self.location, format!("its {RETENTION}, {text}, is no duration")));
-            }
-            (own, _) => own.unwrap_or(USUAL_RETENTION),
-        };
+        let own = retention_of(&log, &newest)?;
         let retention = retention.unwrap_or(own);
         if retention < own && !is_forced {
             return Err(Error::Script(format!(
@@ -73,6 +67,12 @@ impl Destination {
         // Files have the store's time, which is the safer one if it is behind.
         let now = store_time_ms(&log).await?.min(Utc::now().timestamp_millis());
         Ok(Work::Vacuum { before_ms: now.saturating_sub(retention.num_milliseconds()) })
+    }
+
+    /// Does nothing unless the statement is a VACUUM. It comes before the job is logged, and so before any successor's RESTORE.
+    pub async fn announce_vacuum(&self, stores: &Stores) -> Result<()> {
+        let Some(&Work::Vacuum { before_ms }) = self.work() else { return Ok(()) };
+        announce_vacuum(&Log::open(&self.location, Access::Write, stores).await?, before_ms).await
     }
 
     /// Does nothing unless the statement is a VACUUM. It may be repeated at any time.
@@ -89,7 +89,7 @@ impl Destination {
     }
 
     /// `option` and `value` are those of a declared table that would read the wanted version.
-    pub async fn plan_restore(&mut self, option: &str, value: &str, stores: &Stores) -> Result<Work> {
+    pub async fn plan_restore(&mut self, option: &str, value: &str, is_forced: bool, stores: &Stores) -> Result<Work> {
         let (log, newest) = self.newest(stores).await?;
         let wanted = pin::chosen_version(&log, &newest, &BTreeMap::from([(option.into(), value.into())])).await?;
         let wanted = log.load(wanted).await?.ok_or_else(|| Error::about(&self.location, "the table is gone"))?;
@@ -100,7 +100,16 @@ impl Destination {
             ));
         }
         self.read_partitions = vec![Condition::of_filters(&[], |_| false)];
-        Ok(Work::Restore(Restoration::new(&log, &newest, &wanted).await?.into()))
+        let retention = (!is_forced).then(|| retention_of(&log, &newest)).transpose()?;
+        Ok(Work::Restore(Restoration::new(&log, &newest, &wanted, retention).await?.into()))
+    }
+}
+
+fn retention_of(log: &Log, table: &Version) -> Result<TimeDelta> {
+    let own = table.snapshot.table_properties().deleted_file_retention_duration;
+    match (own.and_then(|own| TimeDelta::from_std(own).ok()), table.header.property(RETENTION)) {
+        (None, Some(text)) => Err(Error::about(&log.location, format!("its {RETENTION}, {text}, is no duration"))),
+        (own, _) => Ok(own.unwrap_or(USUAL_RETENTION)),
     }
 }
 
