@@ -105,10 +105,24 @@ def test_mistakes_change_nothing(sql):
     assert sql("FROM t ORDER BY id") == [(1, 1), (2, 2)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it is hidden like the value of a setting")
 def test_an_error_shows_the_assignment(sql):
     sql("CREATE TABLE t (n INT)")
     refused(sql, "UPDATE t SET n = missing + 1", r"SET n = missing \+ 1")
+    refused(sql, 'UPDATE /* é */ "t" AS u\nSET n = missing', "SET n = missing")
+    refused(sql, "MERGE INTO t USING t s ON true WHEN MATCHED THEN UPDATE SET n = missing", "SET n = missing")
+
+
+def test_an_error_hides_a_setting_beside_an_assignment(sql):
+    sql("CREATE TABLE t (n INT)")
+    for script in [
+        "UPDATE t SET n = 1; SET s3.key = 'hush'",
+        "UPDATE t SET n = 1 SET s3.key = 'hush'",
+        "UPDATE t; SET s3.key = 'hush'",
+        "-- update\nSET s3.key = 'hush'",
+        "UPDATE t SET n = missing -- SET s3.key = 'hush'",
+        "UPDATE t SET n = 1; SET s3.key = 'hush",
+    ]:
+        refused(sql, script, r"(?s)^(?!.*hush).*s3\.key = \*{5}")
 
 
 @pytest.mark.parametrize("property", ["delta.appendOnly", "delta.enableChangeDataFeed"])

@@ -8,7 +8,10 @@ use std::sync::LazyLock;
 
 use chrono::NaiveDate;
 use datafusion::sql::parser::DFParserBuilder;
-use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer, Whitespace};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{
+    Location, Span, Token, TokenWithSpan, Tokenizer, TokenizerError, Whitespace,
+};
 use itertools::{Itertools, Position};
 use regex::{Captures, Match, Regex};
 use serde::{Deserialize, Serialize};
@@ -98,7 +101,7 @@ impl Source {
         }
         let mut source = Source::default();
         let (mut is_condition, mut follows_value) = (false, false);
-        for (token, text, start) in written.pieces()? {
+        for (token, text, start) in written.pieces().map_err(|error| written.unreadable(error))? {
             let problem = |(before, width, message): (usize, usize, String)| {
                 written.error_at(SourceSpan::after(&written.text[..start + before], width), message)
             };
@@ -114,11 +117,9 @@ impl Source {
     }
 
     /// Each token with its text and the byte at which that starts. A `${name}` counts as a word, or a part of one.
-    fn pieces(&self) -> Result<Vec<(Token, &str, usize)>> {
+    fn pieces(&self) -> Result<Vec<(Token, &str, usize)>, TokenizerError> {
         let masked = PARAMETER.replace_all(&self.text, |found: &Captures| "_".repeat(found[0].chars().count()));
-        let tokens = Tokenizer::new(&PlainComments, &masked)
-            .tokenize_with_location()
-            .map_err(|error| self.error_at(Span::new(error.location, error.location).into(), error.message))?;
+        let tokens = Tokenizer::new(&PlainComments, &masked).tokenize_with_location()?;
         let (mut characters, mut at, mut start) = (self.text.chars(), Location::new(1, 1), 0);
         let mut pieces = Vec::new();
         for (position, TokenWithSpan { token, span }) in tokens.into_iter().with_position() {
@@ -156,7 +157,7 @@ impl Source {
         check_length(self.text.len())?;
         let mut tokens = Tokenizer::new(&PlainComments, &self.text)
             .tokenize_with_location()
-            .map_err(|error| self.error_at(Span::new(error.location, error.location).into(), error.message))?;
+            .map_err(|error| self.unreadable(error))?;
         let kinds = tokens.iter().filter_map(|token| match &token.token {
             Token::Placeholder(name) => Some((name == "?", token.span)),
             _ => None,
@@ -199,10 +200,30 @@ impl Source {
         SourceSpan::after(self.text.trim_end(), 1)
     }
 
+    fn unreadable(&self, error: TokenizerError) -> Error {
+        self.error_at(Span::new(error.location, error.location).into(), error.message)
+    }
+
+    /// The text with blanks for each SET that follows UPDATE and at most a table's name, and so is no [`SETTING`].
+    fn without_assignments(&self) -> String {
+        let Ok(pieces) = self.pieces() else { return self.text.clone() };
+        let mut follows_update = false;
+        let blanked = pieces.into_iter().map(|(token, text, _)| {
+            match token {
+                Token::Word(it) if it.keyword == Keyword::SET && std::mem::take(&mut follows_update) => return "   ",
+                Token::Word(it) => follows_update |= it.keyword == Keyword::UPDATE,
+                Token::Whitespace(_) | Token::Period | Token::SingleQuotedString(_) => {}
+                _ => follows_update = false,
+            }
+            text
+        });
+        blanked.collect()
+    }
+
     /// Makes an error that shows the message, the line of the script, and carets under the place.
     pub fn error_at(&self, place: SourceSpan, message: impl Display) -> Error {
-        let mut text = self.text.clone();
-        let values: Vec<_> = SETTING.captures_iter(&self.text).filter_map(|found| found.get(1)).collect();
+        let (mut text, searched) = (self.text.clone(), self.without_assignments());
+        let values: Vec<_> = SETTING.captures_iter(&searched).filter_map(|found| found.get(1)).collect();
         for value in values.into_iter().rev() {
             let hidden: String = value.as_str().chars().map(|it| if it == '\n' { it } else { '*' }).collect();
             text.replace_range(value.range(), &hidden);
