@@ -1,9 +1,14 @@
 """A statement that rewrites files commits once and whole, whatever dies, and never undoes another writer's work."""
 
+import itertools
+import threading
+from functools import partial
+
 import deltalake
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
+from faults.proxy import proxy_before
 from harness import Cluster, wait_for
 from harness.commits import crash_at, wait_for_state
 
@@ -108,22 +113,58 @@ def test_a_coordinator_that_dies_in_each_commit(tmp_path, table, step):
     assert len(list(table.rglob("*.parquet"))) == 1
 
 
+def rewriting_stage(events, worker):
+    """The stage that writes the files, if the worker is in the middle of one of its tasks."""
+    for stage, planned in events.stages().items():
+        own = events.of("task_started", "task_finished", "task_stopped", stage=stage, worker=worker)
+        if planned["durable"] and "list" not in planned["title"] and own and own[-1]["event"] == "task_started":
+            return stage
+    return None
+
+
 @pytest.mark.parametrize("victim", ["worker", "coordinator"])
-def test_a_loss_while_files_are_rewritten(tmp_path, victim):
-    table, count = tmp_path / "t", 400_000
+def test_a_loss_while_files_are_rewritten(tmp_path, s3, victim):
+    """The store takes one new file and holds up the rest. So w1 gets a task, and cannot end it before the kill."""
+    table, count = s3.bucket("lake") / "t", 400_000
     rows = f"SELECT value AS id, value % 50 AS part, 1 AS n FROM range({count})"
     source = f"SELECT value AS id, value % 50 AS part, 1 AS n FROM range(0, {2 * count}, 7)"
-    with Cluster(tmp_path / "cluster", 3) as cluster:
-        cluster.run(f"COPY ({rows}) TO '{table}' STORED AS DELTA PARTITIONED BY (part)")
+    uploads, w1_is_held, go_on = itertools.count(), threading.Event(), threading.Event()
+
+    def hold(is_w1, method, path, _):
+        if method == "PUT" and path.endswith(".parquet") and not go_on.is_set() and (is_w1 or next(uploads) > 0):
+            if is_w1:
+                w1_is_held.set()
+            go_on.wait(300)
+
+    with (
+        proxy_before(s3, partial(hold, False)) as env,
+        proxy_before(s3, partial(hold, True)) as env_of_w1,
+        Cluster(tmp_path / "cluster", 0, env=env) as cluster,
+    ):
+        for own_env in (env_of_w1, env, env):
+            cluster.add_worker(start=False).start(own_env)
+        cluster.wait_for_workers()
+        go_on.set()
+        cluster.run(f"COPY ({rows}) TO 's3://lake/t' STORED AS DELTA PARTITIONED BY (part)")
         before = set(table.glob("*/*.parquet"))
+        go_on.clear()
         job = cluster.submit(
-            f"{declared(table)} MERGE INTO t USING ({source}) s {UPSERT}", options={"task_bytes": 30_000}
+            f"{declared('s3://lake/t')} MERGE INTO t USING ({source}) s {UPSERT}", options={"task_bytes": 30_000}
         )
         wait_for(lambda: set(table.glob("*/*.parquet")) > before, "the first rewritten file")
+        wait_for(w1_is_held.is_set, "w1 to upload a file")
+        stage = wait_for(lambda: rewriting_stage(cluster.events(job), "w1"), "the events to show that")
         node = cluster.workers["w1"] if victim == "worker" else cluster.coordinator
         node.process.kill()
+        assert node.process.wait() == -9 and job.client.running and deltalake.DeltaTable(table).version() == 0
+        go_on.set()
         node.start()
-        job.wait()
+        events = job.wait().events
+    if victim == "worker":
+        assert events.of("task_stopped", stage=stage, worker="w1")
+    else:
+        [resumed] = events.of("job_resumed")
+        assert events.index(events.of("task_finished", stage=stage)[-1]) > events.index(resumed)
     after, merged = deltalake.DeltaTable(table).to_pyarrow_table(), range(0, 2 * count, 7)
     assert sorted(after["id"].to_pylist()) == sorted({*range(count), *merged})
     assert sorted(after.filter(pc.field("n") != 1)["id"].to_pylist()) == list(range(0, count, 7))
