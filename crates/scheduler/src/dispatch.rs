@@ -264,7 +264,8 @@ impl Dispatcher {
             let least_loaded = offers.iter().take(HANDFUL).map(|offer| offer.worker);
             let workers = handful.iter().copied().chain(least_loaded).map(|id| (id, &state.workers[&id]));
             let best = workers.filter(has_room).filter(|&(id, _)| suits(id)).min_by_key(|&(id, worker)| {
-                let finish_ms = time_to_free_slot_ms(state, worker) + fetch_and_compute_ms(state, worker, task);
+                let start_ms = state.late_ms(id) + time_to_free_slot_ms(state, worker);
+let finish_ms = start_ms + fetch_and_compute_ms(state, worker, task);
                 (finish_ms, worker.attempts.len(), self.offers.last_launch(id))
             });
             best.map(|(id, _)| id)
@@ -302,9 +303,9 @@ impl Dispatcher {
             let suits = retries::suits(state, task);
             let mut idle = self.offers.all.iter().take_while(|offer| offer.is_free_slot()).map(|offer| offer.worker);
             let idle = &state.workers[&idle.find(|&idle| suits(idle))?];
-            let left_ms = time_to_free_slot_ms(state, busy) + compute_ms(state, busy, task);
-            let is_worthwhile =
-                fetch_and_compute_ms(state, idle, task) <= left_ms && state.missing_input(task).is_none();
+            let left_ms = state.late_ms(*id) + time_to_free_slot_ms(state, busy) + compute_ms(state, busy, task);
+            let gain_ms = left_ms.checked_sub(fetch_and_compute_ms(state, idle, task))?;
+            let is_worthwhile = state.missing_input(task).is_none() && state.late_input_ms(task) <= gain_ms;
             is_worthwhile.then_some((Reverse(left_ms), attempt))
         };
         let latest = self.take_backs.search(

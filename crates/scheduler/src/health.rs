@@ -14,10 +14,10 @@ use crate::api::{Evidence, Record};
 use crate::config::HEARTBEAT_MS;
 use crate::estimates::{redo_needed_ms, wall_ms};
 use crate::graph::Job;
-use crate::ledger;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Drain, Reachability, Worker};
+use crate::{lateness, ledger};
 
 /// A worker that has said nothing for this long is suspected.
 pub(crate) const QUIET_MS: Millis = 3_000;
@@ -72,8 +72,9 @@ impl Health {
         if quiet_ms > HEARTBEAT_MS {
             // The time for which it was stalled does not make its attempts slow.
             worker.attempts.values_mut().for_each(|it| it.started_at = state.now.min(it.started_at + quiet_ms));
+            lateness::set(state, id, false);
         }
-        if worker.liveness.suspicion.is_some() {
+        if state.workers[&id].liveness.suspicion.is_some() {
             self.update(state, id);
         }
     }

@@ -85,11 +85,19 @@ fn will_be_read(stages: &[Stage], producer: &Stage) -> bool {
 
 /// Keeps each of the new stage's tasks for the home of its largest input, if that has one.
 pub(crate) fn handle_stage_planned(state: &mut State, job: JobId, stage: StageId) {
-    let mut by_home = BTreeMap::<WorkerId, Vec<TaskId>>::new();
+    let (mut by_home, mut homeless) = (BTreeMap::<WorkerId, Vec<TaskId>>::new(), Vec::new());
     for index in 0..state.jobs[&job].stages[stage as usize].tasks.len() as u32 {
         let task = TaskId { job, stage, index };
-        if let Some(home) = home_of_input(state, task) {
-            by_home.entry(home).or_default().push(task);
+        match home_of_input(state, task) {
+            Some(home) => by_home.entry(home).or_default().push(task),
+            None => homeless.extend(state.stage(task).own_inputs(index).next().map(|_| task)),
+        }
+    }
+    let (workers, tasks) = (state.workers.len(), state.jobs[&job].stages[stage as usize].tasks.len());
+    let bytes: u64 = homeless.iter().map(|&task| state.shape(task).input_bytes).sum();
+    if !state.late_since.is_empty() && !crate::off("once") && workers >= LEAST_WORKERS && tasks > workers && bytes <= REQUEST_BYTES * DECODED_PER_FETCHED_BYTE * (workers * workers) as u64 {
+        for (part, home) in divide(state, homeless.len() as u32) {
+            by_home.entry(home).or_default().extend(&homeless[part.start as usize..part.end as usize]);
         }
     }
     by_home.into_iter().for_each(|(home, tasks)| assign_tasks(state, home, &tasks));
@@ -150,7 +158,7 @@ fn assign_homes_early(state: &mut State, task: TaskId) {
 /// Divides a stage's buckets among the workers by their speed, unless it is too small to be fetched early.
 fn divide_by_speed(state: &State, stage: &Stage) -> Vec<(Range<u32>, WorkerId)> {
     let (workers, buckets) = (state.workers.len() as u64, u64::from(stage.shape.buckets));
-    let is_large = expected_bytes(stage) >= Some(LEAST_PAIR_BYTES * workers * workers);
+    let is_large = expected_bytes(stage) >= Some(LEAST_PAIR_BYTES * workers * workers) || (!state.late_since.is_empty() && !crate::off("small"));
     if !is_large || state.workers.len() < LEAST_WORKERS || buckets < 2 * workers {
         return Vec::new();
     }
@@ -158,6 +166,10 @@ fn divide_by_speed(state: &State, stage: &Stage) -> Vec<(Range<u32>, WorkerId)> 
     if state.schedulable_workers().count() * 2 <= state.workers.len() || !disks::have_room_for(state, stage.bytes()) {
         return Vec::new();
     }
+    divide(state, stage.shape.buckets)
+}
+
+fn divide(state: &State, buckets: u32) -> Vec<(Range<u32>, WorkerId)> {
     let (mut ranges, mut passed) = (Vec::new(), 0.0);
     let all: f64 = state.schedulable_workers().map(|(_, worker)| worker.capacity()).sum();
     let bound = |passed: f64| (passed / all * buckets as f64).round() as u32;
@@ -216,11 +228,11 @@ pub(crate) fn assign_bundle(state: &mut State, offers: &Offers, first: TaskId, w
         return;
     }
     // The tasks are spread over the workers that will soon want some, so that a lost home's few tasks do not all queue
-    // on one link. If nobody is idle, that is everybody.
+    // on one link. None is left over, since a second bundle would wait anew for whichever sources are late by then.
     let queue = &state.jobs[&first.job].queue;
-    let takers = if offers.idle_workers > 0 { offers.idle_workers } else { state.workers.len() };
-    let each = queue.homeless().map(|group| group.len()).sum::<usize>().div_ceil(takers);
-    let by_speed = (each as f64 * state.workers[&worker].speed.factor()).ceil() as usize;
+    let homeless: usize = queue.homeless().map(|group| group.len()).sum();
+    let by_speed = (homeless as f64 * state.workers[&worker].capacity() / offers.takers_capacity()).ceil() as usize;
+    let by_speed = if crate::off("share") { let idle = offers.all.iter().take_while(|it| it.is_free_slot()).count(); (homeless.div_ceil(if idle > 0 { idle } else { state.workers.len() }) as f64 * state.workers[&worker].speed.factor()).ceil() as usize } else { by_speed };
     let size = bundle_size(state, offers, first, worker).min(by_speed);
     let neighbours = queue.group(state.group(first));
     let bundle: Vec<TaskId> = neighbours.iter().map(|entry| entry.task).take(size).filter(may_join).collect();
@@ -258,19 +270,17 @@ pub(crate) fn find_laggard(
     is_open: impl Fn(WorkerId) -> bool,
     may_block: impl Fn(TaskId) -> bool,
 ) -> Option<Laggard> {
-    let (queue, thief) = (&state.jobs[&job].queue, &state.workers[&thief_id]);
+    let queue = &state.jobs[&job].queue;
     let measure = |&id: &WorkerId| {
         let tasks = queue.group(Group::Home(id));
         let last_task = tasks.last().expect("no home's group is empty").task;
         let home = state.workers.get(&id).filter(|home| home.is_schedulable() && is_open(id));
-        let finish_ms = home.map_or(Millis::MAX, |home| time_to_finish_ms(state, home, last_task, tasks.len()));
+        let finish_ms = home.map_or(Millis::MAX, |home| state.late_ms(id) + time_to_finish_ms(state, home, last_task, tasks.len()));
         Laggard { home: id, last_task, finish_ms }
     };
     // While a producer is lost, the home may hold the only prefetched copy of its output, so a thief would have to wait.
     let is_worthwhile = |&Laggard { last_task, finish_ms, .. }: &Laggard| match state.missing_input(last_task) {
-        None => {
-            finish_ms > time_to_finish_ms(state, thief, last_task, 0) + fetch_and_compute_ms(state, thief, last_task)
-        }
+        None => finish_ms > time_to_steal_ms(state, thief_id, last_task),
         Some(_) => finish_ms == Millis::MAX && may_block(last_task),
     };
     round.search(
@@ -279,12 +289,19 @@ pub(crate) fn find_laggard(
     )
 }
 
+/// When a thief would have finished the task. It waits for late holders while it finishes its own.
+fn time_to_steal_ms(state: &State, id: WorkerId, task: TaskId) -> Millis {
+    let thief = &state.workers[&id];
+    let busy_ms = state.late_ms(id) + time_to_finish_ms(state, thief, task, 0);
+    (if crate::off("sum") { busy_ms + state.late_input_ms(task) } else { busy_ms.max(state.late_input_ms(task)) }) + fetch_and_compute_ms(state, thief, task)
+}
+
 /// Takes the last tasks from a home. They then have none.
 pub(crate) fn steal(state: &mut State, offers: &Offers, thief_id: WorkerId, laggard: Laggard) {
     let Laggard { home, last_task: last, finish_ms: home_ms } = laggard;
     let (tasks, thief) = (state.jobs[&last.job].queue.group(Group::Home(home)), &state.workers[&thief_id]);
     let each_ms = fetch_and_compute_ms(state, thief, last);
-    let thief_ms = time_to_finish_ms(state, thief, last, 0) + each_ms;
+    let thief_ms = time_to_steal_ms(state, thief_id, last);
     // Each further task makes the thief later and the home earlier.
     let more = (home_ms.saturating_sub(thief_ms) / (each_ms + compute_ms(state, thief, last)).max(1)) as usize;
     let count = bundle_size(state, offers, last, thief_id).min(tasks.len().div_ceil(2)).min(more.saturating_add(1));

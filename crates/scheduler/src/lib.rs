@@ -17,6 +17,7 @@
 //! | `waits`                | Which end of a slow or failing fetch is at fault             | Who waited for whom  |
 //! | `zones`                | Whether it is the link between two zones instead             | The time lost to it  |
 //! | `holdups`              | Which attempts are no longer counted on, whoever is at fault |                      |
+//! | `lateness`             | Which workers are paused just now, and what a wait will cost | Since when           |
 //! | `health`               | Which workers are suspected or lost                          | Mass silence         |
 //! | `drains`               | What a worker that has had notice does, and saves first      | What is to be saved  |
 //! | `disks`                | Which outputs make room on a disk                            |                      |
@@ -69,6 +70,7 @@ mod holdups;
 mod home_map;
 mod homes;
 mod invariants;
+mod lateness;
 mod ledger;
 mod locations;
 mod need;
@@ -98,6 +100,11 @@ pub use vocabulary::*;
 /// The scheduler's own clock advances by no more than this from one tick to the next. A longer gap means that the
 /// coordinator was paused or has fallen behind, and no worker should be blamed for that time.
 const LONGEST_GAP_MS: Millis = 5 * TICK_MS;
+
+pub(crate) fn off(name: &str) -> bool {
+    static OFF: std::sync::LazyLock<Vec<String>> = std::sync::LazyLock::new(|| std::env::var("RULES_OFF").unwrap_or_default().split(',').map(String::from).collect());
+    OFF.iter().any(|it| it == name)
+}
 
 #[derive(Default)]
 pub struct Scheduler {

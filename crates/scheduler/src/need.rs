@@ -97,7 +97,8 @@ pub(crate) fn review_with(state: &mut State, id: TaskId, input: TaskId) {
 /// Chooses the holder from which readers should fetch the output, and returns how well that can be reached.
 fn locate_output(state: &mut State, id: TaskId) -> Reachability {
     let current = state.stage(id).locations.get(id.index);
-    let rank = |&it: &WorkerId| (state.reachability(it), state.workers[&it].is_leaving(), Some(it) != current);
+    let rank = |&it: &WorkerId| {
+ (state.reachability(it), state.workers[&it].is_leaving(), state.is_late(it) && !crate::off("copy"), Some(it) != current) };
     let location = state.task(id).holders.iter().copied().min_by_key(rank);
     let reachability = location.map_or(Reachability::Unreachable, |holder| state.reachability(holder));
     let copies = state.task(id).holders.iter().filter(|&&it| state.reachability(it) != Reachability::Unreachable);

@@ -17,7 +17,7 @@ const FULL: u32 = 1 << 10;
 /// Room on a worker. The least is the best.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Offer {
-    /// Its load for each slot, in parts of [`FULL`].
+    /// Its load for each slot, in parts of [`FULL`]. A late worker has the highest that leaves room.
     level: u32,
     /// Blocked attempts are no load yet, but they will all want the slot at the same moment.
     attempts_per_slot: u32,
@@ -46,17 +46,17 @@ pub(crate) struct Offers {
     pub all: BTreeSet<Offer>,
     /// The offers of the workers that would also take an attempt which lacks an input.
     pub for_blocked: BTreeSet<Offer>,
-    /// The workers whose slots are all busy while further attempts wait there.
+    /// The workers that are late or whose slots are all busy, while further attempts wait there.
     pub backlogged: BTreeSet<WorkerId>,
-    /// How many of the offers are of a free slot.
-    pub idle_workers: usize,
+    /// Of all schedulable workers, and of those that offer a free slot.
     capacity: u64,
+    idle_capacity: u64,
     standings: BTreeMap<WorkerId, Standing>,
     /// For each worker, the number of the launch that last went to it.
     last_launches: BTreeMap<WorkerId, u64>,
 }
 
-/// What one schedulable worker adds to the figures above.
+/// What one schedulable or late worker adds to the figures above.
 #[derive(Clone, Copy, Default, PartialEq)]
 struct Standing {
     offer: Option<Offer>,
@@ -72,6 +72,11 @@ impl Offers {
     /// How many slots of the usual speed the schedulable workers are worth.
     pub fn capacity(&self) -> f64 {
         self.capacity as f64 / f64::from(FULL)
+    }
+
+    /// The same for the workers that will soon want tasks: the idle ones, or if nobody is idle, everybody.
+    pub fn takers_capacity(&self) -> f64 {
+        if self.idle_capacity > 0 { self.idle_capacity as f64 / f64::from(FULL) } else { self.capacity() }
     }
 
     pub fn last_launch(&self, worker: WorkerId) -> u64 {
@@ -99,12 +104,12 @@ impl Offers {
         if let Some(offer) = old.offer {
             self.all.remove(&offer);
             self.for_blocked.remove(&offer);
-            self.idle_workers -= usize::from(offer.is_free_slot());
+            self.idle_capacity -= if offer.is_free_slot() { old.capacity } else { 0 };
         }
         if let Some(offer) = new.offer {
             self.all.insert(offer);
             self.for_blocked.extend((offer.attempts_per_slot < BLOCKED_PER_SLOT).then_some(offer));
-            self.idle_workers += usize::from(offer.is_free_slot());
+            self.idle_capacity += if offer.is_free_slot() { new.capacity } else { 0 };
         }
         self.backlogged.remove(&id);
         self.backlogged.extend(new.is_backlogged.then_some(id));
@@ -113,9 +118,14 @@ impl Offers {
     }
 
     fn standing(&self, state: &State, lane: &Lane, id: WorkerId) -> Option<Standing> {
-        let worker = state.workers.get(&id).filter(|worker| worker.is_schedulable())?;
+        let (worker, is_late) = (state.workers.get(&id)?, state.is_late(id));
+        let is_backlogged = (is_late || !worker.has_idle_slot()) && worker.next_to_start().is_some();
+        if !worker.is_schedulable() {
+            return is_late.then_some(Standing { is_backlogged, ..Standing::default() });
+        }
+        let level = worker.load() * FULL / worker.slots.count;
         let offer = Offer {
-            level: worker.load() * FULL / worker.slots.count,
+            level: if is_late && !crate::off("offer") { level.max(2 * FULL - 1) } else { level },
             attempts_per_slot: worker.attempts.len() as u32 / worker.slots.count,
             speed: Reverse(worker.speed.class()),
             last_launch: self.last_launch(id),
@@ -125,8 +135,8 @@ impl Offers {
         // A very slow worker would begin a queued task when the others are about to finish, and hold them all up.
         let limit = if worker.speed.is_very_slow() { FULL } else { 2 * FULL };
         Some(Standing {
-            offer: (offer.level < limit && !has_suspect() && lane.leaves_room_on(state, id)).then_some(offer),
-            is_backlogged: !worker.has_idle_slot() && worker.next_to_start().is_some(),
+            offer: (level < limit && !has_suspect() && lane.leaves_room_on(state, id)).then_some(offer),
+            is_backlogged,
             capacity: (worker.capacity() * f64::from(FULL)).round() as u64,
         })
     }

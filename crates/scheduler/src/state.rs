@@ -31,6 +31,8 @@ pub(crate) struct State {
     pub first_ids: BTreeMap<WorkerId, WorkerId>,
     pub has_had_several_zones: bool,
     pub last_loss: Option<Millis>,
+    /// The workers that `lateness` finds late.
+    pub late_since: BTreeMap<WorkerId, Millis>,
     pub deaths: Deaths,
     pub fallback: Fallback,
     /// Until when a successor expects more workers to come back and say what they have prefetched.

@@ -24,7 +24,7 @@ use crate::vocabulary::*;
 use crate::waits::{Wait, Waits};
 use crate::worker::Exclusion;
 use crate::zones::{Side, Zones};
-use crate::{Evidence, HEARTBEAT_MS, attempts, estimates, fallback, holdups, retries};
+use crate::{Evidence, HEARTBEAT_MS, attempts, estimates, fallback, holdups, lateness, retries};
 
 /// How often the workers are compared.
 const CHECK_MS: Millis = 200;
@@ -104,6 +104,7 @@ impl Stragglers {
             return;
         }
         self.last_check = now;
+        lateness::handle_check(state);
         self.fade(state, elapsed_ms);
         self.readmit_those_due(state, health);
         self.peers = Rates::median(&state.workers.values().map(|it| it.speed.rates).collect::<Vec<_>>());

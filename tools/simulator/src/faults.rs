@@ -37,14 +37,14 @@ impl World<'_> {
             (Fault::Vanish, Some(id)) => self.die(id, Death::Host),
             (Fault::Drain(ms), Some(id)) => self.give_notice(id, ms, 0),
             (Fault::Notice(id, ms), _) if living.contains(&id) => self.give_notice(id, ms, ms),
-            (Fault::Stall(ms), Some(id)) => self.stall(id, ms),
+            (Fault::Stall(ms), Some(id)) => { if *crate::coordinator::DBG { eprintln!("{now} pause {ms} 0 {id}"); } self.stall(id, ms) }
             (Fault::Freeze(ms), Some(id)) => {
                 self.stall(id, ms);
                 self.cut_off(id, Cut::Everyone, ms, &living);
             }
             (Fault::Cut(cut, ms), Some(id)) => self.cut_off(id, cut, ms, &living),
             (Fault::StallLink(id, ms), _) => {
-                self.worker(id).link_stalled_until = now + ms;
+                if *crate::coordinator::DBG { eprintln!("{now} link {ms} 0 {id}"); } self.worker(id).link_stalled_until = now + ms;
                 self.oracle.excuse_reruns(id);
             }
             (Fault::Unheard(id, ms), _) => {
