@@ -46,6 +46,8 @@ pub(crate) enum Symptom {
     Stuck,
     /// Readers wait for it. A cut means that their fetches fail, and are not just slow.
     Serving { is_cut: bool },
+    /// It is heard in spells, and its readers wait even then.
+    Limping,
     /// It waits for this source, which serves others well.
     Fetching { is_cut: bool, source: WorkerId },
     /// It gets little of its cores, or its attempts are overtaken.

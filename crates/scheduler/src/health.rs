@@ -162,7 +162,7 @@ fn suspicion(state: &State, id: WorkerId) -> Option<Evidence> {
 
 /// A silent machine may only be frozen. Redoing its work can be put off while the others have plenty to do without it,
 /// in every job that it has a part in.
-fn waiting_is_free(state: &State, id: WorkerId) -> bool {
+pub(crate) fn waiting_is_free(state: &State, id: WorkerId) -> bool {
     let slots = state.schedulable_slots();
     let redo_ms = wall_ms(&redo_needed_ms(state, id), slots);
     let has_backlog = |job: &Job| {

@@ -73,6 +73,7 @@ mod homes;
 mod invariants;
 mod lateness;
 mod ledger;
+mod limps;
 mod locations;
 mod need;
 mod offers;
@@ -382,3 +383,5 @@ impl Scheduler {
         invariants::check_state(&self.state);
     }
 }
+
+pub(crate) fn on(c: char) -> bool { static S: std::sync::OnceLock<String> = std::sync::OnceLock::new(); S.get_or_init(|| std::env::var("ON").unwrap_or_default()).contains(c) } // TMP

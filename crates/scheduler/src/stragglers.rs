@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::account::{Account, MOST_OFFENCES, PATIENCE_MS, PROBATION_MS, Symptom};
 use crate::health::{Health, QUIET_MS};
+use crate::limps::Limps;
 use crate::speed::{Rates, SLOW_FACTOR};
 use crate::state::State;
 use crate::vocabulary::*;
@@ -36,6 +37,7 @@ const COMMON_PART: f64 = 0.25;
 #[derive(Default)]
 pub(crate) struct Stragglers {
     pub waits: Waits,
+    limps: Limps,
     zones: Zones,
     /// An account outlives its worker's loss while it has offences, since the worker may connect again.
     accounts: BTreeMap<WorkerId, Account>,
@@ -141,6 +143,9 @@ impl Stragglers {
                 self.judge(state, health, id, symptom);
             }
         }
+        let part = if now < self.common_trouble_until { COMMON_PART } else { 1.0 };
+        if crate::on('a') { self.limps.handle_check(state, self.peers, elapsed_ms as f64 * part); }
+        self.limps.heard(state).into_iter().for_each(|id| self.judge(state, health, id, Symptom::Limping));
         if let Some(side) = side {
             self.judge_zone(state, health, side);
         }
@@ -230,11 +235,13 @@ impl Stragglers {
             }
             // Its only reader may as well be the slow end.
             Symptom::Serving { .. } => (account.awaited_ms, state.config.stall_ms()),
+            Symptom::Limping => (self.limps.awaited_ms(state, id), HEARTBEAT_MS),
             _ => (0, 0),
         };
         let is_waited_out = waited_ms > 0 && (waited_ms >= least_ms || account.was_awaited_in_vain());
         let symptom = if symptom == Symptom::Stalled && is_waited_out { Symptom::Stuck } else { symptom };
-        let is_at_fault = symptom == Symptom::Stuck || account.is_out_of_patience();
+        let is_at_fault = matches!(symptom, Symptom::Stuck | Symptom::Limping) || account.is_out_of_patience();
+        let waited_ms = if crate::on('b') && account.was_awaited_in_vain() { Millis::MAX } else { waited_ms };
         let is_spared = !is_at_fault || state.is_last(id);
         let (now, account) = (state.now, self.account_mut(id));
         match &mut state.worker_mut(id).exclusion {
@@ -292,6 +299,7 @@ impl Stragglers {
         health.update(state, id);
         for attempt in state.attempts_on(id) {
             match (symptom, attempt.has_started()) {
+                (Symptom::Limping, true) if crate::on('c') => holdups::speculate(state, attempt),
                 (Symptom::Computing, true) => holdups::speculate(state, attempt),
                 (Symptom::Fetching { .. } | Symptom::OrdersDelayed, false) => retries::note_holdup(state, attempt),
                 _ => {}
@@ -317,7 +325,7 @@ impl Stragglers {
             let (worker, is_first) = (&state.workers[&id], self.accounts[&id].offences == 1);
             // A first stall is forgiven as soon as it ends.
             let is_over = |it: &Exclusion| state.now >= it.until || (it.symptom == Symptom::Stuck && is_first);
-            let is_due = worker.exclusion.as_ref().is_some_and(is_over) || (nobody_gets_on && !state.hangs(worker));
+            let is_due = (worker.exclusion.as_ref().is_some_and(is_over) && !(crate::on('k') && self.limps.has(id))) || (nobody_gets_on && !state.hangs(worker));
             if nobody_is_left || fallback == Some(id) || (is_due && worker.stall_ms(state.now) == 0) {
                 self.readmit(state, health, id);
             }
@@ -346,6 +354,7 @@ impl Stragglers {
             Symptom::Fetching { is_cut: true, .. } => "its fetches keep failing".into(),
             Symptom::Serving { .. } => format!("it kept its readers waiting for {wait}, {moving}"),
             Symptom::Fetching { .. } => format!("it waited {delay} for its input, {moving}"),
+            Symptom::Limping => format!("it is heard only in spells, {moving}"),
             Symptom::Computing => {
                 let [own, usual] = [worker.speed.rates, self.peers].map(|rates| rates.cpu_fraction * 100.0);
                 format!("its tasks fell {delay} behind, with {own:.0}% of a core where its peers have {usual:.0}%")

@@ -31,6 +31,8 @@ pub enum Fault {
     /// Its cores are ten times slower, for good.
     Slow,
     Sicken(Sickness, Millis),
+    /// The same for this worker.
+    Ail(WorkerId, Sickness, Millis),
     /// This worker has the defect from now on, for good.
     Break(WorkerId, Defect),
     FullDisk(Millis),

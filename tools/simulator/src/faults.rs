@@ -77,6 +77,7 @@ impl World<'_> {
                 self.oracle.excuse_slowness(id);
             }
             (Fault::Sicken(sickness, ms), Some(id)) => self.sicken(id, sickness, ms),
+            (Fault::Ail(id, sickness, ms), _) if living.contains(&id) => self.sicken(id, sickness, ms),
             (Fault::Break(id, defect), _) if living.contains(&id) => self.break_worker(id, defect, &living),
             (Fault::FullDisk(ms), Some(id)) => {
                 self.worker(id).full_until = now + ms;

@@ -3,12 +3,14 @@
 //! The rates and lengths are those of the first run on 600 machines: see `journal/the-first-run-at-40-tb.md`. None of
 //! the faults costs much by itself, so a run shows what the scheduler's reactions to them cost.
 
+use std::ops::Range;
+
 use rand::rngs::StdRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
-use reweave_scheduler::Millis;
+use reweave_scheduler::{Millis, WorkerId};
 
-use crate::{Fault, Setup};
+use crate::{Fault, Setup, Sickness};
 
 /// The faults go on for this long, and a job that has not ended by then has collapsed.
 const LENGTH_MS: Millis = 1_800_000;
@@ -69,5 +71,28 @@ pub fn pausing(setup: Setup, seed: u64) -> Setup {
     let mut setup = calm(setup, seed).with_losses_at((15_000..LENGTH_MS).step_by(30_000), Fault::Vanish);
     let pause = |time| (time, Fault::Stall(random.random_range(1_000..5_000)));
     setup.faults.extend((0..LENGTH_MS).step_by(gap_ms).map(pause));
+    setup
+}
+
+/// A link that crawls for this long. Heartbeats and orders queue behind the data, so the worker is heard only in spells.
+pub fn bad_link(id: WorkerId, sickness: Sickness, during: Range<Millis>, random: &mut StdRng) -> Vec<(Millis, Fault)> {
+    let mut faults = vec![(during.start, Fault::Ail(id, sickness, during.end - during.start))];
+    let mut time = during.start;
+    while time < during.end {
+        let ms = random.random_range(500..4_000);
+        faults.push((time, Fault::Unheard(id, ms)));
+        time += ms + random.random_range(100..2_000);
+    }
+    faults
+}
+
+/// The faults of `journal/half-of-the-night.md`: a loss every two minutes, and at any time three links that are bad for 90 s.
+pub fn ailing(setup: Setup, seed: u64) -> Setup {
+    let (random, workers) = (&mut StdRng::seed_from_u64(seed), setup.workers);
+    let mut setup = calm(setup, seed).with_losses_at((75_000..LENGTH_MS).step_by(120_000), Fault::Vanish);
+    let starts = (random.random_range(0..30_000)..LENGTH_MS).step_by(30_000);
+    for (start, sickness) in starts.zip([Sickness::LossyLink, Sickness::SlowLink].into_iter().cycle()) {
+        setup.faults.extend(bad_link(random.random_range(0..workers), sickness, start..start + 90_000, random));
+    }
     setup
 }

@@ -266,6 +266,11 @@ pub fn real_size(maps: u32) -> Setup {
     Setup { log_ms: 30, ..cluster(600, nightly(200_000_000_000, maps, 32_000)) }
 }
 
+/// 20 TB on 300 workers.
+pub fn half() -> Setup {
+    Setup { log_ms: 30, ..cluster(300, nightly(100_000_000_000, 18_000, 16_000)) }
+}
+
 /// 3.2 TB on 150 workers.
 pub fn long() -> Setup {
     cluster(150, nightly(16_000_000_000, 3_000, 2_400))
