@@ -66,6 +66,8 @@ The scheduler has one more part, and no fewer rules.
 
 ## Tried, and not kept
 
+The last state of the trials, with its switches, is 518fc73.
+
 - **Early homes for small shuffles too, while a worker is late.** It gained as much on Rough as sharing out at once does (65.9 and 65.7 s), and nothing on top. The night took 680 to 682 s with it, against 673.
 - **A bundle as an exact share of the idle workers' capacity.** We took the shrinking bundles for an error of rounding, and it gained nothing. The likelier cause is that the sample's 74 homes did not count as idle.
 - **A dearer move**: the wait added to the thief's own work, and a floor of 6 s. The night took 676 and 680 s, against 679.

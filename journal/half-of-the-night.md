@@ -51,7 +51,7 @@ All four have one cause. We gave each worker one symptom at a time, with a clock
 [The rule](../crates/scheduler/src/limps.rs): a pause explains overdue fetches only if they get on once it is over. A worker that has been heard for 3 s in all since it faltered, while its fetches stayed
 overdue without a break, is excluded. Its readers' whole wait then counts towards redoing its outputs.
 
-Mean seconds of 16 nights of `simulate ailing long`, whose calm run takes 203. A difference of 5 s is noise.
+Mean seconds of 16 nights of `simulate ailing long`, whose calm run takes 203. A difference of 5 s is noise. The switches are in 871ce6a.
 
 | Rules | Each alone | All but this one, in 24 nights |
 |---|---|---|
