@@ -87,6 +87,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Writing Delta tables](delta-output.md)
 - [One verdict: the table's log decides whether a job has committed](one-verdict.md)
 - [A catalog in a Delta log](a-catalog-in-a-delta-log.md)
+- [One venue for each run](one-venue-for-each-run.md)
 - [Exports: drafts, a verdict, and then their names](exports.md)
 - [MERGE shuffles edits, and not the table](edits-by-place.md)
 - [A VACUUM beside live jobs](vacuum-beside-live-jobs.md)

@@ -48,8 +48,8 @@ Two runs of one id at once showed one more gap, on paper: the slower finds that 
 committed. So a statement that is refused asks for its verdict again.
 
 The outside check then made an id commit twice: one cluster had prepared it, the name passed to a new table, and a second cluster ran it there. We had put that among the
-assumptions. But the first run's stake lies beside the old table, so the second now waits while it is there. That leaves runs without a stake: those that have no
-cluster, or are still being prepared.
+assumptions. But the first run's stake lies beside the old table, so the second now waits while it is there. That left runs without a stake: those that have no
+cluster, or are still being prepared. [A venue](one-venue-for-each-run.md) closed that gap.
 
 ## Owners
 

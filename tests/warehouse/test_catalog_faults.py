@@ -1,11 +1,14 @@
 """A statement takes effect once for its id, or not at all if it is reported as failed, whatever dies or races."""
 
+import contextlib
 import os
 import shutil
+import threading
 from pathlib import Path
 
 import pytest
-from harness import run_local, wait_for
+from faults.proxy import proxy_before
+from harness import Job, run_local, wait_for
 from harness.commits import RETRY, crash_at, wait_for_state
 from harness.warehouse import Session, commits_of, with_warehouse
 
@@ -25,6 +28,9 @@ class Store:
         """On a cluster that remembers nothing."""
         arguments = ["--warehouse", self.location, *arguments]
         return run_local(self.tmp_path, script, workers=1, arguments=arguments, env=self.env, **how)
+
+    def submit(self, script, arguments=(), **how):
+        return Job(self.tmp_path, script, arguments=["--workers", 1, "--warehouse", self.location, *arguments], **how)
 
     def column(self, query):
         return self.run(query).rows[0].to_pylist()
@@ -182,6 +188,99 @@ def test_an_id_waits_for_its_run_on_another_cluster_once_its_name_has_moved(
     assert store.column("FROM t UNION ALL FROM u ORDER BY n") == rows
 
 
+@contextlib.contextmanager
+def held_run(store, s3, statement, step):
+    """Yields once the id `x` is held before its stake, on a cluster, or before its commit, without one. What it yields
+    lets that run go on, and gives its result."""
+    reached, go_on = threading.Event(), threading.Event()
+
+    def hold(method, path, _):
+        if method == "PUT" and ("stake" in path if step == "stake" else path.endswith(".json")):
+            reached.set()
+            go_on.wait()
+
+    with contextlib.ExitStack() as stack:
+        env = stack.enter_context(proxy_before(s3, hold))
+        stack.callback(go_on.set)
+        if step == "stake":
+            job = stack.enter_context(store.cluster("held", env=env)).submit(statement, id="x")
+        else:
+            job = store.submit(statement, id="x", env=env)
+            stack.enter_context(job.client)
+        job.client.wait_until(reached.is_set, f"the {step}")
+        yield lambda: go_on.set() or job.wait(None)
+
+
+# What comes before a statement, and what then sends it to another log.
+MOVES = {
+    "insert": (
+        "CREATE TABLE t (n BIGINT)",
+        "INSERT INTO t VALUES (1)",
+        ["ALTER TABLE t RENAME TO u", "CREATE TABLE t (n BIGINT)"],
+    ),
+    "replace": (
+        "CREATE TABLE u (n BIGINT)",
+        "CREATE OR REPLACE TABLE t AS SELECT 1 AS n",
+        ["CREATE TABLE t (n BIGINT)"],
+    ),
+}
+
+
+@pytest.mark.parametrize("is_retry", [False, True], ids=["again", "retry"])
+@pytest.mark.parametrize("step", ["stake", "commit"])
+@pytest.mark.parametrize("move", MOVES)
+def test_an_id_has_one_verdict_though_its_name_moves_under_a_run_without_a_stake(tmp_path, s3, move, step, is_retry):
+    store, (before, statement, meanwhile) = Store(tmp_path, s3), MOVES[move]
+    with store.cluster() as cluster:
+        cluster.run(before)
+        with held_run(store, s3, statement, step) as finish_first:
+            for other in meanwhile:
+                cluster.run(other)
+            same_user, other_user = (cluster, store) if step == "stake" else (store, cluster)
+            assert "belongs to" in other_user.run(statement, id="x", arguments=RETRY * is_retry, code=2).stderr
+            second = same_user.run(statement, id="x", arguments=RETRY * is_retry, code=None).code
+            cluster.run("INSERT INTO t VALUES (2)")
+            first = finish_first()
+        rows = cluster.run("FROM t UNION ALL FROM u ORDER BY n").rows[0].to_pylist()
+    assert (rows, first.code, second) == (([1, 2], 0, 0) if is_retry else ([2], 1, 1))
+    assert ("already committed" in first.stderr) == is_retry
+
+
+@pytest.mark.parametrize("move", MOVES)
+def test_a_retry_that_comes_too_late_to_abort_a_run_elsewhere_reports_its_commit(tmp_path, s3, move):
+    store, (before, statement, meanwhile) = Store(tmp_path, s3), MOVES[move]
+    reached, go_on = threading.Event(), threading.Event()
+
+    def hold(method, path, _):
+        if method == "PUT" and path.endswith(".json"):
+            reached.set()
+            go_on.wait(120)
+
+    store.run(before)
+    with held_run(store, s3, statement, "commit") as finish_first, proxy_before(s3, hold) as env:
+        for other in meanwhile:
+            store.run(other)
+        second = store.submit(statement, RETRY, id="x", env=env)
+        with second.client:
+            second.client.wait_until(reached.is_set, "the abort")
+            assert finish_first().code == 0
+            go_on.set()
+            assert "already committed" in second.wait().stderr
+    assert store.column("FROM t UNION ALL FROM u") == [1]
+
+
+def test_a_run_finds_its_venue_after_the_warehouse_has_moved(tmp_path):
+    store, statement = Store(tmp_path, None), "INSERT INTO t SELECT 1 // value FROM range(${start}, 2)"
+    store.run("CREATE TABLE t (n BIGINT)")
+    store.run(statement, id="x", parameters={"start": 0}, code=1)
+    store.run("ALTER TABLE t RENAME TO u")
+    [old] = store.tables()
+    store.run("CREATE TABLE t (n BIGINT)")
+    store.location = store.folder.rename(tmp_path / "moved on")
+    store.run(statement, RETRY, id="x", parameters={"start": 1})
+    assert commits_of(store.location / "tables" / old)[-1]["operation"] == "ABORT" and store.column("FROM t") == [1]
+
+
 def test_two_clusters_race_on_a_new_warehouse(store):
     with store.cluster("a") as a, store.cluster("b") as b:
 
@@ -219,7 +318,6 @@ def test_a_store_that_fails_before_and_after_its_writes(tmp_path, s3):
     assert len(commits_of(store.folder / "_catalog")) == 6
 
 
-@pytest.mark.xfail(reason="a known issue: a job that is cancelled as it is prepared may leave its stake")
 def test_an_id_that_was_cancelled_as_it_was_prepared_can_be_retried_once_its_name_has_moved(tmp_path, s3):
     with Store(tmp_path, s3).cluster() as cluster:
         cluster.run("CREATE TABLE t (n INT)")
@@ -231,4 +329,6 @@ def test_an_id_that_was_cancelled_as_it_was_prepared_can_be_retried_once_its_nam
         s3.misbehave()
         cluster.run("ALTER TABLE t RENAME TO u")
         cluster.run("CREATE TABLE t (n INT)")
+        cluster.run("INSERT INTO t VALUES (1)", id=job.id, code=1)
         cluster.run("INSERT INTO t VALUES (1)", id=job.id, arguments=RETRY)
+        assert [cluster.run(f"FROM {table}").rows[0].to_pylist() for table in "tu"] == [[1], []]

@@ -338,3 +338,14 @@ def test_tools_see_schemas_tables_and_columns(sql):
         for schema in catalog["catalog_db_schemas"]
     }
     assert seen == {"empty": [], "public": [], "s": [("t", "TABLE", 2), ("v", "VIEW", 1)]}
+
+
+def test_an_id_runs_anew_once_its_dropped_table_is_deleted(sql, tmp_path):
+    warehouse = tmp_path / "warehouse"
+    for _ in range(2):
+        sql("CREATE TABLE t (n INT)")
+        run_local(tmp_path, "INSERT INTO t VALUES (1)", id="x", workers=1, arguments=["--warehouse", warehouse])
+        assert sql("FROM t") == [(1,)]
+        sql("DROP TABLE t")
+        age_dropped_tables(warehouse, 8)
+        sql("DROP VIEW IF EXISTS v")

@@ -24,6 +24,7 @@ pub struct Prepared {
 impl From<Prepared> for crate::Prepared {
     fn from(Prepared { catalog, script, tables, now, destination, explain, .. }: Prepared) -> Self {
         let tables = tables.into_iter().map(|(key, table)| (key, Arc::new(table.into()))).collect();
-        Self { catalog, script, tables, now, destination, explain, excerpt: Default::default(), plan: None }
+        let excerpt = Default::default();
+        Self { catalog, script, tables, now, destination, explain, excerpt, plan: None, written_name: None }
     }
 }

@@ -92,6 +92,9 @@ pub struct Prepared {
     /// Preparing has to plan in order to find errors, and keeps the plan. A decoded copy has none, and plans again.
     #[serde(skip)]
     plan: Option<LogicalPlan>,
+    /// The name in the warehouse by which the destination was found. A decoded copy has none.
+    #[serde(skip)]
+    pub written_name: Option<reweave_warehouse::Key>,
 }
 
 fn unless_ended<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Excerpt, D::Error> {
@@ -192,14 +195,13 @@ pub async fn prepare(
         }
     };
     let (catalog, explain) = (catalog.script.source.clone(), script.query()?.explain);
-    Ok(Prepared { catalog, script: script.source, tables, now, destination, explain, excerpt, plan: Some(plan) })
+    let (plan, written_name) = (Some(plan), warehouse.written_name(&script));
+    Ok(Prepared { catalog, script: script.source, tables, now, destination, explain, excerpt, plan, written_name })
 }
 
-/// What the tables that a script may have committed to have on record of the job. No input is touched.
-///
-/// A run that was prepared before its table's name passed to another would commit where this one does not race it. While that
-/// run has its stake, the id is in doubt.
-pub async fn find_commit(outputs: &Outputs, job: &JobIdentity, stores: &Stores) -> Result<Option<(String, Verdict)>> {
+/// As [`find_verdict`], but the id is in doubt while a cluster's run of it has its stake at a table that has lost the name.
+/// That only spares the run, which a job that went on would abort at its [venue](reweave_warehouse::Run).
+pub async fn await_verdict(outputs: &Outputs, job: &JobIdentity, stores: &Stores) -> Result<Option<(String, Verdict)>> {
     let mut others = outputs.all.iter().filter(|&table| Some(table) != outputs.present.as_ref()).peekable();
     let next_run = match find_verdict(&outputs.all, job, stores).await? {
         found if others.peek().is_none() => return Ok(found),
@@ -211,8 +213,7 @@ pub async fn find_commit(outputs: &Outputs, job: &JobIdentity, stores: &Stores) 
     for table in others {
         let log = reweave_delta::log::Log::open(&parse_location(table)?, reweave_storage::Access::Read, stores).await?;
         if log.head(&log.root.clone().join(&*stake)).await?.is_some() {
-            let remedy =
-                format!("if its cluster and every copy of that one's --state are gone, delete {table}/{stake}");
+            let remedy = "to take its place, cancel this job and send it with --retry";
             let doubt = format!("another run of job {} may yet commit to {table}; {remedy}", job.id);
             return Err(reweave_tables::Error::InDoubt(doubt).into());
         }
@@ -221,7 +222,8 @@ pub async fn find_commit(outputs: &Outputs, job: &JobIdentity, stores: &Stores) 
     find_verdict(&outputs.all, job, stores).await
 }
 
-async fn find_verdict(outputs: &[String], job: &JobIdentity, stores: &Stores) -> Result<Option<(String, Verdict)>> {
+/// What the tables that a script may have committed to have on record of the job. No input is touched.
+pub async fn find_verdict(outputs: &[String], job: &JobIdentity, stores: &Stores) -> Result<Option<(String, Verdict)>> {
     let find = async |output: &String| -> Result<_> {
         let table = parse_location(output)?;
         let verdict = stores.watch_mount(&table, reweave_tables::find_commit(&table, job, stores)).await?;
@@ -232,6 +234,13 @@ async fn find_verdict(outputs: &[String], job: &JobIdentity, stores: &Stores) ->
         Verdict::Committed(_) | Verdict::IdTaken => u64::MAX,
         Verdict::Aborted(runs) | Verdict::Barred(runs) => runs.into(),
     }))
+}
+
+/// See [`reweave_delta::commit::abort_run`].
+pub async fn abort_run(table: &str, job: &JobIdentity, run: u32, stores: &Stores) -> Result<Verdict> {
+    let table = parse_location(table)?;
+    let aborting = reweave_delta::commit::abort_run(&table, job, run, stores);
+    Ok(limits::lifted_for(stores.watch_mount(&table, aborting)).await?)
 }
 
 /// Whether the log of any of those tables may name the job. The logs are searched, and not replayed.

@@ -30,6 +30,10 @@ impl Root {
         child(&self.0, "_catalog")
     }
 
+    pub(crate) fn venues(&self) -> Url {
+        child(&self.catalog(), "_runs")
+    }
+
     pub(crate) fn tables(&self) -> Url {
         child(&self.0, "tables")
     }

@@ -10,6 +10,7 @@
 //! | `snapshot` | Reads the catalog |
 //! | `folders` | Where things lie, and the deletion of a table's folder |
 //! | `rights` | Who may write to a location |
+//! | `venue` | Keeps each run to one log, whichever table has its name by now |
 //!
 //! See journal/a-catalog-in-a-delta-log.md.
 
@@ -18,9 +19,11 @@ mod entry;
 mod folders;
 mod rights;
 mod snapshot;
+mod venue;
 
 pub use edit::{Action, Edit, IfExists};
 pub use entry::{DEFAULT_SCHEMA, Entry, Key, Kind, Privilege};
 pub use folders::Root;
 pub use rights::User;
 pub use snapshot::{Snapshot, Warehouse};
+pub use venue::Run;

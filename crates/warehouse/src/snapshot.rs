@@ -130,11 +130,11 @@ impl Snapshot {
         }
     }
 
-    /// The tables that had this name before they were renamed or dropped.
-    pub fn formerly(&self, key: &Key) -> Result<Vec<Url>> {
-        let (key, all) = (key.stored(), self.under(RELATIONS)?.into_iter().chain(self.under(DROPPED)?));
-        let tables = all.filter(|(_, entry)| entry.former_keys.contains(&key));
-        tables.filter_map(|(_, entry)| self.location_of(&entry).transpose()).collect()
+    /// The table that has this name, and then those that had it before they were renamed or dropped.
+    pub fn ever_named(&self, key: &Key) -> Result<Vec<Url>> {
+        let (stored, all) = (key.stored(), self.under(RELATIONS)?.into_iter().chain(self.under(DROPPED)?));
+        let former = all.map(|(_, entry)| entry).filter(|entry| entry.former_keys.contains(&stored));
+        self.get(key)?.into_iter().chain(former).filter_map(|entry| self.location_of(&entry).transpose()).collect()
     }
 
     /// Fails if the edit could not be made to this version.

@@ -17,7 +17,9 @@ use reweave_planner::Settings;
 use reweave_protocol::User;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission, TABLE_NOT_ASKED};
 use reweave_scheduler::{JobId, StageId};
+use reweave_storage::{parse_location, show_location};
 use reweave_tables::{Destination, WrittenFile};
+use reweave_warehouse::Warehouse;
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::{Instant, sleep};
@@ -56,6 +58,12 @@ struct Driver {
     room: parking_lot::Mutex<Option<OwnedSemaphorePermit>>,
     /// The room in `--state` for the rows in its reports, which is kept until they are in the history.
     inline_room: parking_lot::Mutex<Option<Promise>>,
+}
+
+enum Enqueued {
+    Here,
+    /// The run with this number was first prepared for this other log, which alone may give its verdict.
+    Elsewhere(String, u32),
 }
 
 /// A resumed job has no submission, since its script is in the ledger.
@@ -170,7 +178,7 @@ impl Driver {
     }
 
     /// Starts the id's next run, unless its table has the outcome that is to be given.
-    async fn begin(&self, submission: Submission) -> Result<Option<Outcome>, Problem> {
+    async fn begin(&self, mut submission: Submission) -> Result<Option<Outcome>, Problem> {
         // Whatever is wrong with the script is found again below.
         if submission.may_commit()
             && let Ok((Some(table), _)) =
@@ -178,34 +186,61 @@ impl Driver {
         {
             self.decide(|state| state.record(Record::Output(self.id, table)));
         }
-        let (table, aborted_runs) = match self.find_commit(&submission).await? {
-            Some((table, Verdict::Committed(found))) => {
-                return Ok(Some(Outcome::FoundCommitted(commit::shown(found, table))));
+        // A retry waits for no run elsewhere, since it is how a user says that one is dead.
+        let table = if submission.retry.is_some() { Table::Of } else { Table::Awaited };
+        let mut found = self.find_commit(table(submission.clone()), &submission).await?;
+        // The next run may have another venue than the catalog, and would then not race a commit that has passed no gate.
+        if let Some((table, Verdict::Barred(run))) = found.clone().filter(|(table, _)| self.is_catalog(table)) {
+            found = self.find_commit(Table::Aborting(table, run), &submission).await?;
+        }
+        let problem = loop {
+            let (run, failure) = match found {
+                Some((table, Verdict::Committed(found))) => {
+                    return Ok(Some(Outcome::FoundCommitted(commit::shown(found, table))));
+                }
+                Some((table, Verdict::IdTaken)) => return Ok(Some(Outcome::IdTaken { table })),
+                Some((table, Verdict::Barred(run))) if !submission.retries_after(run) => {
+                    (run, Some(commit::found_aborted(&submission.id, run, &table)))
+                }
+                Some((table, Verdict::Aborted(runs) | Verdict::Barred(runs))) => {
+                    match next_run(runs, submission.retries_after(runs)) {
+                        Some(run) => (run, None),
+                        None => return Ok(Some(commit::found_aborted(&submission.id, runs, &table))),
+                    }
+                }
+                None => (1, None),
+            };
+            self.job.send_modify(|progress| progress.has_asked_table = true);
+            match self.enqueue(submission.clone(), run).await {
+                Ok(Enqueued::Here) => {
+                    if let Some(failure) = failure {
+                        commit::stop(&self.active, self.id, &self.job, failure).await;
+                    }
+                    return Ok(None);
+                }
+                Ok(Enqueued::Elsewhere(venue, run)) => {
+                    found = self.find_commit(Table::Aborting(venue, run), &submission).await?;
+                    // A retry goes on after the abort that it has asked for itself.
+                    submission.aborted_runs = Some(run);
+                }
+                Err(problem) => break problem,
             }
-            Some((table, Verdict::IdTaken)) => return Ok(Some(Outcome::IdTaken { table })),
-            Some((table, Verdict::Barred(run))) if !submission.retries_after(run) => {
-                let failure = commit::found_aborted(&submission.id, run, &table);
-                self.enqueue(submission, run).await?;
-                commit::stop(&self.active, self.id, &self.job, failure).await;
-                return Ok(None);
-            }
-            Some((table, Verdict::Aborted(runs) | Verdict::Barred(runs))) => (table, runs),
-            None => Default::default(),
         };
-        let Some(run) = next_run(aborted_runs, submission.retries_after(aborted_runs)) else {
-            return Ok(Some(commit::found_aborted(&submission.id, aborted_runs, &table)));
-        };
-        self.job.send_modify(|progress| progress.has_asked_table = true);
-        let Err(problem) = self.enqueue(submission.clone(), run).await else { return Ok(None) };
         // What stands in a statement's way, such as a table of its name, may be what its own id has just done on another cluster.
         let is_by_warehouse =
             problem.kind == ProblemKind::BadRequest && self.active.process.options.warehouse.is_some();
         if (is_by_warehouse || problem.message.contains(reweave_tables::MUST_BE_NEW))
-            && let Some((table, Verdict::Committed(found))) = self.find_commit(&submission).await?
+            && let Some((table, Verdict::Committed(found))) =
+                self.find_commit(Table::Of(submission.clone()), &submission).await?
         {
             return Ok(Some(Outcome::FoundCommitted(commit::shown(found, table))));
         }
         Err(problem)
+    }
+
+    fn is_catalog(&self, table: &str) -> bool {
+        let warehouse = self.active.process.options.warehouse.as_deref().and_then(|it| parse_location(it).ok());
+        warehouse.is_some_and(|it| show_location(&Warehouse::at(it).root.catalog()) == table)
     }
 
     /// Returns once the job has written more files than a commit can list. The coordinator holds them all until then.
@@ -230,11 +265,11 @@ impl Driver {
     ///
     /// This comes before all else, and outlasts any outage or denial, since a failure would say that the id has not
     /// committed. The job's clients are let go meanwhile.
-    async fn find_commit(&self, submission: &Submission) -> Result<Option<(String, Verdict)>, Problem> {
-        if !submission.may_have_committed() {
+    async fn find_commit(&self, table: Table, submission: &Submission) -> Result<Option<(String, Verdict)>, Problem> {
+        if !submission.may_have_committed() && !matches!(table, Table::Aborting(..)) {
             return Ok(None);
         }
-        let (table, job) = (Table::Of(submission.clone()), self.job.borrow().request().identity());
+        let job = self.job.borrow().request().identity();
         let ask = |question| async move { Ok(self.ask(question, submission, Duration::MAX).await?.0) };
         let change_state = |from, to| {
             self.job.send_modify(|it| it.status.state = if it.status.state == from { to } else { it.status.state });
@@ -293,7 +328,7 @@ impl Driver {
     }
 
     /// Prepares the script, and puts the job in the queue.
-    async fn enqueue(&self, submission: Submission, run: u32) -> Result<(), Problem> {
+    async fn enqueue(&self, submission: Submission, run: u32) -> Result<Enqueued, Problem> {
         let (priority, options) = read_options(&submission)?;
         let may_have_successor = !self.active.process.options.throwaway;
         let user = reweave_warehouse::User { name: self.asker().user, is_admin: self.is_admins };
@@ -317,14 +352,17 @@ impl Driver {
                 break room;
             }
         };
-        let (PreparedScript { text, notices, destination }, prepared) = answer;
+        let (PreparedScript { text, notices, destination, elsewhere }, prepared) = answer;
+        if let Some((venue, run)) = elsewhere {
+            return Ok(Enqueued::Elsewhere(venue, run));
+        }
         *self.room.lock() = room;
         if let Some(destination) = destination.as_ref().filter(|it| may_have_successor || it.is_vacuum()) {
             self.claim_site(destination).await?;
         }
         let script = Script { text, options, notices, destination: destination.map(Arc::new), prepared };
         self.decide(|state| state.enqueue(self.id, Arc::new(script)));
-        Ok(())
+        Ok(Enqueued::Here)
     }
 
     async fn claim_site(&self, destination: &Destination) -> Result<(), Problem> {

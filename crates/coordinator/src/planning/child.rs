@@ -20,7 +20,7 @@ use reweave_planner::{CostModel, Finished, Runner, Settings, Stage};
 use reweave_protocol::api::{Problem, ProblemKind, Submission};
 use reweave_sql::{Catalog, Outputs, Prepared, limits};
 use reweave_storage::{Stores, parse_location, show_location};
-use reweave_warehouse::{User, Warehouse};
+use reweave_warehouse::{Run, User, Warehouse};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
@@ -127,23 +127,35 @@ impl Server {
         };
         let (catalog, stores) = (&self.catalog.1.with_warehouse(self.warehouse.clone(), user), &self.stores);
         let locate = async |table| match table {
-            Table::Of(it) => {
+            Table::Of(it) | Table::Awaited(it) => {
                 reweave_sql::outputs_of(&it.script, &it.parameters, it.folder.as_deref(), catalog, stores).await
             }
-            Table::At(location) => Ok(Outputs { all: vec![location.clone()], present: Some(location) }),
+            Table::At(location) | Table::Aborting(location, _) => {
+                Ok(Outputs { all: vec![location.clone()], present: Some(location) })
+            }
         };
         let prepare = async |Submission { script, parameters, folder, .. }: &Submission| {
             reweave_sql::prepare(script, parameters, folder.as_deref(), catalog, stores).await
         };
         let mut payload = Vec::new();
         let answer = match question {
-            Question::Prepare { submission, run, may_have_successor, .. } => {
+            Question::Prepare { submission, run, may_have_successor, user } => {
                 let mut prepared = prepare(&submission).await.map_err(rejected_for_now)?;
+                let (run, elsewhere) = match (&self.warehouse, &prepared.written_name, prepared.destination()) {
+                    (Some(warehouse), Some(name), Some(table)) => {
+                        let run = Run { name, job_id: &submission.id, user: &user.name, number: run };
+                        let choosing = warehouse.choose_venue(run, table.site().location, stores);
+                        let chosen = stores.watch_mount(&warehouse.root.catalog(), choosing).await;
+                        chosen.map_err(|error| rejected_for_now(error.into()))?
+                    }
+                    _ => (run, None),
+                };
+                let elsewhere = elsewhere.map(|venue| (show_location(&venue), run));
                 prepared.begin_run(&submission.id, run, may_have_successor);
                 let (text, destination) = (prepared.text(), prepared.destination().cloned());
                 let mut notices = prepared.notices();
                 notices.extend(destination.as_ref().and_then(|it| it.notice.clone()));
-                let answer = json(PreparedScript { text, notices, destination });
+                let answer = json(PreparedScript { text, notices, destination, elsewhere });
                 let tagged = (SCRIPT_TAG, &prepared);
                 let size = serialized_size(&tagged).map_err(failed)?;
                 self.limit_stages(size);
@@ -154,8 +166,16 @@ impl Server {
                 answer
             }
             Question::FindCommit(table, job) => {
-                let found = async { reweave_sql::find_commit(&locate(table).await?, &job, stores).await }.await;
-                json(found.map_err(|error| match error {
+                let found = async {
+                    match table {
+                        Table::Aborting(table, run) => {
+                            reweave_sql::abort_run(&table, &job, run, stores).await.map(|it| Some((table, it)))
+                        }
+                        Table::Awaited(_) => reweave_sql::await_verdict(&locate(table).await?, &job, stores).await,
+                        _ => reweave_sql::find_verdict(&locate(table).await?.all, &job, stores).await,
+                    }
+                };
+                json(found.await.map_err(|error| match error {
                     reweave_sql::Error::Storage(error) if error.is_denied() => {
                         Problem::new(ProblemKind::Forbidden, error)
                     }

@@ -54,7 +54,11 @@ pub enum Question {
 pub enum Table {
     /// The one that this script commits to, if any.
     Of(Submission),
+    /// The same, once no other cluster runs the job on a table that had its name.
+    Awaited(Submission),
     At(String),
+    /// The same, once this run has been aborted there, unless the job commits first.
+    Aborting(String, u32),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -75,6 +79,8 @@ pub struct PreparedScript {
     pub text: String,
     pub notices: Vec<String>,
     pub destination: Option<Destination>,
+    /// The run's venue and number, if another coordinator has prepared it for another table. It must not start here then.
+    pub elsewhere: Option<(String, u32)>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -8,6 +8,7 @@
 //! |---|---|
 //! | `decision` | What to do next, as a pure state machine, and the model that checks it |
 //! | `pending` | Carries out its commands: reads the table, and races for a version |
+//! | `abort` | Ends a run that another coordinator has prepared |
 //! | `witness` | How a table records a verdict |
 //! | `change` | What a commit does to a table, and which other commits it conflicts with |
 //! | `entries` | The same for the catalog of a warehouse, whose commit may name a new table |
@@ -17,6 +18,7 @@
 //! It cannot prevent what no writer of Delta can: a VACUUM that deletes a new file, a log that has lost its newest
 //! versions, or a late write to a bucket in which the table was made anew. See journal/one-verdict.md.
 
+mod abort;
 mod change;
 mod decision;
 mod entries;
@@ -25,6 +27,7 @@ mod restore;
 mod site;
 mod witness;
 
+pub use abort::abort_run;
 pub use change::{Change, Effect, PartitionDigests, Rules, WrittenFile, digests};
 pub use decision::{
     Command, Decision, End, Event, OUTAGE_PATIENCE, Race, Reading, Role, Side, Standing, Trouble, Wish, next_run,
@@ -32,5 +35,7 @@ pub use decision::{
 pub use entries::{Edit, EntryChange, NewTable};
 pub use pending::{LOG_RETENTION, PendingCommit};
 pub use restore::{Restoration, announce_vacuum};
-pub use site::{SITE_FOLDER, Site, check_writable, discard, gate_of_stake, is_passed_gate, stake_name, store_time_ms};
+pub use site::{
+    SITE_FOLDER, Site, check_writable, discard, gate_of_stake, is_passed_gate, run_name, stake_name, store_time_ms,
+};
 pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit, look_for, may_have_committed};

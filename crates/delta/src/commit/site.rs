@@ -47,7 +47,7 @@ pub fn stake_name(job_id: &str, run: u32) -> String {
 }
 
 /// An id may differ from another only in case, or hold a colon, which Hadoop takes in no name.
-fn run_name(job_id: &str, run: u32) -> String {
+pub fn run_name(job_id: &str, run: u32) -> String {
     format!("{:032x}-{run}", XxHash3_128::oneshot(job_id.as_bytes()))
 }
 

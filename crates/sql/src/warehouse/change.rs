@@ -68,15 +68,25 @@ pub struct Outputs {
 }
 
 impl Reader<'_> {
-    pub async fn outputs_of(&mut self, script: &Script, folder: Option<&Path>) -> Result<Outputs> {
-        let Some(Output { target, export, .. }) = &script.query()?.output else { return Ok(Outputs::default()) };
+    /// The name in the warehouse that the statement changes, if any.
+    fn target_of<'a>(&self, script: &'a Script) -> Option<(Key, Option<&'a Ddl>)> {
         let is_declared = |key: &Key| [script, &self.catalog.script].iter().any(|it| declared_in(it).contains(key));
-        let (key, ddl) = match target {
-            Target::Catalog(key, ddl) => (Some(key.clone()), Some(&**ddl)),
-            Target::Table(name) => (key_of(name).filter(|key| !is_declared(key)), None),
-            Target::Location(..) => (None, None),
-        };
-        let Some(key) = key else {
+        match &script.query.as_ref()?.output.as_ref()?.target {
+            Target::Catalog(key, ddl) => Some((key.clone(), Some(&**ddl))),
+            Target::Table(name) => Some((key_of(name).filter(|key| !is_declared(key))?, None)),
+            Target::Location(..) => None,
+        }
+    }
+
+    /// The same, but only if the log that the statement commits to may depend on which table has that name.
+    pub fn written_name(&self, script: &Script) -> Option<Key> {
+        let (key, ddl) = self.target_of(script)?;
+        (!matches!(ddl, Some(Ddl::Edit(_) | Ddl::Register { .. }))).then_some(key)
+    }
+
+    pub async fn outputs_of(&mut self, script: &Script, folder: Option<&Path>) -> Result<Outputs> {
+        let Some(Output { export, .. }) = &script.query()?.output else { return Ok(Outputs::default()) };
+        let Some((key, ddl)) = self.target_of(script) else {
             let state = reweave_functions::session_state();
             let present = Scope::new(&self.catalog.script, script, &state).output_location(folder)?;
             let present = match present.as_ref().zip(*export) {
@@ -87,13 +97,12 @@ impl Reader<'_> {
         };
         let Some(warehouse) = &self.catalog.warehouse else { return Ok(Outputs::default()) };
         let catalog = ddl.map(|_| show_location(&warehouse.root.catalog()));
-        if let Some(Ddl::Edit(_) | Ddl::Register { .. }) = ddl {
+        if self.written_name(script).is_none() {
             return Ok(Outputs { all: Vec::from_iter(catalog.clone()), present: catalog });
         }
         let snapshot = self.snapshot().await?.expect("there is a warehouse");
         let table = delta_table(&snapshot, &key)?.as_ref().map(show_location);
-        let former = snapshot.formerly(&key)?.iter().map(show_location).collect_vec();
-        let all = table.iter().chain(&former).chain(&catalog).unique().cloned().collect();
+        let all = snapshot.ever_named(&key)?.iter().map(show_location).chain(catalog.clone()).unique().collect();
         let is_always_new = matches!(ddl, Some(Ddl::CreateTable { if_exists: IfExists::Fail | IfExists::Skip, .. }));
         Ok(Outputs { present: table.filter(|_| !is_always_new).or(catalog), all })
     }

@@ -1,0 +1,61 @@
+//! A name may pass to another table while one job id runs in two places. Its runs would then commit to two logs, and never race.
+//! So each run has a *venue*: a file that names the one log which gives its verdict. Whoever prepares the run first creates it.
+//!
+//! Invariant: a run's commit and its abort are sent only to its venue, which never changes.
+
+use object_store::ObjectStoreExt;
+use reweave_delta::log::Log;
+use reweave_delta::{Error, Result};
+use reweave_storage::{Access, Stores, create_if_absent};
+use serde::{Deserialize, Serialize};
+use url::Url;
+
+use crate::{Key, Warehouse};
+
+#[derive(Serialize, Deserialize)]
+struct Venue {
+    /// A URL. That of one of the warehouse's own logs is relative, since clusters may reach a warehouse by different paths.
+    log: String,
+    user: String,
+}
+
+/// A run of a statement that writes to whichever table has the name.
+pub struct Run<'a> {
+    pub name: &'a Key,
+    pub job_id: &'a str,
+    pub user: &'a str,
+    pub number: u32,
+}
+
+impl Warehouse {
+    /// Makes `log` the run's venue, unless it has another, which is then returned. So is its number, which passes over any run
+    /// whose table has been dropped and forgotten.
+    pub async fn choose_venue(&self, run: Run<'_>, log: &Url, stores: &Stores) -> Result<(u32, Option<Url>)> {
+        let (Run { name, job_id, user, number }, catalog) = (run, self.root.catalog());
+        let venues = Log::open(&self.root.venues(), Access::Write, stores).await?;
+        let is_own = *log == catalog || log.as_str().starts_with(&format!("{}/", self.root.tables()));
+        let relative = catalog.make_relative(log).filter(|_| is_own);
+        let wished = Venue { log: relative.unwrap_or_else(|| log.to_string()), user: user.into() };
+        let wished = serde_json::to_string(&wished).expect("plain data always encodes");
+        for number in number..=u32::MAX {
+            let file = reweave_delta::commit::run_name(&format!("{}/{job_id}", name.stored()), number);
+            let file = venues.root.clone().join(format!("_{file}"));
+            if create_if_absent(&*venues.store, &file, wished.clone().into()).await? {
+                return Ok((number, None));
+            }
+            let found =
+                async { venues.store.get(&file).await?.bytes().await }.await.map_err(|it| venues.explain(it))?;
+            let found: Venue = serde_json::from_slice(&found).map_err(|error| venues.explain(error))?;
+            let venue = catalog.join(&found.log).map_err(|error| venues.explain(error))?;
+            if venue == *log {
+                return Ok((number, None));
+            }
+            // The venue may be a newer table than the caller has seen.
+            if venue == catalog || self.read(stores).await?.ever_named(name)?.contains(&venue) {
+                let refusal = || Error::Script(format!("job {job_id} belongs to {}; use a new --job-id", found.user));
+                return (found.user == user).then_some((number, Some(venue))).ok_or_else(refusal);
+            }
+        }
+        Err(Error::Script(format!("job {job_id} has had too many runs")))
+    }
+}
