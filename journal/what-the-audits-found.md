@@ -198,7 +198,7 @@ were not kept, so their faults were chosen from the accounts above.
 | Seed | What happened | Whose |
 |---|---|---|
 | A single case, on b3c61cc | One id committed twice. Two clusters ran it, and between their starts its table's name passed to another table. A second `CREATE OR REPLACE` so took a confirmed row away | **The engine's.** Mended in d596d78, unless the first run has no cluster or is still being prepared, which the guarantees now assume away. No campaign met it. We found it by asking in which log such an id has its verdict |
-| 9132, on b3c61cc | A recursion of 400 partitions had not ended 185 s after the last fault, at a load of 200. All its saved outputs had been damaged. One reader found 300 of them one by one, in a minute, and a later stage found more, which began the rounds anew | **The engine's, and open.** It kept getting on. The run on d33c008 was a minute shorter and did not meet it, which shows nothing. No job failed for full disks in either |
+| 9132, on b3c61cc | A recursion of 400 partitions had not ended 185 s after the last fault, at a load of 200. All its saved outputs had been damaged. One reader found 300 of them one by one, in a minute, and a later stage found more, which began the rounds anew | **The engine's, and [since mended](bugs/each-damaged-output-cost-a-round-trip.md).** It kept getting on. The run on d33c008 was a minute shorter and did not meet it, which shows nothing. No job failed for full disks in either |
 | 10004 | Three jobs that were cancelled while `preparing` left their stakes | The engine's, and a known issue. The judge does not look for those |
 | 10004 to 10008, 8 times | A `MERGE` with a `BY SOURCE` clause failed for a commit to a partition that all its conditions ruled out | The engine's against its draft guide. The guide was changed, and then the judge |
 | 10002 | `CREATE TABLE IF NOT EXISTS` committed nothing, just after a `DROP` | The judge's, and corrected. The table was there while the job ran |

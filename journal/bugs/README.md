@@ -120,6 +120,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A series in capitals was unknown](a-series-in-capitals-was-unknown.md)
 - [A series of dates dropped the hours of its step](a-series-of-dates-dropped-hours.md)
 - [A sort key missed an alias in quotes](a-sort-key-missed-a-quoted-alias.md)
+- [Each damaged output in the store cost its reader a round trip](each-damaged-output-cost-a-round-trip.md)
 - [A sound source was blamed for a reader that had already proved slow](a-slow-link-was-forgotten.md)
 - [A speculative attempt waited behind the readers that needed it](a-backup-waited-behind-its-own-readers.md)
 - [A standby that had just taken over barred an upgrade](a-standbys-claim-barred-an-upgrade.md)

@@ -13,6 +13,10 @@ two real workers it would be chance, and would often redo a source's outputs whe
 party could tell the ends apart, and none is left but the coordinator, whose link need not be the slow one. In one of those clusters four workers were in use,
 and the peers' usual rate had sunk to that of the slow link (`a_sound_worker_of_four_is_not_blamed_for_the_slow_link_of_another`).
 
+Seeds 1015964, 1017361 and 2000015710 were later filed under a count of peers that was too low. Printing what spoke against each end showed
+otherwise: in all three the sick end was the reader, and could not make way. In 1017361 it was the last worker. In the others it was the fallback
+worker, whose word counts against any source, and that is what makes a job end among many broken workers. We left the rule, since it costs these reruns and no more.
+
 **Cost.** None known.
 
 **Tests.** `a_sound_source_is_not_blamed_for_a_sick_reader`.

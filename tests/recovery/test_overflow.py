@@ -180,6 +180,27 @@ def test_only_a_damaged_saved_output_is_redone(tmp_path, tables, kind, damage):
     assert tasks_of(events.of("saved_output_lost")) == redone(events) & outputs == {victim}
 
 
+@pytest.mark.parametrize("damage", ["deleted", "zeros"])
+def test_many_damaged_saved_outputs_are_found_in_one_pass(tmp_path, tables, damage):
+    """A reader that began anew after each would ask again for all that it had under way, which is eight or more."""
+    (parts := tmp_path / "parts").mkdir()
+    for n in range(100):
+        connect().sql(f"COPY (SELECT hash(value + {n}) AS value FROM range(2000) t (value)) TO '{parts}/{n}.parquet'")
+    with rig(tmp_path, tables, "s3", workers=1) as it:
+        it.query = f"SELECT CAST(sum(value % 1000) AS BIGINT) AS total FROM '{parts}/*.parquet'"
+        it.wait_until_saved(outputs := it.hold(task_bytes=10_000))
+        assert len(outputs) >= 100 and len(it.last_stage()["tasks"]) == 1
+        it.kill_workers()
+        wait_for(lambda: it.cluster.events(it.job).of("worker_lost"), "the loss")
+        for victim in (victims := set(sorted(outputs)[::2])):
+            DAMAGES[damage](it.file_of(*victim), None)
+        before = it.s3.requests()["downloads"]
+        events = it.finish_on_new_workers(delay_ms=30, only="/saved")
+        downloads = it.s3.requests()["downloads"] - before
+    assert tasks_of(events.of("saved_output_lost")) == redone(events) == victims
+    assert downloads < 2 * len(outputs)
+
+
 @pytest.mark.parametrize("fault", [{"expire_token": 1}, {"delay_ms": 600_000}], ids=["refuses", "hangs"])
 def test_a_job_ends_by_lineage_when_the_store_no_longer_answers_reads(tmp_path, tables, fault):
     with rig(tmp_path, tables, "s3") as it:

@@ -2,7 +2,7 @@
 //!
 //! The unit is a *segment*: the wanted buckets of one producer's output. Each segment that is still lacking is either
 //! in a fetch from its holder, or waiting. It waits while it has no holder, or until it is its holder's
-//! [turn](crate::pace). A fetch ends when it has all its segments, or when one of them moves to another
+//! [turn](crate::pace). A fetch ends when it has all its segments, or when one that is still to come moves to another
 //! holder. What it still lacks is then looked up again.
 //!
 //! Invariant: a segment counts only once it is whole and verified, so each producer counts exactly once, in one
@@ -11,6 +11,8 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -99,7 +101,7 @@ struct Fetch<'a> {
     version: u64,
     segments: Vec<Segment>,
     /// The segments before this one are whole or bad.
-    next: usize,
+    next: Arc<AtomicUsize>,
     /// The transfer of the next segment, once some of it has come.
     transfer: Option<Transfer>,
     /// Whether some of the next segment has failed its checksum.
@@ -110,16 +112,18 @@ struct Fetch<'a> {
 impl<'a> Fetch<'a> {
     fn new(gathering: Gathering<'a>, source: Arc<Source>, version: u64, segments: Vec<Segment>) -> Self {
         let (source, bad) = (SourceUse::new(source), Vec::new());
-        Self { gathering, source, version, segments, next: 0, transfer: None, is_corrupt: false, bad }
+        Self { gathering, source, version, segments, next: Arc::default(), transfer: None, is_corrupt: false, bad }
     }
 
     /// Returns the segments that it did not get.
     async fn run(mut self) -> io::Result<Vec<Segment>> {
         let Self { gathering, version, .. } = self;
-        let (source, segments) = (self.source.0.clone(), self.segments.clone());
+        let (source, segments, next) = (self.source.0.clone(), self.segments.clone(), self.next.clone());
         let mut locations = gathering.worker.locations.subscribe();
+        // A bad segment moves as soon as it is reported. If that ended the fetch, each would cost a round trip.
         let moved = locations.wait_for(|now| {
-            now.version > version && segments.iter().any(|&it| now.has_moved_since(gathering.task(it), version))
+            let to_come = &segments[next.load(Relaxed)..];
+            now.version > version && to_come.iter().any(|&it| now.has_moved_since(gathering.task(it), version))
         });
         let turn = tokio::select! {
             biased;
@@ -138,7 +142,7 @@ impl<'a> Fetch<'a> {
             () = end_turn => {}
             fetched = client::fetch(gathering.worker, gathering.context, &source, &mut self) => fetched?,
         }
-        self.bad.extend(&self.segments[self.next..]);
+        self.bad.extend(&self.segments[self.next.load(Relaxed)..]);
         Ok(self.bad)
     }
 
@@ -158,7 +162,8 @@ impl<'a> Fetch<'a> {
 impl Recipient for Fetch<'_> {
     fn wants(&mut self) -> Vec<Want> {
         (self.transfer, self.is_corrupt) = (None, false);
-        let lacking = &self.segments[self.next..self.segments.len().min(self.next + MAX_SEGMENTS)];
+        let next = self.next.load(Relaxed);
+        let lacking = &self.segments[next..self.segments.len().min(next + MAX_SEGMENTS)];
         let want = |segments: &[Segment]| {
             let (staging, input) = (self.gathering.staging, segments[0].input as usize);
             let producers = segments.iter().map(|segment| segment.producer).collect();
@@ -180,7 +185,7 @@ impl Recipient for Fetch<'_> {
         let (data, must_spill) = staging.admit(worker, data, entries).await;
 
         for (section, (start, buckets)) in sections.iter().zip(buckets) {
-            let segment = self.segments[self.next];
+            let segment = self.segments[self.next.load(Relaxed)];
             let (input, transfer) =
                 (segment.input as usize, *self.transfer.get_or_insert_with(|| staging.begin_transfer()));
             self.is_corrupt |= buckets.is_err();
@@ -200,7 +205,8 @@ impl Recipient for Fetch<'_> {
                     self.report_bad_output(self.gathering.task(segment));
                 }
             }
-            (self.next, self.transfer, self.is_corrupt) = (self.next + 1, None, false);
+            self.next.fetch_add(1, Relaxed);
+            (self.transfer, self.is_corrupt) = (None, false);
         }
         drop(data);
         if must_spill && entries > 0 { staging.spill(worker).await } else { Ok(()) }

@@ -101,7 +101,7 @@ enum Piece<Bytes> {
         bytes: Bytes,
         ends_span: bool,
     },
-    End(Digest),
+    End(End),
 }
 
 #[derive(Clone)]
@@ -154,7 +154,7 @@ impl File<'_> {
                 pieces.push(Piece::Blocks { bytes: (self.clone(), start..end), ends_span: end == span.end });
             }
         }
-        pieces.push(Piece::End(index.digest));
+        pieces.push(Piece::End(End::Whole(index.digest)));
         Ok(pieces)
     }
 }
@@ -162,7 +162,7 @@ impl File<'_> {
 async fn download(piece: io::Result<Piece<(File<'_>, Range<u64>)>>) -> io::Result<Piece<Vec<u8>>> {
     Ok(match piece? {
         Piece::Blocks { bytes: (file, range), ends_span } => Piece::Blocks { bytes: file.get(range).await?, ends_span },
-        Piece::End(digest) => Piece::End(digest),
+        Piece::End(end) => Piece::End(end),
     })
 }
 
@@ -185,15 +185,15 @@ pub async fn fetch(worker: &Worker, context: FetchContext, recipient: &mut impl 
                 *worker.overflow.last_hang.lock() = Some(Instant::now());
             }
             tracing::warn!("cannot read a saved output from --overflow: {error}");
-            // If the store itself is at fault, to wait for each of the others in turn would take far too long.
-            let bad = if error.kind() == io::ErrorKind::InvalidData { 1 } else { left };
-            let sections = vec![Section { length: 0, end: Some(End::Bad) }; bad];
+            // The store itself is at fault, and to wait for each of the others in turn would take far too long.
+            let sections = vec![Section { length: 0, end: Some(End::Bad) }; left];
             recipient.take(Chunk { sections, data: Vec::new() }).await?;
         }
     }
 }
 
-/// Counts down the segments that are `left`. The outer error is the recipient's, and the inner one is about the next segment.
+/// Counts down the segments that are `left`. The outer error is the recipient's, and the inner one the store's. A
+/// damaged file is neither: it is given as bad, and the requests for those after it stay under way.
 async fn read(
     worker: &Worker,
     FetchContext { log, job, .. }: FetchContext,
@@ -216,23 +216,31 @@ async fn read(
             let Some(output) = output else { return std::future::pending().await };
             match (File { worker, folder, task, output }).pieces(part).await {
                 Ok(pieces) => pieces.into_iter().map(Ok).collect(),
-                Err(error) => vec![Err(error)],
+                Err(error) => vec![Err(error), Ok(Piece::End(End::Bad))],
             }
         }
     };
     let pieces = stream::iter(segments).map(pieces_of).buffered(at_once).flat_map(stream::iter).boxed();
     let mut pieces = pieces.map(download).buffered(at_once).boxed();
-    let mut unfinished = Vec::new();
+    let (mut unfinished, mut is_damaged) = (Vec::new(), false);
     while let Some(piece) = pieces.next().await {
         let (data, end) = match piece {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                is_damaged = true;
+                continue;
+            }
             Err(error) => return Ok(Err(error)),
-            Ok(Piece::End(digest)) => (Vec::new(), Some(End::Whole(digest))),
+            Ok(Piece::End(_)) if is_damaged => {
+                tracing::warn!("a saved output in --overflow is damaged or missing");
+                (unfinished, is_damaged) = (Vec::new(), false);
+                (Vec::new(), Some(End::Bad))
+            }
+            Ok(Piece::End(end)) => (Vec::new(), Some(end)),
+            Ok(Piece::Blocks { .. }) if is_damaged => continue,
             Ok(Piece::Blocks { bytes, ends_span }) => {
                 unfinished.extend(bytes);
                 let rest = unfinished.split_off(whole_blocks(&unfinished));
-                if ends_span && !rest.is_empty() {
-                    return Ok(Err(io::ErrorKind::InvalidData.into()));
-                }
+                is_damaged = ends_span && !rest.is_empty();
                 (std::mem::replace(&mut unfinished, rest), None)
             }
         };

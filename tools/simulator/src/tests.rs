@@ -234,6 +234,13 @@ fn a_sound_worker_among_a_few_is_not_blamed_for_the_slow_link_of_another() {
     [1_050_442, 1_056_887, 1_077_074].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
 }
 
+/// A known issue, so this is expected to fail. The fallback worker's word counts against any source, or some jobs would never end.
+#[test]
+#[should_panic(expected = "a sound worker")]
+fn the_sources_of_a_sick_fallback_worker_are_not_blamed() {
+    [1_015_964, 2_000_015_710].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
+}
+
 /// A reader freezes while its source is stalled, and so cannot say that the stall has ended.
 #[test]
 fn the_last_words_of_a_frozen_reader_are_not_held_against_its_source() {
