@@ -46,4 +46,7 @@ Two cases need more than that.
 
 The files are kept. Deleting one after its verdict would make every job ask all former tables again once it has its venue, even a job with a generated id.
 
+They also mended a smaller bug. `status` and `cancel` of a failed run asked only that run's log, and so missed the commit of a retry on another cluster.
+A job now records its table's name, and they ask the venues of all its id's runs.
+
 The wait for a stake remains, but only to spare a cluster's live run, and `--retry` does not wait. So a stake that was left behind no longer holds an id.

@@ -269,6 +269,22 @@ def test_a_retry_that_comes_too_late_to_abort_a_run_elsewhere_reports_its_commit
     assert store.column("FROM t UNION ALL FROM u") == [1]
 
 
+@pytest.mark.parametrize("move", [*MOVES, "no table"])
+def test_the_status_of_a_failed_run_shows_a_commit_to_the_table_that_has_its_name_now(store, move):
+    before, statement, meanwhile = MOVES.get(move, ("CREATE SCHEMA s", "TRUNCATE TABLE t", ["CREATE TABLE t (n INT)"]))
+    with store.cluster("a", workers=0) as a, store.cluster("b") as b:
+        b.run(before)
+        job = a.submit(statement)
+        if move in MOVES:
+            wait_for_state(a, job, "queued")
+            a.command("cancel", job.id)
+        job.wait(1 if move in MOVES else 2)
+        for other in meanwhile:
+            b.run(other)
+        b.run(statement, id=job.id, arguments=RETRY)
+        assert a.records("status", job.id)[0]["state"] == "succeeded"
+
+
 def test_a_run_finds_its_venue_after_the_warehouse_has_moved(tmp_path):
     store, statement = Store(tmp_path, None), "INSERT INTO t SELECT 1 // value FROM range(${start}, 2)"
     store.run("CREATE TABLE t (n BIGINT)")

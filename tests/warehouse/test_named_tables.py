@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import os
 from decimal import Decimal
 from pathlib import Path
 
@@ -349,3 +350,21 @@ def test_an_id_runs_anew_once_its_dropped_table_is_deleted(sql, tmp_path):
         sql("DROP TABLE t")
         age_dropped_tables(warehouse, 8)
         sql("DROP VIEW IF EXISTS v")
+
+
+def test_what_a_killed_create_has_left_is_deleted_with_dropped_tables(sql, cluster, tmp_path):
+    tables = tmp_path / "warehouse" / "tables"
+    sql("CREATE TABLE kept AS SELECT 1 AS n", "CREATE TABLE dropped (n INT)", "DROP TABLE dropped")
+    deltalake.write_deltalake(tables / "unlisted-0", pa.table({"n": [1]}))
+    for folder in ("killed-0", "running-0", "theirs-0"):
+        (tables / folder).mkdir()
+        (tables / folder / "reweave.job.attempt.0.parquet").write_text("rows")
+    (tables / "theirs-0" / "part-0.parquet").write_text("rows")
+    for file in tables.rglob("*"):
+        os.utime(file, (1, 1))
+    (tables / "running-0" / "reweave.job.attempt.1.parquet").write_text("rows")
+    age_dropped_tables(tables.parent, 8)
+    sql("DROP VIEW IF EXISTS v")
+    # This waits until the jobs have deleted all that they would.
+    cluster.command("drain")
+    assert sorted(folder.name.split("-")[0] for folder in tables.iterdir()) == ["kept", "running", "theirs", "unlisted"]

@@ -165,6 +165,8 @@ pub struct JobStatus {
     pub id_was_taken: bool,
     /// The table that a `COPY` writes, once its script has been parsed.
     pub table: Option<String>,
+    /// Its schema and name, if the script finds it in the warehouse. Another run of the id may find another table by them.
+    pub table_name: Option<(String, String)>,
     /// Whether it is a `COPY` to a table that existed when it was prepared.
     pub had_table: bool,
     /// What a `COPY` committed.

@@ -9,6 +9,8 @@ use reweave_storage::{Access, Stores};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
+use crate::Warehouse;
+
 /// So many characters of a table's first name begin the name of its folder, for people who browse the store.
 const NAME_IN_FOLDER: usize = 64;
 
@@ -48,6 +50,25 @@ impl Root {
     pub fn new_folder(table: &str) -> String {
         let name: String = table.chars().filter(|&it| is_plain(it)).take(NAME_IN_FOLDER).collect();
         format!("{name}-{}", uuid::Uuid::new_v4().simple()).trim_start_matches(['_', '-']).to_owned()
+    }
+
+    /// Deletes the folders of new tables whose runs were killed long ago. Those hold only data files of ours. One with a log is
+    /// spared, since a catalog that has been lost or restored may have named it.
+    pub async fn delete_abandoned_tables(&self, is_data: fn(&str) -> bool, stores: &Stores) -> Result<()> {
+        let tables = Log::open(&self.tables(), Access::Write, stores).await?;
+        let listed = tables.store.list_with_delimiter(Some(&tables.root)).await.map_err(|it| tables.explain(it))?;
+        let catalog = Warehouse::at(self.0.clone()).read(stores).await?;
+        let (named, expiry_ms) = (catalog.folders()?, catalog.expiry_ms());
+        for folder in listed.common_prefixes {
+            let Some(name) = folder.filename().filter(|name| !named.contains(*name)) else { continue };
+            let files = tables.store.list(Some(&folder)).try_collect::<Vec<_>>();
+            let files = files.await.map_err(|it| tables.explain(it))?;
+            let newest_ms = files.iter().map(|file| file.last_modified.timestamp_millis()).max();
+            if newest_ms.is_some_and(|ms| ms < expiry_ms) && files.iter().all(|it| is_data(it.location.as_ref())) {
+                self.delete_table(name, stores).await?;
+            }
+        }
+        Ok(())
     }
 
     pub async fn delete_table(&self, folder: &str, stores: &Stores) -> Result<()> {

@@ -3,6 +3,7 @@
 //! Invariant: a reading shows every commit that was made before it began. A process keeps its last one, and then asks the store
 //! only whether that version's file is still the same, and whether another follows it.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use object_store::ObjectMeta;
@@ -137,17 +138,28 @@ impl Snapshot {
         self.get(key)?.into_iter().chain(former).filter_map(|entry| self.location_of(&entry).transpose()).collect()
     }
 
+    /// The folders of all tables, also of those that have been dropped.
+    pub(crate) fn folders(&self) -> Result<HashSet<String>> {
+        Ok(self.under(RELATIONS)?.into_iter().chain(self.under(DROPPED)?).filter_map(|(_, it)| it.folder).collect())
+    }
+
+    fn store_ms(&self) -> i64 {
+        self.log.as_ref().and_then(|log| log.file.as_ref()).map_or(0, |file| file.last_modified.timestamp_millis())
+    }
+
+    /// What was dropped before this may be deleted. Neither this machine's clock nor the store's can hasten that by itself.
+    pub(crate) fn expiry_ms(&self) -> i64 {
+        chrono::Utc::now().timestamp_millis().min(self.store_ms()) - DROPPED_KEPT_MS
+    }
+
     /// Fails if the edit could not be made to this version.
     pub fn edit(&self, user: &User, key: Key, action: Action) -> Result<Edit> {
-        // Neither this machine's clock nor the store's can shorten a dropped table's time by itself.
-        let now_ms = chrono::Utc::now().timestamp_millis();
-        let newest = self.log.as_ref().and_then(|log| log.file.as_ref());
-        let store_ms = newest.map_or(0, |file| file.last_modified.timestamp_millis());
+        let (time_ms, expiry_ms) = (chrono::Utc::now().timestamp_millis().max(self.store_ms()), self.expiry_ms());
         let dropped = if let Action::Drop { .. } = action { self.under(DROPPED)? } else { Vec::new() };
-        let is_expired = |entry: &Entry| entry.dropped_ms.is_some_and(|ms| ms < now_ms.min(store_ms) - DROPPED_KEPT_MS);
+        let is_expired = |entry: &Entry| entry.dropped_ms.is_some_and(|ms| ms < expiry_ms);
         let expired = dropped.into_iter().filter(|(_, entry)| is_expired(entry)).take(MOST_EXPIRED);
         let expired = expired.map(|(rest, entry)| (format!("{DROPPED}{rest}"), entry.folder)).collect();
-        let edit = Edit { key, action, user: user.clone(), time_ms: now_ms.max(store_ms), expired };
+        let edit = Edit { key, action, user: user.clone(), time_ms, expired };
         edit.changes(&self.entries).map_err(Error::Script)?;
         Ok(edit)
     }

@@ -4,6 +4,8 @@
 //! Invariant: a run's commit and its abort are sent only to its venue, which never changes.
 
 use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use reweave_delta::commit::run_name;
 use reweave_delta::log::Log;
 use reweave_delta::{Error, Result};
 use reweave_storage::{Access, Stores, create_if_absent};
@@ -38,24 +40,46 @@ impl Warehouse {
         let wished = Venue { log: relative.unwrap_or_else(|| log.to_string()), user: user.into() };
         let wished = serde_json::to_string(&wished).expect("plain data always encodes");
         for number in number..=u32::MAX {
-            let file = reweave_delta::commit::run_name(&format!("{}/{job_id}", name.stored()), number);
-            let file = venues.root.clone().join(format!("_{file}"));
+            let file = path_in(&venues, name, job_id, number);
             if create_if_absent(&*venues.store, &file, wished.clone().into()).await? {
                 return Ok((number, None));
             }
-            let found =
-                async { venues.store.get(&file).await?.bytes().await }.await.map_err(|it| venues.explain(it))?;
-            let found: Venue = serde_json::from_slice(&found).map_err(|error| venues.explain(error))?;
-            let venue = catalog.join(&found.log).map_err(|error| venues.explain(error))?;
+            let deleted = || Error::Transient(format!("/{file} has just been deleted"));
+            let (venue, owner) = self.read_venue(&venues, &file).await?.ok_or_else(deleted)?;
             if venue == *log {
                 return Ok((number, None));
             }
             // The venue may be a newer table than the caller has seen.
             if venue == catalog || self.read(stores).await?.ever_named(name)?.contains(&venue) {
-                let refusal = || Error::Script(format!("job {job_id} belongs to {}; use a new --job-id", found.user));
-                return (found.user == user).then_some((number, Some(venue))).ok_or_else(refusal);
+                let refusal = || Error::Script(format!("job {job_id} belongs to {owner}; use a new --job-id"));
+                return (owner == user).then_some((number, Some(venue))).ok_or_else(refusal);
             }
         }
         Err(Error::Script(format!("job {job_id} has had too many runs")))
     }
+
+    /// The venues of all runs of the id.
+    pub async fn venues(&self, name: &Key, job_id: &str, stores: &Stores) -> Result<Vec<Url>> {
+        let (venues, mut all) = (Log::open(&self.root.venues(), Access::Read, stores).await?, Vec::new());
+        while let Some((venue, _)) =
+            self.read_venue(&venues, &path_in(&venues, name, job_id, all.len() as u32 + 1)).await?
+        {
+            all.push(venue);
+        }
+        Ok(all)
+    }
+
+    async fn read_venue(&self, venues: &Log, file: &Path) -> Result<Option<(Url, String)>> {
+        let text = match async { venues.store.get(file).await?.bytes().await }.await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            text => text.map_err(|error| venues.explain(error))?,
+        };
+        let Venue { log, user } = serde_json::from_slice(&text).map_err(|error| venues.explain(error))?;
+        Ok(Some((self.root.catalog().join(&log).map_err(|error| venues.explain(error))?, user)))
+    }
+}
+
+/// It is hidden, since a catalog is made only in a folder that shows no files.
+fn path_in(venues: &Log, name: &Key, job_id: &str, run: u32) -> Path {
+    venues.root.clone().join(format!("_{}", run_name(&format!("{}/{job_id}", name.stored()), run)))
 }

@@ -33,7 +33,7 @@ use crate::jobs::{commit, lookups};
 use crate::log::holder::Holder;
 use crate::log::record::{JobRequest, Outcome};
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
-use crate::planning::{Asker, Question, Table};
+use crate::planning::{Asker, Output, Question, Table};
 use crate::process::Process;
 
 /// How many ended jobs a listing shows of those that were given an id, and how many of the others.
@@ -317,15 +317,11 @@ impl Coordinator {
         // The client of a `COPY` keeps trying, as it does while the log cannot be written, since a disk may be full for
         // only a moment.
         let for_now = |reason| Problem::new(ProblemKind::Unavailable, reason);
-        match timeout(
-            REPEAT_WAITS_FOR_TABLE,
-            self.preview::<Option<String>>(Question::Output(submission.clone()), user),
-        )
-        .await
+        match timeout(REPEAT_WAITS_FOR_TABLE, self.preview::<Output>(Question::Output(submission.clone()), user)).await
         {
-            Ok(Ok(Some(_))) => self.process.room.admit(true).await.map_err(for_now),
+            Ok(Ok(Output { table: Some(_), .. })) => self.process.room.admit(true).await.map_err(for_now),
             Err(_) | Ok(Err(Problem { kind: ProblemKind::Unavailable, .. })) => Err(for_now(reason)),
-            Ok(Ok(None) | Err(_)) => Err(Problem::new(ProblemKind::Busy, reason)),
+            Ok(_) => Err(Problem::new(ProblemKind::Busy, reason)),
         }
     }
 
@@ -394,16 +390,17 @@ impl Coordinator {
     /// The status of an id, given that of its latest run here. A failure speaks only of that run, so the table is asked.
     pub async fn as_its_table_shows(&self, mut run: JobStatus, user: &User) -> JobStatus {
         let is_in_doubt = run.state.is_failed_or_cancelled() && !run.id_was_taken;
-        let Some(table) = run.table.clone().filter(|_| is_in_doubt) else { return run };
+        if !is_in_doubt || (run.table.is_none() && run.table_name.is_none()) {
+            return run;
+        }
+        let table = Table::Recorded(Output { table: run.table.clone(), name: run.table_name.clone() });
         let job = JobIdentity {
             id: run.id.clone(),
             fingerprint: JobIdentity::ANY_SCRIPT,
             had_table: run.had_table,
             ..Default::default()
         };
-        let why = match timeout(REPEAT_WAITS_FOR_TABLE, self.look_up(Table::At(table), job, run.submitted_ms, user))
-            .await
-        {
+        let why = match timeout(REPEAT_WAITS_FOR_TABLE, self.look_up(table, job, run.submitted_ms, user)).await {
             Ok(Ok(Some((table, Verdict::Committed(found))))) => {
                 let state = run.state.name();
                 run.notices.push(format!(

@@ -31,7 +31,9 @@ use crate::jobs::lookups;
 use crate::jobs::submission::{failed, read_options};
 use crate::jobs::{time_left, vacuum};
 use crate::log::record::{Outcome, PlannedStage, Record, Script};
-use crate::planning::{Asker, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind, Table};
+use crate::planning::{
+    Asker, Output, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind, Table,
+};
 use crate::rations::room::Promise;
 use crate::state::stages::{Reports, Stages};
 use crate::state::{CoordinatorState, LastStage};
@@ -181,10 +183,11 @@ impl Driver {
     async fn begin(&self, mut submission: Submission) -> Result<Option<Outcome>, Problem> {
         // Whatever is wrong with the script is found again below.
         if submission.may_commit()
-            && let Ok((Some(table), _)) =
+            && let Ok((Output { table, name }, _)) =
                 self.ask(Question::Output(submission.clone()), &submission, STORAGE_PATIENCE).await
         {
-            self.decide(|state| state.record(Record::Output(self.id, table)));
+            let records = [table.map(|it| Record::Output(self.id, it)), name.map(|it| Record::TableName(self.id, it))];
+            self.decide(|state| records.into_iter().flatten().for_each(|record| state.record(record)));
         }
         // A retry waits for no run elsewhere, since it is how a user says that one is dead.
         let table = if submission.retry.is_some() { Table::Of } else { Table::Awaited };

@@ -220,6 +220,7 @@ impl Ledger {
             }),
             Record::Submitted(job, request) => self.open(job, &request).send_modify(|it| it.first_entry = Some(entry)),
             Record::Output(job, table) => self.change(job, |progress| progress.status.table = Some(table)),
+            Record::TableName(job, name) => self.change(job, |progress| progress.status.table_name = Some(name)),
             Record::Prepared(job, script) => self.change(job, |progress| {
                 progress.status.state = JobState::Queued;
                 progress.add_first_event();

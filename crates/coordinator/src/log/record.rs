@@ -76,6 +76,8 @@ pub enum Record {
     Output(JobId, String),
     /// Another release prepared the job, and its stages would mean nothing to this one. It is queued again without them.
     Adopted(JobId),
+    /// The schema and the name by which the job finds its table in the warehouse. It comes with `Output`, or in its place.
+    TableName(JobId, (String, String)),
 }
 
 impl Record {
@@ -89,7 +91,7 @@ impl Record {
             Computed(job, ..) | Intent(job) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
             Stopped(job, _) | Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
             Marking(job, _) | Ending(job, ..) | Cancelling(job, _) | Barred(job) | Stopping(job, _) => Some(*job),
-            Output(job, _) | Adopted(job) => Some(*job),
+            Output(job, _) | Adopted(job) | TableName(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | Resumed | ResumedIn(_) => None,
         }
@@ -99,9 +101,8 @@ impl Record {
         use Record::*;
         match self {
             Decision(scheduler::Record::SourceReported { .. }, _) | Worker(..) => Urgency::None,
-            Submitted(..) | Stage(..) | Decision(..) | StageFinished(..) | Archived(_) | TimeLeft(..) | Output(..) => {
-                Urgency::Soon
-            }
+            Submitted(..) | Stage(..) | Decision(..) | StageFinished(..) | Archived(_) | TimeLeft(..) => Urgency::Soon,
+            Output(..) | TableName(..) => Urgency::Soon,
             _ => Urgency::Awaited,
         }
     }

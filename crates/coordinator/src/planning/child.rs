@@ -20,11 +20,11 @@ use reweave_planner::{CostModel, Finished, Runner, Settings, Stage};
 use reweave_protocol::api::{Problem, ProblemKind, Submission};
 use reweave_sql::{Catalog, Outputs, Prepared, limits};
 use reweave_storage::{Stores, parse_location, show_location};
-use reweave_warehouse::{Run, User, Warehouse};
+use reweave_warehouse::{Key, Run, User, Warehouse};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
-use super::messages::{PreparedScript, Question, Reply, Request, ResultKind, Table};
+use super::messages::{Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::jobs::submission::{failed, read_options};
 use crate::log::record::{PlannedStage, SCRIPT_TAG, decode_prepared};
 use crate::options::{PlannerOptions, PlanningLimits};
@@ -126,12 +126,21 @@ impl Server {
             _ => User { is_admin: true, ..User::default() },
         };
         let (catalog, stores) = (&self.catalog.1.with_warehouse(self.warehouse.clone(), user), &self.stores);
-        let locate = async |table| match table {
-            Table::Of(it) | Table::Awaited(it) => {
-                reweave_sql::outputs_of(&it.script, &it.parameters, it.folder.as_deref(), catalog, stores).await
-            }
-            Table::At(location) | Table::Aborting(location, _) => {
-                Ok(Outputs { all: vec![location.clone()], present: Some(location) })
+        let outputs_of = async |it: Submission| {
+            reweave_sql::outputs_of(&it.script, &it.parameters, it.folder.as_deref(), catalog, stores).await
+        };
+        let warehouse = self.warehouse.clone();
+        let locate = async |table, job_id: &str| match table {
+            Table::Of(it) | Table::Awaited(it) => outputs_of(it).await.map(|outputs| outputs.all),
+            Table::Aborting(table, _) => Ok(vec![table]),
+            Table::Recorded(Output { table, name }) => {
+                let mut all = Vec::from_iter(table);
+                if let Some((warehouse, (schema, name))) = warehouse.as_ref().zip(name) {
+                    let venues = warehouse.venues(&Key::Relation(schema, name), job_id, stores).await?;
+                    all.extend(venues.iter().map(show_location));
+                }
+                all.dedup();
+                Ok(all)
             }
         };
         let prepare = async |Submission { script, parameters, folder, .. }: &Submission| {
@@ -171,8 +180,8 @@ impl Server {
                         Table::Aborting(table, run) => {
                             reweave_sql::abort_run(&table, &job, run, stores).await.map(|it| Some((table, it)))
                         }
-                        Table::Awaited(_) => reweave_sql::await_verdict(&locate(table).await?, &job, stores).await,
-                        _ => reweave_sql::find_verdict(&locate(table).await?.all, &job, stores).await,
+                        Table::Awaited(it) => reweave_sql::await_verdict(&outputs_of(it).await?, &job, stores).await,
+                        _ => reweave_sql::find_verdict(&locate(table, &job.id).await?, &job, stores).await,
                     }
                 };
                 json(found.await.map_err(|error| match error {
@@ -183,8 +192,8 @@ impl Server {
                 })?)
             }
             Question::SearchLog(table, job) => {
-                let is_named = match locate(table).await {
-                    Ok(tables) => reweave_sql::may_have_committed(&tables.all, &job, stores).await,
+                let is_named = match locate(table, &job.id).await {
+                    Ok(tables) => reweave_sql::may_have_committed(&tables, &job, stores).await,
                     // Without the warehouse's catalog, nobody knows which table to ask.
                     Err(error) if !error.is_bad_script() => Err(error),
                     Err(_) => Ok(false),
@@ -202,13 +211,11 @@ impl Server {
                 json(output.transpose().map_err(rejected)?.flatten())
             }
             Question::Output(submission) => {
+                let Outputs { present, name, .. } = outputs_of(submission).await.map_err(rejected)?;
                 // Only a sound location is given, since any other may hold a key.
-                let table = locate(Table::Of(submission))
-                    .await
-                    .map_err(rejected)?
-                    .present
-                    .and_then(|table| parse_location(&table).ok());
-                json(table.as_ref().map(show_location))
+                let table = present.and_then(|table| parse_location(&table).ok()).as_ref().map(show_location);
+                let name = if let Some(Key::Relation(schema, name)) = name { Some((schema, name)) } else { None };
+                json(Output { table, name })
             }
             Question::Explain(submission, cluster) => {
                 let settings = Settings { options: read_options(&submission)?.1, ..cluster };

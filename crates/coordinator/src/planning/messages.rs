@@ -46,7 +46,7 @@ pub enum Question {
     Bind(String, Bytes),
     ListTables(reweave_sql::Wanted),
     CheckCatalog,
-    /// The answer is the table that the script commits to, if any. It is only parsed.
+    /// The answer is an [`Output`]. The script is only parsed.
     Output(Submission),
 }
 
@@ -56,9 +56,17 @@ pub enum Table {
     Of(Submission),
     /// The same, once no other cluster runs the job on a table that had its name.
     Awaited(Submission),
-    At(String),
-    /// The same, once this run has been aborted there, unless the job commits first.
+    /// This one, once this run has been aborted there, unless the job commits first.
     Aborting(String, u32),
+    /// That of an earlier run, and the venues of the id's other runs.
+    Recorded(Output),
+}
+
+/// See the same fields of [`reweave_protocol::api::JobStatus`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Output {
+    pub table: Option<String>,
+    pub name: Option<(String, String)>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -22,5 +22,5 @@ mod pool;
 
 pub use checkpoints::guard_logs;
 pub use child::serve_as_planner;
-pub use messages::{PreparedScript, Question, Reply, Request, ResultKind, Table};
+pub use messages::{Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
 pub use pool::{Asker, Planner, PlannerError, Planners, explain_alone};

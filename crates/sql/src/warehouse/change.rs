@@ -65,6 +65,8 @@ pub struct Outputs {
     pub present: Option<String>,
     /// With each table that has had the statement's name. A new table comes before the catalog, since it tells more.
     pub all: Vec<String>,
+    /// That name.
+    pub name: Option<Key>,
 }
 
 impl Reader<'_> {
@@ -93,18 +95,18 @@ impl Reader<'_> {
                 Some((output, export)) => Some(show_location(&export.site_of(&parse_location(output)?)?)),
                 None => present,
             };
-            return Ok(Outputs { all: Vec::from_iter(present.clone()), present });
+            return Ok(Outputs { all: Vec::from_iter(present.clone()), present, name: None });
         };
         let Some(warehouse) = &self.catalog.warehouse else { return Ok(Outputs::default()) };
         let catalog = ddl.map(|_| show_location(&warehouse.root.catalog()));
         if self.written_name(script).is_none() {
-            return Ok(Outputs { all: Vec::from_iter(catalog.clone()), present: catalog });
+            return Ok(Outputs { all: Vec::from_iter(catalog.clone()), present: catalog, name: None });
         }
         let snapshot = self.snapshot().await?.expect("there is a warehouse");
         let table = delta_table(&snapshot, &key)?.as_ref().map(show_location);
         let all = snapshot.ever_named(&key)?.iter().map(show_location).chain(catalog.clone()).unique().collect();
         let is_always_new = matches!(ddl, Some(Ddl::CreateTable { if_exists: IfExists::Fail | IfExists::Skip, .. }));
-        Ok(Outputs { present: table.filter(|_| !is_always_new).or(catalog), all })
+        Ok(Outputs { present: table.filter(|_| !is_always_new).or(catalog), all, name: Some(key) })
     }
 
     /// Refuses a write to a table that is another's. That of a statement which edits the catalog is judged with its edit.

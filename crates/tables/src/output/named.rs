@@ -146,6 +146,9 @@ impl Destination {
         for folder in edit.expired_folders().filter(|_| committed.is_some()).chain(unnamed).collect_vec() {
             root.delete_table(folder, stores).await?;
         }
+        if committed.is_some() && edit.expired_folders().next().is_some() {
+            root.delete_abandoned_tables(|file| super::cleanup::job_of(file).is_some(), stores).await?;
+        }
         Ok(())
     }
 }

@@ -37,7 +37,13 @@ pub(super) async fn find(log: &Log, stores: &Stores) -> Result<Option<String>> {
     let begun = enclosing_folder(&log.location, SITE_FOLDER, is_passed_gate, stores).await?;
     let (outer, files) =
         tokio::try_join!(enclosing_table(&log.location, stores), objects_at(&log.store, &log.location, &log.root))?;
-    let outer = outer.or(begun).map(|outer| show_location(&outer));
+    let made = |outer| format!("it is inside the Delta table {outer}, which was begun while the job ran");
+    let unmade = |outer| {
+        format!(
+            "it is inside the Delta table {outer}, which a run is making; if that was killed, delete {outer}/{SITE_FOLDER}"
+        )
+    };
+    let outer = outer.as_ref().map(show_location).map(made).or(begun.as_ref().map(show_location).map(unmade));
     let files = files.unwrap_or_default();
     let is_inner_stake = |file: &ObjectMeta| {
         let gate = gate_of_stake(&file.location).filter(|it| !it.prefix_matches(&log.root.clone().join(SITE_FOLDER)));
@@ -45,9 +51,7 @@ pub(super) async fn find(log: &Log, stores: &Stores) -> Result<Option<String>> {
     };
     let inner =
         files.iter().find(|file| is_of_inner_table(log, file) || is_inner_stake(file)).map(|file| &file.location);
-    Ok(outer
-        .map(|outer| format!("it is inside the Delta table {outer}, which was begun while the job ran"))
-        .or(inner.map(|file| format!("another table was begun inside it while the job ran: it holds /{file}"))))
+    Ok(outer.or(inner.map(|file| format!("another table was begun inside it while the job ran: it holds /{file}"))))
 }
 
 /// Whether a file below a table's folder is in the log of another table, or shows that a job is making one.
