@@ -1,0 +1,122 @@
+"""What dbt asks of an adapter in Python. The statements that build models are in the macros."""
+
+from dataclasses import dataclass
+from decimal import Decimal
+from typing import TYPE_CHECKING
+
+from dbt.adapters.base import BaseRelation, available
+from dbt.adapters.base.impl import ConstraintSupport
+from dbt.adapters.sql import SQLAdapter
+from dbt_common.contracts.constraints import ConstraintType
+from dbt_common.contracts.metadata import CatalogTable, ColumnMetadata, TableMetadata
+from dbt_common.exceptions import DbtDatabaseError
+
+from .columns import ReweaveColumn, sql_type
+from .connections import ReweaveConnectionManager
+
+if TYPE_CHECKING:
+    import agate
+
+# Half of the longest script.
+_SEED_BYTES = 512 << 10
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class ReweaveRelation(BaseRelation):
+    # Under `--empty` and in a microbatch, dbt's alias would clash with the one that the model gives.
+    require_alias: bool = False
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Subquery(ReweaveRelation):
+    """Stands where dbt's macros expect a temporary table, so that a model's rows are written only once."""
+
+    sql: str = ""
+
+    def render(self) -> str:
+        return f"(\n{self.sql}\n)"
+
+
+class ReweaveAdapter(SQLAdapter):
+    ConnectionManager = ReweaveConnectionManager
+    Relation = ReweaveRelation
+    Column = ReweaveColumn
+    CONSTRAINT_SUPPORT = dict.fromkeys(ConstraintType, ConstraintSupport.NOT_SUPPORTED)
+
+    @classmethod
+    def date_function(cls) -> str:
+        return "now()"
+
+    def valid_incremental_strategies(self) -> list[str]:
+        return ["append", "merge", "delete+insert", "insert_overwrite", "microbatch"]
+
+    @available
+    def subquery(self, sql: str) -> Subquery:
+        return Subquery.create(identifier="subquery", sql=sql)
+
+    def get_columns_in_relation(self, relation: BaseRelation) -> list[ReweaveColumn]:
+        try:
+            _, cursor = self.connections.add_select_query(f"describe {relation.render()}")
+        except DbtDatabaseError as error:
+            # Macros ask about models that have not been built yet.
+            if error.msg.startswith("there is no table named") and not isinstance(relation, Subquery):
+                return []
+            raise
+        return [ReweaveColumn.from_arrow(name, arrow) for name, arrow, *_ in cursor.fetchall()]
+
+    @available.parse_list
+    def get_column_schema_from_query(self, sql: str) -> list[ReweaveColumn]:
+        """Contracts compare `dtype`, so here that has a decimal's size."""
+        return [ReweaveColumn(it.name, it.data_type) for it in self.get_columns_in_relation(self.subquery(sql))]
+
+    def expand_column_types(self, goal: BaseRelation, current: BaseRelation) -> None:
+        """Text has no length to widen."""
+
+    @available
+    def with_sql_types(self, catalog: "agate.Table") -> "agate.Table":
+        import agate
+
+        in_sql = agate.Formula(agate.Text(), lambda row: sql_type(row["column_type"]))
+        return catalog.compute([("column_type", in_sql)], replace=True)
+
+    def get_catalog_for_single_relation(self, relation: BaseRelation) -> CatalogTable | None:
+        numbered = enumerate(self.get_columns_in_relation(relation), 1)
+        columns = {it.name: ColumnMetadata(type=it.data_type, index=index, name=it.name) for index, it in numbered}
+        kind = "VIEW" if relation.is_view else "BASE TABLE"
+        table = TableMetadata(type=kind, database=relation.database, schema=relation.schema, name=relation.identifier)
+        return CatalogTable(metadata=table, columns=columns, stats={}) if columns else None
+
+    def standardize_grants_dict(self, grants_table: "agate.Table") -> dict[str, list[str]]:
+        granted = grants_table.where(lambda row: row["privilege"] != "OWNER")
+        return super().standardize_grants_dict(granted.rename({"privilege": "privilege_type"}))
+
+    @classmethod
+    def convert_number_type(cls, agate_table: "agate.Table", col_idx: int) -> str:
+        return "bigint" if super().convert_number_type(agate_table, col_idx) == "integer" else "double"
+
+    @classmethod
+    def convert_integer_type(cls, agate_table: "agate.Table", col_idx: int) -> str:
+        return "bigint"
+
+    @available
+    def seed_values(self, seed: "agate.Table") -> list[str]:
+        """A seed's rows as text, in lists for `VALUES` that each fit a script."""
+        lists: list[list[str]] = []
+        room = 0
+        for row in seed.rows:
+            text = f"({','.join(map(_literal, row))})"
+            size = len(text.encode()) + 2
+            if size > room:
+                lists.append([])
+                room = _SEED_BYTES
+            lists[-1].append(text)
+            room -= size
+        return [",\n".join(rows) for rows in lists]
+
+
+def _literal(value: object) -> str:
+    if value is None:
+        return "null"
+    text = format(value, "f") if isinstance(value, Decimal) else str(value)
+    # A `${` would be taken for a script's parameter.
+    return "E'" + text.replace("\\", "\\\\").replace("'", "''").replace("${", "$\\x7b") + "'"

@@ -1,0 +1,82 @@
+"""The engine describes a column by its Arrow type, and dbt writes what it is told into a `CAST`."""
+
+import re
+from dataclasses import dataclass
+from typing import ClassVar
+
+from dbt.adapters.base import Column
+
+# Types that a Delta table stores alike have one name, or a model's query would seem to differ from its own table.
+_SQL_NAMES = {
+    arrow: sql
+    for sql, arrows in {
+        "tinyint": "Int8",
+        "smallint": "Int16 UInt8",
+        "integer": "Int32 UInt16",
+        "bigint": "Int64 UInt32 UInt64",
+        "float": "Float16 Float32",
+        "double": "Float64",
+        "date": "Date32 Date64",
+        "text": "Utf8 LargeUtf8 Utf8View Null",
+        "bytea": "Binary LargeBinary BinaryView FixedSizeBinary",
+        "time": "Time32 Time64",
+        "interval": "Duration",
+    }.items()
+    for arrow in arrows.split()
+}
+_QUOTED = r'"(?:[^"\\]|\\.)*"'
+
+
+@dataclass
+class ReweaveColumn(Column):
+    TYPE_LABELS: ClassVar[dict[str, str]] = {"STRING": "text"}
+
+    @classmethod
+    def from_arrow(cls, name: str, arrow: str) -> "ReweaveColumn":
+        sql = sql_type(arrow)
+        return cls.from_description(name, sql) if sql.startswith("decimal") else cls(name, sql)
+
+    @classmethod
+    def string_type(cls, size: int) -> str:
+        return "text"
+
+    def is_integer(self) -> bool:
+        return self.dtype.lower() == "tinyint" or super().is_integer()
+
+
+def sql_type(arrow: str) -> str:
+    """Such as `array<struct<"n" bigint>>` for `List(Struct("n": non-null Int64))`."""
+    name, _, inside = re.sub(r"^(\d+ x )?(non-null )?", "", arrow).partition("(")
+    parts = _parts(inside[:-1])
+    if name.startswith("Decimal"):
+        return f"decimal({parts[0]},{parts[1]})"
+    if name == "Timestamp":
+        return "timestamptz" if len(parts) > 1 else "timestamp"
+    if name == "Dictionary":
+        return sql_type(parts[1])
+    if "List" in name:
+        return f"array<{sql_type(parts[0])}>"
+    if name == "Struct":
+        return f"struct<{', '.join(f'{field} {sql_type(it)}' for field, it in map(_field, parts))}>"
+    if name == "Map":
+        entry = _field(parts[0])[1].partition("(")[2][:-1]
+        return f"map<{', '.join(sql_type(_field(it)[1]) for it in _parts(entry))}>"
+    return _SQL_NAMES.get(name, name.lower())
+
+
+def _parts(text: str) -> list[str]:
+    """Divides it at the commas outside brackets and quotes."""
+    parts, depth = [""], 0
+    for token in re.findall(f"{_QUOTED}|.", text):
+        depth += (token == "(") - (token == ")")
+        if token == "," and depth == 0:
+            parts.append("")
+        else:
+            parts[-1] += token
+    return [part.strip() for part in parts if part]
+
+
+def _field(text: str) -> tuple[str, str]:
+    """Its name as SQL quotes it, and its Arrow type."""
+    [(name, arrow)] = re.findall(f"^({_QUOTED}): (.*)", text)
+    return re.sub(r'\\(["\\])', lambda it: it[1].replace('"', '""'), name), arrow

@@ -1,0 +1,77 @@
+"""A profile's settings, and dbt's connections. There are no transactions: each statement commits by itself."""
+
+import contextlib
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+from dbt.adapters.contracts.connection import AdapterResponse, Connection, ConnectionState, Credentials
+from dbt.adapters.sql import SQLConnectionManager
+from dbt_common.exceptions import DbtDatabaseError
+
+import reweave
+
+from .session import Session
+
+
+@dataclass
+class ReweaveCredentials(Credentials):
+    database: str = "reweave"
+    schema: str = "public"
+    coordinator: str = ""
+    token: str | None = field(default=None, repr=False)
+    tls_ca: str | None = None
+    tls_name: str | None = None
+    patience: str | None = None
+    options: dict[str, Any] = field(default_factory=dict)
+
+    @property
+    def type(self) -> str:
+        return "reweave"
+
+    @property
+    def unique_field(self) -> str:
+        return self.coordinator
+
+    def _connection_keys(self) -> tuple[str, ...]:
+        """What `dbt debug` prints, and macros see in `target`."""
+        return ("coordinator", "database", "schema", "tls_ca", "tls_name", "patience", "options")
+
+
+class ReweaveConnectionManager(SQLConnectionManager):
+    TYPE = "reweave"
+
+    @classmethod
+    def open(cls, connection: Connection) -> Connection:
+        if connection.state != ConnectionState.OPEN:
+            profile = connection.credentials
+            settings = {name: getattr(profile, name) for name in ("token", "tls_ca", "tls_name", "patience")}
+            cluster = reweave.connect(profile.coordinator, **settings)
+            connection.handle = Session(cluster, profile.options, connection.name or "")
+            connection.state = ConnectionState.OPEN
+        return connection
+
+    @contextlib.contextmanager
+    def exception_handler(self, sql: str) -> Iterator[None]:
+        try:
+            yield
+        except reweave.Error as error:
+            doubt = f"\nSee `reweave status {error.job_id}` before you run it again." if error.exit_code == 75 else ""
+            raise DbtDatabaseError(f"{error}{doubt}") from error
+
+    @classmethod
+    def get_response(cls, cursor: Session) -> AdapterResponse:
+        return AdapterResponse(_message="OK", query_id=cursor.job_id)
+
+    def cancel(self, connection: Connection) -> None:
+        connection.handle.cancel()
+
+    def add_begin_query(self) -> None:
+        pass
+
+    def add_commit_query(self) -> None:
+        pass
+
+    @classmethod
+    def _rollback_handle(cls, connection: Connection) -> None:
+        pass

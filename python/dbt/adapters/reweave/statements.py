@@ -1,0 +1,57 @@
+"""Divides what dbt sends into statements, since a hook may hold several and a job takes one."""
+
+import re
+from collections.abc import Iterator
+from typing import NamedTuple
+
+_TOKEN = re.compile(
+    r"""(?P<blank>\s+|--[^\n]*) | /\*
+      | [eE]'(?:[^'\\]|\\.|'')*' | '[^']*' | "[^"]*" | `[^`]*` | (?P<tag>\$\w*\$).*?(?P=tag)
+      | [nN]?[qQ]'(?:\[.*?\]|\{.*?\}|\(.*?\)|<.*?>|(?P<mark>\S).*?(?P=mark))'
+      | ['"`].*  # A quote that is never closed. The engine reports it.
+      | \w[\w$]* | .""",
+    re.VERBOSE | re.DOTALL,
+)
+_COMMENT_MARK = re.compile(r"/\*|\*/")
+_DECLARATION = re.compile(r"CREATE (OR REPLACE )?(EXTERNAL TABLE|TEMP(ORARY)? (VIEW|FUNCTION)) ")
+
+
+class Statement(NamedTuple):
+    text: str
+    # Its tokens, without comments and with one space between them.
+    words: str
+
+    @property
+    def is_declaration(self) -> bool:
+        """Whether it runs nothing, and means something only to the script that it is in."""
+        return bool(_DECLARATION.match(self.words.upper()))
+
+
+def split(text: str) -> Iterator[Statement]:
+    """Leaves out those that hold nothing but comments."""
+    start, at = 0, 0
+    words: list[str] = []
+    while token := _TOKEN.match(text, at):
+        at = token.end()
+        if token[0] == ";":
+            if words:
+                yield Statement(text[start : token.start()], " ".join(words))
+            start, words = at, []
+        elif token[0] == "/*":
+            if (end := _end_of_comment(text, at)) is None:
+                words.append(token[0])
+                break
+            at = end
+        elif not token["blank"]:
+            words.append(token[0])
+    if words:
+        yield Statement(text[start:], " ".join(words))
+
+
+def _end_of_comment(text: str, inside: int) -> int | None:
+    depth = 1
+    for mark in _COMMENT_MARK.finditer(text, inside):
+        depth += 1 if mark[0] == "/*" else -1
+        if depth == 0:
+            return mark.end()
+    return None

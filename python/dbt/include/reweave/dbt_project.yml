@@ -1,0 +1,3 @@
+name: dbt_reweave
+config-version: 2
+macro-paths: [macros]
