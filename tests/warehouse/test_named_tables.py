@@ -126,7 +126,10 @@ def test_a_statement_that_is_refused_or_has_nothing_to_do_changes_nothing(sql, c
         ("CREATE VIEW v AS SELECT 2; DROP VIEW v", "declared by this script"),
         ("ALTER VIEW w RENAME TO v", "already exists"),
         ("ALTER TABLE s.t ADD COLUMN m INT NOT NULL", "cannot be NOT NULL"),
-        ("ALTER TABLE s.t DROP COLUMN n", "expected RENAME TO"),
+        ("ALTER TABLE s.t DROP COLUMN n", "write CREATE OR REPLACE TABLE s.t AS"),
+        ("GRANT INSERT ON s.t TO PUBLIC", "one user's name"),
+        ("SHOW CREATE TABLE s.t", "use DESCRIBE"),
+        ("SHOW CREATE VIEW s.t", "no view named"),
         ("FROM vv", "did you mean v"),
     ]:
         refused(sql, statement, why)
@@ -368,3 +371,23 @@ def test_what_a_killed_create_has_left_is_deleted_with_dropped_tables(sql, clust
     # This waits until the jobs have deleted all that they would.
     cluster.command("drain")
     assert sorted(folder.name.split("-")[0] for folder in tables.iterdir()) == ["kept", "running", "theirs", "unlisted"]
+
+
+def test_a_with_may_come_before_an_insert(sql):
+    sql("CREATE TABLE t (n BIGINT)")
+    assert sql("WITH t AS (SELECT 1 AS n), u AS (FROM t) INSERT INTO t FROM u UNION ALL FROM t") == [(2,)]
+    sql("WITH a AS (SELECT sum(n) AS n FROM t) INSERT OVERWRITE t WITH b AS (SELECT n + 1 FROM a) FROM b")
+    sql(
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 9) INSERT INTO t FROM r ORDER BY n DESC LIMIT 1"
+    )
+    sql("WITH unused AS (SELECT 1) INSERT INTO t VALUES (NULL)")
+    assert sql("WITH insert AS (FROM t) SELECT n FROM insert overwrite ORDER BY n") == [(3,), (9,), (None,)]
+
+
+def test_a_shown_definition_makes_the_same_thing_again(sql):
+    assert sql("SHOW USER FUNCTIONS") == []
+    sql("CREATE FUNCTION twice(x TEXT) RETURNS TEXT RETURN x || x", "CREATE SCHEMA s")
+    sql("CREATE VIEW s.\"V\" (word) AS -- why\nSELECT twice('it''s\\')")
+    assert sql("SHOW USER FUNCTIONS") == [("twice",)] and sql('SHOW COLUMNS IN s."V"')[0][0] == "word"
+    [(function,)], [(view,)] = sql("SHOW CREATE FUNCTION twice"), sql('SHOW CREATE VIEW s."V"')
+    assert sql('DROP VIEW s."V"', "DROP FUNCTION twice", function, view, 'SELECT word FROM s."V"') == [("it's\\" * 2,)]

@@ -7,10 +7,11 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast, lit};
 use datafusion::sql::sqlparser::ast::{Ident, Value};
+use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use itertools::Itertools;
 use reweave_tables::WriteOptions;
 
-use crate::script::{Output, Privilege, Query, QueryKind, Target, parse_text};
+use crate::script::{Output, Privilege, Query, QueryKind, Target, parse_one, parse_text, tokens_of};
 use crate::syntax::name_among;
 use crate::warehouse::in_quotes;
 use crate::words::Words;
@@ -33,6 +34,7 @@ pub fn parse(mut words: Words) -> Result<Option<Query>> {
         words.expect_end()?;
         return Ok(Some(Query::new(no_rows, Some(Output::new(Target::Table(table), &[Privilege::Delete])))));
     }
+    let with = take_with(&mut words);
     if !words.eat("INSERT") {
         return Ok(None);
     }
@@ -68,7 +70,21 @@ pub fn parse(mut words: Words) -> Result<Option<Query>> {
         assignment: Some(Assignment { listed, is_by_name, partition }),
         ..Output::new(Target::Table(table), needs)
     };
-    Ok(Some(Query::new(QueryKind::Rows(words.rest_as_query()?), Some(output))))
+    let rows = match with {
+        Some(with) if words.starts_query() => {
+            parse_one(&[&with, &tokens_of("("), words.tokens, &tokens_of(")")].concat())?
+        }
+        _ => words.rest_as_query()?,
+    };
+    Ok(Some(Query::new(QueryKind::Rows(rows), Some(output))))
+}
+
+/// Takes a WITH clause that comes before an INSERT. It belongs to that one's query.
+pub fn take_with(words: &mut Words) -> Option<Vec<TokenWithSpan>> {
+    let mut rest = Some(*words).filter(|it| it.starts_with("WITH"))?;
+    let with = rest.until(&["INSERT", "SELECT"]).ok()?;
+    *words = Some(rest).filter(|it| it.starts_with("INSERT INTO") || it.starts_with("INSERT OVERWRITE"))?;
+    Some(with)
 }
 
 fn partition_value(words: &mut Words) -> Result<(Ident, Option<Value>)> {

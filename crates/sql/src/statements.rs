@@ -49,7 +49,8 @@ pub struct Declared {
 pub fn is_query(statement: &str) -> bool {
     let source = Source::new(statement.replace("${", "__"));
     let tokens = source.tokens().unwrap_or_default();
-    let words = Words::new(&tokens, &source);
+    let mut words = Words::new(&tokens, &source);
+    crate::insert::take_with(&mut words);
     words.starts_query() || ["COPY", "EXPLAIN", "DESCRIBE", "DESC", "SHOW"].iter().any(|it| words.starts_with(it))
 }
 

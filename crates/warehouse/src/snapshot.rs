@@ -114,7 +114,15 @@ impl Snapshot {
     }
 
     pub fn schemas(&self) -> Result<Vec<String>> {
-        Ok(self.under(&Key::Schema(String::new()).stored())?.into_iter().map(|(name, _)| name.to_owned()).collect())
+        self.names(Key::Schema)
+    }
+
+    pub fn functions(&self) -> Result<Vec<String>> {
+        self.names(Key::Function)
+    }
+
+    fn names(&self, key: fn(String) -> Key) -> Result<Vec<String>> {
+        Ok(self.under(&key(String::new()).stored())?.into_iter().map(|(name, _)| name.to_owned()).collect())
     }
 
     /// The tables and views.

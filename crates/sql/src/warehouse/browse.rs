@@ -39,18 +39,20 @@ pub struct Wanted {
     pub with_columns: bool,
 }
 
-/// A question about the one table that its query names.
+/// A question about the catalog, or about the one table that its query names.
 #[derive(Clone, Debug)]
 pub enum Inquiry {
     Detail(TableReference),
     Grants(TableReference),
     /// So many of its newest versions.
     History(TableReference, u64),
+    Definition(Key, Kind),
+    Functions,
 }
 
 pub fn parse(mut words: Words) -> DataFusionResult<Option<Query>> {
     let mut ahead = words;
-    if (ahead.eat("DESCRIBE TABLE") || ahead.eat("DESC TABLE"))
+    if ["DESCRIBE TABLE", "DESC TABLE", "SHOW COLUMNS IN", "SHOW COLUMNS FROM"].iter().any(|it| ahead.eat(it))
         && let Ok(table) = ahead.table_name()
     {
         let columns = QueryKind::Columns(parse_text(&format!("SELECT * FROM {}", in_quotes(&table)))?);
@@ -72,6 +74,10 @@ pub fn parse(mut words: Words) -> DataFusionResult<Option<Query>> {
         (format!("SELECT * FROM {}", in_quotes(&table)), Some(Inquiry::Detail(table)))
     } else if words.eat("SHOW GRANTS ON TABLE") || words.eat("SHOW GRANTS ON") {
         ("SELECT 1".into(), Some(Inquiry::Grants(words.table_name()?)))
+    } else if let Some(kind) = ddl::kind_after(&mut words, "SHOW CREATE") {
+        ("SELECT 1".into(), Some(Inquiry::Definition(ddl::key(&mut words, kind)?, kind)))
+    } else if words.eat("SHOW USER FUNCTIONS") {
+        ("SELECT 1".into(), Some(Inquiry::Functions))
     } else if words.eat("SHOW SCHEMAS") || words.eat("SHOW DATABASES") {
         ("SELECT * FROM information_schema.schemata".into(), None)
     } else if words.eat("SHOW TABLES IN") || words.eat("SHOW TABLES FROM") {
@@ -185,6 +191,25 @@ impl Reader<'_> {
         match inquiry {
             Inquiry::Detail(name) => lifted_for(self.detail(name, &locate(name, "has no DETAIL")?)).await,
             Inquiry::History(name, limit) => lifted_for(self.history(&locate(name, "has no HISTORY")?, *limit)).await,
+            Inquiry::Definition(key, kind) => {
+                let entry = self.snapshot().await?.map(|catalog| catalog.get(key)).transpose()?.flatten();
+                let problem = match entry.filter(|entry| entry.kind == *kind).map(|entry| entry.sql) {
+                    Some(Some(sql)) if *kind != Kind::Table => {
+                        let text = format!("CREATE {} {} {sql}", kind.to_string().to_uppercase(), spelled(key));
+                        return Ok(format!("SELECT {} AS statement", literal(&text)));
+                    }
+                    Some(_) => {
+                        "SHOW CREATE takes a view or a function; for a table, use DESCRIBE and DESCRIBE DETAIL".into()
+                    }
+                    None => format!("the warehouse has no {kind} named {key}"),
+                };
+                Err(Error::BadScript(problem))
+            }
+            Inquiry::Functions => {
+                let names = self.snapshot().await?.map(|catalog| catalog.functions()).transpose()?;
+                let names = names.iter().flatten().map(|name| literal(name)).join(", ");
+                Ok(format!("SELECT unnest([{names}]::TEXT[]) AS \"function\" ORDER BY 1"))
+            }
             Inquiry::Grants(name) => {
                 let entry = self.snapshot().await?.zip(key_of(name)).map(|(catalog, key)| catalog.get(&key));
                 let missing = || Error::BadScript(format!("the warehouse has nothing named {name}"));

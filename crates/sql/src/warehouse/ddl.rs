@@ -94,7 +94,7 @@ fn statement(key: Key, ddl: Ddl, rows: QueryKind) -> Query {
     Query::new(rows, Some(Output::new(Target::Catalog(key, ddl.into()), Privilege::ALL)))
 }
 
-fn kind_after(words: &mut Words, verb: &str) -> Option<Kind> {
+pub(super) fn kind_after(words: &mut Words, verb: &str) -> Option<Kind> {
     use Kind::{Function, Schema, Table, View};
     let kinds = [("TABLE", Table), ("VIEW", View), ("SCHEMA", Schema), ("DATABASE", Schema), ("FUNCTION", Function)];
     kinds.into_iter().find(|(word, _)| words.eat(&format!("{verb} {word}"))).map(|(_, kind)| kind)
@@ -235,7 +235,7 @@ fn alter(words: &mut Words, kind: Kind) -> Result<(Key, Ddl)> {
         Key::Relation(schema, _) if words.eat("RENAME TO") => {
             Ddl::Edit(Action::Rename { to: key_in(schema, words, kind)?, if_exists, is_of_view: kind == Kind::View })
         }
-        _ if words.eat("OWNER TO") || words.eat("SET OWNER TO") => Ddl::Edit(Action::GiveTo(identifier(words)?.value)),
+        _ if words.eat("OWNER TO") || words.eat("SET OWNER TO") => Ddl::Edit(Action::GiveTo(user(words)?)),
         _ if kind == Kind::Table && words.eat("ADD") => {
             let _ = words.eat("COLUMN") || words.eat("COLUMNS");
             let if_not_exists = words.eat("IF NOT EXISTS");
@@ -249,10 +249,23 @@ fn alter(words: &mut Words, kind: Kind) -> Result<(Key, Ddl)> {
             }
             Ddl::AddColumns { if_table_exists: if_exists, if_not_exists, columns }
         }
+        _ if kind == Kind::Table && ["DROP COLUMN", "RENAME COLUMN", "ALTER COLUMN"].iter().any(|it| words.eat(it)) => {
+            return plan_err!(
+                "ALTER TABLE only adds columns; to change others, write CREATE OR REPLACE TABLE {key} AS SELECT ... FROM {key}"
+            );
+        }
         _ if kind == Kind::Table => return words.expected("RENAME TO, ADD COLUMN or OWNER TO"),
         _ => return words.expected(if kind == Kind::View { "RENAME TO or OWNER TO" } else { "OWNER TO" }),
     };
     Ok((key, ddl))
+}
+
+/// The users file minds the case of a name.
+fn user(words: &mut Words) -> Result<String> {
+    if words.starts_with("PUBLIC") || words.starts_with("CURRENT_USER") {
+        return words.expected("one user's name, in double quotes if it is a keyword");
+    }
+    Ok(identifier(words)?.value)
 }
 
 fn grant(words: &mut Words) -> Result<(Key, Ddl)> {
@@ -269,8 +282,7 @@ fn grant(words: &mut Words) -> Result<(Key, Ddl)> {
     words.eat("TABLE");
     let (key, privileges) = (key(words, Kind::Table)?, privileges.concat());
     words.expect(if revokes { "FROM" } else { "TO" })?;
-    // The users file minds the case of a name.
-    let users = words.list(|words| Ok(identifier(words)?.value))?;
+    let users = words.list(user)?;
     Ok((
         key,
         Ddl::Edit(if revokes { Action::Revoke { privileges, users } } else { Action::Grant { privileges, users } }),
