@@ -285,6 +285,35 @@ def test_the_status_of_a_failed_run_shows_a_commit_to_the_table_that_has_its_nam
         assert a.records("status", job.id)[0]["state"] == "succeeded"
 
 
+@pytest.mark.parametrize("move", MOVES)
+def test_a_retry_takes_the_place_of_another_clusters_run_once_its_name_has_moved(store, move):
+    before, statement, meanwhile = MOVES[move]
+    with store.cluster("a", workers=0) as a, store.cluster("b") as b:
+        b.run(before)
+        job = a.submit(statement)
+        wait_for_state(a, job, "queued")
+        for other in meanwhile:
+            b.run(other)
+        b.run(statement, id=job.id, arguments=RETRY)
+        b.run("INSERT INTO t VALUES (2)")
+        a.add_worker()
+        assert "already committed" in job.wait().stderr
+    assert store.column("FROM t UNION ALL FROM u ORDER BY n") == [1, 2]
+
+
+@pytest.mark.parametrize("is_retry", [False, True], ids=["again", "retry"])
+def test_an_abort_that_came_before_the_catalog_is_repeated_there(store, is_retry):
+    statement = "CREATE OR REPLACE TABLE t AS SELECT 1 AS n"
+    with store.cluster(workers=0) as cluster:
+        job = cluster.submit(statement)
+        wait_for_state(cluster, job, "queued")
+        cluster.command("cancel", job.id)
+    store.run("CREATE TABLE t AS SELECT 0 AS n")
+    store.run(statement, RETRY * is_retry, id=job.id, code=0 if is_retry else 1)
+    assert [it["operation"] for it in commits_of(store.folder / "_catalog")] == ["CREATE", "ABORT"]
+    assert store.column("FROM t") == [1 if is_retry else 0]
+
+
 def test_a_run_finds_its_venue_after_the_warehouse_has_moved(tmp_path):
     store, statement = Store(tmp_path, None), "INSERT INTO t SELECT 1 // value FROM range(${start}, 2)"
     store.run("CREATE TABLE t (n BIGINT)")

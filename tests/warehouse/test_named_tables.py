@@ -378,7 +378,8 @@ def test_a_with_may_come_before_an_insert(sql):
     assert sql("WITH t AS (SELECT 1 AS n), u AS (FROM t) INSERT INTO t FROM u UNION ALL FROM t") == [(2,)]
     sql("WITH a AS (SELECT sum(n) AS n FROM t) INSERT OVERWRITE t WITH b AS (SELECT n + 1 FROM a) FROM b")
     sql(
-        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 9) INSERT INTO t FROM r ORDER BY n DESC LIMIT 1"
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 9) "
+        "INSERT INTO t FROM r ORDER BY n DESC LIMIT 1"
     )
     sql("WITH unused AS (SELECT 1) INSERT INTO t VALUES (NULL)")
     assert sql("WITH insert AS (FROM t) SELECT n FROM insert overwrite ORDER BY n") == [(3,), (9,), (None,)]
