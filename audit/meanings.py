@@ -6,9 +6,10 @@ from typing import Any
 from records import Job, Row
 
 Entries = dict[str, dict[str, Any]]
-ADMIN = "ada"
+ADMIN = "local"  # A run without a cluster has this name too, so the two can share an id.
 USERS = [ADMIN, "bo", "cy"]
 PRIVILEGES = ["insert", "update", "delete"]
+DEFINITIONS = "create_view", "replace_view", "create_function", "replace_function"
 # The statements that commit to a table that exists.
 NEEDS = {
     **{verb: ["insert"] for verb in ("insert", "copy", "count", "insert_new")},
@@ -42,16 +43,19 @@ def catalog_after(job: Job, entries: Entries, new_folder: str | None = None) -> 
     def is_free(name: str) -> bool:
         return name not in entries and ("s" in entries or not name.startswith("s."))
 
-    if verb in ("create_schema", "create", "create_if", "replace") and is_free(name):
-        return entries | {name: {"owner": job["user"], "folder": new_folder, "grants": []}}
+    signed = {"by": job["name"]} if verb in DEFINITIONS else {}
+    if verb in ("create_schema", "create", "create_if", "replace", *DEFINITIONS) and is_free(name):
+        return entries | {name: {"owner": job["user"], "folder": new_folder, "grants": [], **signed}}
     if verb == ("create_if" if entry else "drop_if"):
         return entries
     if not entry or not owns(job, entry):
         return None
     named = {f"{job['whom']} {it}" for it in PRIVILEGES if job["privilege"] in (it, "all")}
     match verb:
-        case "drop" | "drop_if":
+        case "drop" | "drop_if" | "drop_view" | "drop_function":
             return others
+        case "replace_view" | "replace_function":
+            return others | {name: entry | signed}
         case "drop_schema" if all(owns(job, it) for key, it in others.items() if key.startswith("s.")):
             return {key: it for key, it in others.items() if not key.startswith("s.")}
         case "rename" if is_free(job["to"]):

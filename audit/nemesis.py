@@ -35,6 +35,7 @@ from contextlib import suppress
 from pathlib import Path
 
 sys.dont_write_bytecode = True
+import builds
 import deltalake
 import drains
 import exports
@@ -1311,7 +1312,7 @@ def judge(record, story):
                 and it["start"] < job["end"]
                 and job["start"] < it["end"]
             }
-        if job["kind"] == "flight" and {"head", "store"} & set(harms):
+        if "flight" in (job["kind"], job.get("driver")) and {"head", "store"} & set(harms):
             return True  # A driver knows one address.
         if job["kind"] == "flight" and "drain" in said:
             return drains.was_closed(record, job["start"], job["end"])
@@ -1337,6 +1338,7 @@ def judge(record, story):
     yield from verdicts.judge(record)
     yield from warehouse.judge(record, may_fail)
     yield from exports.judge(record, may_fail)
+    yield from builds.judge(record, may_fail)
     yield from judge_takeovers(record)
     yield from drains.judge(record)
     # What a lost or copied `--state` has saved may stay for a day.
@@ -1410,6 +1412,8 @@ def verdict(record, folder, tamper):
     )
     if "warehouse" in record:
         print("statements:", count(sorted(f"{job['verb']}:{job.get('code')}" for job in ours if "verb" in job)))
+        sent = [job for job in ours if "driver" in job]
+        print("drivers:", count(f"{job['driver']}{' upload' * ('upload' in job)}:{job.get('code')}" for job in sent))
     print(
         f"{len(ours)} jobs, {len(record['faults'])} faults, {len(record['polls'])} polls, {sum(map(len, record['versions'].values()))} versions, "
         f"{sum('other_script' in job for job in ours)} ids asked again, {sum(job.get('relay', 0) for job in ours)} jobs with a relay, "
@@ -1576,7 +1580,8 @@ if __name__ == "__main__":
         type=words,
         default=LANES,
         help=f"what each client sends: {','.join(LANES)}, or hostile, cleaner, with --store s3 restless, "
-        "and with --secure names, inserts, edits, sweeps, look, outsider, export",
+        "and with --secure names, inserts, edits, sweeps, look, outsider, export, views, drivers, uploads, twins, "
+        "restorer, or in place of those build",
     )
     parser.add_argument("--keep", type=Path, help="a new folder for the logs, the tables and record.json")
     # This saves a new campaign, a gain that was not measured. It is off because it tests nothing new of the engine.
@@ -1605,7 +1610,8 @@ if __name__ == "__main__":
     cluster = Cluster(folder, args)
     inputs = traffic.Inputs(folder / "store" / "input", cluster.input, args.rows, args.seed)
     cluster.start()
-    clients = (statements.Statements if args.secure else traffic.Traffic)(cluster, inputs)
+    kind = builds.Builds if "build" in args.lanes else statements.Statements if args.secure else traffic.Traffic
+    clients = kind(cluster, inputs)
     failed = verdict(campaign(cluster, clients, args), folder, args.tamper)
     args.keep or shutil.rmtree(folder, ignore_errors=True)
     os._exit(failed)

@@ -5,13 +5,16 @@ bears the name of the job that last wrote it.
 """
 
 import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from random import Random
 from typing import Any
 
 import deltalake
+import drivers
 import exports
-import pyarrow as pa
 import traffic
+import twins
 from meanings import ADMIN, PRIVILEGES, USERS
 from records import Job
 from warehouse_logs import Logs
@@ -52,42 +55,116 @@ SQL = {
     "optimize": "OPTIMIZE {target}",
     "vacuum": "VACUUM {target} RETAIN 0 HOURS FORCE",
     "restore": "RESTORE TABLE {target} TO VERSION AS OF {old}",
+    "create_view": "CREATE VIEW {target} AS SELECT '{name}' AS job, count(*) AS n FROM {to}",
+    "replace_view": "CREATE OR REPLACE VIEW {target} AS SELECT '{name}' AS job, count(*) AS n FROM {to}",
+    "drop_view": "DROP VIEW {target}",
+    "create_function": "CREATE FUNCTION {target}() RETURNS VARCHAR RETURN '{name}'",
+    "replace_function": "CREATE OR REPLACE FUNCTION {target}() RETURNS VARCHAR RETURN '{name}'",
+    "drop_function": "DROP FUNCTION {target}",
 }
+CALLS = {"public.v0": "FROM v0", "s.v0": "FROM s.v0", "f0": "SELECT f0()"}
+UPLOADS = {"create": "create", "insert": "append", "replace": "replace"}
 ON_NAMES = ["create", "create_if", "replace", "insert", "rename", "rename", "drop", "grant"] * 2
 ON_NAMES += ["create_schema", "drop_schema", "drop_if", "give", "revoke", "add_column", "overwrite"]
 INSERTS = ["insert"] * 3 + ["copy", "overwrite_day", "count"]
 EDITS = ["delete", "update", "move", "upsert", "insert_new", "merge_day", "optimize"] * 2 + ["delete_day", "restore"]
 
 
+def some_driver(rng: Random) -> dict[str, Any]:
+    if rng.random() < 0.5:
+        return {"driver": "flight", "manner": "plain"}
+    return {"driver": "python", "manner": rng.choice(["plain", "plain", "doubled", "cancelled"])}
+
+
 class Statements(traffic.Traffic):
     def __init__(self, cluster: Any, inputs: traffic.Inputs) -> None:
         super().__init__(cluster, inputs)
         self.logs = Logs(cluster.out_folder / "warehouse")
+        drivers.install_package(cluster.folder / "package")
 
-    def send(self, kind: str, verb: str, target: str, user: str, rng: Random, **fixed: Any) -> None:
+    def draw(self, kind: str, verb: str, target: str, user: str, rng: Random, **fixed: Any) -> tuple[Job, str]:
         low, day = rng.randrange(IDS), rng.choice(traffic.DAYS)
         job: Job = self.begin(kind, verb=verb, target=target, user=user, low=low, day=day)
+        job["doomed"] = verb in ("create", "replace", "insert", "overwrite", "upsert") and rng.random() < 0.05
         job |= {"high": low + rng.choice([1, 10, 60]), "to": rng.choice(NAMES), "whom": rng.choice(USERS)}
         job |= {"privilege": rng.choice([*PRIVILEGES, "all"]), "column": job["name"].replace(".", "_")} | fixed
-        job["doomed"] = verb in ("create", "replace", "insert", "overwrite", "upsert") and rng.random() < 0.05
         job["source"] = [(day, job["name"], id, self.inputs.ranks[id]) for id in range(low, job["high"])]
+        if "frame" in job and verb in UPLOADS:
+            job |= {"upload": UPLOADS[verb], "doomed": False}
+            return job, ""
         value = f"v / (id - {low})" if job["doomed"] else "v"
+        rows = "f" if "frame" in job and job["driver"] == "python" else self.inputs.ranked
         query = f"SELECT CAST({day} AS INT) AS day, '{job['name']}' AS job, id, {value} AS v "
-        query += f"FROM {self.inputs.ranked} WHERE id >= {low} AND id < {job['high']}"
-        script = self.inputs.tables["numbers"] + SQL[verb].format(query=query, **job)
+        query += f"FROM {rows} WHERE id >= {low} AND id < {job['high']}"
+        return job, self.inputs.tables["numbers"] + SQL[verb].format(query=query, **job)
+
+    def send(self, kind: str, verb: str, target: str, user: str, rng: Random, **fixed: Any) -> None:
+        job, script = self.draw(kind, verb, target, user, rng, **fixed)
         self.submit(job, script, rng.choice(traffic.SIZES[:6]), rng)
 
-    def names(self, rng: Random) -> None:
+    def ask(self, job: Job, *flags: str, script: Path | None = None, **how: Any) -> dict[str, Any]:
+        if "driver" not in job:
+            return super().ask(job, *flags, script=script, **how)
+        start, script = time.time(), script or self.cluster.folder / "jobs" / f"{job['name']}.sql"
+        code, said = getattr(drivers, job["driver"])(self.cluster, job, script.read_text())
+        return {"start": start, "end": time.time(), "code": code, "said": said[-700:], "interrupt": None}
+
+    def remembered(self) -> list[Job]:
+        return [job for job in super().remembered() if job.get("driver") in (None, "python")]
+
+    def names(self, rng: Random, verbs: list[str] = ON_NAMES, **fixed: Any) -> None:
         """Most statements come from the owner, so that they have an effect."""
         owner = self.logs.entry(target := rng.choice(NAMES)).get("owner", ADMIN)
         to = rng.choice([rng.choice(NAMES), *[name for name in NAMES if not self.logs.entry(name)] * 3])
-        self.send("names", rng.choice(ON_NAMES), target, rng.choice([owner, owner, *USERS]), rng, to=to)
+        self.send("names", rng.choice(verbs), target, rng.choice([owner, owner, *USERS]), rng, to=to, **fixed)
+
+    def define(self, rng: Random, **fixed: Any) -> None:
+        owner = self.logs.entry(target := rng.choice(list(CALLS))).get("owner", ADMIN)
+        verb = rng.choice(["create_", "replace_", "replace_", "drop_"]) + ("view" if "." in target else "function")
+        self.send("names", verb, target, rng.choice([owner, owner, *USERS]), rng, **fixed)
+
+    def views(self, rng: Random) -> None:
+        """Changes a stored view or function, and calls one."""
+        self.define(rng)
+        target = rng.choice(list(CALLS))
+        self.submit(self.begin("look", target=target, user=rng.choice(USERS)), CALLS[target], {}, rng)
+
+    def drivers(self, rng: Random) -> None:
+        """Sends any statement from Python or by Flight SQL."""
+        getattr(self, rng.choice(["names", "define", "inserts", "edits"]))(rng, **some_driver(rng))
+
+    def uploads(self, rng: Random) -> None:
+        how = some_driver(rng) | {"frame": True}
+        if rng.random() < 0.5:
+            return self.names(rng, list(UPLOADS), **how)
+        return self.change_rows("inserts", rng.choice(["insert", "upsert"]), rng, **how)
+
+    def twins(self, rng: Random) -> None:
+        twins.race(self, rng)
+
+    def restorer(self, rng: Random) -> None:
+        """Races a RESTORE with a VACUUM, of which only one is on the cluster. Nobody else has their table open."""
+        target, sure = self.lasting("swept_apart"), {"doomed": False, "manner": "plain"}
+        for verb in "create_if", "overwrite":
+            self.send("sweeps", verb, target, ADMIN, rng, **sure)
+        time.sleep(0.3)  # Lets us read the new files before they can be deleted.
+        if not (versions := self.logs.tables.get(self.logs.entry(target).get("folder", ""))):
+            return
+
+        def send(verb: str, where: dict[str, str]) -> None:
+            time.sleep(rng.uniform(0, 0.2))
+            self.send("sweeps", verb, target, ADMIN, rng, old=old, **sure, **where)
+
+        old = max(0, len(versions) - 2)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(send, rng.sample(["restore", "vacuum"], 2), [{}, {"driver": "alone"}]))
+        self.submit(self.begin("look", target=target, user=ADMIN), f"SELECT {COLUMNS} FROM {target}", {}, rng)
 
     def lasting(self, family: str) -> str:
         """A table that keeps its name. The `shared` ones have another writer, and the `swept` ones meet VACUUM."""
         return f"public.{family}{int((time.time() - self.began) // EPOCH)}"
 
-    def change_rows(self, kind: str, verb: str, rng: Random) -> None:
+    def change_rows(self, kind: str, verb: str, rng: Random, **fixed: Any) -> None:
         target = self.lasting("swept" if kind == "sweeps" else rng.choice(["shared", "swept"]))
         if not (entry := self.logs.entry(target)):
             return self.send(kind, "create_if", target, "bo", rng)
@@ -95,16 +172,16 @@ class Statements(traffic.Traffic):
             return self.send(kind, rng.choice(["grant", "grant", "revoke"]), target, "bo", rng, whom="cy")
         old = max(0, len(self.logs.tables.get(folder := entry["folder"], [])) - rng.randint(1, 6))
         user = rng.choice(["bo", "bo", *USERS])
-        return self.send(kind, verb, target, user, rng, old=old, location=self.location(folder))
+        return self.send(kind, verb, target, user, rng, old=old, location=self.location(folder), **fixed)
 
     def location(self, folder: str) -> str:
         return f"{self.cluster.out}/warehouse/tables/{folder}"
 
-    def inserts(self, rng: Random) -> None:
-        self.change_rows("inserts", rng.choice(INSERTS), rng)
+    def inserts(self, rng: Random, **fixed: Any) -> None:
+        self.change_rows("inserts", rng.choice(INSERTS), rng, **fixed)
 
-    def edits(self, rng: Random) -> None:
-        self.change_rows("edits", rng.choice(EDITS), rng)
+    def edits(self, rng: Random, **fixed: Any) -> None:
+        self.change_rows("edits", rng.choice(EDITS), rng, **fixed)
 
     def sweeps(self, rng: Random) -> None:
         self.change_rows("sweeps", rng.choice(["vacuum", "vacuum", "vacuum", "restore", "overwrite_day"]), rng)
@@ -132,8 +209,7 @@ class Statements(traffic.Traffic):
         try:
             table = deltalake.DeltaTable(self.location(entry["folder"]), storage_options=self.cluster.storage_options)
             if verb == "insert":
-                rows = pa.table(list(map(list, zip(*job["source"], strict=True))), schema=traffic.LEDGER)
-                deltalake.write_deltalake(table, rows, mode="append", commit_properties=named)
+                deltalake.write_deltalake(table, drivers.frame(job), mode="append", commit_properties=named)
             elif verb == "optimize":
                 table.optimize.compact(commit_properties=named)
             else:

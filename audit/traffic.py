@@ -434,7 +434,7 @@ class Traffic:
     def submit(self, job, script, options, rng, pause=0):
         (self.cluster.folder / "jobs" / f"{job['name']}.sql").write_text(script)
         job |= {
-            "manner": (manner := rng.choice(MANNERS)),
+            "manner": (manner := job.get("manner") or rng.choice(MANNERS)),
             "flags": [f"--option={key}={value}" for key, value in ({"broadcast_limit": 0} | options).items()],
         }
         moment = lambda: rng.choice(
@@ -881,6 +881,8 @@ def judge(record, may_fail):
         if "end" not in job:
             yield "it ends", name, "it still ran long after the last fault"
             continue
+        if job["kind"] in ("twin", "build"):
+            continue  # twins.py or builds.py judges it.
         if job["kind"] == "hostile":
             if job["code"] not in (0, 1, 2, 75):
                 yield "no crash", name, f"the client of {job['query']} ended with {job['code']}: {job['said']}"

@@ -9,6 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 
 import traffic
+import twins
 import verdicts
 from meanings import NEEDS, Entries, catalog_after, folder_for, rows_after
 from records import Job, Record, Row, Version, Violation
@@ -42,7 +43,10 @@ class Judge:
         self.rows = {folder: list(contents(versions)) for folder, versions in self.tables.items()}
         self.commits, self.aborts = defaultdict(list), defaultdict(list)
         self.known_at = {log: [version["seen"] for version in versions] for log, versions in self.logs.items()}
+        names = {job["id"]: name for name, job in self.jobs.items()}  # A driver cannot choose its id.
         for log, versions in self.logs.items():
+            for version in versions:
+                version["authors"] = [names.get(id, id) for id in version["authors"]]
             # A table's first version counts only through the catalog's commit that names it.
             for number, version in list(enumerate(versions))[log != CATALOG :]:
                 for name in version["authors"]:
@@ -67,12 +71,20 @@ class Judge:
     def folders(self, job: Job) -> set[str | None]:
         return {folder_for(job, entries) for entries in self.catalogs(job)}
 
+    def definitions(self, job: Job) -> Iterator[tuple[Job, str | None]]:
+        """Who had made the view or function that the job calls, each with the table that such a view then read."""
+        for entries in self.catalogs(job):
+            if by := self.jobs.get(entries.get(job["target"], {}).get("by")):
+                yield by, entries.get(by["to"], {}).get("folder")
+
     def all(self) -> Iterator[Violation]:
         for log, versions in self.logs.items():
             for number in range(len(versions)):
                 yield from ((promise, f"{log} version {number}", why) for promise, why in self.version(log, number))
         for name, job in self.jobs.items():
-            if job["kind"] != "foreign" and "end" in job:
+            if job["kind"] == "twin" and "end" in job:
+                yield from (("once", name, why) for why in twins.judge(job, self.commits[name]))
+            elif job["kind"] != "foreign" and "end" in job:
                 yield from ((promise, name, why) for promise, why in self.job(job))
         for seen in self.record["warehouse"]["rereads"]:
             if "error" in seen or counted(seen["rows"]) != self.rows[seen["folder"]][seen["version"]]:
@@ -156,7 +168,7 @@ class Judge:
             if not any(it is None or it == answer for it in self.answers(job)):
                 yield "atomic", f"it read no version of {job['target'] or 'the catalog'} that was current meanwhile"
         said = [one for one in job["tries"] if "again" not in one][-1]["said"]
-        if job["code"] != 0 and not self.has_cause(job, said) and not self.may_fail(job):
+        if (job["code"] != 0 or "driver_error" in job) and not self.has_cause(job, said) and not self.may_fail(job):
             yield "it ends", f"{job.get('verb')} {job['target']} by {job['user']}, exit {job['code']}: {said[-400:]}"
         if job["code"] == 0 and job.get("doomed"):
             yield "exact", "it divided by zero and succeeded"
@@ -164,6 +176,12 @@ class Judge:
     def answers(self, job: Job) -> Iterator[Counter | None]:
         if not job["target"]:
             yield from (Counter((name,) for name in entries if "." in name) for entries in self.catalogs(job))
+        for by, folder in self.definitions(job):
+            if by["verb"].endswith("function"):
+                yield counted([(by["name"],)])
+            elif folder:
+                versions = (self.rows[folder][number] for number in self.during(job, folder) if number >= 0)
+                yield from (counted([(by["name"], rows.total())]) for rows in versions if rows is not None)
         for folder in filter(None, self.folders(job)):
             yield from (self.rows[folder][number] for number in self.during(job, folder) if number >= 0)
 
@@ -173,6 +191,10 @@ class Judge:
         if "cancel" in said and (job["manner"] == "terminated" or verdicts.cancels(job, self.record)):
             return True
         if job.get("doomed") and re.search(f"by zero|{verdicts.FOUND_ABORTED}", said):
+            return True
+        if verb in ("create_view", "replace_view") and any(job["to"] not in it for it in self.catalogs(job)):
+            return True
+        if not verb and any(by["verb"].endswith("view") and not folder for by, folder in self.definitions(job)):
             return True
         if verb == "replace" or (verb and verb not in NEEDS):
             if any(catalog_after(job, entries) is None for entries in self.catalogs(job)):

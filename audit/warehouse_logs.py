@@ -39,7 +39,9 @@ def rows_of(folder: Path, add: dict[str, Any]) -> list[Row] | None:
         return None
     rows = pq.ParquetFile(pa.BufferReader(data)).read(use_threads=False)
     assert (add["size"], json.loads(add["stats"])["numRecords"]) == (len(data), len(rows)), f"misdescribed: {add}"
-    return list(traffic.tuples(rows.append_column("day", pa.repeat(int(add["partitionValues"]["day"]), len(rows)))))
+    for name, value in add["partitionValues"].items():
+        rows = rows.append_column(name, pa.repeat(int(value), len(rows)))
+    return list(traffic.tuples(rows))
 
 
 class Logs:
@@ -64,6 +66,8 @@ class Logs:
                     grants = sorted(f"{user} {it}" for user, held in entry.get("grants", {}).items() for it in held)
                     folder = entry.get("folder")
                     entries[".".join(parts)] = {"owner": entry["owner"], "folder": folder, "grants": grants}
+                    if "sql" in entry:
+                        entries[".".join(parts)]["by"] = entry["sql"].split("'")[1]
                     if folder:
                         self.tables.setdefault(folder, [])
             version["entries"] = self.entries = entries

@@ -1,0 +1,100 @@
+"""Other ways to send a statement than `run` on the cluster. Each gives an exit code like that of `run`, and a message.
+
+A job with an `upload` sends its rows as a data frame, and no script.
+"""
+
+import importlib
+import json
+import os
+import subprocess
+import sys
+import threading
+import time
+from contextlib import nullcontext
+from pathlib import Path
+from typing import Any
+
+import pyarrow as pa
+import reference
+from adbc_driver_flightsql import dbapi
+from records import Job
+from traffic import LEDGER, PROGRAM
+
+Answer = tuple[int, str]
+ONE_INGEST = threading.Lock()  # Nothing else tells their jobs apart.
+
+
+def install_package(folder: Path) -> list[str]:
+    """Makes the Python package run the program under test, and returns the paths to import it from."""
+    (info := folder / "reweave_engine-0.dist-info").mkdir(parents=True)
+    (info / "METADATA").write_text("Name: reweave-engine\nVersion: 0.1.0\n")
+    (info / "RECORD").write_text(f"{PROGRAM},,\n")
+    sys.path += (paths := [str(folder), str(reference.ROOT / "python")])
+    return paths
+
+
+def frame(job: Job) -> pa.Table:
+    return pa.table(list(map(list, zip(*job["source"], strict=True))), schema=LEDGER)
+
+
+def python(cluster: Any, job: Job, script: str) -> Answer:
+    reweave = importlib.import_module("reweave")
+    connection = reweave.connect(cluster.addresses, token=cluster.tokens[job["user"]])
+    how = {"job_id": job["id"], "progress": False}
+    try:
+        if script:
+            connection.sql(script, on_notice=len, **how, **({"frames": {"f": frame(job)}} if "frame" in job else {}))
+        else:
+            connection.upload(job["target"], frame(job), mode=job["upload"], **how)
+    except reweave.Error as error:
+        return error.exit_code, str(error)
+    return 0, ""
+
+
+def flight(cluster: Any, job: Job, script: str) -> Answer:
+    """A driver has no id. So after an error the list of jobs decides, as the guide says."""
+    settings = {f"adbc.flight.sql.rpc.timeout_seconds.{step}": "150" for step in ("query", "fetch", "update")}
+    settings |= cluster.driver_settings
+    settings["adbc.flight.sql.authorization_header"] = f"Bearer {cluster.tokens[job['user']]}"
+    mark = f"/* {job['name']} */" if script else '"${table}"'
+    with nullcontext() if script else ONE_INGEST:
+        start, url = time.time(), f"grpc+tls://{cluster.active().listen}"
+        try:
+            with dbapi.connect(url, db_kwargs=settings, autocommit=True) as connection, connection.cursor() as cursor:
+                if script:
+                    cursor.execute(mark + script)
+                    cursor.fetchall()
+                else:
+                    schema, table = job["target"].split(".")
+                    cursor.adbc_ingest(table, frame(job), job["upload"], db_schema_name=schema)
+        except Exception as error:
+            job["driver_error"] = str(error)
+        found = ended_job(cluster, mark, start)
+    job["id"] = found.get("id", job["id"])
+    return int("driver_error" in job and found.get("state") != "succeeded"), job.get("driver_error", "")
+
+
+def ended_job(cluster: Any, mark: str, since: float) -> dict[str, Any]:
+    """Waits for the end of the job whose script has this mark, if there is one."""
+    while True:
+        listed = subprocess.run([PROGRAM, "jobs", "--json", "--coordinator", cluster.addresses], capture_output=True)
+        jobs = map(json.loads, listed.stdout.splitlines())
+        found: dict[str, Any] = next(
+            (it for it in jobs if mark in it["script"] and since < it["submitted_ms"] / 1000), {}
+        )
+        if listed.returncode == 0 and found.get("state") in (None, "succeeded", "failed", "cancelled"):
+            return found
+        time.sleep(0.5)
+
+
+def start_alone(cluster: Any, job: Job, *flags: str) -> subprocess.Popen[str]:
+    """Starts the job without a cluster, on the same warehouse. Its user is `local`."""
+    command = [PROGRAM, "run", f"{cluster.folder}/jobs/{job['name']}.sql", "--job-id", job["id"], "--workers=1"]
+    env = {name: value for name, value in (os.environ | cluster.env).items() if not name.startswith("REWEAVE_")}
+    env |= {"REWEAVE_WAREHOUSE": cluster.env["REWEAVE_WAREHOUSE"], "TMPDIR": f"{cluster.folder}/disks"}
+    return subprocess.Popen([*command, *flags], env=env, text=True, stderr=subprocess.PIPE)
+
+
+def alone(cluster: Any, job: Job, _script: str) -> Answer:
+    said = (process := start_alone(cluster, job)).communicate()[1]
+    return process.returncode, said
