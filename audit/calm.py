@@ -1162,6 +1162,17 @@ def p149_statements_that_would_break_a_table():
     assert column("t") == [2]
 
 
+def p150_success_comes_last():
+    coordinator(), worker()
+    script = "COPY (SELECT value AS n FROM range(1000000) ORDER BY 1) TO 'parts' STORED AS PARQUET"
+    client = submit("export", script, "--option=task_bytes=50KiB")
+    while client.poll() is None and not os.path.exists("parts/_SUCCESS"):
+        pass
+    parts = list(Path("parts").glob("part-*"))
+    assert len(parts) > 20 and sum(pq.read_metadata(part).num_rows for part in parts) == 1000000, client.said()
+    assert max(part.stat().st_ctime_ns for part in parts) <= os.stat("parts/_SUCCESS").st_ctime_ns
+
+
 def stop():
     for process in started:
         process.kill(), process.wait()

@@ -14,6 +14,7 @@ from contextlib import nullcontext
 from pathlib import Path
 from typing import Any
 
+import numpy as np
 import pyarrow as pa
 import reference
 from adbc_driver_flightsql import dbapi
@@ -22,6 +23,8 @@ from traffic import LEDGER, PROGRAM
 
 Answer = tuple[int, str]
 ONE_INGEST = threading.Lock()  # Nothing else tells their jobs apart.
+BULK = pa.table({"n": np.arange(-750_000, 750_001)})  # It travels in several parts, and sums to 0.
+FRAMED = "(SELECT id, v + (SELECT sum(n) FROM bulk) AS v FROM f)"
 
 
 def install_package(folder: Path) -> list[str]:
@@ -43,7 +46,7 @@ def python(cluster: Any, job: Job, script: str) -> Answer:
     how = {"job_id": job["id"], "progress": False}
     try:
         if script:
-            connection.sql(script, on_notice=len, **how, **({"frames": {"f": frame(job)}} if "frame" in job else {}))
+            connection.sql(script, on_notice=len, **how, **({"frames": {"f": frame(job), "bulk": BULK}} if "frame" in job else {}))
         else:
             connection.upload(job["target"], frame(job), mode=job["upload"], **how)
     except reweave.Error as error:

@@ -93,7 +93,7 @@ class Statements(traffic.Traffic):
             job |= {"upload": UPLOADS[verb], "doomed": False}
             return job, ""
         value = f"v / (id - {low})" if job["doomed"] else "v"
-        rows = "f" if "frame" in job and job["driver"] == "python" else self.inputs.ranked
+        rows = drivers.FRAMED if "frame" in job and job["driver"] == "python" else self.inputs.ranked
         query = f"SELECT CAST({day} AS INT) AS day, '{job['name']}' AS job, id, {value} AS v "
         query += f"FROM {rows} WHERE id >= {low} AND id < {job['high']}"
         return job, self.inputs.tables["numbers"] + SQL[verb].format(query=query, **job)
@@ -105,6 +105,8 @@ class Statements(traffic.Traffic):
     def ask(self, job: Job, *flags: str, script: Path | None = None, **how: Any) -> dict[str, Any]:
         if "driver" not in job:
             return super().ask(job, *flags, script=script, **how)
+        if script and "frame" in job:  # Other rows count as another script.
+            job, script = job | {"source": job["source"] * 2}, None
         start, script = time.time(), script or self.cluster.folder / "jobs" / f"{job['name']}.sql"
         code, said = getattr(drivers, job["driver"])(self.cluster, job, script.read_text())
         return {"start": start, "end": time.time(), "code": code, "said": said[-700:], "interrupt": None}
