@@ -46,7 +46,9 @@ def python(cluster: Any, job: Job, script: str) -> Answer:
     how = {"job_id": job["id"], "progress": False}
     try:
         if script:
-            connection.sql(script, on_notice=len, **how, **({"frames": {"f": frame(job), "bulk": BULK}} if "frame" in job else {}))
+            connection.sql(
+                script, on_notice=len, **how, **({"frames": {"f": frame(job), "bulk": BULK}} if "frame" in job else {})
+            )
         else:
             connection.upload(job["target"], frame(job), mode=job["upload"], **how)
     except reweave.Error as error:

@@ -402,6 +402,28 @@ def an_export_that_succeeded_and_is_missing(it: Forgery) -> Expected:
     return "exports", "was missing"
 
 
+def a_view_that_gave_an_unknown_definition(it: Forgery) -> Expected:
+    job = it.job("look", lambda job: job["target"] == "public.v0" and job["tries"][0].get("state"))
+    job["tries"][0]["state"] = [("ghost", job["tries"][0]["state"][0][1])]
+    return "atomic", "read no version"
+
+
+def a_drivers_statement_that_succeeded_without_a_commit(it: Forgery) -> Expected:
+    it.job("names", lambda job: job.get("driver") == "flight")["id"] = "ghost"
+    return "once", "and committed []"
+
+
+def an_id_that_committed_in_both_its_places(it: Forgery) -> Expected:
+    _, log, version = it.statement("insert", lambda job: job["kind"] == "twin")
+    log.append(version)
+    return "once", "ran in two places"
+
+
+def a_build_whose_append_was_lost(it: Forgery) -> Expected:
+    it.job("build", bool)["found"]["appended"] = {}
+    return "dbt", "appended was built by"
+
+
 LIES = [lie for name, lie in list(globals().items()) if name.startswith(("a_", "an_"))]
 
 

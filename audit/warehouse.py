@@ -37,16 +37,14 @@ def counted(rows: list) -> Counter:
 class Judge:
     def __init__(self, record: Record, may_fail: Callable[[Job], bool]) -> None:
         self.record, self.may_fail = record, may_fail
-        self.catalog, self.tables = record["warehouse"]["catalog"], record["warehouse"]["tables"]
-        self.logs = self.tables | {CATALOG: self.catalog}
         self.jobs = {job["name"]: job for job in record["jobs"] if "target" in job}
+        self.catalog = self.by_name(record["warehouse"]["catalog"])
+        self.tables = {folder: self.by_name(versions) for folder, versions in record["warehouse"]["tables"].items()}
+        self.logs = self.tables | {CATALOG: self.catalog}
         self.rows = {folder: list(contents(versions)) for folder, versions in self.tables.items()}
         self.commits, self.aborts = defaultdict(list), defaultdict(list)
         self.known_at = {log: [version["seen"] for version in versions] for log, versions in self.logs.items()}
-        names = {job["id"]: name for name, job in self.jobs.items()}  # A driver cannot choose its id.
         for log, versions in self.logs.items():
-            for version in versions:
-                version["authors"] = [names.get(id, id) for id in version["authors"]]
             # A table's first version counts only through the catalog's commit that names it.
             for number, version in list(enumerate(versions))[log != CATALOG :]:
                 for name in version["authors"]:
@@ -55,6 +53,11 @@ class Judge:
                     self.known_at[log][number] = min([version["seen"], *told])
                 for name in version["aborts"]:
                     self.aborts[name].append(version["time"])
+
+    def by_name(self, versions: list[Version]) -> list[Version]:
+        """A log has ids, and a driver cannot make its job's id its name."""
+        names = {job["id"]: name for name, job in self.jobs.items()}
+        return [it | {"authors": [names.get(id, id) for id in it["authors"]]} for it in versions]
 
     def during(self, job: Job, log: str) -> range:
         """The versions that may have been the newest while the job ran. That before the first is -1."""
