@@ -15,11 +15,13 @@ from harness import ROOT
 from . import analysts, fleets, jobs, losses, operators, overruns, parquet, queries, results, rough, sharing, sickness, stores
 from .bench import Bench
 from .merge import merge
+from .others import others
 from .warehouse import warehouse
 
 BENCHMARKS = [
     jobs.local,
     parquet.parquet,
+    others,
     jobs.skew,
     jobs.memory,
     overruns.overruns,
@@ -68,7 +70,7 @@ def main():
     option("--stress", type=int, default=100, metavar="N", help="workers of stress and soak (%(default)s)")
     option("--soak-minutes", type=float, default=60, help="(%(default)s)")
     option("--tpc-scale", type=float, default=10, help="(%(default)s)")
-    option("--peers", nargs="+", default=[], choices=["DataFusion", "Ballista", "Spark"], help="of tpch and tpcds")
+    option("--peers", nargs="+", default=[], choices=["DataFusion", "Ballista", "Spark"], help="more engines")
     option("--only", metavar="REGEX", help="of the jobs, faults and queries in a benchmark, those whose name matches")
     option("--data", type=Path, default=ROOT / "target" / "benchmarks", help="keeps the inputs (target/benchmarks)")
     arguments = parser.parse_args()

@@ -110,8 +110,7 @@ def ballista(scratch, tables, cores):
             yield lambda query: timed(lambda: answer(query), [scheduler.pid, executor.pid])
 
 
-@contextmanager
-def spark(scratch, tables, cores):
+def spark_session(scratch, cores):
     """In local mode, with its default settings."""
     from pyspark.sql import SparkSession
 
@@ -126,11 +125,19 @@ def spark(scratch, tables, cores):
         # Shuffle files are deleted only when the driver collects its garbage.
         "spark.cleaner.periodicGC.interval": "30s",
     }
-    with SparkSession.builder.config(map=settings).getOrCreate() as session:
+    return SparkSession.builder.config(map=settings).getOrCreate()
+
+
+def java_pids():
+    return [child.pid for child in psutil.Process().children() if child.name() == "java"]
+
+
+@contextmanager
+def spark(scratch, tables, cores):
+    with spark_session(scratch, cores) as session:
         for name, files in tables.items():
             session.read.parquet(str(files)).createTempView(name)
-        java = [child.pid for child in psutil.Process().children() if child.name() == "java"]
-        yield lambda query: timed(lambda: session.sql(query).toArrow(), java)
+        yield lambda query: timed(lambda: session.sql(query).toArrow(), java_pids())
 
 
 ENGINES = {"Reweave": reweave, "DuckDB": duckdb, "DataFusion": datafusion_alone, "Ballista": ballista, "Spark": spark}

@@ -20,18 +20,19 @@ def times(runs):
     }
 
 
+def in_duckdb(bench, data, job):
+    with bench.scratch() as scratch, data.connect(bench.cores) as db, stopwatch() as figures:
+        db.execute(f"COPY ({data.query(job)}) TO '{scratch}/out.parquet'")
+    return figures
+
+
 def local(bench):
     """Each job against DuckDB. Reweave's time includes starting its processes, and DuckDB's does not."""
     data = bench.dataset()
-
-    def duckdb(job):
-        with bench.scratch() as scratch, data.connect(bench.cores) as db, stopwatch() as figures:
-            db.execute(f"COPY ({data.query(job)}) TO '{scratch}/out.parquet'")
-        return figures
-
     rows = []
     for job in bench.chosen(JOBS):
-        runs = bench.take_turns({"Reweave": lambda: bench.run_job(data, job)[0], "DuckDB": partial(duckdb, job)})
+        duckdb = partial(in_duckdb, bench, data, job)
+        runs = bench.take_turns({"Reweave": lambda: bench.run_job(data, job)[0], "DuckDB": duckdb})
         for engine, own in runs.items():
             ratios = {
                 f"DuckDB's {what} / this": runs["DuckDB"].median(what) / own.median(what) for what in ("wall", "cpu")

@@ -93,12 +93,12 @@ def compare(bench, folders, queries, peers):
 
 
 def tpch(bench):
-    """The 22 queries of TPC-H. In total: at most 1.25 x DuckDB, and faster than Ballista and Spark."""
+    """The 22 queries of TPC-H. In total: at most 1.15 x DuckDB, and faster than Ballista and Spark."""
     run_suite(bench, "tpch")
 
 
 def tpcds(bench):
-    """The 99 queries of TPC-DS. In total: at most 1.4 x DuckDB. Each: at most 4 x DuckDB, plus 50 ms."""
+    """The 99 queries of TPC-DS. In total: at most 1.15 x DuckDB. Each: at most 3 x DuckDB, plus 50 ms."""
     run_suite(bench, "tpcds")
 
 
