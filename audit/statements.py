@@ -98,9 +98,10 @@ class Statements(traffic.Traffic):
         query += f"FROM {rows} WHERE id >= {low} AND id < {job['high']}"
         return job, self.inputs.tables["numbers"] + SQL[verb].format(query=query, **job)
 
-    def send(self, kind: str, verb: str, target: str, user: str, rng: Random, **fixed: Any) -> None:
+    def send(self, kind: str, verb: str, target: str, user: str, rng: Random, **fixed: Any) -> Job:
         job, script = self.draw(kind, verb, target, user, rng, **fixed)
         self.submit(job, script, rng.choice(traffic.SIZES[:6]), rng)
+        return job
 
     def ask(self, job: Job, *flags: str, script: Path | None = None, **how: Any) -> dict[str, Any]:
         if "driver" not in job:
@@ -138,35 +139,36 @@ class Statements(traffic.Traffic):
     def uploads(self, rng: Random) -> None:
         how = some_driver(rng) | {"frame": True}
         if rng.random() < 0.5:
-            return self.names(rng, list(UPLOADS), **how)
-        return self.change_rows("inserts", rng.choice(["insert", "upsert"]), rng, **how)
+            self.names(rng, list(UPLOADS), **how)
+        else:
+            self.change_rows("inserts", rng.choice(["insert", "upsert"]), rng, **how)
 
     def twins(self, rng: Random) -> None:
         twins.race(self, rng)
 
     def restorer(self, rng: Random) -> None:
-        """Races a RESTORE with a VACUUM, of which only one is on the cluster. Nobody else has their table open."""
+        """Once a VACUUM has set out on the cluster, a run without one tries to RESTORE the files that it is to take."""
         target, sure = self.lasting("swept_apart"), {"doomed": False, "manner": "plain"}
-        for verb in "create_if", "overwrite":
-            self.send("sweeps", verb, target, ADMIN, rng, **sure)
-        time.sleep(0.3)  # Lets us read the new files before they can be deleted.
-        if not (versions := self.logs.tables.get(self.logs.entry(target).get("folder", ""))):
+        if any(self.send("sweeps", verb, target, ADMIN, rng, **sure)["code"] for verb in ("create_if", "overwrite")):
             return
-
-        def send(verb: str, where: dict[str, str]) -> None:
-            time.sleep(rng.uniform(0, 0.2))
-            self.send("sweeps", verb, target, ADMIN, rng, old=old, **sure, **where)
-
-        old = max(0, len(versions) - 2)
+        time.sleep(0.3)  # Lets us read the new version.
+        versions = self.logs.tables.get(self.logs.entry(target).get("folder", ""), [])
+        old = max((number - 1 for number, it in enumerate(versions) if it["removed"]), default=None)
+        sweep, script = self.draw("sweeps", "vacuum", target, ADMIN, rng, **sure)
         with ThreadPoolExecutor() as pool:
-            list(pool.map(send, rng.sample(["restore", "vacuum"], 2), [{}, {"driver": "alone"}]))
+            sweeping = pool.submit(self.submit, sweep, script, {}, rng)
+            while (state := self.status(sweep)) in (None, "preparing") and not sweeping.done():
+                time.sleep(0.01)
+            if old is not None and state in ("queued", "running", "committing", "succeeded"):
+                self.send("sweeps", "restore", target, ADMIN, rng, old=old, driver="alone", is_too_late=True, **sure)
+            sweeping.result()
         self.submit(self.begin("look", target=target, user=ADMIN), f"SELECT {COLUMNS} FROM {target}", {}, rng)
 
     def lasting(self, family: str) -> str:
         """A table that keeps its name. The `shared` ones have another writer, and the `swept` ones meet VACUUM."""
         return f"public.{family}{int((time.time() - self.began) // EPOCH)}"
 
-    def change_rows(self, kind: str, verb: str, rng: Random, **fixed: Any) -> None:
+    def change_rows(self, kind: str, verb: str, rng: Random, **fixed: Any) -> Job:
         target = self.lasting("swept" if kind == "sweeps" else rng.choice(["shared", "swept"]))
         if not (entry := self.logs.entry(target)):
             return self.send(kind, "create_if", target, "bo", rng)

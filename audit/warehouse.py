@@ -175,6 +175,8 @@ class Judge:
             yield "it ends", f"{job.get('verb')} {job['target']} by {job['user']}, exit {job['code']}: {said[-400:]}"
         if job["code"] == 0 and job.get("doomed"):
             yield "exact", "it divided by zero and succeeded"
+        if job["code"] == 0 and job.get("is_too_late"):
+            yield "retention", "it restored files that a VACUUM had set out to delete"
 
     def answers(self, job: Job) -> Iterator[Counter | None]:
         if not job["target"]:
