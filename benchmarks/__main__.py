@@ -14,6 +14,7 @@ from harness import ROOT
 
 from . import analysts, fleets, jobs, losses, operators, overruns, parquet, queries, results, rough, sharing, sickness, stores
 from .bench import Bench
+from .frames import frames
 from .merge import merge
 from .others import others
 from .warehouse import warehouse
@@ -42,6 +43,7 @@ BENCHMARKS = [
     queries.traps,
     queries.latency,
     results.results,
+    frames,
     parquet.selective,
     sharing.sharing,
     warehouse,

@@ -18,13 +18,21 @@ from importlib import metadata
 
 import pyarrow
 
+from . import _frames
 from ._progress import Progress
 
-__all__ = ["Connection", "Error", "connect", "sql"]
+__all__ = ["Connection", "Error", "connect", "sql", "upload"]
 
 _DISTRIBUTION = metadata.distribution("reweave-engine")
 _MOST_UNMAPPED_BYTES = 16 << 20
 _PROGRAM = next(file.locate() for file in _DISTRIBUTION.files if file.name == "reweave")
+_STATEMENTS = {
+    "create": "CREATE TABLE {} AS",
+    "append": "INSERT INTO {} BY NAME",
+    "replace": "CREATE OR REPLACE TABLE {} AS",
+    "create_append": "CREATE OR APPEND TABLE {} AS",
+}
+_NAME = r'(?:\w+|"(?:[^"]|"")+")'
 __version__ = _DISTRIBUTION.version
 
 
@@ -47,6 +55,12 @@ def sql(script, *, workers=None, memory=None, warehouse=None, **how):
     return Connection(coordinator=None, workers=workers, memory=memory, warehouse=warehouse).sql(script, **how)
 
 
+def upload(table, frame, *, workers=None, memory=None, warehouse=None, **how):
+    """Stores a data frame as a named table of `warehouse`, without a cluster. See `Connection.upload` for the rest."""
+    local = Connection(coordinator=None, workers=workers, memory=memory, warehouse=warehouse)
+    local.upload(table, frame, **how)
+
+
 def connect(address, *, token=None, tls_ca=None, tls_name=None, patience=None):
     """Names a cluster by `host:port`, or by `host:port,host:port` with a standby. Nothing is sent until a query."""
     if not address:
@@ -61,9 +75,25 @@ class Connection:
         # Settings travel in the environment, because other users can read a token on a command line.
         self._settings = {f"REWEAVE_{name.upper()}": str(it) for name, it in settings.items() if it is not None}
 
-    def sql(self, script, *, parameters=None, options=None, job_id=None, retry=False, progress=True, on_notice=None):
+    def upload(self, table, frame, *, mode="create", job_id=None, **how):
+        """Stores a data frame in a named table, in one commit. `table` is spelled as in SQL, such as `shop.sales`.
+
+        `mode` is `create`, `append`, `replace` or `create_append`. See `sql` for the rest.
+        """
+        if mode not in _STATEMENTS:
+            raise Error(f"mode is one of {', '.join(_STATEMENTS)}, not {mode!r}", 2, job_id)
+        if not isinstance(table, str) or not re.fullmatch(rf"{_NAME}(?:\.{_NAME}){{0,2}}", table):
+            raise Error('give the table\'s name first, spelled as in SQL: sales, shop.sales or "Odd name"', 2, job_id)
+        script = _STATEMENTS[mode].format(table) + " SELECT * FROM _uploaded_rows"
+        self.sql(script, frames={"_uploaded_rows": frame}, job_id=job_id, **how)
+
+    def sql(
+        self, script, *, frames=None, parameters=None, options=None, job_id=None, retry=False, progress=True,
+        on_notice=None,
+    ):
         """Runs a script and returns its rows as a `pyarrow.Table`, which is empty for a `COPY`.
 
+        `frames` maps names to data frames of pandas, Polars or Arrow, which the script reads as tables.
         `parameters`, `options`, `job_id` and `retry` are the command's `--set`, `--option`, `--job-id` and `--retry`.
         `on_notice` is given each line that would otherwise go to `sys.stderr`.
         """
@@ -74,11 +104,14 @@ class Connection:
         command += ["--retry"] if retry else []
         ours = ("REWEAVE_COORDINATOR", "REWEAVE_JOB_ID", "REWEAVE_RETRY", "REWEAVE_LOG_JSON")
         environment = {name: value for name, value in os.environ.items() if name not in ours} | self._settings
-        with tempfile.TemporaryFile() as text, tempfile.TemporaryFile() as rows:
+        with tempfile.TemporaryFile() as text, tempfile.TemporaryFile() as rows, contextlib.ExitStack() as files:
+            descriptors = {name: _write_frame(name, frame, files, job_id) for name, frame in (frames or {}).items()}
+            command += [f"--frame={name}=/dev/fd/{descriptor}" for name, descriptor in descriptors.items()]
             # The program refuses a script that is no UTF-8, as one with a lone surrogate then is.
             text.write(script.encode(errors="surrogatepass"))
             text.seek(0)
-            _run(command, job_id, Progress(progress), on_notice, stdin=text, stdout=rows, env=environment)
+            how = {"stdin": text, "stdout": rows, "env": environment, "pass_fds": tuple(descriptors.values())}
+            _run(command, job_id, Progress(progress), on_notice, **how)
             size = os.fstat(rows.fileno()).st_size
             if size == 0:
                 return pyarrow.table({})
@@ -96,6 +129,19 @@ class Connection:
             said = program.stderr.read().decode(errors="replace")
         if program.returncode != 0:
             raise Error(said.removeprefix("error: ").rstrip(), program.returncode, job_id)
+
+
+def _write_frame(name, frame, files, job_id):
+    """Returns the descriptor of a file that `files` will close."""
+    if not isinstance(name, str) or not re.fullmatch(r"\w{1,128}", name):
+        raise Error(f"a data frame's name has 1 to 128 letters, digits or _, unlike {name!r}", 2, job_id)
+    try:
+        file = files.enter_context(tempfile.TemporaryFile())
+        _frames.write(frame, file)
+    except Exception as error:
+        exit_code = 75 if isinstance(error, OSError) and error.errno else 2
+        raise Error(f"nothing new was run, since the data frame cannot be sent: {error}", exit_code, job_id) from error
+    return file.fileno()
 
 
 def _start(command, job_id, **how):

@@ -39,7 +39,7 @@ def test_the_command_and_the_guides_examples(home, cluster, tmp_path):
     done = python(home, "".join(blocks(GUIDE, "python")).replace("127.0.0.1:7420", cluster.address), tmp_path)
     for expected in blocks(GUIDE, "output"):
         assert expected.strip() in done.stdout
-    assert done.stderr.startswith("committed 2 rows") and len(done.stderr.splitlines()) == 1
+    assert [line[:16] for line in done.stderr.splitlines()] == ["committed 2 rows"] * 2
 
 
 def test_results_errors_and_credentials(home, tmp_path):

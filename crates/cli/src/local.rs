@@ -108,7 +108,12 @@ impl LocalCluster {
     ) -> Result<Self> {
         options.memory.map(reweave_worker::check_memory).transpose().map_err(usage)?;
         check_descriptors(options.count())?;
-        coordinator.state.get_or_insert_with(|| folder.path().join("state").display().to_string());
+        let own_state = folder.path().join("state").display().to_string();
+        // No successor would delete the uploads, so they go with the folder, unless workers may join from other machines.
+        if coordinator.state.is_none() && coordinator.listen.starts_with("127.") {
+            coordinator.uploads.get_or_insert(own_state.clone());
+        }
+        coordinator.state.get_or_insert(own_state);
         coordinator.expected_workers = options.count();
         coordinator.settle_warehouse().map_err(usage)?;
         let mut arguments = coordinator.storage.to_args();

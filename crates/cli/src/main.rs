@@ -12,6 +12,7 @@ mod allocator;
 mod credentials;
 mod demo;
 mod explain;
+mod frames;
 mod generate;
 mod inspect;
 mod interrupts;

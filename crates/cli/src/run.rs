@@ -49,6 +49,9 @@ pub struct Arguments {
     /// lines that tell the job's id and the exit code begin with this mark, which no quoted data can know
     #[arg(long, hide = true, value_name = "MARK")]
     embedded: Option<String>,
+    /// For the Python package: upload the Arrow IPC stream in FILE, for the script to read as the table NAME
+    #[arg(long = "frame", hide = true, value_name = "NAME=FILE", value_parser = crate::script::name_and_value)]
+    frames: Vec<(String, String)>,
     #[command(flatten)]
     target: Target,
 }
@@ -64,7 +67,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn run_script(arguments: Arguments) -> Result<()> {
-    let Arguments { script, job_id, retry, events, format, patience, embedded, target } = arguments;
+    let Arguments { script, job_id, retry, events, format, patience, embedded, frames, target } = arguments;
     let (mut submission, note) = script.read()?;
     if let Some(id) = job_id {
         (submission.id, submission.has_new_id, submission.retry) = (id, false, retry.then_some(0));
@@ -81,6 +84,17 @@ async fn run_script(arguments: Arguments) -> Result<()> {
     }
     let advice = format!("try again with `reweave run --job-id {}`", submission.id);
     let run_on = async |client: &Client| {
+        let frames = tokio::select! {
+        biased;
+        frames = crate::frames::upload(client, &submission, &frames) => frames,
+        () = interrupts.next() => Err(anyhow!("interrupted")),
+        };
+        // No table has been asked about earlier runs of the id.
+        let frames = frames.map_err(|error| match exit_code(&error) == 1 && submission.may_have_committed() {
+            true => Problem::new(ProblemKind::Unavailable, format!("nothing new was run: {error:#}")).into(),
+            false => error,
+        })?;
+        let submission = Submission { frames, ..submission.clone() };
         let progress = if embedded.is_some() { Progress::embedded() } else { Progress::new() };
         let mut status = follow(client, &submission, &mut interrupts, progress, &advice).await?;
         if let (true, Some(error), Some(note)) = (status.bad_script, &mut status.error, note) {

@@ -22,6 +22,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::jobs::history::History;
 use crate::jobs::ledger::Ledger;
 use crate::jobs::overflow;
+use crate::jobs::uploads::{self, Uploads};
 use crate::log::record::{self, Outcome, Record, StoredBatch};
 use crate::log::replay;
 use crate::log::snapshot::Snapshot;
@@ -46,6 +47,7 @@ pub struct Active {
     pub peers: Peers,
     pub ledger: Mutex<Ledger>,
     pub history: History,
+    pub uploads: Uploads,
     /// Cancelled when the term ends, which stops every task that belongs to it.
     pub term_ended: CancellationToken,
     /// Notified when the log has it that a job computes no more.
@@ -73,6 +75,7 @@ impl Active {
             adoptions.into_iter().for_each(|record| state.record(record));
             let term_ended = process.stopped.child_token();
             let active = Active {
+                uploads: Uploads::new(&process, term.log),
                 process,
                 peers: state.peers.clone(),
                 desk: Desk::open(state, term_ended.clone())?,
@@ -108,6 +111,7 @@ impl Active {
         active.spawn(active.clone().expire_history());
         active.spawn(active.clone().count_inodes());
         active.spawn(overflow::keep_sweeping(active.clone(), term));
+        active.spawn(uploads::keep_sweeping(active.clone()));
         Ok(active)
     }
 

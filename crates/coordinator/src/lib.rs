@@ -28,7 +28,7 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `api` | The port, its routes, and the calls behind them |
-//! | `jobs` | One job's driver, commit, ledger, events and history |
+//! | `jobs` | One job's driver, commit, ledger, events, uploads and history |
 //! | `workers` | Each worker's control connection, and the probe of its kernel |
 //! | `state`, `active`, `process` | The decisions, one term as the active coordinator, and what outlives a term |
 //! | `planning` | The planner processes, and the catalog that they read |
@@ -51,3 +51,4 @@ pub use api::server::start;
 pub use jobs::event::{Event, EventKind, PlannedRead, PlannedTask};
 pub use options::{DEFAULT_ADDRESS, Options, PlannerOptions};
 pub use planning::{explain_alone, serve_as_planner};
+pub use rations::intake::Received;

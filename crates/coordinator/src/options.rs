@@ -34,6 +34,12 @@ pub struct Options {
     /// A folder, or an s3://, gs:// or az:// location, for named tables and their catalog
     #[arg(long, env = "REWEAVE_WAREHOUSE", value_name = "URL")]
     pub warehouse: Option<String>,
+    /// A folder or location that all workers can read, for data frames until their jobs end [default: --overflow, --warehouse or --state]
+    #[arg(long, env = "REWEAVE_UPLOADS", value_name = "URL")]
+    pub uploads: Option<String>,
+    /// How large the data frames of one statement may be
+    #[arg(long, env = "REWEAVE_MAX_UPLOAD", value_name = "SIZE", default_value = "4GiB")]
+    pub max_upload: ByteSize,
     /// How many jobs run at once, not counting those of a lower priority
     #[arg(long, env = "REWEAVE_MAX_RUNNING", value_name = "N", default_value_t = 64)]
     pub max_running: usize,

@@ -50,6 +50,8 @@ pub struct Process {
     pub state: Folder,
     pub rows: Folder,
     pub overflow: Option<Overflow>,
+    pub uploads_location: Url,
+    pub uploads: Overflow,
     /// The job logs that it has been active for. Only the last is still in use.
     pub logs: Mutex<Vec<u64>>,
     pub room: Room,
@@ -114,6 +116,10 @@ impl Process {
         let overflow = options.overflow.as_deref().filter(|it| !it.is_empty()).map(parse_location).transpose();
         options.overflow = overflow.context("--overflow")?.as_ref().map(show_location);
         let overflow = options.overflow.as_deref().map(|location| Overflow::open(&stores, location)).transpose()?;
+        let uploads =
+            [&options.uploads, &options.overflow, &options.warehouse].into_iter().flatten().find(|it| !it.is_empty());
+        let uploads_location = uploads.map_or(Ok(location.clone()), |it| parse_location(it)).context("--uploads")?;
+        let uploads = Overflow::open(&stores, &show_location(&uploads_location))?.folder("uploads");
         guard_logs(options.for_planners());
         Ok(Self {
             planners: Planners::new(options.for_planners()),
@@ -130,6 +136,8 @@ impl Process {
             state,
             rows,
             overflow,
+            uploads_location,
+            uploads,
             logs: Mutex::default(),
             counters: Mutex::default(),
             panics: Mutex::default(),

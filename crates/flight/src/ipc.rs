@@ -73,11 +73,8 @@ pub fn schema_bytes(schema: &Schema) -> Result<Bytes> {
 /// The values that a client binds, as an IPC stream, which only a planner process decodes.
 pub async fn read_parameters(first: FlightData, rest: Streaming<FlightData>) -> Result<Bytes> {
     let (mut messages, mut stream) = (stream::iter([Ok(first)]).chain(rest), Vec::new());
-    while let Some(FlightData { data_header: header, data_body: body, .. }) = messages.try_next().await? {
-        if !header.is_empty() {
-            check_claims(&header, &body)?;
-            stream.extend([&[0xff; 4], &(header.len() as u32).to_le_bytes(), &header[..], &body[..]].concat());
-        }
+    while let Some(message) = messages.try_next().await? {
+        append(&message, &mut stream)?;
         if stream.len() > LARGEST_MESSAGE {
             return Err(invalid("the parameters are too large"));
         }
@@ -85,12 +82,20 @@ pub async fn read_parameters(first: FlightData, rest: Streaming<FlightData>) -> 
     Ok(stream.into())
 }
 
-/// Arrow's reader allocates whatever size a message claims, and a failed allocation would end the process.
-fn check_claims(header: &[u8], body: &[u8]) -> Result<()> {
+/// Adds a message to an IPC stream, and returns its header, if it has one.
+pub fn append<'a>(message: &'a FlightData, stream: &mut Vec<u8>) -> Result<Option<arrow::ipc::Message<'a>>> {
+    let FlightData { data_header: header, data_body: body, .. } = message;
+    if header.is_empty() {
+        return Ok(None);
+    }
+    // Arrow's reader allocates whatever size a message claims, and a failed allocation would end the process.
     let message = arrow::ipc::root_as_message(header).map_err(invalid)?;
     let batch = message.header_as_record_batch().or_else(|| message.header_as_dictionary_batch()?.data());
     if message.bodyLength() != body.len() as i64 || batch.is_some_and(|batch| batch.compression().is_some()) {
-        return Err(invalid("the parameters must be whole and uncompressed"));
+        return Err(invalid("rows and parameters must be whole and uncompressed"));
     }
-    Ok(())
+    for piece in [&[0xff; 4], &(header.len() as u32).to_le_bytes(), &header[..], &body[..]] {
+        stream.extend_from_slice(piece);
+    }
+    Ok(Some(message))
 }

@@ -5,10 +5,11 @@
 //! calls is which values have yet to run. So there are no sessions to expire, and statements and tickets stay good when a
 //! standby takes over. Values must then be bound again, as drivers do for each run.
 //!
-//! Left out: transactions, Substrait plans and bulk ingestion. The coordinator takes SQL and nothing else.
+//! Left out: transactions and Substrait plans.
 
 mod browse;
 mod info;
+mod ingest;
 mod ipc;
 mod query;
 mod replies;
@@ -22,17 +23,18 @@ use arrow_flight::{
     PutResult, SchemaResult, Ticket,
 };
 use axum::Router;
+use axum::body::Body;
 use axum::extract::{Path, Request, State};
 use axum::http::header::{AUTHORIZATION, USER_AGENT};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
-use reweave_coordinator::Coordinator;
+use reweave_coordinator::{Coordinator, Received};
 use reweave_protocol::User;
 use reweave_protocol::http::token;
-use tonic::Streaming;
 use tonic::server::Grpc;
+use tonic::{Status, Streaming};
 use tonic_prost::ProstCodec;
 
 use crate::query::{Call, Handle, UnusedBindings};
@@ -60,13 +62,19 @@ async fn answer(
     });
     let agent = request.headers().get(USER_AGENT).and_then(|agent| agent.to_str().ok());
     let is_from_java = agent.is_some_and(|agent| agent.contains("grpc-java"));
-    let call = &Call { coordinator, unused_bindings, user, options: options.collect(), is_from_java };
+    let received = request.extensions().get::<Received>().cloned().unwrap_or_default();
+    let call = &Call { coordinator, unused_bindings, user, received, options: options.collect(), is_from_java };
     match method.as_str() {
         "Handshake" => handshake(request).await,
         "GetFlightInfo" => serve(request, |descriptor, _| call.flight_info(descriptor)).await,
         "GetSchema" => serve(request, |descriptor, _| call.schema(descriptor)).await,
         "DoGet" => serve(request, |ticket, _| call.get(ticket)).await,
-        "DoPut" => serve(request, |first, rest| call.put(first, rest)).await,
+        "DoPut" => {
+            // The library would take a client's cancel for the end of its rows.
+            let broken = |error| Status::aborted(format!("nothing was run: {error}"));
+            let request = request.map(|body| Body::from_stream(body.into_data_stream().map_err(broken)));
+            serve(request, |first, rest| call.put(first, rest)).await
+        }
         "DoAction" => serve(request, |action, _| call.act(action)).await,
         _ => unsupported(&method).into_http(),
     }
@@ -131,9 +139,15 @@ impl Call {
     }
 
     async fn put(&self, first: FlightData, rest: Streaming<FlightData>) -> Result<Replies<PutResult>> {
-        let command = unpack(&first.flight_descriptor.clone().unwrap_or_default().cmd)?;
-        let values = ipc::read_parameters(first, rest).await?;
+        // ADBC's driver sends its command with the first batch.
+        let nameless =
+            || invalid("the driver has sent no command, as for data without any batch: give it one empty batch");
+        let command = unpack(&first.flight_descriptor.as_ref().ok_or_else(nameless)?.cmd)?;
         let reply = |message: Vec<u8>| Ok(one(PutResult { app_metadata: message.into() }));
+        if let Command::CommandStatementIngest(ingest) = command {
+            return reply(DoPutUpdateResult { record_count: self.ingest(ingest, first, rest).await? }.encode_to_vec());
+        }
+        let values = ipc::read_parameters(first, rest).await?;
         let update = match command {
             Command::CommandPreparedStatementQuery(query) => {
                 let handle = self.bind(&query.prepared_statement_handle, values).await?.encode_to_vec().into();

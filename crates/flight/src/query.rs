@@ -12,7 +12,7 @@ use arrow_flight::{CancelStatus, FlightInfo};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
-use reweave_coordinator::Coordinator;
+use reweave_coordinator::{Coordinator, Received};
 use reweave_protocol::User;
 use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind, Submission, new_job_id};
 use reweave_sql::MAY_BE_FRACTION;
@@ -102,6 +102,7 @@ pub struct Call {
     pub coordinator: Coordinator,
     pub unused_bindings: UnusedBindings,
     pub user: User,
+    pub received: Received,
     pub options: BTreeMap<String, String>,
     pub is_from_java: bool,
 }
@@ -204,7 +205,7 @@ impl Call {
         }
     }
 
-    async fn wait_for_success(&self, id: &str) -> Result<JobStatus> {
+    pub async fn wait_for_success(&self, id: &str) -> Result<JobStatus> {
         // Drivers and their users take UNAVAILABLE as leave to send a statement again, which would repeat a COPY.
         let unknown = |problem: Problem| match problem.kind {
             ProblemKind::Forbidden => status(problem),

@@ -3,6 +3,7 @@
 //! | Request | Answer |
 //! |---|---|
 //! | `POST /api/jobs` with a [`Submission`] | [`JobStatus`] |
+//! | `PUT /api/uploads/ID/NONCE` with an Arrow IPC stream, ahead of the submission with that id and nonce | [`FramePart`] |
 //! | `POST /api/aborted-runs` with a [`Submission`] | [`Submission::aborted_runs`], or `null` if the table does not tell at once |
 //! | `GET /api/jobs` | [`JobStatus`] of each recent job, newest first, as a [summary](JobStatus::summary) |
 //! | `GET /api/jobs/ID?wait_ms=N` | [`JobStatus`], once the job has ended or the wait is over. A failure is checked against the job's table, unless `this_run=true` |
@@ -23,6 +24,8 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 const LISTED_SCRIPT_BYTES: usize = 16 << 10;
+/// A usual part, and one row of 16 MiB.
+pub const LARGEST_FRAME_PART: usize = 21 << 20;
 /// How the error of a job begins if its cluster may not ask its table about the id.
 pub const TABLE_NOT_ASKED: &str = "its table could not be asked";
 
@@ -51,6 +54,20 @@ pub struct Submission {
     /// How many aborted runs the id's table showed before a retry was first sent. It starts no run after any later one, so its
     /// repeats are harmless even on a cluster that has forgotten it.
     pub aborted_runs: Option<u32>,
+    /// The data frames that the script may read, whose parts have been uploaded.
+    pub frames: Vec<Frame>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Frame {
+    pub name: String,
+    pub parts: Vec<FramePart>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FramePart {
+    pub bytes: u64,
+    pub checksum: u64,
 }
 
 impl Submission {

@@ -16,7 +16,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::api::{JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
+use crate::api::{FramePart, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
 use crate::{Gate, http};
 
 /// A coordinator that sends nothing for this long, beyond what it was asked to wait, is taken for stalled.
@@ -88,6 +88,12 @@ impl Client {
 
     pub async fn submit(&self, submission: &Submission) -> Result<JobStatus, Problem> {
         parse(self.request(Method::POST, "jobs", Duration::ZERO, json(submission)?).await?)
+    }
+
+    /// Stores a part of one of the submission's frames. Each try waits about twice as long as the last, for a slow link's sake.
+    pub async fn upload(&self, Submission { id, nonce, .. }: &Submission, part: Vec<u8>) -> Result<FramePart, Problem> {
+        let wait_after = |waited| if waited < self.patience { waited } else { Duration::ZERO };
+        parse(self.request_waiting(Method::PUT, &format!("uploads/{id}/{nonce}"), wait_after, part.into()).await?)
     }
 
     pub async fn aborted_runs(&self, submission: &Submission) -> Result<Option<u32>, Problem> {

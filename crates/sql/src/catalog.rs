@@ -23,6 +23,7 @@ pub struct Catalog {
     pub(crate) script: Arc<Script>,
     pub(crate) warehouse: Option<Arc<Warehouse>>,
     pub(crate) user: User,
+    pub(crate) frames: Pinned,
 }
 
 impl Catalog {
@@ -38,7 +39,16 @@ impl Catalog {
 
     /// With the warehouse behind it, which is changed on behalf of this user.
     pub fn with_warehouse(&self, warehouse: Option<Arc<Warehouse>>, user: User) -> Catalog {
-        Catalog { script: self.script.clone(), warehouse, user }
+        Catalog { script: self.script.clone(), warehouse, user, frames: Pinned::new() }
+    }
+
+    /// Adds a data frame that the user has uploaded, for the script that is prepared with this catalog.
+    pub async fn add_frame(&mut self, name: &str, parts: Vec<reweave_tables::File>, stores: &Stores) -> Result<()> {
+        let key = crate::frames::key(name)?;
+        match self.frames.insert(key, reweave_tables::frames::pin(name, parts, stores).await?.into()) {
+            Some(_) => Err(crate::Error::BadScript(format!("two data frames are named {name}, if case is ignored"))),
+            None => Ok(()),
+        }
     }
 
     /// The warehouse's schemas, and all tables and views in order of name.

@@ -17,6 +17,7 @@ mod error;
 mod file_names;
 mod fixes;
 pub mod format_9;
+mod frames;
 mod information_schema;
 mod insert;
 pub mod limits;
@@ -126,7 +127,7 @@ pub async fn prepare(
     catalog: &Catalog,
     stores: &Arc<Stores>,
 ) -> Result<Prepared> {
-    let mut script = Script::parse(Source::fill(script, parameters)?)?;
+    let mut script = frames::declare(Script::parse(Source::fill(script, parameters)?)?, &catalog.frames)?;
     let mut warehouse = Reader::new(catalog, stores);
     let definition = warehouse.define(&script, folder).await?;
     let replacement = definition.as_ref().and_then(|it| it.query.clone());
@@ -331,7 +332,7 @@ impl Prepared {
         let plan = match &self.plan {
             Some(plan) => plan.clone(),
             None => {
-                let mut script = Script::parse(self.script.clone())?;
+                let mut script = frames::declare(Script::parse(self.script.clone())?, &self.tables)?;
                 let catalog =
                     self.excerpt.apply(&Script::parse_declarations(self.catalog.clone())?.into(), &mut script)?;
                 optimized_plan(&Scope::new(&catalog, &script, &state), &self.tables)?

@@ -138,6 +138,7 @@ impl<'a> Scope<'a> {
         for (key, table) in self.pin_all(reached, folder, stores).await {
             pinned.insert(key, table?);
         }
+        pinned.extend(self.script.frames.clone());
         if self.calls_for_file_names() {
             file_names::pin_again(&mut pinned);
         }
@@ -517,6 +518,11 @@ impl ContextProvider for StatementScope<'_> {
     fn get_table_source(&self, name: TableReference) -> DataFusionResult<Arc<dyn TableSource>> {
         if let Some(table) = self.tables.get(edits::TARGET).filter(|_| name.table() == edits::TARGET) {
             return Ok(Arc::new(PinnedTable(table.clone())));
+        }
+        if let Some(frame) = self.scope.script.frames.get(name.table())
+            && !self.scope.is_in_catalog(self.visible)
+        {
+            return Ok(Arc::new(PinnedTable(frame.clone())));
         }
         let meaning = self.scope.resolve_name(&name, self.visible);
         let plan = match &meaning {

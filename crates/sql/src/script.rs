@@ -44,6 +44,8 @@ pub struct Script {
     /// What `information_schema` shows besides the declarations.
     pub listings: Vec<Listing>,
     pub schemas: Vec<String>,
+    /// The client's [data frames](crate::frames).
+    pub frames: crate::scan::Pinned,
 }
 
 /// A CREATE EXTERNAL TABLE or a CREATE VIEW.

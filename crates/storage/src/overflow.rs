@@ -1,4 +1,4 @@
-//! The files under `--overflow`: `_reweave_overflow/LOG/JOB/NAME-PART`.
+//! The files under `--overflow`: `_reweave_overflow/LOG/JOB/NAME-PART`. Uploaded data frames are kept alike.
 //!
 //! An output is cut into parts that are objects of their own. So it is never in memory whole, and a writer that is killed
 //! leaves no unfinished upload, which a listing would not show.
@@ -59,17 +59,17 @@ impl Overflow {
         Ok(Self { store, path: path.join(FOLDER), is_on_disk: !url.has_host() })
     }
 
-    pub fn folder(&self, number: u64) -> Self {
-        Self { path: self.path.clone().join(number.to_string()), ..self.clone() }
+    pub fn folder(&self, name: impl ToString) -> Self {
+        Self { path: self.path.clone().join(name.to_string()), ..self.clone() }
     }
 
-    /// The numbers of the folders in this one.
-    pub async fn folders(&self) -> Result<Vec<u64>> {
+    /// The names of the folders in this one, as far as they are of this type.
+    pub async fn folders<Name: std::str::FromStr>(&self) -> Result<Vec<Name>> {
         let found = self.store.list_with_delimiter(Some(&self.path)).await?.common_prefixes;
         Ok(found.iter().filter_map(|folder| folder.filename()?.parse().ok()).collect())
     }
 
-    fn part(&self, name: &str, offset: u64) -> Path {
+    pub fn part(&self, name: &str, offset: u64) -> Path {
         self.path.clone().join(format!("{name}-{}", offset / OVERFLOW_PART_BYTES))
     }
 
@@ -106,7 +106,7 @@ impl Overflow {
             return Ok(self.store.delete_stream(files.boxed()).try_for_each(async |_| Ok(())).await?);
         }
         self.if_on_disk(|folder| {
-            std::fs::remove_dir_all(&folder)?;
+            std::fs::remove_dir_all(&folder).or_else(|error| if folder.try_exists()? { Err(error) } else { Ok(()) })?;
             // Our folders above it go too, if that has emptied them.
             let mut above = folder.ancestors().skip(1).take(2).filter(|it| is_in_overflow(&it.to_string_lossy()));
             let _ = above.try_for_each(std::fs::remove_dir);

@@ -65,7 +65,11 @@ pub(crate) struct Source {
 
 impl Source {
     pub fn open(file: &File, stores: &Stores) -> Result<Source> {
-        let (store, path) = stores.open(&file.url, Access::Read)?;
+        Source::open_as(file, Access::Read, stores)
+    }
+
+    pub fn open_as(file: &File, access: Access, stores: &Stores) -> Result<Source> {
+        let (store, path) = stores.open(&file.url, access)?;
         Ok(Source {
             file: Arc::new(file.clone()),
             store,

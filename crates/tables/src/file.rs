@@ -17,6 +17,8 @@ pub enum Format {
     Csv,
     Parquet,
     Delta,
+    /// An uploaded [data frame](crate::frames). It has no name in SQL.
+    Frame,
 }
 
 impl FromStr for Format {

@@ -11,6 +11,7 @@
 //! | Modules, each using only those below it | Do |
 //! |---|---|
 //! | `pin`, `output`, `read` | The three things that the crate is asked for |
+//! | `frames` | Pins and reads the data frames that clients upload |
 //! | `table`, `listing`, `stream_log` | A table's files, and their division into tasks |
 //! | `text`, `columnar` | Decode JSON lines and CSV, and Parquet |
 //! | `delta` | Applies a Delta table's deletion vectors and statistics |
@@ -24,6 +25,7 @@ pub mod encoded;
 mod fetch;
 mod file;
 pub mod format_9;
+pub mod frames;
 mod listing;
 mod other_tables;
 mod output;

@@ -14,7 +14,7 @@ use futures::FutureExt;
 use futures::channel::mpsc;
 use futures::future::{BoxFuture, Fuse};
 use futures::stream::{self, BoxStream, Stream, StreamExt, TryStreamExt};
-use reweave_storage::Stores;
+use reweave_storage::{Access, Stores};
 
 use crate::fetch::{REQUESTS_AHEAD, ReadAhead, Source};
 use crate::scan::Decoded;
@@ -49,10 +49,12 @@ pub fn read(scan: Scan, parts: Vec<FilePart>, stores: Arc<Stores>, skipped: Arc<
     let (read_ahead, scan) = (ReadAhead::new(scan.ahead_bytes, &stores), Arc::new(scan));
     let prefilter = columnar::Prefilter::of(&scan);
     let open = move |part: FilePart| -> Result<_> {
-        let source = Source::open(&part.file, &stores)?;
+        let access = if scan.layout.format == Format::Frame { Access::Internal } else { Access::Read };
+        let source = Source::open_as(&part.file, access, &stores)?;
         let (file, scan, schema) = (source.file.clone(), scan.clone(), schema.clone());
         let sections = match scan.layout.format {
             Format::Json | Format::Csv => text::read(&scan, source, &part, skipped.clone(), read_ahead.clone())?,
+            Format::Frame => crate::frames::read(scan.clone(), source, read_ahead.clone()),
             Format::Parquet | Format::Delta => {
                 columnar::read(scan.clone(), source, part, read_ahead.clone(), stores.clone(), prefilter.clone())
             }

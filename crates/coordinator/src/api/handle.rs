@@ -212,7 +212,14 @@ impl Coordinator {
 
 impl Coordinator {
     /// Starts a job, or attaches to the one with this id. It returns at once, with the job still preparing.
-    pub async fn submit(&self, mut submission: Submission, user: &User) -> Result<JobStatus, Problem> {
+    pub async fn submit(&self, submission: Submission, user: &User) -> Result<JobStatus, Problem> {
+        if submission.frames.is_empty() {
+            return self.start_or_attach(submission, user).await;
+        }
+        self.upload(&submission.id, submission.nonce, user)?.serve(self.start_or_attach(submission, user), false).await
+    }
+
+    async fn start_or_attach(&self, mut submission: Submission, user: &User) -> Result<JobStatus, Problem> {
         if submission.id.is_empty() {
             (submission.id, submission.has_new_id) = (api::new_job_id(), true);
         }
@@ -290,7 +297,8 @@ impl Coordinator {
         let conflict = if status.user != request.user {
             format!("job {name} belongs to {}", status.user)
         } else if status.script_hash != request.script_hash {
-            format!("job {name} was already submitted with another script or other --set values")
+            let rows = if repeated.is_some_and(|it| !it.frames.is_empty()) { ", or other data frames" } else { "" };
+            format!("job {name} was already submitted with another script or other --set values{rows}")
         } else if let Some((commit, repeated)) = status.commit.as_ref().zip(repeated)
             && let Some(table) = self.other_table(commit, repeated, &request, user).await?
         {

@@ -4,8 +4,8 @@ use std::net::IpAddr;
 use std::sync::{Arc, Once};
 use std::time::Duration;
 
-use axum::body::Body;
-use axum::extract::{DefaultBodyLimit, Path, Query, Request, State};
+use axum::body::{Body, Bytes};
+use axum::extract::{DefaultBodyLimit, FromRequest, Path, Query, Request, State};
 use axum::http::header::{CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
 use axum::http::uri::Authority;
 use axum::http::{HeaderValue, StatusCode};
@@ -13,7 +13,8 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
-use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind};
+use futures::TryFutureExt;
+use reweave_protocol::api::{FramePart, JobState, JobStatus, LARGEST_FRAME_PART, Problem, ProblemKind};
 use reweave_protocol::http::{accept_control, token};
 use reweave_protocol::{Stranger, User, control};
 use reweave_scheduler::JobId;
@@ -77,6 +78,7 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
         .route("/api/drain", post(drain))
         .route("/api/explain", post(explain))
         .layer(DefaultBodyLimit::max(LARGEST_SCRIPT))
+        .route("/api/uploads/{job}/{nonce}", put(upload).layer(DefaultBodyLimit::max(LARGEST_FRAME_PART)))
         .route(control::PATH, get(connect_worker))
         .route(&rows_path, put(store_rows))
         .with_state(coordinator.clone())
@@ -115,9 +117,10 @@ async fn check(here: Here, peer: Extension<Arc<Peer>>, mut request: Request, nex
         let user = gate.identify(token).ok_or_else(|| Problem::new(ProblemKind::Unauthenticated, reason))?;
         peer.stranger.recognize();
         peer.counted.call_once(|| peer.clients.add(&user.name, peer.closed.clone()));
-        let (body, _held) = here.process.intake.count(&user.name, std::mem::take(request.body_mut()));
+        let (body, received) = here.process.intake.count(&user.name, std::mem::take(request.body_mut()));
         *request.body_mut() = body;
         request.extensions_mut().insert(user);
+        request.extensions_mut().insert(received.clone());
         return Ok(next.run(request).await);
     }
     Ok(next.run(request).await)
@@ -194,6 +197,23 @@ async fn rows(
 ) -> Answer<Response> {
     let rows = here.rows_part(&job, query.ended_ms, part, &user).await?;
     Ok(([(CONTENT_TYPE, "application/vnd.apache.arrow.stream")], rows).into_response())
+}
+
+async fn upload(
+    here: Here,
+    user: Asker,
+    Path((job, nonce)): Path<(String, u64)>,
+    request: Request,
+) -> Answer<Json<FramePart>> {
+    let part = Bytes::from_request(request, &()).map_err(|error| match error.status() {
+        StatusCode::PAYLOAD_TOO_LARGE => Problem::new(ProblemKind::BadRequest, error),
+        _ => Problem::new(ProblemKind::Unavailable, error),
+    });
+    json(match here.upload(&job, nonce, &user).map(Arc::new) {
+        Ok(upload) => upload.serve(part.and_then(|part| upload.store(part)), true).await,
+        // A client that is cut off while it sends would hear no reason.
+        Err(refusal) => part.await.and(Err(refusal)),
+    })
 }
 
 async fn connect_worker(here: Here, mut request: Request) -> Answer<Response> {

@@ -335,7 +335,8 @@ impl Driver {
         let (priority, options) = read_options(&submission)?;
         let may_have_successor = !self.active.process.options.throwaway;
         let user = reweave_warehouse::User { name: self.asker().user, is_admin: self.is_admins };
-        let question = Question::Prepare { submission: submission.clone(), run, may_have_successor, user };
+        let frames = self.active.uploads.files_of(&self.active.process, &submission, &user.name)?;
+        let question = Question::Prepare { submission: submission.clone(), run, may_have_successor, user, frames };
         let prepare = || self.ask::<PreparedScript>(question.clone(), &submission, STORAGE_PATIENCE);
         let mut answer = prepare().await?;
         let room = loop {

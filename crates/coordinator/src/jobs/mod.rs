@@ -10,4 +10,5 @@ pub(crate) mod overflow;
 pub(crate) mod refusals;
 pub(crate) mod submission;
 pub(crate) mod time_left;
+pub mod uploads;
 pub(crate) mod vacuum;

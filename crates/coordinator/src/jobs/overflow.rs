@@ -60,7 +60,7 @@ async fn sweep(active: &Active, overflow: &Overflow, term: Term) -> Result<()> {
         ours.folder(job).delete().await?;
     }
     let patience = ABANDONED_AFTER.min(active.process.options.retention);
-    for log in overflow.folders().await?.into_iter().filter(|&log| log != term.log) {
+    for log in overflow.folders::<u64>().await?.into_iter().filter(|&log| log != term.log) {
         let written = overflow.folder(log).last_written().await?;
         let was_ours = active.process.logs.lock().contains(&log);
         if was_ours || written.and_then(|time| time.elapsed().ok()).is_some_and(|age| age > patience) {

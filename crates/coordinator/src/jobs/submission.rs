@@ -8,7 +8,10 @@ const USUAL_SLOT_MEMORY: u64 = 2 << 30;
 
 /// Tells whether a job id is used again for the same work. It is stored, so it must not change between versions.
 pub fn script_hash(submission: &Submission) -> String {
-    let text = serde_json::json!([submission.script, submission.parameters]).to_string();
+    let mut text = serde_json::json!([submission.script, submission.parameters]).to_string();
+    if !submission.frames.is_empty() {
+        text += &serde_json::json!(submission.frames).to_string();
+    }
     format!("{:032x}", twox_hash::XxHash3_128::oneshot(text.as_bytes()))
 }
 

@@ -125,7 +125,13 @@ impl Server {
             // No other question leads to a change.
             _ => User { is_admin: true, ..User::default() },
         };
-        let (catalog, stores) = (&self.catalog.1.with_warehouse(self.warehouse.clone(), user), &self.stores);
+        let (mut catalog, stores) = (self.catalog.1.with_warehouse(self.warehouse.clone(), user), &self.stores);
+        if let Question::Prepare { submission, frames, .. } = &question {
+            for (frame, parts) in submission.frames.iter().zip(frames) {
+                catalog.add_frame(&frame.name, parts.clone(), stores).await.map_err(rejected_for_now)?;
+            }
+        }
+        let catalog = &catalog;
         let outputs_of = async |it: Submission| {
             reweave_sql::outputs_of(&it.script, &it.parameters, it.folder.as_deref(), catalog, stores).await
         };
@@ -148,7 +154,7 @@ impl Server {
         };
         let mut payload = Vec::new();
         let answer = match question {
-            Question::Prepare { submission, run, may_have_successor, user } => {
+            Question::Prepare { submission, run, may_have_successor, user, .. } => {
                 let mut prepared = prepare(&submission).await.map_err(rejected_for_now)?;
                 let (run, elsewhere) = match (&self.warehouse, &prepared.written_name, prepared.destination()) {
                     (Some(warehouse), Some(name), Some(table)) => {

@@ -32,6 +32,8 @@ pub enum Question {
         run: u32,
         may_have_successor: bool,
         user: reweave_warehouse::User,
+        /// The files of each of the submission's frames.
+        frames: Vec<Vec<reweave_tables::File>>,
     },
     /// The answer is the table and its verdict on the job, if it has one.
     FindCommit(Table, JobIdentity),

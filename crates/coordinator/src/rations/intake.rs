@@ -33,6 +33,19 @@ pub struct Intake {
     unread_events: Budgets<String>,
 }
 
+/// The room that a request's body has taken so far. Each user's request has this among its extensions.
+#[derive(Clone, Default)]
+pub struct Received(Arc<Mutex<Option<Share>>>);
+
+impl Received {
+    /// For a long request that has passed on all but so many of its bytes.
+    pub fn keep_only(&self, bytes: usize) {
+        if let Some(held) = &mut *self.0.lock() {
+            drop(held.split(held.num_permits().saturating_sub(bytes)));
+        }
+    }
+}
+
 impl Intake {
     pub fn new() -> Self {
         Self {
@@ -70,14 +83,14 @@ impl Intake {
 
     /// A body that fails once the user's unanswered requests are too large together. Keep the second value until the
     /// request is answered.
-    pub fn count(&self, user: &str, body: Body) -> (Body, Arc<Mutex<Option<Share>>>) {
-        let (budgets, user, held) = (self.requests.clone(), user.to_owned(), Arc::new(Mutex::new(None::<Share>)));
+    pub fn count(&self, user: &str, body: Body) -> (Body, Received) {
+        let (budgets, user, held) = (self.requests.clone(), user.to_owned(), Received::default());
         let counted = held.clone();
         let count = move |chunk: Result<Bytes, axum::Error>| {
             let chunk = chunk?;
             let too_many = || axum::Error::new("too many of your requests are waiting: try again later");
             let more = budgets.try_take(user.clone(), chunk.len()).ok_or_else(too_many)?;
-            match &mut *counted.lock() {
+            match &mut *counted.0.lock() {
                 Some(held) => held.merge(more),
                 none => *none = Some(more),
             }

@@ -3,7 +3,7 @@
 //! | Statement | Writes its rows to | Its verdict is in |
 //! |---|---|---|
 //! | COPY, INSERT and their like | The table | The table |
-//! | CREATE OR REPLACE of a Delta table that exists, and ADD COLUMN | The table, which so keeps its history | The table |
+//! | CREATE OR REPLACE or OR APPEND of a Delta table that exists, and ADD COLUMN | The table, which so keeps its history | The table |
 //! | Any other CREATE TABLE without a LOCATION | A new folder | The catalog |
 //! | All others, which have no rows | | The catalog |
 
@@ -105,7 +105,8 @@ impl Reader<'_> {
         let snapshot = self.snapshot().await?.expect("there is a warehouse");
         let table = delta_table(&snapshot, &key)?.as_ref().map(show_location);
         let all = snapshot.ever_named(&key)?.iter().map(show_location).chain(catalog.clone()).unique().collect();
-        let is_always_new = matches!(ddl, Some(Ddl::CreateTable { if_exists: IfExists::Fail | IfExists::Skip, .. }));
+        let is_always_new =
+            matches!(ddl, Some(Ddl::CreateTable { if_exists: IfExists::Fail | IfExists::Skip, or_appends: false, .. }));
         Ok(Outputs { present: table.filter(|_| !is_always_new).or(catalog), all, name: Some(key) })
     }
 
@@ -167,7 +168,13 @@ impl Reader<'_> {
                 Action::Nothing
             }
             Ddl::AddColumns { if_table_exists: true, .. } if !exists => Action::Nothing,
-            Ddl::CreateTable { if_exists, not_null } => {
+            Ddl::CreateTable { or_appends: true, .. } if let Some(table) = delta_table(catalog, key)? => {
+                // A table whose files are missing must not be begun anew.
+                lifted_for(self.columns_at(&table)).await?;
+                let options = WriteOptions::parse([("mode", "append".into())]).ok();
+                return Ok(Definition { options, ..Definition::at(table) });
+            }
+            Ddl::CreateTable { if_exists, not_null, .. } => {
                 let columns = Some(Columns::Define { not_null: not_null.clone() });
                 if let (IfExists::Replace, Some(location)) = (if_exists, delta_table(catalog, key)?) {
                     return Ok(Definition { columns, ..Definition::at(location) });

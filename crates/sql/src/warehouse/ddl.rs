@@ -18,6 +18,8 @@ pub enum Ddl {
     CreateTable {
         if_exists: IfExists,
         not_null: Vec<String>,
+        /// If there is a Delta table of that name, the rows are added to it.
+        or_appends: bool,
     },
     /// `clauses` are those of a CREATE EXTERNAL TABLE, without the location. A Delta table has none.
     Register {
@@ -50,9 +52,11 @@ impl Column {
 pub fn parse(mut words: Words) -> Result<Option<Query>> {
     let words = &mut words;
     let (key, ddl) = if words.eat("CREATE TABLE") {
-        return create_table(words, false).map(Some);
+        return create_table(words, false, false).map(Some);
     } else if words.eat("CREATE OR REPLACE TABLE") {
-        return create_table(words, true).map(Some);
+        return create_table(words, true, false).map(Some);
+    } else if words.eat("CREATE OR APPEND TABLE") {
+        return create_table(words, false, true).map(Some);
     } else if words.eat("CREATE SCHEMA") || words.eat("CREATE DATABASE") {
         let action = Action::Create(Entry { kind: Kind::Schema, ..Entry::default() }, if_exists(words, false)?);
         (key(words, Kind::Schema)?, Ddl::Edit(action))
@@ -148,7 +152,10 @@ fn column(words: &mut Words) -> Result<Column> {
     Ok(Column { name, data_type, is_nullable: words.eat("NULL") || !words.eat("NOT NULL") })
 }
 
-fn create_table(words: &mut Words, replaces: bool) -> Result<Query> {
+fn create_table(words: &mut Words, replaces: bool, or_appends: bool) -> Result<Query> {
+    if or_appends && words.starts_with("IF NOT EXISTS") {
+        return plan_err!("say OR APPEND or IF NOT EXISTS, but not both");
+    }
     let (if_exists, key, start) = (if_exists(words, replaces)?, key(words, Kind::Table)?, *words);
     let mut columns = if words.starts_with("(") { words.list_in_brackets(column)? } else { Vec::new() };
     // These are kept as a CREATE EXTERNAL TABLE spells them, in case a LOCATION follows.
@@ -204,10 +211,11 @@ fn create_table(words: &mut Words, replaces: bool) -> Result<Query> {
         return plan_err!("the table has two columns named {twice}");
     }
     let not_null = columns.into_iter().filter(|column| !column.is_nullable).map(|column| column.name).collect();
+    let needs = if or_appends { &[Privilege::Insert] } else { Privilege::ALL };
     let output = Output {
         partition_by,
         options: WriteOptions::parse([("overwrite_schema", "true".into())]).expect("it is a valid option"),
-        ..Output::new(Target::Catalog(key, Ddl::CreateTable { if_exists, not_null }.into()), Privilege::ALL)
+        ..Output::new(Target::Catalog(key, Ddl::CreateTable { if_exists, not_null, or_appends }.into()), needs)
     };
     Ok(Query::new(QueryKind::Rows(rows), Some(output)))
 }

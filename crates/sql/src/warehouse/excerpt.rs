@@ -114,7 +114,7 @@ impl Excerpt {
             macros: catalog.macros.clone(),
             listings: self.listings.clone(),
             schemas: self.schemas.clone(),
-            query: None,
+            ..Script::default()
         };
         for text in &self.declarations {
             let mut stored = Script::parse_declarations(Source::new(text.clone()))?;

@@ -130,6 +130,7 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
     let mut inferred = match format {
         Format::Json | Format::Csv => text::infer(format, &mut options, stored, &mut files, stores).await?,
         Format::Parquet | Format::Delta => columnar::infer(stored, None, &mut files, stores).await?,
+        Format::Frame => unreachable!("no script can declare a table of this format"),
     };
     options.duration_units = inferred.duration_units.clone();
     options.untyped = inferred.untyped.clone();

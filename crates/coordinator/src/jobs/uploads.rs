@@ -1,0 +1,244 @@
+//! The data frames that clients send ahead of their jobs, in `_reweave_overflow/uploads/LOG/USER-JOB-NONCE/` under `--uploads`.
+//!
+//! Parts are stored as they come, and are never decoded here. A submission lists its parts with their checksums, so a job
+//! reads all that was meant or fails. Nothing is logged: a folder's name tells whose it is, also to a successor.
+//!
+//! Invariant: a folder is kept while its client is sending or its job is live, and no longer.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use backon::Retryable;
+use bytes::Bytes;
+use parking_lot::Mutex;
+use reweave_protocol::User;
+use reweave_protocol::api::{self, FramePart, Problem, ProblemKind, Submission};
+use reweave_storage::{Overflow, describe, url_of};
+use reweave_tables::{File, frames};
+use tokio::time::{Instant, sleep};
+use twox_hash::{XxHash3_64, XxHash3_128};
+
+use crate::Coordinator;
+use crate::active::Active;
+use crate::jobs::commit::PAUSES;
+use crate::jobs::driver::STORAGE_PATIENCE;
+use crate::jobs::submission::failed;
+use crate::process::Process;
+
+/// A client that has sent neither a part nor its job for this long, or for `--retention`, has gone.
+const SILENCE: Duration = Duration::from_secs(120);
+const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
+/// So often the store is asked for what a predecessor has left, or a late write.
+const LISTING_INTERVAL: Duration = Duration::from_secs(600);
+/// Another job log may be another cluster's, or one that was lost. Its uploads go when it has stored none for this long.
+const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
+/// A part counts as at least this large, which bounds their number.
+const LEAST_PART_BYTES: u64 = 64 << 10;
+
+pub struct Uploads {
+    log: u64,
+    folder: Overflow,
+    known: Mutex<HashMap<String, Known>>,
+}
+
+#[derive(Default)]
+struct Known {
+    bytes: u64,
+    requests: usize,
+    /// Whether its client will make another request, if any has told. The first no is final.
+    comes_back: Option<bool>,
+    awaited_until: Option<Instant>,
+}
+
+fn prefix_of(user: &str) -> String {
+    format!("{:032x}-", XxHash3_128::oneshot(user.as_bytes()))
+}
+
+fn name_of(user: &str, job: &str, nonce: u64) -> String {
+    format!("{}{job}-{nonce:x}", prefix_of(user))
+}
+
+/// What stands for an upload where `--state` is rationed among jobs. No job's number is so high.
+fn ration_of(name: &str) -> u64 {
+    XxHash3_64::oneshot(name.as_bytes()) | 1 << 63
+}
+
+fn check_size(process: &Process, bytes: u64) -> Result<(), Problem> {
+    let most = process.options.max_upload;
+    let refusal = format!("one statement may upload {most} (--max-upload): send it in pieces, or as Parquet files");
+    if bytes <= most.as_u64() { Ok(()) } else { Err(Problem::new(ProblemKind::BadRequest, refusal)) }
+}
+
+fn after_silence(process: &Process) -> Option<Instant> {
+    Some(Instant::now() + SILENCE.min(process.options.retention))
+}
+
+impl Uploads {
+    pub fn new(process: &Process, log: u64) -> Self {
+        Self { log, folder: process.uploads.folder(log), known: Mutex::default() }
+    }
+
+    /// The files of each of a submission's frames.
+    pub fn files_of(&self, process: &Process, of: &Submission, user: &str) -> Result<Vec<Vec<File>>, Problem> {
+        let sizes = of.frames.iter().flat_map(|frame| &frame.parts).map(|part| part.bytes.max(LEAST_PART_BYTES));
+        check_size(process, sizes.fold(0, u64::saturating_add))?;
+        let folder = self.folder.folder(name_of(user, &of.id, of.nonce));
+        let file = |&FramePart { bytes, checksum }: &FramePart| {
+            let url = url_of(&process.uploads_location, &folder.part(&format!("{checksum:x}"), 0));
+            frames::stored_part(url, bytes, checksum)
+        };
+        Ok(of.frames.iter().map(|frame| frame.parts.iter().map(file).collect()).collect())
+    }
+}
+
+/// One request's hold on an upload.
+pub struct Upload {
+    active: Arc<Active>,
+    name: String,
+}
+
+impl Drop for Upload {
+    fn drop(&mut self) {
+        let mut known = self.active.uploads.known.lock();
+        let known = known.get_mut(&self.name).expect("it is not forgotten while it is held");
+        known.requests -= 1;
+        known.awaited_until = after_silence(&self.active.process).filter(|_| known.comes_back == Some(true));
+    }
+}
+
+impl Coordinator {
+    /// Holds the upload for the submission with this id and nonce.
+    pub fn upload(&self, job: &str, nonce: u64, user: &User) -> Result<Upload, Problem> {
+        api::check_job_id(job)?;
+        let (active, name, prefix) = (self.active()?, name_of(&user.name, job, nonce), prefix_of(&user.name));
+        let mut known = active.uploads.known.lock();
+        let is_open = |it: &Known| it.requests > 0 || it.awaited_until.is_some_and(|until| until > Instant::now());
+        let open = known.iter().filter(|(other, it)| other.starts_with(&prefix) && is_open(it)).count();
+        if open >= self.process.options.max_per_user && !user.admin && !known.contains_key(&name) {
+            return Err(Problem::new(
+                ProblemKind::Busy,
+                format!("{open} of your uploads are under way: try again later"),
+            ));
+        }
+        known.entry(name.clone()).or_default().requests += 1;
+        drop(known);
+        Ok(Upload { active, name })
+    }
+}
+
+impl Upload {
+    /// Serves a request that its client repeats until it has an answer. After a success it may have `more` to send.
+    pub(crate) async fn serve<T>(
+        &self,
+        request: impl Future<Output = Result<T, Problem>>,
+        more: bool,
+    ) -> Result<T, Problem> {
+        self.active.uploads.known.lock().entry(self.name.clone()).or_default().comes_back.get_or_insert(true);
+        let answer = request.await;
+        if !answer.as_ref().map_or_else(|problem| problem.kind == ProblemKind::Unavailable, |_| more) {
+            self.active.uploads.known.lock().entry(self.name.clone()).or_default().comes_back = Some(false);
+        }
+        answer
+    }
+
+    pub async fn store(self: &Arc<Self>, part: Bytes) -> Result<FramePart, Problem> {
+        // A write cannot be called back, so it keeps the hold even if the client hangs up.
+        let put = |name: String| {
+            let (upload, part) = (self.clone(), part.clone());
+            tokio::spawn(async move { upload.active.uploads.folder.folder(&upload.name).put(&name, 0, part).await })
+        };
+        let Active { process, uploads, .. } = &*self.active;
+        let (bytes, checksum, began) = (part.len() as u64, frames::checksum(&part), Instant::now());
+        let counted = bytes.max(LEAST_PART_BYTES);
+        check_size(process, uploads.known.lock()[&self.name].bytes + counted)?;
+        let mut _room = None;
+        if process.uploads_location == process.location {
+            let full = |_| {
+                failed("the uploaded rows do not fit on the disk of --state or --dir: give --uploads another place")
+            };
+            _room = Some(process.room.take(ration_of(&self.name), bytes).await.map_err(full)?);
+        }
+        // A sweep removes the folders that it has emptied, which may be just as this one is made.
+        let mut errors = 0;
+        let may_pass = |error: &reweave_storage::Error| {
+            errors += 1;
+            errors < 3 || error.is_transient() && began.elapsed() < STORAGE_PATIENCE
+        };
+        let put = || async { put(format!("{checksum:x}")).await.map_err(object_store::Error::from)? };
+        let stored = put.retry(PAUSES).when(may_pass).await;
+        stored.map_err(|error| failed(format!("cannot store the uploaded rows: {}", describe(&error))))?;
+        uploads.known.lock().entry(self.name.clone()).or_default().bytes += counted;
+        Ok(FramePart { bytes, checksum })
+    }
+}
+
+/// Call it before the inherited jobs are resumed.
+pub fn keep_sweeping(active: Arc<Active>) -> impl Future<Output = ()> {
+    let is_inherited = of_live_jobs(&active);
+    let mut listing_due = (!active.process.options.throwaway).then(Instant::now);
+    async move {
+        loop {
+            let mut outcome = sweep(&active).await;
+            if let Some(due) = listing_due.as_mut().filter(|due| **due <= Instant::now()) {
+                outcome =
+                    list(&active, &is_inherited).await.map(|()| *due = Instant::now() + LISTING_INTERVAL).and(outcome);
+            }
+            if let Err(error) = outcome {
+                tracing::warn!("cannot clean up --uploads: {}", describe(&error));
+                sleep(STORAGE_PATIENCE).await;
+            }
+            sleep(SWEEP_INTERVAL).await;
+        }
+    }
+}
+
+/// Unless its job was inherited, the client of what is found may still be sending, or about to submit the job again.
+async fn list(
+    Active { process, uploads, .. }: &Active,
+    is_inherited: impl Fn(&str) -> bool,
+) -> reweave_storage::Result<()> {
+    for log in process.uploads.folders::<u64>().await? {
+        let folder = process.uploads.folder(log);
+        if log == uploads.log {
+            for name in folder.folders::<String>().await? {
+                let found = Known {
+                    awaited_until: after_silence(process).filter(|_| !is_inherited(&name)),
+                    ..Known::default()
+                };
+                uploads.known.lock().entry(name).or_insert(found);
+            }
+        } else if folder.last_written().await?.and_then(|it| it.elapsed().ok()).is_some_and(|it| it > ABANDONED_AFTER) {
+            folder.delete().await?;
+        }
+    }
+    Ok(())
+}
+
+/// Tells the uploads for the jobs that are live now.
+fn of_live_jobs(active: &Active) -> impl Fn(&str) -> bool + use<> {
+    let jobs: Vec<_> = active.ledger.lock().jobs.values().cloned().collect();
+    let live = jobs.iter().map(|job| job.borrow()).filter(|job| !job.status.state.has_ended());
+    let live: HashSet<_> = live.map(|job| prefix_of(&job.status.user) + &job.status.id).collect();
+    move |name| name.rsplit_once('-').is_some_and(|(job, _)| live.contains(job))
+}
+
+async fn sweep(active: &Active) -> reweave_storage::Result<()> {
+    let Uploads { folder, known, .. } = &active.uploads;
+    let is_left = |it: &Known| it.requests == 0 && it.awaited_until.is_none_or(|until| until <= Instant::now());
+    // A job is in the ledger before its submission lets go, so looking in this order never misses both.
+    let left: Vec<_> = known.lock().iter().filter(|(_, it)| is_left(it)).map(|(name, _)| name.clone()).collect();
+    if left.is_empty() {
+        return Ok(());
+    }
+    let is_read = of_live_jobs(active);
+    for name in left.iter().filter(|name| !is_read(name)) {
+        // A coordinator that has been replaced does not know its successor's jobs.
+        if active.has_lease() {
+            folder.folder(name).delete().await?;
+            active.process.room.forget(ration_of(name));
+            known.lock().retain(|other, it| other != name || !is_left(it));
+        }
+    }
+    Ok(())
+}

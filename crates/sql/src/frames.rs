@@ -1,0 +1,30 @@
+//! A client's data frames are views that its script declares before all else. So they hide the tables of their names, and no
+//! stored view can read one.
+
+use reweave_tables::Format;
+
+use crate::scan::Pinned;
+use crate::script::Script;
+use crate::source::Source;
+use crate::{Error, Result};
+
+/// A frame is pinned under this and its name. With no dot or slash, that is no path's key.
+const PREFIX: &str = "data frame ";
+
+pub fn key(name: &str) -> Result<String> {
+    if (1..=128).contains(&name.len()) && name.chars().all(|it| it.is_alphanumeric() || it == '_') {
+        return Ok(format!("{PREFIX}{}", name.to_ascii_lowercase()));
+    }
+    Err(Error::BadScript(format!("a data frame's name has 1 to 128 letters, digits or _, unlike {name:.200?}")))
+}
+
+/// Declares the frames among these tables.
+pub fn declare(mut script: Script, tables: &Pinned) -> Result<Script> {
+    for (key, table) in tables.iter().filter(|(_, table)| table.layout.format == Format::Frame) {
+        let Some(name) = key.strip_prefix(PREFIX).filter(|name| self::key(name).is_ok()) else { continue };
+        let view = Source::new(format!(r#"CREATE VIEW "{name}" AS SELECT * FROM "{key}""#));
+        script.declarations.splice(..0, Script::parse_declarations(view)?.declarations);
+        script.frames.insert(key.clone(), table.clone());
+    }
+    Ok(script)
+}
