@@ -61,7 +61,13 @@ def digest(query: str) -> object:
 @contextlib.contextmanager
 def reweave(scratch: Path, cores: int) -> Iterator[Merge]:
     with Cluster(scratch, cores, memory="512MiB") as cluster:
-        yield lambda table, source: cluster.run(STATEMENT.format(target=f"'{table}'", source=f"'{source}'"))
+
+        def run(table: Path, source: Path) -> None:
+            client = cluster.submit(STATEMENT.format(target=f"'{table}'", source=f"'{source}'")).client
+            # A wait with a limit looks only every 50 ms.
+            assert client.wait(patience_s=None) == 0, client.output()
+
+        yield run
 
 
 def by_deltalake(table: Path, source: Path) -> None:
@@ -117,11 +123,12 @@ def timed(bench: Bench, engine: Merge, source: Path, expected: object) -> dict[s
 
 def merge(bench: Bench) -> None:
     """A MERGE of 1% into as many parcels as --scans says, with 512 MiB for each worker."""
-    data, rows = bench.kept(f"merge-{bench.scans}", partial(make, bench.scans)), []
+    data = bench.kept(f"merge-{bench.scans}", partial(make, bench.scans))
     with bench.scratch() as scratch, contextlib.ExitStack() as stack:
         engines = {"Reweave": stack.enter_context(reweave(scratch, bench.cores)), "deltalake": by_deltalake}
         if "Spark" in bench.peers:
             engines["Spark"] = stack.enter_context(spark(scratch, bench.cores))
+        contenders = {}
         for name in bench.chosen(sources(0)):
             source = data / f"{name}.parquet"
             fresh = f"FROM '{source}' WHERE service <> 'STALE'"
@@ -129,10 +136,12 @@ def merge(bench: Bench) -> None:
                 f"FROM '{data}/parcels/*.parquet' ANTI JOIN ({fresh}) USING (parcel_id) UNION ALL {fresh}"
             )
             # The others refuse a key that the source has twice, whatever the clauses' conditions.
-            chosen = ["Reweave"] if name == "hot key" else engines
-            runs = bench.take_turns({it: partial(timed, bench, engines[it], source, expected) for it in chosen})
-            rows += [
-                {"Source": name, "Engine": engine, "Seconds": it.every("wall"), "CPU seconds": it.every("cpu", 1)}
-                for engine, it in runs.items()
-            ]
-    print_table(rows)
+            for engine in ["Reweave"] if name == "hot key" else engines:
+                contenders[name, engine] = partial(timed, bench, engines[engine], source, expected)
+        runs = bench.take_turns(contenders)
+    print_table(
+        [
+            {"Source": name, "Engine": engine, "Seconds": it.every("wall"), "CPU seconds": it.every("cpu", 1)}
+            for (name, engine), it in runs.items()
+        ]
+    )
