@@ -51,6 +51,39 @@ def test_only_the_files_with_a_changed_row_are_rewritten(sql, tmp_path):
     assert not files(table)
 
 
+@pytest.mark.parametrize("group_rows", [7_000, 100_000])
+def test_a_file_is_divided_only_for_many_edits(cluster, tmp_path, group_rows):
+    table, count, options = tmp_path / "t", 60_000, {"task_bytes": 200_000}
+    how = {"mode": "append", "writer_properties": deltalake.WriterProperties(max_row_group_size=group_rows)}
+    for ids in (range(-10, 0), range(count), range(count, count + 10)):
+        deltalake.write_deltalake(table, pa.table({"id": ids, "n": [0] * len(ids)}), **how)
+    ids, expected = range(-3, count + 20), dict.fromkeys(range(-10, count + 10), 0)
+
+    def merge(source, **how):
+        statement = f"""MERGE INTO '{table}' t USING (SELECT value AS id, value AS n FROM {source}) s ON t.id = s.id
+            WHEN MATCHED AND s.id % 5 = 1 THEN DELETE WHEN MATCHED AND s.id % 7 <> 2 THEN UPDATE SET *
+            WHEN NOT MATCHED THEN INSERT *"""
+        return cluster.run(statement, **how)
+
+    def divides(result):
+        return any("repartition (skew)" in stage["title"] for stage in result.events.stages().values())
+
+    twice = merge(f"(FROM range({count}) UNION ALL SELECT 40002)", options=options, code=1)
+    assert divides(twice) and "id = 40002" in twice.stderr
+    few = merge("(VALUES (0), (0)) v (value)", options=options, code=1)
+    assert not divides(few) and "id = 0" in few.stderr
+    assert divides(merge(f"range({ids.start}, {ids.stop})", options=options))
+    for id in ids:
+        if id in expected and id > 0 and id % 5 == 1:
+            del expected[id]
+        elif id not in expected or id % 7 != 2:
+            expected[id] = id
+    rows = deltalake.DeltaTable(table).to_pyarrow_table().sort_by("id").to_pylist()
+    assert [(row["id"], row["n"]) for row in rows] == sorted(expected.items())
+    removed = [it["path"] for it in actions(table, deltalake.DeltaTable(table).version(), "remove")]
+    assert len(removed) == len(set(removed)) == 3
+
+
 def test_a_clause_without_a_match_sees_only_its_own_side(sql):
     sql("CREATE TABLE t AS FROM (VALUES (1, 10), (2, 20)) v (id, n)")
     sql("""

@@ -5,6 +5,8 @@
 //!
 //! Invariant: the rows keep their order, and each takes at most one edit, or the job fails.
 
+use std::ops::Range;
+
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, MutableArrayData, RecordBatch, make_array, new_null_array};
 use arrow::compute::{concat_batches, filter, filter_record_batch};
 use arrow::datatypes::Int64Type;
@@ -28,6 +30,12 @@ pub struct Patch {
     /// Those of the table's columns, for messages.
     pub names: Vec<String>,
     pub clauses: Vec<Clause>,
+}
+
+/// Neighbouring rows that one clause edits.
+struct Run {
+    rows: Range<usize>,
+    clause: usize,
 }
 
 fn integers(batch: &RecordBatch, column: usize) -> &[i64] {
@@ -83,25 +91,29 @@ impl Patch {
         edited: &[usize],
         output: &Selection,
     ) -> Result<RecordBatch> {
-        let mut is_kept = vec![true; rows.num_rows()];
-        for (&row, &clause) in edited.iter().zip(integers(edits, 1)) {
-            is_kept[row] = self.clauses[clause as usize] != Clause::Delete;
+        let (mut is_kept, mut runs) = (vec![true; rows.num_rows()], Vec::<Run>::new());
+        for (&row, clause) in edited.iter().zip(integers(edits, 1).iter().map(|&it| it as usize)) {
+            is_kept[row] = self.clauses[clause] != Clause::Delete;
+            match runs.last_mut() {
+                Some(run) if (run.rows.end, run.clause) == (row, clause) => run.rows.end += 1,
+                _ => runs.push(Run { rows: row..row + 1, clause }),
+            }
         }
         let assigned =
-            output.build(rows.num_rows(), |column| self.assign(column, rows.column(column), edits, edited))?;
+            output.build(rows.num_rows(), |column| self.assign(column, rows.column(column), edits, &runs))?;
         Ok(filter_record_batch(&assigned, &is_kept.into())?)
     }
 
     /// One column's values after the edits.
-    fn assign(&self, column: usize, old: &ArrayRef, edits: &RecordBatch, edited: &[usize]) -> Result<ArrayRef> {
-        let numbers = integers(edits, 1);
+    fn assign(&self, column: usize, old: &ArrayRef, edits: &RecordBatch, runs: &[Run]) -> Result<ArrayRef> {
         // The old values are the first source. Each clause that gives the column some values is another.
         let (mut sources, mut source_of) = (vec![old.to_data()], vec![None; self.clauses.len()]);
         for (number, clause) in self.clauses.iter().enumerate() {
             if let Clause::Assign(pairs) = clause
                 && let Some(&(_, from)) = pairs.iter().find(|(to, _)| *to == column)
             {
-                let is_own = BooleanArray::from_iter(numbers.iter().map(|&it| Some(it == number as i64)));
+                let is_own =
+                    BooleanArray::from_unary(edits.column(1).as_primitive::<Int64Type>(), |it| it == number as i64);
                 let values = cast_exactly(&filter(edits.column(from), &is_own)?, old.data_type()).map_err(|error| {
                     exec_datafusion_err!("{} does not fit in the Delta table: {}", self.names[column], error.message())
                 })?;
@@ -114,11 +126,11 @@ impl Patch {
         }
         let mut new = MutableArrayData::new(sources.iter().collect(), false, old.len());
         let mut taken = vec![0; sources.len()];
-        for (&row, &number) in edited.iter().zip(numbers) {
-            let Some(source) = source_of[number as usize] else { continue };
-            new.try_extend(0, taken[0], row)?;
-            new.try_extend(source, taken[source], taken[source] + 1)?;
-            (taken[0], taken[source]) = (row + 1, taken[source] + 1);
+        for Run { rows, clause } in runs {
+            let Some(source) = source_of[*clause] else { continue };
+            new.try_extend(0, taken[0], rows.start)?;
+            new.try_extend(source, taken[source], taken[source] + rows.len())?;
+            (taken[0], taken[source]) = (rows.end, taken[source] + rows.len());
         }
         new.try_extend(0, taken[0], old.len())?;
         Ok(make_array(new.freeze()))

@@ -2,7 +2,7 @@
 //!
 //! The query has read only the columns that the statement names, and gives [edits](Work::Edit). Those are shuffled by their
 //! places, with cuts between files. A small stage lists the files that have any. Each of those is then read, patched and written
-//! by one task, or a large one by several. So the table's own rows are never shuffled.
+//! by one task, or by several if it is large or has many edits. So the table's own rows are never shuffled.
 //!
 //! Invariant: a file that the last stage reads is read whole, and is removed by the commit. Its tasks read all its edits.
 
@@ -67,15 +67,13 @@ impl Planner<'_> {
         let is_edited = |place| !self.runner.gives_values() || edited.contains(&ScalarValue::Int64(place));
         let files = files.into_iter().filter(|file| is_edited(Some(file.first_place()))).collect_vec();
 
-        let rewritten = table.filter(|_| !files.is_empty()).map(|table| {
-            let bucket = |part: &FilePart| starts.partition_point(|start| *start <= part.file.first_place()) as u32;
-            let tasks = table.divide(&files, self.rewriting_bytes(table, &files)).into_iter().map(|parts| {
-                let read = edits.read(bucket(&parts[0])..bucket(&parts[parts.len() - 1]) + 1).read;
-                Task { reads: vec![read], ..task_for(parts) }
-            });
+        let mut rewritten = None;
+        if let Some(table) = table.filter(|_| !files.is_empty()) {
+            let tasks = self.rewriting_tasks(table, &files, &edits, &starts).await?;
             let sort = Operator::Sort { keys: vec![SortKey::ascending(0)], fetch: None };
-            rewriting(patch(true, vec![scan_of(table), extend(reader(&edits.types), sort, &[])]), tasks.collect())
-        });
+            let inputs = vec![scan_of(table), extend(reader(&edits.types), sort, &[])];
+            rewritten = Some(rewriting(patch(true, inputs), tasks));
+        }
         if let Some(rewritten) = rewritten.clone().filter(|_| !is_edited(None)) {
             return Ok((rewritten, schema));
         }
@@ -89,15 +87,64 @@ impl Planner<'_> {
 
     /// Runs a stage that lists the first place of each file with an edit, and NULL if there is a new row.
     async fn edited_files(&self, edits: &Exchange) -> Result<HashSet<ScalarValue>> {
-        let groups = coalesce(&edits.bucket_bytes(), self.settings.coalesced_bytes(edits.bytes)).into_iter();
-        let reads = groups.flat_map(|buckets| match buckets.len() {
-            1 => self.even_slices(edits, buckets.start as u32),
-            _ => vec![edits.read(buckets.start as u32..buckets.end as u32)],
+        let (sizes, target) = (edits.bucket_bytes(), self.settings.coalesced_bytes(edits.bytes));
+        let reads = coalesce(&sizes, target).into_iter().flat_map(|group| {
+            // A large bucket is grouped with those of its neighbours that seem empty.
+            let [start, end] = [group.start, group.end].map(|it| it as u32);
+            let Some(large) = (start..end).find(|&it| sizes[it as usize] > 2 * target) else {
+                return vec![edits.read(start..end)];
+            };
+            let around = [start..large, large + 1..end].into_iter().filter(|it| !it.is_empty());
+            around.map(|it| edits.read(it)).chain(edits.slices(large, sizes[large as usize] / target)).collect()
         });
         let first = BinaryExpr::new(column(0), logical_expr::Operator::BitwiseAnd, literal(-PLACES_IN_A_FILE));
         let places = Fragment { is_preliminary: true, ..edits.read_by(&reads.collect_vec()) };
         let firsts = places.project(vec![Arc::new(first)])?.map(|rows| distinct(rows, None));
         Ok(self.values_of(firsts, "list the files to rewrite", u64::MAX).await?.into_iter().collect())
+    }
+
+    /// Where a file's edits are most of the job, they are repartitioned, and each task takes a stretch of its rows. That goes by
+    /// the size of the edits, so a statement leaves no more files than an append of those might, and a small one divides none.
+    async fn rewriting_tasks(
+        &self,
+        table: &Table,
+        files: &[&File],
+        edits: &Exchange,
+        starts: &[i64],
+    ) -> Result<Vec<Task>> {
+        let bucket_of = |file: &File| starts.partition_point(|start| *start <= file.first_place()) as u32;
+        let (usual, share) =
+            (self.rewriting_bytes(table, files), self.settings.spread_file_bytes(table.scan_bytes(files)));
+        let (mut runs, mut divided, mut moves) = (vec![Vec::new()], Vec::new(), Vec::new());
+        for of_bucket in files.chunk_by(|a, b| bucket_of(a) == bucket_of(b)) {
+            let (bucket, bytes) = (bucket_of(of_bucket[0]), table.scan_bytes(of_bucket));
+            let shares = bytes.min(edits.read(bucket..bucket + 1).bytes) / share;
+            if let ([file], 2..) = (of_bucket, shares) {
+                let stretches = file.stretches(table.rows(of_bucket) as u64, shares.max(bytes.div_ceil(usual)));
+                let (starts, stretches): (Vec<_>, Vec<_>) = stretches.unzip();
+                moves.push((bucket..bucket + 1, cut_at(&starts[1..])?));
+                divided.push(stretches);
+                // No task's range of buckets should span this one.
+                runs.push(Vec::new());
+            } else {
+                runs.last_mut().expect("there is always a run").extend(of_bucket);
+            }
+        }
+        let task = |parts: Vec<FilePart>| {
+            let read = edits.read(bucket_of(&parts[0].file)..bucket_of(&parts[parts.len() - 1].file) + 1).read;
+            Task { reads: vec![read], ..task_for(parts) }
+        };
+        let mut tasks = runs.iter().flat_map(|run| table.divide(run, usual)).map(task).collect_vec();
+        if !moves.is_empty() {
+            let moved = self.repartition(edits, moves, edits.bytes, "repartition (skew)").await?;
+            for (edits, stretches) in moved.iter().zip(divided) {
+                tasks.extend(stretches.iter().zip(0..).map(|(stretch, bucket)| Task {
+                    reads: vec![edits.read(bucket..bucket + 1).read],
+                    ..task_for(vec![FilePart::whole(stretch)])
+                }));
+            }
+        }
+        Ok(tasks)
     }
 
     /// Files are divided or put together so that every slot has work. But no piece is so small that it would make a small file,

@@ -189,19 +189,29 @@ impl Planner<'_> {
         source: &Source,
         own_key: usize,
     ) -> Result<Option<Expr>> {
-        let keys = select(reader(&source.side.types), &[own_key]);
-        let list = Operator::Limit { skip: 0, fetch: Some(MAX_LISTED_VALUES as u64 + 1) };
+        let (side, slots) = (&source.side, u64::from(self.settings.slots));
+        let most = if is_partition_column(scan, key) { MAX_LISTED_VALUES } else { MAX_VALUES_FOR_ROW_GROUPS };
+        // Only the source of a MERGE is large enough to be divided. Three tasks read each part.
+        let part_bytes = self.settings.task_bytes(side.bytes).max(side.bytes.div_ceil((slots / 3).max(1)));
+        let part_bytes = if std::env::var("X_NOKEYS").is_ok() { 1 << 40 } else { part_bytes };
+        let (reads, listed) = if side.bytes <= part_bytes {
+            (vec![side.read_all()], MAX_LISTED_VALUES)
+        } else {
+            let parts = coalesce(&side.bucket_bytes(), part_bytes + part_bytes / 64).into_iter();
+            (parts.map(|buckets| side.read(buckets.start as u32..buckets.end as u32)).collect(), most)
+        };
+        let keys = select(reader(&side.types), &[own_key]);
+        let list = Operator::Limit { skip: 0, fetch: Some(listed as u64 + 1) };
         let first = |descending| {
             let order = vec![SortKey { column: 0, descending, nulls_first: false }];
             extend(keys.clone(), Operator::Sort { keys: order, fetch: Some(1) }, &[])
         };
         let nodes = [extend(distinct(keys.clone(), None), list, &[]), first(false), first(true)];
-        let groups = nodes.map(|node| TaskGroup::new(node, vec![task_of([&source.side.read_all()])], unshrunk));
+        let groups = nodes.map(|node| TaskGroup::new(node, reads.iter().map(|it| task_of([it])).collect(), unshrunk));
         let rows = Fragment { is_preliminary: true, ..Fragment::new(groups.into(), 0) };
         let mut values = self.values_of(rows, "list the keys", u64::MAX).await?;
         values.sort_by(|a, b| a.partial_cmp(b).unwrap_or(Ordering::Equal));
         values.dedup();
-        let most = if is_partition_column(scan, key) { MAX_LISTED_VALUES } else { MAX_VALUES_FOR_ROW_GROUPS };
         let is_listed = values.len() <= most;
         values.retain(|value: &ScalarValue| !value.is_null());
 

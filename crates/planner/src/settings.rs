@@ -142,6 +142,18 @@ impl Settings {
         Self { options: Options { task_bytes, ..self.options.clone() }, ..self.clone() }
     }
 
+    /// A size at which `total` bytes of rows give work to every slot, unless that would make small files.
+    pub(crate) fn spread_file_bytes(&self, total: u64) -> u64 {
+        let floor = if std::env::var("X_4").is_ok() {
+            SMALL_FILE_BYTES / 2
+        } else if std::env::var("X_NOSPLIT").is_ok() {
+            1 << 40
+        } else {
+            SMALL_FILE_BYTES
+        };
+        self.forced_task_bytes(total).unwrap_or((total / u64::from(self.slots.max(1))).max(floor))
+    }
+
     /// Whether so many tasks would write files that are too small. Tasks that the user's options made small are left as
     /// they are.
     pub(crate) fn makes_small_files(&self, total: u64, tasks: u64) -> bool {

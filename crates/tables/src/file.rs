@@ -45,7 +45,7 @@ pub struct File {
     #[serde(default)]
     pub(crate) checksum: Option<u64>,
     /// The value of each partition column, as text, and then the folder's value for each of the layout's repeated columns.
-    /// A table with [places](crate::places) has two more.
+    /// A table with [places](crate::places) has three more.
     pub(crate) partition_values: Vec<Option<String>>,
     /// An estimate of its size once it is decompressed, which is taken for the cost of reading it.
     pub(crate) scan_bytes: u64,

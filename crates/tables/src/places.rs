@@ -5,6 +5,8 @@
 //!
 //! Invariant: places rise within a file, and from each of the table's files to the next. Deleted rows keep theirs.
 
+use std::ops::Range;
+
 use crate::delta::LiveFile;
 use crate::{File, Layout};
 
@@ -19,14 +21,15 @@ impl Layout {
     }
 }
 
-/// What follows the partition values of the file with this number: its first place, and its entry in the log.
-pub(crate) fn values_of(number: usize, file: &LiveFile) -> [Option<String>; 2] {
-    [Some((number as i64 * PLACES_IN_A_FILE).to_string()), serde_json::to_string(file).ok()]
+/// What follows the partition values of the file with this number: its first place, its entry in the log, and the
+/// [stretch](File::stretches) of its rows that is to be read, if not all.
+pub(crate) fn values_of(number: usize, file: &LiveFile) -> [Option<String>; 3] {
+    [Some((number as i64 * PLACES_IN_A_FILE).to_string()), serde_json::to_string(file).ok(), None]
 }
 
 /// These are for the files of a table with places.
 impl File {
-    fn place_values(&self) -> (&[Option<String>], [&str; 2]) {
+    fn place_values(&self) -> (&[Option<String>], [&str; 3]) {
         let (own, added) = self.partition_values.split_last_chunk().expect("the table has places");
         (own, added.each_ref().map(|value| value.as_deref().unwrap_or_default()))
     }
@@ -38,6 +41,23 @@ impl File {
     /// What a commit needs in order to remove the file, as JSON.
     pub fn log_entry(&self) -> &str {
         self.place_values().1[1]
+    }
+
+    /// Divides a file of about so many `rows`, and gives each stretch with its first place. Those of a [part](crate::FilePart)
+    /// are known only to its reader. The last stretch has no end, so a wrong estimate only makes them uneven.
+    pub fn stretches(&self, rows: u64, count: u64) -> impl Iterator<Item = (i64, File)> {
+        let step = rows.div_ceil(count).clamp(1, PLACES_IN_A_FILE as u64 / count);
+        (0..count).map(move |number| {
+            let rows = number * step..if number + 1 < count { (number + 1) * step } else { u64::MAX };
+            let mut file = File { scan_bytes: self.scan_bytes / count, ..self.clone() };
+            *file.partition_values.last_mut().expect("the table has places") =
+                Some(serde_json::json!(rows).to_string());
+            (self.first_place() + rows.start as i64, file)
+        })
+    }
+
+    pub(crate) fn stretch(&self) -> Option<Range<u64>> {
+        Some(serde_json::from_str(self.partition_values.last()?.as_ref()?).expect("a stretch is a range"))
     }
 
     pub fn partition(&self) -> &[Option<String>] {

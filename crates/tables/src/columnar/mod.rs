@@ -207,7 +207,7 @@ async fn select(scan: &Scan, tail: &Tail, part: &FilePart) -> Result<(Footer, Ve
     // A Delta table has no nanoseconds.
     let is_delta = scan.layout.format == Format::Delta;
     let footer = if is_delta { footer } else { footer.with_nanoseconds(scan.layout.schema.fields())? };
-    let mut rows = rows_of(part, &footer);
+    let mut rows = rows_of(part, scan.layout.place_column().and_then(|_| part.file.stretch()), &footer);
     if let Some(pruner) = scan.predicate.as_ref().and_then(|predicate| Pruner::new(predicate, &scan.layout.schema)) {
         let skipper = Skipper::new(scan, &footer, &pruner, &part.file);
         rows = skipper.skip_by_bloom_filters(skipper.skip_by_statistics(rows), tail).await?;
@@ -226,7 +226,7 @@ async fn select(scan: &Scan, tail: &Tail, part: &FilePart) -> Result<(Footer, Ve
 }
 
 /// The rows of the file that belong to this part.
-fn rows_of(part: &FilePart, footer: &Footer) -> Vec<Rows> {
+fn rows_of(part: &FilePart, stretch: Option<Range<u64>>, footer: &Footer) -> Vec<Rows> {
     let mut edges = vec![0];
     for group in footer.metadata.row_groups() {
         edges.push(edges[edges.len() - 1] + group.num_rows().max(0) as u64);
@@ -238,7 +238,7 @@ fn rows_of(part: &FilePart, footer: &Footer) -> Vec<Rows> {
         nearest.filter(|edge| edge.abs_diff(cut) <= total / part.pieces / 2).unwrap_or(cut)
     };
     let range = part.range_of(total);
-    let (start, end) = (snap(range.start), snap(range.end));
+    let Range { start, end } = stretch.unwrap_or(snap(range.start)..snap(range.end));
 
     let mut groups = Vec::new();
     for (group, edge) in edges.windows(2).enumerate() {

@@ -152,12 +152,23 @@ pub(super) fn properties(schema: &Schema) -> Result<WriterProperties> {
 fn unique_columns(sample: &RecordBatch) -> impl Iterator<Item = &str> {
     let is_unique = |column: &ArrayRef| {
         let mut hashes = vec![0; column.len()];
-        !column.data_type().is_nested()
-            && create_hashes([column], &RandomState::default(), &mut hashes).is_ok()
-            && hashes.iter().unique().count() * 100 >= column.len() * UNIQUE_PERCENT
+        if column.data_type().is_nested() || create_hashes([column], &RandomState::default(), &mut hashes).is_err() {
+            return false;
+        }
+        let distinct = hashes.iter().unique().count();
+        distinct * 100 >= column.len() * UNIQUE_PERCENT || outgrows_dictionary(column, distinct)
     };
     let columns = sample.schema_ref().fields().iter().zip(sample.columns());
     columns.filter(move |(_, column)| is_unique(column)).map(|(field, _)| field.name().as_str())
+}
+
+/// Whether so many of a sample's numbers are `distinct` that their dictionary would fill up, and be given up.
+fn outgrows_dictionary(sample: &ArrayRef, distinct: usize) -> bool {
+    if std::env::var("X_NODICT").is_ok() {
+        return false;
+    }
+    let room = sample.data_type().primitive_width().map(|width| (NUMBERS_DICTIONARY_BYTES / width.clamp(4, 8)) as f64);
+    room.is_some_and(|room| distinct as f64 > room * (1.0 - (-(sample.len() as f64) / room).exp()))
 }
 
 struct Writer<'a> {
