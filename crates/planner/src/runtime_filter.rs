@@ -193,7 +193,6 @@ impl Planner<'_> {
         let most = if is_partition_column(scan, key) { MAX_LISTED_VALUES } else { MAX_VALUES_FOR_ROW_GROUPS };
         // Only the source of a MERGE is large enough to be divided. Three tasks read each part.
         let part_bytes = self.settings.task_bytes(side.bytes).max(side.bytes.div_ceil((slots / 3).max(1)));
-        let part_bytes = if std::env::var("X_NOKEYS").is_ok() { 1 << 40 } else { part_bytes };
         let (reads, listed) = if side.bytes <= part_bytes {
             (vec![side.read_all()], MAX_LISTED_VALUES)
         } else {

@@ -144,14 +144,7 @@ impl Settings {
 
     /// A size at which `total` bytes of rows give work to every slot, unless that would make small files.
     pub(crate) fn spread_file_bytes(&self, total: u64) -> u64 {
-        let floor = if std::env::var("X_4").is_ok() {
-            SMALL_FILE_BYTES / 2
-        } else if std::env::var("X_NOSPLIT").is_ok() {
-            1 << 40
-        } else {
-            SMALL_FILE_BYTES
-        };
-        self.forced_task_bytes(total).unwrap_or((total / u64::from(self.slots.max(1))).max(floor))
+        self.forced_task_bytes(total).unwrap_or((total / u64::from(self.slots.max(1))).max(SMALL_FILE_BYTES))
     }
 
     /// Whether so many tasks would write files that are too small. Tasks that the user's options made small are left as

@@ -164,9 +164,6 @@ fn unique_columns(sample: &RecordBatch) -> impl Iterator<Item = &str> {
 
 /// Whether so many of a sample's numbers are `distinct` that their dictionary would fill up, and be given up.
 fn outgrows_dictionary(sample: &ArrayRef, distinct: usize) -> bool {
-    if std::env::var("X_NODICT").is_ok() {
-        return false;
-    }
     let room = sample.data_type().primitive_width().map(|width| (NUMBERS_DICTIONARY_BYTES / width.clamp(4, 8)) as f64);
     room.is_some_and(|room| distinct as f64 > room * (1.0 - (-(sample.len() as f64) / room).exp()))
 }
