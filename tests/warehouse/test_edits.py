@@ -6,7 +6,7 @@ import adbc_driver_manager as adbc
 import deltalake
 import pyarrow as pa
 import pytest
-from harness import ROOT
+from harness import ROOT, Cluster
 from harness.clients import guarded_cluster
 from harness.delta import actions
 from harness.warehouse import Session
@@ -82,6 +82,22 @@ def test_a_file_is_divided_only_for_many_edits(cluster, tmp_path, group_rows):
     assert [(row["id"], row["n"]) for row in rows] == sorted(expected.items())
     removed = [it["path"] for it in actions(table, deltalake.DeltaTable(table).version(), "remove")]
     assert len(removed) == len(set(removed)) == 3
+
+
+def test_a_large_sources_keys_are_listed_in_parts(tmp_path):
+    table = tmp_path / "t"
+    deltalake.write_deltalake(table, pa.table({"id": range(90_000), "n": [0] * 90_000}))
+    deltalake.write_deltalake(table, pa.table({"id": range(90_000, 180_000), "n": [0] * 90_000}), mode="append")
+    with Cluster(tmp_path / "cluster", 3, slots=3) as cluster:
+        for keys in (20, 21, 50, 20_000):
+            statement = f"""MERGE INTO '{table}' t USING (SELECT value % {keys} * 3 AS id, value FROM range(20000)) s
+                ON t.id = s.id WHEN MATCHED AND value < {keys} THEN UPDATE SET n = n + 1
+                WHEN NOT MATCHED THEN INSERT VALUES (id, 0)"""
+            stages = cluster.run(statement, options={"task_bytes": 50_000}).events.stages().values()
+            [listing] = [stage for stage in stages if "list the keys" in stage["title"]]
+            assert len(listing["tasks"]) > 3
+    rows = deltalake.DeltaTable(table).to_pyarrow_table()
+    assert len(rows) == 180_000 and sum(rows["n"].to_pylist()) == 20_091
 
 
 def test_a_clause_without_a_match_sees_only_its_own_side(sql):
@@ -180,12 +196,13 @@ def test_a_constraint_holds(sql, tmp_path):
     assert sql(declared + "UPDATE t SET n = id WHERE id < 5", declared + "SELECT sum(n) FROM t") == [(10,)]
 
 
+@pytest.mark.parametrize("condition", ["id % 7 = 3", "id % 7 <> 3"])
 @pytest.mark.parametrize("name", ["deletion_vectors", "row_groups"])
-def test_rows_that_spark_has_deleted_stay_deleted(cluster, sql, tmp_path, name):
+def test_rows_that_spark_has_deleted_stay_deleted(cluster, sql, tmp_path, name, condition):
     table = shutil.copytree(ROOT / "tests/spark/tables" / name, tmp_path / "t")
     declared = f"CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION '{table}';"
-    expected = sql(declared + "FROM t WHERE id % 7 <> 3 ORDER BY id")
-    cluster.run(declared + "DELETE FROM t WHERE id % 7 = 3", options={"task_bytes": 2000})
+    expected = sql(declared + f"FROM t WHERE NOT {condition} ORDER BY id")
+    cluster.run(declared + f"DELETE FROM t WHERE {condition}", options={"task_bytes": 2000})
     assert any(it["deletionVector"] for it in actions(table, deltalake.DeltaTable(table).version(), "remove"))
     assert sql(declared + "FROM t ORDER BY id") == expected
     theirs = deltalake.QueryBuilder().register("t", deltalake.DeltaTable(table)).execute("SELECT * FROM t ORDER BY id")
