@@ -1,6 +1,6 @@
 //! What `homes` remembers of each stage: who prefetches its output, and which of its inputs can have a home at all.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crate::graph::Stage;
@@ -76,15 +76,14 @@ pub(crate) struct CommonInputs(BTreeSet<(StageId, u32, u32)>);
 
 impl CommonInputs {
     pub fn of(shape: &StageShape) -> Self {
-        let (mut first_readers, mut common) = (BTreeMap::new(), Self::default());
-        for (index, task) in shape.tasks.iter().enumerate() {
-            for key in task.dependencies.iter().map(Self::key) {
-                if *first_readers.entry(key).or_insert(index) != index {
-                    common.0.insert(key);
-                }
-            }
-        }
-        common
+        let tasks = (0u32..).zip(&shape.tasks);
+        let mut reads: Vec<_> =
+            tasks.flat_map(|(index, task)| task.dependencies.iter().map(move |it| (Self::key(it), index))).collect();
+        reads.sort();
+        reads.dedup();
+        Self(
+            reads.chunk_by(|a, b| a.0 == b.0).filter(|readers| readers.len() > 1).map(|readers| readers[0].0).collect(),
+        )
     }
 
     pub fn contains(&self, input: &Dependency) -> bool {

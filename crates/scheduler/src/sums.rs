@@ -63,46 +63,76 @@ impl Demand {
     pub fn change(&mut self, range: &Range<u32>, adding: bool, missing: &BTreeSet<u32>) -> Vec<u32> {
         let mut affected = Vec::new();
         if !adding {
-            self.count(1, range, -1);
+            self.count_reader(range, false);
         }
         self.find_unwanted(1, range, missing, &mut affected);
         if adding {
-            self.count(1, range, 1);
+            self.count_reader(range, true);
         }
         affected
     }
 
-    /// Adds or removes a reader.
+    /// Adds or removes a reader. It works from the leaves up, so that a narrow range touches only a few nodes.
     pub fn count_reader(&mut self, range: &Range<u32>, adding: bool) {
-        self.count(1, range, if adding { 1 } else { -1 });
+        let [mut start, mut end] = [range.start, range.end].map(|bound| self.0.len() / 2 + bound as usize);
+        while start < end {
+            if start % 2 == 1 {
+                self.count_at(start, adding);
+            }
+            if end % 2 == 1 {
+                self.count_at(end - 1, adding);
+            }
+            (start, end) = (start.div_ceil(2), end / 2);
+        }
     }
 
-    /// The part of the range that is in the node's span, and whether that is all of the span.
-    fn overlap(&self, node: usize, range: &Range<u32>) -> Option<(Range<u32>, bool)> {
+    fn count_at(&mut self, mut node: usize, adding: bool) {
+        self.0[node].readers = self.0[node].readers.wrapping_add_signed(if adding { 1 } else { -1 });
+        while node > 0 {
+            let is_covered = |half: usize| self.0.get(half).is_some_and(|half| half.is_covered);
+            let is_covered = self.0[node].readers > 0 || (is_covered(2 * node) && is_covered(2 * node + 1));
+            if std::mem::replace(&mut self.0[node].is_covered, is_covered) == is_covered {
+                return;
+            }
+            node /= 2;
+        }
+    }
+
+    fn find_unwanted(&self, node: usize, range: &Range<u32>, among: &BTreeSet<u32>, found: &mut Vec<u32>) {
         let leaves = self.0.len() / 2;
         let width = leaves >> node.ilog2();
         let start = (node * width - leaves) as u32;
         let part = range.start.max(start)..range.end.min(start + width as u32);
-        (!part.is_empty()).then(|| (part.clone(), part.len() == width))
-    }
-
-    fn count(&mut self, node: usize, range: &Range<u32>, change: i32) {
-        let (left, right) = (2 * node, 2 * node + 1);
-        match self.overlap(node, range) {
-            None => return,
-            Some((_, true)) => self.0[node].readers = self.0[node].readers.wrapping_add_signed(change),
-            Some((_, false)) => [left, right].into_iter().for_each(|half| self.count(half, range, change)),
+        if part.is_empty() || self.0[node].is_covered {
+            return;
         }
-        let is_covered = |half: usize| self.0.get(half).is_some_and(|half| half.is_covered);
-        self.0[node].is_covered = self.0[node].readers > 0 || (is_covered(left) && is_covered(right));
-    }
-
-    fn find_unwanted(&self, node: usize, range: &Range<u32>, among: &BTreeSet<u32>, found: &mut Vec<u32>) {
-        let Some((part, _)) = self.overlap(node, range).filter(|_| !self.0[node].is_covered) else { return };
         match among.range(part).next() {
             None => {}
             Some(&output) if 2 * node >= self.0.len() => found.push(output),
             Some(_) => (2 * node..=2 * node + 1).for_each(|half| self.find_unwanted(half, range, among, found)),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn demand_agrees_with_a_list_of_readers() {
+        for len in 1..=7 {
+            let ranges: Vec<_> = (0..len).flat_map(|start| (start..=len).map(move |end| start..end)).collect();
+            let (mut demand, all) = (Demand::new(len as usize), (0..len).collect());
+            for case in 0..ranges.len().pow(3) {
+                let readers = [0, 1, 2].map(|digit| &ranges[case / ranges.len().pow(digit) % ranges.len()]);
+                for (at, adding) in [(0, true), (1, true), (2, true), (0, false), (1, false), (2, false)] {
+                    let others = if adding { &readers[..at] } else { &readers[at + 1..] };
+                    let is_wanted = |output: &u32| others.iter().any(|range| range.contains(output));
+                    let affected: Vec<_> = readers[at].clone().filter(|it| !is_wanted(it)).collect();
+                    assert_eq!(demand.change(readers[at], adding, &all), affected);
+                    assert!(adding || (0..len).all(|output| demand.covers(output) == is_wanted(&output)));
+                }
+            }
         }
     }
 }
