@@ -8,6 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::account::FADING_ONE_IN;
+use crate::estimates::{redo_all_ms, wall_ms};
 use crate::health::QUIET_MS;
 use crate::speed::Rates;
 use crate::state::State;
@@ -19,8 +20,10 @@ use crate::worker::{Reachability, Worker};
 pub(crate) struct Zones {
     /// For how long readers have waited for links between zones, less the progress that they made meanwhile.
     pub awaited_ms: Millis,
-    /// The readers that have waited in that time.
+    /// The readers that have waited in that time, and the links that they waited for. Of three zones, only two may still
+    /// be reading by the time of the verdict, and one bad link does not tell which of its ends is cut off.
     witnesses: BTreeSet<WorkerId>,
+    links: BTreeSet<[String; 2]>,
     /// Until when a link explains the waits across it, since not all of them show at every moment.
     at_fault_until: Millis,
 }
@@ -55,7 +58,8 @@ impl Zones {
         let lag = crossing.iter().map(lag).sum::<f64>() / crossing.len().max(1) as f64;
         let is_cut = crossing.iter().filter(|wait| wait.is_cut).count() * 2 > crossing.len();
         let (links, readers) = bad_links(state, &crossing);
-        let mut side = lesser_side(state, &links, is_cut).filter(|_| is_cut || (lag > 0.0 && readers.len() > 1));
+        self.links.extend(links.iter().map(|ends| ends.map(String::from)));
+        let mut side = self.lesser_side(state, &links, is_cut).filter(|_| is_cut || (lag > 0.0 && readers.len() > 1));
         if side.is_some() {
             self.awaited_ms += if is_cut { elapsed_ms } else { (elapsed_ms as f64 * lag).ceil() as Millis };
             self.witnesses.extend(readers);
@@ -70,22 +74,29 @@ impl Zones {
         } else {
             self.awaited_ms = self.awaited_ms.saturating_sub(elapsed_ms / FADING_ONE_IN);
             self.witnesses.retain(|_| self.awaited_ms > 0);
+            self.links.retain(|_| self.awaited_ms > 0);
         }
         side
     }
-}
 
-/// The zone with the most bad links, or else the smaller, if the other zones alone would have more slots at work.
-fn lesser_side(state: &State, links: &BTreeSet<[&str; 2]>, is_cut: bool) -> Option<Side> {
-    let lesser = links.iter().flatten().copied().max_by_key(|zone| {
-        let outputs: usize = members(state, zone).map(|(_, worker)| worker.outputs.len()).sum();
-        (links.iter().filter(|ends| ends.contains(zone)).count(), Reverse((slots(members(state, zone)), outputs)))
-    })?;
-    let other_slots = slots(state.schedulable_workers().filter(|(_, it)| it.zone != lesser && !state.hangs(it)));
-    // A cut holds up a job for ever, even while other jobs keep the slots busy.
-    let busy_slots = if is_cut { 0 } else { state.workers.values().map(|it| u64::from(it.busy_slots())).sum() };
-    let workers = state.workers_where(|it| it.zone == lesser && it.liveness.reachability != Reachability::Unreachable);
-    (other_slots > busy_slots).then_some(Side { workers, is_cut })
+    /// The zone with the most bad links, or else the smaller, or else the one whose outputs are sooner redone, if the other zones
+    /// alone would have more slots at work.
+    fn lesser_side(&self, state: &State, links: &BTreeSet<[&str; 2]>, is_cut: bool) -> Option<Side> {
+        let lesser = links.iter().flatten().copied().max_by_key(|zone| {
+            let ids: Vec<WorkerId> = members(state, zone).map(|(id, _)| id).collect();
+            let redo_ms = wall_ms(&redo_all_ms(state, &ids), state.schedulable_slots());
+            (
+                self.links.iter().flatten().filter(|end| end == zone).count(),
+                Reverse((slots(members(state, zone)), redo_ms)),
+            )
+        })?;
+        let other_slots = slots(state.schedulable_workers().filter(|(_, it)| it.zone != lesser && !state.hangs(it)));
+        // A cut holds up a job for ever, even while other jobs keep the slots busy.
+        let busy_slots = if is_cut { 0 } else { state.workers.values().map(|it| u64::from(it.busy_slots())).sum() };
+        let workers =
+            state.workers_where(|it| it.zone == lesser && it.liveness.reachability != Reachability::Unreachable);
+        (other_slots > busy_slots).then_some(Side { workers, is_cut })
+    }
 }
 
 /// The pairs of zones in which most workers of one are overdue for readers in the other that wait for nobody nearer, and
