@@ -63,3 +63,23 @@ Each reader is still sent every location. A third of the scheduler's thread goes
 
 We also tried the simulator's rough night at this size, with 190,000 scans and 70,000 readers. It had printed nothing after 446 s of CPU, and was
 stopped. We do not know whether that time was the scheduler's or the model's, so 200 TB with faults remains unmeasured.
+
+## The long steps, again
+
+One more run, at a load of 40 to 80, had steps of 205, 226, 168, 259 and 608 ms of CPU for its five large stages, and 124 ms for the job's end. We saved the stages' shapes, and replayed them
+through the scheduler alone. These are milliseconds of CPU, the median of three runs, at a load of 45 to 75. The launches were the same in all.
+
+| Stage | Tasks | Inputs | Before | Readers counted from the leaves up | And common inputs found by sorting |
+|---|---|---|---|---|---|
+| Scan | 176,667 | 0 | 208 | 234 | 242 |
+| Join | 68,102 | 136,204 | 310 | 268 | 197 |
+| Repartition | 30,604 | 30,604 | 151 | 122 | 99 |
+| Summaries | 72,985 | 72,985 | 230 | 219 | 180 |
+| Window | 73,020 | 343,936 | 571 | 403 | 371 |
+
+Neither change touches the scan, so its row shows the noise. The last column also marked the new tasks as stale in bulk, which showed no gain there and was left out.
+To count the readers of equal ranges in a hash map did nothing for the window, whose tasks each read their own narrow ranges of summaries.
+
+**So the limit of 100 ms is still missed.** What is left is spread evenly: reviewing and queueing each task, building the stage, its homes, and the first 5,000 launches, which alone take 40 ms.
+To meet it, each of these would have to be divided over several steps, with the job's dispatch held meanwhile, or a home whose tasks came last would steal the others'. That adds a
+half-admitted stage to every rule of recovery, and would not start the stage any sooner: the workers wait 1 to 4 s for its planner. It would spare other jobs' queries five delays of under 0.4 s. We did not build it.

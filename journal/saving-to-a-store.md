@@ -48,7 +48,10 @@ that was aimed at. A calm job has saved nothing by then in any case.
 
 **Where the wave's 28% go.** It strikes after 470 s of 588, and costs 165 s. Of those, 135 s are the slots' time for the 20,907 outputs that are redone, which is 23% and near
 the 30% of 80% that was lost. Then 21 s pass in which the summaries wait for 600 GB that lost homes had prefetched, and 8 s in which slots are empty or missing. To give those buckets new
-homes during the join would hide only part of the 21 s, since a transfer takes 72% of a core. We estimate 26% for that, and did not build it.
+homes during the join would hide only part of the 21 s, since a transfer takes 72% of a core. We estimated 26% for that.
+
+A rough trial did far worse. Each replacement took over the buckets of one lost home, once it had finished four tasks. Three seeds took 952, 911 and 771 s, against 751, 750 and 745 s without.
+The join alone ended 12 to 13 s later, which is over half of what could be gained. The summaries then took 49 to 226 s and not 37. We did not find out why, and dropped it.
 
 The nightly job at three turnovers needed [a rule of its own](hedging-a-long-task.md).
 

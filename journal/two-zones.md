@@ -30,4 +30,21 @@ The bytes that cross are counted by their readers, and are not logged, so that t
 
 **A zone was let back too soon.** Of six later runs of the nightly job with the slow link, one took 2.82 times the calm time, and one 4.48. In the latter's events the zone made way twice, and was
 back 5.7 s later each time. Excluded workers are readmitted when all the others hang, and a task counts as hanging once it has waited 5 s for a store. That fits six workers which all redo scans over thin links.
-A zone now returns for that reason only once each of the others has been held up for 30 s. A scenario shows it; the real runs have not been repeated.
+A zone now returns for that reason only once each of the others has been held up for 30 s. A scenario shows it, and in 20 later runs whose events we kept, no zone came back.
+
+**The dearer side made way.** Those runs still took 58 to 71 s, against a calm 28 or 29 s, and one more took 88 s. Of two equal zones, the one with fewer outputs made way. That was
+mostly the one whose worker had spent the whole scan on the one file that cannot be split. So the job waited 17 s, as long as redoing takes, and then redid it for as long again.
+The tie now goes to the zone whose outputs are sooner redone.
+
+| A tie goes by | Runs | Load | Waited, s | Wall, s |
+|---|---|---|---|---|
+| The number of outputs | 20 | 51 to 134 | 11 to 19 | 58 to 71 |
+| The time to redo them | 8 | 83 | 6 to 8 | 52 to 56 |
+
+The gain is all in the wait. We had expected the redoing to shrink too, but the next stage still follows the verdict by 15 to 19 s.
+
+That change alone failed `a_job_moves_to_one_side_of_a_cut_between_zones`. Of three zones, only two were still reading by the time of the verdict, so the
+one that was cut off tied with a sound one, and both sound ones made way in turn: 112 s where it takes 55. The count of outputs had hidden that. Bad links are now remembered
+until the verdict, and 220 simulated cuts each of two and of three zones have the same mean and worst times as before. If only one link is ever seen to be bad, either of its ends may still be chosen.
+
+With both changes, at a load of 90, the nightly job takes 1.65 to 1.76 times its calm time with the slow link, and 1.69 to 1.91 with the cut. The chain takes 1.26 to 1.34, and 1.41 to 1.52.
