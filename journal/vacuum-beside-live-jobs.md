@@ -42,4 +42,8 @@ seventh of the retention is slack. It would take a write or a clock that is a da
 
 Nor does the retention cover a deposed coordinator that goes on with a forced `VACUUM`, though its user has kept every rule. So each `VACUUM` writes its time into
 the name of an empty file in `_reweave/` before it is logged, and a `RESTORE` reads those as it is prepared. It does not read them again at its commit, since
-a later `VACUUM` of its own cluster spares it and must not fail it. What remains is a forced `VACUUM` elsewhere during a `RESTORE`, which can break any job.
+a later `VACUUM` of its own cluster spares it and must not fail it.
+
+We thought that enough, since the guide forbids `FORCE` while others have the table open. Within half an hour the outside check started a forced `VACUUM` without a cluster
+25 ms after a `RESTORE` was prepared, and the table was left unreadable. So a `RESTORE` now [gives notice](../crates/delta/src/commit/notices.rs) too, with its
+files, and each looks for the other's notice only after writing its own. What remains is another program's vacuum with a shortened retention, which can break any job.

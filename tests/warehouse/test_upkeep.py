@@ -152,3 +152,26 @@ def test_restore_refuses_what_another_coordinators_forced_vacuum_may_yet_delete(
         vacuum.wait()
     assert len(list(table.glob("_reweave/*"))) == 2
     assert sql(f"DELETE FROM '{table}'", f"RESTORE '{table}' TO VERSION AS OF 1", f"FROM '{table}'") == [(1,)]
+
+
+@pytest.mark.parametrize("end", ["commits", "is cancelled", "is abandoned"])
+def test_a_forced_vacuum_spares_what_another_coordinator_is_restoring(sql, tmp_path, end):
+    table = tmp_path / "t"
+    restore, vacuum = replaced(table, 1), f"VACUUM '{table}' RETAIN 0 HOURS FORCE"
+    with Cluster(tmp_path / "other", 0) as other:
+        job = other.submit(restore)
+        wait_for_state(other, job, "queued", "running")
+        sql(vacuum)
+        assert len(stored(table)) == 2
+        if end == "commits":
+            other.add_worker()
+            job.wait()
+        elif end == "is cancelled":
+            other.command("cancel", job.id)
+            job.wait(code=1)
+        else:
+            [notice] = table.glob("_reweave/restore-*")
+            os.utime(notice, (1e9, 1e9))
+            sql(vacuum)
+        wait_for(lambda: not list(table.glob("_reweave/restore-*")), "the notice to go")
+    assert sql(vacuum, f"FROM '{table}'") == [(int(end != "commits"),)] and stored(table) == live(table)

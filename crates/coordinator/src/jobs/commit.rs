@@ -74,6 +74,9 @@ pub async fn decide(
     };
     let identity = job.borrow().request().identity();
     table.site().tidy(&identity, end, &active.process.stores).await;
+    if !matches!(end, End::Open | End::Forgotten) {
+        table.withdraw_notice(&active.process.stores).await;
+    }
     let is_new_table = matches!(end, End::Committed(FoundCommit { is_of_new_table: true, .. }));
     let location = show_location(if is_new_table { &table.location } else { table.site().location });
     Some(Ending::Outcome(match end {

@@ -361,7 +361,7 @@ impl Driver {
             return Ok(Enqueued::Elsewhere(venue, run));
         }
         *self.room.lock() = room;
-        if let Some(destination) = destination.as_ref().filter(|it| may_have_successor || it.is_vacuum()) {
+        if let Some(destination) = destination.as_ref().filter(|it| may_have_successor || it.gives_notice()) {
             self.claim_site(destination).await?;
         }
         let script = Script { text, options, notices, destination: destination.map(Arc::new), prepared };
@@ -372,7 +372,7 @@ impl Driver {
     async fn claim_site(&self, destination: &Destination) -> Result<(), Problem> {
         let (job, began) = (self.job.borrow().request().identity(), Instant::now());
         let claim = || async {
-            destination.announce_vacuum(&self.active.process.stores).await?;
+            destination.give_notice(&self.active.process.stores).await?;
             destination.site().claim(&job, &self.active.process.stores).await
         };
         let tries =

@@ -22,6 +22,7 @@ mod abort;
 mod change;
 mod decision;
 mod entries;
+pub mod notices;
 mod pending;
 mod restore;
 mod site;
@@ -34,7 +35,7 @@ pub use decision::{
 };
 pub use entries::{Edit, EntryChange, NewTable};
 pub use pending::{LOG_RETENTION, PendingCommit};
-pub use restore::{Restoration, announce_vacuum};
+pub use restore::Restoration;
 pub use site::{
     SITE_FOLDER, Site, check_writable, discard, gate_of_stake, is_passed_gate, run_name, stake_name, store_time_ms,
 };

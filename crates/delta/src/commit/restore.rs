@@ -2,46 +2,23 @@
 //!
 //! Invariant: it is committed only if no row has changed since it was worked out, and the files that it brings back are there.
 //! Nor may a VACUUM have resolved to delete them. Any program's spares what was removed within the table's retention. Ours may be
-//! forced to take more, and so first announce their time, in the name of an empty file.
+//! forced to take more, and so the two [give notice](super::notices).
 
 use std::collections::HashSet;
 
 use chrono::{TimeDelta, Utc};
-use futures::TryStreamExt;
 use itertools::Itertools;
-use object_store::path::Path;
-use object_store::{ObjectMeta, ObjectStoreExt};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::site::{discard, store_time_ms};
+use super::site::store_time_ms;
 use super::witness::look_for;
-use super::{Change, SITE_FOLDER, WrittenFile};
+use super::{Change, WrittenFile, notices};
 use crate::log::{Header, LiveFile, Log, PinnedVersion, Version};
 use crate::{Error, Result};
 
-const ANNOUNCEMENT: &str = "vacuum-";
 pub(super) const EXPIRED: &str = "its files are near the end of their retention, or past it, so a VACUUM may be deleting \
     them; end the RESTORE with FORCE, once you are sure that none is running";
-
-/// Tells later RESTOREs that files which were removed by this time may be deleted at any moment.
-pub async fn announce_vacuum(log: &Log, before_ms: i64) -> Result<()> {
-    let path = log.root.clone().join(SITE_FOLDER).join(format!("{ANNOUNCEMENT}{before_ms}"));
-    log.store.put(&path, "".into()).await.map_err(|error| log.explain(error))?;
-    // The last but one stays too, or a listing that is under way might see neither.
-    for (_, superseded) in announcements(log).await?.into_iter().rev().skip(2) {
-        discard(log, Some(superseded)).await;
-    }
-    Ok(())
-}
-
-/// In the order of their times.
-async fn announcements(log: &Log) -> Result<Vec<(i64, Path)>> {
-    let listing = log.store.list(Some(&log.root.clone().join(SITE_FOLDER)));
-    let files: Vec<ObjectMeta> = listing.try_collect().await.map_err(|error| log.explain(error))?;
-    let time = |file: &Path| file.filename()?.strip_prefix(ANNOUNCEMENT)?.parse().ok();
-    Ok(files.into_iter().filter_map(|file| Some((time(&file.location)?, file.location))).sorted().collect())
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Restoration {
@@ -52,7 +29,11 @@ pub struct Restoration {
     removed: Vec<LiveFile>,
     /// Each comes with its statistics.
     restored: Vec<(LiveFile, Option<String>)>,
+    /// When the first of those was removed, and when a commit is too late. A forced RESTORE has neither.
+    removed_ms: Option<i64>,
     deadline_ms: Option<i64>,
+    /// What makes the name of its notice unique.
+    notice: String,
 }
 
 impl Restoration {
@@ -75,17 +56,14 @@ impl Restoration {
         if let Some(lost) = look_for(log, &needed).await?.0.first() {
             return refuse(format!("its file {} is gone, as after a VACUUM", lost.path));
         }
-        let mut deadline_ms = None;
-        if let Some(retention) = retention
-            && let Some(removed_ms) = first_removal(log, newest, &restored).await?
+        let removed_ms = if retention.is_some() { first_removal(log, newest, &restored).await? } else { None };
+        // The last seventh, which is usually a day, allows for wrong clocks and for a commit that is slow to land.
+        let deadline_ms =
+            removed_ms.zip(retention).map(|(ms, kept)| ms.saturating_add(kept.num_milliseconds() / 7 * 6));
+        if let Some(deadline) = deadline_ms
+            && store_time_ms(log).await?.max(Utc::now().timestamp_millis()) > deadline
         {
-            // The last seventh, which is usually a day, allows for wrong clocks and for a commit that is slow to land.
-            let deadline = removed_ms.saturating_add(retention.num_milliseconds() / 7 * 6);
-            let now = store_time_ms(log).await?.max(Utc::now().timestamp_millis());
-            if now > deadline || announcements(log).await?.iter().any(|(before_ms, _)| removed_ms <= *before_ms) {
-                return refuse(EXPIRED.into());
-            }
-            deadline_ms = Some(deadline);
+            return refuse(EXPIRED.into());
         }
         let (table_id, number) = (newest.snapshot.metadata().id().to_owned(), newest.snapshot.version());
         Ok(Restoration {
@@ -94,8 +72,25 @@ impl Restoration {
             metadata: [newest, wanted].map(|it| it.header.metadata.clone()),
             removed,
             restored: restored.into_iter().map(|file| (file.clone(), file.statistics)).collect(),
+            removed_ms,
             deadline_ms,
+            notice: uuid::Uuid::new_v4().to_string(),
         })
+    }
+
+    /// Makes later VACUUMs spare the files, and fails if an earlier one may be deleting them.
+    pub async fn give_notice(&self, log: &Log) -> Result<()> {
+        let cleared_ms = notices::give_for_restore(log, &self.notice, self.paths().collect()).await?;
+        if self.removed_ms.zip(cleared_ms).is_some_and(|(removed, cleared)| removed <= cleared) {
+            self.withdraw_notice(log).await;
+            return Err(Error::about(&log.location, format!("version {} cannot be restored: {EXPIRED}", self.version)));
+        }
+        Ok(())
+    }
+
+    /// It must not be able to commit any more.
+    pub async fn withdraw_notice(&self, log: &Log) {
+        notices::withdraw_for_restore(log, &self.notice).await
     }
 
     /// The files that it brings back, as the log spells them.

@@ -1,8 +1,8 @@
 //! What a VACUUM deletes, and what a RESTORE brings back.
 //!
 //! Invariant: a VACUUM deletes only a data file that was written before its time, that no version since then has, and that no live
-//! job has written or will read. The folder is listed first, then the jobs, and the log is read last. So a job that commits
-//! meanwhile is seen in one or the other.
+//! job has written or will read. The folder is listed first, then the jobs and the notices, and the log is read last. So a job
+//! that commits meanwhile is seen in one or the other.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use percent_encoding::percent_decode_str;
-use reweave_delta::commit::{Restoration, announce_vacuum, store_time_ms};
+use reweave_delta::commit::{Restoration, notices, store_time_ms};
 use reweave_storage::{Access, Stores};
 
 use super::cleanup::{delete, escape, job_of, name_in};
@@ -69,19 +69,40 @@ impl Destination {
         Ok(Work::Vacuum { before_ms: now.saturating_sub(retention.num_milliseconds()) })
     }
 
-    /// Does nothing unless the statement is a VACUUM. It comes before the job is logged, and so before any successor's RESTORE.
-    pub async fn announce_vacuum(&self, stores: &Stores) -> Result<()> {
-        let Some(&Work::Vacuum { before_ms }) = self.work() else { return Ok(()) };
-        announce_vacuum(&Log::open(&self.location, Access::Write, stores).await?, before_ms).await
+    pub fn gives_notice(&self) -> bool {
+        matches!(self.work(), Some(Work::Vacuum { .. } | Work::Restore(_)))
+    }
+
+    /// Writes the [notice](notices) of a VACUUM or a RESTORE.
+    pub async fn give_notice(&self, stores: &Stores) -> Result<()> {
+        let log = Log::open(&self.location, Access::Write, stores);
+        match self.work() {
+            Some(&Work::Vacuum { before_ms }) => notices::give_for_vacuum(&log.await?, before_ms).await,
+            Some(Work::Restore(restoration)) => restoration.give_notice(&log.await?).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// This is for a run that has its verdict.
+    pub async fn withdraw_notice(&self, stores: &Stores) {
+        if let Some(restoration) = self.restoration()
+            && let Ok(log) = Log::open(&self.location, Access::Write, stores).await
+        {
+            restoration.withdraw_notice(&log).await
+        }
     }
 
     /// Does nothing unless the statement is a VACUUM. It may be repeated at any time.
     pub async fn vacuum(&self, in_use: impl Future<Output = Result<FilesInUse>>, stores: &Stores) -> Result<()> {
         let Some(&Work::Vacuum { before_ms }) = self.work() else { return Ok(()) };
+        let (log, table) = self.newest(stores).await?;
+        let expired_ms = before_ms.saturating_sub(retention_of(&log, &table)?.max(USUAL_RETENTION).num_milliseconds());
+        drop((log, table));
         let log = Log::open(&self.location, Access::Write, stores).await?;
         let files = log.store.list(Some(&log.root)).try_collect().await.map_err(|error| log.explain(error))?;
         let mut files = own_data_files(&log, files);
         let mut in_use = in_use.await?;
+        notices::files_being_restored(&log, expired_ms).await?.iter().for_each(|path| in_use.add_input(path));
         let (log, newest) = self.newest(stores).await?;
         log.paths_in_use_since(&newest, before_ms).await?.iter().for_each(|path| in_use.add_input(path));
         files.retain(|file| file.last_modified.timestamp_millis() <= before_ms && !in_use.has(file.location.as_ref()));
