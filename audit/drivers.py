@@ -61,7 +61,7 @@ def flight(cluster: Any, job: Job, script: str) -> Answer:
     settings = {f"adbc.flight.sql.rpc.timeout_seconds.{step}": "150" for step in ("query", "fetch", "update")}
     settings |= cluster.driver_settings
     settings["adbc.flight.sql.authorization_header"] = f"Bearer {cluster.tokens[job['user']]}"
-    mark = f"/* {job['name']} */" if script else '"${table}"'
+    mark = f"/* {job['name']} */" if script else '"{}"."{}"'.format(*job["target"].split("."))
     with nullcontext() if script else ONE_INGEST:
         start, url = time.time(), f"grpc+tls://{cluster.active().listen}"
         try:

@@ -158,6 +158,7 @@ ZONE_FAULTS = ["zone_vanishes", "zone_cut", "zone_cut"]  # These need --zones.
 SAVE_FAULTS = ["saves_damaged", "saves_damaged", "store_fails_saves"]  # These need --overflow, and s3 or tmpfs.
 STORE = "the store"  # Stands for `--overflow` among an output's holders.
 SWEPT_WITHIN = 30  # Seconds for a coordinator that has just started to delete the saved outputs of ended jobs.
+UPLOADS_WAIT = 120  # Seconds for which such a coordinator expects the client of an upload back.
 DAY = 86400
 LANES = [
     "report",
@@ -517,15 +518,19 @@ class Cluster:
             if "panicked" in line
         ]
 
-    def saved_files(self):
-        return [Path(root, name) for root, _, names in os.walk(self.folder / "store/overflow") for name in names]
+    def saved_files(self, uploads=False):
+        places = self.folder / "store/overflow", self.out_folder / "warehouse/_reweave_overflow"
+        files = [Path(root, name) for place in places for root, _, names in os.walk(place) for name in names]
+        return [path for path in files if ("uploads" in path.parts) == uploads]
 
     def leftovers(self):
-        """The saved outputs that outlast their jobs."""
-        end = time.time() + SWEPT_WITHIN
-        while (files := self.saved_files()) and time.time() < end:
-            time.sleep(1)
-        return [str(path.relative_to(self.folder)) for path in files]
+        """The saved outputs and the uploads that outlast their jobs."""
+        start, left = time.time(), []
+        for uploads, seconds in (False, SWEPT_WITHIN), (True, UPLOADS_WAIT + SWEPT_WITHIN):
+            while (files := self.saved_files(uploads)) and time.time() < start + seconds:
+                time.sleep(1)
+            left += files
+        return [str(path.relative_to(self.folder)) for path in left]
 
     def hit(self, harm, node):
         """Notes a harm, which lasts until its `end` is set."""
@@ -1495,7 +1500,7 @@ def campaign(cluster, clients, args):
         cluster.restart_heads()
         known = clients.remembered()
         wait([pool.submit(lambda some: [*map(clients.revisit, some)], known[n::6][-100:]) for n in range(6)], PATIENCE)
-        record["leftovers"] = cluster.leftovers() if vars(args).get("overflow") else []
+        record["leftovers"] = cluster.leftovers() if vars(args).get("overflow") or has_warehouse else []
     if args.tamper:
         record["forged_rows"] = dict(lies.forge_rows(clients.inputs.queries))
         table = cluster.out_folder / "ledger0"

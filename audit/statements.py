@@ -151,7 +151,7 @@ class Statements(traffic.Traffic):
         target, sure = self.lasting("swept_apart"), {"doomed": False, "manner": "plain"}
         if any(self.send("sweeps", verb, target, ADMIN, rng, **sure)["code"] for verb in ("create_if", "overwrite")):
             return
-        time.sleep(0.3)  # Lets us read the new version.
+        time.sleep(1.1)  # A VACUUM goes by the store's clock, which in a bucket has whole seconds.
         versions = self.logs.tables.get(self.logs.entry(target).get("folder", ""), [])
         old = max((number - 1 for number, it in enumerate(versions) if it["removed"]), default=None)
         sweep, script = self.draw("sweeps", "vacuum", target, ADMIN, rng, **sure)

@@ -216,6 +216,8 @@ class Judge:
                 return True
         if len({tuple(versions[number]["columns"]) for number in during if number >= 0}) > 1:
             return bool(re.search(f"column|{CONFLICT}", said))
+        if len({tuple(versions[number]["partitioning"]) for number in during if number >= 0}) > 1:
+            return bool(re.search(CONFLICT, said))
         read = f"day={job['day']}/" if verb in READ_ONE_DAY else ""
         later = (versions[number] for number in during[1:])
         others = [it for it in later if any(path.startswith(read) for path in [*it["added"], *it["removed"]])]

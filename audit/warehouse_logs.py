@@ -76,7 +76,9 @@ class Logs:
                 version["removed"] = [it["path"] for it in actions["remove"]]
                 version["added"] = {it["path"]: rows_of(folder, it) for it in actions["add"]}
                 version["columns"] = known[-1]["columns"] if known else []
+                version["partitioning"] = known[-1]["partitioning"] if known else []
                 for header in actions["metaData"]:
+                    version["partitioning"] = header["partitionColumns"]
                     version["columns"] = sorted(it["name"] for it in json.loads(header["schemaString"])["fields"])
 
     def read_again(self) -> Iterator[dict[str, Any]]:
