@@ -81,9 +81,9 @@ class TestStrategies:
     def test_a_microbatch_replaces_its_own_day_even_by_nothing(self, project):
         events = "select date_add(date '2027-01-01', value) as day from range(3)"
         config = {"incremental_strategy": "microbatch", "event_time": "day", "batch_size": "day", "begin": "2027-01-01"}
-        for condition, start, end in [("true", 1, 4), ("false", 2, 3)]:
+        for condition, start, end, *flags in [("true", 1, 4, "--full-refresh"), ("false", 2, 3)]:
             build("events", f"{events} where {condition}", event_time="day")
-            flags = [f"--event-time-start=2027-01-0{start}", f"--event-time-end=2027-01-0{end}"]
+            flags += [f"--event-time-start=2027-01-0{start}", f"--event-time-end=2027-01-0{end}"]
             build("daily", "select e.day from {{ ref('events') }} e", *flags, materialized="incremental", **config)
         assert rows(project, "daily") == [(date(2027, 1, 1),), (date(2027, 1, 3),)]
 
@@ -134,7 +134,6 @@ class TestSeeds:
         run_dbt(["seed", "--select", f"seed_{count}"])
         assert rows(project, f"seed_{count}") == expected
         assert versions(project, f"seed_{count}") == 1
-        assert not [it for it in project.get_tables_in_schema() if "dbt_tmp" in it]
 
 
 class TestSnapshots:

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from decimal import Decimal
 from typing import TYPE_CHECKING
 
+import pyarrow
 from dbt.adapters.base import BaseRelation, available
 from dbt.adapters.base.impl import ConstraintSupport
 from dbt.adapters.sql import SQLAdapter
@@ -16,9 +17,6 @@ from .connections import ReweaveConnectionManager
 
 if TYPE_CHECKING:
     import agate
-
-# Half of the longest script.
-_SEED_BYTES = 512 << 10
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -99,24 +97,13 @@ class ReweaveAdapter(SQLAdapter):
         return "bigint"
 
     @available
-    def seed_values(self, seed: "agate.Table") -> list[str]:
-        """A seed's rows as text, in lists for `VALUES` that each fit a script."""
-        lists: list[list[str]] = []
-        room = 0
-        for row in seed.rows:
-            text = f"({','.join(map(_literal, row))})"
-            size = len(text.encode()) + 2
-            if size > room:
-                lists.append([])
-                room = _SEED_BYTES
-            lists[-1].append(text)
-            room -= size
-        return [",\n".join(rows) for rows in lists]
+    def frame_of_text(self, seed: "agate.Table") -> pyarrow.Table:
+        """A seed's values as text, in `column1` and so on. The engine casts them, since it knows every type."""
+        columns = (pyarrow.array(map(_text, column), pyarrow.large_string()) for column in seed.columns)
+        return pyarrow.table({f"column{number}": column for number, column in enumerate(columns, 1)})
 
 
-def _literal(value: object) -> str:
+def _text(value: object) -> str | None:
     if value is None:
-        return "null"
-    text = format(value, "f") if isinstance(value, Decimal) else str(value)
-    # A `${` would be taken for a script's parameter.
-    return "E'" + text.replace("\\", "\\\\").replace("'", "''").replace("${", "$\\x7b") + "'"
+        return None
+    return format(value, "f") if isinstance(value, Decimal) else str(value)

@@ -37,7 +37,8 @@ class Session:
         """Nothing is open between statements."""
 
     def execute(self, sql: str, bindings: object = None) -> None:
-        if bindings:
+        """`bindings` can only map names to data frames, which the statements then read as tables."""
+        if bindings and not isinstance(bindings, dict):
             raise reweave.Error("values cannot be bound: write them into the statement", 2)
         self._rows, self.job_id = pyarrow.table({}), None
         for statement in split(sql):
@@ -46,16 +47,16 @@ class Session:
                 self._declarations[statement.words] = statement.text
             # dbt sends this before some hooks. Every statement has committed already.
             elif statement.words.upper() != "COMMIT":
-                self._run("\n;".join([*self._declarations.values(), statement.text]))
+                self._run("\n;".join([*self._declarations.values(), statement.text]), bindings)
 
-    def _run(self, script: str) -> None:
+    def _run(self, script: str, frames: object) -> None:
         self.job_id = f"{self._id_prefix}-{uuid.uuid4().hex}"
         self._is_running = True
         try:
             if self._is_cancelled:
                 raise reweave.Error("the run was cancelled")
             how = {"options": self._options, "job_id": self.job_id, "progress": False, "on_notice": _log}
-            self._rows = self._cluster.sql(script, **how)
+            self._rows = self._cluster.sql(script, frames=frames, **how)
         finally:
             self._is_running = False
 

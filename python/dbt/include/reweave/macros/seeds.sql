@@ -1,4 +1,4 @@
-{# A seed replaces its table in one commit. One that is too long for a script is first gathered in another table. #}
+{# A seed is sent as a data frame, and replaces its table in one commit. #}
 
 {% materialization seed, adapter='reweave' %}
   {% set relation = this.incorporate(type='table') %}
@@ -9,28 +9,18 @@
     {% do exceptions.raise_compiler_error("Cannot seed to '" ~ existing.render() ~ "', it is a view") %}
   {% endif %}
 
-  {% set lists = adapter.seed_values(seed) %}
-  {% set gathered = make_temp_relation(relation) if lists | length > 1 else none %}
-  {% for values in lists if gathered %}
-    {% set rows = reweave_seed_rows(seed, values) %}
-    {% set sql = get_create_table_as_sql(true, gathered, rows) if loop.first else 'insert into ' ~ gathered.render() ~ rows %}
-    {% do adapter.add_query(sql, abridge_sql_log=true) %}
-  {% endfor %}
-  {% set rows = 'select * from ' ~ gathered.render() if gathered else reweave_seed_rows(seed, lists | join) %}
+  {% set rows %}
+    select
+    {% for name in seed.column_names -%}
+      {%- set type = config.get('column_types', {}).get(name) or adapter.convert_type(seed, loop.index0) -%}
+      cast(column{{ loop.index }} as {{ type }}) as {{ adapter.quote_seed_column(name, config.get('quote_columns')) }}{{ ',' if not loop.last }}
+    {% endfor %}
+    from dbt_seed
+  {% endset %}
   {% set sql = get_create_table_as_sql(false, relation, rows) %}
-  {% do adapter.add_query(sql, abridge_sql_log=true) %}
-  {% if gathered %}{% do adapter.drop_relation(gathered) %}{% endif %}
+  {% do adapter.add_query(sql, bindings={'dbt_seed': adapter.frame_of_text(seed)}) %}
 
   {% set code, count = 'CREATE' if should_full_refresh() else 'INSERT', seed.rows | length %}
   {% call noop_statement('main', code ~ ' ' ~ count, code, count) %}{{ sql }}{% endcall %}
   {{ return(reweave_finish(existing, relation)) }}
 {% endmaterialization %}
-
-{% macro reweave_seed_rows(seed, values) %}
-  select
-  {% for name in seed.column_names -%}
-    {%- set type = config.get('column_types', {}).get(name) or adapter.convert_type(seed, loop.index0) -%}
-    cast({{ 'column' ~ loop.index if values else 'null' }} as {{ type }}) as {{ adapter.quote_seed_column(name, config.get('quote_columns')) }}{{ ',' if not loop.last }}
-  {% endfor %}
-  {{ 'from (values ' ~ values ~ ')' if values else 'where false' }}
-{% endmacro %}
