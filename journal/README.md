@@ -141,6 +141,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [What libraries and a search for repetition saved](libraries-and-size.md)
 - [What the drivers lose](what-drivers-lose.md)
 - [The Python package runs the program](a-thin-python-package.md)
+- [A dbt adapter without staging tables](a-dbt-adapter.md)
 - [How a data frame reaches the workers](data-frames.md)
 - [The time that a job has left](time-left.md)
 - [A web page for 400,000 tasks](a-web-page-for-400000-tasks.md)
