@@ -16,6 +16,7 @@ import signal
 import socket
 import subprocess
 import sys
+import sysconfig
 import tempfile
 import threading
 import time
@@ -24,6 +25,7 @@ import urllib.error
 import urllib.request
 import warnings
 from pathlib import Path
+from types import SimpleNamespace
 
 sys.dont_write_bytecode = True
 import duckdb
@@ -652,10 +654,10 @@ def p81_p82_flight():
 
 def p83_p85_python():
     """The wheel is packed around the program under test, and installed where no other program is on the path."""
-    sys.path += [str(ROOT / "tests"), str(ROOT / "tests/project")]
-    from test_wheel import install
+    sys.path.append(str(ROOT / "tests"))
+    from harness.wheel import installed
 
-    install(Path.cwd() / "home")
+    os.symlink(installed(SimpleNamespace(getbasetemp=Path.cwd), "master", sysconfig.get_path("purelib")), "home")
     env = {"PATH": f"{Path.cwd()}/home/bin"}
     python = lambda text: start(
         "-c",

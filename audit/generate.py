@@ -119,7 +119,7 @@ def main():
     parser.add_argument("folder", type=Path)
     parser.add_argument("scans", type=lambda text: int(float(text)))
     parser.add_argument("--seed", type=int, default=90210)
-    # This gives a baseline for what skew costs, and has no gain of its own to measure. It is off because the customer's
+    # This gives a baseline for what skew costs, and has no gain of its own to measure. It is off because the real
     # data is skewed. Turn it on for a comparison like that of journal/where-the-nightly-jobs-time-went.md.
     parser.add_argument("--uniform", action="store_true")
     parser.add_argument("--hot-hub", type=int, default=1)

@@ -1301,7 +1301,7 @@ def judge(record, story):
             and job["start"] < (h["start"] if h["end"] == FOREVER else h["end"]) + 12
         ]
         if traffic.lost_records(job, record) and re.search(f"job log|{verdicts.FOUND_ABORTED}", said):
-            return job["code"] == 1  # The brief lets it fail cleanly, but not stay `unknown`.
+            return job["code"] == 1  # The requirements let it fail cleanly, but not stay `unknown`.
         if re.search(f"its records in the job log were damaged or missing|{verdicts.FOUND_ABORTED}", said) and any(
             traffic.is_forgotten(job, [it]) and job["start"] < it["since"] + 1 and it["at"] < job["end"]
             for it in record["rollbacks"]
@@ -1586,7 +1586,7 @@ if __name__ == "__main__":
         default=LANES,
         help=f"what each client sends: {','.join(LANES)}, or hostile, cleaner, with --store s3 restless, "
         "and with --secure names, inserts, edits, sweeps, look, outsider, export, views, drivers, uploads, twins, "
-        "restorer, or in place of those build",
+        "restorer, latecomer, or in place of those build",
     )
     parser.add_argument("--keep", type=Path, help="a new folder for the logs, the tables and record.json")
     # This saves a new campaign, a gain that was not measured. It is off because it tests nothing new of the engine.

@@ -147,8 +147,26 @@ class Statements(traffic.Traffic):
         twins.race(self, rng)
 
     def restorer(self, rng: Random) -> None:
-        """Once a VACUUM has set out on the cluster, a run without one tries to RESTORE the files that it is to take."""
+        """Races a RESTORE with a VACUUM, of which only one is on the cluster. Nobody else has their table open."""
         target, sure = self.lasting("swept_apart"), {"doomed": False, "manner": "plain"}
+        for verb in "create_if", "overwrite":
+            self.send("sweeps", verb, target, ADMIN, rng, **sure)
+        time.sleep(0.3)  # Lets us read the new files before they can be deleted.
+        if not (versions := self.logs.tables.get(self.logs.entry(target).get("folder", ""))):
+            return
+
+        def send(verb: str, where: dict[str, str]) -> None:
+            time.sleep(rng.uniform(0, 0.2))
+            self.send("sweeps", verb, target, ADMIN, rng, old=old, **sure, **where)
+
+        old = max(0, len(versions) - 2)
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(send, rng.sample(["restore", "vacuum"], 2), [{}, {"driver": "alone"}]))
+        self.submit(self.begin("look", target=target, user=ADMIN), f"SELECT {COLUMNS} FROM {target}", {}, rng)
+
+    def latecomer(self, rng: Random) -> None:
+        """Once a VACUUM has set out on the cluster, a run without one tries to RESTORE the files that it is to take."""
+        target, sure = self.lasting("swept_first"), {"doomed": False, "manner": "plain"}
         if any(self.send("sweeps", verb, target, ADMIN, rng, **sure)["code"] for verb in ("create_if", "overwrite")):
             return
         time.sleep(1.1)  # A VACUUM goes by the store's clock, which in a bucket has whole seconds.
