@@ -14,16 +14,41 @@ use crate::replies::{LARGEST_MESSAGE, Replies, Result, internal, invalid};
 /// Many gRPC clients refuse a message of more than 4 MiB.
 const MESSAGE_BYTES: usize = 2 << 20;
 
+/// Some rows of a result.
+pub enum Piece {
+    Batch(RecordBatch),
+    /// A batch as its task has encoded it.
+    Encoded(FlightData),
+}
+
+/// The batches of a part of a result, unless one is too large for a message. A part has no dictionaries.
+pub fn encoded_batches(mut part: Bytes) -> Option<Vec<Piece>> {
+    let mut batches = Vec::new();
+    let mut take = |bytes: usize| (bytes <= part.len()).then(|| part.split_to(bytes));
+    while let header_bytes @ 1.. = u32::from_le_bytes(*take(8)?.last_chunk()?) {
+        let data_header = take(header_bytes as usize)?;
+        let message = arrow::ipc::root_as_message(&data_header).ok()?;
+        let data_body = take(message.bodyLength() as usize).filter(|body| body.len() <= MESSAGE_BYTES)?;
+        if message.header_as_schema().is_none() {
+            batches.push(Piece::Encoded(FlightData { data_header, data_body, ..FlightData::default() }));
+        }
+    }
+    Some(batches)
+}
+
 /// The first batch gives the schema. A batch is read only when the client has made room for it.
-pub fn encode(batches: Replies<RecordBatch>) -> Replies<FlightData> {
+pub fn encode(batches: Replies<Piece>) -> Replies<FlightData> {
     let mut encoder = None;
-    let encode = move |batch: Result<RecordBatch>| -> Result<_> {
-        let (batch, mut messages) = (batch?, Vec::new());
+    let encode = move |piece: Result<Piece>| -> Result<Vec<FlightData>> {
+        let (batch, mut messages) = match piece? {
+            Piece::Batch(batch) => (batch, Vec::new()),
+            Piece::Encoded(message) => return Ok(vec![message]),
+        };
         let encoder = encoder.get_or_insert_with(|| Encoder::start(batch.schema_ref(), &mut messages));
         encoder.add(batch, &mut messages).map_err(internal)?;
-        Ok(stream::iter(messages).map(|message| Ok(message.into())))
+        Ok(messages.into_iter().map(FlightData::from).collect())
     };
-    batches.map(encode).try_flatten().boxed()
+    batches.map(encode).map_ok(|messages| stream::iter(messages).map(Ok)).try_flatten().boxed()
 }
 
 /// The types as a query's result has them.

@@ -134,7 +134,7 @@ impl Call {
             Command::TicketStatementQuery(job) => {
                 self.rows(str::from_utf8(&job.statement_handle).map_err(invalid)?).await?
             }
-            command => one(self.browse(command).await?),
+            command => one(ipc::Piece::Batch(self.browse(command).await?)),
         }))
     }
 

@@ -17,9 +17,10 @@ use reweave_protocol::User;
 use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind, Submission, new_job_id};
 use reweave_sql::MAY_BE_FRACTION;
 use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 
-use crate::ipc;
+use crate::ipc::{self, Piece};
 use crate::replies::{Replies, Result, decode, internal, invalid, one, status, unpack};
 use crate::unsigned::signed_batch;
 
@@ -147,41 +148,50 @@ impl Call {
     }
 
     /// A SELECT's rows, or the number that a COPY wrote.
-    pub async fn rows(&self, job: &str) -> Result<Replies<RecordBatch>> {
+    pub async fn rows(&self, job: &str) -> Result<Replies<Piece>> {
         let job = self.wait_for_success(job).await?;
         let mut notes = Some(job.notes().join("\n")).filter(|notes| !notes.is_empty());
         let batches = match &job.commit {
-            None if self.is_from_java => self.read_parts(job).map(|batch| signed_batch(batch?)).boxed(),
             None => self.read_parts(job),
             Some(commit) => {
                 let count: ArrayRef = Arc::new(Int64Array::from(vec![commit.rows as i64]));
-                one(RecordBatch::try_from_iter([("count", count)]).map_err(internal)?)
+                one(Piece::Batch(RecordBatch::try_from_iter([("count", count)]).map_err(internal)?))
             }
         };
-        let annotate = move |mut batch: RecordBatch| {
-            if let Some(notes) = notes.take() {
+        let annotate = move |mut piece: Piece| {
+            if let Piece::Batch(batch) = &mut piece
+                && let Some(notes) = notes.take()
+            {
                 batch.schema_metadata_mut().insert(NOTICES_KEY.into(), notes);
             }
-            batch
+            piece
         };
         Ok(batches.map_ok(annotate).boxed())
     }
 
     /// Streams the job's rows in order, and reads one part ahead. The first batch is empty, and has the schema.
-    fn read_parts(&self, job: JobStatus) -> Replies<RecordBatch> {
+    fn read_parts(&self, job: JobStatus) -> Replies<Piece> {
         let (coordinator, user) = (self.coordinator.clone(), self.user.clone());
-        let (parts, job) = (job.row_parts, Arc::new(job));
+        let (parts, job, is_from_java) = (job.row_parts, Arc::new(job), self.is_from_java);
         let read = move |part| {
             let (coordinator, job, user) = (coordinator.clone(), job.clone(), user.clone());
-            async move {
+            AbortOnDropHandle::new(tokio::spawn(async move {
                 let bytes = coordinator.rows_part(&job.id, job.ended_ms, part, &user).await;
                 let bytes = bytes.map_err(|problem| status(job.explain_missing_rows(problem)))?;
+                if part > 0
+                    && !is_from_java
+                    && let Some(batches) = ipc::encoded_batches(bytes.clone())
+                {
+                    return Ok(stream::iter(batches).map(Ok).boxed());
+                }
                 let reader = StreamReader::try_new(std::io::Cursor::new(bytes), None).map_err(internal)?;
                 let header = (part == 0).then(|| Ok(RecordBatch::new_empty(reader.schema())));
-                Result::Ok(stream::iter(header.into_iter().chain(reader)).map_err(internal))
-            }
+                let batches = stream::iter(header.into_iter().chain(reader)).map_err(internal);
+                let batches = batches.map(move |batch| if is_from_java { signed_batch(batch?) } else { batch });
+                Result::Ok(batches.map_ok(Piece::Batch).boxed())
+            }))
         };
-        stream::iter(0..parts).map(read).buffered(2).try_flatten().boxed()
+        stream::iter(0..parts).map(read).buffered(2).map(|read| read.map_err(internal)?).try_flatten().boxed()
     }
 
     /// Returns how many rows it wrote. Those of a rewritten file are not the rows that changed, whose number is unknown: -1.

@@ -242,13 +242,17 @@ impl Client {
         let _connection = AbortOnDropHandle::new(tokio::spawn(connection));
         let lose_answer = |_: &NoAnswer| self.has_lost_answer.store(true, Relaxed);
         let mut response = within(wait + SILENCE, sender.send_request(request)).await.inspect_err(lose_answer)?;
-        let mut body = Vec::with_capacity(response.size_hint().lower().min(MOST_RESERVED_BYTES) as usize);
-        while let Some(frame) =
-            within(SILENCE, async { response.frame().await.transpose() }).await.inspect_err(lose_answer)?
-        {
-            body.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
-        }
         let status = response.status();
+        // On a task of its own, so that the parts of a large result are copied side by side.
+        let reading = AbortOnDropHandle::new(tokio::spawn(async move {
+            let mut body = Vec::with_capacity(response.size_hint().lower().min(MOST_RESERVED_BYTES) as usize);
+            while let Some(frame) = within(SILENCE, async { response.frame().await.transpose() }).await? {
+                body.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+            }
+            Ok(body)
+        }));
+        let body = reading.await.unwrap_or_else(|error| Err(NoAnswer::because(error.to_string())));
+        let body = body.inspect_err(lose_answer)?;
         if status == StatusCode::OK {
             return Ok(Ok(body));
         }
