@@ -80,6 +80,15 @@ def test_an_upload_commits_once_although_the_coordinator_dies(tmp_path, step):
         assert client.sql("SELECT count(*) AS n FROM t").to_pylist() == [{"n": len(BATCH)}]
 
 
+def test_a_successor_takes_a_job_whose_rows_its_predecessor_has_stored(cluster):
+    submission = send_part(cluster)
+    cluster.coordinator.process.kill()
+    cluster.coordinator.start()
+    wait_for(lambda: cluster.get("/api/jobs") and call(cluster, "POST", "jobs", submission).get("id"), "the job")
+    ended = wait_for(lambda: (job := status(cluster)).get("ended_ms") and job, "the job to end")
+    assert ended["state"] == "succeeded"
+
+
 def test_a_successor_deletes_what_no_job_came_for(cluster, tmp_path):
     send_part(cluster)
     cluster.coordinator.process.kill()
