@@ -50,4 +50,25 @@ The client's CPU seconds to fetch a finished result: four runs of each build in 
 
 Both builds' wall times were mostly waiting for a core: 1.9 to 3.9 s and 1.5 to 4.3 for Arrow, and 11.4 to 14.1 s and 6.0 to 10.0 for CSV. Two more changes were too small
 to see there. The client keeps four requests under way, where it waited for each four to end, and the coordinator no longer copies a part to append its checksum.
-Flight's path is as it was: the ADBC driver alone takes 1.3 to 1.7 s of CPU, and all of DuckDB 2.2 to 2.6.
+The ADBC driver alone takes 1.3 to 1.7 s of CPU, and all of DuckDB 2.2 to 2.6.
+
+## Fewer copies on the way out
+
+The coordinator decoded each part for Flight, only to encode it again, and the client copied all four of its answers on one thread. Each build had a cluster of its own, and they
+took six turns at a load of about 60. These are the seconds after the job had ended: the least, the median and the most. Each change bears on one path.
+
+| Change | Of | Before | After |
+|---|---|---|---|
+| Flight passes on the batches that fit a message, and reads ahead on another task | ADBC's fetch | 0.72, 0.92, 1.24 | 0.59, 0.66, 0.72 |
+| | The coordinator's CPU, with the job | 1.56, 1.69, 1.76 | 1.39, 1.42, 1.54 |
+| The client gathers each answer on a task of its own | Arrow to `/dev/null` | 0.19, 0.35, 0.46 | 0.15, 0.19, 0.51 |
+| | Arrow to a file, as for Python | 0.27, 0.34, 0.59 | 0.25, 0.30, 0.56 |
+| | CSV to a file | 0.50, 0.71, 1.53 | 0.44, 0.58, 1.40 |
+
+At a load of 110 only the CPU and `/dev/null` still showed a gain. Python's whole call is no faster that we can measure, since it waits for the one file's writes.
+The job before all this takes 0.5 s, so the target is still missed. Two more changes were dropped:
+
+| Change | Median without | With |
+|---|---|---|
+| A task encodes its next part while the last is being stored, in room that it has reserved | 0.89 s for the job | 0.95 |
+| The coordinator reads a part without zeroing its room, and checks it off the threads that serve clients | 1.42 s of its CPU | 1.45 |
