@@ -169,3 +169,26 @@ def test_a_loss_while_files_are_rewritten(tmp_path, s3, victim):
     assert sorted(after["id"].to_pylist()) == sorted({*range(count), *merged})
     assert sorted(after.filter(pc.field("n") != 1)["id"].to_pylist()) == list(range(0, count, 7))
     assert pc.max(after["n"]).as_py() == 2 and deltalake.DeltaTable(table).version() == 1
+
+
+@pytest.mark.parametrize("victim", ["worker", "coordinator"])
+def test_a_loss_while_files_are_rewritten_in_a_folder(tmp_path, victim):
+    """Here a kill leaves half-written files. But nothing holds the job up, so the kill may come too late."""
+    table, count = tmp_path / "t", 400_000
+    rows = f"SELECT value AS id, value % 50 AS part, 1 AS n FROM range({count})"
+    source = f"SELECT value AS id, value % 50 AS part, 1 AS n FROM range(0, {2 * count}, 7)"
+    with Cluster(tmp_path / "cluster", 3) as cluster:
+        cluster.run(f"COPY ({rows}) TO '{table}' STORED AS DELTA PARTITIONED BY (part)")
+        before = set(table.glob("*/*.parquet"))
+        job = cluster.submit(
+            f"{declared(table)} MERGE INTO t USING ({source}) s {UPSERT}", options={"task_bytes": 30_000}
+        )
+        wait_for(lambda: set(table.glob("*/*.parquet")) > before, "the first rewritten file")
+        node = cluster.workers["w1"] if victim == "worker" else cluster.coordinator
+        node.process.kill()
+        node.start()
+        job.wait()
+    after, merged = deltalake.DeltaTable(table).to_pyarrow_table(), range(0, 2 * count, 7)
+    assert sorted(after["id"].to_pylist()) == sorted({*range(count), *merged})
+    assert sorted(after.filter(pc.field("n") != 1)["id"].to_pylist()) == list(range(0, count, 7))
+    assert pc.max(after["n"]).as_py() == 2 and deltalake.DeltaTable(table).version() == 1
