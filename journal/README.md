@@ -90,6 +90,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [One venue for each run](one-venue-for-each-run.md)
 - [Exports: drafts, a verdict, and then their names](exports.md)
 - [MERGE shuffles edits, and not the table](edits-by-place.md)
+- [A MERGE whose keys are all in one file](a-clustered-merge.md)
 - [A VACUUM beside live jobs](vacuum-beside-live-jobs.md)
 - [Sharing a table: what a commit checks, and when](sharing-a-table.md)
 - [Reading tables that others wrote, and the size of our own](reading-others-tables.md)
