@@ -446,7 +446,8 @@ class Traffic:
         )
 
         def cancel():
-            while job["id"] != job["name"] and self.status(job) in (None, "failed", "cancelled"):  # Of the last round.
+            # These states may be the last round's, which is `unknown` while its table is slow to answer.
+            while job["id"] != job["name"] and self.status(job) in (None, "failed", "cancelled", "unknown"):
                 if "end" in job:
                     return
                 time.sleep(0.02)

@@ -862,3 +862,38 @@ The reader wrote none of them.
 The reader also changed the audit's judge, and nobody else has read that. It is stricter about full disks under `--overflow`: an error of the store must now have lasted until 45 s before
 the failure. But damage to saved outputs in that time now counts as one, as the guide says. Its new rules for a warehouse were
 [corrected three times](what-the-audits-found.md#with-a-warehouse-exports-and-hedging).
+
+## The second reading of the last changes
+
+The reader wrote none of them, nor any of the engine.
+
+| Change | As strict, and does it assert what it says? |
+|---|---|
+| The kill while files are rewritten (6b2f6d1) | Stricter about the moment: an upload is held, the table is still at version 0, and the events must show the stop or the takeover. **But it moved from a folder to S3**, and so gave up the folder. The old case is back beside it (5701675) |
+| `Lineage` times a loss (541527c, 29a986e) | Yes, taken together. The first compared a count of events with milliseconds, so that no hedge was ever excused. The second restores the milliseconds. An event without a time counts as long ago, which excuses nothing |
+| `test_exports.py` | It only adds, and compares rows with DuckDB's. **It did not show that `_SUCCESS` comes last**, as its title says: it looks only before the first move and after the last. `calm.py` now watches that order. Its crashes strike only exports of folders, so single files meet those in the campaigns alone |
+| The id that was cancelled as it was prepared (f74d150) | Stricter. It is no longer expected to fail, must give 1 without `--retry`, and checks both tables' rows |
+| The new tests of venues, `RESTORE`, uploads, damaged saves and zones | They only add. Each holds its job at the step in question, and checks rows or reruns |
+| Two seeds in which a sick fallback worker's sources are blamed (35a77c8) | A new expected failure, and a known issue. No check or seed changed |
+| The audit's judge: full disks under `--overflow` (4fb62aa, a327e01) | **Not quite.** Any harm to the store in the last 45 s now excuses that failure, however brief, and it takes a second wording. It excuses no wrong row. So we list each failure that it excuses |
+| The audit's judge: a statement that found nothing to do (a327e01) | Yes. Only a version that changes nothing is excused, and only if it suits a catalog that was current meanwhile |
+| The audit's judge: a `DELETE` or `UPDATE` counts as older than what it did not see (09cfb68) | It accepts more, and rightly. The rows must still be exactly those of running it before commits that were made while it ran |
+| The audit's judge: `BY SOURCE` conflicts with any partition (c18bb32) | It follows a guide that was changed after the failure. It excuses a clean failure, and never a row |
+
+### The guarantees, cut to nine promises (44b8590)
+
+Each sentence on answers and commits of 29a986e is still there, or in the guide that it links. One row had grown stronger than the engine, since pauses add up,
+and the rule that waits run side by side was gone. Both were mended (826d01b). Against 31a55ce, these have changed:
+
+| Guarantee | Change | Weaker? |
+|---|---|---|
+| 2 | No commit is undone. A file that a `VACUUM` takes during the commit leaves the job `unknown` | Yes, by design |
+| 3 | A failed job leaves a version without rows | Yes, by design |
+| 3 | It is a failed *run* that never commits: `--retry` starts another, and may change the script. A cancel can win until the commit lands. Aborts bind every cluster, for ever | No. Without `--retry`, it is stronger |
+| 3 | A job is `unknown` while its table takes no abort | In time |
+| Assumptions | Other writers commit on a condition. No job meets a half-restored table. In a bucket, no table is made anew during a commit | **In words.** 31a55ce did not state these limits |
+| 4 | An evicted output counts as lost, even an unread one. A hedged task runs on up to four workers | In time |
+| 5 | A sick worker's outputs are redone only once waiting has cost as much, and within a budget | In time |
+| 6 | A source that has answered is reported again only after ten minutes | No |
+| 7 | Deaths fail a job only if chance cannot explain them | No |
+| 8 | Tasks run ahead of the log, so the last moment's work is redone. What is told or committed is still logged first | In time |
