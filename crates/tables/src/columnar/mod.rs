@@ -1,7 +1,8 @@
 //! Parquet files, alone or in a Delta table.
 //!
-//! A piece of a file is a range of its rows, moved to the nearest edge of a row group if one is near. Columns
-//! are matched by name and cast to the table's types, and one that a file lacks is null.
+//! A piece of a file is a range of the rows that its statistics do not rule out, moved to the nearest edge of a row group if
+//! one is near. So pieces fit together only under one predicate. Columns are matched by name and cast to the table's types,
+//! and one that a file lacks is null.
 
 mod bounds;
 mod empty_columns;
@@ -207,15 +208,22 @@ async fn select(scan: &Scan, tail: &Tail, part: &FilePart) -> Result<(Footer, Ve
     // A Delta table has no nanoseconds.
     let is_delta = scan.layout.format == Format::Delta;
     let footer = if is_delta { footer } else { footer.with_nanoseconds(scan.layout.schema.fields())? };
-    let mut rows = rows_of(part, scan.layout.place_column().and_then(|_| part.file.stretch()), &footer);
+    let groups = footer.metadata.row_groups().iter();
+    let mut rows: Vec<Rows> = groups.map(|group| 0..group.num_rows().max(0) as usize).enumerate().collect();
+    if let Some(stretch) = scan.layout.place_column().and_then(|_| part.file.stretch()) {
+        rows = within(stretch, rows);
+    }
+    let file_rows = rows.iter().map(|(_, rows)| rows.len() as u64).sum();
     if let Some(pruner) = scan.predicate.as_ref().and_then(|predicate| Pruner::new(predicate, &scan.layout.schema)) {
         let skipper = Skipper::new(scan, &footer, &pruner, &part.file);
-        rows = skipper.skip_by_bloom_filters(skipper.skip_by_statistics(rows), tail).await?;
+        rows = skipper.skip_by_bloom_filters(rows_of(part, skipper.skip_by_statistics(rows), file_rows), tail).await?;
         if skipper.wants_page_index(&rows) {
             let footer = footer.with_page_index(tail, PageIndexPolicy::Optional).await?;
             let rows = Skipper::new(scan, &footer, &pruner, &part.file).skip_by_page_index(rows);
             return Ok((footer, rows));
         }
+    } else {
+        rows = rows_of(part, rows, file_rows);
     }
     // With the pages' offsets, a part of a row group can be read without fetching all of it.
     let is_part = |(group, rows): &Rows| rows.len() as i64 != footer.metadata.row_group(*group).num_rows();
@@ -225,28 +233,34 @@ async fn select(scan: &Scan, tail: &Tail, part: &FilePart) -> Result<(Footer, Ve
     }
 }
 
-/// The rows of the file that belong to this part.
-fn rows_of(part: &FilePart, stretch: Option<Range<u64>>, footer: &Footer) -> Vec<Rows> {
+/// This part's share of the `wanted` row groups. Those are often neighbours, which a share of the whole file would give to one task.
+fn rows_of(part: &FilePart, wanted: Vec<Rows>, file_rows: u64) -> Vec<Rows> {
     let mut edges = vec![0];
-    for group in footer.metadata.row_groups() {
-        edges.push(edges[edges.len() - 1] + group.num_rows().max(0) as u64);
+    for (_, rows) in &wanted {
+        edges.push(edges[edges.len() - 1] + rows.len() as u64);
     }
-    let total = edges[edges.len() - 1];
+    let (total, planned) = (edges[edges.len() - 1], file_rows / part.pieces);
+    // Each piece of a row group may have to decode all of it. So none is cut finer than planned, and spare pieces get nothing.
+    let pieces = total.div_ceil(planned.max(1)).max(wanted.len() as u64).clamp(1, part.pieces);
     // A cut moves to a near edge of a row group. The pieces on both sides move it alike, and never past the next cut.
     let snap = |cut: u64| {
         let nearest = edges.iter().copied().min_by_key(|edge| edge.abs_diff(cut));
-        nearest.filter(|edge| edge.abs_diff(cut) <= total / part.pieces / 2).unwrap_or(cut)
+        nearest.filter(|edge| edge.abs_diff(cut) <= planned / 2).unwrap_or(cut)
     };
-    let range = part.range_of(total);
-    let Range { start, end } = stretch.unwrap_or(snap(range.start)..snap(range.end));
+    let range = FilePart { pieces, ..part.clone() }.range_of(total);
+    within(snap(range.start)..snap(range.end), wanted)
+}
 
-    let mut groups = Vec::new();
-    for (group, edge) in edges.windows(2).enumerate() {
-        let (first, last) = (start.max(edge[0]), end.min(edge[1]));
-        if first < last {
-            groups.push((group, (first - edge[0]) as usize..(last - edge[0]) as usize));
-        }
-    }
+/// Those of the rows that lie in this range, if they are counted one group after another.
+fn within(range: Range<u64>, mut groups: Vec<Rows>) -> Vec<Rows> {
+    let mut before = 0;
+    groups.retain_mut(|(_, rows)| {
+        let count = rows.len() as u64;
+        let row_at = |cut: u64| rows.start + cut.saturating_sub(before).min(count) as usize;
+        *rows = row_at(range.start)..row_at(range.end);
+        before += count;
+        rows.start < rows.end
+    });
     groups
 }
 

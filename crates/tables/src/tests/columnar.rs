@@ -40,6 +40,35 @@ async fn pieces_of_any_size_hold_each_row_once() {
 }
 
 #[tokio::test]
+async fn pieces_share_the_row_groups_that_statistics_leave() {
+    let place = Place::new();
+    for (group_rows, wanted, left) in [
+        (10, "n >= 500 AND n < 580", 500..580),
+        (300, "n = 310", 300..600),
+        (7, "n > 995", 994..1000),
+        (7, "n < 0", 0..0),
+    ] {
+        place.put("a.parquet", parquet(&numbers(0..1000), group_rows));
+        let table = place.table(Format::Parquet, "a.parquet", "").await;
+        for task_bytes in [5, 20, 100, 333, 2500, 1 << 20] {
+            let how = How { task_bytes: Some(task_bytes), ..condition(&table, wanted) };
+            let left: Vec<_> = left.clone().map(|n: u32| n.to_string()).collect();
+            assert_eq!(place.rows(&table, how).await, left, "{wanted}, {task_bytes}");
+        }
+    }
+
+    place.put("a.parquet", parquet(&numbers(0..1000), 10));
+    let table = place.table(Format::Parquet, "a.parquet", "").await;
+    let scan = condition(&table, "n >= 500 AND n < 560 OR n >= 980").scan_of(&table);
+    for (piece, first) in (0..).zip([500, 520, 540, 980]) {
+        let parts = vec![FilePart { file: table.files[0].clone(), piece, pieces: 4 }];
+        let batches: Vec<_> =
+            read(scan.clone(), parts, place.stores.clone(), Arc::default()).try_collect().await.unwrap();
+        assert_eq!(show(&batches), show(&[numbers(first..first + 20)]));
+    }
+}
+
+#[tokio::test]
 async fn bloom_filters_are_used_without_their_lengths_as_spark_3_writes_them() {
     let column = Arc::new(Int64Array::from_iter_values((0..200_000).map(|n| n % 100 * 10 + n / 50_000))) as ArrayRef;
     let rows = RecordBatch::try_from_iter([("n", column)]).unwrap();
