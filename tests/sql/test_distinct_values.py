@@ -32,3 +32,31 @@ def test_each_value_is_shuffled_once(cluster, tables, calls):
         return sum(task["rows_out"] for task in result.events.of("task_finished"))
 
     assert rows_out(calls) == rows_out("count(DISTINCT v) AS a")
+
+
+LISTS = """string_agg(DISTINCT s, ',' ORDER BY s DESC) AS a, count(*) AS b, sum(v)::BIGINT AS c,
+    (array_agg(DISTINCT n ORDER BY n) FILTER (WHERE v < 90))::TEXT AS d, min(s) FILTER (WHERE n > 9) AS e,
+    count(DISTINCT k) AS f, avg(v::DOUBLE) FILTER (WHERE n = 1) AS g, max(n) AS h, sum(n::DOUBLE) AS i"""
+
+
+@pytest.mark.parametrize("options", [{}, {"task_bytes": 4000}], ids=["whole", "split"])
+@pytest.mark.parametrize(
+    "groups",
+    [
+        "",
+        "WHERE v < 0",
+        "WHERE n IS NULL",
+        "GROUP BY n, k",
+        "GROUP BY v",
+        "WHERE v < 0 GROUP BY k",
+        "GROUP BY ROLLUP (k, s)",
+        "WHERE v < 0 GROUP BY CUBE (k)",
+    ],
+)
+def test_lists_of_distinct_values_beside_totals_are_exact(cluster, tables, groups, options):
+    tables.check(cluster, f"SELECT {LISTS} FROM t {groups}", **options)
+
+
+def test_repeats_are_merged_before_they_are_shuffled_for_a_list(cluster, tables):
+    result = tables.check(cluster, "SELECT string_agg(DISTINCT s, ',' ORDER BY s), count(*) FROM t GROUP BY k")
+    assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 1000

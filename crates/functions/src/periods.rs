@@ -13,7 +13,7 @@ use itertools::izip;
 use crate::casts::prepare;
 use crate::intervals::INTERVAL;
 use crate::simple::{Body::Arrays, Naming, Simple, cast};
-use crate::times::{TIMESTAMP, UTC, instant_of, is_time, tick_of};
+use crate::times::{TIMESTAMP, UTC, instant_of, is_time, remembering, tick_of};
 
 pub(crate) const ALL: [Simple; 2] = [DATE_TRUNC, DATE_BIN];
 
@@ -36,15 +36,8 @@ const DATE_TRUNC: Simple = Simple {
         _ => None,
     },
     body: Arrays(|values, result| {
-        let (parts, mut last) = (cast(&values[0], &DataType::Utf8)?, None);
-        let periods = parts.as_string::<i32>().iter().map(|part| {
-            let Some(part) = part else { return Ok(None) };
-            let period = match last {
-                Some((known, period)) if known == part => period,
-                _ => last.insert((part, period_named(part)?)).1,
-            };
-            Ok(Some(period))
-        });
+        let (parts, mut period_of) = (cast(&values[0], &DataType::Utf8)?, remembering(period_named));
+        let periods = parts.as_string::<i32>().iter().map(|part| part.map(&mut period_of).transpose());
         match result {
             DataType::Timestamp(_, Some(zone)) if &**zone != UTC => {
                 starts_in_zone(periods, &values[1], zone.parse()?, result)
@@ -155,22 +148,33 @@ fn starts(
     result: &DataType,
 ) -> Result<ArrayRef> {
     let (tick, is_time_of_day) = (tick_of(result), matches!(result, DataType::Time64(_)));
-    let start = |((stride, origin), time): ((Stride, i128), i64)| {
-        let time = i128::from(time) * tick;
+    let day = (DAY / tick) as i64;
+    let start = |((stride, origin), ticks): ((Stride, i128), i64)| {
+        let time = i128::from(ticks) * tick;
+        let in_ticks = |start: i128| i64::try_from(start.div_euclid(tick)).ok();
         let start = match stride {
             Stride::Nanoseconds(DAY..) | Stride::Months(_) if is_time_of_day => {
                 return exec_err!("a time of day has no periods of a day or longer");
             }
-            Stride::Nanoseconds(length) => Some(time - (time - origin).rem_euclid(length)),
-            Stride::Months(length) => start_of_months(length, origin, time),
+            Stride::Nanoseconds(length) => in_ticks(time - (time - origin).rem_euclid(length)),
+            Stride::Months(length) if origin == 0 => {
+                first_day(length, ticks.div_euclid(day)).and_then(|first| day.checked_mul(first.into()))
+            }
+            Stride::Months(length) => start_of_months(length, origin, time).and_then(in_ticks),
         };
-        let start = start.map(|start| if is_time_of_day { start.rem_euclid(DAY) } else { start });
-        let ticks = start.and_then(|start| i64::try_from(start.div_euclid(tick)).ok());
-        ticks.ok_or_else(|| exec_datafusion_err!("a timestamp is out of range"))
+        let start = start.map(|start| if is_time_of_day { start.rem_euclid(day) } else { start });
+        start.ok_or_else(|| exec_datafusion_err!("a timestamp is out of range"))
     };
     let times = ticks(times, result)?;
     let starts = izip!(periods, &times).map(|(period, time)| period?.zip(time).map(start).transpose());
     cast(&(Arc::new(starts.collect::<Result<Int64Array>>()?) as ArrayRef), result)
+}
+
+/// The first day of the period of so many months that has this `day`. Days and periods are counted from the start of 1970.
+fn first_day(length: i32, day: i64) -> Option<i32> {
+    let date = NaiveDate::from_epoch_days(day.try_into().ok()?)?;
+    let months = ((date.year() - 1970) * 12 + date.month0() as i32).div_euclid(length) * length;
+    Some(NaiveDate::from_ymd_opt(1970 + months.div_euclid(12), months.rem_euclid(12) as u32 + 1, 1)?.to_epoch_days())
 }
 
 fn start_of_months(length: i32, origin: i128, time: i128) -> Option<i128> {

@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use chrono::{DateTime, Datelike, NaiveDateTime, Offset, TimeDelta, TimeZone};
 use chrono_tz::TZ_VARIANTS;
-use datafusion::arrow::array::temporal_conversions::as_datetime;
+use datafusion::arrow::array::temporal_conversions::{MICROSECONDS_IN_DAY, as_datetime};
 use datafusion::arrow::array::timezone::Tz;
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Int64Array, TimestampMicrosecondArray};
-use datafusion::arrow::compute::kernels::numeric::{div, sub};
 use datafusion::arrow::compute::{max, min};
 use datafusion::arrow::datatypes::{DataType, Decimal128Type, Int64Type, TimeUnit, TimestampMicrosecondType};
 use datafusion::common::{Result, exec_datafusion_err, exec_err, plan_err};
+use itertools::izip;
 
 use crate::casts::prepare;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
@@ -146,31 +146,40 @@ const DATE_DIFF: Simple = Simple {
         (part.is_string() && are_times).then_some(DataType::Int64)
     },
     body: Arrays(|values, _| {
-        let periods = |times| by_row::<Int64Array>(&values[0], times, periods_until);
-        let difference = sub(&periods(&values[2])?, &periods(&values[1])?)?;
-        // Weeks begin on different days in different countries. So, as in DuckDB, they count whole spans of 7 days.
-        let parts = cast(&values[0], &DataType::Utf8)?;
-        let is_week = |part: Option<&str>| {
-            part.is_some_and(|part| part.get(..4).is_some_and(|it| it.eq_ignore_ascii_case("week")))
-        };
-        let lengths: Int64Array =
-            parts.as_string::<i32>().iter().map(|part| if is_week(part) { 7 } else { 1 }).collect();
-        Ok(div(&difference, &lengths)?)
+        let (parts, mut unit_of) = (cast(&values[0], &DataType::Utf8)?, remembering(unit_named));
+        let (from, to) = (microseconds(&values[1])?, microseconds(&values[2])?);
+        let months = |time| clock(time).map(|it| i64::from(it.year()) * 12 + i64::from(it.month0()));
+        let differences = izip!(parts.as_string::<i32>(), &from, &to).map(|row| {
+            let (Some(part), Some(from), Some(to)) = row else { return Ok(None) };
+            Ok(Some(match unit_of(part)? {
+                Unit::Months(length) => months(to)?.div_euclid(length) - months(from)?.div_euclid(length),
+                Unit::Microseconds(length) => to.div_euclid(length) - from.div_euclid(length),
+                Unit::Week => (to.div_euclid(MICROSECONDS_IN_DAY) - from.div_euclid(MICROSECONDS_IN_DAY)) / 7,
+            }))
+        });
+        Ok(Arc::new(differences.collect::<Result<Int64Array>>()?))
     }),
 };
 
-fn periods_until(part: &str, time: NaiveDateTime) -> Result<i64> {
-    let months = i64::from(time.year()) * 12 + i64::from(time.month0());
-    let microseconds = time.and_utc().timestamp_micros();
+#[derive(Clone, Copy)]
+enum Unit {
+    Months(i64),
+    Microseconds(i64),
+    /// Weeks begin on different days in different countries. So, as in DuckDB, they count whole spans of 7 days.
+    Week,
+}
+
+fn unit_named(part: &str) -> Result<Unit> {
     Ok(match part.to_ascii_lowercase().trim_end_matches('s') {
-        "year" => months.div_euclid(12),
-        "quarter" => months.div_euclid(3),
-        "month" => months,
-        "day" | "week" => microseconds.div_euclid(86_400_000_000),
-        "hour" => microseconds.div_euclid(3_600_000_000),
-        "minute" => microseconds.div_euclid(60_000_000),
-        "second" => microseconds.div_euclid(1_000_000),
-        "millisecond" => microseconds.div_euclid(1_000),
+        "year" => Unit::Months(12),
+        "quarter" => Unit::Months(3),
+        "month" => Unit::Months(1),
+        "week" => Unit::Week,
+        "day" => Unit::Microseconds(MICROSECONDS_IN_DAY),
+        "hour" => Unit::Microseconds(3_600_000_000),
+        "minute" => Unit::Microseconds(60_000_000),
+        "second" => Unit::Microseconds(1_000_000),
+        "millisecond" => Unit::Microseconds(1_000),
         _ => {
             return exec_err!(
                 "date_diff counts in year, quarter, month, week, day, hour, minute, second or millisecond, not {part}"
@@ -191,15 +200,18 @@ const TIMEZONE: Simple = Simple {
         _ => None,
     },
     body: Arrays(|values, result| {
-        let shifted: TimestampMicrosecondArray = by_row(&values[0], &values[1], |zone, time| {
-            let zone = zone_named(zone)?;
+        let (zones, times) = (cast(&values[0], &DataType::Utf8)?, microseconds(&values[1])?);
+        let mut zone_of = remembering(zone_named);
+        let shifted = izip!(zones.as_string::<i32>(), &times).map(|row| {
+            let (Some(zone), Some(time)) = row else { return Ok(None) };
+            let (time, zone) = (clock(time)?, zone_of(zone)?);
             let shifted = match *result == TIMESTAMP {
                 true => time + zone.offset_from_utc_datetime(&within_rules(time)).fix(),
                 false => instant_of(time, zone),
             };
-            Ok(shifted.and_utc().timestamp_micros())
-        })?;
-        Ok(Arc::new(shifted.with_data_type(result.clone())))
+            Ok(Some(shifted.and_utc().timestamp_micros()))
+        });
+        Ok(Arc::new(shifted.collect::<Result<TimestampMicrosecondArray>>()?.with_data_type(result.clone())))
     }),
 };
 
@@ -226,16 +238,20 @@ pub(crate) fn zone_named(name: &str) -> Result<Tz> {
     Ok(name.parse().or_else(|error| in_other_case().map_or(Err(error), |zone| zone.name().parse()))?)
 }
 
-fn by_row<A: FromIterator<Option<i64>>>(
-    texts: &ArrayRef,
-    times: &ArrayRef,
-    compute: impl Fn(&str, NaiveDateTime) -> Result<i64>,
-) -> Result<A> {
-    let (texts, times) = (cast(texts, &DataType::Utf8)?, cast(&prepare(times, &TIMESTAMP)?, &TIMESTAMP)?);
-    let one = |(text, microseconds)| {
-        let time = as_datetime::<TimestampMicrosecondType>(microseconds);
-        compute(text, time.ok_or_else(|| exec_datafusion_err!("a timestamp is out of range"))?)
-    };
-    let rows = texts.as_string::<i32>().iter().zip(times.as_primitive::<TimestampMicrosecondType>());
-    rows.map(|(text, time)| text.zip(time).map(one).transpose()).collect()
+fn microseconds(times: &ArrayRef) -> Result<TimestampMicrosecondArray> {
+    Ok(cast(&prepare(times, &TIMESTAMP)?, &TIMESTAMP)?.as_primitive().clone())
+}
+
+fn clock(microseconds: i64) -> Result<NaiveDateTime> {
+    as_datetime::<TimestampMicrosecondType>(microseconds)
+        .ok_or_else(|| exec_datafusion_err!("a timestamp is out of range"))
+}
+
+/// Parses a text only if it differs from the last one, since a unit or a zone is nearly always a constant.
+pub(crate) fn remembering<'a, T: Copy>(parse: fn(&str) -> Result<T>) -> impl FnMut(&'a str) -> Result<T> {
+    let mut last = None;
+    move |text| match last {
+        Some((known, parsed)) if known == text => Ok(parsed),
+        _ => Ok(last.insert((text, parse(text)?)).1),
+    }
 }

@@ -32,7 +32,7 @@ pub(crate) fn column(index: usize) -> Arc<dyn PhysicalExpr> {
 }
 
 /// Returns the distinct columns, in order, and renumbers each as if the input had only those.
-pub(crate) fn narrow<'a>(columns: impl Iterator<Item = &'a mut usize>) -> Vec<usize> {
+pub fn narrow<'a>(columns: impl Iterator<Item = &'a mut usize>) -> Vec<usize> {
     let columns = columns.collect_vec();
     let kept = columns.iter().map(|column| **column).sorted().dedup().collect_vec();
     columns.into_iter().for_each(|column| *column = kept.partition_point(|other| other < column));

@@ -16,6 +16,7 @@ use reweave_shuffle::{Read, Reader, Routing, SortKey, Spread, Staged};
 
 use crate::aggregate::true_rows;
 use crate::batches::{BATCH_ROWS, Batches, Pace, at_most, bytes_of, coalesced};
+use crate::by_day::by_day;
 use crate::encoded::{evaluate_on_values, expand};
 use crate::expression::{DATAFUSION, schema_of};
 use crate::files::Files;
@@ -161,7 +162,7 @@ fn open_holder(
 /// A pace gives no empty batches, so a constant that would fail is not evaluated unless a row reaches it.
 fn project(mut input: Pace, lists: &[Vec<Expression>], schema: &SchemaRef, output: Selection) -> Result<Batches> {
     let bind =
-        |list: &Vec<Expression>| list.iter().map(|expression| expression.decode(schema)).collect::<Result<Vec<_>>>();
+        |list: &Vec<Expression>| list.iter().map(|it| by_day(it.decode(schema)?, schema)).collect::<Result<Vec<_>>>();
     let lists = lists.iter().map(bind).collect::<Result<Vec<_>>>()?;
     let schema = schema.clone();
     let projections = move |rows: &RecordBatch| {
@@ -181,7 +182,9 @@ fn project(mut input: Pace, lists: &[Vec<Expression>], schema: &SchemaRef, outpu
 }
 
 fn filter(mut input: Pace, predicate: &Expression, schema: &SchemaRef, output: Selection) -> Result<Batches> {
-    let conditions = split_conjunction(&predicate.decode(schema)?).into_iter().cloned().collect_vec();
+    let predicate = predicate.decode(schema)?;
+    let conditions: Vec<_> =
+        split_conjunction(&predicate).into_iter().map(|it| by_day(it.clone(), schema)).try_collect()?;
     let (schema, kept) = (schema.clone(), output.schema.clone());
     let passing = move |rows: &RecordBatch| {
         let (mut rows, mut passed) = (rows.clone(), BooleanBuffer::new_set(rows.num_rows()));

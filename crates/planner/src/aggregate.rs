@@ -17,16 +17,16 @@ use datafusion::logical_expr::utils::grouping_set_to_exprlist;
 use datafusion::logical_expr::{self, AggregateUDF, Expr, GroupingSet, lit};
 use datafusion::physical_expr::PhysicalExprRef;
 use itertools::Itertools;
-use reweave_operators::{Aggregate, Argument, Call, Emit, Feed, Function, Operator};
+use reweave_operators::{Aggregate, Argument, Call, Emit, Feed, Function, Operator, narrow};
 use reweave_shuffle::SortKey;
 
 use crate::Planner;
 use crate::columns::{Columns, column, literal, name_of, null};
 use crate::cuts::Distribution;
-use crate::distinct_values::{self, skips_nulls};
+use crate::distinct_values::{self, is_total, skips_nulls};
 use crate::exchange::by_hash;
 use crate::fragment::{Fragment, TaskGroup, first_bucket, unshrunk};
-use crate::nodes::{aggregate_node, distinct, extend, project, reader};
+use crate::nodes::{aggregate_node, extend, project, reader};
 use crate::partition::KeyGroups;
 use crate::runtime_filter::RuntimeFilter;
 
@@ -123,7 +123,7 @@ impl Planner<'_> {
         if let Some(call) = calls.iter().find(|call| !is_algebraic(&call.func)) {
             let whole_keys_for = Some(call.func.name().to_owned());
             let distribution = Distribution { keys, key_names: names, whole_keys_for, ..Distribution::default() };
-            return self.aggregate_whole_keys(rows, &distribution, &calls, &terms).await;
+            return self.aggregate_whole_keys(rows, distribution, &calls, terms).await;
         }
         let calls = match terms.iter().any(|term| term.function.distinct) {
             true => {
@@ -237,24 +237,34 @@ impl Planner<'_> {
     async fn aggregate_whole_keys(
         &self,
         mut rows: Fragment,
-        distribution: &Distribution,
+        mut distribution: Distribution,
         calls: &[AggregateFunction],
-        terms: &[Term],
+        mut terms: Vec<Term>,
     ) -> Result<Fragment> {
         terms.iter().try_for_each(|term| check_distinct(&term.function))?;
+        // If only totals see a repeated row, each task merges its repeats. So a hot key with few values need not fit a task
+        // with all its rows.
+        let mut merges = Vec::new().into_iter();
+        if terms.iter().all(|term| term.function.distinct || is_total(&term.function.name)) {
+            let (held, totals): (Vec<_>, Vec<_>) = terms.iter_mut().partition(|term| term.function.distinct);
+            let values = held.into_iter().flat_map(|term| term.columns.iter_mut().chain(&mut term.filter));
+            let partial = Aggregate {
+                keys: narrow(distribution.keys.iter_mut().chain(values)),
+                calls: totals.iter().map(|term| term.call()).collect(),
+                emit: Emit::Partial { flush_bytes: self.settings.flush_bytes() },
+            };
+            rows = rows.try_map(|rows| aggregate_node(rows, &partial))?;
+            merges = merging(&partial, Emit::Values)?.calls.into_iter();
+        }
         // `string_agg` asks for sorted rows, but sorts them by itself.
         let needs_order =
             |function: &AggregateUDF| function.order_sensitivity().hard_requires() && function.name() != "string_agg";
-        let presorted = calls.iter().zip(terms).filter(|(call, _)| needs_order(&call.func));
+        let presorted = calls.iter().zip(&terms).filter(|(call, _)| needs_order(&call.func));
         let order_of = |term: &Term| {
             term.function.order.iter().map(|key| SortKey { column: term.columns[key.column], ..*key }).collect_vec()
         };
         let orders = presorted.map(|(_, term)| order_of(term)).filter(|order| !order.is_empty()).dedup().collect_vec();
-        // If no call sees a repeated row, a hot key with few values need not fit a task with all its rows.
-        if terms.iter().all(|term| term.function.distinct) {
-            rows = rows.map(|rows| distinct(rows, Some(self.settings.flush_bytes())));
-        }
-        let mut rows = self.partition(rows, distribution).await?.read();
+        let mut rows = self.partition(rows, &distribution).await?.read();
         match &orders[..] {
             [] => {}
             [keys] => rows = rows.map(|rows| extend(rows, Operator::Sort { keys: keys.clone(), fetch: None }, &[])),
@@ -264,11 +274,9 @@ impl Planner<'_> {
                 );
             }
         }
-        let aggregate = Aggregate {
-            keys: distribution.keys.clone(),
-            calls: terms.iter().map(Term::call).collect(),
-            emit: Emit::Values,
-        };
+        let finish = |term: &Term| (!term.function.distinct).then(|| merges.next()).flatten().unwrap_or(term.call());
+        let aggregate =
+            Aggregate { keys: distribution.keys, calls: terms.iter().map(finish).collect(), emit: Emit::Values };
         Ok(rows.try_map(|rows| aggregate_node(rows, &aggregate))?.step("aggregate"))
     }
 }

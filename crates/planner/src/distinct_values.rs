@@ -12,7 +12,12 @@ use reweave_sql::may_fail;
 /// Whether it is a `DISTINCT` call for which a row with a NULL is as good as none.
 pub fn skips_nulls(call: &AggregateFunction) -> bool {
     let is_plain = call.params.distinct && call.params.args.len() == 1 && call.params.order_by.is_empty();
-    is_plain && matches!(call.func.name(), "count" | "sum" | "avg" | "min" | "max")
+    is_plain && is_total(call.func.name())
+}
+
+/// Whether the function skips NULLs, and has a state of about the size of one value.
+pub fn is_total(function: &str) -> bool {
+    matches!(function, "count" | "sum" | "avg" | "min" | "max")
 }
 
 pub fn share(calls: &mut [AggregateFunction], schema: &DFSchema) {
