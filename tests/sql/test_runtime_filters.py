@@ -109,6 +109,24 @@ def test_a_table_with_no_filter_skips_partitions(cluster, visits):
     assert rows_read(visits.check(cluster, "SELECT count(*), sum(id) FROM partitioned JOIN wanted USING (day)")) < 400
 
 
+@pytest.mark.parametrize("join", ["JOIN", "RIGHT JOIN", "LEFT JOIN"])
+@pytest.mark.parametrize("equals", ["=", "IS NOT DISTINCT FROM"])
+@pytest.mark.parametrize(
+    "few",
+    [
+        "VALUES (7), (9000), (NULL), (-5)",
+        "VALUES (NULL::BIGINT)",
+        "SELECT day FROM wanted",
+        "SELECT day FROM days ORDER BY day DESC NULLS FIRST LIMIT 3",
+        "SELECT day FROM days ORDER BY day LIMIT 3 OFFSET 200",
+    ],
+)
+def test_a_few_rows_with_no_filter_skip_row_groups(cluster, visits, few, equals, join):
+    query = f"SELECT count(*), sum(id), count(k) FROM stored {join} ({few}) f(k) ON id {equals} k"
+    result = visits.check(cluster, query, task_bytes=20_000)
+    assert (rows_read(result) < 1000) == (join != "LEFT JOIN")
+
+
 def test_a_side_whose_unmatched_rows_count_is_read_whole(cluster, visits):
     visits.check(cluster, "SELECT count(*), sum(id) FROM partitioned LEFT JOIN wanted USING (day)")
     visits.check(cluster, "SELECT count(*), sum(id) FROM partitioned WHERE day NOT IN (SELECT day FROM wanted)")

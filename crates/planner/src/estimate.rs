@@ -5,7 +5,7 @@
 
 use datafusion::common::{JoinType, Result};
 use datafusion::execution::SessionState;
-use datafusion::logical_expr::LogicalPlan;
+use datafusion::logical_expr::{FetchType, LogicalPlan};
 use itertools::Itertools;
 use reweave_shuffle::typical_width;
 use reweave_sql::{predicate_of, scanned_table};
@@ -31,6 +31,11 @@ impl Estimate {
 
     pub fn bytes(&self) -> u64 {
         (self.unfiltered_bytes() as f64 * self.selectivity) as u64
+    }
+
+    /// A limit counts as a filter that keeps so many rows.
+    fn first(&self, rows: usize) -> (f64, f64) {
+        (self.unfiltered_rows, self.selectivity.min(rows as f64 / self.unfiltered_rows.max(1.0)))
     }
 
     pub fn filtered(self, selectivity: f64) -> Self {
@@ -78,6 +83,10 @@ pub fn estimate(plan: &LogicalPlan, state: &SessionState) -> Result<Estimate> {
             None => (0.0, 1.0),
         },
         (LogicalPlan::Filter(_), [input]) => (input.unfiltered_rows, input.selectivity * FILTER_SELECTIVITY),
+        (LogicalPlan::Limit(limit), [input]) if let FetchType::Literal(Some(rows)) = limit.get_fetch_type()? => {
+            input.first(rows)
+        }
+        (LogicalPlan::Sort(sort), [input]) if let Some(rows) = sort.fetch => input.first(rows),
         (LogicalPlan::Aggregate(aggregate), _) if aggregate.group_expr.is_empty() => (1.0, 1.0),
         (LogicalPlan::Join(join), [left, right]) => match join.join_type {
             JoinType::Inner => (left.unfiltered_rows.max(right.unfiltered_rows), left.selectivity * right.selectivity),

@@ -51,6 +51,8 @@ const CACHED_WORDS: u64 = 32 << 10;
 const MAX_LISTED_VALUES: usize = 2048;
 /// DataFusion does not compare a longer list with the statistics of row groups.
 const MAX_VALUES_FOR_ROW_GROUPS: usize = 20;
+/// A side without a filter of its own is taken to match little if the other's range has this many values for each of its rows.
+const FEW_KEYS_ONE_IN: u64 = 100;
 /// Values go into the job log and into plans, so texts are taken only from a side of at most this size.
 const MAX_TEXT_BYTES: u64 = 1 << 20;
 /// A scan waits for one task to find the values, so each slot must have this many times that task's bytes to scan.
@@ -133,12 +135,14 @@ impl Planner<'_> {
         Ok(Bloom { node: reader(&BloomFilter::TYPES), read: self.store(parts).await?.read_all().read, shape })
     }
 
-    /// Whether a runtime filter on these columns would be pushed down to a scan that is partitioned by one of them.
-    pub(crate) fn reaches_partitions(&self, plan: &LogicalPlan, keys: &[usize]) -> bool {
+    /// Whether a runtime filter of so many `rows` on these columns would be pushed down to a scan that could skip much by it.
+    pub(crate) fn may_skip(&self, plan: &LogicalPlan, keys: &[usize], rows: u64) -> bool {
         let reaches = match plan {
-            LogicalPlan::TableScan(scan) => keys.iter().any(|&key| is_partition_column(scan, key)),
+            LogicalPlan::TableScan(scan) => {
+                keys.iter().any(|&key| is_partition_column(scan, key) || are_in_few_row_groups(scan, key, rows))
+            }
             _ => plan.inputs().into_iter().enumerate().any(|(index, input)| {
-                columns_below(plan, index, keys).is_some_and(|keys| self.reaches_partitions(input, &keys))
+                columns_below(plan, index, keys).is_some_and(|keys| self.may_skip(input, &keys, rows))
             }),
         };
         reaches && !self.repeated.contains(plan)
@@ -158,7 +162,7 @@ impl Planner<'_> {
         let mut conditions = Vec::new();
         for RuntimeFilter { keys, source, .. } in filters {
             let side = &source.side;
-            let is_cheap = source.bloom.is_some() && side.bytes * SCAN_BYTES_PER_SOURCE_BYTE <= for_each_slot;
+            let is_cheap = side.bytes * SCAN_BYTES_PER_SOURCE_BYTE <= for_each_slot;
             for (&key, &own_key) in keys.iter().zip(&side.routing.keys) {
                 let is_comparable = match &side.types[own_key] {
                     DataType::Date32 | DataType::Timestamp(..) => true,
@@ -166,7 +170,8 @@ impl Planner<'_> {
                 };
                 let range = table.value_ranges.get(scan.projected_schema.field(key).name());
                 let may_pay = range.is_none_or(|range| range.is_clustered) || for_each_slot > LONG_SCAN_BYTES;
-                let is_useful = is_partition_column(scan, key) || may_skip_row_groups && is_cheap && may_pay;
+                let is_selective = source.bloom.is_some() && may_pay || are_in_few_row_groups(scan, key, side.rows);
+                let is_useful = is_partition_column(scan, key) || may_skip_row_groups && is_cheap && is_selective;
                 // The source of a MERGE is wide, and only its keys are decoded here.
                 let is_merged = table.layout.place_column().is_some() && may_skip_row_groups && may_pay;
                 let most =
@@ -233,6 +238,11 @@ impl Planner<'_> {
         };
         Ok(Some(if source.null_equals_null { condition.or(column.is_null()) } else { condition }))
     }
+}
+
+fn are_in_few_row_groups(scan: &TableScan, column: usize, keys: u64) -> bool {
+    let range = scanned_table(scan).and_then(|it| it.value_ranges.get(scan.projected_schema.field(column).name()));
+    range.is_some_and(|range| range.is_clustered && keys < range.values / FEW_KEYS_ONE_IN)
 }
 
 fn is_partition_column(scan: &TableScan, column: usize) -> bool {

@@ -215,12 +215,13 @@ impl Planner<'_> {
         let are_alike = other.unfiltered_rows <= ALIKE_FACTOR * first.unfiltered_rows
             && inputs.iter().all(|input| input.filters.is_empty() && has_all_groups(input.plan));
         let may_drop_rows = is_selective && !are_alike && bytes < limit * MAY_SHRINK && other_is_large;
-        // A small side, such as a list of days, may rule out most partitions of the other even if it has no filter of
-        // its own.
+        // A small side, such as a list of days, may rule out most partitions or row groups of the other even if it has no
+        // filter of its own.
         let columns =
             inputs[1 - side].columns_of(&join.keys[1 - side]).filter(|_| bytes <= self.settings.task_bytes(0));
-        let may_skip_partitions = columns.is_some_and(|keys| self.reaches_partitions(inputs[1 - side].plan, &keys));
-        ((may_drop_rows || may_skip_partitions) && !keeps_unmatched(join, 1 - side)).then_some(side)
+        let rows = if other_is_large { (first.unfiltered_rows * first.selectivity) as u64 } else { u64::MAX };
+        let may_skip = columns.is_some_and(|keys| self.may_skip(inputs[1 - side].plan, &keys, rows));
+        ((may_drop_rows || may_skip) && !keeps_unmatched(join, 1 - side)).then_some(side)
     }
 
     /// A side that is almost sure to be broadcast, if there is one. It can run while the other is being planned, which
