@@ -1,4 +1,4 @@
-"""A function of a date is computed once for each day, and a unit or a zone is parsed once. Neither changes an answer."""
+"""A function of a date is computed once for each day, and a unit or a zone is parsed once. No answer changes."""
 
 import pytest
 from answers import Tables

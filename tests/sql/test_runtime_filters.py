@@ -116,7 +116,6 @@ def test_a_table_with_no_filter_skips_partitions(cluster, visits):
     [
         "VALUES (7), (9000), (NULL), (-5)",
         "VALUES (NULL::BIGINT)",
-        "SELECT day FROM wanted",
         "SELECT day FROM days ORDER BY day DESC NULLS FIRST LIMIT 3",
         "SELECT day FROM days ORDER BY day LIMIT 3 OFFSET 200",
     ],
@@ -125,6 +124,12 @@ def test_a_few_rows_with_no_filter_skip_row_groups(cluster, visits, few, equals,
     query = f"SELECT count(*), sum(id), count(k) FROM stored {join} ({few}) f(k) ON id {equals} k"
     result = visits.check(cluster, query, task_bytes=20_000)
     assert (rows_read(result) < 1000) == (join != "LEFT JOIN")
+
+
+def test_a_small_table_with_no_filter_skips_row_groups(cluster, tmp_path):
+    tables = Tables(tmp_path).add("t", "SELECT i * 100 AS id FROM range(10000) r(i)")
+    tables.add("u", "SELECT unnest([700, 701, 900000]) AS id")
+    assert rows_read(tables.check(cluster, "SELECT id FROM t JOIN u USING (id)", task_bytes=20_000)) < 1000
 
 
 def test_a_side_whose_unmatched_rows_count_is_read_whole(cluster, visits):

@@ -241,7 +241,7 @@ fn rows_of(part: &FilePart, wanted: Vec<Rows>, file_rows: u64) -> Vec<Rows> {
     }
     let (total, planned) = (edges[edges.len() - 1], file_rows / part.pieces);
     // Each piece of a row group may have to decode all of it. So none is cut finer than planned, and spare pieces get nothing.
-    let pieces = total.div_ceil(planned.max(1)).max(wanted.len() as u64).clamp(1, part.pieces);
+    let pieces = (total / planned.max(1)).max(wanted.len() as u64).clamp(1, part.pieces);
     // A cut moves to a near edge of a row group. The pieces on both sides move it alike, and never past the next cut.
     let snap = |cut: u64| {
         let nearest = edges.iter().copied().min_by_key(|edge| edge.abs_diff(cut));
