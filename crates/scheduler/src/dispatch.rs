@@ -71,6 +71,9 @@ impl Dispatcher {
             // A reserved slot makes no offer, but it too may have come free.
             if self.offers.update(state, &self.lane, worker) || self.lane.has(worker) {
                 state.is_dispatch_due = true;
+                if self.offers.of(worker).is_some_and(|offer| offer.is_free_slot()) {
+                    homes::recall(state, worker);
+                }
                 state.jobs.values_mut().for_each(|job| job.queue.mark_home(worker));
             }
         }

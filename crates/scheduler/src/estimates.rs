@@ -12,6 +12,15 @@ pub(crate) const TRANSFER_BYTES_PER_MS: u64 = 100_000;
 pub(crate) const DECODED_PER_FETCHED_BYTE: u64 = 3;
 /// What a request takes, apart from its bytes.
 const REQUEST_MS: Millis = 1;
+/// A task's part of each output is a read of its own, and those of a large shuffle miss the page cache.
+const READS_PER_MS: u64 = 20;
+
+/// Whether `REWEAVE_WITHOUT` has this bit, which switches off one of the trials of journal/the-whole-night.md.
+pub(crate) fn off(bit: u8) -> bool {
+    static BITS: std::sync::LazyLock<u8> =
+        std::sync::LazyLock::new(|| std::env::var("REWEAVE_WITHOUT").map_or(0, |bits| bits.parse().unwrap_or(0)));
+    *BITS & bit != 0
+}
 
 /// How long a worker of the usual speed would compute for this task.
 pub(crate) fn usual_ms(state: &State, task: TaskId) -> Millis {
@@ -32,17 +41,23 @@ pub(crate) fn compute_ms(state: &State, worker: &Worker, task: TaskId) -> Millis
     worker.speed.scale(usual_ms(state, task))
 }
 
+fn outputs_read(state: &State, task: TaskId) -> usize {
+    state.shape(task).dependencies.iter().map(|input| input.producers.len()).sum()
+}
+
 /// From how many workers the task fetches, at the most.
 pub(crate) fn sources(state: &State, task: TaskId) -> usize {
-    state.shape(task).dependencies.iter().map(|input| input.producers.len()).sum::<usize>().min(state.workers.len())
+    outputs_read(state, task).min(state.workers.len())
 }
 
 /// How long a worker with a free slot would take to fetch all of the task's input and to compute it.
 pub(crate) fn fetch_and_compute_ms(state: &State, worker: &Worker, task: TaskId) -> Millis {
     let (shape, totals) = (state.shape(task), &state.stage(task).totals);
     let bytes = shape.input_bytes / DECODED_PER_FETCHED_BYTE;
-    let sources = sources(state, task);
-    let fetch_ms = if sources == 0 { 0 } else { bytes / TRANSFER_BYTES_PER_MS + sources as u64 * REQUEST_MS };
+    let (requests, reads) = (sources(state, task) as u64, outputs_read(state, task) as u64);
+    let reads = if off(1) { 0 } else { reads };
+    let transfer_ms = if requests == 0 { 0 } else { bytes / TRANSFER_BYTES_PER_MS };
+    let fetch_ms = transfer_ms + requests * REQUEST_MS + reads / READS_PER_MS;
     // Fetching is mostly CPU, so it is slower on a slow core too.
     let fetch_ms = worker.speed.scale(fetch_ms).max(totals.fetch_ms / totals.fetches.max(1));
     fetch_ms + compute_ms(state, worker, task)

@@ -28,6 +28,8 @@ pub(crate) struct Job {
     pub workers: BTreeSet<WorkerId>,
 
     pub queue: Queue,
+    /// The tasks that were taken from each home, which still has their input.
+    pub stolen: BTreeMap<WorkerId, Vec<TaskId>>,
     /// How many of its attempts are not blocked.
     pub active_attempts: u32,
     /// The most [`Task::launches_in_vain`] of any of its tasks.

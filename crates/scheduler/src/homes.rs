@@ -6,7 +6,8 @@
 //!
 //! A large shuffle gets its homes while its producers still run, so that the transfer overlaps with computing. Any
 //! other task gets one when it is handed out, together with its neighbours. A worker that has run out of its own tasks
-//! steals from the home that is furthest behind, if it could fetch and finish them sooner.
+//! steals from the home that is furthest behind, if it could fetch and finish them sooner. Many thieves slow each other
+//! down, so a home that runs dry *recalls* the tasks whose input has yet to reach theirs.
 //!
 //! A home is only a cache. It is not logged, any worker can run any task, and `need` decides reruns as if there were
 //! no homes. So a mistake here costs time, and never an answer.
@@ -21,7 +22,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::config::REQUEST_BYTES;
-use crate::disks;
 use crate::estimates::{DECODED_PER_FETCHED_BYTE, compute_ms, fetch_and_compute_ms, time_to_finish_ms};
 use crate::graph::Stage;
 use crate::home_map::ReadersByBucket;
@@ -30,6 +30,7 @@ use crate::queue::Group;
 use crate::round::Round;
 use crate::state::State;
 use crate::vocabulary::*;
+use crate::{attempts, disks, need, retries};
 
 /// Fewer workers than this make few requests anyway, and much of what they read is on their own disks.
 const LEAST_WORKERS: usize = 4;
@@ -116,7 +117,7 @@ fn divide_at_once(state: &State, tasks: &[TaskId]) -> Vec<(Range<u32>, WorkerId)
 
 pub(crate) fn handle_task_finished(state: &mut State, worker: WorkerId, task: TaskId) {
     release_own_inputs(state, worker, task);
-    assign_homes_early(state, task);
+    assign_homes_early(state, worker, task);
 }
 
 /// Releases what was prefetched for the stage and for no other. Its reruns, if there are any, will read from the producers.
@@ -142,7 +143,7 @@ fn could_get_homes_early(stage: &Stage) -> bool {
 }
 
 /// Gives homes to the output of this task's stage, if that is going to be large.
-fn assign_homes_early(state: &mut State, task: TaskId) {
+fn assign_homes_early(state: &mut State, worker: WorkerId, task: TaskId) {
     let stage = state.stage(task);
     if !could_get_homes_early(stage) || are_unknown(state) {
         return;
@@ -152,7 +153,7 @@ fn assign_homes_early(state: &mut State, task: TaskId) {
     let siblings: Vec<_> = (0..).zip(&state.jobs[&task.job].stages).filter(|(_, it)| is_sibling(it)).collect();
     let ranges = match siblings.iter().find(|(_, sibling)| !sibling.homes.workers().is_empty()) {
         Some((_, sibling)) => sibling.homes.ranges(),
-        None => divide_by_speed(state, stage),
+        None => divide_by_speed(state, worker, task),
     };
     let siblings = siblings.into_iter().filter(|(_, sibling)| could_get_homes_early(sibling));
     let siblings: Vec<_> = siblings.map(|(id, it)| (id, it.tasks.len() as u32, expected_bytes(it))).collect();
@@ -166,18 +167,29 @@ fn assign_homes_early(state: &mut State, task: TaskId) {
     }
 }
 
-/// Divides a stage's buckets among the workers by their speed, unless it is too small to be fetched early.
-fn divide_by_speed(state: &State, stage: &Stage) -> Vec<(Range<u32>, WorkerId)> {
+/// Divides the buckets of this task's stage among the workers by their speed, unless it is too small to be fetched early.
+fn divide_by_speed(state: &State, holder: WorkerId, task: TaskId) -> Vec<(Range<u32>, WorkerId)> {
+    let stage = state.stage(task);
     let (workers, buckets) = (state.workers.len() as u64, u64::from(stage.shape.buckets));
     let is_large = expected_bytes(stage) >= Some(LEAST_PAIR_BYTES * workers * workers);
-    if !is_large
-        || state.workers.len() < LEAST_WORKERS
+    if state.workers.len() < LEAST_WORKERS
         || buckets < 2 * workers
+        || !(is_large || holds_much(state, holder, task))
         || !disks::have_room_for(state, stage.bytes())
     {
         return Vec::new();
     }
     divide(state, stage.shape.buckets, |_| true)
+}
+
+/// Whether the worker alone has enough of this task's stage for every peer, so that all readers would wait for its link.
+/// Its outputs are added up only after a large one.
+fn holds_much(state: &State, holder: WorkerId, task: TaskId) -> bool {
+    let (workers, tasks) = (state.workers.len() as u64, state.stage(task).tasks.len() as u32);
+    let held = || state.workers[&holder].outputs.range(TaskId { index: 0, ..task }..TaskId { index: tasks, ..task });
+    !crate::estimates::off(4)
+        && state.task(task).output_bytes() * u64::from(tasks) >= LEAST_PAIR_BYTES * workers * workers
+        && held().map(|&output| state.task(output).output_bytes()).sum::<u64>() >= LEAST_PAIR_BYTES * workers
 }
 
 /// Divides a range of this length by speed, among those of the schedulable workers that take part.
@@ -340,7 +352,32 @@ pub(crate) fn steal(state: &mut State, offers: &Offers, thief_id: WorkerId, lagg
     let more = (home_ms.saturating_sub(thief_ms) / (each_ms + compute_ms(state, thief, last)).max(1)) as usize;
     let count = bundle_size(state, offers, last, thief_id).min(tasks.len().div_ceil(2)).min(more.saturating_add(1));
     let stolen: Vec<TaskId> = tasks.iter().rev().take(count).map(|entry| entry.task).collect();
-    stolen.into_iter().for_each(|task| state.set_home(task, None));
+    stolen.iter().for_each(|&task| state.set_home(task, None));
+    state.job_mut(last.job).stolen.entry(home).or_default().extend(stolen);
+}
+
+/// Gives an idle home back the last of its stolen tasks that is still fetching, if it would finish that sooner.
+/// Only a first attempt is recalled, so that no task goes to and fro.
+pub(crate) fn recall(state: &mut State, home: WorkerId) {
+    let next = |state: &mut State| {
+        let mut dry = state.jobs.values_mut().filter(|job| job.queue.group(Group::Home(home)).is_empty());
+        dry.find_map(|job| job.stolen.get_mut(&home)?.pop())
+    };
+    while !crate::estimates::off(2)
+        && let Some(task) = next(state)
+    {
+        if let [attempt] = state.attempts_of(task)[..]
+            && !(attempt.is_ready || attempt.has_started() || attempt.worker == home)
+            && attempt.id.number == 1
+            && retries::suits(state, task)(home)
+            && compute_ms(state, &state.workers[&home], task)
+                < fetch_and_compute_ms(state, &state.workers[&attempt.worker], task)
+        {
+            attempts::withdraw(state, attempt);
+            state.set_home(task, Some(home));
+            return need::review_stale_tasks(state);
+        }
+    }
 }
 
 /// Releases what was prefetched for a finished task, so that a home's disk empties of one shuffle as the next fills it.
@@ -365,6 +402,7 @@ pub(crate) fn release_worker(state: &mut State, worker: WorkerId) {
 pub(crate) fn forget_worker(state: &mut State, worker: WorkerId) -> Vec<(JobId, StageId)> {
     let (mut stages, mut orphans) = (Vec::new(), Vec::new());
     for (&id, job) in &mut state.jobs {
+        job.stolen.remove(&worker);
         orphans.extend(job.queue.group(Group::Home(worker)).iter().map(|entry| entry.task));
         for (stage, Stage { homes, .. }) in (0..).zip(&mut job.stages) {
             stages.extend(homes.remove(worker).then_some((id, stage)));

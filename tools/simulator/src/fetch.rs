@@ -58,8 +58,10 @@ impl World<'_> {
         } else {
             self.setup.packed_bytes(task) as f64 * fetched_bytes as f64 / all_bytes as f64
         };
-        let segment_bytes = bytes as u64 / wants.iter().map(|want| want.part.len() as u64).sum::<u64>().max(1);
-        let due = self.transfer(id, bytes as u64, wants.len(), false);
+        let segments: u64 = wants.iter().map(|want| want.part.len() as u64).sum();
+        let segment_bytes = bytes as u64 / segments.max(1);
+        let overhead_us = wants.len() as u64 * self.setup.request_us + segments * self.setup.read_us;
+        let due = self.transfer(id, bytes as u64, overhead_us, false);
         let gathering = Gathering { due, wants, segment_bytes, digest: 0 };
         Attempt { rank, gathering, prefetched, is_ready: shape.dependencies.is_empty(), started_at: None, due: 0 }
     }

@@ -32,7 +32,15 @@ fn pause_ms(random: &mut StdRng) -> Millis {
 
 /// The machines of that run, without its faults. Transfers leave a task a sixth of its core.
 pub fn calm(setup: Setup, seed: u64) -> Setup {
-    Setup { seed, look_ns: 400, transfer_cpu_percent: 83, size_predicts_time: false, deadline_ms: LENGTH_MS, ..setup }
+    Setup {
+        seed,
+        look_ns: 400,
+        read_us: 50,
+        transfer_cpu_percent: 83,
+        size_predicts_time: false,
+        deadline_ms: LENGTH_MS,
+        ..setup
+    }
 }
 
 /// Each worker meets the same faults however large the cluster is.
