@@ -15,3 +15,7 @@ stay within its memory, now that a writer's run may reach 288 MiB? No smaller cl
 2. The sick run of Half predates the rule for limping workers. How long does it take now, and how many living workers' outputs are redone?
 
 One trial of each, early enough to mend what they show.
+
+## A third question
+
+The first trial showed long ends of stages, which the simulator had not, since its sources serve for free. Do three changes to homes shorten them? One more trial of `each=2` on the same machines, which have the input.

@@ -353,7 +353,10 @@ pub(crate) fn steal(state: &mut State, offers: &Offers, thief_id: WorkerId, lagg
     let count = bundle_size(state, offers, last, thief_id).min(tasks.len().div_ceil(2)).min(more.saturating_add(1));
     let stolen: Vec<TaskId> = tasks.iter().rev().take(count).map(|entry| entry.task).collect();
     stolen.iter().for_each(|&task| state.set_home(task, None));
-    state.job_mut(last.job).stolen.entry(home).or_default().extend(stolen);
+    // A home that takes no work may be sick, and still be so when it is let back.
+    if home_ms < Millis::MAX {
+        state.job_mut(last.job).stolen.entry(home).or_default().extend(stolen);
+    }
 }
 
 /// Gives an idle home back the last of its stolen tasks that is still fetching, if it would finish that sooner.
