@@ -15,13 +15,6 @@ const REQUEST_MS: Millis = 1;
 /// A task's part of each output is a read of its own, and those of a large shuffle miss the page cache.
 const READS_PER_MS: u64 = 20;
 
-/// Whether `REWEAVE_WITHOUT` has this bit, which switches off one of the trials of journal/the-whole-night.md.
-pub(crate) fn off(bit: u8) -> bool {
-    static BITS: std::sync::LazyLock<u8> =
-        std::sync::LazyLock::new(|| std::env::var("REWEAVE_WITHOUT").map_or(0, |bits| bits.parse().unwrap_or(0)));
-    *BITS & bit != 0
-}
-
 /// How long a worker of the usual speed would compute for this task.
 pub(crate) fn usual_ms(state: &State, task: TaskId) -> Millis {
     state.stage(task).totals.ms_for(state.shape(task).input_bytes)
@@ -55,7 +48,6 @@ pub(crate) fn fetch_and_compute_ms(state: &State, worker: &Worker, task: TaskId)
     let (shape, totals) = (state.shape(task), &state.stage(task).totals);
     let bytes = shape.input_bytes / DECODED_PER_FETCHED_BYTE;
     let (requests, reads) = (sources(state, task) as u64, outputs_read(state, task) as u64);
-    let reads = if off(1) { 0 } else { reads };
     let transfer_ms = if requests == 0 { 0 } else { bytes / TRANSFER_BYTES_PER_MS };
     let fetch_ms = transfer_ms + requests * REQUEST_MS + reads / READS_PER_MS;
     // Fetching is mostly CPU, so it is slower on a slow core too.

@@ -187,8 +187,7 @@ fn divide_by_speed(state: &State, holder: WorkerId, task: TaskId) -> Vec<(Range<
 fn holds_much(state: &State, holder: WorkerId, task: TaskId) -> bool {
     let (workers, tasks) = (state.workers.len() as u64, state.stage(task).tasks.len() as u32);
     let held = || state.workers[&holder].outputs.range(TaskId { index: 0, ..task }..TaskId { index: tasks, ..task });
-    !crate::estimates::off(4)
-        && state.task(task).output_bytes() * u64::from(tasks) >= LEAST_PAIR_BYTES * workers * workers
+    state.task(task).output_bytes() * u64::from(tasks) >= LEAST_PAIR_BYTES * workers * workers
         && held().map(|&output| state.task(output).output_bytes()).sum::<u64>() >= LEAST_PAIR_BYTES * workers
 }
 
@@ -366,9 +365,7 @@ pub(crate) fn recall(state: &mut State, home: WorkerId) {
         let mut dry = state.jobs.values_mut().filter(|job| job.queue.group(Group::Home(home)).is_empty());
         dry.find_map(|job| job.stolen.get_mut(&home)?.pop())
     };
-    while !crate::estimates::off(2)
-        && let Some(task) = next(state)
-    {
+    while let Some(task) = next(state) {
         if let [attempt] = state.attempts_of(task)[..]
             && !(attempt.is_ready || attempt.has_started() || attempt.worker == home)
             && attempt.id.number == 1
