@@ -15,6 +15,13 @@ const REQUEST_MS: Millis = 1;
 /// A task's part of each output is a read of its own, and those of a large shuffle miss the page cache.
 const READS_PER_MS: u64 = 20;
 
+/// `REWEAVE_WITHOUT` has a bit for each of the trials of journal/the-whole-night.md, which switches it off.
+pub(crate) fn off(bit: u8) -> bool {
+    static BITS: std::sync::LazyLock<u8> =
+        std::sync::LazyLock::new(|| std::env::var("REWEAVE_WITHOUT").map_or(0, |bits| bits.parse().unwrap_or(0)));
+    *BITS & bit != 0
+}
+
 /// How long a worker of the usual speed would compute for this task.
 pub(crate) fn usual_ms(state: &State, task: TaskId) -> Millis {
     state.stage(task).totals.ms_for(state.shape(task).input_bytes)
@@ -43,13 +50,17 @@ pub(crate) fn sources(state: &State, task: TaskId) -> usize {
     outputs_read(state, task).min(state.workers.len())
 }
 
+/// What it takes to fetch the task's input, apart from its bytes. Most of that falls on the sources.
+pub(crate) fn overhead_ms(state: &State, task: TaskId) -> Millis {
+    sources(state, task) as u64 * REQUEST_MS + outputs_read(state, task) as u64 / READS_PER_MS * u64::from(!off(1))
+}
+
 /// How long a worker with a free slot would take to fetch all of the task's input and to compute it.
 pub(crate) fn fetch_and_compute_ms(state: &State, worker: &Worker, task: TaskId) -> Millis {
     let (shape, totals) = (state.shape(task), &state.stage(task).totals);
     let bytes = shape.input_bytes / DECODED_PER_FETCHED_BYTE;
-    let (requests, reads) = (sources(state, task) as u64, outputs_read(state, task) as u64);
-    let transfer_ms = if requests == 0 { 0 } else { bytes / TRANSFER_BYTES_PER_MS };
-    let fetch_ms = transfer_ms + requests * REQUEST_MS + reads / READS_PER_MS;
+    let overhead_ms = overhead_ms(state, task);
+    let fetch_ms = if overhead_ms == 0 { 0 } else { bytes / TRANSFER_BYTES_PER_MS + overhead_ms };
     // Fetching is mostly CPU, so it is slower on a slow core too.
     let fetch_ms = worker.speed.scale(fetch_ms).max(totals.fetch_ms / totals.fetches.max(1));
     fetch_ms + compute_ms(state, worker, task)

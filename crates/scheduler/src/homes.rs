@@ -22,7 +22,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::config::REQUEST_BYTES;
-use crate::estimates::{DECODED_PER_FETCHED_BYTE, compute_ms, fetch_and_compute_ms, time_to_finish_ms};
+use crate::estimates::{DECODED_PER_FETCHED_BYTE, compute_ms, fetch_and_compute_ms, overhead_ms, time_to_finish_ms};
 use crate::graph::Stage;
 use crate::home_map::ReadersByBucket;
 use crate::offers::Offers;
@@ -323,9 +323,15 @@ pub(crate) fn find_laggard(
             home.map_or(Millis::MAX, |home| state.late_ms(id) + time_to_finish_ms(state, home, last_task, tasks.len()));
         Laggard { home: id, last_task, finish_ms }
     };
+    // Every home is also a source. While many are busy, to serve a thief takes more from them than it spares the one.
+    let repays_serving = |&Laggard { home, last_task, finish_ms }: &Laggard| {
+        let serving_ms = overhead_ms(state, last_task) * queue.count_homes() as u64 / state.workers.len() as u64;
+        let tasks = queue.group(Group::Home(home)).len() as u64 + 2;
+        crate::estimates::off(8) || finish_ms / tasks >= serving_ms * if crate::estimates::off(16) { 1 } else if crate::estimates::off(32) { 4 } else { 2 }
+    };
     // While a producer is lost, the home may hold the only prefetched copy of its output, so a thief would have to wait.
-    let is_worthwhile = |&Laggard { last_task, finish_ms, .. }: &Laggard| match state.missing_input(last_task) {
-        None => finish_ms > time_to_steal_ms(state, thief_id, last_task),
+    let is_worthwhile = |laggard @ &Laggard { last_task, finish_ms, .. }: &Laggard| match state.missing_input(last_task) {
+        None => finish_ms > time_to_steal_ms(state, thief_id, last_task) && repays_serving(laggard),
         Some(_) => finish_ms == Millis::MAX && may_block(last_task),
     };
     round.search(
@@ -365,7 +371,7 @@ pub(crate) fn recall(state: &mut State, home: WorkerId) {
         let mut dry = state.jobs.values_mut().filter(|job| job.queue.group(Group::Home(home)).is_empty());
         dry.find_map(|job| job.stolen.get_mut(&home)?.pop())
     };
-    while let Some(task) = next(state) {
+    while !crate::estimates::off(2) && let Some(task) = next(state) {
         if let [attempt] = state.attempts_of(task)[..]
             && !(attempt.is_ready || attempt.has_started() || attempt.worker == home)
             && attempt.id.number == 1

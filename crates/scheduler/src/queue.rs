@@ -121,6 +121,10 @@ impl Queue {
         self.groups.range(..Group::Home(0)).map(|(_, tasks)| tasks)
     }
 
+    pub fn count_homes(&self) -> usize {
+        self.groups.len() - self.homeless().count()
+    }
+
     /// The workers for which tasks are kept, from this id on.
     pub fn homes_from(&self, first: WorkerId) -> impl Iterator<Item = WorkerId> {
         let home = |(&group, _)| if let Group::Home(home) = group { Some(home) } else { None };

@@ -8,7 +8,26 @@ use crate::machines::Attempt;
 use crate::oracle::SLACK_MS;
 use crate::world::{Alarm, World};
 
+/// The reads that miss the page cache. They fall evenly on all sources, so this stands for each of those.
+#[derive(Default)]
+pub struct Serving {
+    asked_us: u64,
+    busy_until_us: u64,
+}
+
 impl World<'_> {
+    /// Returns when the sources will have read a part of this many outputs.
+    pub fn serve(&mut self, reads: u64) -> Millis {
+        let (us, serving) = (reads * self.setup.read_us / u64::from(self.setup.workers.max(1)), &mut self.serving);
+        serving.asked_us += us;
+        serving.busy_until_us = serving.busy_until_us.max(self.now * 1_000) + us;
+        serving.busy_until_us / 1_000
+    }
+
+    pub fn served_ms(&self) -> Millis {
+        (self.serving.asked_us - self.serving.busy_until_us.saturating_sub(self.now * 1_000)) / 1_000
+    }
+
     /// How long this worker's core takes for what a standard core does in this time.
     pub fn on_core(&self, id: WorkerId, ms: Millis) -> Millis {
         // Steps of the golden ratio spread any number of workers evenly over the range.

@@ -60,8 +60,8 @@ impl World<'_> {
         };
         let segments: u64 = wants.iter().map(|want| want.part.len() as u64).sum();
         let segment_bytes = bytes as u64 / segments.max(1);
-        let overhead_us = wants.len() as u64 * self.setup.request_us + segments * self.setup.read_us;
-        let due = self.transfer(id, bytes as u64, overhead_us, false);
+        let served = if segments == 0 { 0 } else { self.serve(segments) };
+        let due = self.transfer(id, bytes as u64, wants.len(), false).max(served);
         let gathering = Gathering { due, wants, segment_bytes, digest: 0 };
         Attempt { rank, gathering, prefetched, is_ready: shape.dependencies.is_empty(), started_at: None, due: 0 }
     }

@@ -88,8 +88,10 @@ pub struct Worker {
     /// When the transfers for attempts and copies will have ended, and when those for prefetches will have too.
     pub network_free_at: Millis,
     pub prefetching_until: Millis,
-    /// What copies and contention took, by which the next task is late.
+    /// What copies, contention and serving took, by which the next task is late.
     pub debt_ms: Millis,
+    /// For how long it had served when its last attempt started.
+    pub served_ms: Millis,
 }
 
 /// A worker's state of health, and its counts since its last heartbeat.

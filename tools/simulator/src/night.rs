@@ -35,7 +35,7 @@ pub fn calm(setup: Setup, seed: u64) -> Setup {
     Setup {
         seed,
         look_ns: 400,
-        read_us: 50,
+        read_us: 100,
         transfer_cpu_percent: 83,
         size_predicts_time: false,
         deadline_ms: LENGTH_MS,

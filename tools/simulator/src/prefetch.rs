@@ -37,7 +37,9 @@ impl World<'_> {
                 let first = id as usize % wants.len().max(1);
                 wants.rotate_left(first);
                 let requests = if std::mem::take(&mut is_first) { wants.len() } else { 0 };
-                self.request(id, &mut wants, segment_bytes, requests, self.setup.read_us);
+                self.request(id, &mut wants, segment_bytes, requests);
+                let served = self.serve(wants.iter().map(|want| want.part.len() as u64).sum());
+                wants.iter_mut().for_each(|want| want.due = want.due.max(served));
                 let gathering = Gathering { due: 0, wants, segment_bytes, digest: 0 };
                 let prefetch = Prefetch { job, input, is_released: false, spent: Vec::new(), gathering, batches };
                 self.worker(id).prefetches.push(Rc::new(RefCell::new(prefetch)));
@@ -46,11 +48,10 @@ impl World<'_> {
     }
 
     /// The answers arrive one by one, so a source that is lost meanwhile may already have given its part.
-    fn request(&mut self, id: WorkerId, wants: &mut [Want], segment_bytes: u64, requests: usize, read_us: u64) {
+    fn request(&mut self, id: WorkerId, wants: &mut [Want], segment_bytes: u64, requests: usize) {
         let segments: u64 = wants.iter().map(|want| want.part.len() as u64).sum();
         let start = self.now.max(self.worker(id).prefetching_until);
-        let overhead_us = requests as u64 * self.setup.request_us + segments * read_us;
-        let (end, count) = (self.transfer(id, segment_bytes * segments, overhead_us, true), wants.len() as u64);
+        let (end, count) = (self.transfer(id, segment_bytes * segments, requests, true), wants.len() as u64);
         for (want, later) in wants.iter_mut().rev().zip(0..) {
             want.due = end - end.saturating_sub(start) * later / count;
         }
@@ -104,7 +105,7 @@ impl World<'_> {
             if let Some(batches) = prefetch.batches.take().map(|batches| batches.after(changes)) {
                 let want = |(source, producers): &(_, Rc<[u32]>)| Want::whole(stage, Some(*source), producers.clone());
                 let mut wants: Vec<Want> = batches.requests.iter().map(want).collect();
-                self.request(id, &mut wants, prefetch.gathering.segment_bytes, batches.requests.len(), 0);
+                self.request(id, &mut wants, prefetch.gathering.segment_bytes, batches.requests.len());
                 prefetch.gathering.wants.append(&mut wants);
                 some_moved = batches.some_moved;
                 prefetch.batches = Some(batches).filter(|batches| !batches.is_done());

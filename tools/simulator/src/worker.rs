@@ -129,7 +129,7 @@ impl World<'_> {
             Order::Abort(attempt) => _ = self.stop(id, attempt),
             Order::Locations { job, stage, changes } => self.relocate(id, job, stage, changes),
             Order::Copy { task, from } => {
-                let due = self.transfer(id, self.setup.work(task).output_bytes, self.setup.request_us, false);
+                let due = self.transfer(id, self.setup.work(task).output_bytes, 1, false);
                 self.worker(id).copies.push((due, task, from));
             }
             Order::Save(task) => self.start_save(id, task),
@@ -145,11 +145,11 @@ impl World<'_> {
     }
 
     /// Transfers take turns, but a prefetch lets all others go first. Returns when this one ends.
-    pub fn transfer(&mut self, id: WorkerId, bytes: u64, overhead_us: u64, is_prefetch: bool) -> Millis {
+    pub fn transfer(&mut self, id: WorkerId, bytes: u64, sources: usize, is_prefetch: bool) -> Millis {
         if bytes == 0 {
             return self.now;
         }
-        let takes_ms = bytes / self.setup.bytes_per_ms + overhead_us / 1_000;
+        let takes_ms = bytes / self.setup.bytes_per_ms + sources as u64 * self.setup.request_us / 1_000;
         let (now, takes_ms) = (self.now, self.on_core(id, takes_ms));
         let start = now.max(self.worker(id).prefetching_until);
         self.share_core(id, start..start + takes_ms);
@@ -181,6 +181,7 @@ impl World<'_> {
                 self.oracle.excuse_slowness(id);
             }
             let starvation_ms = self.starvation_ms(id, compute_ms);
+            self.worker(id).served_ms = self.served_ms();
             let worker = self.worker(id);
             let due = now + compute_ms * worker.slowdown + starvation_ms + std::mem::take(&mut worker.debt_ms);
             let (mut attempt, transfers) =
@@ -210,6 +211,7 @@ impl World<'_> {
 
     fn complete(&mut self, id: WorkerId, attempt: AttemptId) {
         let Attempt { gathering, started_at, .. } = self.stop(id, attempt).expect("it is running");
+        self.worker(id).debt_ms += self.served_ms() - self.workers[id as usize].served_ms;
         let input_digest = gathering.digest;
         let (task, now) = (attempt.task, self.now);
         let (stage, work) = (self.setup.stage(task), self.setup.work(task));

@@ -12,6 +12,7 @@ use reweave_scheduler::*;
 use crate::locations::Tables;
 use crate::machines::{Coordinator, Down, Up, Worker};
 use crate::oracle::Oracle;
+use crate::cores::Serving;
 use crate::store::Store;
 use crate::{Fault, Outcome, Setup};
 
@@ -45,6 +46,7 @@ pub struct World<'a> {
     /// Until when nothing passes from the first to the second. `None` is everyone.
     pub cuts: BTreeMap<(Option<WorkerId>, Option<WorkerId>), Millis>,
     pub storage_errs_until: Millis,
+    pub serving: Serving,
     pub coordinator: Coordinator,
     /// Every process that ever ran, by id.
     pub workers: Vec<Worker>,
@@ -64,6 +66,7 @@ impl<'a> World<'a> {
             serial: 0,
             cuts: BTreeMap::new(),
             storage_errs_until: 0,
+            serving: Serving::default(),
             coordinator: Coordinator::default(),
             workers: Vec::new(),
             tables: Tables::default(),
