@@ -14,7 +14,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::Record;
-use crate::estimates::{compute_ms, fetch_and_compute_ms, time_to_free_slot_ms};
+use crate::estimates::{compute_ms, fetch_and_compute_ms, time_to_free_slot_ms, time_to_lone_input_ms};
 use crate::express::Lane;
 use crate::offers::{Offer, Offers, Turn};
 use crate::queue::{Group, QueuedTask, Urgency};
@@ -306,7 +306,11 @@ impl Dispatcher {
             let suits = retries::suits(state, task);
             let mut idle = self.offers.all.iter().take_while(|offer| offer.is_free_slot()).map(|offer| offer.worker);
             let idle = &state.workers[&idle.find(|&idle| suits(idle))?];
-            let left_ms = state.late_ms(*id) + time_to_free_slot_ms(state, busy) + compute_ms(state, busy, task);
+            let start_ms = match busy.has_idle_slot() && !state.is_late(*id) {
+                true => time_to_lone_input_ms(state, attempt)?,
+                false => state.late_ms(*id) + time_to_free_slot_ms(state, busy),
+            };
+            let left_ms = start_ms + compute_ms(state, busy, task);
             let gain_ms = left_ms.checked_sub(fetch_and_compute_ms(state, idle, task))?;
             let is_worthwhile = state.missing_input(task).is_none() && state.late_input_ms(task) <= gain_ms;
             is_worthwhile.then_some((Reverse(left_ms), attempt))

@@ -14,6 +14,8 @@ pub(crate) const DECODED_PER_FETCHED_BYTE: u64 = 3;
 const REQUEST_MS: Millis = 1;
 /// A task's part of each output is a read of its own, and those of a large shuffle miss the page cache.
 const READS_PER_MS: u64 = 20;
+/// A job's attempts are its last few once they are fewer than one for this many workers.
+const LONE_ONE_IN: usize = 16;
 
 /// `REWEAVE_WITHOUT` has a bit for each of the trials of journal/the-whole-night.md, which switches it off.
 pub(crate) fn off(bit: u8) -> bool {
@@ -73,6 +75,14 @@ pub(crate) fn time_to_free_slot_ms(state: &State, worker: &Worker) -> Millis {
     let soonest_ms = worker.attempts.values().filter(|it| it.has_started()).map(left_ms).min();
     // If it is busy without a running attempt, then aborted attempts have its slots, and nobody knows for how long.
     if worker.has_idle_slot() { 0 } else { soonest_ms.unwrap_or(Millis::MAX / 2) }
+}
+
+/// How much longer an attempt on an idle worker will wait for its input. That is known only for one of the last few of a wide stage,
+/// whose trouble is then its own worker's, such as a prefetch that is far behind. If a second attempt waits too, it is not.
+pub(crate) fn time_to_lone_input_ms(state: &State, attempt: Attempt) -> Option<Millis> {
+    let is_lone = (state.jobs[&attempt.id.task.job].active_attempts as usize) * LONE_ONE_IN < state.workers.len();
+    let waited_ms = state.now - attempt.fetching_since.unwrap_or(state.workers[&attempt.worker].slots.last_start);
+    (!off(64) && is_lone && attempt.id.number == 1 && !attempt.is_ready).then_some(waited_ms / 2)
 }
 
 /// How long the worker would take for its attempts, and then for `count` tasks like this one.

@@ -327,10 +327,20 @@ pub(crate) fn find_laggard(
     let repays_serving = |&Laggard { home, last_task, finish_ms }: &Laggard| {
         let serving_ms = overhead_ms(state, last_task) * queue.count_homes() as u64 / state.workers.len() as u64;
         let tasks = queue.group(Group::Home(home)).len() as u64 + 2;
-        crate::estimates::off(8) || finish_ms / tasks >= serving_ms * if crate::estimates::off(16) { 1 } else if crate::estimates::off(32) { 4 } else { 2 }
+        crate::estimates::off(8)
+            || finish_ms / tasks
+                >= serving_ms
+                    * if crate::estimates::off(16) {
+                        1
+                    } else if crate::estimates::off(32) {
+                        4
+                    } else {
+                        2
+                    }
     };
     // While a producer is lost, the home may hold the only prefetched copy of its output, so a thief would have to wait.
-    let is_worthwhile = |laggard @ &Laggard { last_task, finish_ms, .. }: &Laggard| match state.missing_input(last_task) {
+    let is_worthwhile = |laggard @ &Laggard { last_task, finish_ms, .. }: &Laggard| match state.missing_input(last_task)
+    {
         None => finish_ms > time_to_steal_ms(state, thief_id, last_task) && repays_serving(laggard),
         Some(_) => finish_ms == Millis::MAX && may_block(last_task),
     };
@@ -371,7 +381,9 @@ pub(crate) fn recall(state: &mut State, home: WorkerId) {
         let mut dry = state.jobs.values_mut().filter(|job| job.queue.group(Group::Home(home)).is_empty());
         dry.find_map(|job| job.stolen.get_mut(&home)?.pop())
     };
-    while !crate::estimates::off(2) && let Some(task) = next(state) {
+    while !crate::estimates::off(2)
+        && let Some(task) = next(state)
+    {
         if let [attempt] = state.attempts_of(task)[..]
             && !(attempt.is_ready || attempt.has_started() || attempt.worker == home)
             && attempt.id.number == 1

@@ -46,7 +46,7 @@ pub(crate) struct Offers {
     pub all: BTreeSet<Offer>,
     /// The offers of the workers that would also take an attempt which lacks an input.
     pub for_blocked: BTreeSet<Offer>,
-    /// The workers that are late or whose slots are all busy, while further attempts wait there.
+    /// The workers at which an attempt waits to start.
     pub backlogged: BTreeSet<WorkerId>,
     /// How many of the offers are of a free slot.
     pub idle_workers: usize,
@@ -114,7 +114,7 @@ impl Offers {
 
     fn standing(&self, state: &State, lane: &Lane, id: WorkerId) -> Option<Standing> {
         let (worker, is_late) = (state.workers.get(&id)?, state.is_late(id));
-        let is_backlogged = (is_late || !worker.has_idle_slot()) && worker.next_to_start().is_some();
+        let is_backlogged = worker.next_to_start().is_some();
         if !worker.is_schedulable() {
             return is_late.then_some(Standing { is_backlogged, ..Standing::default() });
         }

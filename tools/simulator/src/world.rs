@@ -9,10 +9,10 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use reweave_scheduler::*;
 
+use crate::cores::Serving;
 use crate::locations::Tables;
 use crate::machines::{Coordinator, Down, Up, Worker};
 use crate::oracle::Oracle;
-use crate::cores::Serving;
 use crate::store::Store;
 use crate::{Fault, Outcome, Setup};
 
