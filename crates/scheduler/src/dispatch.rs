@@ -321,6 +321,8 @@ impl Dispatcher {
         );
         let Some((_, attempt)) = latest else { return false };
         state.task_mut(attempt.id.task).was_taken_back = true;
+        // Its worker may now be idle, but not for having caught up.
+        state.job_mut(attempt.id.task.job).stolen.remove(&attempt.worker);
         attempts::withdraw(state, attempt);
         true
     }
