@@ -17,13 +17,6 @@ const READS_PER_MS: u64 = 20;
 /// A job's attempts are its last few once they are fewer than one for this many workers.
 const LONE_ONE_IN: usize = 16;
 
-/// `REWEAVE_WITHOUT` has a bit for each of the trials of journal/the-whole-night.md, which switches it off.
-pub(crate) fn off(bit: u8) -> bool {
-    static BITS: std::sync::LazyLock<u8> =
-        std::sync::LazyLock::new(|| std::env::var("REWEAVE_WITHOUT").map_or(0, |bits| bits.parse().unwrap_or(0)));
-    *BITS & bit != 0
-}
-
 /// How long a worker of the usual speed would compute for this task.
 pub(crate) fn usual_ms(state: &State, task: TaskId) -> Millis {
     state.stage(task).totals.ms_for(state.shape(task).input_bytes)
@@ -54,7 +47,7 @@ pub(crate) fn sources(state: &State, task: TaskId) -> usize {
 
 /// What it takes to fetch the task's input, apart from its bytes. Most of that falls on the sources.
 pub(crate) fn overhead_ms(state: &State, task: TaskId) -> Millis {
-    sources(state, task) as u64 * REQUEST_MS + outputs_read(state, task) as u64 / READS_PER_MS * u64::from(!off(1))
+    sources(state, task) as u64 * REQUEST_MS + outputs_read(state, task) as u64 / READS_PER_MS
 }
 
 /// How long a worker with a free slot would take to fetch all of the task's input and to compute it.
@@ -82,7 +75,7 @@ pub(crate) fn time_to_free_slot_ms(state: &State, worker: &Worker) -> Millis {
 pub(crate) fn time_to_lone_input_ms(state: &State, attempt: Attempt) -> Option<Millis> {
     let is_lone = (state.jobs[&attempt.id.task.job].active_attempts as usize) * LONE_ONE_IN < state.workers.len();
     let waited_ms = state.now - attempt.fetching_since.unwrap_or(state.workers[&attempt.worker].slots.last_start);
-    (!off(64) && is_lone && attempt.id.number == 1 && !attempt.is_ready).then_some(waited_ms / 2)
+    (is_lone && attempt.id.number == 1 && !attempt.is_ready).then_some(waited_ms / 2)
 }
 
 /// How long the worker would take for its attempts, and then for `count` tasks like this one.

@@ -40,6 +40,8 @@ const SAMPLE_ONE_IN: u64 = 5;
 const LEAST_PAIR_BYTES: u64 = REQUEST_BYTES / 2;
 /// A home also prefetches the inputs that its tasks share with others, up to this size.
 const SMALL_INPUT_BYTES: u64 = REQUEST_BYTES / 16;
+/// Beside its queue, a home usually has one task that computes and one that waits.
+const LAUNCHED_AT_A_HOME: usize = 2;
 /// A successor expects more inventories for this long after the last one of a worker that it has inherited.
 const INVENTORY_WAIT_MS: Millis = 3_000;
 
@@ -326,17 +328,8 @@ pub(crate) fn find_laggard(
     // Every home is also a source. While many are busy, to serve a thief takes more from them than it spares the one.
     let repays_serving = |&Laggard { home, last_task, finish_ms }: &Laggard| {
         let serving_ms = overhead_ms(state, last_task) * queue.count_homes() as u64 / state.workers.len() as u64;
-        let tasks = queue.group(Group::Home(home)).len() as u64 + 2;
-        crate::estimates::off(8)
-            || finish_ms / tasks
-                >= serving_ms
-                    * if crate::estimates::off(16) {
-                        1
-                    } else if crate::estimates::off(32) {
-                        4
-                    } else {
-                        2
-                    }
+        let tasks = (queue.group(Group::Home(home)).len() + LAUNCHED_AT_A_HOME) as u64;
+        finish_ms / tasks >= 2 * serving_ms
     };
     // While a producer is lost, the home may hold the only prefetched copy of its output, so a thief would have to wait.
     let is_worthwhile = |laggard @ &Laggard { last_task, finish_ms, .. }: &Laggard| match state.missing_input(last_task)
@@ -381,9 +374,7 @@ pub(crate) fn recall(state: &mut State, home: WorkerId) {
         let mut dry = state.jobs.values_mut().filter(|job| job.queue.group(Group::Home(home)).is_empty());
         dry.find_map(|job| job.stolen.get_mut(&home)?.pop())
     };
-    while !crate::estimates::off(2)
-        && let Some(task) = next(state)
-    {
+    while let Some(task) = next(state) {
         if let [attempt] = state.attempts_of(task)[..]
             && !(attempt.is_ready || attempt.has_started() || attempt.worker == home)
             && attempt.id.number == 1
