@@ -19,3 +19,7 @@ One trial of each, early enough to mend what they show.
 ## A third question
 
 The first trial showed long ends of stages, which the simulator had not, since its sources serve for free. Do three changes to homes shorten them? One more trial of `each=2` on the same machines, which have the input.
+
+## A fourth
+
+That trial showed that stealing feeds itself. Does the rule against it hold on real machines, and what do Half and its sick form take with the engine as it will be released? One trial of each.
