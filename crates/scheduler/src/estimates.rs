@@ -75,7 +75,8 @@ pub(crate) fn time_to_free_slot_ms(state: &State, worker: &Worker) -> Millis {
 pub(crate) fn time_to_lone_input_ms(state: &State, attempt: Attempt) -> Option<Millis> {
     let is_lone = (state.jobs[&attempt.id.task.job].active_attempts as usize) * LONE_ONE_IN < state.workers.len();
     let waited_ms = state.now - attempt.fetching_since.unwrap_or(state.workers[&attempt.worker].slots.last_start);
-    (is_lone && attempt.id.number == 1 && !attempt.is_ready).then_some(waited_ms / 2)
+    let is_fetching = !attempt.is_ready && sources(state, attempt.id.task) > 0;
+    (is_lone && is_fetching && attempt.id.number == 1).then_some(waited_ms / 2)
 }
 
 /// How long the worker would take for its attempts, and then for `count` tasks like this one.
