@@ -2,6 +2,7 @@
 //!
 //! Estimates choose between ways that are all correct, so a wrong one costs time and never an answer.
 
+use crate::round::HANDFUL;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Worker};
@@ -15,7 +16,7 @@ const REQUEST_MS: Millis = 1;
 /// A task's part of each output is a read of its own, and those of a large shuffle miss the page cache.
 const READS_PER_MS: u64 = 20;
 /// A job's attempts are its last few once they are fewer than one for this many workers.
-const LONE_ONE_IN: usize = 16;
+const LONE_ONE_IN: usize = 4;
 
 /// How long a worker of the usual speed would compute for this task.
 pub(crate) fn usual_ms(state: &State, task: TaskId) -> Millis {
@@ -73,7 +74,8 @@ pub(crate) fn time_to_free_slot_ms(state: &State, worker: &Worker) -> Millis {
 /// How much longer an attempt on an idle worker will wait for its input. That is known only for one of the last few of a wide stage,
 /// whose trouble is then its own worker's, such as a prefetch that is far behind. If a second attempt waits too, it is not.
 pub(crate) fn time_to_lone_input_ms(state: &State, attempt: Attempt) -> Option<Millis> {
-    let is_lone = (state.jobs[&attempt.id.task.job].active_attempts as usize) * LONE_ONE_IN < state.workers.len();
+    let (attempts, workers) = (state.jobs[&attempt.id.task.job].active_attempts as usize, state.workers.len());
+    let is_lone = workers > HANDFUL && attempts * LONE_ONE_IN < workers;
     let waited_ms = state.now - attempt.fetching_since.unwrap_or(state.workers[&attempt.worker].slots.last_start);
     let is_fetching = !attempt.is_ready && sources(state, attempt.id.task) > 0;
     (is_lone && is_fetching && attempt.id.number == 1).then_some(waited_ms / 2)
