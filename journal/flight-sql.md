@@ -31,3 +31,18 @@ and swapping touches one file. We [later took](libraries-and-size.md) both `arro
 - A bound text that held `${x}` was taken for a script's parameter.
 - The JDBC driver sends nothing for a cancel that comes before it has queued its `DoGet`, and then carries on. No server
   can tell, so the test cancels as soon as the driver waits, and no sooner.
+
+**A refusal is a gRPC status.** Once, on a busy machine, a caller without a token got "internal error". We suspected the
+new ingestion, but the build before it did the same. The check of tokens answered every protocol with HTTP 401 and a JSON
+body. gRPC's C++ client takes such a body's end for a broken stream, and fails the writes that it still has pending. So only
+the calls that stream to the server were hit: `Handshake`, `DoPut` and `DoExchange`. A loop below is 18 refused calls from
+pyarrow 27 on a new connection, with 16 clients at once on an overloaded machine.
+
+| Refusal | Loops | Wrong errors | Clients that aborted |
+|---|---|---|---|
+| HTTP 401 with a body | 14,500, in the clients that lived | 84 | 3 of 32 |
+| A status in one frame of headers (chosen) | 96,000 | 0 | 0 of 192 |
+| The same, after waiting for the call's first bytes | 32,000 | 0 | 0 of 64 |
+
+We guessed that the wait was needed, since Arrow's login reports a failed write before it reads the status. It gained
+nothing, and would have let strangers hold calls open. No body is read.

@@ -106,7 +106,8 @@ def test_every_flight_method_refuses_strangers_and_workers(cluster):
     ]
     for headers in ([], [(b"authorization", bearer("worker")["Authorization"].encode())]):
         for call in calls:
-            with pytest.raises((pa.flight.FlightError, OSError), match="unauthenticated"):
+            # Only a gRPC status carries the reason.
+            with pytest.raises((pa.flight.FlightError, OSError), match="unauthenticated.* token: "):
                 call(pa.flight.FlightCallOptions(headers=headers))
 
 

@@ -46,6 +46,7 @@ mod rations;
 mod state;
 mod workers;
 
+pub use api::grpc::grpc_status;
 pub use api::handle::Coordinator;
 pub use api::server::start;
 pub use jobs::event::{Event, EventKind, PlannedRead, PlannedTask};

@@ -4,8 +4,8 @@ use arrow_flight::sql::{Any, Command, ProstMessageExt};
 use bytes::Bytes;
 use futures::stream::{self, BoxStream, StreamExt};
 use prost::Message;
-use reweave_protocol::api::{Problem, ProblemKind};
-use tonic::{Code, Status};
+pub use reweave_coordinator::grpc_status as status;
+use tonic::Status;
 
 pub const LARGEST_MESSAGE: usize = 16 << 20;
 
@@ -43,18 +43,4 @@ pub fn unsupported(what: &str) -> Status {
 
 pub fn unsupported_command(command: &Command) -> Status {
     unsupported(command.type_url().rsplit('.').next().unwrap_or_default())
-}
-
-pub fn status(Problem { kind, message }: Problem) -> Status {
-    let code = match kind {
-        ProblemKind::BadRequest => Code::InvalidArgument,
-        ProblemKind::Unauthenticated => Code::Unauthenticated,
-        ProblemKind::Forbidden => Code::PermissionDenied,
-        ProblemKind::NotFound => Code::NotFound,
-        ProblemKind::Failed => Code::Aborted,
-        ProblemKind::Busy => Code::ResourceExhausted,
-        ProblemKind::Unavailable => Code::Unavailable,
-    };
-    // The message travels in a header, and clients refuse more than 8 KiB of those. Escaping may triple it.
-    Status::new(code, &message[..message.floor_char_boundary(2000)])
 }

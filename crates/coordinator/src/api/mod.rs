@@ -1,6 +1,7 @@
 //! What clients and operators reach: the one port, its routes, and the calls behind them.
 
 mod drain;
+pub(crate) mod grpc;
 pub(crate) mod handle;
 pub(crate) mod metrics;
 pub(crate) mod routes;

@@ -21,12 +21,14 @@ use reweave_scheduler::JobId;
 use serde::Deserialize;
 use tokio_util::sync::CancellationToken;
 
+use crate::api::grpc::{grpc_status, is_grpc};
 use crate::api::handle::{Coordinator, unavailable};
 use crate::api::metrics;
 use crate::jobs::event;
 use crate::jobs::submission::failed;
 use crate::log::record::Outcome;
 use crate::rations::descriptors::{Clients, Descriptors};
+use crate::rations::intake::Received;
 use crate::workers::link;
 
 const LONGEST_WAIT: Duration = Duration::from_secs(60);
@@ -86,24 +88,33 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
         .layer(from_fn_with_state(coordinator.clone(), check))
 }
 
-/// Every request passes here. Only `/health` is open to all, for probes that cannot bear a token.
-async fn check(here: Here, peer: Extension<Arc<Peer>>, mut request: Request, next: Next) -> Answer<Response> {
+/// Every request passes here, and is refused in the protocol that it came in.
+async fn check(here: Here, peer: Extension<Arc<Peer>>, mut request: Request, next: Next) -> Response {
+    match admit(&here, &peer, &mut request) {
+        Ok(_room) => next.run(request).await,
+        Err(problem) if is_grpc(request.headers()) => grpc_status(problem).into_http(),
+        Err(problem) => ErrorResponse(problem).into_response(),
+    }
+}
+
+/// Only `/health` is open to all, for probes that cannot bear a token. Keep the result until the request is answered.
+fn admit(here: &Coordinator, peer: &Peer, request: &mut Request) -> Result<Option<Received>, Problem> {
     let (gate, path, token) = (&here.process.gate, request.uri().path(), token(request.headers()));
     let token = token.as_deref();
-    if is_from_another_site(&here, &request) {
-        return Err(Problem::new(ProblemKind::Forbidden, "requests from other web sites are refused").into());
+    if is_from_another_site(here, request) {
+        return Err(Problem::new(ProblemKind::Forbidden, "requests from other web sites are refused"));
     }
     let security = &here.process.options.security;
     let another_user = |flag: &str| {
         let reason = format!("without {flag} or --insecure, this cluster serves only the user who started it");
-        Err(Problem::new(ProblemKind::Forbidden, reason).into())
+        Err(Problem::new(ProblemKind::Forbidden, reason))
     };
     if path.strip_prefix(control::PATH).is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
         if security.worker_token.is_none() && !peer.is_trusted {
             return another_user("--worker-token");
         }
         if !gate.admits_worker(token) {
-            return Err(Problem::new(ProblemKind::Unauthenticated, "this needs the worker token").into());
+            return Err(Problem::new(ProblemKind::Unauthenticated, "this needs the worker token"));
         }
         peer.stranger.recognize();
     } else if path != "/health" {
@@ -121,9 +132,9 @@ async fn check(here: Here, peer: Extension<Arc<Peer>>, mut request: Request, nex
         *request.body_mut() = body;
         request.extensions_mut().insert(user);
         request.extensions_mut().insert(received.clone());
-        return Ok(next.run(request).await);
+        return Ok(Some(received));
     }
-    Ok(next.run(request).await)
+    Ok(None)
 }
 
 /// A web page can make a browser call loopback, under the page's own origin or under a name that it points there.
