@@ -39,6 +39,26 @@ w2 finds map/0 bad on w1",
     assert!(transcript.ends_with("nothing\n"), "{transcript}");
 }
 
+/// A stolen task would cost each of the three busy homes 5,000 reads.
+#[test]
+fn a_task_is_stolen_from_busy_homes_only_if_it_outweighs_serving_it() {
+    let is_stolen = |time: &str| {
+        let own: Vec<String> = (0..100).map(|task| format!("finish out/{task}#1 in {time} with 0 KB")).collect();
+        let transcript = play(&format!(
+            "= One home runs dry
+given 4 workers, stage map 20000 buckets 400, finish all of map, stage out 400 reads map durable
+given {}
+{}",
+            own[..98].join(", "),
+            own[98..].join(", ")
+        ));
+        assert!(transcript.contains("accept out/99#1"), "{transcript}");
+        transcript.contains("launch")
+    };
+    assert!(is_stolen("3s"));
+    assert!(!is_stolen("1s"));
+}
+
 #[test]
 fn a_zone_stays_away_while_the_other_redoes_its_scans_from_a_slow_store() {
     let transcript = play(

@@ -298,6 +298,13 @@ fn the_waits_do_not_add_up_when_each_of_four_workers_is_sick_in_its_own_way() {
     assert!(times_ms.iter().all(|&ms| ms < Config::default().grace_ms), "{times_ms:?}");
 }
 
+#[test]
+fn the_waits_do_not_add_up_in_the_clusters_where_they_once_did() {
+    for seed in [2062, 2504, 2935, 4284, 4923] {
+        assert!(longest_job_ms(seed % 20, sick_clusters::mixed_defects(seed)) < Config::default().grace_ms, "{seed}");
+    }
+}
+
 /// A known issue, so this is expected to fail. These are all such clusters among the first 5,000.
 #[test]
 #[should_panic(expected = "the waits added up")]
