@@ -31,7 +31,7 @@ pub(crate) struct Account {
     pub offences: u32,
     /// When it was last excluded, or last had an offence forgotten.
     clean_since: Millis,
-    /// How much longer it must work, since it was readmitted, to be trusted like the others.
+    /// How much longer it must compute, since it was readmitted, to be trusted like the others.
     probation_ms: Millis,
     /// Whether its outputs were put out of reach since it was last trusted.
     was_bypassed: bool,
@@ -110,8 +110,10 @@ impl Account {
         for ms in [&mut self.delay_ms, &mut self.awaited_ms, &mut self.stalled_ms, &mut self.cut_ms] {
             *ms = ms.saturating_sub(elapsed_ms / FADING_ONE_IN).min(most_ms);
         }
-        if worker.is_some_and(|it| it.is_working(state.now)) {
-            self.probation_ms = self.probation_ms.saturating_sub(elapsed_ms);
+        // Only computing counts, or it would serve out its probation by trickling bytes off a slow disk.
+        if let Some(heartbeat) = worker.filter(|it| it.is_working(state.now)).map(|it| &it.vitals.heartbeat) {
+            let computed_ms = elapsed_ms * heartbeat.cpu_ms.min(heartbeat.elapsed_ms) / heartbeat.elapsed_ms.max(1);
+            self.probation_ms = self.probation_ms.saturating_sub(computed_ms);
         }
         if is_excluded || state.now >= self.clean_since + OFFENCE_MS {
             (self.offences, self.clean_since) = (self.offences.saturating_sub(u32::from(!is_excluded)), state.now);

@@ -15,7 +15,7 @@ use crate::state::State;
 use crate::vocabulary::*;
 use crate::waits::Waits;
 use crate::worker::Attempt;
-use crate::{attempts, fallback, retries};
+use crate::{HEARTBEAT_MS, attempts, fallback, retries};
 
 /// When a store is slow for everybody, one task must not come to take a slot on every worker.
 const MOST_ATTEMPTS: usize = 3;
@@ -27,13 +27,21 @@ pub(crate) fn speculate(state: &mut State, attempt: Attempt) {
 }
 
 /// Called on a heartbeat and not on a tick, so that time which a worker spends stalled is never held against it.
-pub(crate) fn look_for_slow_attempts(state: &mut State, id: WorkerId) {
+/// Returns whether it found any.
+///
+/// A worker that was awaited in vain gets neither that excuse for its disk nor the floor. On a slow disk an attempt ends only
+/// after all the prefetches that are queued there, and until its stage has ended no reader waits, so nothing else would show.
+pub(crate) fn look_for_slow_attempts(state: &mut State, id: WorkerId, was_awaited_in_vain: bool) -> bool {
     let worker = &state.workers[&id];
-    let steady_since = worker.liveness.steady_since.max(worker.vitals.recovered_at);
+    let (steady_since, floor_ms) = match was_awaited_in_vain {
+        true => (worker.liveness.steady_since, HEARTBEAT_MS),
+        false => (worker.liveness.steady_since.max(worker.vitals.recovered_at), state.config.speculation_floor_ms),
+    };
     let is_all_but_idle = worker.vitals.heartbeat.cpu_ms * 10 < worker.vitals.heartbeat.elapsed_ms;
     // To race an attempt that transfers have slowed would cause more of them. They excuse half of its time at the most.
     let Heartbeat { transferred_bytes, elapsed_ms, .. } = worker.vitals.heartbeat;
     let transfer_ms = (transferred_bytes / TRANSFER_BYTES_PER_MS / u64::from(worker.slots.count)).min(elapsed_ms / 2);
+    let mut has_found = false;
     for attempt in state.attempts_on(id).into_iter().filter(|attempt| attempt.has_started() && !attempt.is_slow) {
         let (task, stage) = (attempt.id.task, state.stage(attempt.id.task));
         let limit_ms = if stage.totals.attempts * 4 >= stage.tasks.len() as u64 {
@@ -48,10 +56,12 @@ pub(crate) fn look_for_slow_attempts(state: &mut State, id: WorkerId) {
             state.attempt_mut(id, task).transfer_ms += transfer_ms;
         }
         let limit_ms = limit_ms.saturating_add(attempt.transfer_ms + transfer_ms);
-        if state.now - attempt.started_at.max(steady_since) > limit_ms.max(state.config.speculation_floor_ms) {
+        if state.now - attempt.started_at.max(steady_since) > limit_ms.max(floor_ms) {
             speculate(state, attempt);
+            has_found = true;
         }
     }
+    has_found
 }
 
 /// Charges the time since the last check to each attempt that is making no progress.

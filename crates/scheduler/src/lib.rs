@@ -191,7 +191,7 @@ impl Scheduler {
             News::Heartbeat(heartbeat) => {
                 overflow::handle_heartbeat(state, worker, &heartbeat);
                 disks::handle_heartbeat(state, worker, &heartbeat);
-                stragglers.handle_heartbeat(state, worker, heartbeat);
+                stragglers.handle_heartbeat(state, health, worker, heartbeat);
             }
             News::Ready(attempt) => attempts::handle_ready(state, worker, attempt),
             News::Computing(attempt) => _ = attempts::handle_start(state, worker, attempt),

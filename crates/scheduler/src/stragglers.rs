@@ -59,12 +59,20 @@ impl Stragglers {
         self.accounts.entry(id).or_default()
     }
 
-    pub fn handle_heartbeat(&mut self, state: &mut State, id: WorkerId, heartbeat: Heartbeat) {
+    pub fn handle_heartbeat(&mut self, state: &mut State, health: &Health, id: WorkerId, heartbeat: Heartbeat) {
         self.waits.handle_heartbeat(state, id, &heartbeat);
         let (now, worker) = (state.now, state.worker_mut(id));
         worker.speed.handle_heartbeat(&heartbeat);
         worker.vitals.handle_heartbeat(now, heartbeat);
-        holdups::look_for_slow_attempts(state, id);
+        let was_awaited_in_vain = self.account_mut(id).was_awaited_in_vain();
+        if holdups::look_for_slow_attempts(state, id, was_awaited_in_vain) && was_awaited_in_vain {
+            self.charge_for_slow_attempt(state, health, id);
+        }
+    }
+
+    fn charge_for_slow_attempt(&mut self, state: &mut State, health: &Health, id: WorkerId) {
+        self.account_mut(id).delay_ms += PATIENCE_MS * 3 / 4;
+        self.judge(state, health, id, Symptom::Computing);
     }
 
     pub fn handle_task_finished(&mut self, state: &mut State, health: &Health, id: WorkerId, task: TaskId, ms: Millis) {
@@ -75,8 +83,7 @@ impl Stragglers {
         for other in state.attempts_of(task) {
             let is_overtaken = other.is_slow && other.running_ms(state.now) > ms * SLOW_FACTOR;
             if is_overtaken && !state.workers[&other.worker].is_quiet(state.now) {
-                self.account_mut(other.worker).delay_ms += PATIENCE_MS * 3 / 4;
-                self.judge(state, health, other.worker, Symptom::Computing);
+                self.charge_for_slow_attempt(state, health, other.worker);
             }
         }
     }
