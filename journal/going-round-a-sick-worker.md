@@ -57,6 +57,32 @@ age alone would make a disk of 1 MB/s look stalled for ever, and the last call o
 The price is that a link which drops large packets often looks like a stall, since a report blocks the heartbeats behind
 it. It then costs the 25 s, once.
 
+## A slow disk that came back
+
+**The problem.** The later job of `sick_workers`, with a disk that reads 1 MB/s, took 19.6 s where the limit was 8.1. Its events showed
+that two rules, which 91e6c42 had dropped or changed, were needed:
+
+1. A scan ends by reading its output's index, behind all the prefetches that are queued at that disk. Scans of 0.2 s took 4 to 9 s. No
+   reader has an idle slot until the stage ends, so nobody was charged, and the scans were not raced, since each short stall restarts that clock.
+   Now one slow attempt again excludes a worker on probation, though only one whose outputs were redone last time.
+2. Probation passed while the worker moved any bytes, so it was over when the readers began to wait. Now only CPU time counts again.
+
+| | Later jobs, s |
+|---|---|
+| Before | 15.8, 19.8, 20.8, 40.4, 49.9 |
+| Racing the slow attempt at once, with no verdict (not committed) | 34.0, 38.7, 40.3, and two jobs failed the lineage's check |
+| Both rules, which ships | 4.3, 4.4, 4.8, 5.6, 6.1, 9.6 |
+
+These are of one seed, with up to two later jobs on each cluster. The load from other work was about 90 to 120 in the first two rows and 35 to 80 in the
+last, so the rows do not compare, and the two rules were not timed apart. The events say more. Before, the first verdict came 7 s or more into the job, and
+mostly over 14 s. Now it comes after 2.2 to 4.3 s, in the four jobs that we read. Jobs without the sick worker took 4.1 to 7.1 s beside the last row.
+
+**Wrong guesses.** We suspected that neighbours read each other's files in place, and the 25 s for a lone reader. The events showed neither. The first fix raced
+young attempts of a worker that nobody had accused, which the check rightly refuses, and under load the probation was over before it could act.
+
+**The simulator does not show this.** Its slow disk holds up only fetches, so `simulate sick` gives a later job 1.5 s with or without the rules. The first
+has a transcript, "An attempt is soon raced on a worker that was awaited in vain". The verdict's words are still those for a slow core.
+
 ## Reports of a dead source
 
 A worker took its report back when its last reader of that source left, and the next reader reported again. Now only an
