@@ -105,3 +105,16 @@ twice, once when it was prepared and once when it was run. And each of those beg
 
 In turns, on a busy machine. The clients themselves take 15 to 19 ms for each query. We did not remember listings or
 plans, since a query must see the newest files and its own `now()`.
+
+## A ratio of 1.68 that we could not repeat
+
+One invocation on another machine gave 1.68 beside clients that never pause, where 1.33 had been published. So we ran two builds in turns, twice each
+with two rounds, at a load of about 40 on the 32 cores:
+
+| Build | Alone, s | Beside them, s | Ratios of medians | Queries | Median query, s | Added CPU for each query, ms |
+|---|---|---|---|---|---|---|
+| An older one, which calls itself dc6f9801 | 3.87 to 4.59 | 5.33 to 5.66 | 1.37, 1.30 | 322 to 415 | 0.53 to 0.74 | 67 |
+| That of this entry | 3.39 to 4.07 | 4.80 to 5.34 | 1.33, 1.36 | 396 to 452 | 0.38 to 0.47 | 62 |
+
+That shows no regression, and does not explain the 1.68. It does explain the miss. The queries add 27 s of CPU to the job's 51: 17 in the workers, 7 in the
+coordinator and 3 in the clients. Sixteen cores need 4.8 s for the sum, so they are full, and the limit needs cheaper queries or fewer of them.
