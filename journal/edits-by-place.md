@@ -58,5 +58,5 @@ clause without a match sees only its own side. And a `RESTORE` took its own comm
 
 ## At the full size
 
-[On a quiet machine](../docs/benchmarks.md#merge), the clustered case lost by 3.8 times, where the busy one had shown 1.7. It used 2.2 s of CPU in 1.2 s, so most of it runs on one core.
+On a quiet machine, the clustered case lost by 3.8 times, where the busy one had shown 1.7. It used 2.2 s of CPU in 1.2 s, so most of it runs on one core.
 The hot key seemed to cost 30% more CPU, where the small runs had shown none. [Both were then profiled](a-clustered-merge.md).

@@ -92,7 +92,7 @@ No rule of blame can shorten that. Fewer stages would.
 
 ## Rough at full size: a miss
 
-[Three seeds](../docs/benchmarks.md#many-workers) took 89 to 94 s, which is 4.1 to 4.5 times the calm run, against a target of 1.25. 31a55ce took 96 to 108 s. Its ratio was better,
+Three seeds took 89 to 94 s, which is 4.1 to 4.5 times the calm run, against a target of 1.25. 31a55ce took 96 to 108 s. Its ratio was better,
 3.3 to 3.7, only because its calm run took 29 to 32 s and not 21 to 22. Neither build gave a verdict or redid a living worker's output, so Rough does not show the loop, and these rules cannot help it.
 
 The workers' CPU rose by only 11 to 19%, so they waited. We infer, and did not trace, that they wait for pauses: a task reads from all 300 workers, six of which are always paused, so every round of

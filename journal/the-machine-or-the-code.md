@@ -33,3 +33,18 @@ task at either commit, so their extra CPU was not extra tasks, and kills reran 1
 
 **What this does not show.** Four crowded cores hide time that a job spends waiting, and a loss of a few percent is within
 the noise. The limits on the worst run's CPU were missed as published, and stay missed until a steady machine says otherwise.
+
+## From 2 workers to 16
+
+The CPU for each scan may rise by 20% from 2 workers to 16, and rises by more.
+At 0bad4ec, more than half of the rise was busy cores slowing each other. To show that, eight separate clusters of 2 workers each ran
+the whole job at once, on the same 16 cores of an EPYC. CPU seconds for one job, in turns, answers not checked:
+
+| | Each run | Median | / 2 workers alone | Of which in the kernel |
+| --- | --- | --- | --- | --- |
+| 2 workers alone | 66.0, 59.9, 58.7 | 59.9 | 1.00 | 4.5 |
+| 2 workers, eight times at once | 83.7, 68.1, 71.1 | 71.1 | 1.19 | 4.1 |
+| 16 workers | 84.6, 78.1, 78.7 | 78.7 | **1.31** | 7.4 |
+
+So on an equally busy machine, 16 workers cost 1.11 x what 2 do. Under half of that is in the kernel, where each worker
+must first touch its memory. [A smaller heap](keeping-a-worker-within-its-memory.md) did not lower it.
