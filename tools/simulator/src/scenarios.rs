@@ -39,14 +39,14 @@ w2 finds map/0 bad on w1",
     assert!(transcript.ends_with("nothing\n"), "{transcript}");
 }
 
-/// A stolen task would cost each of the three busy homes 5,000 reads.
+/// A stolen task would cost each of the three busy homes 500 reads.
 #[test]
 fn a_task_is_stolen_from_busy_homes_only_if_it_outweighs_serving_it() {
     let is_stolen = |time: &str| {
         let own: Vec<String> = (0..100).map(|task| format!("finish out/{task}#1 in {time} with 0 KB")).collect();
         let transcript = play(&format!(
             "= One home runs dry
-given 4 workers, stage map 20000 buckets 400, finish all of map, stage out 400 reads map durable
+given 4 workers, stage map 2000 buckets 400, finish all of map, stage out 400 reads map durable
 given {}
 {}",
             own[..98].join(", "),
@@ -55,8 +55,8 @@ given {}
         assert!(transcript.contains("accept out/99#1"), "{transcript}");
         transcript.contains("launch")
     };
-    assert!(is_stolen("3s"));
-    assert!(!is_stolen("1s"));
+    assert!(is_stolen("300ms"));
+    assert!(!is_stolen("100ms"));
 }
 
 #[test]
@@ -172,7 +172,10 @@ fn worker(name: &str) -> WorkerId {
 }
 
 fn seconds(text: &str) -> Millis {
-    text.trim_end_matches('s').parse::<Millis>().unwrap() * 1_000
+    match text.strip_suffix("ms") {
+        Some(ms) => ms.parse().unwrap(),
+        None => text.trim_end_matches('s').parse::<Millis>().unwrap() * 1_000,
+    }
 }
 
 impl Player {
