@@ -77,6 +77,9 @@ These are of one seed, with up to two later jobs on each cluster. The load from 
 last, so the rows do not compare, and the two rules were not timed apart. The events say more. Before, the first verdict came 7 s or more into the job, and
 mostly over 14 s. Now it comes after 2.2 to 4.3 s, in the four jobs that we read. Jobs without the sick worker took 4.1 to 7.1 s beside the last row.
 
+Then we ran the benchmark itself with two seeds, once for each build, at a load of about 25. Calm jobs took 3.4 to 3.6 s. **The later jobs took 13.1 and 16.8 s
+before, and 4.9 and 4.6 s after**, against a limit of 7.4.
+
 **Wrong guesses.** We suspected that neighbours read each other's files in place, and the 25 s for a lone reader. The events showed neither. The first fix raced
 young attempts of a worker that nobody had accused, which the check rightly refuses, and under load the probation was over before it could act.
 
