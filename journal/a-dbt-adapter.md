@@ -51,4 +51,5 @@ Two projects were tried once, and are not in the tests:
 - **jaffle-shop**, without its semantic layer and its demand for dbt 2. The engine refused `(cents / 100)::numeric`, rightly. With `100.0`, all 13 models, 27 tests and 3 unit tests passed.
 - **dbt_utils' integration tests:** all 90 seeds, 56 of 57 models and 125 of 128 tests. One test wants `float` to have 64 bits. The other failures are the
   package's default `deduplicate`, which drops rows with a NULL. dbt does not look in an adapter for a package's macros, so
-  [the guide](../docs/dbt.md#packages) gives three lines, with which they pass.
+  the guide first gave three lines to copy, with which they pass. A note is no fix for lost rows, so the adapter now adds itself to that package's search order.
+  dbt's own copies of `date_spine` and `generate_series` then serve for the package's too. That was tested with a stand-in, and not with the package's tests again.

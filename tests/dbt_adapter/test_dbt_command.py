@@ -50,6 +50,26 @@ def test_a_profiles_token_tls_and_options_are_used(home, env, tmp_path):
     assert TOKENS["bob"] not in (tmp_path / "shop/logs/dbt.log").read_text()
 
 
+def test_deduplicate_keeps_rows_that_have_a_null(home, env, tmp_path):
+    # A stand-in for the package, which finds its macro in the same way.
+    package = tmp_path / "shop/dbt_packages/dbt_utils"
+    (package / "macros").mkdir(parents=True)
+    (package / "dbt_project.yml").write_text("{name: dbt_utils}")
+    (package / "macros/deduplicate.sql").write_text(
+        "{% macro deduplicate(a, b, c) %}{{ adapter.dispatch('deduplicate', 'dbt_utils')(a, b, c) }}{% endmacro %}"
+        "{% macro default__deduplicate(a, b, c) %}select * from {{ a }} where note is not null{% endmacro %}"
+    )
+    model = """{{ config(materialized='table') }}
+        with scans as (select * from (values (1, 1, 'old'), (1, 2, null), (2, 3, 'only')) as t(id, n, note))
+        {{ dbt_utils.deduplicate('scans', 'id', 'n desc') }}"""
+    with (
+        with_warehouse(tmp_path / "cluster", workers=1) as cluster,
+        start(home, env, tmp_path / "shop", model, coordinator=cluster.address) as dbt,
+    ):
+        assert dbt.wait() == 0, dbt.output()
+        assert cluster.query("SELECT n FROM m ORDER BY n").rows[0].to_pylist() == [2, 3]
+
+
 def test_ctrl_c_cancels_the_job(home, env, tmp_path):
     model = "{{ config(materialized='table') }}" + ENDLESS
     with (

@@ -2,7 +2,8 @@
 
 from dataclasses import dataclass
 from decimal import Decimal
-from typing import TYPE_CHECKING
+from multiprocessing.context import SpawnContext
+from typing import TYPE_CHECKING, Any
 
 import pyarrow
 from dbt.adapters.base import BaseRelation, available
@@ -40,6 +41,13 @@ class ReweaveAdapter(SQLAdapter):
     Relation = ReweaveRelation
     Column = ReweaveColumn
     CONSTRAINT_SUPPORT = dict.fromkeys(ConstraintType, ConstraintSupport.NOT_SUPPORTED)
+
+    def __init__(self, config: Any, mp_context: SpawnContext) -> None:
+        super().__init__(config, mp_context)
+        # dbt would not look here for a package's macros, and the default `deduplicate` drops rows that have a NULL.
+        # An order that the project gives comes first, and wins.
+        order = {"macro_namespace": "dbt_utils", "search_order": [config.project_name, "dbt", "dbt_utils"]}
+        config.dispatch = [*config.dispatch, order]
 
     @classmethod
     def date_function(cls) -> str:

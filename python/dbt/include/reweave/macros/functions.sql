@@ -44,3 +44,7 @@
     string_agg({{ measure }}, {{ delimiter_text }} {{ order_by_clause or '' }})
   {%- endif -%}
 {%- endmacro %}
+
+{% macro reweave__deduplicate(relation, partition_by, order_by) %}
+  select * from {{ relation }} qualify row_number() over (partition by {{ partition_by }} order by {{ order_by }}) = 1
+{% endmacro %}
