@@ -875,10 +875,21 @@ The reader wrote none of them, nor any of the engine.
 | The id that was cancelled as it was prepared (f74d150) | Stricter. It is no longer expected to fail, must give 1 without `--retry`, and checks both tables' rows |
 | The new tests of venues, `RESTORE`, uploads, damaged saves and zones | They only add. Each holds its job at the step in question, and checks rows or reruns |
 | Two seeds in which a sick fallback worker's sources are blamed (35a77c8) | A new expected failure, and a known issue. No check or seed changed |
+| The simulated night charges a source for each read (da4703a) | Stricter. Its checks and limits are the same, and the new transcripts only add |
+| The expected failure of mostly sick clusters has seed 4936, in place of five others (16fae60) | Its limit is the same, and so is its rule: all that fail among the first 5,000. **But the five that now pass are in no test** |
+| dbt's Ctrl-C, and its append through a takeover | They only add. The first waits for a running job. The second proves the crash, and compares the rows |
 | The audit's judge: full disks under `--overflow` (4fb62aa, a327e01) | **Not quite.** Any harm to the store in the last 45 s now excuses that failure, however brief, and it takes a second wording. It excuses no wrong row. So we list each failure that it excuses |
 | The audit's judge: a statement that found nothing to do (a327e01) | Yes. Only a version that changes nothing is excused, and only if it suits a catalog that was current meanwhile |
 | The audit's judge: a `DELETE` or `UPDATE` counts as older than what it did not see (09cfb68) | It accepts more, and rightly. The rows must still be exactly those of running it before commits that were made while it ran |
 | The audit's judge: `BY SOURCE` conflicts with any partition (c18bb32) | It follows a guide that was changed after the failure. It excuses a clean failure, and never a row |
+
+### The check's own changes after a complaint
+
+| Change | Verdict |
+|---|---|
+| After seed 11001, a `RESTORE` started only once its `VACUUM` had set out (9542fe2) | Another reader: **not as strict.** The engine was mended instead, and the race is back, with the new case beside it |
+| After 11020, the cancel of a retry also waits while the id is `unknown` (8ec96f6) | Another reader: as strict. The judge is the same, and the new run is still cancelled |
+| The new clients' first runs: an ingest's job is found by its table's name, a `RESTORE` that must be refused waits for the store's next second, a change of partitioning may fail a job, and uploads have the guide's two minutes | Another reader, of 84a0337: sound. Each follows a documented rule, and saved outputs keep their 30 s |
 
 ### The guarantees, cut to nine promises (44b8590)
 
