@@ -876,7 +876,9 @@ The reader wrote none of them, nor any of the engine.
 | The new tests of venues, `RESTORE`, uploads, damaged saves and zones | They only add. Each holds its job at the step in question, and checks rows or reruns |
 | Two seeds in which a sick fallback worker's sources are blamed (35a77c8) | A new expected failure, and a known issue. No check or seed changed |
 | The simulated night charges a source for each read (da4703a) | Stricter. Its checks and limits are the same, and the new transcripts only add |
-| The expected failure of mostly sick clusters has seed 4936, in place of five others (16fae60) | Its limit is the same, and so is its rule: all that fail among the first 5,000. **But the five that now pass are in no test** |
+| The expected failure of mostly sick clusters has seed 4936, in place of five others (16fae60) | Its limit is the same, and so is its rule: all that fail among the first 5,000. The five that now pass were in no test, and now have one (368971d) |
+| The new test of stealing has a tenth of its outputs, and of its times (a6a8fd5) | Yes. It still tries both sides of the same ratio |
+| A stranger's Flight call must be told the reason (2a088be) | Stricter |
 | dbt's Ctrl-C, and its append through a takeover | They only add. The first waits for a running job. The second proves the crash, and compares the rows |
 | The audit's judge: full disks under `--overflow` (4fb62aa, a327e01) | **Not quite.** Any harm to the store in the last 45 s now excuses that failure, however brief, and it takes a second wording. It excuses no wrong row. So we list each failure that it excuses |
 | The audit's judge: a statement that found nothing to do (a327e01) | Yes. Only a version that changes nothing is excused, and only if it suits a catalog that was current meanwhile |
@@ -903,7 +905,7 @@ and the rule that waits run side by side was gone. Both were mended (826d01b). A
 | 3 | It is a failed *run* that never commits: `--retry` starts another, and may change the script. A cancel can win until the commit lands. Aborts bind every cluster, for ever | No. Without `--retry`, it is stronger |
 | 3 | A job is `unknown` while its table takes no abort | In time |
 | Assumptions | Other writers commit on a condition. No job meets a half-restored table. In a bucket, no table is made anew during a commit | **In words.** 31a55ce did not state these limits |
-| 4 | An evicted output counts as lost, even an unread one. A hedged task runs on up to four workers | In time |
+| 4 | An evicted output counts as lost, even an unread one. A hedged task runs on up to four workers. On a readmitted worker, a slow task may be raced after 1 s | In time |
 | 5 | A sick worker's outputs are redone only once waiting has cost as much, and within a budget | In time |
 | 6 | A source that has answered is reported again only after ten minutes | No |
 | 7 | Deaths fail a job only if chance cannot explain them | No |

@@ -209,3 +209,34 @@ On d33c008 and 75567dc all 58 cases of `calm.py` held, and the 21 of `fairness.p
 On both the nightly job ran on 300 worker processes, lost 15, and had DuckDB's rows. Planted in the records of 10002, 10020 and 10021, all 53 lies were caught.
 
 Not checked under faults: stored views and functions, registered tables, and statements from any client but `run`.
+
+## With views, drivers, uploads and dbt
+
+P152 to P159 were added independently of the work on the engine. The last check ran on **a6a8fd5** (0.1.0+00862b60), with up to 15 campaigns side by side on 32 shared
+cores, at a load of 20 to 155, on folders and on `test-s3`.
+
+| Seeds | Campaigns | Jobs | Struck | Faults | Violations |
+|---|---|---|---|---|---|
+| 11100 to 11124, but for 11118 | 24 | **21,475** | **3,587** | 670, of 76 kinds | **0** |
+
+Of those jobs, 766 were statements from Python and 787 from Flight SQL, uploads and ingests among them. There were 84 ids that ran in two
+places, and 55 runs of `dbt build`. The dbt adapter gained a macro after that commit, which the last two of its four campaigns had.
+
+We also listed each failure that only a fault excused. There were 46 calls by Flight SQL during a fault of the coordinator or the store, and 8 jobs that had lost both copies of their
+records. One `dbt build` gave up in a power cut of 65 s. No job failed for full disks.
+
+All 59 cases of `calm.py` held, the 21 of `fairness.py` and the 11 spot checks. The nightly job ran on 300 worker processes (11118), lost 15, and had DuckDB's rows.
+
+Seeds 11000 to 11026 ran on earlier builds:
+
+| Seed | What happened | Whose |
+|---|---|---|
+| 11000, on 29a986e | Of 17 ids that ran in two places, two committed twice | The engine's, and already mended in f74d150. It shows that the new lane can find that bug |
+| 11000, 11001, 11006 | A forced `VACUUM` without a cluster began just after a `RESTORE` was prepared. That committed a deleted file, and stayed `unknown`. The table was unreadable | **The engine's. Mended in fdd0e4d.** We first blamed the lane, since the guide forbade that use of `FORCE`, and [narrowed it](tests-changed-after-failing.md#the-checks-own-changes-after-a-complaint). That was wrong. The race is back, and the last two seeds pass with it |
+| 11015 | A part of an upload landed 23 s late, just after a new coordinator's listing. It was still there 150 s later | The engine's against its guide. The guide now states 12 minutes, and the engine and the judge are unchanged |
+| 11020 | A retry committed after `cancel` had exited with 0 | The lane's. The cancel began 0.19 s before the retry was accepted, and named the earlier run's failure. We infer that a throttled store had shown that run as `unknown`, which the lane took for the new one |
+| 11009 to 11011, 11013, 11014 | Ingests without a known job, a conflict over partitioning, uploads after 30 s, and restores in the second of their `VACUUM` | The new lanes' and their judge's, and corrected |
+
+Planted in the records of 11002 and 11004, every lie that suited them was caught, the four new ones among them.
+
+Not checked under faults: registered tables, `CREATE OR APPEND`, and dbt's seeds and its strategies other than `append` and `merge`. No campaign of this check used `--lasting`, or real machines.
