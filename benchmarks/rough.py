@@ -17,7 +17,7 @@ PAUSED_SHARE = 0.02
 BURST_ONE_IN = 6
 BURST_EVERY_S = 40
 # The faults go on for this many times the calm run's time, and a job that has not ended by then is given up.
-FAULTY_SPAN = 5
+FAULTY_SPAN = 12
 
 
 def needless_reruns(events: Events, victims: list[str]) -> int:
