@@ -8,6 +8,7 @@
 //! store, its worker rests, and a few seconds of such a wait are enough on that worker and in that job. The worker is not
 //! accused of anything, since an outage of the store that has just ended looks the same.
 
+use crate::api::Evidence;
 use crate::backoff::Backoff;
 use crate::estimates::TRANSFER_BYTES_PER_MS;
 use crate::speed::SLOW_FACTOR;
@@ -99,6 +100,10 @@ pub(crate) fn handle_check(state: &mut State, waits: &Waits, silence_counts: boo
     held_up.into_iter().for_each(|attempt| charge(state, attempt, elapsed_ms));
 }
 
+fn has_vanished(state: &State, id: WorkerId) -> bool {
+    state.workers[&id].liveness.suspicion == Some(Evidence::Silent)
+}
+
 fn charge(state: &mut State, Attempt { id: AttemptId { task, .. }, worker, .. }: Attempt, ms: Millis) {
     let Some(attempt) = state.workers.get_mut(&worker).and_then(|worker| worker.attempts.get_mut(&task)) else {
         return;
@@ -119,8 +124,9 @@ fn charge(state: &mut State, Attempt { id: AttemptId { task, .. }, worker, .. }:
     let attempt = state.attempt_mut(worker, task);
     (attempt.is_held_up, attempt.is_slow) = (true, true);
     state.stale_tasks.insert(task);
-    // The oldest attempt always stays, so a task ends even if it is this slow everywhere.
-    let all = state.attempts_of(task);
+    // The oldest attempt always stays, so a task ends even if it is this slow everywhere. One on a vanished worker is no such hope.
+    let mut all = state.attempts_of(task);
+    all.retain(|it| !has_vanished(state, it.worker));
     let mut later = all.iter().skip(1).filter(|it| it.is_held_up && all.len() >= MOST_ATTEMPTS);
     // But that one may hang for good while the others are only slow, so the second stays twice as long each time.
     let is_seconds_turn = (state.task(task).failures.held_up_on.len() - 1).is_power_of_two();
@@ -143,7 +149,10 @@ pub(crate) fn handle_task_finished(state: &mut State, backoff: &mut Backoff, tas
     }
 }
 
-/// The worker's tasks may move to one whose mount hangs, and its jobs must not wait as long again.
+/// The worker's tasks may move to one whose mount hangs, and its jobs must not wait as long again. But they did not wait for one that vanished.
 pub(crate) fn handle_stuck_worker(state: &mut State, id: WorkerId) {
+    if has_vanished(state, id) {
+        return;
+    }
     state.jobs.values_mut().filter(|job| job.workers.contains(&id)).for_each(|job| job.last_hang = Some(state.now));
 }

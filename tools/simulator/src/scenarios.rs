@@ -59,6 +59,17 @@ given {}
     assert!(!is_stolen("100ms"));
 }
 
+/// Amid silent losses, this once stopped every attempt at a long scan after 5 s.
+#[test]
+fn a_silent_loss_makes_no_slow_scan_look_hung() {
+    let transcript = play(
+        "= A scan waits for its store, half a minute after a worker has vanished
+given 4 workers, stage map 2, start map/0#1, start map/1#1, w1 goes dark, wait 28s
+w2 hangs on its mount in map/1#1, wait 10s",
+    );
+    assert!(!transcript.contains("launch map/1#"), "{transcript}");
+}
+
 #[test]
 fn a_zone_stays_away_while_the_other_redoes_its_scans_from_a_slow_store() {
     let transcript = play(
