@@ -32,3 +32,13 @@ The condition on a task's own deaths came after those runs. With it, 2 of 300 se
 - **To ask for ten losses beside the task's own deaths** brought the tail back, to 237 s. The likely reason is that the loss of an idle worker is not counted, and by then most are idle.
 
 **What remains.** A task of several lives still needs luck. Only smaller files mend that.
+
+## Silent losses stopped the hedges
+
+On a quiet machine, the nightly job under one silent turnover did not end in 5 runs of 9, which were given up after 4 or 7 times the calm run. We had measured that row only under a load of 280, where it passed. The load had stretched the calm run, and so slowed the churn.
+
+Each new attempt at the long scan was stopped after 5 s, some sixty times over. Three rules met. A vanished worker is called stuck after 25 s. A job that has met a stuck worker takes any wait of 5 s for the
+store as a hang. And of three held-up attempts the later ones make way, while the oldest stays, but the oldest were on vanished workers. Kills did not show it, since their attempts end at once.
+
+Now a vanished worker marks no job, and its attempts do not count among the three. Six seeds then took 1.9 to 2.8 times the calm run. The two parts were not measured apart, and only the first has a test.
+The lineage checker had twice found a speculative attempt too many, and found none in the 24 runs since.

@@ -23,3 +23,68 @@ The first trial showed long ends of stages, which the simulator had not, since i
 ## A fourth
 
 That trial showed that stealing feeds itself. Does the rule against it hold on real machines, and what do Half and its sick form take with the engine as it will be released? One trial of each.
+
+We asked once more for the 922 machines first, and again could not have them.
+
+## What the trials showed
+
+All six gave the same answer by hash, with the right totals and ranks. The last four were also compared with DuckDB, for two whole hubs. They took 665 core-hours.
+
+**Six hundred workers do not collapse**, and the coordinator used a fifth of a core. But width costs: the same bytes on the same cores take half as long again. Half the memory
+makes twice the tasks, so a task's part of an output shrinks to 800 bytes. These workers also pool fewer connections than they have peers, which the whole job's would not.
+
+| Wall s, with `each=2` | 29a986e | 67d7f83, on 598 workers | a8887d1, on other machines |
+|---|---|---|---|
+| Scan | 286 | 290 | 296 |
+| Join | 160 | 162 | 161 |
+| Summaries | 40.9 | 33.4 | **17.6** |
+| Window | 62.8 | 84.8 | 92.2 |
+| Merge | 48.8 | 11.9 | 25.6 |
+| **The job** | **608** | **591** | **599** |
+| GB sent during the summaries | 29 | 27 | 8 |
+| Living workers' outputs redone | 0 | 0 | 0.21% |
+
+**Stealing fed itself.** The summaries were 95% done after 14 s, and the rest took 27 more. A stolen task of 40 ms asks 600 sources for 33,000 reads that miss the page cache, which costs the cluster
+about 3 s of CPU. Every core was then busy with sending 6 MB/s. That slowed the homes, which so looked further behind, and lost more tasks. Our price for such a fetch had been 0.8 s.
+
+**The merge waited for five machines**, which held 2 to 2.6 GB each of its 92. The stage was too small for each of 360,000 pairs to be fetched early.
+
+The simulator's sources now pay 100 µs for such a read. Seconds of its calm night at 40 TB (the switches are in 47c1fa2, and in 67d7f83 for the last row):
+
+| Change | Alone | All but this one |
+|---|---|---|
+| None, and all | 655 | 639 |
+| A fetch is priced by its reads too | 643 | |
+| A home that runs dry recalls a stolen task that is still fetching | 652 | 639 |
+| A task is stolen only if it spares its home twice what it costs the busy homes as sources | | 642 |
+| Early homes if one worker alone holds enough for every peer | The simulator's outputs are even | |
+
+**The verdict is mixed.** The summaries are mended. The job as a whole is no faster than the noise of one run. Early homes only moved the merge's time into the window, and the two together took 112, 97 and 118 s, with 15 to 20% more CPU.
+We kept them because at 300 workers, where that stage has always had them, its merge takes 7 to 10 s. That is a guess about the whole job, and not a measurement.
+
+**The loop is still there in the window.** Its costly pieces are neighbours, so some 30 homes must lose about 1,000 tasks, and some 2,300 moved, going by the bytes. Serving them got over 25 workers excluded as slow, and an excluded home loses all its
+tasks, whatever that costs. Three were bypassed. Not tried: several ranges for each home, so that costly neighbours are spread; and stealing in bundles, which share their reads.
+
+**What went wrong on the way.**
+
+- To recall tasks to a home that had been excluded made the waits for four sick workers add up. Only a home that was merely behind recalls.
+- The simulated night with 30 losses an hour then cost 3.1 to 3.7% for one seed, where its test allows 3. The old rules had reached 3.6% with those losses shifted by a second. A replacement had been given a bundle of
+  56 tasks, none of which could start until all had arrived, and nobody took a task from a worker with an idle slot. Now the last few of a wide stage move. That alone gained nothing, since the
+  relieved home recalled another. And "few" had to be a quarter of the workers: a sixteenth left that seed at 3.2%. Twelve shifts of it now cost 1.4 to 2.2%.
+
+## Half, with losses and sick
+
+With losses alone it took **395 s** at a8887d1, against 431 at b8d2858 on other machines. Most of that is less computing.
+
+| The sick trial | b8d2858 | 29a986e | a8887d1 |
+|---|---|---|---|
+| Wall s | 699 | 436 | 560 |
+| Living workers' outputs redone | 3.4% | 1.1% | 2.4% |
+| Sent over written | 1.27 | 1.16 | 1.15 |
+
+The last two had the same victims, within seconds of the same times, on different machines. One run of each cannot say whether the rules above made it worse.
+**In the last, the whole job stood still for 85 s.** Six readers of a sample waited for a source whose packets were delayed. It was excluded as limping, but never bypassed, until its link healed.
+We guessed at a rerun that was running there, and then at a baseline that the waiting readers had dragged down. The events and the code refuted both. Seven transcripts of such a source all end in
+a bypass within 20 s. **The cause is not known.**
+
+In the second sick trial one machine was lost for good as the job ended. We could not tell whether it was taken back or ran out of memory. No other worker passed 2.4 GB.
