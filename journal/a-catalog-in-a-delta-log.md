@@ -59,7 +59,7 @@ anybody can change, so only admins register, and others make a view.
 
 ## What it costs
 
-[The benchmarks](../docs/benchmarks.md#named-tables) have today's figures. These are from a busy machine.
+[The benchmarks](../docs/benchmarks.md#named-tables) have later figures. These are from a busy machine.
 
 - A planner process keeps its last reading, and checks it with two requests at once. So queries and inserts cost the same with 10 tables and with 5,000.
 - The ids of past statements weigh more than the entries. With four `txn` actions for each, a statement took 40 ms at first, 170 ms after 50,000
