@@ -17,7 +17,7 @@ pub struct Arguments {
     /// The same seed and size give the same files
     #[arg(long, default_value_t = 0)]
     seed: u64,
-    // This gives the baseline that shows what skew costs: the skewed job took 1.02 times as long in docs/benchmarks.md.
+    // This gives the baseline that shows what skew costs: docs/benchmarks.md compares the two.
     // It is off because real data is skewed. Turn it on to make that comparison, as
     // journal/where-the-nightly-jobs-time-went.md does.
     /// Make the twin without skew: equal hubs, no parcel 0 and no tied delays
