@@ -212,7 +212,7 @@ Not checked under faults: stored views and functions, registered tables, and sta
 
 ## With views, drivers, uploads and dbt
 
-P152 to P159 were added independently of the work on the engine. The last check ran on **a6a8fd5** (0.1.0+00862b60), with up to 15 campaigns side by side on 32 shared
+P152 to P159 were added independently of the work on the engine. This check ran on **a6a8fd5** (0.1.0+00862b60), with up to 15 campaigns side by side on 32 shared
 cores, at a load of 20 to 155, on folders and on `test-s3`.
 
 | Seeds | Campaigns | Jobs | Struck | Faults | Violations |
@@ -240,3 +240,27 @@ Seeds 11000 to 11026 ran on earlier builds:
 Planted in the records of 11002 and 11004, every lie that suited them was caught, the four new ones among them.
 
 Not checked under faults: registered tables, `CREATE OR APPEND`, and dbt's seeds and its strategies other than `append` and `merge`. No campaign of this check used `--lasting`, or real machines.
+
+## After the last change to the scheduler
+
+In 0f47b69 a vanished worker ceased to make scans look hung. So the check ran again on **0f47b69** (0.1.0+f88d6dd4), with the same judge and every lane, on folders and on `test-s3`.
+It leaned on silent losses, churn with `--overflow`, disks that hang, workers cut from the store, and clusters that are mostly sick. Up to 11 campaigns ran side by side on 32 shared cores, at a load of up to about 130.
+
+| Seeds | Campaigns | Jobs | Struck | Faults | Violations |
+|---|---|---|---|---|---|
+| 12000 to 12021 | 22 | **18,537** | **2,657** | 602, of 76 kinds | **0** |
+
+Each seed ran once. The failures that only a fault excused were 35 calls by Flight SQL, and 14 jobs that had lost both copies of their records. All 26 runs of `dbt build` succeeded.
+
+All 59 cases of `calm.py` held, the 21 of `fairness.py` and the 11 spot checks. The nightly job ran on 300 worker processes (12030), lost 15, and had DuckDB's rows.
+
+The campaigns' scans are short, and none hangs a worker's mount of a folder store. So they look for harm from the change, and cannot show its gain. We also undid each half of it, and played the simulator's scenarios:
+
+| Half | Without it |
+|---|---|
+| A silent worker does not mark its jobs as having hung | `a_silent_loss_makes_no_slow_scan_look_hung` fails, as it should |
+| Its attempts do not count among a held-up task's three | Every scenario of that commit still passes. In one of our own, three attempts hang and the oldest one's worker goes dark. The second is then aborted, and with the change it stays |
+
+If that worker returns, the task keeps four attempts. That costs a slot, and [the guide](../docs/faults.md#tasks-that-run-twice) now allows for it. Two more silences, one after the other, added no fifth.
+
+What the check before left out is still unchecked.
