@@ -40,5 +40,5 @@ On a quiet machine, the nightly job under one silent turnover did not end in 5 r
 Each new attempt at the long scan was stopped after 5 s, some sixty times over. Three rules met. A vanished worker is called stuck after 25 s. A job that has met a stuck worker takes any wait of 5 s for the
 store as a hang. And of three held-up attempts the later ones make way, while the oldest stays, but the oldest were on vanished workers. Kills did not show it, since their attempts end at once.
 
-Now a vanished worker marks no job, and its attempts do not count among the three. Six seeds then took 1.9 to 2.8 times the calm run. The two parts were not measured apart, and only the first has a test.
+Now a vanished worker marks no job, and its attempts do not count among the three. Six seeds then took 1.9 to 2.8 times the calm run. The two parts were not measured apart.
 The lineage checker had twice found a speculative attempt too many, and found none in the 24 runs since.
