@@ -88,3 +88,8 @@ We guessed at a rerun that was running there, and then at a baseline that the wa
 a bypass within 20 s. **The cause is not known.**
 
 In the second sick trial one machine was lost for good as the job ended. We could not tell whether it was taken back or ran out of memory. No other worker passed 2.4 GB.
+
+## A fifth question, written first
+
+Why is a limping source sometimes not bypassed? Our own kernel cannot delay packets, and neither transcripts nor the simulator show it. Forty workers with a quarter of the depth will do, with delayed
+links throughout, and a coordinator that prints each term of its decision. A few trials of about two minutes.
