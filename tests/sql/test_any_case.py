@@ -2,6 +2,7 @@
 
 import pytest
 from answers import Tables
+from answers.cases import each_case
 from deltalake import DeltaTable
 
 
@@ -16,40 +17,7 @@ def tables(tmp_path_factory):
     return tables.add("u", "SELECT i + 9 AS id, i AS amount, 'z' || i % 2 AS Zone FROM range(6) r(i)")
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT amount, AMOUNT, t.aMount FROM t WHERE city = 'Leeds'",
-        "SELECT city, sum(Amount) AS Amount FROM t GROUP BY City HAVING sum(amount) > 35 AND Amount < 60",
-        'SELECT city, sum(amount) AS "Amount" FROM t GROUP BY ALL HAVING amount > 35',
-        'SELECT count(*) AS "N" FROM t HAVING n > 0',
-        "SELECT upper(City) AS City, count(*) FROM t GROUP BY City",
-        "SELECT upper(t.City) AS City, count(*) FROM t GROUP BY City",
-        "SELECT city, grouping(CITY), count(*) FROM t GROUP BY ROLLUP (City)",
-        "SELECT -Amount AS Amount FROM t ORDER BY Amount LIMIT 3",
-        "SELECT -Amount AS Amount FROM t ORDER BY Amount + 0 LIMIT 3",
-        "SELECT sum(Amount) AS Amount FROM t GROUP BY city ORDER BY sum(Amount) LIMIT 1",
-        "SELECT id FROM t ORDER BY amount LIMIT 3",
-        "SELECT DISTINCT city FROM t ORDER BY CITY LIMIT 2",
-        "SELECT DISTINCT ON (city) id FROM t ORDER BY city, amount",
-        "SELECT id, sum(amount) OVER w FROM t WINDOW w AS (PARTITION BY city ORDER BY id)",
-        "SELECT id FROM t QUALIFY row_number() OVER (PARTITION BY city ORDER BY amount) = 1",
-        "SELECT * FROM t JOIN u USING (Id)",
-        "SELECT id, zone, city FROM t FULL JOIN u USING (id) ORDER BY ID DESC LIMIT 5",
-        "SELECT a.id, b.amount FROM t a LEFT JOIN t b ON a.id = b.amount",
-        "SELECT * EXCLUDE (buyer, t.items) REPLACE (-amount AS amount) FROM t",
-        "SELECT t.* EXCLUDE (ITEMS), zone FROM t JOIN u ON t.id = u.id",
-        "SELECT buyer.name, t.BUYER.tags[1].key, (buyer).NAME || '' FROM t",
-        "SELECT buyer.name, count(*) FROM t GROUP BY buyer.name",
-        "SELECT name FROM (SELECT unnest(buyer) FROM t)",
-        "SELECT id, item FROM t, unnest(items) AS x (item)",
-        "SELECT id, amount FROM t UNION ALL SELECT id, amount + 99 FROM u ORDER BY amount LIMIT 4",
-        "WITH a AS (SELECT city, amount FROM t) SELECT max(a.AMOUNT) FROM (FROM a) a GROUP BY CITY",
-        'SELECT 1 FROM u WHERE id IN (SELECT Id FROM (SELECT amount AS "Id" FROM t))',
-        "SELECT id, (SELECT max(amount) FROM t WHERE id < u.id) FROM u",
-        "SELECT id FROM t WHERE EXISTS (FROM u WHERE u.id = t.id AND city = 'Leeds' AND buyer.name > 'n')",
-    ],
-)
+@each_case("query")
 def test_in_every_clause(cluster, tables, query):
     tables.check(cluster, query)
 
@@ -64,16 +32,10 @@ def test_a_column_is_found_by_the_name_that_its_header_gives_it(cluster, tmp_pat
 TWINS = '(SELECT 1 AS "Amount", 2 AS "AMOUNT")'
 
 
-@pytest.mark.parametrize(
-    ("query", "expected"),
-    [
-        (f"SELECT Amount, AMOUNT FROM {TWINS}", [1, 2]),
-        (f"SELECT Amount, t.AMOUNT FROM (SELECT *, 3 AS amount FROM {TWINS}) t", [3, 3]),
-        ("""SELECT upper("City") AS city, count(*) FROM (VALUES ('a'), ('A')) t ("City") GROUP BY city""", ["A", 2]),
-        ('SELECT ärger, ÄRGER FROM (SELECT 1 AS "Ärger")', [1, 1]),
-        ('SELECT 1 AS "N" UNION ALL SELECT 2 ORDER BY -n LIMIT 1', [2]),
-        ('CREATE VIEW v AS SELECT 1 AS "N"; SELECT n FROM v', [1]),
-    ],
+@each_case(
+    "query, expected",
+    (f"SELECT Amount, AMOUNT FROM {TWINS}", [1, 2]),
+    (f"SELECT Amount, t.AMOUNT FROM (SELECT *, 3 AS amount FROM {TWINS}) t", [3, 3]),
 )
 def test_an_exact_name_comes_first(cluster, query, expected):
     assert [column.to_pylist() for column in cluster.query(query).rows.columns] == [[value] for value in expected]

@@ -1,6 +1,7 @@
 """A value that might not come out the same a second time is computed once."""
 
 import pytest
+from answers.cases import each_case
 from answers.small import answer, rows_scanned
 from harness import connect
 
@@ -71,14 +72,7 @@ def test_a_query_that_is_computed_once_skips_by_the_keys_of_uses_that_test_its_s
     assert result.rows.to_pylist() == [{"total": 9.0, "next": 12.0}] and rows_scanned(result) == 6
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "WITH keyed AS (SELECT id, uuid() AS key FROM range(3) r(id)) SELECT key AS row_key, key AS root_key FROM keyed",
-        "SELECT key AS a, key AS b FROM (SELECT random() AS key FROM range(3)) ORDER BY 1",
-        "SELECT key, coalesce(key, '') AS again FROM (SELECT uuid() AS key FROM range(3)) WHERE key <> ''",
-    ],
-)
+@each_case("query")
 def test_a_uuid_that_is_selected_twice_is_one_uuid(cluster, query):
     pairs = answer(cluster, query)
     assert len(set(pairs)) == 3 and all(one == other for one, other in pairs)
@@ -91,64 +85,17 @@ def test_the_rows_of_equal_branches_of_a_union_draw_their_own_values(cluster):
     ) == [(11,)]
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT count(DISTINCT u) = 4 FROM (SELECT uuid() AS u, unnest([1, 2]) FROM range(2))",
-        "SELECT count(DISTINCT u) = 4 FROM (SELECT i || uuid() AS u, i, unnest([i, 2]) FROM range(2) r(i))",
-        "SELECT count(DISTINCT u) = 2 FROM (SELECT u, unnest([1, 2]) FROM (SELECT uuid() AS u FROM range(2)))",
-        """SELECT bool_or(a <> b) FROM (SELECT row_number() OVER (ORDER BY random()) AS a,
-                                               row_number() OVER (ORDER BY random()) AS b FROM range(100))""",
-        """SELECT bool_and(a = b) FROM (SELECT row_number() OVER w AS a, rank() OVER w AS b FROM range(100)
-                                        WINDOW w AS (ORDER BY random()))""",
-        """SELECT count(*) = count(DISTINCT r)
-           FROM (SELECT floor(random() * 9) AS r FROM range(100) GROUP BY floor(random() * 9))""",
-        """SELECT count(*) = 2 FROM (SELECT row_number() OVER (PARTITION BY i % 2 ORDER BY random()) AS n
-                                     FROM range(100) r(i) QUALIFY n = 1)""",
-        """SELECT count(DISTINCT (SELECT j FROM range(1000) s(j) WHERE j <> i ORDER BY random() LIMIT 1)) > 100
-           FROM range(300) r(i)""",
-    ],
-    ids=[
-        "beside_unnest",
-        "with_a_column_beside_unnest",
-        "before_unnest",
-        "two_windows",
-        "one_named_window",
-        "group_key",
-        "qualify",
-        "a_partner_for_each_row",
-    ],
-)
+@each_case("query")
 def test_each_call_draws_once_for_each_row(cluster, query):
     assert answer(cluster, query) == [(True,)]
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT i, random() AS r FROM range(9) t(i) GROUP BY i HAVING r < 0.1",
-        "SELECT i, random() AS r FROM range(9) t(i) QUALIFY row_number() OVER (ORDER BY i) > 1 AND r < 0.1",
-        "SELECT DISTINCT ON (r) floor(random() * 3) AS r FROM range(9)",
-        "SELECT DISTINCT ON (i % 2) i, random() AS r FROM range(9) t(i) ORDER BY i % 2, r",
-        "SELECT coalesce(nullif(floor(random() * 2), 0), 5) AS r, count(*) FROM range(9) GROUP BY ROLLUP (r)",
-        "SELECT (SELECT random() + i) AS r FROM range(9) t(i) GROUP BY i HAVING r < 0.1",
-        "SELECT DISTINCT ON (r) (SELECT floor(random() * 3) + i * 0) AS r FROM range(9) t(i)",
-    ],
-    ids=["having", "qualify", "distinct_on", "order_of_distinct_on", "rollup", "subquery", "distinct_subquery"],
-)
+@each_case("query")
 def test_a_value_that_would_be_drawn_again_is_refused(cluster, query):
     assert "select it in a subquery" in cluster.run(query, code=2).stderr
 
 
-@pytest.mark.parametrize(
-    "value",
-    [
-        "floor(random() * 2) = ALL([0, 1])",
-        "(SELECT floor(random() * 2) + i * 0) <> ANY([0, 1])",
-        "map_extract(MAP {0: 'a'}, floor(random() * 2)::BIGINT)",
-    ],
-    ids=["all", "any", "map"],
-)
+@each_case("value")
 def test_an_operand_that_would_be_drawn_twice_is_refused(cluster, value):
     assert "select that in a subquery" in cluster.run(f"SELECT {value} FROM range(9) t(i)", code=2).stderr
 
@@ -179,30 +126,14 @@ def test_a_with_query_that_uses_the_outer_row_has_the_same_sums_at_each_use(clus
     assert answer(cluster, sales + query) == [(500,)] * 5
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT ({} SELECT (SELECT max(j) FROM top) - (SELECT min(j) FROM top) + 1) FROM {}",
-        "SELECT ({} SELECT a.j - b.j + 1 FROM (SELECT j FROM top LIMIT 1) a, (SELECT j FROM top OFFSET 2) b) FROM {}",
-        "SELECT n FROM {1}, LATERAL ({0} SELECT count(*) FROM top a, top b WHERE a.j < b.j) x(n)",
-    ],
-    ids=["subqueries", "order", "lateral"],
-)
+@each_case("query")
 def test_the_top_rows_for_an_outer_row_may_be_used_twice(cluster, query):
     top = "WITH top AS (SELECT j FROM range(9) s(j) WHERE j < i ORDER BY j DESC LIMIT 3)"
     assert answer(cluster, query.format(top, "range(3, 7) t(i)")) == [(3,)] * 4
 
 
 @pytest.mark.xfail(reason="the rows cannot be computed once for all their uses", strict=True)
-@pytest.mark.parametrize(
-    "rows, use",
-    [
-        ("j < i GROUP BY j ORDER BY j", "w a, w b WHERE a.j = b.j"),
-        ("j < i AND j IN (SELECT value FROM range(9)) GROUP BY j", "w a, w b WHERE a.j = b.j"),
-        ("j < i GROUP BY j", "w WHERE j NOT IN (SELECT j + 9 FROM w)"),
-    ],
-    ids=["sorted", "own_subquery", "not_in"],
-)
+@each_case("rows, use")
 def test_any_with_query_that_uses_the_outer_row_may_be_used_twice(cluster, rows, use):
     named = f"WITH w AS (SELECT j, sum(j::DOUBLE) AS total FROM range(9) s(j) WHERE {rows})"
     assert answer(cluster, f"SELECT ({named} SELECT count(*) FROM {use}) FROM (VALUES (5)) t(i)") == [(5,)]
@@ -219,18 +150,10 @@ def test_two_aggregates_of_random_are_not_taken_for_one(cluster):
     assert cluster.query("SELECT sum(random()) FROM range(100)").rows.column_names == ["sum(random())"]
 
 
-FOR_EACH_ROW = {
-    "random": "(SELECT random() + i * 0)",
-    "random_for_equal_rows": "(SELECT random() + zero)",
-    "random_after_an_aggregate": "(SELECT max(j) + random() FROM range(3) s(j) WHERE j = zero)",
-    "random_choice": "(SELECT sum(random()) FROM range(9) s(j) WHERE j % 3 = zero AND random() < 2)",
-    "negative_zero": "(SELECT max(zero::TEXT || j) FROM range(1) s(j))",
-    "negative_zero_in_a_condition": "(SELECT count(*) FROM range(1) s(j) WHERE atan2(zero, -1) < j)",
-}
 ZEROS = "(VALUES (1, 0::DOUBLE), (2, '-0.0'::DOUBLE)) t (i, zero)"
 
 
-@pytest.mark.parametrize("value", FOR_EACH_ROW.values(), ids=FOR_EACH_ROW)
+@each_case("value")
 def test_a_correlated_subquery_is_computed_for_each_outer_row(cluster, value):
     assert answer(cluster, f"SELECT count(DISTINCT {value}) FROM {ZEROS}") == [(2,)]
 
@@ -333,15 +256,7 @@ def test_an_in_that_draws_for_each_outer_row_is_true_for_some(cluster):
 IS_ITSELF = "CREATE FUNCTION is_itself(x DOUBLE) RETURNS BOOLEAN RETURN x = x;"
 
 
-@pytest.mark.parametrize(
-    "script",
-    [
-        "SELECT bool_and(is_itself(random())) FROM range(10)",
-        "CREATE FUNCTION draw(n DOUBLE) RETURNS DOUBLE RETURN n * random(); SELECT is_itself(draw(2))",
-        "CREATE FUNCTION passed_on(y DOUBLE) RETURNS BOOLEAN RETURN is_itself(y); SELECT passed_on(random())",
-    ],
-    ids=["directly", "from_a_macro", "through_a_macro"],
-)
+@each_case("script")
 def test_a_macro_does_not_draw_its_argument_twice(cluster, script):
     """A parameter has one value. A macro would copy the call, so it is refused, with the way out."""
     assert "select that in a subquery" in cluster.run(IS_ITSELF + script, code=2).stderr

@@ -7,6 +7,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from answers import Tables
+from answers.cases import each_case
 
 cases = pytest.mark.parametrize
 
@@ -42,65 +43,12 @@ def answer(cluster, declaration):
     return lines
 
 
-@cases(
-    ("value", "texts"),
-    [
-        ("TRY_CAST({} AS INT)", [".5", "-.5", "1e3", "1.5E1", "1e-2", "e", ".", "1e30"]),
-        ("TRY_CAST({} AS DATE)", ["2027-01-04 23:30:00-05:00", "2027-01-04T00:30:00.5+02", "2027/1/4", "2027-13-4"]),
-        (
-            "TRY_CAST({} AS TIMESTAMP)",
-            ["2027-01-04 9:05", "2027-01-4  19:05:07.25", "2027/01/04", "2027-01-04 9:05 PM"],
-        ),
-        (
-            "TRY_CAST({} AS TIME)::VARCHAR",
-            ["1030", "0", "2027-04-31 10:30", "10:30", "2027-01-04 10:30:15.5", "2027-01-04T10:30:15-05:00"],
-        ),
-        ("epoch(TRY_CAST({} AS INTERVAL))", ["90", "1.5", "01:30:00", "1 day -01:30:05.5", "14 months", "-1 year"]),
-        ("extract(millisecond FROM {}::INTERVAL)", ["7.5 seconds", "-61.25 seconds", "1 day 59.999 seconds"]),
-        ("extract(microsecond FROM {}::TIMESTAMP - TIMESTAMP '2027-01-04')", ["2027-01-04 10:30:15.123456"]),
-        ("{} ILIKE 'istanbul'", ["İSTANBUL", "İstanbul", "Istanbul", "ıstanbul"]),
-        ("'izmir ç' ILIKE {}", ["İZ%", "%İ_ Ç", "İİ%"]),
-        ("regexp_replace('<b>x</b> ~-', {}, '', 'g')", [r"\<[^>]*\>", "[b~~x]", "[+--]", r"\\<"]),
-        ("trim({})", SPACED),
-        ("ltrim({0}) || rtrim({0})", SPACED),
-        ("trim(LEADING FROM {0}) || trim(TRAILING FROM {0})", SPACED),
-        ("trim({}, ' ')", SPACED),
-        ("regexp_matches('a', {})", [r"\<a\>", "a"]),
-        ("({} -> 'a')::VARCHAR", ['{"a": [1, {"b" : "x y"}]}', r'{"a": ["\" " , 2]}', '{"a": "x y"}']),
-        ("TRY_CAST({} -> 'a' AS INT)", ['{"a": "5"}', '{"a": 5}', '{"a": null}']),
-        ("map_extract(MAP {{'a': 1, 'b': NULL}}, {})", ["a", "b", "c"]),
-        ("list_position(['-0.0'::DOUBLE], {}::DOUBLE)", ["0", "-0.0", "1"]),
-        ("sqrt({}::FLOAT)::DECIMAL(20, 12)", ["2"]),
-        ("TRY_CAST({} AS INT)", ["0x1F", " 0X1f", "0b101", "-0x1F", "0x-1", "0x", "1_000", "1__0", "_1", "1_0.5", "é"]),
-        ("TRY_CAST({} AS DOUBLE)", ["1_000.5", "1_", "1._5", "é_é"]),
-        ("TRY_CAST({} AS DECIMAL(9, 2))", ["1_000.5", "1_0e2", "_"]),
-        ("TRY_CAST({} AS TIMESTAMP)", ["2027-12-31 24:00:00", "2027-01-04T24:00", "2027-01-04 24:00:00.001"]),
-        ("TRY_CAST({} AS DATE)", ["2027-12-31 24:00:00", "2027-12-31 24:00:00-05"]),
-        ("TRY_CAST({} AS TIME)::VARCHAR", ["9:5", "9:05:7", "10:30:00Z", "10:30:00.5+02", "10:30:00-05:30"]),
-        ("TIMESTAMP '2027-07-04 10:00' AT TIME ZONE {}", ["utc", "europe/PARIS"]),
-        ("{}::TIMESTAMPTZ AT TIME ZONE 'Europe/Paris'", ["2150-07-04", "2100-03-28 00:59:00", "2100-03-28 01:00:00"]),
-        ("{}::TIMESTAMP AT TIME ZONE 'Australia/Sydney'", ["9999-12-31", "2400-02-29", "2400-07-01"]),
-        ("date_trunc({}, TIMESTAMP '2027-07-04 10:30:15.5')", ["days", "HOURS", "milliseconds"]),
-        ("(MAP {{'a': 1, 'b': NULL}})[{}]", ["a", "b", "c"]),
-        ("(MAP {{1::INT: 'a', 2::INT: 'b'}})[{}::BIGINT]", ["1", "3"]),
-        ("split(nullif({}, ''), ',') || ['z'] || []", ["a,b", ""]),
-        ("split({0}, ',')[2:] || split({0}, ',')[:1]", ["a,b,c", "a"]),
-        ("({}::BOOLEAN = 'true') <> 0", ["true", "false"]),
-        ("{}::TIMESTAMP + '1 day' - TIMESTAMP '2027-01-04' > '36 hours'", ["2027-01-04 11:00", "2027-01-04 13:00"]),
-        ("(MAP {{0.0::DOUBLE: 1}})[{}::DOUBLE]", ["-0.0", "1"]),
-        (
-            "TRY_CAST({} AS TIMESTAMPTZ)::VARCHAR",
-            [
-                "2027-11-07 01:30:00 America/New_York",
-                "2027-03-14 02:30:00.5 America/New_York",
-                "2150-07-04 10:00:00 Europe/Paris",
-                "2027-01-04 10:30:00 utc",
-                "2027-01-04 10:30:00 Nowhere",
-            ],
-        ),
-        ("{}::BIGINT % 10.0", ["9007199254740993", "-7"]),
-        ("({}::INT + 1, 2) IN ((2, 2), (-1, 2))", ["1", "-2", "5"]),
-    ],
+@each_case(
+    "value, texts",
+    ("trim({})", SPACED),
+    ("ltrim({0}) || rtrim({0})", SPACED),
+    ("trim(LEADING FROM {0}) || trim(TRAILING FROM {0})", SPACED),
+    ("trim({}, ' ')", SPACED),
 )
 def test_a_constant_and_a_column_give_what_duckdb_does(cluster, tmp_path, value, texts):
     tables = Tables(tmp_path).add("texts", pa.table({"s": texts}))
@@ -109,56 +57,14 @@ def test_a_constant_and_a_column_give_what_duckdb_does(cluster, tmp_path, value,
     tables.check(cluster, f"SELECT {', '.join(constants)}")
 
 
-@cases(
-    ("value", "expected"),
-    [
-        ("epoch(-INTERVAL '1 day 2 hours'), epoch(INTERVAL '-01:30')", "-93600.0,-5400.0"),
-        ("0.1 + 0.2 = 0.3, floor(0.29 * 100), 0.3 % 0.1, 0.1 * 0.1 * 0.1 = 0.001", "true,29.0,0.0,true"),
-        ("round(1.005, 2)::DOUBLE, trunc(0.29, 2)::DOUBLE, round(9.99, 1)::DOUBLE", "1.01,0.29,10.0"),
-        ("to_date('2027-02', '%Y-%m'), to_date('01/02/69', '%m/%d/%y')", "2027-02-01,1969-01-02"),
-        ("to_time('10:00:01.5', '%T.%f')::VARCHAR, to_time('1 PM', '%I %p')::VARCHAR", "10:00:01.5,13:00:00"),
-        ("encode('a', 'base64'), length(X'C3A9'), length(X'FF')", "YQ==,2,1"),
-        ("DATE '2027-02-01' + INTERVAL '49 months' / 49", "2027-03-01T00:00:00"),
-        ("""('{"b":' || repeat('[{"c":', 300) || '[]' || repeat('}, 1]', 300) || ', "a": 7}') ->> 'a' """, "7"),
-        ("strftime(from_unixtime(54000, 'Asia/Tokyo'), '%d %H')", "02 00"),
-        ("date_diff('day', DATE '1970-01-01', from_unixtime(54000, 'Asia/Tokyo'))", "1"),
-        ("""('{"b":' || repeat('9', 5000) || ', "a": 7}') ->> 'a' """, "7"),
-        ("TRY_CAST('23:59:60' AS TIME) IS NULL", "true"),
-        ("'ΟΔΟΣ' ILIKE 'οδος'", "true"),
-        ("TRY_CAST('24:00:00' AS TIME) IS NULL", "true"),
-        ("-(0.1) + 0.3 = 0.2", "true"),
-        ("[1] || NULL IS NULL, NULL || [1] IS NULL, list_concat([1], NULL::INT[])", "true,true,[1]"),
-        ("to_date('2027-01-04 23:30 -0500', '%F %R %z')", "2027-01-04"),
-        ("array_to_string([X'61', X'62'], '-')", "a-b"),
-        ("list_concat([1], NULL), list_concat(NULL, [2], NULL)", "[1],[2]"),
-    ],
-)
+@each_case("value, expected")
 def test_a_constant_means_what_is_written(answer, value, expected):
     assert answer(f"SELECT {value}") == [expected]
 
 
-@cases(
-    ("query", "expected"),
-    [
-        ("SELECT median(price), median(DISTINCT price) = -0.075 FROM t", ["-0.075,true"]),
-        ("SELECT median(price) OVER (ORDER BY id) FROM t", ["-0.070", "-0.075"]),
-        ("SELECT median(price) OVER () FROM t", ["-0.075", "-0.075"]),
-        ("SELECT count(id ORDER BY ns), avg(id ORDER BY ns), bit_or(id ORDER BY ns) FROM t", ["2,1.5,3"]),
-        ("SELECT huge::INT, floor(huge), ceil(huge) FROM t", ["-2,-3,-2", "2,1,2"]),
-        ("SELECT max(half) OVER (), half * 2 FROM t", ["NaN,5.0", "NaN,NaN"]),
-        ("SELECT clock >= '10:00:00.0001' FROM t WHERE id = 1", ["false"]),
-        ("SELECT date_format(until, '%Y'), dayname(until) FROM t", ["2027,Monday", "9999,Friday"]),
-        ("SELECT regexp_like('a', 'a', CASE WHEN id = 1 THEN 'i' END) IS NULL FROM t", ["false", "true"]),
-        ("SELECT array_length(CASE WHEN id = 1 THEN [[1, 2, 3]] ELSE [] END, 2), id FROM t", [",2", "3,1"]),
-        ("SELECT array_agg(DISTINCT id % 1)[2], array_agg(id ORDER BY id)[count(*)] FROM t", [",2"]),
-        ("SELECT epoch(lag(id * INTERVAL '1 hour', 1, '90') OVER (ORDER BY id)) FROM t", ["3600.0", "90.0"]),
-        ("SELECT len(generate_series(DATE '2027-01-01', ns, INTERVAL '1 day')) FROM t WHERE id = 1", ["4"]),
-        (
-            "SELECT max(x + INTERVAL '1 microsecond') FROM (SELECT NULL AS x UNION ALL SELECT ns::TIMESTAMP(3) FROM t)",
-            ["2027-01-04T10:00:00.000001"],
-        ),
-        ("SELECT count(*) FROM t GROUP BY ROLLUP (id * (0.1 + 0.2), extract(millisecond FROM ns - ns))", [*"11112"]),
-    ],
+@each_case(
+    "query, expected",
+    ("SELECT count(*) FROM t GROUP BY ROLLUP (id * (0.1 + 0.2), extract(millisecond FROM ns - ns))", [*"11112"]),
 )
 def test_a_column_keeps_its_digits(answer, query, expected):
     assert answer(query) == expected
@@ -172,41 +78,12 @@ def test_an_average_of_exact_numbers_is_not_rounded_on_the_way(answer, call):
     assert set(answer(f"SELECT {call} FROM {values}")) == {"85.0"}
 
 
-@cases(
-    ("query", "expected"),
-    [
-        ("SELECT year(coalesce(ns, until)) FROM t", "2027 9999"),
-        ("SELECT year(CASE WHEN id = 1 THEN ns ELSE until::DATE END) FROM t", "2027 9999"),
-        ("SELECT year(until) FROM t FULL JOIN (SELECT ns AS until FROM t WHERE id = 1) n USING (until)", "2027 9999"),
-        ("SELECT id FROM t WHERE until IN (SELECT ns FROM t)", "1"),
-        ("SELECT count(*) FROM t WHERE fine IN (SELECT until FROM t)", "0"),
-        ("SELECT count(*) FROM (SELECT until FROM t EXCEPT SELECT fine FROM t)", "2"),
-        ("SELECT extract(nanosecond FROM fine - until) FROM t WHERE id = 1", "1"),
-    ],
-)
+@each_case("query, expected")
 def test_nanoseconds_meet_the_year_9999(answer, query, expected):
     assert answer(query) == expected.split()
 
 
-@cases(
-    ("value", "code", "words"),
-    [
-        ("coalesce(fine, until)", 1, "cannot hold all of it"),
-        ("year(from_unixtime(id * 1700000000000000))", 1, "out of range"),
-        ("year(epoch_ms(id * 1700000000000000000))", 1, "out of range"),
-        ("'[a,b]'::VARCHAR[]", 2, "cannot be cast to a list"),
-        ("TRY_CAST(id AS INT[])", 2, "cannot be cast to a list"),
-        ("list_slice([1, 2], 5, 1, -1)", 2, "positive constant"),
-        (r"X'00' = '\x00'", 2, "write bytes as"),
-        ("list_max([id * INTERVAL '25 hours', INTERVAL '1 day'])", 2, "does not take intervals"),
-        ("lag([id], 1, [1.5]) OVER (ORDER BY id)", 1, "cannot hold all of it"),
-        ("(SELECT count(*) FROM range(9223372036854775807 + 4 + 9223372036854775807))", 2, "overflow"),
-        ("hour(from_unixtime(id * 5696179200, 'Europe/Paris'))", 1, "before 2100"),
-        ("cast_to_type(2.7, id)", 2, "cast_to_type"),
-        ("arrow_try_cast('25/01/2027', 'Date32')", 2, "arrow_try_cast"),
-        (r"""json_extract_string('{"a\\b": ' || id || '}', '$."a\\b"')""", 1, "a JSON path is"),
-    ],
-)
+@each_case("value, code, words")
 def test_what_would_be_wrong_is_an_error(cluster, declaration, value, code, words):
     assert words in cluster.run(f"{declaration}SELECT {value} FROM t", code=code).stderr
 
@@ -220,18 +97,7 @@ def test_a_declared_type_reads_text_as_a_cast_does(cluster, tmp_path):
     assert "the table has a list" in cluster.run(lists, code=1).stderr
 
 
-@cases(
-    "series",
-    [
-        "generate_series(TIMESTAMP '2027-01-01 9:00', TIMESTAMP '2027-01-01 9:02', '90'::INTERVAL)",
-        "generate_series('2027-01-04 23:30:00-05:00'::DATE, DATE '2027-01-05', INTERVAL '1 day')",
-        "generate_series(DATE '2027-01-01', TIMESTAMP '2027-01-03 10:00:00', INTERVAL '1 day')",
-        "range(CASE WHEN INTERVAL '48 hours' > INTERVAL '1 day' THEN 1 ELSE 2 END)",
-        "range(2.6::BIGINT)",
-        "range(length('abc'))",
-        "range(NULL::INT)",
-    ],
-)
+@each_case("series")
 def test_the_arguments_of_a_series_mean_what_they_do_elsewhere(cluster, tmp_path, series):
     Tables(tmp_path).check(cluster, f"SELECT v::VARCHAR AS v FROM {series} s (v)")
 
@@ -252,19 +118,7 @@ def values_of(cluster, script):
     return set(cluster.query(script, options={"task_bytes": "1KB"}).rows.column(0).to_pylist())
 
 
-@cases(
-    ("total", "days"),
-    [
-        ("avg(stop - start)", 100),
-        ("avg(DISTINCT stop - start)", 100),
-        ("avg(stop - start) OVER (ORDER BY id)", 100),
-        ("avg(TIMESTAMP '9999-01-01' - start::TIMESTAMP) FILTER (WHERE id > 5)", 2_932_532),
-        ("sum(stop::TIMESTAMP - start::TIMESTAMP)", 280_000),
-        ("sum(stop - start) FILTER (WHERE id < 3)", 300),
-        ("sum(INTERVAL '1 day 2376 hours')", 280_000),
-        ("sum(INTERVAL '2400 hours') OVER ()", 280_000),
-    ],
-)
+@each_case("total, days")
 def test_a_total_of_spans_does_not_wrap_around(cluster, trips, total, days):
     assert values_of(cluster, f"{trips} SELECT epoch({total}) FROM trips") == {days * 86_400}
 
@@ -316,32 +170,14 @@ def test_a_time_past_2099_is_given_where_its_offset_is_known(answer):
     assert answer(f"SELECT {tokyo}, {winter}, {JULY} < until FROM t WHERE id = 2") == ["9,2,true"]
 
 
-@cases(
-    ("value", "use"),
-    [
-        ("[value, 2]", "len(v)"),
-        ("[value, 2]", "v @> [1]"),
-        ("[value, 2]", "len([1] || v || v)"),
-        ("MAP {1: 'a'}", "v[1]"),
-        ("value", "v || 1"),
-        ("value * INTERVAL '1 hour'", "epoch(v * 2)"),
-        ("DATE '2020-01-01'", "v + INTERVAL '3 hours'"),
-    ],
-)
+@each_case("value, use")
 @cases("query", ["SELECT {use} AS r FROM ({rows})", "WITH w (v) AS ({rows} LIMIT 9) SELECT {use} AS r FROM w"])
 def test_a_union_that_starts_with_a_bare_null_has_the_type_of_the_rest(cluster, tmp_path, value, use, query):
     rows = f"SELECT NULL AS v UNION ALL SELECT NULL UNION ALL SELECT {value} FROM range(3) s (value)"
     Tables(tmp_path).check(cluster, query.format(use=use, rows=rows))
 
 
-@cases(
-    "rows",
-    [
-        "SELECT NULL AS v",
-        "SELECT NULL AS v UNION ALL SELECT 1 UNION ALL SELECT 2.5",
-        "SELECT NULL AS v UNION ALL BY NAME SELECT 3 AS other, 2 AS v",
-    ],
-)
+@each_case("rows")
 @cases("use", ["sum(v), avg(v)", "sum(v) OVER (), avg(v) OVER (ORDER BY v)", "bit_or(NULL), sum(DISTINCT v)"])
 def test_a_column_that_starts_with_a_bare_null_can_be_added_up(cluster, tmp_path, rows, use):
     Tables(tmp_path).check(cluster, f"SELECT {use} FROM ({rows})")
@@ -352,15 +188,7 @@ def test_text_between_a_bare_null_and_a_date_is_a_date(answer):
     assert answer(f"SELECT max(v + 1)::TEXT FROM ({rows})") == ["2020-01-03"]
 
 
-@cases(
-    ("value", "expected"),
-    [
-        ("epoch(until - (SELECT max(ns) FROM t))::BIGINT", "0 251603157600"),
-        ("extract(day FROM (SELECT max(fine) FROM t) - until::DATE)", "-2912073 0"),
-        ("until - (SELECT max(fine) FROM t) >= INTERVAL '0 days'", "false true"),
-        ("extract(nanosecond FROM until - (SELECT max(fine) FROM t))", "-1 59999999999"),
-    ],
-)
+@each_case("value, expected")
 def test_nanoseconds_can_be_taken_from_the_year_9999(answer, value, expected):
     assert answer(f"SELECT {value} FROM t") == expected.split()
 
@@ -380,16 +208,7 @@ def test_the_difference_of_nanoseconds_and_the_year_9999_can_be_a_column(answer)
     assert len(answer("SELECT until - (SELECT max(ns) FROM t) FROM t")) == 2
 
 
-@cases(
-    "end",
-    [
-        "arrow_cast('9999-12-31T00:00:00', 'Timestamp(Millisecond, None)')",
-        "make_date(9999, 12, 31)",
-        "DATE '9999-12-31' - 1",
-        "TIMESTAMPTZ '9999-12-31' + INTERVAL '1 day'",
-        "coalesce(NULL, DATE '9999-12-31')",
-    ],
-)
+@each_case("end")
 def test_nanoseconds_meet_the_year_9999_however_it_is_written(answer, end):
     assert answer(f"SELECT id FROM t WHERE fine < {end}") == ["1"]
     assert answer(f"SELECT id FROM t WHERE year(coalesce(ns, {end})) > 9000") == ["2"]

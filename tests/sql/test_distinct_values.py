@@ -2,6 +2,7 @@
 
 import pytest
 from answers import Tables
+from answers.cases import each_case
 
 SHARING = """count(DISTINCT v) AS a, sum(DISTINCT v)::BIGINT AS b"""
 FILTERED = """count(DISTINCT v) FILTER (WHERE n > 1) AS c, count(DISTINCT CASE WHEN n = 0 THEN v END) AS d,
@@ -40,19 +41,7 @@ LISTS = """string_agg(DISTINCT s, ',' ORDER BY s DESC) AS a, count(*) AS b, sum(
 
 
 @pytest.mark.parametrize("options", [{}, {"task_bytes": 4000}], ids=["whole", "split"])
-@pytest.mark.parametrize(
-    "groups",
-    [
-        "",
-        "WHERE v < 0",
-        "WHERE n IS NULL",
-        "GROUP BY n, k",
-        "GROUP BY v",
-        "WHERE v < 0 GROUP BY k",
-        "GROUP BY ROLLUP (k, s)",
-        "WHERE v < 0 GROUP BY CUBE (k)",
-    ],
-)
+@each_case("groups")
 def test_lists_of_distinct_values_beside_totals_are_exact(cluster, tables, groups, options):
     tables.check(cluster, f"SELECT {LISTS} FROM t {groups}", **options)
 

@@ -2,6 +2,7 @@
 
 import pytest
 from answers import Tables
+from answers.cases import each_case
 
 
 @pytest.fixture(scope="module")
@@ -22,24 +23,7 @@ def tables(tmp_path_factory):
 
 
 @pytest.mark.parametrize("options", [{}, {"task_bytes": 200_000}], ids=["whole", "split"])
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT kind, part, nothing, count(*), sum(id), min(digits), count(DISTINCT mixed) FROM t GROUP BY ALL",
-        "SELECT kind, part, count(*), max(mixed), count(nothing) FROM t WHERE id % 10 > 0 GROUP BY ROLLUP (kind, part)",
-        "SELECT mixed, id % 2 AS odd, count(*) FROM t WHERE id < 30100 GROUP BY ALL",
-        "SELECT id, kind, mixed FROM t WHERE kind IN ('a', '') AND (id < 20 OR id > 15000 AND part <> '0') ORDER BY id",
-        "SELECT upper(kind) || part, coalesce(kind, nothing, 'no'), kind IS NULL, count(*) FROM t GROUP BY ALL",
-        "SELECT sum(CASE WHEN kind = 'n' THEN digits::INT END), count(*) FILTER (WHERE part < digits) FROM t",
-        "SELECT sum(digits::INT + 1) FROM t WHERE kind = 'n'",
-        "SELECT kind, part, count(*) FROM t JOIN u USING (kind) WHERE u.kind LIKE '_' GROUP BY ALL",
-        "SELECT id, kind, rank() OVER (PARTITION BY part ORDER BY kind) AS r FROM t WHERE id % 3 = 0 ORDER BY id LIMIT 9",
-        "SELECT * FROM t WHERE kind = 'bb' AND id % 5000 = 1",
-        "SELECT small, sum(large), min(small), sum(small * 3 - large), count(*) FROM p WHERE id % 9 > 0 GROUP BY 1",
-        "SELECT * FROM p WHERE small BETWEEN -3 AND 9 AND large > 1e12 AND abs(small) + id > 5000",
-        "SELECT a.id, a.large FROM p a JOIN p b USING (small) WHERE b.id < 3",
-    ],
-)
+@each_case("query")
 def test_answers_are_those_of_plain_columns(cluster, tables, query, options):
     tables.check(cluster, query, ordered="ORDER BY id" in query, **options)
 

@@ -2,6 +2,7 @@
 
 import pytest
 from answers import Tables
+from answers.cases import each_case
 
 
 @pytest.fixture(scope="module")
@@ -12,15 +13,6 @@ def tables(tmp_path_factory):
 
 
 @pytest.mark.parametrize("key", ["many", "few"])
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT {0}, arg_min(x, id), arg_max(name, id), arg_max(x > 1, id::TEXT) FROM t GROUP BY 1",
-        "SELECT {0}, first(name ORDER BY x DESC NULLS FIRST, id) FILTER (WHERE x <> few) FROM t GROUP BY 1",
-        "SELECT {0}, arg_max(name, id), count(DISTINCT x) FROM t GROUP BY ROLLUP ({0})",
-        "SELECT DISTINCT ON ({0}) * FROM t ORDER BY {0}, name NULLS FIRST, x NULLS LAST, id DESC",
-        "SELECT arg_max({0}, id) FROM t WHERE x > 9",
-    ],
-)
+@each_case("query")
 def test_the_first_row_of_each_group(cluster, tables, key, query):
     tables.check(cluster, query.format(key))

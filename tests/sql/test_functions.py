@@ -2,6 +2,7 @@
 
 import pytest
 from answers import Tables, splits
+from answers.cases import each_case
 
 SPREAD = {"broadcast_limit": 0, "task_bytes": 1000}
 DOCUMENTS = [
@@ -25,32 +26,12 @@ def tables(tmp_path_factory):
     return tables
 
 
-@pytest.mark.parametrize(
-    "values",
-    [
-        "regexp_extract(s, '[0-9]+'), regexp_extract(s, '([a-z]+)([0-9]+)', 2), regexp_extract(s, '(z)?b', 1)",
-        "split(s, ','), split(s, ''), string_split(s, '[,]'), split(s, ',')[2]",
-        "date_add(d, 3), date_add(d, INTERVAL '90 minutes'), date_diff('week', DATE '2027-03-03', d)",
-    ],
-)
+@each_case("values")
 def test_values(cluster, tables, values):
     tables.check(cluster, f"SELECT id, {values} FROM t", **SPREAD)
 
 
-@pytest.mark.parametrize(
-    "value",
-    [
-        "json_extract_string(doc, '$.a.b[1]')",
-        "json_extract_string(doc, '$.a.b[2]')",
-        "json_extract_string(doc, '$.a.b[3]')",
-        "json_extract_string(doc, '$.a.b[4]')",
-        "json_extract_string(doc, '$.\"a b\"')::DOUBLE",
-        "json_extract(doc, '$.k')",
-        "doc ->> 'k'",
-        "doc ->> 1",
-        "doc -> 'a' -> 'b' ->> 0",
-    ],
-)
+@each_case("value")
 def test_json(cluster, tables, value):
     tables.check(cluster, f"SELECT doc, {value} AS v FROM j")
 
@@ -63,21 +44,7 @@ def test_an_arrow_binds_tighter_than_a_comparison(cluster, tables, test):
     tables.check(cluster, query.format("doc ->> 'k'"), reference=query.format("(doc ->> 'k')"))
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT k, max_by(id, y), min_by(d, y), max_by(id, y) FILTER (WHERE x < 3), arg_min(x, y) FROM t GROUP BY k",
-        "SELECT k, max_by(id, y) FROM t GROUP BY ALL",
-        "SELECT k, corr(id, y), covar_pop(x, y), covar_samp(id, x) FILTER (WHERE id % 3 = 0) FROM t GROUP BY k",
-        "SELECT k, regr_slope(id, y), regr_intercept(id, y), regr_r2(x, y), regr_count(x, y) FROM t GROUP BY ROLLUP (k)",
-        "SELECT k, regr_avgx(x, y), regr_avgy(x, y), regr_sxx(x, y), regr_syy(x, y), regr_sxy(x, y) FROM t GROUP BY k",
-        "SELECT id, max_by(id, y) OVER (PARTITION BY k), min_by(d, y) OVER () FROM t",
-        "SELECT id, arg_min(x, y) FILTER (WHERE id > 9) OVER w FROM t WINDOW w AS (PARTITION BY k)",
-        "SELECT mode(x), mode(x) FILTER (WHERE x < 0), count(*) FROM t",
-        "SELECT id, mode(x) OVER (PARTITION BY k = 0) FROM t",
-        "WITH a AS MATERIALIZED (FROM t), b AS NOT MATERIALIZED (FROM a) SELECT count(*) FROM a JOIN b USING (id)",
-    ],
-)
+@each_case("query")
 def test_aggregates(cluster, tables, query):
     tables.check(cluster, query, **SPREAD)
 
@@ -97,18 +64,9 @@ CREATE VIEW doubled AS SELECT twice(id) AS n FROM t;
 THRICE = "CREATE OR REPLACE FUNCTION twice(x BIGINT) RETURNS BIGINT RETURN twice(x) + x;"
 
 
-@pytest.mark.parametrize(
-    ("query", "reference"),
-    [
-        ("SELECT mix(x, id - 1) * 2 FROM t", "SELECT (2 * x - (id - 1)) * 2 FROM t"),
-        (
-            "SELECT mix(k, 1), count(*) FROM t GROUP BY ROLLUP (mix(k, 1))",
-            "SELECT 2 * k - 1, count(*) FROM t GROUP BY ROLLUP (1)",
-        ),
-        ("SELECT max(n), max(twice(n)), mix('2', 0) FROM doubled", "SELECT 1198, 2396, 4"),
-        (THRICE + "SELECT max(n), max(twice(n)), mix('2', 0) FROM doubled", "SELECT 1797, 5391, 6"),
-        ("CREATE FUNCTION f(user INT) RETURNS INT RETURN user + 1; SELECT f(1) FROM (SELECT 9 AS user)", "SELECT 2"),
-    ],
+@each_case(
+    "query, reference",
+    (THRICE + "SELECT max(n), max(twice(n)), mix('2', 0) FROM doubled", "SELECT 1797, 5391, 6"),
 )
 def test_macros(cluster, tables, query, reference):
     tables.check(cluster, MACROS + query, reference=reference, **SPREAD)
@@ -117,27 +75,15 @@ def test_macros(cluster, tables, query, reference):
 DOUBLING = "".join(f"CREATE FUNCTION f{n + 1}(x INT) RETURNS INT RETURN f{n}(x) + f{n}(x);" for n in range(30))
 
 
-@pytest.mark.parametrize(
-    ("script", "words"),
-    [
-        ("CREATE FUNCTION f(a INT) RETURNS INT RETURN a + id; SELECT 1", "id is not a parameter"),
-        ("CREATE FUNCTION f(a INT) RETURNS INT RETURN (SELECT 1); SELECT 1", "subquery"),
-        ("CREATE FUNCTION f(a INT) RETURNS INT RETURN f(a); SELECT f(1)", "Invalid function 'f'"),
-        (f"{MACROS} SELECT mix(1)", "mix(id, x)"),
-        (f"{MACROS} SELECT twice(id) WITHIN GROUP (ORDER BY k) FROM t", "twice(x)"),
-        (
-            f"{MACROS} CREATE OR REPLACE FUNCTION twice(x INT) RETURNS INT RETURN mix(x, 0); SELECT twice(1)",
-            "calls itself",
-        ),
-        ("CREATE FUNCTION floor(a DOUBLE) RETURNS DOUBLE RETURN 7; SELECT floor(1.5)", "part of SQL"),
-        (f"CREATE FUNCTION f0(x INT) RETURNS INT RETURN x; {DOUBLING} SELECT f30(1)", "too much memory"),
-        ("SELECT date_add(id, 3) FROM t", "does not take (Int64)"),
-        ("SELECT s RLIKE 'a' FROM t", "written ~"),
-        ("SELECT k FROM (FROM t) GROUP BY x", "add k to GROUP BY"),
-        ("SELECT collect_list(x) FROM t", "array_agg"),
-        ("SELECT date_add(hour, 3, d) FROM t", "INTERVAL '1 hour'"),
-        ("SELECT split(s, '\\\\|') FROM t", "plain text"),
-    ],
+@each_case(
+    "script, words",
+    (f"{MACROS} SELECT mix(1)", "mix(id, x)"),
+    (f"{MACROS} SELECT twice(id) WITHIN GROUP (ORDER BY k) FROM t", "twice(x)"),
+    (
+        f"{MACROS} CREATE OR REPLACE FUNCTION twice(x INT) RETURNS INT RETURN mix(x, 0); SELECT twice(1)",
+        "calls itself",
+    ),
+    (f"CREATE FUNCTION f0(x INT) RETURNS INT RETURN x; {DOUBLING} SELECT f30(1)", "too much memory"),
 )
 def test_what_is_refused_says_why(cluster, tables, script, words):
     assert words in cluster.run(tables.declarations + script, code=2).stderr

@@ -2,6 +2,7 @@
 
 import pytest
 from answers import Tables
+from answers.cases import each_case
 
 UNITS = ["year", "Quarter", "months", "week", "day", "hour", "minute", "second", "millisecond"]
 
@@ -18,18 +19,7 @@ def tables(tmp_path_factory):
 
 
 @pytest.mark.parametrize("column", ["mixed", "rising", "far", "never"])
-@pytest.mark.parametrize(
-    "query",
-    [
-        """SELECT id, year(d), last_day(d), dayname(d), d::TEXT, d + 20 < any_day, date_trunc('week', d)::DATE,
-            coalesce(month(d), -1), CASE WHEN id % 2 = 0 THEN strftime(d, '%Y-%m') END, coalesce(day(d), id) FROM t""",
-        "SELECT count(*), sum(id) FROM t WHERE id % 3 > 0 AND (quarter(d) = 2 OR d IS NULL)",
-        "SELECT sum(60 // (day(d) - 1)) FROM t WHERE day(d) > 1",
-        "SELECT sum(CASE WHEN day(d) + id > id + 1 THEN 60 // (day(d) - 1) END) FROM t",
-        "SELECT max(year(d)) FROM t WHERE id % 7 = 8",
-    ],
-    ids=["values", "filter", "a filtered day fails", "a guarded day fails", "no rows"],
-)
+@each_case("query")
 def test_answers_are_those_of_each_row(cluster, tables, query, column):
     tables.check(cluster, query.replace("FROM t", f"FROM (SELECT *, {column} AS d FROM t)"))
 

@@ -5,6 +5,7 @@ from random import Random
 
 import pytest
 from answers import Tables
+from answers.cases import each_case
 
 
 @pytest.fixture(scope="module")
@@ -50,16 +51,7 @@ def test_random_joins_that_begin_badly(cluster, tables, seed):
 
 @pytest.mark.parametrize("options", [{}, {"task_bytes": 2000, "broadcast_limit": 0}], ids=["broadcast", "grid"])
 @pytest.mark.parametrize("kind", ["INNER", "LEFT", "RIGHT", "FULL"])
-@pytest.mark.parametrize(
-    "value",
-    [
-        "{}",
-        "9007199254740992 + {}",
-        "{}::DECIMAL(9, 2)",
-        "DATE '2027-01-01' + {}::INT",
-        "CASE WHEN {0} > 950 THEN 'NaN'::DOUBLE ELSE ({0} - 100) * 0.5::DOUBLE END",
-    ],
-)
+@each_case("value")
 def test_a_range_join_is_exact(cluster, tables, value, kind, options):
     point, low, high = (value.format(column) for column in ["(b.id * 2)", "low", "high"])
     query = f"SELECT b.id, s.id AS span FROM buyers b {kind} JOIN spans s ON {point} >= {low} AND {point} < {high}"
@@ -101,17 +93,7 @@ def test_one_long_interval_does_not_make_a_range_join_try_every_pair(cluster):
     assert cluster.query(query).rows["n"].to_pylist() == [5_999_997]
 
 
-@pytest.mark.parametrize(
-    "test, count",
-    [
-        ("EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.v <> a.v)", 1_000_000),
-        ("NOT EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.v > a.v)", 2),
-        ("NOT EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.v > a.f)", 2),
-        ("NOT EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.v > a.v * 1.0)", 2),
-        ("NOT EXISTS (SELECT 1 FROM t b WHERE a.f - 1 >= b.f)", 1),
-        ("(v = 7 OR NOT EXISTS (SELECT 1 FROM t b WHERE b.k = a.k AND b.f < a.f))", 3),
-    ],
-)
+@each_case("test, count")
 def test_exists_with_one_inequality_does_not_pair_the_rows_of_a_hot_key(cluster, test, count):
     """It gives a row or none for each outer row, and must not take a trillion comparisons for that."""
     rows = "SELECT value % 2 AS k, value AS v, value::DOUBLE AS f FROM range(1000000)"
@@ -120,17 +102,7 @@ def test_exists_with_one_inequality_does_not_pair_the_rows_of_a_hot_key(cluster,
     ]
 
 
-@pytest.mark.parametrize(
-    "inner, outer",
-    [
-        ("lpad(value::VARCHAR, 6, '0')::BYTEA", "{}"),
-        ("to_timestamp_micros(value)::TIME", "{}"),
-        ("to_timestamp_micros(value) - TIMESTAMP '1970-01-01'", "{}"),
-        ("to_timestamp_micros(value)::TIMESTAMP", "{}::TIMESTAMPTZ"),
-        ("to_timestamp_micros(value)::TIMESTAMP", "{}::TIMESTAMP(9)"),
-    ],
-    ids=["bytes", "times of day", "durations", "beside a zone", "beside nanoseconds"],
-)
+@each_case("inner, outer")
 def test_exists_with_one_inequality_does_not_pair_rows_of_other_types_either(cluster, inner, outer):
     """A Parquet UUID is bytes, Spark's timestamps have a zone, and those of pandas have nanoseconds."""
     rows = f"SELECT value % 2 AS k, {inner} AS v, {outer.format(inner)} AS w FROM range(1000000)"
@@ -140,43 +112,14 @@ def test_exists_with_one_inequality_does_not_pair_rows_of_other_types_either(clu
 
 
 @pytest.mark.parametrize("column", ["k", "id"])
-@pytest.mark.parametrize(
-    "join",
-    [
-        "t a LEFT JOIN t b ON b.k = a.k AND b.v > a.v",
-        "t a LEFT JOIN t b USING (k)",
-        "t b RIGHT JOIN t a ON b.k = a.k",
-        "t a LEFT JOIN t b ON b.k = a.k LEFT JOIN t c ON c.v = a.v",
-    ],
-)
+@each_case("join")
 def test_a_left_join_for_its_unmatched_rows_does_not_pair_the_rows_of_a_hot_key(cluster, join, column):
     rows = "SELECT value % 2 AS k, value AS v, -value AS id FROM range(2000)"
     query = f"WITH t AS ({rows}) SELECT a.v FROM {join} WHERE b.{column} IS NULL"
     assert max(filter(None, cluster.query(f"EXPLAIN ANALYZE {query}").rows["rows"].to_pylist())) < 10_000
 
 
-@pytest.mark.parametrize(
-    "join, test",
-    [
-        ("FULL JOIN t b", "b.v IS NULL"),
-        ("FULL JOIN t b", "a.k IS NULL OR b.k IS NULL"),
-        ("FULL JOIN t b", "a.v IS NULL OR b.v IS NULL"),
-        ("FULL JOIN t b", "CASE WHEN a.k IS NULL THEN 'new' WHEN b.k IS NULL THEN 'gone' ELSE 'both' END <> 'both'"),
-        ("LEFT JOIN (SELECT k, v FROM t GROUP BY k, v) b", "b.v IS NULL"),
-        ("LEFT JOIN (t b LEFT JOIN t c USING (v))", "c.k IS NULL"),
-        ("LEFT JOIN (FROM t LIMIT 1500) b", "b.v IS NULL"),
-        pytest.param(
-            "LEFT JOIN t c ON c.v = a.v LEFT JOIN t b",
-            "b.k IS NULL OR c.k IS NULL",
-            id="the last of two joins",
-        ),
-        pytest.param(
-            "LEFT JOIN t c ON c.k = a.k LEFT JOIN t b",
-            "b.k IS NULL OR c.k IS NULL",
-            id="the first of two joins",
-        ),
-    ],
-)
+@each_case("join, test")
 def test_no_outer_join_for_its_unmatched_rows_pairs_the_rows_of_a_hot_key(cluster, join, test):
     rows = "SELECT value % 2 AS k, value AS v FROM range(2000)"
     query = f"WITH t AS ({rows}) SELECT a.v FROM t a {join} ON b.k = a.k WHERE {test}"
@@ -214,19 +157,7 @@ def test_a_left_join_for_its_nulls_keeps_the_pairs_that_have_them(cluster, mixed
 
 
 @pytest.mark.parametrize("options", [{}, {"broadcast_limit": 0, "task_bytes": 2000}], ids=["whole", "split"])
-@pytest.mark.parametrize(
-    "kind, on, where",
-    [
-        ("FULL", "b.k = a.k", "a.k IS NULL OR b.k IS NULL"),
-        ("FULL", "b.k = a.k", "a.n IS NULL OR b.n IS NULL OR b.f IS NULL"),
-        ("FULL", "b.k IS NOT DISTINCT FROM a.k", "a.k IS NULL OR b.k IS NULL"),
-        ("FULL", "b.f = a.f AND b.id > a.id + 150", "(a.n IS NULL) <> (b.n IS NULL)"),
-        ("FULL", "b.k = a.k", "a.n IS NULL OR b.n IS NULL OR a.s <> b.s"),
-        ("FULL", "false", "b.n IS NULL"),
-        ("LEFT", "b.k = a.k + 1", "a.n IS NULL AND b.id > 200 OR b.f IS NULL"),
-        ("RIGHT", "b.k = a.id OR b.id = a.k", "coalesce(a.n, a.f) IS NULL OR b.n IS NULL"),
-    ],
-)
+@each_case("kind, on, where")
 def test_an_outer_join_for_its_nulls_gives_each_row_once(cluster, mixed, kind, on, where, options):
     sides = f"(FROM t WHERE id % 90 < 70) a {kind} JOIN (FROM t WHERE id % 90 > 20 OR k IS NULL) b"
     mixed.check(cluster, f"SELECT a.id, b.id AS partner, b.s FROM {sides} ON {on} WHERE {where}", **options)
@@ -256,15 +187,7 @@ def test_a_split_outer_join_finds_the_same_rows_in_a_side_that_may_vary(cluster,
     "join",
     ["t a JOIN t b ON {}", "t a FULL JOIN t b ON {}", "t a, t b WHERE {}", "t a WHERE EXISTS (FROM t b WHERE {})"],
 )
-@pytest.mark.parametrize(
-    "test",
-    [
-        "a.k = b.k OR (a.k IS NULL AND b.k IS NULL)",
-        "b.n IS NULL AND a.k IS NULL OR a.k = b.n",
-        "CASE WHEN ((a.k = b.k) OR (a.k IS NULL AND b.k IS NULL)) THEN 0 ELSE 1 END = 0",
-    ],
-    ids=["", "cast", "dbt"],
-)
+@each_case("test")
 def test_an_equality_that_spells_out_its_nulls_is_a_key(cluster, join, test):
     rows = "SELECT nullif(value, 0) AS k, nullif(value, 0)::INT AS n FROM range(1000000)"
     query = f"WITH t AS ({rows}) SELECT count(*) AS n FROM {join.format(test)}"
@@ -284,17 +207,7 @@ def test_an_equality_that_spells_out_its_nulls_is_exact(cluster, mixed, test, nu
     mixed.check(cluster, query.format(f"a.f = b.f OR {nulls}"), reference=reference)
 
 
-@pytest.mark.parametrize(
-    "joins",
-    [
-        "t a, t b, t c WHERE a.id = c.id AND b.id = c.other AND {}",
-        "t a JOIN t b ON {} JOIN t c ON c.id = a.id AND c.id = b.id",
-        "t a JOIN t b ON a.hub = b.hub AND {} JOIN t c ON c.id = a.id AND c.other = b.id",
-        "t a, t b, t c WHERE a.id = c.id AND b.id = c.other AND a.kind IS NOT DISTINCT FROM b.kind",
-        "t a, t b, t c WHERE a.id = c.id AND b.id = c.other AND a.kind % 2 = b.hub % 2",
-    ],
-    ids=["commas", "on", "beside_a_key", "not_distinct", "computed"],
-)
+@each_case("joins")
 def test_a_null_safe_equality_does_not_keep_a_bad_order_of_joins(cluster, tmp_path, joins):
     rows = "SELECT i AS id, nullif(i % 4, 3) AS kind, i % 2 AS hub, i AS other FROM range(600) r(i)"
     tables = Tables(tmp_path).add("t", rows, rows_per_file=600)
@@ -338,36 +251,13 @@ def test_left_joins_over_a_cross_join_keep_their_rows(cluster, tables, on, where
     tables.check(cluster, query)
 
 
-@pytest.mark.parametrize(
+@each_case(
     "pairs",
-    [
-        "(SELECT b.id AS b, s.id AS s FROM buyers b CROSS JOIN sellers s) pairs",
-        "(SELECT b.id AS b, s.id AS s, 1 AS one FROM buyers b, sellers s WHERE b.nation > 0 AND s.id <> 7) pairs",
-        "(SELECT b.id AS b, s.id AS s FROM buyers b CROSS JOIN sellers s JOIN nations n ON n.id = b.nation) pairs",
-        "buyers x (b, nation) CROSS JOIN sellers y (s, home) RIGHT JOIN nations n ON n.id = x.nation",
-        "buyers x (b, nation) CROSS JOIN sellers y (s, home) FULL JOIN nations n ON n.id = x.nation",
-        "(SELECT b.id AS b, s.id AS s FROM buyers b, sellers s WHERE b.id + s.id > 9) pairs",
-        "(FROM (SELECT b.id AS b, s.id AS s, b.id - s.id AS gap FROM buyers b, sellers s) WHERE gap % 3 = 0) pairs",
-        "(SELECT b.id AS b, s.id AS s FROM buyers b JOIN sellers s ON b.id <> s.id "
-        "WHERE 900 % (b.id - s.id) > 0) pairs",
-        "buyers x (b, nation) CROSS JOIN sellers y (s, home) LEFT JOIN nations n ON n.id = x.nation + home",
-        pytest.param(
-            "(SELECT b.id::TEXT::BIGINT AS b, s.id AS s FROM buyers b CROSS JOIN sellers s) pairs",
-            marks=pytest.mark.xfail(reason="a key that may fail is computed only for the pairs", strict=True),
-        ),
-    ],
-    ids=[
-        "plain",
-        "filtered",
-        "joined",
-        "right_join",
-        "full_join",
-        "both_sides",
-        "computed",
-        "guarded",
-        "left_join",
-        "fallible_key",
-    ],
+    pytest.param(
+        "(SELECT b.id::TEXT::BIGINT AS b, s.id AS s FROM buyers b CROSS JOIN sellers s) pairs",
+        marks=pytest.mark.xfail(reason="a key that may fail is computed only for the pairs", strict=True),
+        id="fallible_key",
+    ),
 )
 @pytest.mark.parametrize("columns", ["count(*) AS n", "sales.id, b, s"], ids=["counted", "listed"])
 def test_a_cross_join_in_a_subquery_is_not_made_in_full(cluster, tables, pairs, columns):
@@ -377,15 +267,7 @@ def test_a_cross_join_in_a_subquery_is_not_made_in_full(cluster, tables, pairs, 
 
 
 @pytest.mark.parametrize("equals", ["=", "IS NOT DISTINCT FROM"])
-@pytest.mark.parametrize(
-    "pairs",
-    [
-        "SELECT b.nation AS b, s.id AS s, b.id - s.id AS n FROM buyers b, sellers s",
-        "SELECT b.nation AS b, s.id AS s, count(*) AS n FROM buyers b, sellers s WHERE b.id <> s.id GROUP BY 1, 2",
-        "SELECT b.nation AS b, s.id AS s, rank() OVER (ORDER BY b.id + s.id) AS n FROM buyers b, sellers s",
-    ],
-    ids=["computed", "grouped", "ranked"],
-)
+@each_case("pairs")
 def test_repeated_and_null_keys_find_their_pairs_of_a_cross_join(cluster, tables, pairs, equals):
     wanted = "SELECT nullif(buyer % 5, 4) AS nation, seller % 7 AS seller FROM sales WHERE id < 200"
     on = f"nation {equals} b AND seller {equals} s"
@@ -425,16 +307,7 @@ def test_joins_are_reordered_past_a_computed_column_of_a_view(cluster, tmp_path)
 @pytest.mark.parametrize(
     "keys", ["a.s = b.s", "a.n = b.n AND a.s = b.s", "a.n IS NOT DISTINCT FROM b.n", "a.k = b.k", "a.n + 1 = b.n"]
 )
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT a.id, b.id AS partner FROM t a JOIN t b ON {}",
-        "SELECT a.id, b.id AS partner FROM t a FULL JOIN t b ON {}",
-        "SELECT id, EXISTS (FROM t b WHERE {}) AS has_partner FROM t a",
-        "SELECT id FROM t a WHERE NOT EXISTS (FROM t b WHERE {})",
-    ],
-    ids=["inner", "full", "mark", "anti"],
-)
+@each_case("query")
 def test_a_range_within_keys_is_exact(cluster, mixed, query, keys, options):
     mixed.check(cluster, query.format(f"{keys} AND a.id BETWEEN b.k * 3 AND b.id - b.n"), **options)
 

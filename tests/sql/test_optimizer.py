@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from answers import Tables
+from answers.cases import each_case
 from answers.small import answer, csv_table, rows_scanned
 
 cases = pytest.mark.parametrize
@@ -42,35 +43,12 @@ def test_a_join_keeps_an_equality_that_uses_three_tables(cluster, tmp_path, join
     assert answer(cluster, f"{script} SELECT s.person, o.days, v.day FROM {joined}") == [(1, 1, 101), (2, 7, 207)]
 
 
-@cases(
-    "joined",
-    [
-        "t CROSS JOIN v JOIN u ON u.k = t.k AND u.y = greatest(t.x, v.z)",
-        "t CROSS JOIN v JOIN u ON u.k = t.k AND u.y = coalesce(t.x, v.z) WHERE v.id < 5",
-        "t, v, u WHERE t.x + 1 = v.z AND v.id = u.id",
-        "t, v, u WHERE t.x BETWEEN v.z AND v.z + 1 AND v.id = u.id",
-        "t, u, v WHERE (t.k = u.k AND t.x = 1 AND v.z = 2) OR (t.k = u.k AND u.y = 2 AND v.z = t.x)",
-        "t JOIN u ON t.k IS NOT DISTINCT FROM u.k JOIN v ON v.z = t.x",
-        "t LEFT JOIN u ON t.id = u.id AND t.id > 3 LEFT JOIN v ON v.id = u.id WHERE t.id < 9",
-        "t LEFT JOIN u ON t.id = u.id LEFT JOIN v ON v.id = t.id WHERE u.id IS NULL OR v.z = 1",
-        "t RIGHT JOIN u ON t.id = u.id AND u.id < 7 FULL JOIN v ON v.id = t.id WHERE coalesce(t.id, 0) < 3",
-        "t LEFT JOIN u ON t.id = u.id AND (u.y = 1 AND t.x = 1 OR u.y = 2) JOIN v ON v.z = t.x WHERE NOT (v.z = 2)",
-    ],
-)
+@each_case("joined")
 def test_conditions_move_through_joins_without_changing_them(cluster, tables, joined):
     tables.check(cluster, f"SELECT t.id AS a, u.id AS b, v.id AS c FROM {joined}")
 
 
-@cases(
-    "query",
-    [
-        "SELECT DISTINCT p.id FROM people p JOIN events e ON e.person = p.id WHERE random() < 0.05",
-        "SELECT p.id FROM people p LEFT JOIN events e ON e.person = p.id WHERE random() < 0.05 GROUP BY p.id",
-        """SELECT id FROM people
-           WHERE id IN (SELECT p.id FROM people p JOIN events e ON e.person = p.id WHERE random() < 0.05)""",
-    ],
-    ids=["distinct", "group_by", "in"],
-)
+@each_case("query")
 def test_a_sample_of_a_join_draws_for_each_of_its_rows(cluster, query):
     """A twentieth of 1,000 events for each person misses nobody, even where duplicates do not matter above."""
     tables = """WITH people AS (SELECT * FROM range(100) r(id)),
@@ -78,15 +56,7 @@ def test_a_sample_of_a_join_draws_for_each_of_its_rows(cluster, query):
     assert answer(cluster, f"{tables} SELECT count(*) FROM ({query})") == [(100,)]
 
 
-@cases(
-    "source",
-    [
-        "(SELECT seen::TIMESTAMP AS seen FROM {})",
-        "(SELECT seen FROM {} UNION ALL SELECT TIMESTAMP '2020-01-01 00:00:00')",
-        "(SELECT seen::TIMESTAMP(0)::TIMESTAMP AS seen FROM {})",
-    ],
-    ids=["cast_in_a_view", "union_of_two_precisions", "cut_to_seconds"],
-)
+@each_case("source")
 def test_a_watermark_keeps_its_microseconds_through_a_subquery(cluster, tmp_path, source):
     """A constant is not cut to a column's milliseconds, neither by the optimizer nor to skip row groups."""
     times = [datetime.datetime(2027, 1, 4, 10, 0, second) for second in (0, 1)]
@@ -103,23 +73,7 @@ def test_a_cast_that_loses_digits_is_not_moved_to_the_constant(cluster, tmp_path
         assert answer(cluster, f"SELECT count(*) FROM '{tmp_path}/in.parquet' WHERE {condition}") == [(1,)], condition
 
 
-@cases(
-    "script, expected",
-    [
-        (
-            """CREATE FUNCTION fits(s VARCHAR, pattern VARCHAR) RETURNS BOOLEAN RETURN s ~ pattern;
-               SELECT count(*) FROM (VALUES ('a'), (NULL)) v(s) WHERE NOT fits(s, '.*')""",
-            0,
-        ),
-        ("SELECT count(*) FROM (SELECT 0::DOUBLE / 0 AS ratio) WHERE ratio > 1", 1),
-        ("SELECT round(-0.2::DOUBLE) IN (0, 1, 2, 3)", True),
-        ("SELECT isnan(greatest(0::DOUBLE / 0, 1))", True),
-        ("SELECT nullif(round(-0.2::DOUBLE), 0) IS NULL", True),
-        ("SELECT CASE round(-0.2::DOUBLE) WHEN 0 THEN 1 ELSE 2 END", 1),
-        ("SELECT date_trunc('millisecond', TIMESTAMP '1969-12-31 23:59:59.9995')::VARCHAR", "1969-12-31 23:59:59.999"),
-    ],
-    ids=["match_all_pattern", "nan", "negative_zero", "greatest", "nullif", "case", "before_1970"],
-)
+@each_case("script, expected")
 def test_a_constant_gives_the_answer_that_a_column_gives(cluster, script, expected):
     """That holds too for a constant that only folding or a moved filter puts in its place."""
     assert answer(cluster, script) == [(expected,)]
@@ -141,22 +95,7 @@ def test_the_power_of_a_logarithm_is_not_its_negative_argument(cluster):
     assert answer(cluster, f"SELECT count(*) FROM {ODD} WHERE power(10, log(10, x)) = x") == [(1,)]
 
 
-@cases(
-    "query",
-    [
-        "SELECT count(*) FROM t WHERE NOT (x IN (1, 2, 3, 4) AND x IN (5, 6, 7, 8))",
-        "SELECT count(*) FROM t WHERE x IN (k, 11, 12, 13) AND x IN (1, 14, 15, 16)",
-        "SELECT id, x NOT IN (1, NULL) AS a, NOT (x BETWEEN k AND 3) AS b, x = 1 OR (x = 1 AND k = 2) AS c FROM t",
-        "SELECT id, x::TEXT ~ '.*' AS a FROM t",
-        "SELECT array_has([1, NULL], id) AS a FROM v",
-        "SELECT count(*) FROM t JOIN u ON 2 = u.y WHERE u.y = 2",
-        "SELECT count(*) FROM t WHERE x >= 2 AND 2 < x",
-        "SELECT count(*) FROM t HAVING (SELECT count(*) FROM u) = 0",
-        "SELECT count(*) FROM t GROUP BY ROLLUP (k) HAVING (SELECT count(*) FROM u) = 0",
-        "SELECT count(*) FROM u WHERE k < 3000000000 AND k <> -3000000000 AND k IN (1, 2, 3, 4000000000)",
-        "SELECT CASE WHEN 1 = 2 THEN x WHEN k = 1 THEN 7 WHEN 2 = 2 THEN id ELSE 0 END AS a FROM t",
-    ],
-)
+@each_case("query")
 def test_simplified_conditions_keep_their_nulls(cluster, tables, query):
     tables.check(cluster, query)
 
@@ -168,21 +107,7 @@ def test_a_null_list_gives_null_whatever_the_other_rows_hold(cluster, condition)
     assert answer(cluster, f"SELECT count(*) FROM {lists} WHERE {condition}") == [(0,)]
 
 
-@cases(
-    "query",
-    [
-        """SELECT of_the_day FROM (
-               SELECT date_trunc('hour', seen) AS hour,
-                      sum(count(*)) OVER (PARTITION BY date_trunc('hour', seen)::DATE) AS of_the_day
-               FROM visits GROUP BY 1
-           ) WHERE hour >= '2027-01-04 12:00:00'""",
-        """SELECT cohort FROM (
-               SELECT min(seen) AS first_seen, count(*) OVER (PARTITION BY CAST(min(seen) AS DATE)) AS cohort
-               FROM visits GROUP BY id
-           ) WHERE first_seen >= '2027-01-04 12:00:00'""",
-    ],
-    ids=["daily_total_beside_hours", "size_of_a_cohort"],
-)
+@each_case("query")
 def test_an_outer_filter_does_not_change_a_window_partitioned_by_a_cast(cluster, query):
     """A filter may pass a window only if it uses the partition's very keys, and not what they are cast from."""
     visits = """CREATE VIEW visits AS SELECT * FROM (VALUES (1, TIMESTAMP '2027-01-04 08:00:00'),
@@ -196,14 +121,7 @@ def test_a_filter_that_tells_equal_floats_apart_does_not_split_their_group(clust
     assert answer(cluster, query) == [(2,)]
 
 
-@cases(
-    "condition",
-    [
-        "year(shipped) <> 9999",
-        "extract(year FROM shipped) BETWEEN 1900 AND 2999",
-        "year(date_trunc('month', day)) < 9999",
-    ],
-)
+@each_case("condition")
 def test_a_year_can_be_compared_with_9999(cluster, tmp_path, condition):
     """That holds for nanoseconds too, which cannot reach that year."""
     shipped = pa.array([datetime.datetime(2027, 1, 4, 10)], pa.timestamp("ns"))
@@ -220,29 +138,14 @@ def test_a_year_skips_row_groups_and_keeps_its_edges(cluster, tmp_path, conditio
     assert rows_scanned(result) <= result.rows["n"][0].as_py() + 2000
 
 
-@cases(
-    "condition, expected",
-    [
-        (r"s ~ '^CORP\\'", [r"CORP\ann"]),
-        (r"regexp_like(s, '\\')", [r"C:\temp", r"CORP\ann"]),
-        (r"s ~ 'C:\\temp'", [r"C:\temp"]),
-    ],
-    ids=["prefix", "alone", "inside"],
-)
+@each_case("condition, expected")
 def test_a_regular_expression_can_match_a_backslash(cluster, condition, expected):
     """To LIKE it would be an escape."""
     texts = r"(VALUES ('CORP\ann'), ('C:\temp'), ('C:temp'), ('50%')) v(s)"
     assert answer(cluster, f"SELECT s FROM {texts} WHERE {condition}") == [(text,) for text in expected]
 
 
-@cases(
-    "value, expected",
-    [
-        ("coalesce(price, 0) % 1", [0.0, 0.99]),
-        ("CASE WHEN is_free THEN coalesce(price, 0) * 0 ELSE price * 2 END", [0.0, 39.98]),
-    ],
-    ids=["remainder_by_one", "times_zero_in_another_branch"],
-)
+@each_case("value, expected")
 def test_decimals_that_cannot_be_null_keep_their_cents(cluster, tmp_path, value, expected):
     """What holds for integers does not hold for decimals."""
     lines = ["price,is_free", "19.99,false", "5.00,true"]
@@ -274,11 +177,7 @@ def test_a_median_may_use_a_scalar_subquery(cluster, tmp_path):
     assert answer(cluster, f"{table} SELECT median(abs(x - (SELECT median(x) FROM t)))::INT FROM t") == [(3,)]
 
 
-@cases(
-    "step",
-    ["coalesce(@ + 1, k)", "ifnull(@, id)", "coalesce(x, @, 1)", "(@ BETWEEN 1 AND k)::INT", "pow(@, 1)"],
-    ids=["coalesce", "ifnull", "middle_argument", "between", "second_name"],
-)
+@each_case("step")
 def test_a_deeply_nested_operand_is_not_copied_at_each_level(cluster, tables, step):
     value = "x"
     for _ in range(22):
@@ -345,17 +244,7 @@ def test_a_valid_query_is_answered(cluster, tables, query, same_as):
     assert answer(cluster, tables.declarations + query) == sorted(tables.db.sql(same_as or query).fetchall(), key=repr)
 
 
-@cases(
-    "condition, rows",
-    [
-        ("year(day) IN (2001, 2003)", 730),
-        ("starts_with(code, 'k001')", 100),
-        ("code ~ '^k001'", 100),
-        ("(id < 5) = true", 5),
-        ("(id >= 5) = false", 5),
-        ("id = ANY([1, 2])", 2),
-    ],
-)
+@each_case("condition, rows")
 def test_an_everyday_condition_skips_row_groups(cluster, tmp_path, condition, rows):
     ids = range(40_000)
     days = [datetime.date(2000, 1, 1) + datetime.timedelta(number) for number in ids]

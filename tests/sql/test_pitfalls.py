@@ -6,6 +6,7 @@ import json
 import pyarrow as pa
 import pytest
 from answers import Tables, assert_close_rows, splits
+from answers.cases import each_case
 from faults import Trial, catalog
 from harness import run_local
 
@@ -29,36 +30,13 @@ def test_each_file_is_read_by_one_task(cluster, tables):
 
 @BOTH_WAYS
 @pytest.mark.parametrize("on", ["t.k = u.k", "t.k > u.k + 1"], ids=["hash", "loop"])
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT t.id, u.id AS other FROM u LEFT JOIN t ON {}",
-        "SELECT t.id, u.id AS other FROM t RIGHT JOIN u ON {}",
-        "SELECT t.id, u.id AS other FROM u FULL JOIN t ON {}",
-        "SELECT id FROM u WHERE EXISTS (SELECT 1 FROM t WHERE {})",
-        "SELECT id FROM u WHERE NOT EXISTS (SELECT 1 FROM t WHERE {})",
-        "SELECT id FROM u WHERE y = 2 OR EXISTS (SELECT 1 FROM t WHERE {})",
-    ],
-    ids=["left", "right", "full", "semi", "anti", "mark"],
-)
+@each_case("query")
 def test_a_small_preserved_side_is_not_emitted_by_every_task(cluster, tables, query, on, options):
     tables.check(cluster, query.format(on), **options)
 
 
 @BOTH_WAYS
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT id FROM t WHERE k NOT IN (SELECT k FROM u)",
-        "SELECT id FROM t WHERE k NOT IN (SELECT y FROM u)",
-        "SELECT id FROM t WHERE k NOT IN (SELECT y FROM u WHERE id < 0)",
-        "SELECT id FROM u WHERE k NOT IN (SELECT k FROM t WHERE id < 9 OR id = 599)",
-        "SELECT id FROM t WHERE k NOT IN (SELECT y FROM u WHERE u.id < t.x)",
-        "SELECT id FROM t WHERE k NOT IN (SELECT y FROM u WHERE u.id = t.x)",
-        "SELECT id FROM t WHERE x = 0 OR k NOT IN (SELECT y FROM u)",
-        "SELECT id, k IN (SELECT y FROM u) AS a, k NOT IN (SELECT k FROM u) AS b FROM t",
-    ],
-)
+@each_case("query")
 def test_not_in(cluster, tables, query, options):
     tables.check(cluster, query, **options)
 
@@ -69,15 +47,7 @@ def test_no_scan_waits_for_a_filter_from_another_stage(cluster, tables, options)
     tables.check(cluster, "SELECT min(id), max(x) FROM t", **options)
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT id FROM t WHERE x > (SELECT avg(x) FROM t WHERE k > (SELECT min(k) FROM u))",
-        "SELECT id, (SELECT y FROM u WHERE id < 0) AS a, (SELECT 1 FROM u WHERE id < 0) IS NULL AS b FROM t",
-        "SELECT id, (SELECT count(*) FROM u WHERE u.k = t.k) AS n FROM t",
-        "SELECT k, sum(x + (SELECT max(y) FROM u)) FROM t GROUP BY k HAVING count(*) > (SELECT count(*) FROM u)",
-    ],
-)
+@each_case("query")
 def test_scalar_subqueries(cluster, tables, query):
     tables.check(cluster, query, **SPREAD)
 
@@ -107,17 +77,7 @@ def test_a_scalar_subquery_with_one_row_in_each_of_two_tasks_fails(cluster, tabl
     assert "more than one row" in cluster.run(script, options=SPREAD, code=1).stderr
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT k, id FROM t LIMIT 250",
-        "SELECT row_number() OVER (PARTITION BY k ORDER BY x), id FROM t",
-        "SELECT sum(1.0 / (id + 1)), id % 100 FROM t GROUP BY id % 100",
-        "SELECT array_to_string(array_agg(DISTINCT id), ','), id % 100 FROM t GROUP BY id % 100",
-        "SELECT f + id, id FROM (SELECT k, sum(1.0 / (id + 1)) AS f FROM t GROUP BY k) g JOIN t USING (k)",
-        "SELECT l[id % 50 + 1], id FROM (SELECT k, array_agg(DISTINCT id) AS l FROM t GROUP BY k) g JOIN t USING (k)",
-    ],
-)
+@each_case("query")
 def test_what_sql_leaves_open_is_the_same_in_a_rerun(tmp_path, tables, query):
     """`Trial.finish` fails if a rerun's output differs from one that a finished task has read."""
     spread = f"SELECT count(*) OVER (PARTITION BY a) AS n FROM ({query}) AS q (a, b) WHERE b IS NOT NULL"
@@ -156,14 +116,7 @@ def test_equal_keys_meet_whatever_their_representation(cluster, tmp_path):
         )
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT t.k, t.x, count(*) FROM t JOIN t other ON t.k = other.k AND other.id < 20 GROUP BY t.k, t.x",
-        "SELECT k, sum(n) FROM (SELECT k, x, rank() OVER (PARTITION BY k ORDER BY id) AS n FROM t) GROUP BY k",
-        "SELECT k, sum(n) FROM (SELECT k, count(*) n FROM t GROUP BY k UNION ALL SELECT k, y FROM u) GROUP BY k",
-    ],
-)
+@each_case("query")
 def test_nothing_relies_on_the_partitioning_of_a_split_key(cluster, tables, query):
     tables.check(cluster, query, broadcast_limit=0, task_bytes=300)
 
@@ -174,17 +127,7 @@ def test_now_is_one_instant_and_random_differs_between_tasks(cluster, tables):
     tables.check(cluster, query.format(rows), reference="SELECT 1, 600, 600", **SPREAD)
 
 
-@pytest.mark.parametrize(
-    "named",
-    [
-        "SELECT id, s, random() AS n FROM t",
-        "SELECT id, s, x AS n FROM t WHERE random() < 0.5",
-        "SELECT id, s, x AS n FROM t ORDER BY random() LIMIT 50",
-        "SELECT id, s, ntile(4) OVER (ORDER BY k) AS n FROM t",
-        "SELECT id % 97 AS id, max(s || s) AS s, count(*) AS n FROM t GROUP BY 1 ORDER BY n LIMIT 10",
-    ],
-    ids=["draws", "sample", "shuffled", "tied tiles", "tied top"],
-)
+@each_case("named")
 def test_every_use_of_a_named_query_sees_the_same_rows(cluster, tables, named):
     uses = "SELECT id, n FROM again WHERE s <> 'none' EXCEPT SELECT id, n FROM named"
     query = f"WITH named AS ({named}), again AS (FROM named) SELECT count(*) FROM ({uses})"
@@ -197,11 +140,7 @@ def test_a_window_that_reads_its_input_twice_loses_no_tied_row(cluster, tables):
     tables.check(cluster, f"SELECT sum(n), max(s), max(x) FROM ({counted})", **SPREAD)
 
 
-@pytest.mark.parametrize(
-    "outer",
-    ["SELECT id, s FROM t ORDER BY random() LIMIT 50", "SELECT id, s FROM t ORDER BY k LIMIT 50"],
-    ids=["sample", "tied top"],
-)
+@each_case("outer")
 def test_a_subquery_that_reads_the_outer_rows_twice_finds_each_of_them(cluster, tables, outer):
     below = "LATERAL (SELECT count(*) AS n FROM t WHERE t.id < o.id) b"
     query = f"SELECT count(s), count(*) FILTER (WHERE n = id) FROM ({outer}) o, {below}"
@@ -214,16 +153,7 @@ def test_samples_that_are_written_alike_differ(cluster, tables):
     tables.check(cluster, query, reference="SELECT 0", **SPREAD)
 
 
-@pytest.mark.parametrize(
-    ("rows", "different"),
-    [
-        ("FROM (SELECT random() AS r FROM t) x", 1200),
-        ("FROM drawn", 1200),
-        ("FROM drawn_once_for_two", 1200),
-        ("SELECT random() AS r FROM t GROUP BY ROLLUP (random())", 1200),
-        ("FROM (VALUES (random()), (random())) v (r)", 4),
-    ],
-)
+@each_case("rows, different")
 def test_each_subquery_and_each_use_of_a_view_draws_anew(cluster, tables, rows, different):
     views = """CREATE VIEW drawn AS SELECT uuid() AS r FROM t;
         CREATE VIEW drawn_once_for_two AS WITH once AS (FROM drawn) FROM once UNION ALL FROM once;"""
@@ -241,25 +171,7 @@ def test_a_remainder_of_decimals_is_exact(cluster, tables):
     tables.check(cluster, "SELECT id FROM t WHERE CAST(id / 100.0 AS DECIMAL(5, 2)) % 0.05 = 0")
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT count(*) FROM t WHERE false",
-        "SELECT count(*), sum(x), max(x), avg(x), bool_or(x > 0), min(s) FROM t WHERE id + x < 0",
-        "SELECT id, sum(x) OVER w, avg(x) OVER w FROM t WINDOW w AS (ORDER BY id ROWS BETWEEN 2 PRECEDING AND 1 PRECEDING)",
-        "SELECT id FROM t WHERE false UNION ALL SELECT 1",
-        "SELECT count(*) FROM t a JOIN t b ON a.k IS NOT DISTINCT FROM b.k JOIN u ON u.y = a.k",
-        "SELECT id, lag(k IGNORE NULLS) OVER (ORDER BY id), sum(x) FILTER (WHERE k > 3) OVER (ORDER BY id) FROM t",
-        "SELECT k, string_agg(s || id, ',' ORDER BY id DESC), array_agg(x ORDER BY id) FROM t GROUP BY k",
-        "SELECT id, s ILIKE 'KEY 1', s NOT LIKE '%2', k NOT IN (1, NULL), TRY_CAST(s AS INT) IS NULL FROM t",
-        "SELECT x, string_agg(DISTINCT s, ',' ORDER BY s DESC) FROM t GROUP BY x",
-        "SELECT id, unnest([x, k]) FROM t",
-        "SELECT sum(n) FROM generate_series(1, 10000, 3) AS g (n)",
-        "WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r JOIN u ON n = u.id) SELECT * FROM r",
-        "WITH RECURSIVE r (n) AS (SELECT 0 UNION SELECT (n + 1) % 3 FROM r) SELECT * FROM r",
-        "SELECT DISTINCT ON (k) k, id FROM t ORDER BY k, id DESC",
-    ],
-)
+@each_case("query")
 def test_no_part_of_a_plan_is_lost_on_the_way_to_a_worker(cluster, tables, query):
     tables.check(cluster, query, **SPREAD)
 

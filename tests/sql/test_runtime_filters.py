@@ -8,6 +8,7 @@ from random import Random
 
 import pytest
 from answers import Tables, fuzz
+from answers.cases import each_case
 from faults.sickness import SickFiles
 from harness import Cluster, wait_for
 
@@ -33,32 +34,13 @@ def has_runtime_filter(result):
     return any("runtime filter" in stage["title"] for stage in result.events.stages().values())
 
 
-@pytest.mark.parametrize(
-    "other",
-    [
-        "t",
-        "(SELECT id, count(*) FROM t GROUP BY id)",
-        "(SELECT a.id, b.v FROM t a LEFT JOIN t b ON a.id = b.id)",
-        "(SELECT id FROM t UNION ALL SELECT id FROM t WHERE v <> 0)",
-        "(SELECT id + 1 AS id FROM t)",
-    ],
-)
+@each_case("other")
 def test_rows_that_cannot_match_are_not_shuffled(cluster, tables, other):
     query = f"SELECT * FROM (SELECT id FROM few WHERE v > 80) kept LEFT JOIN {other} other ON kept.id = other.id"
     assert rows_shuffled(tables.check(cluster, query, task_bytes=TASK_BYTES)) < 100
 
 
-@pytest.mark.parametrize(
-    "other",
-    [
-        pytest.param("SELECT u.v FROM t LEFT JOIN u ON t.id = u.id", id="padded"),
-        pytest.param("SELECT u.v FROM t FULL JOIN u ON t.id = u.id", id="both padded"),
-        pytest.param("SELECT v, count(*) FROM t GROUP BY ROLLUP (v)", id="totals"),
-        pytest.param("SELECT max(v) AS v FROM t GROUP BY o", id="aggregated"),
-        pytest.param("SELECT v, rank() OVER (ORDER BY id) FROM t", id="ranked"),
-        pytest.param("SELECT v FROM t ORDER BY id LIMIT 200", id="limited"),
-    ],
-)
+@each_case("other")
 def test_a_runtime_filter_stops_where_dropping_a_row_would_change_another(cluster, tables, other):
     kept = "SELECT v FROM few WHERE v > 80 OR v IS NULL AND id < 20"
     query = f"SELECT * FROM ({kept}) kept LEFT JOIN ({other}) other ON kept.v IS NOT DISTINCT FROM other.v"
@@ -86,20 +68,7 @@ def rows_read(result):
 
 
 @pytest.mark.parametrize("table", ["stored", "partitioned"])
-@pytest.mark.parametrize(
-    ("rest", "days"),
-    [
-        ("JOIN days d ON v.day = d.day WHERE kind = 7", 2),
-        ("JOIN days d ON v.day = d.day WHERE month = 1", 30),
-        ("JOIN days d ON v.day = d.day WHERE kind = 70", 0),
-        ("JOIN days d ON v.day IS NOT DISTINCT FROM d.day WHERE kind = 49", 2),
-        ("RIGHT JOIN days d ON v.day = d.day WHERE kind = 49", 1),
-        ("WHERE day IN (SELECT day FROM days WHERE kind = 7)", 2),
-        ("WHERE day = (SELECT max(day) FROM days)", 1),
-        ("WHERE day > (SELECT max(day) FROM days) - 3 AND id % 2 = 0", 3),
-        ("WHERE day = (SELECT max(day) FROM days WHERE kind = 70)", 0),
-    ],
-)
+@each_case("rest, days")
 def test_keys_and_subqueries_skip_partitions_and_row_groups(cluster, visits, table, rest, days):
     result = visits.check(cluster, f"SELECT count(*), sum(id) FROM {table} v {rest}", task_bytes=20_000)
     assert rows_read(result) < 100 * days + 1200
@@ -111,15 +80,7 @@ def test_a_table_with_no_filter_skips_partitions(cluster, visits):
 
 @pytest.mark.parametrize("join", ["JOIN", "RIGHT JOIN", "LEFT JOIN"])
 @pytest.mark.parametrize("equals", ["=", "IS NOT DISTINCT FROM"])
-@pytest.mark.parametrize(
-    "few",
-    [
-        "VALUES (7), (9000), (NULL), (-5)",
-        "VALUES (NULL::BIGINT)",
-        "SELECT day FROM days ORDER BY day DESC NULLS FIRST LIMIT 3",
-        "SELECT day FROM days ORDER BY day LIMIT 3 OFFSET 200",
-    ],
-)
+@each_case("few")
 def test_a_few_rows_with_no_filter_skip_row_groups(cluster, visits, few, equals, join):
     query = f"SELECT count(*), sum(id), count(k) FROM stored {join} ({few}) f(k) ON id {equals} k"
     result = visits.check(cluster, query, task_bytes=20_000)

@@ -2,6 +2,7 @@
 
 import pytest
 from answers import Tables
+from answers.cases import each_case
 
 
 @pytest.fixture(scope="module")
@@ -15,14 +16,7 @@ def tables(tmp_path_factory):
 @pytest.mark.parametrize(
     "value", ["upper(name)", "nullif(name, 'a')", "coalesce(name, 'a')", "name <> ''", "name = ''"]
 )
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT id, v FROM u",
-        "SELECT v, count(*), count(v), min(v) FROM u GROUP BY v",
-        "SELECT count(DISTINCT v) FROM u",
-    ],
-)
+@each_case("query")
 def test_a_function_of_a_dictionary(cluster, tables, value, query):
     tables.check(cluster, f"WITH u AS (SELECT id, {value} AS v FROM t) {query}")
 

@@ -11,6 +11,7 @@ import deltalake
 import pyarrow as pa
 import pytest
 from answers import Tables, assert_close_rows, largest_task, splits
+from answers.cases import each_case
 from faults import Trial, catalog
 
 TINY = {"broadcast_limit": 0, "task_bytes": 400}
@@ -72,15 +73,7 @@ def test_04_lag_and_lead_cross_many_pieces(cluster, tmp_path, call):
         assert re.search(r"k = 0 .* a wide sliding frame, lag or lead makes each read", result.stderr)
 
 
-@pytest.mark.parametrize(
-    "call",
-    [
-        "lag(v, 15) OVER (PARTITION BY k ORDER BY id)",
-        "lead(v, 15 IGNORE NULLS) OVER (PARTITION BY k ORDER BY id)",
-        "sum(v) OVER (PARTITION BY k ORDER BY id ROWS BETWEEN 10 PRECEDING AND 5 FOLLOWING)",
-        "min(v) OVER (ORDER BY id DESC RANGE BETWEEN 15 PRECEDING AND 1 PRECEDING)",
-    ],
-)
+@each_case("call")
 def test_04_a_frame_as_wide_as_a_piece_costs_a_piece_only_its_neighbours(cluster, tmp_path, call):
     tables = hub(tmp_path, value="CASE WHEN i NOT BETWEEN 300 AND 900 THEN i END")
     check_split(cluster, tables, f"SELECT id, {call} FROM t")
@@ -111,30 +104,12 @@ def test_06_no_carry_leaks_into_the_cold_keys_around_the_hub(cluster, tmp_path):
     )
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT a.id, b.id AS other FROM t a FULL JOIN t b ON a.k = b.k AND a.id - 2 * b.id = 0",
-        "SELECT a.id, b.id AS other FROM t a FULL JOIN t b ON a.k = b.k AND a.id + b.id = 400",
-        "SELECT a.id, b.id AS other FROM t a FULL JOIN (SELECT * FROM t WHERE id < 12) b ON a.k = b.k",
-        "SELECT k, v FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE a.k = b.k AND a.o < b.o)",
-        "SELECT k, v FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE a.k = b.k AND b.id > 9)",
-    ],
-)
+@each_case("query")
 def test_07_a_row_that_meets_many_cells_is_padded_or_kept_once(cluster, tmp_path, query):
     check_split(cluster, hub(tmp_path, 450), query)
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        windows("rank()"),
-        "SELECT k, count(DISTINCT id), median(v) FROM t GROUP BY k",
-        "SELECT t.id, u.id AS other FROM t LEFT JOIN u ON t.k = u.k",
-        "SELECT t.id, u.id AS other FROM t FULL JOIN u ON t.k = u.k",
-        "SELECT t.id, u.id AS other FROM t JOIN u ON t.k IS NOT DISTINCT FROM u.k",
-    ],
-)
+@each_case("query", windows("rank()"))
 def test_08_the_hub_is_null(cluster, tmp_path, query):
     check_split(cluster, hub(tmp_path, key="NULL"), query)
 

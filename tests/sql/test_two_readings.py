@@ -3,6 +3,7 @@
 import hashlib
 
 import pytest
+from answers.cases import each_case
 from harness import Cluster, read_delta
 
 ROWS = "(VALUES (1999, 2, 1.5), (-7, 4, 0.5)) t (c, n, rate)"
@@ -12,39 +13,7 @@ def answer(cluster, script, **how):
     return cluster.run(script, arguments=["--format", "csv"], **how).stdout.decode().splitlines()[1:]
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT (c / 100)::DECIMAL(16, 2) FROM @",
-        "SELECT TRY_CAST(c::INT / n AS FLOAT) FROM @",
-        "SELECT (7 / 2)::DOUBLE",
-        "SELECT coalesce(-(c / 100) * n + 1, 0)::NUMERIC FROM @",
-        "SELECT CAST(CASE WHEN n > 0 THEN c / 100 END AS DOUBLE) FROM @",
-        "SELECT sum(c / 100)::DECIMAL(16, 2) FROM @",
-        "SELECT (sum(c / 100) OVER ())::DOUBLE FROM @",
-        "SELECT dollars::DOUBLE FROM (SELECT c / 100 AS dollars, n FROM @) WHERE n > 0",
-        "CREATE VIEW v AS SELECT 0 AS d UNION ALL SELECT c / 100 FROM @; SELECT d::DOUBLE FROM v, range(2)",
-        "CREATE FUNCTION dollars(c BIGINT) RETURNS DOUBLE RETURN c / 100; SELECT dollars(1999)",
-        "SELECT round(c / 100, 2) FROM @",
-        "SELECT round(c / 100) FROM @",
-        "SELECT round(coalesce(c / nullif(n, 0), 0.0), 2) FROM @",
-        "SELECT avg(CASE WHEN n = 0 THEN 0.0 ELSE c / n END) FROM @",
-        "SELECT (c / n - 1.0) * 100.0 FROM @",
-        "SELECT power(8, 1 / n) FROM @",
-        "SELECT sqrt(n / 3) FROM @",
-        "SELECT ceil(c / 100) FROM @",
-        "SELECT c / n * 100.0 FROM @",
-        "SELECT rate * (1 / 2) FROM @",
-        "SELECT 3601 / 60 * 1.5",
-        "SELECT (n * 60 + 1) / 60 * 1.5 FROM @",
-        "SELECT rate * (1 - n / 100) FROM @",
-        "SELECT c / 100 / rate FROM @",
-        "SELECT avg(c / n) FROM @",
-        "SELECT avg(c / n) OVER () FROM @",
-        "SELECT n FROM @ GROUP BY n HAVING sum(c) / count(*) > 0.5",
-        "SELECT n FROM (SELECT n, n / c AS share FROM @) WHERE share BETWEEN 0.1 AND 1",
-    ],
-)
+@each_case("query")
 def test_a_quotient_of_integers_is_not_used_as_a_fraction(cluster, query):
     error = cluster.run(query.replace("@", ROWS), code=2).stderr
     assert "integer" in error and "x * 1.0 / y" in error and "x // y" in error
@@ -52,67 +21,18 @@ def test_a_quotient_of_integers_is_not_used_as_a_fraction(cluster, query):
         cluster.run(query.replace(" / ", spelling).replace("@", ROWS))
 
 
-@pytest.mark.parametrize(
-    ("value", "expected"),
-    [
-        ("7 / 2", "3 3"),
-        ("c / 100", "19 0"),
-        ("3600 / 60 * 1.5", "90.0 90.0"),
-        ("(24 * 3600 / 60 / 60)::DOUBLE", "24.0 24.0"),
-        ("(n * 3600 / 60)::DOUBLE", "120.0 240.0"),
-        ("c / n", "999 -1"),
-        ("1 / (n - 5)", "0 -1"),
-        ("sum(c) / 100", "19"),
-        ("c / n > 1.0", "true false"),
-        ("power(2, n / 2)::INT", "2 4"),
-        ("c // n", "999 -1"),
-        ("(c / 100.0)::DECIMAL(16, 2)", "19.99 -0.07"),
-        ("(c // 100)::DECIMAL(16, 2)", "19.00 0.00"),
-        ("(c / 10 * 10)::DOUBLE", "1990.0 0.0"),
-        ("round(c / 10, -1)::INT", "200 0"),
-        ("c / 100 + rate", "20.5 0.5"),
-        ("CASE WHEN n > 2 THEN 1 ELSE rate END / n", "0.75 0.25"),
-        ("c * n / n", "1999 -7"),
-        ("sum(n) / count(*)", "3"),
-        ("coalesce(nullif(n, 2) / (6 - n), 9)", "9 2"),
-        ("CASE WHEN c % n = 0 THEN c / n ELSE 0 END", "0 0"),
-        ("floor(c / n)", "999.0 -2.0"),
-        ("floor(c::INT / -100::INT)", "-20.0 0.0"),
-        ("trunc(c / n)", "999 -1"),
-        ("(c / n)::INT", "999 -1"),
-    ],
-)
+@each_case("value, expected")
 def test_any_other_quotient_is_answered_without_a_note(cluster, value, expected):
     result = cluster.run(f"SELECT {value} FROM {ROWS}", arguments=["--format", "csv"])
     assert result.stdout.decode().splitlines()[1:] == expected.split() and "note:" not in result.stderr
 
 
-@pytest.mark.parametrize(
-    ("value", "words"),
-    [
-        ("split('a,b', ',')[0]", "list[1]"),
-        ("array_agg(1)[0]", "list[1]"),
-        ("array_remove(['007'], 0)", "CAST"),
-        ("dayofweek(current_date) IN (1, 7)", "isodow"),
-        ("extract(DOW FROM current_date) <> 7", "isodow"),
-        ("CASE dayofweek(current_date) WHEN 1 THEN 'Sun' WHEN 7 THEN 'Sat' END", "isodow"),
-    ],
-)
+@each_case("value, words")
 def test_what_has_two_readings_is_refused(cluster, value, words):
     assert words in cluster.run(f"SELECT {value}", code=2).stderr
 
 
-@pytest.mark.parametrize(
-    ("value", "expected"),
-    [
-        ("max(nvl2(length(coupon), amount, 0))", "100"),
-        ("max(nvl2(coupon, amount, 0))", "100"),
-        ("min(nvl2(day, amount, 0))", "9"),
-        ("min(nullif(code, 0))", "007"),
-        ("max(nullif(day, TIMESTAMP '2027-01-05'))", "2027-01-04"),
-        ("max((MAP {0: amount})[0])", "500"),
-    ],
-)
+@each_case("value, expected")
 def test_the_type_of_a_result_does_not_depend_on_what_is_only_tested(cluster, tmp_path, value, expected):
     lines = ["coupon,amount,code,day", "spring,9,007,2027-01-04", "summer,100,00,2027-01-05", ",500,8,2027-01-03"]
     (tmp_path / "t.csv").write_text("\n".join(lines))

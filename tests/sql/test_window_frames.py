@@ -2,6 +2,7 @@
 
 import pytest
 from answers import Tables
+from answers.cases import each_case
 
 
 def answer(cluster, query):
@@ -101,18 +102,7 @@ def test_a_range_offset_that_is_too_large_for_its_key_is_not_unbounded(cluster, 
     assert answer(cluster, query) == [(near,), (near,), (1,)]
 
 
-@pytest.mark.parametrize(
-    "key, offset",
-    [
-        ("day::TIMESTAMP(0)", "INTERVAL '500 milliseconds'"),
-        ("day::TIMESTAMP(3)", "INTERVAL '500 microseconds'"),
-        ("day::TIMESTAMP", "7"),
-        ("date_trunc('day', day)", "7"),
-        ("n", "10000000000000000000"),
-        ("n", "1.5"),
-        ("n::DECIMAL(5, 1)", "1e-3"),
-    ],
-)
+@each_case("key, offset")
 def test_a_range_offset_that_would_be_changed_is_refused(cluster, key, offset):
     query = f"""SELECT count(*) OVER (ORDER BY {key} RANGE BETWEEN {offset} PRECEDING AND CURRENT ROW)
                 FROM (VALUES (DATE '2027-01-01', 1), (DATE '2027-06-01', 2)) v (day, n)"""
@@ -142,15 +132,7 @@ def test_a_recursive_union_holds_equal_doubles_once(cluster, start):
     assert answer(cluster, query) == [(1,)]
 
 
-@pytest.mark.parametrize(
-    "frame",
-    [
-        "x RANGE BETWEEN '-3' PRECEDING AND 9 FOLLOWING",
-        "f RANGE 1e400 PRECEDING",
-        "t.at RANGE BETWEEN INTERVAL '-3 days' PRECEDING AND INTERVAL '9 days' FOLLOWING",
-        "t.at RANGE BETWEEN CURRENT ROW AND INTERVAL '1 day -30 hours' FOLLOWING",
-    ],
-)
+@each_case("frame")
 def test_a_negative_or_endless_offset_is_refused(cluster, tables, frame):
     """The pieces of a split key tell each other only of the rows on the side that the frame's words name."""
     result = cluster.run(f"{tables.declarations} SELECT count(*) OVER (ORDER BY {frame}) FROM t", code=2)
@@ -187,16 +169,7 @@ def test_a_default_from_the_row_keeps_its_fraction(cluster):
     assert answer(cluster, query) == [(0.5,), (1.0,)]
 
 
-@pytest.mark.parametrize(
-    "frame",
-    [
-        "id",
-        "id ROWS BETWEEN 9 PRECEDING AND 2 PRECEDING",
-        "id ROWS BETWEEN 1 FOLLOWING AND UNBOUNDED FOLLOWING",
-        "x GROUPS BETWEEN 1 PRECEDING AND CURRENT ROW",
-        "t.at RANGE BETWEEN INTERVAL '1 month' PRECEDING AND INTERVAL '1 month' FOLLOWING",
-    ],
-)
+@each_case("frame")
 def test_percentiles_in_a_moving_frame(cluster, tables, frame):
     calls = ["median(x)", "median(f) FILTER (WHERE x > 7)", "quantile_cont(f, 0.3)", "median(x::DECIMAL(9, 2))"]
     columns = ", ".join(f"{call} OVER (PARTITION BY k ORDER BY {frame}) AS c{n}" for n, call in enumerate(calls))

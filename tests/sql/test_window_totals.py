@@ -2,6 +2,7 @@
 
 import pytest
 from answers import Tables
+from answers.cases import each_case
 
 CALLS = "sum(x) OVER w, avg(x) OVER w, count(*) OVER w, min(name) OVER w, sum(price) FILTER (WHERE id < 3) OVER w"
 
@@ -14,17 +15,7 @@ def tables(tmp_path_factory):
     return Tables(tmp_path_factory.mktemp("totals")).add("t", rows, rows_per_file=1000)
 
 
-@pytest.mark.parametrize(
-    ("window", "is_joined"),
-    [
-        ("", True),
-        ("PARTITION BY name", True),
-        ("PARTITION BY odd", True),
-        ("PARTITION BY name, x % 2", True),
-        ("PARTITION BY id // 2", False),
-        ("PARTITION BY name ORDER BY id", False),
-    ],
-)
+@each_case("window, is_joined")
 def test_the_totals_of_few_keys_are_joined_to_their_rows(cluster, tables, window, is_joined):
     result = tables.check(cluster, f"SELECT id, {CALLS} FROM t WINDOW w AS ({window})", task_bytes="64KiB")
     assert any("window" in stage["title"] for stage in result.events.of("stage_planned")) != is_joined
