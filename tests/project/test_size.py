@@ -37,6 +37,11 @@ struct Counted;
     assert runpy.run_path(SCRIPT)["lines_of_code"](source) == 4
 
 
+def test_a_file_that_only_tests_compile_is_left_out():
+    files = {"crates/a/src/lib.rs": "mod engine;\n#[cfg(test)]\nmod model;\n"}
+    assert runpy.run_path(SCRIPT)["modules_of_tests"](files) == {"crates/a/src/model.rs"}
+
+
 def test_the_architectures_line_counts_are_near_the_truth():
     printed = subprocess.check_output([sys.executable, SCRIPT], text=True)
     counted = {name: int(lines) for name, lines in map(str.split, printed.splitlines())}
