@@ -13,6 +13,7 @@ from dbt_common.contracts.constraints import ConstraintType
 from dbt_common.contracts.metadata import CatalogTable, ColumnMetadata, TableMetadata
 from dbt_common.exceptions import DbtDatabaseError
 
+from . import retries
 from .columns import ReweaveColumn, sql_type
 from .connections import ReweaveConnectionManager
 
@@ -48,6 +49,7 @@ class ReweaveAdapter(SQLAdapter):
         # An order that the project gives comes first, and wins.
         order = {"macro_namespace": "dbt_utils", "search_order": [config.project_name, "dbt", "dbt_utils"]}
         config.dispatch = [*config.dispatch, order]
+        retries.note_first_invocation()
 
     @classmethod
     def date_function(cls) -> str:
@@ -55,6 +57,22 @@ class ReweaveAdapter(SQLAdapter):
 
     def valid_incremental_strategies(self) -> list[str]:
         return ["append", "merge", "delete+insert", "insert_overwrite", "microbatch"]
+
+    @available
+    def lasting_job_id(self, relation: BaseRelation, batch: str) -> str:
+        """The same in a command and in all its retries."""
+        return retries.lasting_id(self.connections.get_thread_connection().handle, f"{relation.render()} {batch}")
+
+    @available
+    def give_next_job_id(self, job_id: str | None) -> None:
+        self.connections.get_thread_connection().handle.next_job_id = job_id
+
+    @available
+    def settle_earlier_try(self, job_id: str, relation: BaseRelation) -> bool:
+        """Returns whether that has written the rows."""
+        session = self.connections.get_thread_connection().handle
+        with self.connections.exception_handler(job_id):
+            return retries.is_retry() and retries.settle(session, job_id, relation.render())
 
     @available
     def subquery(self, sql: str) -> Subquery:

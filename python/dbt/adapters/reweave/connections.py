@@ -56,7 +56,8 @@ class ReweaveConnectionManager(SQLConnectionManager):
         try:
             yield
         except reweave.Error as error:
-            doubt = f"\nSee `reweave status {error.job_id}` before you run it again." if error.exit_code == 75 else ""
+            is_unknown = error.exit_code == 75
+            doubt = f"\nJob {error.job_id} may have run, or may yet: go on with `dbt retry`." if is_unknown else ""
             raise DbtDatabaseError(f"{error}{doubt}") from error
 
     @classmethod
@@ -69,8 +70,11 @@ class ReweaveConnectionManager(SQLConnectionManager):
     def add_begin_query(self) -> None:
         pass
 
-    def add_commit_query(self) -> None:
-        pass
+    def commit(self) -> Connection:
+        """dbt's own fails if no statement has run since the last."""
+        connection = self.get_thread_connection()
+        connection.transaction_open = False
+        return connection
 
     @classmethod
     def _rollback_handle(cls, connection: Connection) -> None:

@@ -6,12 +6,13 @@ statement takes effect once. Flight SQL could not tell whether to send it again.
 
 import contextlib
 import re
+import secrets
 import time
-import uuid
 from typing import Any
 
 import pyarrow
 from dbt.adapters.events.logging import AdapterLogger
+from dbt_common.invocation import get_invocation_id
 
 import reweave
 
@@ -22,13 +23,15 @@ _LOG = AdapterLogger("Reweave")
 
 class Session:
     def __init__(self, cluster: reweave.Connection, options: dict[str, Any], node: str) -> None:
-        self._cluster, self._options = cluster, options
-        self._id_prefix = "dbt-" + re.sub(r"[^A-Za-z0-9._]", "_", node)[:80]
+        self.cluster, self._options = cluster, options
+        self.id_prefix = "dbt-" + re.sub(r"[^A-Za-z0-9._]", "_", node)[:80]
         # The cluster remembers none, so they go before each later statement. dbt may send one `sql_header` twice.
         self._declarations: dict[str, str] = {}
         self._is_running = self._is_cancelled = False
         self._rows = pyarrow.table({})
         self.job_id: str | None = None
+        # For the last statement of the next text. It may have had runs that failed.
+        self.next_job_id: str | None = None
 
     def cursor(self) -> "Session":
         return self
@@ -41,22 +44,25 @@ class Session:
         if bindings and not isinstance(bindings, dict):
             raise reweave.Error("values cannot be bound: write them into the statement", 2)
         self._rows, self.job_id = pyarrow.table({}), None
+        last_id, self.next_job_id, scripts = self.next_job_id, None, []
         for statement in split(sql):
             if statement.is_declaration:
                 self._declarations.pop(statement.words, None)
                 self._declarations[statement.words] = statement.text
             # dbt sends this before some hooks. Every statement has committed already.
             elif statement.words.upper() != "COMMIT":
-                self._run("\n;".join([*self._declarations.values(), statement.text]), bindings)
+                scripts.append("\n;".join([*self._declarations.values(), statement.text]))
+        for number, script in enumerate(scripts, 1):
+            self._run(script, bindings, last_id if number == len(scripts) else None)
 
-    def _run(self, script: str, frames: object) -> None:
-        self.job_id = f"{self._id_prefix}-{uuid.uuid4().hex}"
+    def _run(self, script: str, frames: object, given_id: str | None) -> None:
+        self.job_id = given_id or f"{self.id_prefix}{_mark_of_command()}{secrets.token_hex(12)}"
         self._is_running = True
         try:
             if self._is_cancelled:
                 raise reweave.Error("the run was cancelled")
             how = {"options": self._options, "job_id": self.job_id, "progress": False, "on_notice": _log}
-            self._rows = self._cluster.sql(script, frames=frames, **how)
+            self._rows = self.cluster.sql(script, frames=frames, retry=bool(given_id), **how)
         finally:
             self._is_running = False
 
@@ -65,7 +71,7 @@ class Session:
         self._is_cancelled = True
         while self._is_running and (job_id := self.job_id):
             with contextlib.suppress(reweave.Error):
-                return self._cluster.cancel(job_id)
+                return self.cluster.cancel(job_id)
             time.sleep(0.1)
 
     @property
@@ -81,6 +87,14 @@ class Session:
 
     def fetchone(self) -> tuple[Any, ...] | None:
         return next(iter(self.fetchmany(1)), None)
+
+
+def _mark_of_command() -> str:
+    return f"-{get_invocation_id()[:8]}-"
+
+
+def is_of_this_command(job_id: str) -> bool:
+    return _mark_of_command() in job_id
 
 
 def _log(notice: str) -> None:

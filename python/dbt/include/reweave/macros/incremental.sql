@@ -7,10 +7,17 @@
   {% if strategy == 'insert_overwrite' and not config.get('partition_by') %}
     {% do exceptions.raise_compiler_error("insert_overwrite needs partition_by. To replace all rows, use materialized='table'") %}
   {% endif %}
+
+  {% set job_id = adapter.lasting_job_id(relation, model.batch.id if model.batch else '') %}
+  {# The pre-hooks are passed over too, since one may delete the rows that the model is about to write. #}
+  {% if adapter.settle_earlier_try(job_id, relation) %}
+    {% call noop_statement('main', 'OK, by an earlier try', 'OK') %}{{ sql }}{% endcall %}
+    {{ return(reweave_finish(relation, relation)) }}
+  {% endif %}
   {% set existing = reweave_begin() %}
 
   {% if existing is none or existing.is_view or should_full_refresh() %}
-    {% do reweave_replace(existing, relation, sql) %}
+    {% do reweave_replace(existing, relation, sql, job_id) %}
   {% else %}
     {# A project's own strategy may read the new rows again after it has changed the table, so they are stored. #}
     {% set is_custom = strategy not in ['default', 'append', 'merge', 'delete+insert', 'insert_overwrite', 'microbatch'] %}
@@ -27,6 +34,7 @@
         'dest_columns': columns,
         'incremental_predicates': config.get('predicates') or config.get('incremental_predicates'),
       }) }}
+      {% do adapter.give_next_job_id(job_id) %}
     {% endcall %}
     {% if is_custom %}{% do adapter.drop_relation(rows) %}{% endif %}
   {% endif %}

@@ -31,14 +31,17 @@
 {% endmacro %}
 
 {# A table cannot replace a view, nor the reverse. Then the old one is dropped only once the new one has been built. #}
-{% macro reweave_replace(existing, relation, sql) %}
+{% macro reweave_replace(existing, relation, sql, job_id=none) %}
   {% set changes_kind = existing is not none and existing.type != relation.type %}
   {% set built = make_temp_relation(relation) if changes_kind else relation %}
   {% call statement('main') %}
     {{ get_create_view_as_sql(built, sql) if relation.is_view else get_create_table_as_sql(false, built, sql) }}
+    {# A rename is not in the table's history, so there the start of this id stands for it. #}
+    {% do adapter.give_next_job_id(job_id ~ '.' ~ invocation_id[:8] if job_id and changes_kind else job_id) %}
   {% endcall %}
   {% if changes_kind %}
     {% do adapter.drop_relation(existing) %}
+    {% do adapter.give_next_job_id(job_id) %}
     {% do adapter.rename_relation(built, relation) %}
   {% endif %}
 {% endmacro %}
