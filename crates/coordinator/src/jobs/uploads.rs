@@ -29,8 +29,10 @@ use crate::process::Process;
 /// A client that has sent neither a part nor its job for this long, or for `--retention`, has gone.
 const SILENCE: Duration = Duration::from_secs(120);
 const SWEEP_INTERVAL: Duration = Duration::from_millis(250);
-/// So often the store is asked for what a predecessor has left, or a late write.
-const LISTING_INTERVAL: Duration = Duration::from_secs(600);
+/// The store is asked for what a predecessor has left, or a late write. Such a write most likely lands soon after a takeover or
+/// an error, so the pauses between listings then start short, and double.
+const FIRST_LISTING_PAUSE: Duration = Duration::from_secs(5);
+const LONGEST_LISTING_PAUSE: Duration = Duration::from_secs(600);
 /// Another job log may be another cluster's, or one that was lost. Its uploads go when it has stored none for this long.
 const ABANDONED_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A part counts as at least this large, which bounds their number.
@@ -40,6 +42,7 @@ pub struct Uploads {
     log: u64,
     folder: Overflow,
     known: Mutex<HashMap<String, Known>>,
+    listing_pause: Mutex<Duration>,
 }
 
 #[derive(Default)]
@@ -76,7 +79,7 @@ fn after_silence(process: &Process) -> Option<Instant> {
 
 impl Uploads {
     pub fn new(process: &Process, log: u64) -> Self {
-        Self { log, folder: process.uploads.folder(log), known: Mutex::default() }
+        Self { log, folder: process.uploads.folder(log), known: Mutex::default(), listing_pause: Mutex::default() }
     }
 
     /// The files of each of a submission's frames.
@@ -163,6 +166,7 @@ impl Upload {
         let mut errors = 0;
         let may_pass = |error: &reweave_storage::Error| {
             errors += 1;
+            *uploads.listing_pause.lock() = FIRST_LISTING_PAUSE;
             errors < 3 || error.is_transient() && began.elapsed() < STORAGE_PATIENCE
         };
         let put = || async { put(format!("{checksum:x}")).await.map_err(object_store::Error::from)? };
@@ -176,13 +180,16 @@ impl Upload {
 /// Call it before the inherited jobs are resumed.
 pub fn keep_sweeping(active: Arc<Active>) -> impl Future<Output = ()> {
     let is_inherited = of_live_jobs(&active);
-    let mut listing_due = (!active.process.options.throwaway).then(Instant::now);
+    let mut listed = Instant::now();
     async move {
         loop {
             let mut outcome = sweep(&active).await;
-            if let Some(due) = listing_due.as_mut().filter(|due| **due <= Instant::now()) {
-                outcome =
-                    list(&active, &is_inherited).await.map(|()| *due = Instant::now() + LISTING_INTERVAL).and(outcome);
+            if !active.process.options.throwaway && listed.elapsed() >= *active.uploads.listing_pause.lock() {
+                let listing = list(&active, &is_inherited).await.map(|()| {
+                    let mut pause = active.uploads.listing_pause.lock();
+                    (listed, *pause) = (Instant::now(), (*pause * 2).clamp(FIRST_LISTING_PAUSE, LONGEST_LISTING_PAUSE));
+                });
+                outcome = listing.and(outcome);
             }
             if let Err(error) = outcome {
                 tracing::warn!("cannot clean up --uploads: {}", describe(&error));
