@@ -208,3 +208,55 @@ def test_owners_hold_and_nobody_else_reads_an_upload(tmp_path):
                         send("t", row, mode=mode)
                 alice.sql("GRANT INSERT ON t TO bob")
         assert alice.sql("FROM t").num_rows == 5
+
+
+def test_a_part_that_lands_after_a_successors_first_listing_is_deleted(cluster, tmp_path):
+    send_part(cluster)
+    [part] = uploads(tmp_path / "warehouse")
+    cluster.coordinator.process.kill()
+    cluster.coordinator.start({"REWEAVE_RETENTION": "1s"})
+    wait_for(lambda: not part.parents[1].exists(), "the upload to be deleted")
+    part.parent.mkdir(parents=True)
+    part.write_bytes(b"late")
+    wait_for(lambda: not part.exists(), "the late part to be deleted")
+
+
+def test_ingests_that_would_all_make_the_table_land_once_each(cluster, sql):
+    def send(table, number):
+        rows = pa.table({"n": [number]})
+        if number % 4 == 0:
+            return reweave.connect(cluster.address).upload(table, rows, mode="create_append")
+        with Session(cluster) as session, session.connection.cursor() as cursor:
+            assert cursor.adbc_ingest(table, rows, mode="create_append") == 1
+
+    for table in "abcde":
+        with ThreadPoolExecutor(16) as threads:
+            list(threads.map(send, [table] * 16, range(16)))
+        assert sql(f"FROM {table} ORDER BY n") == [(n,) for n in range(16)]
+
+
+@pytest.mark.parametrize("fault", ["first is cancelled", "second is cancelled", "coordinator dies"])
+def test_jobs_that_wait_for_the_maker_of_their_table_outlast_a_fault(tmp_path, fault):
+    def shown(number):
+        return json.loads(cluster.get(f"/api/jobs/j{number}") or "{}")
+
+    def wait_for_the_first():
+        wait_for(lambda: all("j0" in (shown(n).get("waiting_for") or "") for n in (1, 2, 3)), "the others to wait")
+
+    with with_warehouse(tmp_path, workers=0) as cluster:
+        jobs = {0: cluster.submit("CREATE OR APPEND TABLE t AS SELECT 0 AS n", id="j0")}
+        wait_for(lambda: shown(0).get("state") == "queued", "the first job to be logged")
+        jobs |= {n: cluster.submit(f"CREATE OR APPEND TABLE t AS SELECT {n} AS n", id=f"j{n}") for n in (1, 2, 3)}
+        wait_for_the_first()
+        if fault == "coordinator dies":
+            cluster.coordinator.process.kill()
+            cluster.coordinator.start()
+            wait_for_the_first()
+        else:
+            cancelled = jobs.pop(int(fault.startswith("second")))
+            reweave.connect(cluster.address).cancel(cancelled.id)
+            cancelled.wait(1)
+        cluster.add_worker()
+        for job in jobs.values():
+            job.wait()
+        assert cluster.query("FROM t ORDER BY n").rows[0].to_pylist() == list(jobs)

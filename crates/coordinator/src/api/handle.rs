@@ -401,7 +401,8 @@ impl Coordinator {
         if !is_in_doubt || (run.table.is_none() && run.table_name.is_none()) {
             return run;
         }
-        let table = Table::Recorded(Output { table: run.table.clone(), name: run.table_name.clone() });
+        let table =
+            Table::Recorded(Output { table: run.table.clone(), name: run.table_name.clone(), makes_or_appends: false });
         let job = JobIdentity {
             id: run.id.clone(),
             fingerprint: JobIdentity::ANY_SCRIPT,

@@ -29,7 +29,7 @@ use crate::jobs::commit::{self, Ending};
 use crate::jobs::ledger::{self, Job, JobProgress, wait_for};
 use crate::jobs::lookups;
 use crate::jobs::submission::{failed, read_options};
-use crate::jobs::{time_left, vacuum};
+use crate::jobs::{makers, time_left, vacuum};
 use crate::log::record::{Outcome, PlannedStage, Record, Script};
 use crate::planning::{
     Asker, Output, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind, Table,
@@ -181,11 +181,13 @@ impl Driver {
 
     /// Starts the id's next run, unless its table has the outcome that is to be given.
     async fn begin(&self, mut submission: Submission) -> Result<Option<Outcome>, Problem> {
+        let mut absent_table = None;
         // Whatever is wrong with the script is found again below.
         if submission.may_commit()
-            && let Ok((Output { table, name }, _)) =
+            && let Ok((Output { table, name, makes_or_appends }, _)) =
                 self.ask(Question::Output(submission.clone()), &submission, STORAGE_PATIENCE).await
         {
+            absent_table = name.clone().filter(|_| makes_or_appends);
             let records = [table.map(|it| Record::Output(self.id, it)), name.map(|it| Record::TableName(self.id, it))];
             self.decide(|state| records.into_iter().flatten().for_each(|record| state.record(record)));
         }
@@ -214,6 +216,9 @@ impl Driver {
                 None => (1, None),
             };
             self.job.send_modify(|progress| progress.has_asked_table = true);
+            if let Some(name) = absent_table.take() {
+                makers::take_turn(&self.active, &self.job, name).await;
+            }
             match self.enqueue(submission.clone(), run).await {
                 Ok(Enqueued::Here) => {
                     if let Some(failure) = failure {

@@ -82,6 +82,8 @@ pub struct JobProgress {
     pub end: End,
     /// Whether the table has answered about earlier runs of the id, which is asked before a job is prepared.
     pub has_asked_table: bool,
+    /// The named table that it has [set out to make](super::makers). It is not logged, and counts only while the job is preparing.
+    pub makes_table: Option<(String, String)>,
     /// Ends its driver's pause, since the id has been sent again.
     pub nudge: Arc<Notify>,
     /// See [`Record::Adopted`].

@@ -6,6 +6,7 @@ pub(crate) mod event;
 pub(crate) mod history;
 pub(crate) mod ledger;
 pub(crate) mod lookups;
+mod makers;
 pub(crate) mod overflow;
 pub(crate) mod refusals;
 pub(crate) mod submission;

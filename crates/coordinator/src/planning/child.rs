@@ -139,7 +139,7 @@ impl Server {
         let locate = async |table, job_id: &str| match table {
             Table::Of(it) | Table::Awaited(it) => outputs_of(it).await.map(|outputs| outputs.all),
             Table::Aborting(table, _) => Ok(vec![table]),
-            Table::Recorded(Output { table, name }) => {
+            Table::Recorded(Output { table, name, .. }) => {
                 let mut all = Vec::from_iter(table);
                 if let Some((warehouse, (schema, name))) = warehouse.as_ref().zip(name) {
                     let venues = warehouse.venues(&Key::Relation(schema, name), job_id, stores).await?;
@@ -217,11 +217,11 @@ impl Server {
                 json(output.transpose().map_err(rejected)?.flatten())
             }
             Question::Output(submission) => {
-                let Outputs { present, name, .. } = outputs_of(submission).await.map_err(rejected)?;
+                let Outputs { present, name, makes_or_appends, .. } = outputs_of(submission).await.map_err(rejected)?;
                 // Only a sound location is given, since any other may hold a key.
                 let table = present.and_then(|table| parse_location(&table).ok()).as_ref().map(show_location);
                 let name = if let Some(Key::Relation(schema, name)) = name { Some((schema, name)) } else { None };
-                json(Output { table, name })
+                json(Output { table, name, makes_or_appends })
             }
             Question::Explain(submission, cluster) => {
                 let settings = Settings { options: read_options(&submission)?.1, ..cluster };

@@ -69,6 +69,8 @@ pub enum Table {
 pub struct Output {
     pub table: Option<String>,
     pub name: Option<(String, String)>,
+    /// See [`reweave_sql::Outputs::makes_or_appends`].
+    pub makes_or_appends: bool,
 }
 
 #[derive(Serialize, Deserialize)]

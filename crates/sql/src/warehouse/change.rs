@@ -67,6 +67,8 @@ pub struct Outputs {
     pub all: Vec<String>,
     /// That name.
     pub name: Option<Key>,
+    /// Whether it would make that table now, but append to one that another has made first.
+    pub makes_or_appends: bool,
 }
 
 impl Reader<'_> {
@@ -95,19 +97,20 @@ impl Reader<'_> {
                 Some((output, export)) => Some(show_location(&export.site_of(&parse_location(output)?)?)),
                 None => present,
             };
-            return Ok(Outputs { all: Vec::from_iter(present.clone()), present, name: None });
+            return Ok(Outputs { all: Vec::from_iter(present.clone()), present, ..Outputs::default() });
         };
         let Some(warehouse) = &self.catalog.warehouse else { return Ok(Outputs::default()) };
         let catalog = ddl.map(|_| show_location(&warehouse.root.catalog()));
         if self.written_name(script).is_none() {
-            return Ok(Outputs { all: Vec::from_iter(catalog.clone()), present: catalog, name: None });
+            return Ok(Outputs { all: Vec::from_iter(catalog.clone()), present: catalog, ..Outputs::default() });
         }
         let snapshot = self.snapshot().await?.expect("there is a warehouse");
         let table = delta_table(&snapshot, &key)?.as_ref().map(show_location);
         let all = snapshot.ever_named(&key)?.iter().map(show_location).chain(catalog.clone()).unique().collect();
         let is_always_new =
             matches!(ddl, Some(Ddl::CreateTable { if_exists: IfExists::Fail | IfExists::Skip, or_appends: false, .. }));
-        Ok(Outputs { present: table.filter(|_| !is_always_new).or(catalog), all, name: Some(key) })
+        let makes_or_appends = table.is_none() && matches!(ddl, Some(Ddl::CreateTable { or_appends: true, .. }));
+        Ok(Outputs { present: table.filter(|_| !is_always_new).or(catalog), all, name: Some(key), makes_or_appends })
     }
 
     /// Refuses a write to a table that is another's. That of a statement which edits the catalog is judged with its edit.
