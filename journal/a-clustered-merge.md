@@ -40,3 +40,18 @@ shuffled three times, where `deltalake` passes them between threads. Halving the
 **Wrong guesses.** We suspected the fixed cost of stages, but they follow each other within 2 ms. And we looked for the hot key's cost of 1.22 in the join, which with all else before the
 rewrite takes only 50 ms longer. The benchmark had run the hot key back to back, and the scattered keys in turns with `deltalake`. With both in turns, the hot key took 5.9 s and 48.6 s of
 CPU, against 5.5 and 49.6, by the medians of five. The old program showed no cost either. The benchmark also looked for our client's end only every 50 ms.
+
+## A second look
+
+Nothing more was built. With ten files, at a load of 80, one run's stages took 2.1 s of CPU:
+
+| Stages | CPU s |
+|---|---|
+| Scan and shuffle the source | 0.32 |
+| The runtime filter, and the scan of the table's keys | 0.19 |
+| The join, and its shuffle | 0.50 |
+| List the files, and repartition | 0.28 |
+| Rewrite | 0.86 |
+
+Listing and repartitioning are all that a small change could spare, by cutting stretches in the join's shuffle when few files are read. They took a tenth of the
+time in each of two runs. The rewrite alone takes over half of the 1.1 s of CPU that `deltalake` needs for everything.
