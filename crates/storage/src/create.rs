@@ -59,7 +59,7 @@ pub async fn probe_create_if_absent(store: &dyn ObjectStore, folder: &Path) -> R
 
 async fn create_with_retries(store: &dyn ObjectStore, path: &Path, bytes: &Bytes) -> Result<bool> {
     let create = async || match store.put_opts(path, bytes.clone().into(), PutMode::Create.into()).await {
-        Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => match get(store, path).await? {
+        Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => match get_if_present(store, path).await? {
             Some(held) => Ok(held == *bytes),
             // S3 also reports a conflict while another write is under way, and that one may yet fail.
             None => Err(Error::Generic { store: "S3", source: format!("{path} is still being written").into() }),
@@ -70,11 +70,18 @@ async fn create_with_retries(store: &dyn ObjectStore, path: &Path, bytes: &Bytes
     Ok(create.retry(pauses.with_max_times(TRIES - 1)).when(is_transient).await?)
 }
 
-async fn get(store: &dyn ObjectStore, path: &Path) -> object_store::Result<Option<Bytes>> {
+pub async fn get_if_present(store: &dyn ObjectStore, path: &Path) -> object_store::Result<Option<Bytes>> {
     match store.get(path).await {
         Ok(found) => Ok(Some(found.bytes().await?)),
         Err(Error::NotFound { .. }) => Ok(None),
         Err(error) => Err(error),
+    }
+}
+
+pub async fn delete_if_present(store: &dyn ObjectStore, path: &Path) -> object_store::Result<()> {
+    match store.delete(path).await {
+        Err(Error::NotFound { .. }) => Ok(()),
+        deleted => deleted,
     }
 }
 
@@ -97,7 +104,7 @@ impl NumberedFiles {
 
     /// What the file holds, if it exists.
     pub async fn get(&self, number: u64) -> Result<Option<Bytes>> {
-        Ok(get(&self.store, &self.path(number)).await?)
+        Ok(get_if_present(&self.store, &self.path(number)).await?)
     }
 
     /// The store's own Unix time for when the file was written.
@@ -125,10 +132,7 @@ impl NumberedFiles {
 
     /// Deletes the file, if it exists.
     pub async fn delete(&self, number: u64) -> Result<()> {
-        match self.store.delete(&self.path(number)).await {
-            Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+        Ok(delete_if_present(&self.store, &self.path(number)).await?)
     }
 
     fn path(&self, number: u64) -> Path {

@@ -33,7 +33,7 @@ use tokio::time::{sleep, timeout};
 use url::Url;
 
 pub use braces::expand_braces;
-pub use create::{NumberedFiles, create_if_absent, probe_create_if_absent};
+pub use create::{NumberedFiles, create_if_absent, delete_if_present, get_if_present, probe_create_if_absent};
 pub use disk::{NOT_A_FILE, agree_but_for_inodes, inode_in, is_named_as_upload, version_on_disk};
 pub use folder::DATA_DRAFT_PREFIX;
 pub use list::{MAX_FILES, is_hidden, list_folder};

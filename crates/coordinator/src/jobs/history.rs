@@ -30,6 +30,7 @@ use parking_lot::Mutex;
 use reweave_operators::Rows;
 use reweave_protocol::api::{JobState, JobStatus, unix_ms};
 use reweave_scheduler::JobId;
+use reweave_storage::{delete_if_present, get_if_present};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use twox_hash::XxHash3_64;
@@ -90,18 +91,12 @@ impl Folder {
     }
 
     async fn delete(&self, kind: &str, name: &str) -> Result<()> {
-        match self.store.delete(&self.path(kind, name)).await {
-            Ok(()) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-            Err(error) => Err(error.into()),
-        }
+        Ok(delete_if_present(&self.store, &self.path(kind, name)).await?)
     }
 
     /// Whether a file of a job may be replaced or deleted: it is absent, or holds what [`History::add`] writes there.
     async fn may_touch(&self, kind: &str, name: &str) -> Result<bool> {
-        let bytes = match self.store.get(&self.path(kind, name)).await {
-            Err(object_store::Error::NotFound { .. }) => return Ok(true),
-            found => found?.bytes().await?,
-        };
+        let Some(bytes) = get_if_present(&self.store, &self.path(kind, name)).await? else { return Ok(true) };
         let first_event =
             || serde_json::Deserializer::from_reader(zstd::Decoder::new(&bytes[..]).ok()?).into_iter().next();
         Ok(match kind {

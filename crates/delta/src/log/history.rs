@@ -6,7 +6,8 @@ use delta_kernel::engine::arrow_data::EngineDataArrowExt;
 use delta_kernel::schema::{DataType, StructField, StructType};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
-use object_store::{ObjectMeta, ObjectStoreExt};
+use object_store::ObjectMeta;
+use reweave_storage::get_if_present;
 use serde_json::Value;
 
 use super::{Log, Version};
@@ -18,10 +19,7 @@ impl Log {
     /// The newest commits that are still there, from the last one back: the version, its time, and its `commitInfo`.
     pub async fn history(&self, limit: usize) -> Result<Vec<(u64, i64, Value)>> {
         let read = async |(version, file): (u64, ObjectMeta)| {
-            let bytes = match self.store.get(&file.location).await {
-                Err(object_store::Error::NotFound { .. }) => return Ok(None),
-                found => found?.bytes().await?,
-            };
+            let Some(bytes) = get_if_present(&self.store, &file.location).await? else { return Ok(None) };
             let mut actions = serde_json::Deserializer::from_slice(&bytes).into_iter::<Value>().map_while(Result::ok);
             let info = actions.find_map(|mut action| action.get_mut("commitInfo").map(Value::take)).unwrap_or_default();
             // This is the time by which an older version is chosen.

@@ -10,7 +10,7 @@ use object_store::path::Path;
 use reweave_delta::commit::{
     self, FoundCommit, JobIdentity, PendingCommit, Race, Reading, Side, Standing, Verdict, Wish, look_for,
 };
-use reweave_storage::{Access, Stores, create_if_absent, show_location};
+use reweave_storage::{Access, Stores, create_if_absent, delete_if_present, show_location};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 use url::Url;
@@ -234,10 +234,7 @@ impl Destination {
         let needless = is_needless.then(|| [records.path(0), records.path("done")]).into_iter().flatten();
         let stake = self.stake.as_deref().map(|name| site.root.clone().join(name));
         for file in stake.into_iter().chain(needless).collect::<Vec<_>>() {
-            match site.store.delete(&file).await {
-                Ok(()) | Err(object_store::Error::NotFound { .. }) => {}
-                Err(error) => return Err(site.explain(error)),
-            }
+            delete_if_present(&site.store, &file).await.map_err(|error| site.explain(error))?;
         }
         if let Some(folder) = site.folder() {
             // This fails unless it is empty.
