@@ -39,3 +39,25 @@ scheduler's must be seeded.
 **Repetition.** We searched for runs of equal lines, for functions with mostly the same pairs of words, and for public names that
 nothing uses. That found one real copy, in the table, and two unused dependencies. The other matches were signatures that a trait
 dictates, or a few lines that differ on purpose. A search of comments and serde attributes found no code that only serves older programs.
+
+## The target is missed
+
+Apart from the warehouse, the engine was to grow no larger than at 31a55ce. At 47c4b64:
+
+| | Lines |
+|---|---|
+| All of `crates/` | 69,286 |
+| Named tables and owners | 1,797 |
+| `MERGE`, `UPDATE` and `DELETE` | 833 |
+| Upkeep | 492 |
+| Exports, uploads and `input_file_name()` | 1,110 |
+| **Without those four** | **65,054** |
+| 31a55ce | 55,018 |
+
+That is 10,000 lines too many, or 18%. The four count only files that serve nothing else. The warehouse also has lines in shared files, which we did not count, so the true excess is
+somewhat less. Without its files, `sql` grew by 2,000, `scheduler` by 1,600 and `functions` by 1,200.
+
+The script had counted the commit's model checker, of 440 lines, which only tests compile. To leave it out corrects the count, and saves nothing.
+
+A second search, for runs of equal tokens too, found no dead code and saved 6 lines: reading or deleting a file that may be absent. The code that serves older releases, such as
+`format_9`, opens their stored jobs and tables, and so stays. So the excess is not repetition that such a search can see. To lose it would take fewer features or fewer rules.

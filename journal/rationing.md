@@ -20,3 +20,6 @@ added five. The gain is that waiting and oversized claims are handled in one pla
 small part of the memory. A nearly full disk cannot be promised twice. We considered two other ways, and built neither. Letting the urgent
 query use the half that is kept for large results would turn its wait into another query's failure. Taking a promise back needs the
 scheduler to hold that query's last stage, since a report is logged as it comes.
+
+**A second reading** of all seven found no more to join. The nearest pair is `room`'s promises and a `Share`, which are both given back on a drop. But a
+promise is only a count that is set against the disk's free space, and a semaphore has a fixed size.

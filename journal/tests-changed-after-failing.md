@@ -910,3 +910,21 @@ and the rule that waits run side by side was gone. Both were mended (826d01b). A
 | 6 | A source that has answered is reported again only after ten minutes | No |
 | 7 | Deaths fail a job only if chance cannot explain them | No |
 | 8 | Tasks run ahead of the log, so the last moment's work is redone. What is told or committed is still logged first | In time |
+
+## Rough's time limit, and attempts on vanished workers
+
+The reader wrote neither change.
+
+**Rough gives a job up after 12 times its calm run, and no longer 5 (f677b10).** That was raised after runs had been given up.
+
+| Question | Answer |
+|---|---|
+| Is a criterion looser? | No. The target is still 1.25 times, and no code asserts it. A job that was given up was no error: it showed an infinite time, and its rows went unchecked. One that now ends has its rows compared |
+| Are the faults the same? | In kind and rate, and they last as long as the job may. The losses of the first 5 calm times strike the same workers at the same moments |
+| Does a seed give the same run? | **No.** The span sets how many workers are kept aside to be lost, and pauses and bursts are drawn from the rest. So they strike other workers. With a calm run of 21 s, 9 are kept aside and not 4, and the old span has 204 pauses and not 208 |
+
+Verdict: sound as a measurement, since it turns "over 5 times" into a number. It mends nothing. The runs that were given up remain misses, of over 5 times, and belong beside
+any later figure. Runs from before and after the change cannot be paired by seed.
+
+**The transcript in which the oldest attempt is on a vanished worker (3d142bf)** only adds, and tests what it says. Without the `retain` of 0f47b69, the living attempt
+`map/0#2` is aborted, and the transcript fails.
