@@ -6,6 +6,7 @@
 //! ```
 //!
 //! It prints how long the workers had nothing to do before each stage, and fails if the coordinator takes too much memory.
+//! The coordinator logs its long steps.
 
 mod stand_in;
 mod statistics;
@@ -49,6 +50,9 @@ struct Arguments {
     /// Kill this many workers at once at that point
     #[arg(long, default_value_t = 0)]
     lose: usize,
+    /// All through the job, workers pause and are replaced as often as in the first run at 40 TB
+    #[arg(long)]
+    rough: bool,
     /// While the join runs, each task holds its slot for about this long
     #[arg(long, default_value_t = 0)]
     task_ms: u64,
@@ -65,7 +69,7 @@ static PEAK_BYTES: AtomicU64 = AtomicU64::new(0);
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { script, workers, scans, restart, lose, task_ms, at, most_memory } = Arguments::parse();
+    let Arguments { script, workers, scans, restart, lose, rough, task_ms, at, most_memory } = Arguments::parse();
     let folder = tempfile::tempdir()?;
     link_input(folder.path(), scans)?;
     let address = TcpListener::bind("127.0.0.1:0").await?.local_addr()?.to_string();
@@ -76,7 +80,7 @@ async fn main() -> Result<()> {
 
     let began = Instant::now();
     let stand_ins: Vec<_> = (0..workers)
-        .map(|number| tokio::spawn(StandIn::live(format!("w{number}"), address.clone(), task_ms)))
+        .map(|number| tokio::spawn(StandIn::live(format!("w{number}"), address.clone(), task_ms, rough.then_some(began))))
         .collect();
     while client.workers().await?.len() < workers {
         sleep(Duration::from_millis(10)).await;
@@ -167,7 +171,8 @@ fn link_input(folder: &Path, scans: u64) -> Result<()> {
 fn start_coordinator(address: &str, folder: &Path) -> Result<Child> {
     let program = std::env::current_exe()?.ancestors().nth(2).context("not in a target folder")?.join("reweave");
     let mut command = Command::new(&program);
-    command.args(["coordinator", "--log=warn", "--listen", address, "--state"]).arg(folder.join("state"));
+    let log = "--log=warn,reweave_coordinator::state::desk=debug";
+    command.args(["coordinator", log, "--listen", address, "--state"]).arg(folder.join("state"));
     let process = command.stdin(Stdio::null()).kill_on_drop(true).spawn();
     let process = process.with_context(|| format!("build {}", program.display()))?;
     tokio::spawn(watch_memory(process.id().context("the coordinator has ended")?));

@@ -16,12 +16,21 @@ use reweave_protocol::{Gate, VERSION};
 use reweave_scheduler::{AttemptId, Dependency, Heartbeat, Inventory, JobId, News, Order, StageId, TaskId};
 use reweave_shuffle::Read;
 use tokio::net::TcpListener;
-use tokio::time::{interval, sleep, sleep_until};
+use tokio::time::{MissedTickBehavior, interval, sleep, sleep_until};
 
 use crate::statistics::{DIGEST, pretend};
 
 /// The nightly job's join.
 const JOIN: StageId = 3;
+const HEARTBEAT_MS: u32 = 500;
+/// The faults of the simulator's `night`. For how long one worker runs, on average, until it is lost, and until it pauses.
+const LOSS_EVERY_MS: u32 = 72_000_000;
+const PAUSE_EVERY_MS: u32 = 600_000;
+const REPLACED_AFTER: Duration = Duration::from_secs(10);
+/// Now and then one worker in this many is heard only in spells, all at the same time.
+const BURST_ONE_IN: u64 = 6;
+const BURST_EVERY_S: u64 = 80;
+const BURST_S: u64 = 10;
 
 /// For each stage, when each of its tasks reached a stand-in.
 pub static ARRIVALS: Mutex<BTreeMap<StageId, Vec<Instant>>> = Mutex::new(BTreeMap::new());
@@ -40,6 +49,8 @@ pub struct StandIn {
     name: String,
     address: String,
     task_ms: u64,
+    /// If it has faults: since when, and which of the bursts are its own.
+    faults: Option<(Instant, u64)>,
     term: Option<Term>,
     outputs: BTreeSet<TaskId>,
     prefetched: Vec<(JobId, Dependency)>,
@@ -53,8 +64,17 @@ pub struct StandIn {
 }
 
 impl StandIn {
+    /// Runs one stand-in after another, as each is lost.
+    pub async fn live(name: String, coordinator: String, task_ms: u64, rough_since: Option<Instant>) {
+        for life in 0u32.. {
+            let faults = rough_since.map(|since| (since, rand::random_range(0..BURST_ONE_IN)));
+            Self { name: format!("{name}-{life}"), task_ms, faults, ..Self::default() }.listen(&coordinator).await;
+            sleep(REPLACED_AFTER).await;
+        }
+    }
+
     /// Its port is open to probes for as long as this runs.
-    pub async fn live(name: String, coordinator: String, task_ms: u64) {
+    async fn listen(self, coordinator: &str) {
         let listener = TcpListener::bind("127.0.0.1:0").await.expect("a port is free");
         let address = listener.local_addr().expect("it is bound").to_string();
         let hold_probes = async {
@@ -63,14 +83,27 @@ impl StandIn {
                 probes.push(probe);
             }
         };
-        tokio::join!(hold_probes, Self { name, address, task_ms, ..Self::default() }.work(coordinator));
+        tokio::select! {
+            () = hold_probes => panic!("a stand-in's port has failed"),
+            () = Self { address, ..self }.work(coordinator) => {}
+        }
     }
 
-    async fn work(mut self, coordinator: String) {
-        loop {
-            let _ = self.converse(&coordinator).await;
+    /// Returns when it is lost.
+    async fn work(mut self, coordinator: &str) {
+        while self.converse(coordinator).await.is_err() {
             sleep(Duration::from_millis(rand::random_range(100..300))).await;
         }
+    }
+
+    /// For how long it pauses before this heartbeat, if it does.
+    fn draw_pause(&self) -> Option<Duration> {
+        let (since, turn) = self.faults?;
+        let seconds = since.elapsed().as_secs();
+        let is_in_burst =
+            seconds % BURST_EVERY_S >= BURST_EVERY_S - BURST_S && seconds / BURST_EVERY_S % BURST_ONE_IN == turn;
+        (is_in_burst || rand::random_ratio(HEARTBEAT_MS, PAUSE_EVERY_MS))
+            .then(|| Duration::from_secs_f64(1.5 + 5.1 * rand::random::<f64>().powi(3)))
     }
 
     fn hello(&self) -> Hello {
@@ -98,7 +131,8 @@ impl StandIn {
     async fn converse(&mut self, coordinator: &str) -> Result<()> {
         let mut link = open_control(&Gate::default(), coordinator).await?;
         link.send(FromWorker::Hello(self.hello())).await?;
-        let (mut heartbeat, mut last_heard) = (interval(Duration::from_millis(500)), None::<Instant>);
+        let (mut heartbeat, mut last_heard) = (interval(Duration::from_millis(HEARTBEAT_MS.into())), None::<Instant>);
+        heartbeat.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let done = OptionFuture::from(self.computing.as_ref().map(|&(_, due)| sleep_until(due.into())));
             let replies = tokio::select! {
@@ -107,6 +141,12 @@ impl StandIn {
                     self.obey(message?.context("closed")?)?
                 }
                 _ = heartbeat.tick() => {
+                    if self.faults.is_some() && rand::random_ratio(HEARTBEAT_MS, LOSS_EVERY_MS) {
+                        return Ok(());
+                    } else if let Some(pause) = self.draw_pause() {
+                        sleep(pause).await;
+                        heartbeat.reset();
+                    }
                     let silence_ms = last_heard.map_or(0, |time| time.elapsed().as_millis() as u64);
                     vec![FromWorker::News(News::Heartbeat(Heartbeat { silence_ms, ..Default::default() }))]
                 }

@@ -12,6 +12,7 @@
 //!
 //! Invariant: neither the inbox nor the outbox is ever locked for the length of a decision.
 
+use std::any::type_name_of_val;
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
@@ -31,6 +32,8 @@ use crate::state::{BrokenInvariant, CoordinatorState, Outbox};
 
 /// No more is decided while the outbox has so much of reports and plans, or they could come faster than the log takes them.
 const MOST_WAITING_BYTES: usize = 32 << 20;
+/// A decision that keeps all others waiting for this much CPU time is logged, at the debug level.
+const LONG_STEP: Duration = Duration::from_millis(25);
 
 type Decision = Box<dyn FnOnce(&mut CoordinatorState) + Send>;
 
@@ -43,6 +46,13 @@ pub struct Desk {
     is_awaited: Notify,
     /// Goes up when the log's writer takes the outbox, and again when it has logged that. So it is odd in between.
     writes: watch::Sender<u64>,
+}
+
+fn thread_cpu_time() -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call only writes to `time`, which outlives it.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
 impl Desk {
@@ -98,11 +108,20 @@ impl Desk {
         // A few clients' questions must not take all the threads that serve the sockets.
         let mut state =
             self.state.try_lock_for(Duration::from_millis(1)).unwrap_or_else(|| block_in_place(|| self.state.lock()));
+        let began = tracing::enabled!(tracing::Level::DEBUG).then(|| (Instant::now(), thread_cpu_time()));
+        let by = type_name_of_val(&decision);
         let decided = catch_unwind(AssertUnwindSafe(|| decision(&mut state)));
         if decided.is_err() {
             state.broken.get_or_insert(BrokenInvariant { job });
         }
+        let records = state.outbox.records.len();
         self.fill_outbox(&mut state);
+        drop(state);
+        if let Some((wall, cpu)) = began.map(|(wall, cpu)| (wall.elapsed(), thread_cpu_time() - cpu))
+            && cpu >= LONG_STEP
+        {
+            tracing::debug!(cpu_ms = cpu.as_millis(), wall_ms = wall.as_millis(), records, by, "a long step");
+        }
         decided.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
