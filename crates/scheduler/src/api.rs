@@ -4,9 +4,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::prepared::PreparedShape;
 use crate::vocabulary::*;
 
-#[derive(Clone, Debug)]
+#[derive(Debug)]
 pub enum Event {
     /// Slots are shared between priorities by weight, then evenly between users, then between each user's jobs.
     /// The ordinary priority is 0. For a live job, this changes the priority and nothing else.
@@ -19,7 +20,7 @@ pub enum Event {
     StagePlanned {
         job: JobId,
         stage: StageId,
-        shape: Arc<StageShape>,
+        shape: PreparedShape,
     },
     /// The job is done, cancelled or failed. Its attempts are aborted and its outputs deleted.
     JobEnded(JobId),

@@ -25,6 +25,10 @@ use crate::vocabulary::*;
 use crate::worker::Worker;
 use crate::{attempts, disks, homes, ledger, need, retries};
 
+/// After this many launches, a step fills only the slots that have no attempt at all. The next step that changes
+/// anything goes on, as the start of a task or a tick does.
+const LAUNCHES_PER_STEP: u64 = 1_250;
+
 #[derive(Default)]
 pub(crate) struct Dispatcher {
     offers: Offers,
@@ -54,13 +58,14 @@ impl Dispatcher {
         state.is_dispatch_due = true;
     }
 
-    /// Launches all that can be launched. Small jobs take any free slot before they queue in the lane.
+    /// Launches what can be launched. Small jobs take any free slot before they queue in the lane.
     pub fn dispatch(&mut self, state: &mut State) {
         self.refresh(state);
         state.is_dispatch_due |= !state.commands.is_empty();
+        let last_launch = state.launches + LAUNCHES_PER_STEP;
         while state.is_dispatch_due {
-            self.fill_offers(state);
-            state.is_dispatch_due = self.advance_lane(state);
+            self.fill_offers(state, last_launch);
+            state.is_dispatch_due = state.launches < last_launch && self.advance_lane(state);
         }
     }
 
@@ -99,12 +104,13 @@ impl Dispatcher {
         true
     }
 
-    fn fill_offers(&mut self, state: &mut State) {
+    fn fill_offers(&mut self, state: &mut State, last_launch: u64) {
         // The jobs that have no use for the room that there is.
         let mut passed_over = Vec::new();
         loop {
             self.refresh(state);
-            let Some(slot_is_free) = self.offers.all.first().map(Offer::is_free_slot) else { return };
+            let is_due = |offer: &&Offer| state.launches < last_launch || offer.is_unclaimed();
+            let Some(slot_is_free) = self.offers.all.first().filter(is_due).map(Offer::is_free_slot) else { return };
             let fits = |it: QueuedTask| {
                 !passed_over.contains(&it.task.job) && (slot_is_free || self.may_queue_ahead(state, it))
             };

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use crate::api::Reason;
 use crate::home_map::{CommonInputs, HomeMap, ReadersByBucket};
 use crate::locations::LocationTable;
+use crate::prepared::Read;
 use crate::queue::{Queue, Urgency, WideInputs};
 use crate::sums::{Demand, Sums};
 use crate::vocabulary::*;
@@ -59,6 +60,7 @@ pub(crate) struct Stage {
     /// For each worker on which one of its attempts has succeeded or failed, whether the last of those succeeded.
     pub last_succeeded: BTreeMap<WorkerId, bool>,
 
+    pub seats: Vec<Seat>,
     pub demand: Demand,
     /// Like `demand`, but with the readers that are computing too.
     pub unfinished_readers: Demand,
@@ -121,15 +123,20 @@ pub(crate) struct Task {
     pub is_backing_off: bool,
     /// Whether `churn` has found that it outlasts most workers.
     pub is_hedged: bool,
-    pub queued: Option<Urgency>,
-    /// The worker that it is kept for until its first launch, because that worker is prefetching its input.
-    pub home: Option<WorkerId>,
     /// Whether it is queued for the sake of an idle worker. If it went to a busy one, it would be taken back for ever.
     pub was_taken_back: bool,
     /// The holder of each copy of its output that proved bad. Unlike its failures, these outlast a rerun's success.
     pub bad_copies: Vec<WorkerId>,
     /// The readers that are known to have given up the last of those copies, so that they can only mean a newer one.
     pub past_the_bad_copy: Vec<WorkerId>,
+}
+
+/// Where a task waits. It is kept apart from the far larger [`Task`], so that queueing a whole stage touches little memory.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Seat {
+    pub queued: Option<Urgency>,
+    /// The worker that it is kept for until its first launch, because that worker is prefetching its input.
+    pub home: Option<WorkerId>,
 }
 
 /// What has gone wrong with a task since it last finished.
@@ -192,13 +199,13 @@ impl Job {
 }
 
 impl Stage {
-    pub fn new(shape: Arc<StageShape>, lineage_ms: Millis) -> Self {
+    pub fn new(shape: Arc<StageShape>, reads: &[Read]) -> Self {
         let len = shape.tasks.len();
         Stage {
             common_inputs: CommonInputs::of(&shape),
             is_read: vec![false; shape.buckets as usize],
             read_buckets: 0,
-            wide_inputs: WideInputs::of(&shape),
+            wide_inputs: WideInputs::among(reads, len),
             shape,
             tasks: (0..len).map(|_| Task::default()).collect(),
             finished: 0,
@@ -206,8 +213,9 @@ impl Stage {
             readers: Vec::new(),
             terms: Sums::new(len),
             totals: Totals::default(),
-            lineage_ms,
+            lineage_ms: 0,
             last_succeeded: BTreeMap::new(),
+            seats: vec![Seat::default(); len],
             demand: Demand::new(len),
             unfinished_readers: Demand::new(len),
             must_run: 0,
@@ -243,17 +251,19 @@ impl Stage {
 
     /// What a task reads that no other task of this stage does.
     pub fn own_inputs(&self, index: u32) -> impl Iterator<Item = &Dependency> {
-        self.shape.tasks[index as usize].dependencies.iter().filter(|input| !self.common_inputs.contains(input))
+        self.inputs(index, false)
+    }
+
+    /// Those of a task's inputs that are common, or those that are not.
+    pub fn inputs(&self, index: u32, are_common: bool) -> impl Iterator<Item = &Dependency> {
+        let inputs = self.shape.tasks[index as usize].dependencies.iter().zip(self.common_inputs.starting_at(index));
+        inputs.filter_map(move |(input, &is_common)| (is_common == are_common).then_some(input))
     }
 
     /// What a task reads that others of this stage do too, from all of the producers. Most often it is a broadcast table.
     pub fn broadcasts<'a>(&'a self, index: u32, stages: &'a [Stage]) -> impl Iterator<Item = &'a Dependency> {
         let is_whole = |input: &&Dependency| input.producers.len() == stages[input.stage as usize].tasks.len();
-        self.shape.tasks[index as usize]
-            .dependencies
-            .iter()
-            .filter(|it| self.common_inputs.contains(it))
-            .filter(is_whole)
+        self.inputs(index, true).filter(is_whole)
     }
 
     pub fn set_product(&mut self, id: TaskId, product: Option<Product>) {

@@ -21,9 +21,14 @@ impl HomeMap {
     }
 
     pub fn insert(&mut self, buckets: &Range<u32>, home: WorkerId) {
+        self.workers.insert(home);
+        self.fill(buckets, home);
+    }
+
+    /// Gives more buckets to a worker that is a home already.
+    pub fn fill(&mut self, buckets: &Range<u32>, home: WorkerId) {
         self.by_bucket.resize(self.by_bucket.len().max(buckets.end as usize), None);
         self.by_bucket[buckets.start as usize..buckets.end as usize].fill(Some(home));
-        self.workers.insert(home);
     }
 
     /// Makes the worker the home of nothing. Returns whether it had been told to prefetch anything.
@@ -71,26 +76,30 @@ impl ReadersByBucket {
 
 /// The inputs that several of a stage's tasks read, such as a broadcast table or a hot bucket that is read in slices.
 /// They get no home, since all those tasks would then go to one worker.
-#[derive(Default)]
-pub(crate) struct CommonInputs(BTreeSet<(StageId, u32, u32)>);
+pub(crate) struct CommonInputs {
+    /// For each input of each task, in order, and where each task's begin.
+    is_common: Vec<bool>,
+    starts: Vec<usize>,
+}
 
 impl CommonInputs {
     pub fn of(shape: &StageShape) -> Self {
-        let tasks = (0u32..).zip(&shape.tasks);
-        let mut reads: Vec<_> =
-            tasks.flat_map(|(index, task)| task.dependencies.iter().map(move |it| (Self::key(it), index))).collect();
-        reads.sort();
-        reads.dedup();
-        Self(
-            reads.chunk_by(|a, b| a.0 == b.0).filter(|readers| readers.len() > 1).map(|readers| readers[0].0).collect(),
-        )
+        let (mut reads, mut starts) = (Vec::new(), Vec::new());
+        for task in &shape.tasks {
+            starts.push(reads.len());
+            let keys = task.dependencies.iter().map(|it| (it.stage, it.buckets.start, it.buckets.end));
+            reads.extend(keys.zip(reads.len()..).map(|(key, position)| (key, position, starts.len())));
+        }
+        reads.sort_unstable();
+        let mut is_common = vec![false; reads.len()];
+        for readers in reads.chunk_by(|a, b| a.0 == b.0).filter(|it| it[0].2 != it[it.len() - 1].2) {
+            readers.iter().for_each(|&(_, position, _)| is_common[position] = true);
+        }
+        Self { is_common, starts }
     }
 
-    pub fn contains(&self, input: &Dependency) -> bool {
-        self.0.contains(&Self::key(input))
-    }
-
-    fn key(input: &Dependency) -> (StageId, u32, u32) {
-        (input.stage, input.buckets.start, input.buckets.end)
+    /// Whether each of the task's inputs is common. Those of the later tasks follow.
+    pub fn starting_at(&self, task: u32) -> &[bool] {
+        &self.is_common[self.starts[task as usize]..]
     }
 }

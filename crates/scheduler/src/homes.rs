@@ -234,13 +234,13 @@ fn assign_tasks(state: &mut State, home: WorkerId, tasks: &[TaskId]) {
     });
     // A window's summaries, say, would else cost each task a round of its own, and a wait for any source that is late.
     let (first, stage) = (tasks[0], state.stage(tasks[0]));
-    let is_small_and_common = |input: &&Dependency| {
+    let is_small = |input: &&Dependency| {
         let totals = &state.stage(TaskId { stage: input.stage, ..first }).totals;
         let bytes = totals.output_bytes / totals.attempts.max(1) * input.producers.len() as u64;
-        stage.common_inputs.contains(input) && (1..=SMALL_INPUT_BYTES).contains(&bytes)
+        (1..=SMALL_INPUT_BYTES).contains(&bytes)
     };
-    let all = tasks.iter().flat_map(|&task| &state.shape(task).dependencies);
-    let mut common: Vec<Dependency> = all.filter(is_small_and_common).cloned().collect();
+    let all = tasks.iter().flat_map(|task| stage.inputs(task.index, true));
+    let mut common: Vec<Dependency> = all.filter(is_small).cloned().collect();
     common.sort_by_key(|it| (it.stage, it.buckets.start, it.producers.start, it.producers.end));
     common.dedup();
     inputs.extend(common);
@@ -255,7 +255,11 @@ fn add_home(state: &mut State, home: WorkerId, job: JobId, stage: StageId, bucke
 }
 
 fn prefetch(state: &mut State, home: WorkerId, job: JobId, inputs: Vec<Dependency>, expected_bytes: Option<u64>) {
-    inputs.iter().for_each(|input| add_home(state, home, job, input.stage, &input.buckets));
+    for parts in inputs.chunk_by(|a, b| a.stage == b.stage) {
+        add_home(state, home, job, parts[0].stage, &parts[0].buckets);
+        let homes = &mut state.job_mut(job).stages[parts[0].stage as usize].homes;
+        parts[1..].iter().for_each(|part| homes.fill(&part.buckets, home));
+    }
     // It ranks after every attempt, so that a small query's input never waits behind a large job's.
     let rank = 3 << 62 | state.launches;
     state.order(home, Order::Prefetch { job, inputs, rank, expected_bytes });

@@ -57,7 +57,7 @@ pub(crate) fn check_state(state: &State) {
             assert!(task.product.is_some() || task.holders.is_empty(), "{id:?} has an output but no result");
             (attempts, outputs) = (attempts + task.attempt_workers.len(), outputs + task.holders.len());
             active += state.attempts_of(id).iter().filter(|attempt| !attempt.is_blocked).count();
-            queued += usize::from(task.queued.is_some());
+            queued += usize::from(state.seat(id).queued.is_some());
         }
         assert_eq!((queued, active), (job.queue.len(), job.active_attempts as usize), "the counts of job {job_id}");
     }

@@ -78,7 +78,9 @@ impl State {
             held.any(|output| self.stage(start).locations.get(output.index) == Some(*holder))
         };
         let inputs = &self.shape(task).dependencies;
-        let awaited = self.late_since.iter().filter(|(holder, _)| inputs.iter().any(|input| serves(holder, input)));
-        awaited.map(|(_, since)| self.now - since).max().unwrap_or(0)
+        self.late_since.iter().fold(0, |longest_ms, (holder, since)| {
+            let ms = self.now - since;
+            if ms > longest_ms && inputs.iter().any(|input| serves(holder, input)) { ms } else { longest_ms }
+        })
     }
 }

@@ -4,11 +4,13 @@
 //! the two cannot disagree. Applying a record decides nothing: it only marks what must be looked at again.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::ops::Range;
 
 use crate::api::*;
 use crate::attempts::WITNESSES;
 use crate::graph::{Failures, Job, Stage};
+use crate::prepared::{Read, reads_of};
+use crate::queue::merge;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Worker};
@@ -21,12 +23,22 @@ pub(crate) fn record(state: &mut State, record: Record) {
     state.commands.push(Command::Record(record));
 }
 
+/// The same for a stage, whose tasks it leaves for the caller to review.
+pub(crate) fn record_stage(state: &mut State, job: JobId, stage: StageId, new: Stage, reads: &[Read]) {
+    state.commands.push(Command::Record(Record::StagePlanned { job, stage, shape: new.shape.clone() }));
+    add_stage(state, job, new, reads);
+}
+
 pub(crate) fn apply(state: &mut State, record: &Record) {
     match *record {
         Record::JobSubmitted { job, ref user, priority } => {
             state.jobs.entry(job).or_insert(Job { user: user.clone(), ..Job::default() }).priority = priority;
         }
-        Record::StagePlanned { job, stage, ref shape } => add_stage(state, job, stage, shape),
+        Record::StagePlanned { job, stage, ref shape } => {
+            let reads = reads_of(shape);
+            add_stage(state, job, Stage::new(shape.clone(), &reads), &reads);
+            state.stale_tasks.extend((0..shape.tasks.len() as u32).map(|index| TaskId { job, stage, index }));
+        }
         Record::JobEnded { job } => remove_job(state, job),
         Record::TaskLaunched { attempt, worker } => add_attempt(state, attempt, worker),
         Record::TaskStarted { attempt, run, worker, .. } => start_attempt(state, attempt.task, worker, run),
@@ -65,17 +77,14 @@ pub(crate) fn apply(state: &mut State, record: &Record) {
     }
 }
 
-fn add_stage(state: &mut State, job: JobId, stage: StageId, shape: &Arc<StageShape>) {
+fn add_stage(state: &mut State, job: JobId, mut new: Stage, reads: &[Read]) {
     let stages = &mut state.jobs.get_mut(&job).expect("the job is live").stages;
-    let inputs: BTreeSet<StageId> =
-        shape.tasks.iter().flat_map(|task| &task.dependencies).map(|input| input.stage).collect();
-    let mut lineage_ms = 0;
-    let reader = stage;
-    for stage in inputs {
+    let (reader, shape) = (stages.len() as StageId, &new.shape);
+    for stage in reads.chunk_by(|a, b| a.stage == b.stage).map(|reads| reads[0].stage) {
         let input = &mut stages[stage as usize];
         input.has_readers = true;
         input.readers.push(reader);
-        lineage_ms = lineage_ms.max(input.lineage_ms + input.totals.mean_ms());
+        new.lineage_ms = new.lineage_ms.max(input.lineage_ms + input.totals.mean_ms());
         state.stale_tasks.extend(input.missing.iter().map(|&index| TaskId { job, stage, index }));
     }
     for input in shape.tasks.iter().flat_map(|task| &task.dependencies).filter(|_| !shape.is_preliminary) {
@@ -83,8 +92,7 @@ fn add_stage(state: &mut State, job: JobId, stage: StageId, shape: &Arc<StageSha
         let buckets = is_read.iter_mut().skip(input.buckets.start as usize).take(input.buckets.len());
         buckets.for_each(|is_read| *read_buckets += usize::from(!std::mem::replace(is_read, true)));
     }
-    stages.push(Stage::new(shape.clone(), lineage_ms));
-    state.stale_tasks.extend((0..shape.tasks.len() as u32).map(|index| TaskId { job, stage, index }));
+    stages.push(new);
 }
 
 fn remove_job(state: &mut State, id: JobId) {
@@ -92,15 +100,22 @@ fn remove_job(state: &mut State, id: JobId) {
     fallback::handle_job_ended(state, id);
     let tasks = TaskId { job: id, stage: 0, index: 0 }..TaskId { job: id, stage: StageId::MAX, index: 0 };
     state.stale_tasks.extract_if(tasks.clone(), |_| true).for_each(drop);
-    for worker in job.workers {
+    for &worker in &job.workers {
         if state.workers.contains_key(&worker) {
             let Worker { outputs, attempts, saves, largest_output_bytes, .. } = state.worker_mut(worker);
             *largest_output_bytes = 0;
             saves.under_way.retain(|task, _| task.job != id);
-            outputs.extract_if(tasks.clone(), |_| true).for_each(drop);
+            remove_range(outputs, &tasks);
             attempts.retain(|task, _| task.job != id);
         }
     }
+    state.remains.push(job);
+}
+
+/// Cuts the range out, which is far quicker than removing its tasks one by one.
+fn remove_range(tasks: &mut BTreeSet<TaskId>, range: &Range<TaskId>) {
+    let later = tasks.split_off(&range.start).split_off(&range.end);
+    merge(tasks, later);
 }
 
 fn remove_worker(state: &mut State, id: WorkerId, evidence: Evidence) {

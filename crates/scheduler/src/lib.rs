@@ -79,6 +79,7 @@ mod locations;
 mod need;
 mod offers;
 mod overflow;
+mod prepared;
 mod queue;
 mod results;
 mod retries;
@@ -95,10 +96,9 @@ mod waits;
 mod worker;
 mod zones;
 
-use std::sync::Arc;
-
 pub use api::*;
 pub use config::*;
+pub use prepared::PreparedShape;
 pub use vocabulary::*;
 
 /// The scheduler's own clock advances by no more than this from one tick to the next. A longer gap means that the
@@ -157,6 +157,7 @@ impl Scheduler {
         let state = &mut self.state;
         state.now = (state.now + now.saturating_sub(self.last_event)).min(self.last_tick + LONGEST_GAP_MS);
         self.last_event = self.last_event.max(now);
+        state.remains.clear();
         match event {
             Event::JobSubmitted { job, user, priority }
                 if state.jobs.get(&job).is_none_or(|it| it.priority != priority) =>
@@ -263,15 +264,16 @@ impl Scheduler {
         state.publish_due_locations();
     }
 
-    fn handle_stage(&mut self, job: JobId, stage: StageId, shape: Arc<StageShape>) {
-        let state = &mut self.state;
+    fn handle_stage(&mut self, job: JobId, stage: StageId, shape: PreparedShape) {
+        let (state, PreparedShape { stage: new, reads }) = (&mut self.state, shape);
         let Some(known) = state.jobs.get(&job).filter(|known| known.stages.len() <= stage as usize) else { return };
-        if known.stages.len() < stage as usize || !known.has_inputs_of(&shape) {
+        if known.stages.len() < stage as usize || !known.has_inputs_of(&new.shape) {
             let error = format!("stage {stage} is out of order, or reads outputs that were never planned");
             return state.fail_job(job, error);
         }
-        ledger::record(state, Record::StagePlanned { job, stage, shape });
+        ledger::record_stage(state, job, stage, *new, &reads);
         homes::handle_stage_planned(state, job, stage);
+        need::review_new_stage(state, job, stage, &reads);
         if state.is_finished(job, stage) {
             state.commands.push(Command::StageFinished { job, stage });
         }
@@ -337,6 +339,14 @@ impl Scheduler {
         self.forget_connection(worker);
         homes::forget_worker(&mut self.state, worker);
         ledger::record(&mut self.state, Record::WorkerLost { worker, evidence });
+    }
+
+    /// What is left of a job that the last step has ended, and how many tasks it had. A large one takes long to free, so
+    /// the caller may do that elsewhere. Otherwise the next step does.
+    pub fn take_remains(&mut self) -> Option<(impl Send + use<>, usize)> {
+        let job = self.state.remains.pop()?;
+        let tasks = job.stages.iter().map(|stage| stage.tasks.len()).sum();
+        Some((job, tasks))
     }
 
     /// Says that a worker has the name which `first` had before it, so that their failures count as one worker's.

@@ -7,9 +7,13 @@
 //! Whatever changes a fact marks the task as stale, and [`review_stale_tasks`] applies the rule until none is left.
 //! A review may make other tasks stale: need flows from readers to producers, and readiness from producers to readers.
 
+use std::collections::BTreeMap;
+
 use crate::churn::HEDGED_ATTEMPTS;
 use crate::config::TICK_MS;
-use crate::queue::Urgency;
+use crate::graph::Stage;
+use crate::prepared::Read;
+use crate::queue::{Urgency, merge};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
@@ -24,6 +28,11 @@ pub(crate) fn review_stale_tasks(state: &mut State) {
         while let Some(task) = state.stale_tasks.pop_last() {
             review(state, task);
         }
+        // A worker brings all its outputs back at once. Readers that were reviewed sooner would wait for each in turn.
+        if !state.woken_readers.is_empty() {
+            state.stale_tasks = std::mem::take(&mut state.woken_readers);
+            continue;
+        }
         fallback::take_turns(state);
         // A queued task finds out about a missing input when its turn comes, but all attempts on workers must be
         // reviewed. Further losses in a stage block few more, so those cause at most one such review for each tick.
@@ -33,6 +42,32 @@ pub(crate) fn review_stale_tasks(state: &mut State) {
         (state.has_stale_attempts, state.next_attempt_review) = (false, state.now + TICK_MS);
         state.stale_tasks.extend(state.workers.values().flat_map(|worker| worker.attempts.keys()));
     }
+}
+
+/// Concludes of all of a new stage's tasks what [`review`] would of each: they have no output, and must run.
+pub(crate) fn prepare_new_stage(new: &mut Stage) {
+    new.tasks.iter_mut().for_each(|task| (task.must_run, task.needs_input) = (true, true));
+    new.must_run = new.tasks.len() as u32;
+    if !new.shape.durable {
+        new.missing = (0..new.must_run).collect();
+    }
+}
+
+/// Does the rest once the job has the stage, and queues its tasks. The missing outputs that they read are stale already.
+pub(crate) fn review_new_stage(state: &mut State, job: JobId, stage: StageId, reads: &[Read]) {
+    let stages = &mut state.job_mut(job).stages;
+    for Read { stage, producers, readers } in reads {
+        stages[*stage as usize].demand.count_readers(producers, *readers as i32);
+        stages[*stage as usize].unfinished_readers.count_readers(producers, *readers as i32);
+    }
+    let count = stages[stage as usize].must_run;
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for task in (0..count).map(|index| TaskId { job, stage, index }) {
+        state.seat_mut(task).queued = Some(Urgency::Ordinary);
+        groups.entry(state.group(task)).or_default().push(state.queue_entry(task, Urgency::Ordinary));
+    }
+    state.job_mut(job).queue.insert_all(groups);
+    state.reviews += u64::from(count);
 }
 
 /// Decides whether the task must run, which of its attempts stay, and whether it is queued.
@@ -136,7 +171,7 @@ fn locate_output(state: &mut State, id: TaskId) -> Reachability {
     } else if stage.missing.remove(&id.index) {
         let waiters = stage.waiters.remove(&id.index).unwrap_or_default();
         let is_whole = stage.missing.is_empty();
-        state.stale_tasks.extend(waiters);
+        merge(&mut state.woken_readers, waiters);
         state.is_dispatch_due = true;
         if is_whole {
             state.publish_locations(id.job, id.stage);
@@ -153,7 +188,7 @@ fn set_must_run(state: &mut State, id: TaskId, must_run: bool) {
     let (earlier, later) = state.job_mut(id.job).stages.split_at_mut(id.stage as usize);
     let stage = &mut later[0];
     for input in &stage.shape.tasks[id.index as usize].dependencies {
-        earlier[input.stage as usize].unfinished_readers.count_reader(&input.producers, must_run);
+        earlier[input.stage as usize].unfinished_readers.count_readers(&input.producers, if must_run { 1 } else { -1 });
     }
     stage.must_run = if must_run { stage.must_run + 1 } else { stage.must_run - 1 };
     if stage.is_evicted && stage.must_run == 0 {

@@ -36,6 +36,11 @@ impl Offer {
         self.level < FULL
     }
 
+    /// Whether one of its slots has not even a blocked attempt.
+    pub fn is_unclaimed(&self) -> bool {
+        self.attempts_per_slot == 0
+    }
+
     pub fn turn(&self) -> Turn {
         (self.level, self.last_launch, self.worker)
     }

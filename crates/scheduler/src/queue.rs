@@ -3,10 +3,10 @@
 //! After a shuffle nearly every task reads every producer, so one missing output holds up all of them. They stay queued
 //! meanwhile, and wait as a [`Group`]: one look tells that none of them can run, and none is touched when the output is back.
 
-use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use crate::prepared::Read;
 use crate::vocabulary::*;
 
 /// An input is wide if one task in this many of a stage reads it.
@@ -15,9 +15,9 @@ const WIDE_ONE_IN: usize = 16;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct QueuedTask {
     pub urgency: Urgency,
-    /// The logarithm of its input's size. Large tasks start first, but only by powers of two, so that tasks of like
+    /// The leading zeros of its input's size. Large tasks start first, but only by powers of two, so that tasks of like
     /// size start in order and read neighbouring parts of their producers' files.
-    pub size: Reverse<Option<u32>>,
+    pub smallness: u32,
     pub task: TaskId,
 }
 
@@ -45,13 +45,9 @@ pub(crate) enum Group {
 pub(crate) struct WideInputs(Vec<(StageId, Range<u32>)>);
 
 impl WideInputs {
-    pub fn of(shape: &StageShape) -> Self {
-        let mut readers = BTreeMap::<_, usize>::new();
-        for Dependency { stage, producers, .. } in shape.tasks.iter().flat_map(|task| &task.dependencies) {
-            *readers.entry((*stage, producers.start, producers.end)).or_default() += 1;
-        }
-        let wide = readers.into_iter().filter(|&(_, count)| count > 1 && count * WIDE_ONE_IN >= shape.tasks.len());
-        Self(wide.map(|((stage, start, end), _)| (stage, start..end)).take(u64::BITS as usize).collect())
+    pub fn among(reads: &[Read], tasks: usize) -> Self {
+        let wide = reads.iter().filter(|read| read.readers > 1 && read.readers * WIDE_ONE_IN >= tasks);
+        Self(wide.map(|read| (read.stage, read.producers.clone())).take(u64::BITS as usize).collect())
     }
 
     /// The bits of those that the task reads.
@@ -75,12 +71,31 @@ pub(crate) struct Queue {
     pub changed_homes: BTreeSet<WorkerId>,
 }
 
+/// It costs in proportion to the smaller set.
+pub(crate) fn merge<T: Ord>(all: &mut BTreeSet<T>, mut more: BTreeSet<T>) {
+    if all.len() < more.len() {
+        std::mem::swap(all, &mut more);
+    }
+    all.extend(more);
+}
+
 impl Queue {
     pub fn insert(&mut self, entry: QueuedTask, group: Group) {
         assert!(self.all.insert(entry), "a task is queued only once");
         if entry.urgency == Urgency::Ordinary {
             self.groups.entry(group).or_default().insert(entry);
             self.note_if_first(entry, group);
+        }
+    }
+
+    /// Like [`Self::insert`] for each of these tasks of ordinary urgency, but builds the sets without searching them.
+    pub fn insert_all(&mut self, groups: BTreeMap<Group, Vec<QueuedTask>>) {
+        merge(&mut self.all, groups.values().flatten().copied().collect());
+        for (group, tasks) in groups {
+            let tasks = BTreeSet::from_iter(tasks);
+            let first = *tasks.first().expect("no group is empty");
+            merge(self.groups.entry(group).or_default(), tasks);
+            self.note_if_first(first, group);
         }
     }
 
@@ -109,8 +124,8 @@ impl Queue {
     }
 
     pub fn first_backup(&self) -> Option<QueuedTask> {
-        let (size, task) = (Reverse(Some(u32::MAX)), TaskId { job: 0, stage: 0, index: 0 });
-        self.all.range(QueuedTask { urgency: Urgency::Replacement, size, task }..).next().copied()
+        let task = TaskId { job: 0, stage: 0, index: 0 };
+        self.all.range(QueuedTask { urgency: Urgency::Replacement, smallness: 0, task }..).next().copied()
     }
 
     pub fn group(&self, group: Group) -> &BTreeSet<QueuedTask> {

@@ -10,7 +10,7 @@ use crate::api::Command;
 use crate::config::Config;
 use crate::deaths::Deaths;
 use crate::fallback::Fallback;
-use crate::graph::{Job, Stage, Task};
+use crate::graph::{Job, Seat, Stage, Task};
 use crate::queue::{Group, QueuedTask, Urgency};
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability, Worker};
@@ -49,6 +49,8 @@ pub(crate) struct State {
 
     /// The tasks whose facts have changed since `need` last reviewed them.
     pub stale_tasks: BTreeSet<TaskId>,
+    /// The readers whose awaited input is back. They become stale when no other task is.
+    pub woken_readers: BTreeSet<TaskId>,
     /// Whether an output that has readers has gone missing since all attempts were last reviewed, and when they next may be.
     pub has_stale_attempts: bool,
     pub next_attempt_review: Millis,
@@ -60,6 +62,8 @@ pub(crate) struct State {
     /// The jobs that will fail at the end of this step, with their errors.
     pub failed_jobs: BTreeMap<JobId, String>,
     pub commands: Vec<Command>,
+    /// See [`Scheduler::take_remains`](crate::Scheduler::take_remains).
+    pub remains: Vec<Job>,
 }
 
 /// Look-ups. All but `find_task` and `find_attempt` panic unless the id is live, so ids from outside go through those.
@@ -112,6 +116,14 @@ impl State {
 
     pub fn task_mut(&mut self, id: TaskId) -> &mut Task {
         &mut self.stage_mut(id).tasks[id.index as usize]
+    }
+
+    pub fn seat(&self, id: TaskId) -> Seat {
+        self.stage(id).seats[id.index as usize]
+    }
+
+    pub fn seat_mut(&mut self, id: TaskId) -> &mut Seat {
+        &mut self.stage_mut(id).seats[id.index as usize]
     }
 
     /// Marks the worker as stale, since any change may alter what it can take.
@@ -200,11 +212,15 @@ impl State {
         })
     }
 
+    pub fn queue_entry(&self, task: TaskId, urgency: Urgency) -> QueuedTask {
+        QueuedTask { urgency, smallness: self.shape(task).input_bytes.leading_zeros(), task }
+    }
+
     /// The group that the task is in while it is queued.
     pub fn group(&self, id: TaskId) -> Group {
         let homeless =
             || Group::Homeless { stage: id.stage, inputs: self.stage(id).wide_inputs.read_by(self.shape(id)) };
-        self.task(id).home.map_or_else(homeless, Group::Home)
+        self.seat(id).home.map_or_else(homeless, Group::Home)
     }
 
     /// The job to end when the disks are full: of those that hold enough to matter, the one of lowest priority, and
@@ -259,26 +275,23 @@ impl State {
 
     /// Puts the task in its job's queue, moves it there, or with `None` takes it out.
     pub fn set_queued(&mut self, task: TaskId, urgency: Option<Urgency>) {
-        let old = std::mem::replace(&mut self.task_mut(task).queued, urgency);
+        let old = std::mem::replace(&mut self.seat_mut(task).queued, urgency);
         if old == urgency {
             return;
         }
         self.is_dispatch_due = true;
-        let (size, group) = (Reverse(self.shape(task).input_bytes.checked_ilog2()), self.group(task));
+        let group = self.group(task);
+        let [old, new] = [old, urgency].map(|urgency| urgency.map(|it| self.queue_entry(task, it)));
         let queue = &mut self.job_mut(task.job).queue;
-        if let Some(urgency) = old {
-            queue.remove(QueuedTask { urgency, size, task }, group);
-        }
-        if let Some(urgency) = urgency {
-            queue.insert(QueuedTask { urgency, size, task }, group);
-        }
+        old.into_iter().for_each(|entry| queue.remove(entry, group));
+        new.into_iter().for_each(|entry| queue.insert(entry, group));
     }
 
     pub fn set_home(&mut self, task: TaskId, home: Option<WorkerId>) {
-        let urgency = self.task(task).queued;
+        let Some(urgency) = self.seat(task).queued else { return self.seat_mut(task).home = home };
         self.set_queued(task, None);
-        self.task_mut(task).home = home;
-        self.set_queued(task, urgency);
+        self.seat_mut(task).home = home;
+        self.set_queued(task, Some(urgency));
     }
 }
 

@@ -63,31 +63,31 @@ impl Demand {
     pub fn change(&mut self, range: &Range<u32>, adding: bool, missing: &BTreeSet<u32>) -> Vec<u32> {
         let mut affected = Vec::new();
         if !adding {
-            self.count_reader(range, false);
+            self.count_readers(range, -1);
         }
         self.find_unwanted(1, range, missing, &mut affected);
         if adding {
-            self.count_reader(range, true);
+            self.count_readers(range, 1);
         }
         affected
     }
 
-    /// Adds or removes a reader. It works from the leaves up, so that a narrow range touches only a few nodes.
-    pub fn count_reader(&mut self, range: &Range<u32>, adding: bool) {
+    /// Adds or removes readers. It works from the leaves up, so that a narrow range touches only a few nodes.
+    pub fn count_readers(&mut self, range: &Range<u32>, more: i32) {
         let [mut start, mut end] = [range.start, range.end].map(|bound| self.0.len() / 2 + bound as usize);
         while start < end {
             if start % 2 == 1 {
-                self.count_at(start, adding);
+                self.count_at(start, more);
             }
             if end % 2 == 1 {
-                self.count_at(end - 1, adding);
+                self.count_at(end - 1, more);
             }
             (start, end) = (start.div_ceil(2), end / 2);
         }
     }
 
-    fn count_at(&mut self, mut node: usize, adding: bool) {
-        self.0[node].readers = self.0[node].readers.wrapping_add_signed(if adding { 1 } else { -1 });
+    fn count_at(&mut self, mut node: usize, more: i32) {
+        self.0[node].readers = self.0[node].readers.wrapping_add_signed(more);
         while node > 0 {
             let is_covered = |half: usize| self.0.get(half).is_some_and(|half| half.is_covered);
             let is_covered = self.0[node].readers > 0 || (is_covered(2 * node) && is_covered(2 * node + 1));

@@ -44,7 +44,7 @@ impl Cluster {
     fn plan(&mut self, stage: StageId, reads: impl Fn(u32) -> Vec<Dependency>) {
         let tasks = (0..self.tasks).map(|index| TaskShape { dependencies: reads(index), input_bytes: 1 }).collect();
         let shape = Arc::new(StageShape { tasks, durable: stage == 1, buckets: self.tasks, is_preliminary: false });
-        self.tell(Event::StagePlanned { job: 0, stage, shape });
+        self.tell(Event::StagePlanned { job: 0, stage, shape: shape.into() });
     }
 
     fn tell(&mut self, event: Event) {
@@ -153,4 +153,27 @@ fn so_does_one_with_a_takeover_after_a_loss() {
         cluster.lose_a_worker();
         cluster.take_over();
     });
+}
+
+#[test]
+fn a_worker_that_returns_with_many_outputs_wakes_each_reader_once() {
+    let mut cluster = Cluster::reading(100, 1 << 20);
+    cluster.tell(Event::Disconnected(0));
+    cluster.wait_for_tasks();
+    let readers: usize = cluster.workers.values().map(|worker| worker.running.len()).sum();
+    let (before, inventory) = (cluster.scheduler.reviews(), cluster.workers[&0].clone());
+    cluster.tell(Event::Connected { worker: 0, slots: 1, memory: 1 << 30, zone: String::new(), inventory });
+    let reviews = (cluster.scheduler.reviews() - before) as usize;
+    assert!((readers..2 * readers).contains(&reviews), "{reviews} reviews for {readers} readers");
+}
+
+#[test]
+fn a_large_clusters_slots_are_filled_at_once_and_its_queues_over_several_steps() {
+    let mut cluster = Cluster::reading(1_600, 1 << 30);
+    let launched = |cluster: &Cluster| cluster.workers.values().map(|worker| worker.running.len()).sum::<usize>();
+    assert_eq!(launched(&cluster), 1_600);
+    let (id, first) = cluster.workers.iter().find_map(|(&id, it)| Some((id, *it.running.first()?))).unwrap();
+    cluster.tell(Event::News(id, News::Computing(first)));
+    cluster.tell(Event::Tick);
+    assert_eq!(launched(&cluster), 2 * 1_600);
 }

@@ -359,7 +359,7 @@ impl Player {
         });
         let stage = self.stages.iter().filter(|stage| stage.1 == self.job).count() as StageId;
         self.stages.push((name.into(), self.job, stage, shape.clone()));
-        self.tell(Event::StagePlanned { job: self.job, stage, shape });
+        self.tell(Event::StagePlanned { job: self.job, stage, shape: shape.into() });
     }
 
     fn wait(&mut self, ms: Millis) {

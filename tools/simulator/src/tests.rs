@@ -573,7 +573,8 @@ fn tasks_that_fail_together_are_not_retried_together() {
         );
     }
     scheduler.step(0, Event::JobSubmitted { job: 0, user: "ann".into(), priority: 0 });
-    for (worker, attempt) in launches(scheduler.step(0, Event::StagePlanned { job: 0, stage: 0, shape })) {
+    for (worker, attempt) in launches(scheduler.step(0, Event::StagePlanned { job: 0, stage: 0, shape: shape.into() }))
+    {
         let failure = News::Failed(attempt, Failure::Transient("slow down".into()));
         assert_eq!(launches(scheduler.step(0, Event::News(worker, failure))), []);
     }

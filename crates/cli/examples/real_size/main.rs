@@ -80,7 +80,9 @@ async fn main() -> Result<()> {
 
     let began = Instant::now();
     let stand_ins: Vec<_> = (0..workers)
-        .map(|number| tokio::spawn(StandIn::live(format!("w{number}"), address.clone(), task_ms, rough.then_some(began))))
+        .map(|number| {
+            tokio::spawn(StandIn::live(format!("w{number}"), address.clone(), task_ms, rough.then_some(began)))
+        })
         .collect();
     while client.workers().await?.len() < workers {
         sleep(Duration::from_millis(10)).await;

@@ -467,7 +467,8 @@ impl Driver {
 
     /// Never returns if the job has ended, since this future is then about to be dropped.
     async fn add_stage(&self, planned: PlannedStage) -> (StageId, impl Future<Output = Reports> + use<>) {
-        match self.decide(|state| state.add_stage(self.id, planned)) {
+        let stage = planned.into();
+        match self.decide(|state| state.add_stage(self.id, stage)) {
             Some(stage) => stage,
             None => std::future::pending().await,
         }

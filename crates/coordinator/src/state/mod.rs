@@ -30,12 +30,10 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::jobs::ledger::Ledger;
 use crate::jobs::submission;
-use crate::log::record::{
-    Batch, JobRequest, Outcome, PlannedStage, Record, Script, Urgency, WorkerIdentity, workers_in,
-};
+use crate::log::record::{Batch, JobRequest, Outcome, Record, Script, Urgency, WorkerIdentity, workers_in};
 use crate::log::replay::Inherited;
 use crate::options::Options;
-use crate::state::stages::{Reports, Stages};
+use crate::state::stages::{NewStage, Reports, Stages};
 
 /// How long jobs wait for the rest of the expected workers, once the first has joined.
 const WAIT_FOR_WORKERS_MS: Millis = 10_000;
@@ -266,6 +264,9 @@ impl CoordinatorState {
             self.scheduler.step(now, event)
         });
         let Ok(commands) = catch_unwind(step) else { return self.broken = Some(BrokenInvariant { job }) };
+        if let Some((remains, tasks)) = self.scheduler.take_remains() {
+            stages::free(remains, tasks);
+        }
         let (mut advanced, mut failed) = (Vec::new(), Vec::new());
         for command in commands {
             match command {
@@ -439,12 +440,11 @@ impl CoordinatorState {
     pub fn add_stage(
         &mut self,
         job: JobId,
-        planned: PlannedStage,
+        NewStage { planned, shape }: NewStage,
     ) -> Option<(StageId, impl Future<Output = Reports> + use<>)> {
         let stages = &self.jobs.get(&job).filter(|job| matches!(job.phase, Phase::Running))?.stages;
         let stage = stages.find(planned.fingerprint).unwrap_or(stages.count());
         if stage == stages.count() {
-            let shape = Arc::new(planned.shape());
             self.record(Record::Stage(job, stage, Arc::new(planned)));
             self.step(Event::StagePlanned { job, stage, shape });
         }

@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use reweave_operators::Report;
-use reweave_scheduler::{self as scheduler, StageId};
+use reweave_scheduler::{self as scheduler, PreparedShape, StageId};
 use tokio::sync::watch;
+use tokio::task::block_in_place;
 
 use crate::log::record::{PlannedStage, Record};
 
@@ -36,13 +37,30 @@ struct Stage {
     finished: watch::Sender<Option<Reports>>,
 }
 
-impl Drop for Stage {
-    /// Freeing the reports of a large job would hold up all decisions for a quarter of a second.
+impl Drop for Stages {
     fn drop(&mut self) {
-        if self.reports.len() >= MANY_TASKS {
-            let reports = (std::mem::take(&mut self.reports), std::mem::take(&mut self.finished));
-            let _ = std::thread::Builder::new().spawn(|| drop(reports));
-        }
+        let tasks = self.stages.iter().map(|stage| stage.reports.len()).sum();
+        free(std::mem::take(&mut self.stages), tasks);
+    }
+}
+
+/// Frees what was kept for a job's tasks. For a large job, that would hold up all decisions for a quarter of a second.
+pub fn free(remains: impl Send + 'static, tasks: usize) {
+    if tasks >= MANY_TASKS {
+        let _ = std::thread::Builder::new().spawn(|| drop(remains));
+    }
+}
+
+/// A stage with all that can be worked out before it is decided on.
+pub struct NewStage {
+    pub planned: PlannedStage,
+    pub shape: PreparedShape,
+}
+
+impl From<PlannedStage> for NewStage {
+    fn from(planned: PlannedStage) -> Self {
+        let prepare = || Arc::new(planned.shape()).into();
+        Self { shape: if planned.tasks.len() >= MANY_TASKS { block_in_place(prepare) } else { prepare() }, planned }
     }
 }
 

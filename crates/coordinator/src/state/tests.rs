@@ -6,6 +6,7 @@ use tokio::sync::mpsc::unbounded_channel;
 
 use super::*;
 use crate::jobs::event::PlannedTask;
+use crate::log::record::PlannedStage;
 
 const TERM: Term = Term { log: 7, epoch: 0 };
 
@@ -190,14 +191,14 @@ fn a_worker_keeps_only_the_stages_that_its_last_coordinator_logged_however_many_
     let job = submit(&mut state, "ann", 0).unwrap();
     // Each term logs one stage, and dies before it has logged another.
     for epoch in 1..=3 {
-        state.add_stage(job, PlannedStage { fingerprint: epoch.into(), ..two_tasks() });
+        state.add_stage(job, PlannedStage { fingerprint: epoch.into(), ..two_tasks() }.into());
         let logged = state.outbox.records.len();
-        state.add_stage(job, two_tasks());
+        state.add_stage(job, two_tasks().into());
         state.outbox.records.truncate(logged);
         state = log.succeed(state, epoch);
     }
     // The workers are late, and this term has by then given the next number to a stage of its own.
-    state.add_stage(job, PlannedStage { fingerprint: 4, ..two_tasks() });
+    state.add_stage(job, PlannedStage { fingerprint: 4, ..two_tasks() }.into());
     for (epoch, name) in [(0, "w0"), (1, "w1"), (2, "w2")] {
         let sent = greeting(&mut state, Hello { term: Some(Term { epoch, ..TERM }), ..hello(name, 1, name) });
         assert!(matches!(&sent[0], ToWorker::Welcome { live, .. } if live.0[&job] == epoch as u32 + 1), "{sent:?}");
@@ -210,7 +211,7 @@ fn a_launch_that_was_never_logged_does_not_share_its_number_with_the_next_on_tha
     let gone = connect(&mut old, hello("gone", 1, "a:1")).unwrap();
     let job = submit(&mut old, "ann", 0).unwrap();
     old.handle_probe(gone, Probe::Gone);
-    old.add_stage(job, two_tasks());
+    old.add_stage(job, two_tasks().into());
 
     let mut returning = Hello { term: Some(TERM), ..hello("w", 1, "b:1") };
     let attempt = |index| scheduler::AttemptId { task: TaskId { job, stage: 0, index }, number: 1 };
@@ -245,7 +246,7 @@ fn a_successor_plans_a_new_job_for_all_the_workers_that_it_inherits() {
     let workers = || [hello("w1", 1, "a:1"), hello("w2", 1, "b:1")];
     workers().into_iter().for_each(|hello| _ = connect(&mut old, hello));
     let job = submit(&mut old, "ann", 0).unwrap();
-    old.add_stage(job, two_tasks());
+    old.add_stage(job, two_tasks().into());
 
     let mut new = Replay::default().succeed(old, 1);
     let job = submit(&mut new, "bob", 0).unwrap();
@@ -263,7 +264,7 @@ fn the_last_report_of_a_query_ends_it_and_nothing_before_that_hurries_the_log() 
     let sender = state.workers[&worker].link.as_ref().unwrap().sender.clone();
     let job = submit(&mut state, "ann", 0).unwrap();
     state.outbox = Outbox::default();
-    let (stage, _) = state.add_stage(job, PlannedStage { durable: true, ..two_tasks() }).unwrap();
+    let (stage, _) = state.add_stage(job, PlannedStage { durable: true, ..two_tasks() }.into()).unwrap();
     state.expect_result(job, 0, LastStage { stage, schema: Bytes::new(), needs_commit: false });
 
     let is_awaited = [0, 1].map(|index| {
