@@ -69,6 +69,12 @@ impl Dispatcher {
         }
     }
 
+    /// Leaves all launches to the next step, even if that is only a heartbeat's.
+    pub fn put_off(&mut self, state: &mut State) {
+        self.refresh(state);
+        state.is_dispatch_due = true;
+    }
+
     /// Brings the queues and the offers up to date with the facts.
     fn refresh(&mut self, state: &mut State) {
         need::review_stale_tasks(state);

@@ -104,6 +104,8 @@ pub use vocabulary::*;
 /// The scheduler's own clock advances by no more than this from one tick to the next. A longer gap means that the
 /// coordinator was paused or has fallen behind, and no worker should be blamed for that time.
 const LONGEST_GAP_MS: Millis = 5 * TICK_MS;
+/// To add a stage of this many tasks is work enough for one step. The next launches them.
+const HUGE_STAGE_TASKS: usize = 50_000;
 
 #[derive(Default)]
 pub struct Scheduler {
@@ -158,6 +160,8 @@ impl Scheduler {
         state.now = (state.now + now.saturating_sub(self.last_event)).min(self.last_tick + LONGEST_GAP_MS);
         self.last_event = self.last_event.max(now);
         state.remains.clear();
+        let is_long =
+            matches!(&event, Event::StagePlanned { shape, .. } if shape.stage.tasks.len() >= HUGE_STAGE_TASKS);
         match event {
             Event::JobSubmitted { job, user, priority }
                 if state.jobs.get(&job).is_none_or(|it| it.priority != priority) =>
@@ -181,7 +185,10 @@ impl Scheduler {
             self.state.commands.push(Command::JobFailed { job, error });
         }
         // Recovery needs no path of its own: a lost output is a missing output.
-        self.dispatcher.dispatch(&mut self.state);
+        match is_long {
+            true => self.dispatcher.put_off(&mut self.state),
+            false => self.dispatcher.dispatch(&mut self.state),
+        }
         std::mem::take(&mut self.state.commands)
     }
 

@@ -177,3 +177,15 @@ fn a_large_clusters_slots_are_filled_at_once_and_its_queues_over_several_steps()
     cluster.tell(Event::Tick);
     assert_eq!(launched(&cluster), 2 * 1_600);
 }
+
+#[test]
+fn a_huge_stage_is_launched_by_the_step_after_its_own() {
+    let mut cluster = Cluster { workers: [(0, Inventory::default())].into(), tasks: 60_000, ..Cluster::default() };
+    cluster.connect();
+    cluster.tell(Event::JobSubmitted { job: 0, user: "ann".into(), priority: 0 });
+    cluster.plan(0, |_| Vec::new());
+    cluster.scheduler.check_invariants();
+    assert_eq!(cluster.workers[&0].running.len(), 0);
+    cluster.tell(Event::News(0, News::Heartbeat(Heartbeat::default())));
+    assert_eq!(cluster.workers[&0].running.len(), 2);
+}
