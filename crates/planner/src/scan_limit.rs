@@ -24,8 +24,9 @@ use crate::nodes::extend;
 const TRIAL_ONE_IN: usize = 4;
 /// Each trial of a `LIMIT` has this many times the tasks of the last.
 const TRIAL_GROWTH: usize = 8;
-/// More rows than this are likely to be in most row groups, so a bound on their keys would skip little.
-const MAX_TOP_ROWS: usize = 1000;
+/// A bound on the key is sought for a sort that fetches at most so many rows, or else one in so many of its table's.
+const FEW_TOP_ROWS: usize = 1000;
+const TOP_ROWS_ONE_IN: usize = 8;
 
 impl Planner<'_> {
     /// Returns a subset of the rows that has at least `wanted`, or else all of them. It tries the first few tasks of a
@@ -59,10 +60,11 @@ impl Planner<'_> {
         Ok(!self.is_empty(&self.limit(rows.clone(), before, Some(1)).await?, "check the end").await?)
     }
 
-    /// For a sort that fetches a few wide rows of Parquet, returns its input with a bound on the sort key, by which the
-    /// scan can skip row groups. The bound is found by running the same sort on the key column alone.
-    pub(crate) async fn bound_top_rows(&self, sort: &Sort) -> Result<Option<LogicalPlan>> {
-        let Some((fetch @ 1..=MAX_TOP_ROWS, order)) = sort.fetch.zip(sort.expr.first()) else { return Ok(None) };
+    /// For a sort that fetches a few wide rows of Parquet, finds a bound on its first key by running the same sort on that
+    /// column alone. Returns the input with the bound in its scan, which can then skip row groups, and a condition on that
+    /// input's rows which keeps the fetched rows and their ties.
+    pub(crate) async fn bound_top_rows(&self, sort: &Sort) -> Result<Option<(LogicalPlan, Expr)>> {
+        let Some((fetch @ 1.., order)) = sort.fetch.zip(sort.expr.first()) else { return Ok(None) };
         let Some((key, filter, scan)) = self.trace_key(&order.expr, &sort.input) else { return Ok(None) };
         let Some(table) = scanned_table(scan).filter(|_| !scans_text(scan)) else { return Ok(None) };
         let needed = filter.iter().flat_map(|filter| filter.predicate.column_refs()).chain([&key]);
@@ -79,7 +81,8 @@ impl Planner<'_> {
             DataType::Interval(_) => false,
             other => other.is_primitive(),
         };
-        if !is_comparable || narrow_bytes * 3 > wide_bytes || wide_bytes < 2 * self.settings.task_bytes(wide_bytes) {
+        let is_wide = narrow_bytes * 3 <= wide_bytes && wide_bytes >= 2 * self.settings.task_bytes(wide_bytes);
+        if !is_comparable || !is_wide || fetch > FEW_TOP_ROWS.max(table.rows(&files) as usize / TOP_ROWS_ONE_IN) {
             return Ok(None);
         }
 
@@ -100,15 +103,18 @@ impl Planner<'_> {
             return Ok(None);
         }
 
-        let key = Expr::from(key);
-        let bound = if order.asc { key.clone().lt_eq(lit(last)) } else { key.clone().gt_eq(lit(last)) };
+        let is_within = |key: Expr| {
+            let compare = if order.asc { Expr::lt_eq } else { Expr::gt_eq };
+            let bound = compare(key.clone(), lit(last.clone()));
+            if order.nulls_first { bound.or(key.is_null()) } else { bound }
+        };
         let mut bounded = scan.clone();
-        bounded.filters.push(if order.nulls_first { bound.or(key.is_null()) } else { bound });
+        bounded.filters.push(is_within(key.into()));
         let replace = |step| match step {
             LogicalPlan::TableScan(_) => Ok(Transformed::yes(LogicalPlan::TableScan(bounded.clone()))),
             other => Ok(Transformed::no(other)),
         };
-        Ok(Some((*sort.input).clone().transform_up(replace)?.data))
+        Ok(Some(((*sort.input).clone().transform_up(replace)?.data, is_within(order.expr.clone().unalias()))))
     }
 
     /// Traces a sort key to a column of a scan. Only projections and one filter may lie between, and the filter must
