@@ -12,7 +12,7 @@ use arrow::array::{ArrayRef, AsArray, BooleanArray, UInt32Array, UInt64Array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::{DataType, Int64Type, SchemaRef, UInt32Type, UInt64Type};
 use datafusion::common::Result;
-use reweave_shuffle::{Routing, Spread};
+use reweave_shuffle::{Routing, Spread, prefetch};
 use serde::{Deserialize, Serialize};
 
 use crate::batches::Batches;
@@ -55,11 +55,23 @@ impl BloomFilter {
     /// The position of a key's word, and the key's bits in that word. Words are in the order of the shuffle's buckets,
     /// so tasks that read different buckets fill different words.
     fn place(&self, hash: u32) -> (usize, u64) {
-        if self.is_bitmap {
-            return (((hash / u64::BITS) & (self.words - 1)) as usize, 1 << (hash % u64::BITS));
-        }
+        if self.is_bitmap { self.place_in_bitmap(hash) } else { self.place_of_hash(hash) }
+    }
+
+    fn place_in_bitmap(&self, key: u32) -> (usize, u64) {
+        (((key / u64::BITS) & (self.words - 1)) as usize, 1 << (key % u64::BITS))
+    }
+
+    fn place_of_hash(&self, hash: u32) -> (usize, u64) {
         let position = (u64::from(hash) * u64::from(self.words)) >> 32;
         (position as usize, PATTERNS[usize::from(hash as u8)].rotate_left(hash >> 8))
+    }
+
+    fn contains(&self, words: &[u64], hashes: &[u32]) -> BooleanBuffer {
+        match self.is_bitmap {
+            true => have_their_bits(words, hashes, |key| self.place_in_bitmap(key)),
+            false => have_their_bits(words, hashes, |hash| self.place_of_hash(hash)),
+        }
     }
 
     pub(crate) fn build(self, rows: Batches, output: Selection) -> Batches {
@@ -91,10 +103,7 @@ impl BloomFilter {
             let batch = batch?;
             let hashes =
                 self.hashes(self.keys.iter().map(|&key| expanded(&batch, &schema, key)).collect::<Result<_>>()?)?;
-            let mut passed = BooleanBuffer::collect_bool(hashes.len(), |row| {
-                let (position, bits) = self.place(hashes[row]);
-                bits & !words[position] == 0
-            });
+            let mut passed = self.contains(&words, &hashes);
             if let Some(nulls) = batch.column(self.keys[0]).nulls().filter(|_| self.is_bitmap) {
                 passed = &passed & nulls.inner();
             }
@@ -102,4 +111,20 @@ impl BloomFilter {
             output.build(batch.num_rows(), |index| Ok(batch.columns().get(index).unwrap_or(&passed).clone()))
         })))
     }
+}
+
+/// The scan's pages push the words out of the cache, so each is asked for some rows before it is tested.
+#[inline(never)]
+fn have_their_bits(words: &[u64], hashes: &[u32], place: impl Fn(u32) -> (usize, u64)) -> BooleanBuffer {
+    let mut passed = Vec::with_capacity(hashes.len().div_ceil(64));
+    for (chunk, next) in hashes.chunks(64).zip((64..).step_by(64)) {
+        let mut passes = 0_u64;
+        for (&hash, &later) in chunk.iter().zip(hashes.get(next..next + 64).unwrap_or(chunk)).rev() {
+            prefetch(&words[place(later).0]);
+            let (position, bits) = place(hash);
+            passes = passes << 1 | u64::from(bits & !words[position] == 0);
+        }
+        passed.push(passes.to_le());
+    }
+    BooleanBuffer::new(passed.into(), 0, hashes.len())
 }

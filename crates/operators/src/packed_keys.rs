@@ -343,6 +343,9 @@ impl<const WORDS: usize> PackedKeys<WORDS> {
         let mask = u32::try_from(slots - 1).expect("a task's groups fit its memory");
         self.slots = vec![NONE; slots];
         for (key, group) in self.keys.iter().zip(0..) {
+            if let Some(later) = self.keys.get(group as usize + ROWS_AHEAD) {
+                prefetch(&self.slots[(self.hash(later) & mask) as usize]);
+            }
             let hash = self.hash(key);
             let mut slot = hash & mask;
             while self.slots[slot as usize] != NONE {
