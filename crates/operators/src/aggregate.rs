@@ -4,27 +4,35 @@
 //! DISTINCT and plain aggregates share one pass. And a partial aggregate flushes at a size that is in the plan, and
 //! never gives up, so its output depends on the data alone and a hot key always shrinks. Where a table of that size
 //! merges hardly any rows, the next tables are small enough for the processor's cache.
+//!
+//! Several DISTINCTs, and grouping sets, copy each row with NULL for some keys. A partial aggregate then has a table for
+//! each copy, of only its other keys, which costs what grouping by those alone would.
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_plan::aggregates::group_values::GroupValues;
 use itertools::Itertools;
+use reweave_tables::encoded::expanded;
 use serde::{Deserialize, Serialize};
 
 use crate::Function;
-use crate::batches::{Batches, Pace};
-use crate::encoded::{expanded, intern};
+use crate::batches::{BATCH_ROWS, Batches, Pace, at_most, later};
+use crate::encoded::{batch_of, intern};
 use crate::memory::Memory;
 use crate::packed_keys::group_table;
 use crate::selection::Selection;
 
 /// A table has merged hardly any rows if it has at least this many groups for each hundred.
 const USELESS_PERCENT: usize = 95;
-const SMALL_TABLE_BYTES: u64 = 1 << 20;
+const SMALL_TABLE_BYTES: usize = 1 << 20;
 /// Rows may come to repeat later, so a full table is tried again after this many times the rows of the last.
 const SMALL_TABLES_FOR: usize = 16;
+/// Each batch looks through the tables for its own, so any further copies share one.
+const MAX_TABLES: usize = 256;
 
 /// Gives the keys, then each call's columns. With no keys it gives one row, even from none.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -58,41 +66,94 @@ pub enum Emit {
 }
 
 impl Aggregate {
-    pub(crate) fn open(self, input: Batches, schema: &SchemaRef, output: Selection, memory: Memory) -> Result<Batches> {
-        let (schema, mut pace) = (schema.clone(), Pace::new(input, memory.batch_rows()));
-        let mut exhausted = false;
-        // How many more rows are to go to small tables.
-        let mut small_for: usize = 0;
+    /// `copies` may be given for a partial aggregate. It has, for each copy of a row, the keys that are not always NULL.
+    pub(crate) fn open(
+        self,
+        input: Batches,
+        schema: &SchemaRef,
+        copies: Vec<Vec<usize>>,
+        output: Selection,
+        memory: Memory,
+    ) -> Result<Batches> {
+        let (plan, schema, mut pace) =
+            (Arc::new(self), schema.clone(), Pace::new(Box::new(input.fuse()), memory.batch_rows()));
+        let key_sets = copies.into_iter().filter(|keys| !keys.is_empty()).take(MAX_TABLES).chain([plan.keys.clone()]);
+        let mut tables = key_sets.map(|keys| Table { keys, groups: None, bytes: 0, small_for: 0 }).collect_vec();
+        if plan.keys.is_empty() {
+            tables[0].groups(&plan, &schema)?;
+        }
         let mut next_flush = move || {
-            if exhausted {
-                return Ok(None);
-            }
-            let mut groups = Groups::new(&self, &schema)?;
-            exhausted = loop {
-                let Some(bytes) = pace.step(|rows| groups.grow(rows))? else { break true };
-                match self.emit {
-                    Emit::Partial { .. } if small_for > 0 && bytes as u64 >= SMALL_TABLE_BYTES => break false,
+            loop {
+                let grown = pace.step(|rows| {
+                    let has_values = |&&key: &&usize| rows.column(key).logical_null_count() < rows.num_rows();
+                    let needed = plan.keys.iter().filter(has_values).collect_vec();
+                    let fits = |table: &Table| needed.iter().all(|key| table.keys.contains(key));
+                    let index = tables[..tables.len() - 1].iter().position(fits).unwrap_or(tables.len() - 1);
+                    let added;
+                    (tables[index].bytes, added) = tables[index].groups(&plan, &schema)?.grow(rows)?;
+                    Ok((index, added))
+                })?;
+                let Some(grown) = grown else { break };
+                let bytes: usize = tables.iter().map(|table| table.bytes).sum();
+                match plan.emit {
+                    Emit::Partial { .. } if tables[grown].small_for > 0 && tables[grown].bytes >= SMALL_TABLE_BYTES => {
+                        return Ok(tables[grown].flush());
+                    }
                     Emit::Partial { flush_bytes } if bytes as u64 >= flush_bytes || !memory.can_hold(bytes)? => {
-                        break false;
+                        return Ok(tables
+                            .iter_mut()
+                            .filter(|it| it.groups.is_some())
+                            .max_by_key(|it| it.bytes)
+                            .and_then(Table::flush));
                     }
                     Emit::Partial { .. } => {}
                     _ => memory.must_hold(bytes, "the state of an aggregate")?,
                 }
-            };
-            small_for = match small_for {
-                _ if groups.len() * 100 < groups.rows * USELESS_PERCENT => 0,
-                0 => groups.rows * SMALL_TABLES_FOR,
-                rows => rows.saturating_sub(groups.rows),
-            };
-            groups.emit(&output).map(Some)
+            }
+            Ok(tables.iter_mut().find_map(Table::flush))
         };
-        Ok(Box::new(std::iter::from_fn(move || next_flush().transpose())))
+        let flushed = std::iter::from_fn(move || next_flush().transpose());
+        Ok(Box::new(flushed.flat_map(move |groups: Result<Groups>| {
+            let output = output.clone();
+            later(move || groups?.emit(output))
+        })))
     }
 }
 
-struct Groups<'a> {
-    plan: &'a Aggregate,
-    input: &'a SchemaRef,
+/// Takes the batches in which all but these keys are NULL.
+struct Table {
+    keys: Vec<usize>,
+    groups: Option<Groups>,
+    bytes: usize,
+    /// How many more rows are to go to small tables.
+    small_for: usize,
+}
+
+impl Table {
+    fn groups(&mut self, plan: &Arc<Aggregate>, input: &SchemaRef) -> Result<&mut Groups> {
+        match &mut self.groups {
+            Some(groups) => Ok(groups),
+            place => Ok(place.insert(Groups::new(plan.clone(), input.clone(), self.keys.clone())?)),
+        }
+    }
+
+    fn flush(&mut self) -> Option<Groups> {
+        let groups = self.groups.take()?;
+        self.bytes = 0;
+        self.small_for = match self.small_for {
+            _ if groups.len() * 100 < groups.rows * USELESS_PERCENT => 0,
+            0 => groups.rows * SMALL_TABLES_FOR,
+            rows => rows.saturating_sub(groups.rows),
+        };
+        Some(groups)
+    }
+}
+
+struct Groups {
+    plan: Arc<Aggregate>,
+    input: SchemaRef,
+    /// The columns that `keys` holds. The plan's other keys are NULL in every group.
+    key_columns: Vec<usize>,
     keys: Option<Box<dyn GroupValues>>,
     accumulators: Vec<Box<dyn GroupsAccumulator>>,
     group_of_row: Vec<usize>,
@@ -100,19 +161,19 @@ struct Groups<'a> {
     rows: usize,
 }
 
-impl<'a> Groups<'a> {
-    fn new(plan: &'a Aggregate, input: &'a SchemaRef) -> Result<Self> {
-        let key_schema = input.project(&plan.keys)?.into();
+impl Groups {
+    fn new(plan: Arc<Aggregate>, input: SchemaRef, key_columns: Vec<usize>) -> Result<Self> {
+        let key_schema = input.project(&key_columns)?.into();
         let keys = (!plan.keys.is_empty()).then(|| group_table(key_schema)).transpose()?;
         let accumulator = |Call { function, .. }: &Call| match keys {
             Some(_) => function.accumulators()?(),
             None => function.sparse_accumulators()?(),
         };
         let accumulators = plan.calls.iter().map(accumulator).try_collect()?;
-        let mut groups = Self { plan, input, keys, accumulators, group_of_row: Vec::new(), rows: 0 };
-        if plan.keys.is_empty() {
+        let mut groups = Self { plan, input, key_columns, keys, accumulators, group_of_row: Vec::new(), rows: 0 };
+        if groups.keys.is_none() {
             // Accumulators learn of the one group only by being fed.
-            groups.add(&RecordBatch::new_empty(input.clone()))?;
+            groups.add(&RecordBatch::new_empty(groups.input.clone()))?;
         }
         Ok(groups)
     }
@@ -137,11 +198,17 @@ impl<'a> Groups<'a> {
     }
 
     fn add(&mut self, batch: &RecordBatch) -> Result<()> {
-        let arrays = |columns: &[usize]| {
-            columns.iter().map(|&column| expanded(batch, self.input, column)).collect::<Result<Vec<_>>>()
+        // Several calls may take one column, which is expanded once.
+        let mut known = batch.columns().to_vec();
+        let mut arrays = |columns: &[usize]| {
+            let expand = |&column: &usize| {
+                known[column] = expanded(&known[column], self.input.field(column).data_type())?;
+                Ok(known[column].clone())
+            };
+            columns.iter().map(expand).collect::<Result<Vec<_>>>()
         };
         match &mut self.keys {
-            Some(keys) => intern(&mut **keys, batch, self.input, &self.plan.keys, &mut self.group_of_row)?,
+            Some(keys) => intern(&mut **keys, batch, &self.input, &self.key_columns, &mut self.group_of_row)?,
             None => self.group_of_row.resize(batch.num_rows(), 0),
         }
         let groups = self.len();
@@ -157,11 +224,8 @@ impl<'a> Groups<'a> {
         Ok(())
     }
 
-    fn emit(mut self, output: &Selection) -> Result<RecordBatch> {
+    fn emit(mut self, output: Selection) -> Result<Batches> {
         let rows = self.len();
-        if rows == 0 {
-            return Ok(RecordBatch::new_empty(output.schema.clone()));
-        }
         let mut columns = self.keys.take().map_or(Ok(Vec::new()), |mut keys| keys.emit(EmitTo::All))?;
         for mut accumulator in self.accumulators {
             match self.plan.emit {
@@ -169,7 +233,20 @@ impl<'a> Groups<'a> {
                 _ => columns.extend(accumulator.state(EmitTo::All)?),
             }
         }
-        output.build(rows, |index| Ok(columns[index].clone()))
+        let held = batch_of(columns, rows)?;
+        if self.key_columns == self.plan.keys {
+            return Ok(Box::new(std::iter::once(output.of(&held))));
+        }
+        // The NULLs may be far larger than the table, so they are made a batch at a time.
+        let keys = self.plan.keys.iter().map(|key| self.key_columns.iter().position(|held| held == key));
+        let places = keys.chain((self.key_columns.len()..held.num_columns()).map(Some)).collect_vec();
+        Ok(Box::new(at_most(BATCH_ROWS, Box::new(std::iter::once(Ok(held)))).map(move |batch| {
+            let batch = batch?;
+            output.build(batch.num_rows(), |index| match places[index] {
+                Some(place) => Ok(batch.column(place).clone()),
+                None => Ok(new_null_array(self.input.field(self.plan.keys[index]).data_type(), batch.num_rows())),
+            })
+        })))
     }
 }
 
@@ -199,7 +276,7 @@ mod tests {
         let (schema, keys) = (schema_of([&Int64]), Arc::new(Int64Array::from_iter_values(keys)));
         let input = Box::new(std::iter::once(Ok(RecordBatch::try_new(schema.clone(), vec![keys]).unwrap())));
         let aggregate = Aggregate { keys: vec![0], calls: Vec::new(), emit: Emit::Partial { flush_bytes: 8 << 20 } };
-        let output = aggregate.open(input, &schema, Selection::all(schema.clone()), PLENTY).unwrap();
+        let output = aggregate.open(input, &schema, Vec::new(), Selection::all(schema.clone()), PLENTY).unwrap();
         output.map(|batch| batch.unwrap().num_rows()).collect()
     }
 

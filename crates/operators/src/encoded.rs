@@ -13,8 +13,10 @@ use arrow::array::{
     Array, ArrayRef, AsArray, DictionaryArray, Int32Array, NullArray, RecordBatch, RecordBatchOptions, StringArray,
     UInt32Array, new_null_array,
 };
-use arrow::compute::{concat, take};
-use arrow::datatypes::{Int32Type, SchemaRef};
+use arrow::compute::{cast, concat, take};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Date32Type, Decimal32Type, Decimal64Type, Int32Type, Int64Type, SchemaRef,
+};
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::physical_expr::PhysicalExprRef;
@@ -26,9 +28,12 @@ use itertools::Itertools;
 use reweave_tables::encoded::is_encoded;
 
 use crate::expression::{column, evaluate, schema_of};
+use crate::sort::range_of;
 
 /// Longer texts are expanded at once, so that the projection that makes them sees their size, and takes fewer rows at a time.
 const MAX_ENCODED_TEXT_BYTES: usize = 128;
+/// Keys that could have more combinations than this for each row are unlikely to repeat within a batch.
+const MAX_COMBINATIONS_PER_ROW: usize = 2;
 
 /// The column as a dictionary, if it is one although its plan says otherwise.
 fn dictionary<'a>(batch: &'a RecordBatch, planned: &SchemaRef, index: usize) -> Option<&'a DictionaryArray<Int32Type>> {
@@ -132,17 +137,12 @@ pub(crate) fn intern(
     keys: &[usize],
     groups: &mut Vec<usize>,
 ) -> Result<()> {
-    let arrays = |rows: &RecordBatch| keys.iter().map(|&key| expanded(rows, planned, key)).collect::<Result<Vec<_>>>();
-    let dictionaries: Option<Vec<_>> = keys.iter().map(|&key| dictionary(batch, planned, key)).collect();
-    let combinations = dictionaries.iter().flatten().fold(1, |count, it| (it.values().len() + 1).saturating_mul(count));
-    let Some(dictionaries) = dictionaries.filter(|_| combinations <= batch.num_rows()) else {
-        return table.intern(&arrays(batch)?, groups);
+    let plain =
+        |key: usize, values: &ArrayRef| reweave_tables::encoded::expanded(values, planned.field(key).data_type());
+    let Some((mut codes, combinations)) = combinations(batch, planned, keys)? else {
+        let arrays: Vec<_> = keys.iter().map(|&key| plain(key, batch.column(key))).try_collect()?;
+        return table.intern(&arrays, groups);
     };
-    let mut codes = vec![0; batch.num_rows()];
-    for dictionary in dictionaries {
-        let count = dictionary.values().len() as u32 + 1;
-        codes.iter_mut().zip(places(dictionary)).for_each(|(code, place)| *code = *code * count + place);
-    }
     // Only the first row of each combination is looked up, and its number among those stands in for the others.
     let (mut numbers, mut first_rows) = (vec![u32::MAX; combinations], Vec::new());
     for (code, row) in codes.iter_mut().zip(0_u32..) {
@@ -153,9 +153,53 @@ pub(crate) fn intern(
         }
         *code = *number;
     }
-    let mut found = Vec::new();
-    table.intern(&arrays(&arrow::compute::take_record_batch(batch, &UInt32Array::from(first_rows))?)?, &mut found)?;
+    let (first_rows, mut found) = (UInt32Array::from(first_rows), Vec::new());
+    let arrays: Vec<_> =
+        keys.iter().map(|&key| plain(key, &take(batch.column(key), &first_rows, None)?)).try_collect()?;
+    table.intern(&arrays, &mut found)?;
     groups.clear();
     groups.extend(codes.iter().map(|&number| found[number as usize]));
     Ok(())
+}
+
+/// Numbers the combinations that the keys could have in this batch, if they are few. Returns each row's number, and how
+/// many there are. Without an encoded key, the table is as quick by itself.
+fn combinations(batch: &RecordBatch, planned: &SchemaRef, keys: &[usize]) -> Result<Option<(Vec<u32>, usize)>> {
+    if !keys.iter().any(|&key| is_encoded(batch.column(key), planned.field(key).data_type())) {
+        return Ok(None);
+    }
+    let (mut codes, mut combinations) = (Vec::new(), 1);
+    for &key in keys {
+        let (values, most) = (batch.column(key), MAX_COMBINATIONS_PER_ROW * batch.num_rows() / combinations);
+        let numbered = match values.data_type() {
+            DataType::Int8 | DataType::Int16 => places_in_range::<Int32Type>(&cast(values, &DataType::Int32)?, most),
+            DataType::Int32 => places_in_range::<Int32Type>(values, most),
+            DataType::Int64 => places_in_range::<Int64Type>(values, most),
+            DataType::Date32 => places_in_range::<Date32Type>(values, most),
+            DataType::Decimal32(..) => places_in_range::<Decimal32Type>(values, most),
+            DataType::Decimal64(..) => places_in_range::<Decimal64Type>(values, most),
+            _ => dictionary(batch, planned, key)
+                .filter(|dictionary| dictionary.values().len() < most)
+                .map(|dictionary| (places(dictionary), dictionary.values().len() + 1)),
+        };
+        let Some((mut places, count)) = numbered else { return Ok(None) };
+        places.iter_mut().zip(&codes).for_each(|(place, code)| *place += code * count as u32);
+        (codes, combinations) = (places, combinations * count);
+    }
+    Ok(Some((codes, combinations)))
+}
+
+/// Each row's place in the range of the values, and the number of places if that is at `most`. A NULL's is the last.
+fn places_in_range<T: ArrowPrimitiveType<Native: Ord + Into<i64>>>(
+    values: &ArrayRef,
+    most: usize,
+) -> Option<(Vec<u32>, usize)> {
+    let values = values.as_primitive::<T>();
+    let (least, greatest) = range_of(values).unwrap_or_default();
+    let count = greatest.abs_diff(least).checked_add(2).filter(|&count| count <= most as u64)?;
+    let mut places = values.values().iter().map(|&value| value.into().wrapping_sub(least) as u32).collect_vec();
+    if let Some(nulls) = values.nulls() {
+        (!nulls.inner()).set_indices().for_each(|row| places[row] = count as u32 - 1);
+    }
+    Some((places, count as usize))
 }

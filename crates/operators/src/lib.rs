@@ -27,6 +27,7 @@ mod first_rows;
 mod indexed;
 mod join;
 mod lazy_calls;
+mod like;
 mod memory;
 mod packed_join;
 mod packed_keys;

@@ -9,8 +9,8 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::physical_expr::expressions::BinaryExpr;
-use datafusion::physical_expr::split_conjunction;
+use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
+use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
 use itertools::Itertools;
 use reweave_shuffle::{Read, Reader, Routing, SortKey, Spread, Staged};
 
@@ -20,6 +20,7 @@ use crate::by_day::by_day;
 use crate::encoded::{evaluate_on_values, expand};
 use crate::expression::{DATAFUSION, schema_of};
 use crate::files::Files;
+use crate::like::by_pieces;
 use crate::memory::Memory;
 use crate::profile::Profiler;
 use crate::selection::Selection;
@@ -97,7 +98,8 @@ fn open_operator(node: &Node, sources: &mut Sources) -> Result<Batches> {
             limit(open_holder(&node.operator, vec![candidates], input_schemas, output, sources), 0, Some(fetch))
         }
         Operator::Aggregate(aggregate) if matches!(aggregate.emit, Emit::Partial { .. }) => {
-            aggregate.open(inputs.remove(0), &input_schemas[0], output, memory)?
+            let copies = keys_of_copies(&node.inputs[0], &aggregate.keys)?;
+            aggregate.open(inputs.remove(0), &input_schemas[0], copies, output, memory)?
         }
         Operator::RankLimit { window, most, chunk_bytes } => {
             output.of_each(window.rank_limit(inputs.remove(0), input_schemas[0].clone(), most, chunk_bytes, memory))
@@ -140,7 +142,9 @@ fn open_holder(
         let whole = match &operator {
             Operator::Sort { .. } if all_equal => return Ok(output.of_each(inputs.remove(0))),
             Operator::Join(join) => return join.open(inputs, schemas, output, memory),
-            Operator::Aggregate(it) => return it.clone().open(inputs.remove(0), &schemas[0], output, memory),
+            Operator::Aggregate(it) => {
+                return it.clone().open(inputs.remove(0), &schemas[0], Vec::new(), output, memory);
+            }
             Operator::Sort { keys, .. } => sort::sort(inputs.remove(0), &schemas[0], keys, usize::MAX, &output, memory),
             Operator::Window(window) => return window.evaluate(inputs, schemas, output, memory),
             Operator::Summarize(window) => window.summarize(inputs, schemas, output, memory),
@@ -159,19 +163,44 @@ fn open_holder(
     }
 }
 
+/// If the node makes several copies of each row, returns for each copy those of the `keys` that it does not set to NULL.
+fn keys_of_copies(node: &Node, keys: &[usize]) -> Result<Vec<Vec<usize>>> {
+    let (Operator::Project(lists), [input]) = (&node.operator, &node.inputs[..]) else { return Ok(Vec::new()) };
+    let schema = schema_of(&input.types);
+    let shown = |list: &Vec<Expression>| {
+        let if_shown = |&key: &usize| Ok((!is_null(&list[node.columns[key]].decode(&schema)?)).then_some(key));
+        keys.iter().map(if_shown).flatten_ok().collect()
+    };
+    lists.iter().filter(|_| lists.len() > 1).map(shown).collect()
+}
+
+fn is_null(expression: &PhysicalExprRef) -> bool {
+    expression.downcast_ref::<Literal>().is_some_and(|literal| literal.value().is_null())
+}
+
+/// The expression with its costly parts in forms that keep their work from one batch to the next.
+fn prepared(expression: PhysicalExprRef, schema: &SchemaRef) -> Result<PhysicalExprRef> {
+    by_day(by_pieces(expression, schema)?, schema)
+}
+
 /// A pace gives no empty batches, so a constant that would fail is not evaluated unless a row reaches it.
 fn project(mut input: Pace, lists: &[Vec<Expression>], schema: &SchemaRef, output: Selection) -> Result<Batches> {
     let bind =
-        |list: &Vec<Expression>| list.iter().map(|it| by_day(it.decode(schema)?, schema)).collect::<Result<Vec<_>>>();
+        |list: &Vec<Expression>| list.iter().map(|it| prepared(it.decode(schema)?, schema)).collect::<Result<Vec<_>>>();
     let lists = lists.iter().map(bind).collect::<Result<Vec<_>>>()?;
     let schema = schema.clone();
     let projections = move |rows: &RecordBatch| {
+        // The copies of a row share their NULLs.
+        let mut nulls: Vec<Option<ArrayRef>> = vec![None; lists[0].len()];
         let of = |list: &Vec<_>| {
             // A column may be chosen twice, and `uuid()` must give both the same values.
             let mut computed: Vec<Option<ArrayRef>> = vec![None; list.len()];
-            output.build(rows.num_rows(), |index| match &mut computed[index] {
-                Some(values) => Ok(values.clone()),
-                place => Ok(place.insert(evaluate_on_values(&list[index], rows, &schema)?).clone()),
+            output.build(rows.num_rows(), |index| {
+                let known = if is_null(&list[index]) { &mut nulls } else { &mut computed };
+                match &mut known[index] {
+                    Some(values) => Ok(values.clone()),
+                    place => Ok(place.insert(evaluate_on_values(&list[index], rows, &schema)?).clone()),
+                }
             })
         };
         let batches = lists.iter().map(of).collect::<Result<Vec<_>>>()?;
@@ -184,7 +213,7 @@ fn project(mut input: Pace, lists: &[Vec<Expression>], schema: &SchemaRef, outpu
 fn filter(mut input: Pace, predicate: &Expression, schema: &SchemaRef, output: Selection) -> Result<Batches> {
     let predicate = predicate.decode(schema)?;
     let conditions: Vec<_> =
-        split_conjunction(&predicate).into_iter().map(|it| by_day(it.clone(), schema)).try_collect()?;
+        split_conjunction(&predicate).into_iter().map(|it| prepared(it.clone(), schema)).try_collect()?;
     let (schema, kept) = (schema.clone(), output.schema.clone());
     let passing = move |rows: &RecordBatch| {
         let (mut rows, mut passed) = (rows.clone(), BooleanBuffer::new_set(rows.num_rows()));
