@@ -62,7 +62,7 @@ The first wait follows the machine's load too closely to show a gain. The rest o
 Each reader is still sent every location. A third of the scheduler's thread goes to looking through all workers for one that can take a copy.
 
 We also tried the simulator's rough night at this size, with 190,000 scans and 70,000 readers. It had printed nothing after 446 s of CPU, and was
-stopped. We do not know whether that time was the scheduler's or the model's, so 200 TB with faults remains unmeasured.
+stopped. We do not know whether that time was the scheduler's or the model's. Faults at this size have since been measured with stand-ins, below.
 
 ## The long steps, again
 
@@ -80,6 +80,46 @@ through the scheduler alone. These are milliseconds of CPU, the median of three 
 Neither change touches the scan, so its row shows the noise. The last column also marked the new tasks as stale in bulk, which showed no gain there and was left out.
 To count the readers of equal ranges in a hash map did nothing for the window, whose tasks each read their own narrow ranges of summaries.
 
-**So the limit of 100 ms is still missed.** What is left is spread evenly: reviewing and queueing each task, building the stage, its homes, and the first 5,000 launches, which alone take 40 ms.
-To meet it, each of these would have to be divided over several steps, with the job's dispatch held meanwhile, or a home whose tasks came last would steal the others'. That adds a
-half-admitted stage to every rule of recovery, and would not start the stage any sooner: the workers wait 1 to 4 s for its planner. It would spare other jobs' queries five delays of under 0.4 s. We did not build it.
+What was left was spread evenly: reviewing and queueing each task, building the stage, its homes, and the first 5,000 launches. We concluded that each would have to be divided over
+several steps, which adds a half-admitted stage to every rule of recovery. That was a wrong guess.
+
+## Shortening the steps
+
+**Adding a stage** is still one step. But what needs only its shape is [prepared](../crates/scheduler/src/prepared.rs) before the lock is taken, in 15 to 100 ms. And new tasks
+need no review one by one, since all have the same answer. These are milliseconds of CPU in a replay of saved shapes through the scheduler alone: one run of each, side by side, at a load of about 85.
+
+| Each row adds to the last | Scan, 191,805 tasks | Join, 68,572 | Repartition, 59,529 | Summaries, 80,627 | Window, 80,706 | The job's end |
+|---|---|---|---|---|---|---|
+| Before | 210 | 193 | 136 | 185 | 327 | 80 |
+| Prepared apart, queued in bulk, and freed on another thread | 63 | 109 | 88 | 94 | 173 | 23 |
+| A flag for each common input, in place of a search | 80 | 81 | 77 | 93 | 142 | 20 |
+| At most 1,250 launches in a step | 58 | 65 | 53 | 67 | 91 | 21 |
+
+The first three rows gave the same launches and prefetches. The last row's window took 114 ms in a second run, which shows the noise. Four more changes each showed no gain beyond that:
+smaller queue entries, marking the tasks while preparing, keeping their homes in an array of their own, and subscribing a home once for each stage.
+
+**A plain limit on launches failed twice**, in `cost.rs`. When any next step went on, heartbeats did the searching. When only steps that change something did, a takeover
+cost 555 looks for each reader, against 246 in a small cluster. So a step fills every empty slot, and the limit holds only for tasks that queue ahead. With that,
+the real window step took 174 ms again, where it had taken 114. So a stage of 50,000 tasks leaves its launches to the next step.
+
+**Faults showed a longer step.** `real_size --rough` now gives the stand-ins a night's pauses and losses, and the coordinator logs its long steps. The longest was the return of a stalled worker.
+A blocked reader waits for the last missing output, and outputs are reviewed from the last. So each of the worker's 80 outputs woke thousands of readers, which then waited for the next.
+They are now woken when no other task is stale.
+
+| `real_size --rough`, ms of CPU, at loads of 10 to 120 | Longest step that adds a stage | Longest other step |
+|---|---|---|
+| Before, two runs | 553, 563 | 973, 1,191 |
+| The last row above, with one more loss | 109 | 816 |
+| And readers woken once, with three of the four small changes | 114 | 59 |
+| And every empty slot filled | 174 | 67 |
+| And a huge stage launched by the next step (a18b2b6c), two runs | 66, 66 | 109, 119 |
+
+Small clusters decide as before. The whole traces of 2,000 of the simulator's seeds were equal before and after, but for the count of reviews. That was checked before the last row's change, which no seed is large enough to reach.
+
+**What is left.** [A calm run meets the limit, and a rough one misses it](../docs/benchmarks-at-scale.md#the-coordinator-at-200-tb) in up to three steps.
+
+- Those steps follow a new stage, and make some 7,500 records, which is three for each worker. The limit is waived while the best offer is an empty slot. The likely cause is
+  a replacement, which is the home of nothing, and so stays empty until all homes are served. To waive the limit only for launches into empty slots is untried.
+- A successor had two steps of 120 ms in its first seconds, which we did not profile, and peaked at 8.3 GiB.
+- A quarter of the scheduler's thread still goes to looking for a worker that can take a copy, and a fifth to `late_input_ms`, which goes through the late workers.
+- Stand-ins have no stalling links, and a lost one refuses connections and is not silent. The simulator has both, but was not run at this size again: its model tracks each pair of workers.
