@@ -93,3 +93,22 @@ In the second sick trial one machine was lost for good as the job ended. We coul
 
 Why is a limping source sometimes not bypassed? Our own kernel cannot delay packets, and neither transcripts nor the simulator show it. Forty workers with a quarter of the depth will do, with delayed
 links throughout, and a coordinator that prints each term of its decision. A few trials of about two minutes.
+
+### What the coordinator printed
+
+Four trials took 90 to 99 s, with one link always delayed by up to 3 s, for 45 s at a time. All answers agreed. **None stood still**, so the 85 s are not explained for certain. But the terms showed two faults:
+
+- **The sick worker set its own price.** Redoing was priced by the time that each task had taken, and a scan behind a bad link crawls. When one such scan finished, the price went from 4.9 to 15.4 s, and two other
+  workers' reached 17 and 20 s. So the sicker a source, the longer we waited for it. A limping worker's task now counts for at most three times its usual time.
+- **Silence hid the wait.** While the source is suspected its readers are blocked, and a blocked reader did not count as idle. So no bypass could be decided then, and the source's next heartbeat stopped the reruns
+  that its silence had begun. One had been waited for 23 s, against a price of 15, with 20 slots idle. Blocked readers now count.
+
+Each has a transcript that fails without its mend. Neither mend has run on real machines. The trials took 25 core-hours, about half of it idle.
+
+We first capped the price for every worker. That shortened the wait for a task that is really long, as a transcript showed, so the cap is only for limping ones.
+We had also guessed that a gap in the readers' complaints resets their wait. It does, but in the traces that we read only after a link had healed.
+
+### A lead on the window's loop
+
+A heartbeat gives a source's progress in bytes. One that serves parts of 800 bytes fills its core at 6 MB/s, and so looks slow beside peers that have moved 100. To count each part as at least 8 KiB, which is what a read
+costs by the figures above, would make that 60 MB/s. It is three lines in the worker's meter. We left it out, since only the crowded run can say whether it helps, and it would also hide some slow disks.

@@ -3,6 +3,7 @@
 //! Estimates choose between ways that are all correct, so a wrong one costs time and never an answer.
 
 use crate::round::HANDFUL;
+use crate::speed::SLOW_FACTOR;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Worker};
@@ -98,9 +99,21 @@ pub(crate) fn redo_output_ms(state: &State, task: TaskId) -> Millis {
 
 /// The same for each of the worker's outputs that is needed.
 pub(crate) fn redo_needed_ms(state: &State, worker: WorkerId) -> Vec<Millis> {
+    needed_outputs(state, worker).map(|task| redo_output_ms(state, task)).collect()
+}
+
+/// The same for a worker whose bad link may have slowed its scans. A task counts for no longer than it may run unraced.
+pub(crate) fn redo_limping_ms(state: &State, worker: WorkerId) -> Vec<Millis> {
+    let most_ms = |task: TaskId| {
+        let expected_ms = state.stage(task).totals.expected_ms(state.shape(task).input_bytes);
+        expected_ms.saturating_mul(SLOW_FACTOR).saturating_add(state.stage(task).lineage_ms)
+    };
+    needed_outputs(state, worker).map(|task| redo_output_ms(state, task).min(most_ms(task))).collect()
+}
+
+fn needed_outputs(state: &State, worker: WorkerId) -> impl Iterator<Item = TaskId> {
     let needed = state.workers[&worker].outputs.iter().filter(|&&task| state.stage(task).needs(task.index));
-    let needed = needed.filter(|&&task| !state.task(task).is_saved);
-    needed.map(|&task| redo_output_ms(state, task)).collect()
+    needed.copied().filter(|&task| !state.task(task).is_saved)
 }
 
 /// The time of each output that only these workers have, whose ids are in order. When they are many, the lineage of their

@@ -80,7 +80,8 @@ fn overdue_ends(state: &State) -> BTreeMap<WorkerId, Peers> {
         for &source in sources.iter().filter(|&&source| is_credible && source != id) {
             let peers = ends.entry(source).or_default();
             peers.count += 1;
-            peers.has_idle_reader |= reader.has_idle_slot() && reader.next_to_start().is_some();
+            // A blocked attempt counts, since each spell of the source's silence blocks its readers.
+            peers.has_idle_reader |= reader.has_idle_slot() && reader.attempts.values().any(|it| !it.has_started());
         }
     }
     // A reader is such an end too, if it waits for many sources that serve all others.

@@ -258,7 +258,8 @@ impl Stragglers {
             _ => return,
         }
         let redo_ms = if is_waited_out {
-            self.pay_for_redoing(state, &estimates::redo_needed_ms(state, id), waited_ms)
+            let price = if self.limps.has(id) { estimates::redo_limping_ms } else { estimates::redo_needed_ms };
+            self.pay_for_redoing(state, &price(state, id), waited_ms)
         } else {
             None
         };

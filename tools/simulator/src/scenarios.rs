@@ -59,6 +59,31 @@ given {}
     assert!(!is_stolen("100ms"));
 }
 
+/// `w4` takes long over one task, and is then heard only in these spells while three readers wait for it.
+fn limp(tasks: u32, (slow, time): (u32, &str), spells: &str) -> String {
+    let others: Vec<String> = (0..tasks).filter(|&it| it != slow).map(|it| format!("finish map/{it}#1")).collect();
+    play(&format!(
+        "= A source limps
+given 4 workers, stage map {tasks}, {}, finish map/{slow}#1 in {time} with 1000000 KB
+given stage out 3 reads map durable, w1 waits for w4, w2 waits for w4, w3 waits for w4
+{spells}",
+        others.join(", ")
+    ))
+}
+
+#[test]
+fn a_task_that_crawled_on_a_limping_source_does_not_lengthen_the_wait_for_it() {
+    let transcript = limp(100, (7, "80s"), &["w4 stalls, wait 2s, w4 returns, wait 2s"; 3].join(", "));
+    assert!(transcript.contains("launch map/7#2"), "{transcript}");
+}
+
+/// Its readers are blocked while it is silent. If that hid their wait, its next heartbeat would stop the reruns.
+#[test]
+fn a_limping_source_is_bypassed_in_a_silent_spell_too() {
+    let transcript = limp(4, (3, "10s"), "w4 stalls, wait 2s, w4 returns, wait 4s, w4 goes dark, wait 6s, w4 returns");
+    assert!(transcript.contains("launch map/3#2") && !transcript.contains("abort map/3#2"), "{transcript}");
+}
+
 /// Amid silent losses, this once stopped every attempt at a long scan after 5 s.
 #[test]
 fn a_silent_loss_makes_no_slow_scan_look_hung() {
