@@ -59,5 +59,5 @@ somewhat less. Without its files, `sql` grew by 2,000, `scheduler` by 1,600 and 
 
 The script had counted the commit's model checker, of 440 lines, which only tests compile. To leave it out corrects the count, and saves nothing.
 
-A second search, for runs of equal tokens too, found no dead code and saved 6 lines: reading or deleting a file that may be absent. The code that serves older releases, such as
+A second search, for runs of equal tokens too, found no dead code and saved 7 lines: reading or deleting a file that may be absent. The code that serves older releases, such as
 `format_9`, opens their stored jobs and tables, and so stays. So the excess is not repetition that such a search can see. To lose it would take fewer features or fewer rules.
