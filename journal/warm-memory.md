@@ -1,7 +1,7 @@
 # Warm memory, and what else was left in the nightly job
 
 **Problem.** The job should take 0.75 of 31a55ce's time from JSON, and half of DuckDB's from Parquet. **Both are missed.** Two changes save 4 to 5% of its
-user CPU from Parquet. They are not merged yet. Everything else on this page failed.
+user CPU from Parquet. On a quiet machine that was within the noise, and one needs unsafe code, so the engine has neither: they are 603093d and 322261f. Everything else on this page failed.
 
 ## Where the time goes
 

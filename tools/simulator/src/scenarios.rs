@@ -80,7 +80,8 @@ fn a_task_that_crawled_on_a_limping_source_does_not_lengthen_the_wait_for_it() {
 /// Its readers are blocked while it is silent. If that hid their wait, its next heartbeat would stop the reruns.
 #[test]
 fn a_limping_source_is_bypassed_in_a_silent_spell_too() {
-    let transcript = limp(4, (3, "10s"), "w4 stalls, wait 2s, w4 returns, wait 4s, w4 goes dark, wait 6s, w4 returns");
+    let spells = "w4 stalls, wait 2s, w4 returns, wait 4s, w4 goes dark, wait 2s, start map/3#2, wait 4s, w4 returns";
+    let transcript = limp(4, (3, "10s"), spells);
     assert!(transcript.contains("launch map/3#2") && !transcript.contains("abort map/3#2"), "{transcript}");
 }
 
