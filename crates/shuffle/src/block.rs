@@ -11,6 +11,7 @@ use twox_hash::XxHash3_64;
 use crate::buffer::RunBuffer;
 use crate::column::{self, Scratch};
 use crate::integers::{Cursor, put};
+use crate::rows::Rows;
 
 const HEADER_BYTES: usize = 8;
 pub const MAX_ROWS: usize = 8192;
@@ -25,13 +26,21 @@ impl From<Corrupt> for ArrowError {
     }
 }
 
-/// Appends some rows of the buffer as one block, and returns its hash.
-pub fn encode(bucket: u16, buffer: &RunBuffer, rows: &[u8], scratch: &mut Scratch, out: &mut Vec<u8>) -> u64 {
+/// Appends a `range` of the rows as one block, and returns its hash. That spoils their values.
+pub fn encode(
+    bucket: u16,
+    buffer: &RunBuffer,
+    rows: &mut Rows,
+    range: Range<usize>,
+    scratch: &mut Scratch,
+    out: &mut Vec<u8>,
+) -> u64 {
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
-    put(out, (bucket, rows.len() / buffer.row_bytes));
-    buffer.find_nulls(rows, &mut scratch.with_nulls);
-    buffer.fields.iter().for_each(|field| column::encode(buffer, field, rows, scratch, out));
+    put(out, (bucket, range.len()));
+    for (field, cells) in buffer.fields.iter().zip(&mut rows.columns) {
+        column::encode(field, cells, range.clone(), &buffer.long_strings, scratch, out);
+    }
     let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
     let hash = XxHash3_64::oneshot(body);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());

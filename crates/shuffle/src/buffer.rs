@@ -17,6 +17,7 @@ use arrow::datatypes::{DataType, SchemaRef};
 use arrow::error::ArrowError;
 
 use crate::processor::prefetch;
+use crate::rows::Rows;
 use crate::scales::Scaling;
 use crate::stored::{Column, Values, has_fixed_size, stored_type, typical_width};
 use crate::strings::Text;
@@ -40,7 +41,7 @@ pub struct Field {
     /// The byte and the bit of its NULL flag, once it has had a NULL.
     pub null_flag: Option<(usize, u8)>,
     /// What each value takes in an Arrow array, apart from the bytes of a string.
-    decoded_bytes: u64,
+    pub decoded_bytes: u64,
 }
 
 pub struct RunBuffer {
@@ -179,26 +180,35 @@ impl RunBuffer {
     pub fn drain<E>(
         &mut self,
         max_rows: usize,
-        mut write: impl FnMut(&Self, u16, &[u8]) -> Result<(), E>,
+        mut write: impl FnMut(&Self, u16, &mut Rows) -> Result<(), E>,
     ) -> Result<(), E> {
-        let (mut rows, page_bytes, (sorted, ends)) = (Vec::new(), self.page_bytes(), self.pages_by_bucket());
+        let (page_bytes, (sorted, ends)) = (self.page_bytes(), self.pages_by_bucket());
+        let (mut rows, mut tile) = (Rows::new(self.fields.len()), Vec::new());
         let mut ahead = sorted.iter().skip(PAGES_AHEAD).map(|&page| page as usize * page_bytes);
         for (bucket, (&first, &last)) in (0..=u16::MAX).zip([0].iter().chain(&ends).zip(&ends)) {
             let pages = &sorted[first as usize..last as usize];
             let end = self.next_rows[usize::from(bucket)] as usize * self.row_bytes;
+            let mut rows_of = |page: u32| {
+                // Pages are too short for the processor to see for itself what is coming.
+                let later = ahead.next().map_or(&[][..], |start| &self.memory[start..start + page_bytes]);
+                later.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
+                let start = page as usize * page_bytes;
+                // SAFETY: only a bucket's last page has rows that are not allocated, from `end` on. And `push` fills every byte
+                // of the rows that it allocates before it can return.
+                unsafe { self.memory[start..end.min(start + page_bytes)].assume_init_ref() }
+            };
             for pages in pages.chunks((max_rows / self.page_rows).max(1)) {
                 rows.clear();
-                for start in pages.iter().map(|&page| page as usize * page_bytes) {
-                    // Pages are too short for the processor to see for itself what is coming.
-                    let later = ahead.next().map_or(&[][..], |start| &self.memory[start..start + page_bytes]);
-                    later.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
-                    // SAFETY: only a bucket's last page has rows that are not allocated, from `end` on. And `push` fills every byte
-                    // of the rows that it allocates before it can return.
-                    rows.extend_from_slice(unsafe {
-                        self.memory[start..end.min(start + page_bytes)].assume_init_ref()
-                    });
+                for pages in pages.chunks(TILE_ROWS.div_ceil(self.page_rows)) {
+                    if let [page] = *pages {
+                        rows.extend(self, rows_of(page));
+                    } else {
+                        tile.clear();
+                        pages.iter().for_each(|&page| tile.extend_from_slice(rows_of(page)));
+                        rows.extend(self, &tile);
+                    }
                 }
-                write(self, bucket, &rows)?;
+                write(self, bucket, &mut rows)?;
             }
         }
         self.pages.clear();
@@ -217,42 +227,6 @@ impl RunBuffer {
             next[usize::from(bucket)] += 1;
         }
         (sorted, next)
-    }
-
-    /// Lists those of the rows that have a NULL. They are usually few, and each column then looks only at them.
-    pub fn find_nulls(&self, rows: &[u8], found: &mut Vec<usize>) {
-        found.clear();
-        let bytes = self.fields.iter().filter_map(|field| Some(field.null_flag?.0));
-        let (Some(first), Some(last)) = (bytes.clone().min(), bytes.max()) else { return };
-        let rows = rows.chunks_exact(self.row_bytes).enumerate();
-        if first == last {
-            found.extend(rows.filter(|(_, row)| row[first] != 0).map(|(at, _)| at));
-        } else {
-            found.extend(rows.filter(|(_, row)| row[first..=last].iter().any(|&flags| flags != 0)).map(|(at, _)| at));
-        }
-    }
-
-    /// What the rows take as Arrow arrays: the bytes before each row, and then the total.
-    pub fn decoded_sizes(&self, rows: &[u8]) -> RowSizes {
-        let (fixed, mut offsets) = (self.fields.iter().map(|field| field.decoded_bytes).sum::<u64>(), Vec::new());
-        for field in self.fields.iter().filter(|field| field.width.is_none()) {
-            if offsets.is_empty() {
-                offsets.extend((0..=rows.len() / self.row_bytes).map(|row| row as u64 * fixed));
-            }
-            let mut total = 0;
-            for (offset, row) in offsets[1..].iter_mut().zip(rows.chunks_exact(self.row_bytes)) {
-                total += Text(field.read(row)).len() as u64;
-                *offset += total;
-            }
-        }
-        RowSizes { fixed: fixed.max(1), offsets }
-    }
-}
-
-impl Field {
-    #[inline]
-    pub fn read<const BYTES: usize>(&self, row: &[u8]) -> [u8; BYTES] {
-        *row[self.offset..].first_chunk().expect("a row has room for each field")
     }
 }
 
@@ -274,24 +248,4 @@ fn texts<'a>(values: &'a BinaryArray, first: usize, long: &'a mut Vec<u8>) -> im
         let length = if values.is_valid(row) { (span[1] - span[0]) as usize } else { 0 };
         Text::new(&bytes[span[0] as usize..], length, long).0
     })
-}
-
-/// The bytes that some rows take as Arrow arrays.
-pub struct RowSizes {
-    fixed: u64,
-    /// The bytes before each row, and then the total. Empty if no column is of strings.
-    offsets: Vec<u64>,
-}
-
-impl RowSizes {
-    pub fn before(&self, row: usize) -> u64 {
-        self.offsets.get(row).copied().unwrap_or(row as u64 * self.fixed)
-    }
-
-    pub fn row_at(&self, byte: u64) -> usize {
-        match self.offsets.is_empty() {
-            true => (byte / self.fixed) as usize,
-            false => self.offsets.partition_point(|&offset| offset <= byte) - 1,
-        }
-    }
 }

@@ -12,36 +12,38 @@ use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
-use crate::buffer::{Field, RunBuffer};
+use crate::buffer::Field;
 use crate::integers::{Cursor, pack, put};
+use crate::rows::Cells;
 use crate::scales::Scaling;
 use crate::stored::{row_converter, stored_type};
-use crate::strings::Text;
 use crate::{Corrupt, strings};
 
 /// Buffers that are reused from block to block.
 #[derive(Default)]
 pub struct Scratch {
-    /// The block's rows that have a NULL in some column.
-    pub with_nulls: Vec<usize>,
     integers: Vec<i64>,
-    texts: Vec<Text>,
     /// The ranges of rows that are not NULL.
     ranges: Vec<Range<usize>>,
     for_strings: strings::Scratch,
 }
 
-/// Appends one field of some rows of the buffer to a block.
-pub fn encode(buffer: &RunBuffer, field: &Field, rows: &[u8], scratch: &mut Scratch, out: &mut Vec<u8>) {
-    let Scratch { with_nulls, integers, texts, ranges, for_strings } = scratch;
-    let (row_bytes, count) = (buffer.row_bytes, rows.len() / buffer.row_bytes);
+/// Appends some `rows` of one column to a block.
+pub fn encode(
+    field: &Field,
+    cells: &mut Cells,
+    rows: Range<usize>,
+    long_strings: &[u8],
+    scratch: &mut Scratch,
+    out: &mut Vec<u8>,
+) {
+    let Scratch { integers, ranges, for_strings } = scratch;
+    let [first_null, last_null] = [rows.start, rows.end].map(|edge| cells.nulls.partition_point(|&row| row < edge));
+    let (mut start, count) = (0, rows.len());
     ranges.clear();
-    let mut start = 0;
-    if let Some((byte, bit)) = field.null_flag {
-        for &row in with_nulls.iter().filter(|&row| rows[row * row_bytes + byte] & bit != 0) {
-            ranges.extend((start < row).then_some(start..row));
-            start = row + 1;
-        }
+    for row in cells.nulls[first_null..last_null].iter().map(|row| row - rows.start) {
+        ranges.extend((start < row).then_some(start..row));
+        start = row + 1;
     }
     ranges.extend((start < count).then_some(start..count));
     // NULLs are stored as the lengths of alternating ranges of NULL and valid rows. If all rows are valid, the list is
@@ -59,45 +61,34 @@ pub fn encode(buffer: &RunBuffer, field: &Field, rows: &[u8], scratch: &mut Scra
         pack(out, integers);
     }
 
-    let valid = ValidRows { rows, row_bytes, ranges, field };
     match field.width {
-        Some(1) => pack(out, valid.read(integers, |bytes| i8::from_le_bytes(bytes).into())),
-        Some(2) => pack(out, valid.read(integers, |bytes| i16::from_le_bytes(bytes).into())),
-        Some(4) => pack(out, valid.read(integers, |bytes| i32::from_le_bytes(bytes).into())),
-        Some(8) => {
-            let values = valid.read(integers, i64::from_le_bytes);
+        Some(..=8) => {
+            let values = close_gaps(&mut cells.integers[rows], ranges);
             field.scaling.inspect(|scaling| out.push(scaling.shrink(values)));
             pack(out, values);
         }
         Some(_) => {
+            let values = close_gaps(&mut cells.wide[rows], ranges).iter().map(|bytes| i128::from_le_bytes(bytes.0));
+            integers.clear();
             // The low half is signed, so that the high half is zero for small values of either sign.
-            pack(out, valid.read(integers, i64::from_le_bytes));
-            let high = |value: i128| (value.wrapping_sub(i128::from(value as i64)) >> 64) as i64;
-            pack(out, valid.read(integers, |bytes| high(i128::from_le_bytes(bytes))));
+            integers.extend(values.clone().map(|value| value as i64));
+            integers.extend(values.map(|value| (value.wrapping_sub(i128::from(value as i64)) >> 64) as i64));
+            let (low, high) = integers.split_at(integers.len() / 2);
+            pack(out, low);
+            pack(out, high);
         }
-        None => strings::encode(valid.read(texts, Text), &buffer.long_strings, for_strings, out),
+        None => strings::encode(close_gaps(&mut cells.wide[rows], ranges), long_strings, for_strings, out),
     }
 }
 
-/// The rows of a block in which one field is not NULL.
-struct ValidRows<'a> {
-    rows: &'a [u8],
-    row_bytes: usize,
-    ranges: &'a [Range<usize>],
-    field: &'a Field,
-}
-
-impl ValidRows<'_> {
-    fn read<'a, T, const BYTES: usize>(&self, into: &'a mut Vec<T>, value: impl Fn([u8; BYTES]) -> T) -> &'a mut [T] {
-        into.clear();
-        // With the bounds checked once here, the compiler need not check them for each row.
-        assert!(self.field.offset < self.row_bytes && BYTES <= self.row_bytes - self.field.offset);
-        for range in self.ranges {
-            let rows = &self.rows[range.start * self.row_bytes..range.end * self.row_bytes];
-            into.extend(rows.chunks_exact(self.row_bytes).map(|row| value(self.field.read(row))));
-        }
-        into
+/// Moves the values in these ranges together, and returns them.
+fn close_gaps<'a, T: Copy>(values: &'a mut [T], ranges: &[Range<usize>]) -> &'a mut [T] {
+    let mut kept = ranges.first().cloned().unwrap_or_default();
+    for range in ranges.iter().skip(1) {
+        values.copy_within(range.clone(), kept.end);
+        kept.end += range.len();
     }
+    &mut values[kept]
 }
 
 /// Gathers one column from many blocks into one array.

@@ -27,6 +27,7 @@ mod places;
 mod processor;
 mod reader;
 mod routing;
+mod rows;
 mod scales;
 mod stored;
 mod strings;

@@ -6,7 +6,7 @@
 
 use arrow::datatypes::DataType;
 
-use crate::Corrupt;
+use crate::{Corrupt, with_wide_vectors};
 
 /// The factor of each scale of floats, from scale 1 on.
 const POWERS_OF_TEN: [f64; 10] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1e9];
@@ -62,12 +62,33 @@ impl Scaling {
     }
 }
 
+/// Divides the values if all are multiples. Times the inverse of the divisor's odd part, a multiple becomes its quotient with
+/// zeros after it. Any other value becomes something else, since that multiplication can be undone (Granlund and Montgomery, 1994).
 fn divide<const BY: i64>(values: &mut [i64]) -> bool {
-    let is_exact = values.iter().all(|value| value % BY == 0);
-    if is_exact {
-        values.iter_mut().for_each(|value| *value /= BY);
-    }
-    is_exact
+    let inverse = const {
+        // Each of Newton's steps doubles the bits that are right, from three.
+        let odd = BY >> BY.trailing_zeros();
+        let mut inverse = odd;
+        while inverse.wrapping_mul(odd) != 1 {
+            inverse = inverse.wrapping_mul(2_i64.wrapping_sub(inverse.wrapping_mul(odd)));
+        }
+        inverse
+    };
+    let quotient = |value: i64| value.wrapping_mul(inverse) >> BY.trailing_zeros();
+    let is_multiple = |value: i64| {
+        (value.trailing_zeros() >= BY.trailing_zeros()) & (i64::MIN / BY..=i64::MAX / BY).contains(&quotient(value))
+    };
+    values.iter().take(4).all(|&value| is_multiple(value))
+        && with_wide_vectors(
+            #[inline(always)]
+            || {
+                let is_exact = values.iter().fold(true, |all, &value| all & is_multiple(value));
+                if is_exact {
+                    values.iter_mut().for_each(|value| *value = quotient(*value));
+                }
+                is_exact
+            },
+        )
 }
 
 /// The result is meaningless for a float that is too large or not a number. That is safe, because `shrink` checks that
@@ -78,4 +99,22 @@ fn to_decimal(bits: i64, power: f64) -> i64 {
 
 fn to_float(decimal: i64, power: f64) -> i64 {
     (decimal as f64 / power).to_bits() as i64
+}
+
+#[test]
+fn only_multiples_are_divided() {
+    fn check<const BY: i64>() {
+        let centres = (0..2000).map(|seed| (crate::routing::mix(seed) as i64 >> (seed % 64)) / BY * BY);
+        for centre in centres.chain([i64::MIN, i64::MIN / BY * BY, i64::MAX / BY * BY, i64::MAX]) {
+            for distance in [0, 1, -1, 8, 125, BY / 2, BY / 5, -BY / 5, BY, -BY] {
+                let value = centre.wrapping_add(distance);
+                let mut values = [0, 0, 0, 0, BY, value];
+                let expected = if value % BY == 0 { (true, values.map(|it| it / BY)) } else { (false, values) };
+                assert_eq!((divide::<BY>(&mut values), values), expected);
+            }
+        }
+    }
+    check::<1000>();
+    check::<1_000_000>();
+    check::<1_000_000_000>();
 }

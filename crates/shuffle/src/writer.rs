@@ -17,10 +17,11 @@ use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::buffer::{RowSizes, RunBuffer};
+use crate::buffer::RunBuffer;
 use crate::column::Scratch;
 use crate::output::{Index, Run};
 use crate::routing::{Router, mix};
+use crate::rows::{RowSizes, Rows};
 use crate::{Point, Reader, Routing, block};
 
 /// Encoded blocks go to the file while they are still in the processor's cache.
@@ -146,21 +147,20 @@ impl<'a, W: Write> Writer<'a, W> {
     fn write_run(&mut self) -> Result<(), ArrowError> {
         let Some(mut buffer) = self.buffer.take() else { return Ok(()) };
         let (run_start, mut bucket_ends) = (self.written, Vec::new());
-        let (mut encoded, mut scratch) = (Vec::new(), Scratch::default());
+        let (mut encoded, mut scratch, mut sampled) = (Vec::new(), Scratch::default(), Rows::new(buffer.fields.len()));
         let (first_sample, mut sampled_blocks) = (self.statistics.samples.len(), Vec::new());
         let max_rows = (crate::MAX_BLOCK_BYTES / buffer.row_bytes).min(block::MAX_ROWS);
         buffer.drain(max_rows, |buffer, bucket, rows| {
-            let (sizes, count, mut start) = (buffer.decoded_sizes(rows), rows.len() / buffer.row_bytes, 0);
+            let (sizes, count, mut start) = (rows.decoded_sizes(&buffer.fields), rows.count, 0);
             while start < count {
                 let end = sizes.row_at(sizes.before(start) + crate::MAX_BLOCK_BYTES as u64).clamp(start + 1, count);
-                let row_at = |row: usize| row * buffer.row_bytes;
-                let hash = block::encode(bucket, buffer, &rows[row_at(start)..row_at(end)], &mut scratch, &mut encoded);
-                self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
-                let sampled = self.sample(bucket, &sizes, start..end).into_iter();
-                let sampled = sampled.map(|row| &rows[row_at(row)..row_at(row + 1)]).collect::<Vec<_>>().concat();
-                if !sampled.is_empty() {
-                    block::encode(bucket, buffer, &sampled, &mut scratch, &mut sampled_blocks);
+                let chosen = self.sample(bucket, &sizes, start..end);
+                if !chosen.is_empty() {
+                    sampled.choose(rows, &chosen);
+                    block::encode(bucket, buffer, &mut sampled, 0..chosen.len(), &mut scratch, &mut sampled_blocks);
                 }
+                let hash = block::encode(bucket, buffer, rows, start..end, &mut scratch, &mut encoded);
+                self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
                 if encoded.len() >= WRITE_BYTES {
                     self.append(&mut encoded)?;
                 }
