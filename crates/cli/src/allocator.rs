@@ -21,6 +21,8 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
 use mimalloc::MiMalloc;
 
+use crate::warm_blocks;
+
 /// The bindings leave this option unnamed.
 const PURGE_DELAY_MS: mi_option_t = 15;
 const KEEP_MS: i64 = 30_000;
@@ -100,18 +102,20 @@ fn allow_huge_pages(is_allowed: bool) {
     };
 }
 
-// SAFETY: every call is passed on to mimalloc unchanged.
+// SAFETY: every block is mimalloc's, which frees and resizes one by its address alone. A warm one has at least the size and the
+// alignment that were asked for.
 unsafe impl GlobalAlloc for Allocator {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         reweave_child::count(layout.size() as isize);
         before_allocating(layout.size());
-        unsafe { MiMalloc.alloc(layout) }
+        warm_blocks::take(layout).unwrap_or_else(|| unsafe { MiMalloc.alloc(layout) })
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         reweave_child::count(layout.size() as isize);
         before_allocating(layout.size());
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        let zeroed = warm_blocks::take(layout).inspect(|block| unsafe { block.write_bytes(0, layout.size()) });
+        zeroed.unwrap_or_else(|| unsafe { MiMalloc.alloc_zeroed(layout) })
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
@@ -122,6 +126,6 @@ unsafe impl GlobalAlloc for Allocator {
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         reweave_child::count(-(layout.size() as isize));
-        unsafe { MiMalloc.dealloc(block, layout) }
+        unsafe { warm_blocks::give_up(block, layout) }
     }
 }

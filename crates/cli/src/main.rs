@@ -25,6 +25,7 @@ mod script;
 mod serve;
 mod shell;
 mod target;
+mod warm_blocks;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;

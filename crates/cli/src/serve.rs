@@ -74,8 +74,10 @@ pub async fn planner(options: reweave_coordinator::PlannerOptions) -> Result<()>
 }
 
 pub async fn slot() -> Result<()> {
+    let engine =
+        |plan: &_, task: &_, context| crate::warm_blocks::keep_during(|| reweave_operators::run(plan, task, context));
     // Among the runtime's own tasks, a message from the worker does not have to wake another thread.
-    tokio::spawn(reweave_worker::serve_tasks(reweave_operators::run, crate::allocator::keep_up_to)).await?
+    tokio::spawn(reweave_worker::serve_tasks(engine, crate::allocator::keep_up_to)).await?
 }
 
 pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
