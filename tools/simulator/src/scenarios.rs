@@ -81,7 +81,7 @@ fn a_task_that_crawled_on_a_limping_source_does_not_lengthen_the_wait_for_it() {
 #[test]
 fn a_limping_source_is_bypassed_in_a_silent_spell_too() {
     let spells = "w4 stalls, wait 2s, w4 returns, wait 4s, w4 goes dark, wait 2s, start map/3#2, wait 4s, w4 returns";
-    let transcript = limp(4, (3, "10s"), spells);
+    let transcript = limp(4, (3, "13s"), spells);
     assert!(transcript.contains("launch map/3#2") && !transcript.contains("abort map/3#2"), "{transcript}");
 }
 
