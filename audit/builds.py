@@ -1,4 +1,4 @@
-"""Runs `dbt build` again and again, and judges what its models then hold.
+"""Runs `dbt build` again and again, with `dbt retry` after a failure, and judges what its models then hold.
 
 Each build signs its rows. Every model but the table keeps a trace of each build, so one that is lost or doubled shows.
 `DBT` names the command, if it is not the one that tests/setup installs.
@@ -21,8 +21,10 @@ from records import Job, Record, Violation
 
 DBT = os.environ.get("DBT", str(reference.ROOT / "target/dbt-venv/bin/dbt"))
 FILES = {
-    "dbt_project.yml": "{name: audit, profile: audit, flags: {send_anonymous_usage_stats: false}}",
-    "profiles.yml": "audit: {target: t, outputs: {t: {type: reweave, coordinator: 'ADDRESSES', threads: 3}}}",
+    "dbt_project.yml": "{name: audit, profile: audit, flags: {send_anonymous_usage_stats: false}, "
+    "models: {+post-hook: \"SELECT 1 / {{ (this.name != env_var('DOOMED')) | int }}\"}}",
+    "profiles.yml": "audit: {target: t, outputs: {t: {type: reweave, coordinator: 'ADDRESSES', threads: 3, "
+    "patience: \"{{ env_var('PATIENCE') }}\"}}}",
     "models/whole.sql": "{{ config(materialized='table') }} SELECT '{{ env_var('BUILD') }}' AS job, id, v "
     "FROM RANKED WHERE id < 2000",
     "models/seen.sql": "SELECT * FROM {{ ref('whole') }}",
@@ -35,6 +37,7 @@ FILES = {
     "SELECT * FROM {{ ref('seen') }} {% endsnapshot %}",
 }
 TABLES = "whole", "appended", "merged", "history"
+PATIENT = {"PATIENCE": "60s", "DOOMED": ""}
 
 
 class Builds(traffic.Traffic):
@@ -46,16 +49,29 @@ class Builds(traffic.Traffic):
             (self.project / name).parent.mkdir(parents=True, exist_ok=True)
             (self.project / name).write_text(text.replace("ADDRESSES", cluster.addresses).replace("RANKED", ranked))
 
-    def build(self, _rng: Random) -> None:
-        job, results = self.begin("build"), self.project / "target/run_results.json"
-        results.unlink(missing_ok=True)
-        env = os.environ | {"PYTHONPATH": ":".join(self.paths), "BUILD": job["name"], "DO_NOT_TRACK": "1"}
-        done = subprocess.run([DBT, "build"], cwd=self.project, env=env, capture_output=True, text=True)
-        nodes = json.loads(results.read_text())["results"] if results.exists() else []
-        job["models"] = {it["unique_id"].split(".")[-1]: it["status"] for it in nodes}
+    def build(self, rng: Random) -> None:
+        """A rash try gives up on a coordinator at once, and may have a hook that fails after its model has committed.
+
+        A job that it leaves behind may conflict with the next try's, so two patient ones follow.
+        """
+        job = self.begin("build", models={})
+        rash = [{"PATIENCE": "100ms", "DOOMED": rng.choice(["", "appended", "merged"])} for _ in range(2)]
+        for env in rng.choice([[PATIENT], [*rash, PATIENT, PATIENT]]):
+            if (code := self.dbt(job, "retry" if job["models"] else "build", env)) == 0:
+                break
         job["found"] = {table: self.signatures(table) for table in TABLES}
-        job["tries"] = [{"said": (done.stdout + done.stderr)[-2000:]}]
-        job |= {"code": done.returncode, "end": time.time()}
+        job |= {"code": code, "end": time.time()}
+
+    def dbt(self, job: Job, command: str, env: dict[str, str]) -> int:
+        results = self.project / "target/run_results.json"
+        if command == "build":
+            results.unlink(missing_ok=True)
+        env = env | {"PYTHONPATH": ":".join(self.paths), "BUILD": job["name"], "DO_NOT_TRACK": "1"}
+        done = subprocess.run([DBT, command], cwd=self.project, env=os.environ | env, capture_output=True, text=True)
+        nodes = json.loads(results.read_text())["results"] if results.exists() else []
+        job["models"] |= {it["unique_id"].split(".")[-1]: it["status"] for it in nodes}
+        job["tries"].append({"command": command, "said": (done.stdout + done.stderr)[-4000:]})
+        return done.returncode
 
     def signatures(self, table: str) -> dict[str, bool]:
         """The builds that have rows in the table, and whether those are exactly right."""

@@ -12,7 +12,7 @@ PRIVILEGES = ["insert", "update", "delete"]
 DEFINITIONS = "create_view", "replace_view", "create_function", "replace_function"
 # The statements that commit to a table that exists.
 NEEDS = {
-    **{verb: ["insert"] for verb in ("insert", "copy", "count", "insert_new")},
+    **{verb: ["insert"] for verb in ("insert", "copy", "count", "insert_new", "create_append")},
     **{verb: ["insert", "delete"] for verb in ("overwrite", "overwrite_day")},
     **{verb: ["delete"] for verb in ("delete", "delete_day")},
     **{verb: ["update"] for verb in ("update", "move")},
@@ -44,7 +44,7 @@ def catalog_after(job: Job, entries: Entries, new_folder: str | None = None) -> 
         return name not in entries and ("s" in entries or not name.startswith("s."))
 
     signed = {"by": job["name"]} if verb in DEFINITIONS else {}
-    if verb in ("create_schema", "create", "create_if", "replace", *DEFINITIONS) and is_free(name):
+    if verb in ("create_schema", "create", "create_if", "create_append", "replace", *DEFINITIONS) and is_free(name):
         return entries | {name: {"owner": job["user"], "folder": new_folder, "grants": [], **signed}}
     if verb == ("create_if" if entry else "drop_if"):
         return entries
@@ -96,7 +96,7 @@ def row_after(job: Job, row: Row, source: dict[int, Row]) -> Row | None:
 
 def new_rows(job: Job, rows: list[Row], source: dict[int, Row]) -> list[Row]:
     match job["verb"]:
-        case "create" | "create_if" | "replace" | "insert" | "copy" | "overwrite" | "overwrite_day":
+        case "create" | "create_if" | "create_append" | "replace" | "insert" | "copy" | "overwrite" | "overwrite_day":
             return list(source.values())
         case "upsert" | "insert_new" | "merge_day":
             held = {id for day, _, id, _ in rows if job["verb"] != "merge_day" or day == job["day"]}

@@ -1415,6 +1415,9 @@ def verdict(record, folder, tamper):
         count(f"{job['kind']}:{job.get('code')}" for job in record["jobs"]),
         count(job.get("manner") for job in ours),
     )
+    if tries := [one for job in ours if job["kind"] == "build" for one in job["tries"]]:
+        settled = sum(one["said"].count("by an earlier try") for one in tries)
+        print("dbt:", count(one["command"] for one in tries), f"{settled} models were written by an earlier try")
     if "warehouse" in record:
         print("statements:", count(sorted(f"{job['verb']}:{job.get('code')}" for job in ours if "verb" in job)))
         sent = [job for job in ours if "driver" in job]

@@ -63,7 +63,7 @@ SQL = {
     "drop_function": "DROP FUNCTION {target}",
 }
 CALLS = {"public.v0": "FROM v0", "s.v0": "FROM s.v0", "f0": "SELECT f0()"}
-UPLOADS = {"create": "create", "insert": "append", "replace": "replace"}
+UPLOADS = {"create": "create", "insert": "append", "replace": "replace", "create_append": "create_append"}
 ON_NAMES = ["create", "create_if", "replace", "insert", "rename", "rename", "drop", "grant"] * 2
 ON_NAMES += ["create_schema", "drop_schema", "drop_if", "give", "revoke", "add_column", "overwrite"]
 INSERTS = ["insert"] * 3 + ["copy", "overwrite_day", "count"]
@@ -138,10 +138,22 @@ class Statements(traffic.Traffic):
 
     def uploads(self, rng: Random) -> None:
         how = some_driver(rng) | {"frame": True}
-        if rng.random() < 0.5:
-            self.names(rng, list(UPLOADS), **how)
+        if rng.random() < 0.2:
+            self.create_together(rng)
+        elif rng.random() < 0.5:
+            self.names(rng, ["create", "insert", "replace"], **how)
         else:
             self.change_rows("inserts", rng.choice(["insert", "upsert"]), rng, **how)
+
+    def create_together(self, rng: Random) -> None:
+        """One user sends four uploads at once, to a table that any of them may make."""
+        target, user = f"public.joint{next(self.numbers)}", rng.choice(USERS)
+
+        def upload(rng: Random) -> None:
+            self.send("inserts", "create_append", target, user, rng, frame=True, **some_driver(rng))
+
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(upload, [Random(rng.random()) for _ in range(4)]))
 
     def twins(self, rng: Random) -> None:
         twins.race(self, rng)

@@ -197,6 +197,9 @@ class Judge:
             return True
         if job.get("doomed") and re.search(f"by zero|{verdicts.FOUND_ABORTED}", said):
             return True
+        if verb == "create_append":  # It need not wait for a rival that is `unknown`, which takes a fault of the store.
+            harms = (it for it in self.record["hits"] if it["start"] < job["end"] and job["start"] < it["end"])
+            return "already" in said and any(it["harm"] == "store" for it in harms)
         if verb in ("create_view", "replace_view") and any(job["to"] not in it for it in self.catalogs(job)):
             return True
         if not verb and any(by["verb"].endswith("view") and not folder for by, folder in self.definitions(job)):

@@ -928,3 +928,16 @@ any later figure. Runs from before and after the change cannot be paired by seed
 
 **The transcript in which the oldest attempt is on a vanished worker (3d142bf)** only adds, and tests what it says. Without the `retain` of 0f47b69, the living attempt
 `map/0#2` is aborted, and the transcript fails.
+
+## The silent spell's test (0c203e2, 5123b4f)
+
+The reader wrote neither change. `a_limping_source_is_bypassed_in_a_silent_spell_too` was changed because it passed without its mend. We undid each half of 19c632f, and played each version.
+
+| Version | With the mend | Without its half, in `limps.rs` | Without the cap on a crawled task's price |
+|---|---|---|---|
+| 19c632f: a task of 10 s | Passes | **Passes** | Passes |
+| 0c203e2: the rerun starts | Passes | **Passes** | Passes |
+| 5123b4f: and the task takes 13 s | Passes | Fails: the source returns, and `map/3#2` is aborted | Fails |
+
+Verdict: stricter. The assertion and the spells are the same, and only the last version can tell. Tasks of 11 to 15 s all show the difference, so 13 s is no lucky point.
+With 16 s or more the rerun is aborted with the mend too. The test now needs both halves, so its failure does not say which is broken.

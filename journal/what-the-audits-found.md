@@ -264,3 +264,16 @@ The campaigns' scans are short, and none hangs a worker's mount of a folder stor
 If that worker returns, the task keeps four attempts. That costs a slot, and [the guide](../docs/faults.md#tasks-that-run-twice) now allows for it. Two more silences, one after the other, added no fifth.
 
 What the check before left out is still unchecked.
+
+## After the mends for limping sources
+
+On **19c632f**, 35 campaigns (seeds 13001 to 13035) ran on folders and on `test-s3`. Of 10,260 jobs that ran beside faults, 3,483 were struck while they ran. No promise was broken there,
+nor in the four other programs. The two campaigns with `--lasting` were not run.
+
+P160 to P162 were added afterwards, with two new clients, and tried on the same engine:
+
+| Seed | Client | Result |
+|---|---|---|
+| 13038 | `dbt retry`, after a try that gives up on a coordinator at once, or whose hook fails | No complaint in 14 builds and 7 retries. One model had been written by an earlier try |
+| 13040 | The same, with the adapter from before 7ab00ab | It complains of doubled rows, as it should |
+| 13039 | Four `CREATE OR APPEND`s at once, to a new table | No complaint. 157 landed once each, and the other 15 were cancelled on purpose |
