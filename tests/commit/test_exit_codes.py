@@ -293,7 +293,6 @@ def test_a_client_that_gets_no_further_thread_prints_its_rows(cluster, tmp_path)
     assert calls.struck and done.stdout.split() == ["n", "7"]
 
 
-@pytest.mark.xfail(reason="the message that it was interrupted waits for the same pipe", strict=False)
 def test_a_signal_stops_a_client_whose_messages_go_to_the_paused_reader_too(cluster, tmp_path):
     (script := tmp_path / "script.sql").write_text(MANY_ROWS)
     command = ["sh", "-c", 'exec "$@" 2>&1', "sh", REWEAVE, "run", script, "--format=csv"]
@@ -306,3 +305,15 @@ def test_a_signal_stops_a_client_whose_messages_go_to_the_paused_reader_too(clus
         client.wait_until(lambda: not select.select([], [writing], [], 0)[1], "the pipe to fill")
         client.signal(signal.SIGTERM)
         assert client.wait(patience_s=10) == 1
+
+
+def test_a_signal_stops_a_client_that_already_waits_to_tell_of_its_commit(cluster, tmp_path):
+    (script := tmp_path / "script.sql").write_text(f"COPY (SELECT 1 AS n) TO '{tmp_path}/t' STORED AS DELTA")
+    command = ["sh", "-c", 'exec "$@" 2>&1', "sh", REWEAVE, "run", script, "--coordinator", cluster.address]
+    reading, writing = os.pipe()
+    while select.select([], [writing], [], 0)[1]:
+        os.write(writing, bytes(select.PIPE_BUF))
+    with open(reading, "rb"), open(writing, "wb"), Process(command, tmp_path / "client.log", stdout=writing) as client:
+        client.wait_until(lambda: list(tmp_path.glob("t/_delta_log/*.json")), "the commit")
+        client.signal(signal.SIGTERM)
+        assert client.wait(patience_s=30) == 0

@@ -2,10 +2,9 @@
 
 /// As `eprintln!`, but without a panic once nobody reads, which would turn a commit into exit code 101.
 macro_rules! say {
-    ($($words:tt)*) => {{
-        use std::io::Write as _;
-        let _ = writeln!(std::io::stderr(), $($words)*);
-    }};
+    ($($words:tt)*) => {
+        $crate::interrupts::say(format!($($words)*) + "\n")
+    };
 }
 
 mod allocator;
