@@ -11,6 +11,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [`replace_where` refused a number in quotes](a-number-in-quotes-in-replace-where.md)
 - [`reweave sql FILE` ignored SIGTERM and Ctrl-C while it waited for standard input](the-shell-ignored-a-signal-while-it-read.md)
 - [`reweave sql` went on to its next file after a signal](a-late-signal-was-forgotten.md)
+- [A client ignored SIGTERM while its messages waited for a full pipe](a-full-pipe-held-a-client.md)
 - [`substr` with a negative start gave the whole text](substr-ignored-a-negative-start.md)
 - [`trim` kept a no-break space](trim-kept-a-no-break-space.md)
 - [`trunc` keeps a decimal's places](trunc-kept-a-decimals-places.md)
@@ -288,7 +289,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A worker that waited for a route did not end on SIGTERM](a-worker-without-a-route-did-not-drain.md)
 - [A client could never fetch rows from a slow `--state`](a-slow-state-never-sent-its-rows.md)
 - [Each result of the Python package kept a descriptor](each-python-result-kept-a-descriptor.md)
-- [After the job log is lost, a failed query may keep its rows](a-lost-log-keeps-a-failed-querys-rows.md)
+- [After the job log is lost, a failed query kept its rows](a-lost-log-keeps-a-failed-querys-rows.md)
 - [A sound catalog was called faulty for good](a-sound-catalog-was-called-faulty.md)
 - [A local run with too few descriptors waited for ever](a-local-run-without-descriptors.md)
 - [The version did not change with all the code that workers run](the-version-missed-two-crates.md)

@@ -584,7 +584,6 @@ def has_stood_by(cluster):
     return "standing by" in cluster.coordinator.process.output()
 
 
-@pytest.mark.xfail(reason="a lack of bytes does not bring a snapshot forward", strict=True)
 def test_the_log_of_one_long_job_does_not_take_the_last_bytes(tmp_path):
     """A COPY is accepted on this disk with 1 MiB free, and each entry of the log takes two blocks of 4 KiB."""
     with small_disk(tmp_path / "disk", "size=64m") as disk, Cluster(tmp_path, 1, state=disk / "state") as cluster:
@@ -660,7 +659,6 @@ def test_rows_arrive_from_a_state_that_is_slow_to_send_them(tmp_path, s3):
     assert delayed
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new job log gives out the numbers of old queries")
 def test_a_failed_querys_rows_are_deleted_after_the_job_log_was_lost(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster:
         first = cluster.query(hashes(200_000))

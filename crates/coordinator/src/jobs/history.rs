@@ -7,7 +7,7 @@
 //! | `events/NAME` | The events, as zstd JSON lines |
 //! | `results/NAME` | The list of a query's parts, with the small ones in it |
 //! | `rows/ID-PART` | A large part, stored by a worker while the job ran. It is deleted at once if the job fails |
-//! | `rows/query-ended-ID` | Nothing. It dates the large parts, which are kept for as long as it is |
+//! | `rows/query-ended-ID` | The names of the large parts. It also dates them, and they are kept for as long as it is |
 //!
 //! NAME is the job's id. Once that is [run anew](History::retire) it is `ID,TIME`, and only the latest answers for the id. So no
 //! run writes over another's files, and no late write brings an earlier run back.
@@ -16,7 +16,7 @@
 //!
 //! `--state` may name a folder that is also in other use. So a file is replaced or deleted only if it is provably ours.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::io::{BufReader, BufWriter};
 use std::sync::Arc;
 
@@ -272,8 +272,12 @@ impl History {
             lines.into_inner().map_err(|error| error.into_error())?.finish()
         });
         self.state.put_unless_foreign("events", &file, events.await??).await?;
-        if parts.iter().any(|part| matches!(part, Rows::Stored(_))) {
-            self.rows.put("rows", &format!("{END_OF_ROWS}{id}"), "").await?;
+        let name_of = |part: &Rows| if let Rows::Stored(part) = part { Some(format!("{id}-{part}")) } else { None };
+        let stored: BTreeSet<_> = parts.iter().filter_map(name_of).collect();
+        if !stored.is_empty() {
+            let end = format!("{END_OF_ROWS}{id}");
+            let kept = self.kept_rows(&end).await.map(|earlier| &earlier | &stored);
+            self.rows.put("rows", &end, with_checksum(&end, &postcard::to_stdvec(&kept)?)).await?;
         }
         if !parts.is_empty() {
             let parts = postcard::to_stdvec(&Parts { job: id, parts })?;
@@ -380,16 +384,22 @@ impl History {
         Ok(())
     }
 
-    /// Deletes all that a job has stored.
-    pub async fn discard_rows(&self, job: JobId) -> Result<()> {
-        let names = self.rows.list("rows").await?;
-        // A job log that was lost gives out its numbers again, and rows that have an end are those of an earlier query.
-        if names.contains_key(&format!("{END_OF_ROWS}{job}")) {
-            return Ok(());
+    /// The parts that an end names, unless it cannot tell. A job log that was lost gives out its numbers again, so they may be
+    /// those of several queries.
+    async fn kept_rows(&self, end: &str) -> Option<BTreeSet<String>> {
+        match get_if_present(&self.rows.store, &self.rows.path("rows", end)).await.ok()? {
+            Some(stored) => postcard::from_bytes(checked("rows", end, &stored)?).ok()?,
+            None => Some(BTreeSet::new()),
         }
+    }
+
+    /// Deletes all that a job has stored, and nothing of an earlier query with its number.
+    pub async fn discard_rows(&self, job: JobId) -> Result<()> {
+        let (names, end) = (self.rows.list("rows").await?, format!("{END_OF_ROWS}{job}"));
+        let Some(kept) = self.kept_rows(&end).await else { return Ok(()) };
         let deletions: Vec<_> = names
             .keys()
-            .filter(|name| job_of_rows(name) == Some(job))
+            .filter(|&name| job_of_rows(name) == Some(job) && *name != end && !kept.contains(name))
             .map(|name| self.rows.delete("rows", name))
             .collect();
         stream::iter(deletions).buffer_unordered(32).try_collect().await
@@ -478,5 +488,29 @@ mod tests {
         }
         history.expire(u64::MAX, Some(&[])).await.unwrap();
         assert!(history.parts("a").await.is_err() && history.summary("a").await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_failed_query_takes_no_rows_from_earlier_ones_with_its_number() {
+        let part = |attempt: u32| format!("s0-t0-a{attempt}-00c0ffee00c0ffee-0");
+        // An earlier release left its ends empty.
+        for (first_end, files_left) in [(None, 3), (Some(""), 4), (Some("a damaged end"), 4)] {
+            let state = Folder { store: Arc::new(InMemory::new()), root: Path::default() };
+            let history = History::open(state.clone(), state.clone()).await.unwrap();
+            for attempt in 0..2 {
+                let job = Job::default();
+                job.send_modify(|it| (it.status.id, it.rows) = (part(attempt), vec![Rows::Stored(part(attempt))]));
+                history.store_rows(7, &part(attempt), "rows".into()).await.unwrap();
+                history.add(7, &job).await.unwrap();
+                if let Some(end) = first_end.filter(|_| attempt == 0) {
+                    state.put("rows", "query-ended-7", end).await.unwrap();
+                }
+            }
+            history.store_rows(7, &part(2), "rows".into()).await.unwrap();
+            history.discard_rows(7).await.unwrap();
+            let left = state.list("rows").await.unwrap();
+            assert!((0..2).all(|attempt| left.contains_key(&format!("7-{}", part(attempt)))));
+            assert_eq!(left.len(), files_left);
+        }
     }
 }
