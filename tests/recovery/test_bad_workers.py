@@ -400,7 +400,6 @@ def test_a_job_says_that_the_mount_of_its_input_hangs(tmp_path, script, is_confi
 
 @mounts
 @pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
-@pytest.mark.xfail(strict=True, reason="only the location as it is written is watched")
 def test_a_job_says_that_a_mount_below_its_input_hangs(tmp_path):
     (folder := tmp_path / "in").mkdir()
     with cluster_with_a_hung_mount(tmp_path, folder / "hung", {}) as cluster:
@@ -410,7 +409,6 @@ def test_a_job_says_that_a_mount_below_its_input_hangs(tmp_path):
 
 @mounts
 @pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
-@pytest.mark.xfail(strict=True, reason="a path that names no allowed prefix is compared with where each of them leads")
 def test_an_allowed_prefix_that_hangs_does_not_hold_a_job_that_reaches_another_by_a_link(tmp_path):
     hung, sound, link = tmp_path / "hung", tmp_path / "sound", tmp_path / "link"
     sound.mkdir(), link.symlink_to(sound)
@@ -418,6 +416,35 @@ def test_an_allowed_prefix_that_hangs_does_not_hold_a_job_that_reaches_another_b
     with cluster_with_a_hung_mount(tmp_path, hung, {"REWEAVE_ALLOW_READ": f"{hung}/data,{sound}"}) as cluster:
         cluster.query(f"SELECT * FROM '{sound}/a.csv'")
         cluster.submit(f"SELECT * FROM '{link}/a.csv'").wait(patience_s=10)
+
+
+@mounts
+@pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
+@pytest.mark.parametrize(
+    "path",
+    [
+        pytest.param("elsewhere/a.csv", id="refused"),
+        pytest.param(
+            "hung/data/../../sound/a.csv",
+            id="up",
+            marks=[pytest.mark.long, pytest.mark.xfail(strict=True, reason="the thread that would tell of it hangs")],
+        ),
+    ],
+)
+def test_a_job_names_the_hung_mount_that_its_path_is_compared_with(tmp_path, path):
+    hung, sound = tmp_path / "hung", tmp_path / "sound"
+    with cluster_with_a_hung_mount(tmp_path, hung, {"REWEAVE_ALLOW_READ": f"{hung}/data,{sound}"}) as cluster:
+        cluster.submit(f"SELECT * FROM '{tmp_path}/{path}'")
+        wait_for(lambda: "hung/data, which does not answer" in str(cluster.records("jobs")), "a reason", patience_s=60)
+
+
+@mounts
+@pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
+@pytest.mark.xfail(strict=True, reason="the prefix may be a link to the path, which only its mount can tell")
+def test_an_allowed_prefix_that_hangs_does_not_hold_a_job_that_is_to_be_refused(tmp_path):
+    hung = tmp_path / "hung"
+    with cluster_with_a_hung_mount(tmp_path, hung, {"REWEAVE_ALLOW_READ": f"{hung}/data"}) as cluster:
+        assert "outside" in cluster.submit(f"SELECT * FROM '{tmp_path}/a.csv'").wait(None, patience_s=10).stderr
 
 
 @pytest.mark.long

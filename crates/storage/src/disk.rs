@@ -16,6 +16,7 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, GetResultPayload, ListResult, ObjectMeta, Result};
 
 use crate::location::{Allowed, Held, on_disk};
+use crate::mounts::watched;
 
 pub const NOT_A_FILE: &str = "it is no regular file, but a pipe, a device, or a link that is broken or circular";
 const FILES_AT_ONCE: usize = 1024;
@@ -161,7 +162,7 @@ impl Walk {
                 Some(entry) => {
                     let path = folder.join(entry.file_name());
                     let place = held.name.join(entry.file_name());
-                    files.extend(self.visit(&entry, path, &place)?);
+                    files.extend(watched(&path, || self.visit(&entry, &path, &place))?);
                 }
                 None => drop(self.open.pop()),
             }
@@ -182,8 +183,13 @@ impl Walk {
         }
     }
 
-    fn visit(&mut self, entry: &fs::DirEntry, path: PathBuf, place: &std::path::Path) -> Result<Option<ObjectMeta>> {
-        let name = path.to_str().ok_or_else(|| failure(&path, io::Error::other("its name is not valid UTF-8")))?;
+    fn visit(
+        &mut self,
+        entry: &fs::DirEntry,
+        path: &std::path::Path,
+        place: &std::path::Path,
+    ) -> Result<Option<ObjectMeta>> {
+        let name = path.to_str().ok_or_else(|| failure(path, io::Error::other("its name is not valid UTF-8")))?;
         let location = Path::parse(name)?;
         if self.allowed.hides(location.as_ref()) {
             return Ok(None);
@@ -193,10 +199,10 @@ impl Walk {
             return Ok(None);
         }
         let Some(mut found) = look_at(place, &location, &self.allowed)? else {
-            return self.vanished(path).map(|()| None);
+            return self.vanished(path.to_owned()).map(|()| None);
         };
         if found.is_dir() && self.open.iter().any(|(.., id)| *id == (found.dev(), found.ino())) {
-            found = fs::symlink_metadata(place).map_err(|error| failure(&path, error))?;
+            found = fs::symlink_metadata(place).map_err(|error| failure(path, error))?;
         } else if found.is_dir() {
             match &mut self.folders {
                 Some(folders) => folders.push(location),

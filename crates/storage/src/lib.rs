@@ -14,6 +14,7 @@ mod folder_upload;
 mod list;
 mod location;
 mod messages;
+mod mounts;
 mod options;
 mod overflow;
 mod reads;
@@ -22,14 +23,12 @@ mod region;
 mod tests;
 mod waiting;
 
-use std::sync::{Arc, Weak};
-use std::time::Duration;
+use std::sync::Arc;
 
 use object_store::ObjectStore;
 use object_store::path::Path;
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use url::Url;
 
 pub use braces::expand_braces;
@@ -39,6 +38,7 @@ pub use folder::DATA_DRAFT_PREFIX;
 pub use list::{MAX_FILES, is_hidden, list_folder};
 pub use location::{absolute_location, parse_location, parse_unambiguous, resolve_links, show_location, url_of};
 pub use messages::{describe, is_denial};
+pub use mounts::hung_mount;
 pub use options::StorageOptions;
 pub use overflow::{OVERFLOW_PART_BYTES, Overflow, refuse_link_into_overflow};
 pub use reads::{Reach, read_onto};
@@ -48,9 +48,7 @@ use buckets::Buckets;
 use confined::Confined;
 use folder::Folders;
 use location::Allowed;
-
-/// How often a watched mount is asked, and how long it may take to answer before it counts as awaited.
-const MOUNT_CHECK: Duration = Duration::from_secs(3);
+use mounts::{MOUNT_CHECK, watched};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -102,8 +100,6 @@ pub struct Stores {
     readable: Arc<Allowed>,
     writable: Arc<Allowed>,
     buckets: Buckets,
-    /// Says which mount does not answer, for as long as [`Stores::watch_mount`] waits for it.
-    awaited_mount: Mutex<Weak<String>>,
     runtime: Handle,
 }
 
@@ -114,7 +110,7 @@ impl Stores {
         let (readable, writable) = options.allowed()?;
         let buckets = Buckets::new(options.endpoints()?, runtime.clone());
         let (readable, writable) = (Arc::new(readable), Arc::new(writable));
-        Ok(Arc::new(Stores { readable, writable, buckets, awaited_mount: Mutex::default(), runtime }))
+        Ok(Arc::new(Stores { readable, writable, buckets, runtime }))
     }
 
     fn allowed(&self, access: Access) -> Arc<Allowed> {
@@ -175,23 +171,19 @@ impl Stores {
         Ok(())
     }
 
-    /// The server that requests are being retried on, or the mount that hangs, if any, and why.
+    /// The server that requests are being retried on, if any, and why.
     pub fn awaited(&self) -> Option<String> {
-        self.buckets.awaited().or_else(|| self.awaited_mount.lock().upgrade().as_deref().cloned())
+        self.buckets.awaited()
     }
 
-    /// Runs `work` on a location. A mount that hangs gives no error, so a call of its own lets [`Stores::awaited`] tell of it.
+    /// Runs `work` on a location. Not all of its calls are watched, so one more lets [`hung_mount`] tell of it.
     pub async fn watch_mount<T>(&self, url: &Url, work: impl Future<Output = T>) -> T {
         let Some(folder) = url.to_file_path().ok().filter(|_| !url.has_host()) else { return work.await };
         let watch = async {
             loop {
                 sleep(MOUNT_CHECK).await;
-                let mut answer = std::pin::pin!(tokio::fs::metadata(&folder));
-                if timeout(MOUNT_CHECK, &mut answer).await.is_err() {
-                    let awaited = Arc::new(format!("{}, which does not answer", folder.display()));
-                    *self.awaited_mount.lock() = Arc::downgrade(&awaited);
-                    let _ = answer.await;
-                }
+                let folder = folder.clone();
+                let _ = tokio::task::spawn_blocking(move || watched(&folder, || folder.metadata())).await;
             }
         };
         tokio::select! {

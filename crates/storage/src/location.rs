@@ -14,6 +14,7 @@ use percent_encoding::percent_decode_str;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use url::Url;
 
+use crate::mounts::watched;
 use crate::overflow::{is_in_overflow, refusal};
 use crate::{Error, Result};
 
@@ -240,8 +241,9 @@ impl Allowed {
                 self.check_hidden(None, path, &real.to_string_lossy())?;
                 let leads_there =
                     |prefix: Path| resolve_links(&on_disk(&prefix)).is_some_and(|it| real.starts_with(it));
-                // Another prefix may be on a mount that hangs, so those that the path names are looked at first.
-                let (named, others): (Vec<_>, Vec<_>) = prefixes().partition(|prefix| path.prefix_matches(prefix));
+                // Another prefix may be on a mount that hangs, so those that the path names or leads to are looked at first.
+                let is_named = |prefix: &Path| path.prefix_matches(prefix) || real.starts_with(on_disk(prefix));
+                let (named, others): (Vec<_>, Vec<_>) = prefixes().partition(is_named);
                 Ok::<_, Error>(named.into_iter().chain(others).any(leads_there))
             })?,
         };
@@ -260,7 +262,7 @@ fn may_hang<T>(calls: impl FnOnce() -> T) -> T {
 /// Where a path really is, or would be if it were created. A broken link leads nowhere that can be checked.
 pub fn resolve_links(path: &std::path::Path) -> Option<PathBuf> {
     for ancestor in path.ancestors() {
-        match ancestor.canonicalize() {
+        match watched(ancestor, || ancestor.canonicalize()) {
             Ok(real) => return Some(real.join(path.strip_prefix(ancestor).ok()?)),
             Err(_) if ancestor.is_symlink() => return None,
             Err(_) => {}

@@ -286,7 +286,7 @@ impl Server {
 async fn report_waits(stores: Arc<Stores>, sender: Sender<Reply>) {
     loop {
         tokio::time::sleep(WAIT_REPORT_INTERVAL).await;
-        sender.send(&Reply::WaitingFor(stores.awaited()));
+        sender.send(&Reply::WaitingFor(stores.awaited().or_else(reweave_storage::hung_mount)));
     }
 }
 
