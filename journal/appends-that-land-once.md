@@ -45,3 +45,5 @@ A late part of an upload waited up to 10 minutes for the next listing. The pause
 
 The gate of a killed run without a cluster stays a known issue. It looks like that of a commit which may yet land, and ignoring it would let two tables nest.
 A lock that dies with its process would tell the two apart in a local folder, but not in a bucket or on NFS, and would be one more rule in the commit.
+Whoever finds the lock free on a local disk cannot even know that no run writes to that disk over NFS. An abort in the killed run's name would make the outer table, and
+deleting its gate would let a late commit nest the two. 31a55ce's log marker did the same harm.
