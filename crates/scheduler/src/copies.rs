@@ -35,6 +35,8 @@ pub(crate) struct Copier {
     /// How many of those each worker sends, and how many bytes each receives.
     sending: BTreeMap<WorkerId, u64>,
     receiving: BTreeMap<WorkerId, u64>,
+    /// The connected workers whose window has room, so that a busy cluster is not searched in vain for each output.
+    receivers: BTreeSet<WorkerId>,
     /// The workers take turns to receive copies.
     last_receiver: WorkerId,
     /// How much of its budget each job has spent. A successor begins the budget anew.
@@ -85,6 +87,7 @@ impl Copier {
 
     /// Makes the books agree with the outputs that a worker which has just connected says that it has.
     pub fn handle_inventory(&mut self, state: &mut State, worker: WorkerId, outputs: &[(TaskId, Digest)]) {
+        self.receivers.insert(worker);
         let mut confirmed = BTreeSet::new();
         for &(task, digest) in outputs {
             if add_holder_if_current(state, worker, task, digest) {
@@ -139,6 +142,7 @@ impl Copier {
 
     pub fn cancel_copies_to(&mut self, worker: WorkerId) {
         self.forget_transfers(.., |_, transfer| transfer.to == worker);
+        self.receivers.remove(&worker);
     }
 
     fn forget_transfers(
@@ -151,6 +155,7 @@ impl Copier {
                 let left = totals.remove(&worker).expect("the transfer was counted") - amount;
                 totals.extend((left > 0).then_some((worker, left)));
             }
+            self.receivers.extend(self.receiving.get(&to).is_none_or(|&it| it < RECEIVER_WINDOW_BYTES).then_some(to));
         }
     }
 
@@ -163,15 +168,18 @@ impl Copier {
         let bytes = state.task(task).output_bytes().max(LEAST_COPY_BYTES);
         let can_wait = matches!(state.workers[&from].drain, Some(Drain::Working { .. }));
         let takes_it = |(id, worker): &(&WorkerId, &Worker)| {
+            state.count_look();
             let coming = self.receiving.get(id).copied().unwrap_or(0);
             // Its own tasks need room too.
             let has_room = worker.disk.is_none_or(|disk| 2 * (coming + bytes) <= disk.free_bytes);
-            let is_ready = coming < RECEIVER_WINDOW_BYTES && takes_copies(worker) && !state.is_late(**id);
+            let is_ready = takes_copies(worker) && !state.is_late(**id);
             let fetches = |it: Attempt| !state.shape(it.id.task).dependencies.is_empty();
             let needs_its_link = can_wait && worker.has_idle_slot() && worker.next_to_start().is_some_and(fetches);
             is_ready && has_room && !needs_its_link && !worker.outputs.contains(&task)
         };
-        let in_turn = || state.workers.range(self.last_receiver..).skip(1).chain(&state.workers).filter(takes_it);
+        let next = state.workers.range(self.last_receiver..).nth(1).map_or(0, |(&id, _)| id);
+        let receivers = || self.receivers.range(next..).chain(self.receivers.range(..next));
+        let in_turn = || receivers().map(|id| (id, &state.workers[id])).filter(takes_it);
         // The workers of one zone may vanish together.
         let is_far = |(_, worker): &(_, &Worker)| worker.zone != state.workers[&from].zone;
         let far = if state.has_had_several_zones { in_turn().find(is_far) } else { None };
@@ -180,6 +188,9 @@ impl Copier {
         self.transfers.insert(task, Transfer { from, to, bytes });
         *self.sending.entry(from).or_default() += 1;
         *self.receiving.entry(to).or_default() += bytes;
+        if self.receiving[&to] >= RECEIVER_WINDOW_BYTES {
+            self.receivers.remove(&to);
+        }
         state.job_mut(task.job).workers.insert(to);
         state.order(to, Order::Copy { task, from });
         true

@@ -40,6 +40,8 @@ pub(crate) struct Dispatcher {
     steals: Round,
     take_backs: Round,
     reruns: Round,
+    /// The number of the last launch with which this step may queue a task ahead.
+    last_free_launch: u64,
 }
 
 impl Dispatcher {
@@ -62,10 +64,14 @@ impl Dispatcher {
     pub fn dispatch(&mut self, state: &mut State) {
         self.refresh(state);
         state.is_dispatch_due |= !state.commands.is_empty();
-        let last_launch = state.launches + LAUNCHES_PER_STEP;
+        self.last_free_launch = state.launches + LAUNCHES_PER_STEP;
         while state.is_dispatch_due {
-            self.fill_offers(state, last_launch);
-            state.is_dispatch_due = state.launches < last_launch && self.advance_lane(state);
+            self.fill_offers(state);
+            state.is_dispatch_due = state.launches < self.last_free_launch && self.advance_lane(state);
+        }
+        // The homes that this step has passed over get their turns in the next.
+        if state.launches >= self.last_free_launch {
+            state.jobs.values_mut().for_each(|job| job.queue.mark_all_homes());
         }
     }
 
@@ -110,12 +116,12 @@ impl Dispatcher {
         true
     }
 
-    fn fill_offers(&mut self, state: &mut State, last_launch: u64) {
+    fn fill_offers(&mut self, state: &mut State) {
         // The jobs that have no use for the room that there is.
         let mut passed_over = Vec::new();
         loop {
             self.refresh(state);
-            let is_due = |offer: &&Offer| state.launches < last_launch || offer.is_unclaimed();
+            let is_due = |offer: &&Offer| state.launches < self.last_free_launch || offer.is_unclaimed();
             let Some(slot_is_free) = self.offers.all.first().filter(is_due).map(Offer::is_free_slot) else { return };
             let fits = |it: QueuedTask| {
                 !passed_over.contains(&it.task.job) && (slot_is_free || self.may_queue_ahead(state, it))
@@ -176,6 +182,7 @@ impl Dispatcher {
                 break;
             }
             hungry.pop_first();
+            let offer = offer.filter(|offer| state.launches < self.last_free_launch || offer.is_unclaimed());
             if let Some(&next) = offer.and_then(|_| state.jobs[&job].queue.group(Group::Home(home)).first())
                 && (need::may_launch_blocked(state, next.task, home) || state.missing_input(next.task).is_none())
             {
@@ -314,14 +321,14 @@ impl Dispatcher {
         let worth_moving = |id: &WorkerId| {
             let attempt = state.workers[id].next_to_start()?;
             let (task, busy) = (attempt.id.task, &state.workers[id]);
-            // Unless an idle worker suits the task, it would come back here for ever.
-            let suits = retries::suits(state, task);
-            let mut idle = self.offers.all.iter().take_while(|offer| offer.is_free_slot()).map(|offer| offer.worker);
-            let idle = &state.workers[&idle.find(|&idle| suits(idle))?];
             let start_ms = match busy.has_idle_slot() && !state.is_late(*id) {
                 true => time_to_lone_input_ms(state, attempt)?,
                 false => state.late_ms(*id) + time_to_free_slot_ms(state, busy),
             };
+            // Unless an idle worker suits the task, it would come back here for ever.
+            let suits = retries::suits(state, task);
+            let mut idle = self.offers.all.iter().take_while(|offer| offer.is_free_slot()).map(|offer| offer.worker);
+            let idle = &state.workers[&idle.find(|&idle| suits(idle))?];
             let left_ms = start_ms + compute_ms(state, busy, task);
             let gain_ms = left_ms.checked_sub(fetch_and_compute_ms(state, idle, task))?;
             let is_worthwhile = state.missing_input(task).is_none() && state.late_input_ms(task) <= gain_ms;

@@ -72,15 +72,25 @@ impl State {
 
     /// For how long a worker that began to fetch the task's input now would wait for late holders.
     pub fn late_input_ms(&self, task: TaskId) -> Millis {
-        let serves = |holder: &WorkerId, &Dependency { stage, ref producers, .. }: &Dependency| {
+        let wait_ms = |&Dependency { stage, ref producers, .. }: &Dependency| {
             let [start, end] = [producers.start, producers.end].map(|index| TaskId { stage, index, ..task });
-            let mut held = self.workers.get(holder).into_iter().flat_map(|it| it.outputs.range(start..end));
-            held.any(|output| self.stage(start).locations.get(output.index) == Some(*holder))
+            let locations = &self.stage(start).locations;
+            // Hundreds of workers may be late at once, and a narrow input has only a few holders.
+            if producers.len() <= self.late_since.len() {
+                let holders = producers.clone().filter_map(|producer| locations.get(producer));
+                return holders.map(|holder| self.late_ms(holder)).max().unwrap_or(0);
+            }
+            let serves = |holder: &WorkerId| {
+                self.count_look();
+                let mut held = self.workers.get(holder).into_iter().flat_map(|it| it.outputs.range(start..end));
+                held.any(|output| locations.get(output.index) == Some(*holder))
+            };
+            self.late_since.iter().fold(0, |longest_ms, (holder, since)| {
+                let ms = self.now - since;
+                if ms > longest_ms && serves(holder) { ms } else { longest_ms }
+            })
         };
-        let inputs = &self.shape(task).dependencies;
-        self.late_since.iter().fold(0, |longest_ms, (holder, since)| {
-            let ms = self.now - since;
-            if ms > longest_ms && inputs.iter().any(|input| serves(holder, input)) { ms } else { longest_ms }
-        })
+        let inputs = self.shape(task).dependencies.iter().filter(|_| !self.late_since.is_empty());
+        inputs.map(wait_ms).max().unwrap_or(0)
     }
 }

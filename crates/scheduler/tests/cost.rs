@@ -24,15 +24,29 @@ struct Cluster {
 impl Cluster {
     /// The readers have just been launched. They have homes if the map outputs are large.
     fn reading(workers: u32, output_bytes: u64) -> Self {
+        let mut cluster = Self::mapped(workers, output_bytes);
+        cluster.plan_readers();
+        cluster
+    }
+
+    fn mapped(workers: u32, output_bytes: u64) -> Self {
         let tasks = workers * TASKS_PER_WORKER;
         let workers = (0..workers).map(|id| (id, Inventory::default())).collect();
         let mut cluster = Cluster { workers, tasks, ..Cluster::default() };
-        cluster.connect();
-        cluster.tell(Event::JobSubmitted { job: 0, user: "ann".into(), priority: 0 });
-        cluster.plan(0, |_| Vec::new());
-        cluster.finish_stage(0, output_bytes);
-        cluster.plan(1, |index| vec![Dependency { stage: 0, producers: 0..tasks, buckets: index..index + 1 }]);
+        cluster.map(output_bytes);
         cluster
+    }
+
+    fn map(&mut self, output_bytes: u64) {
+        self.connect();
+        self.tell(Event::JobSubmitted { job: 0, user: "ann".into(), priority: 0 });
+        self.plan(0, |_| Vec::new());
+        self.finish_stage(0, output_bytes);
+    }
+
+    fn plan_readers(&mut self) {
+        let tasks = self.tasks;
+        self.plan(1, |index| vec![Dependency { stage: 0, producers: 0..tasks, buckets: index..index + 1 }]);
     }
 
     fn connect(&mut self) {
@@ -188,4 +202,54 @@ fn a_huge_stage_is_launched_by_the_step_after_its_own() {
     assert_eq!(cluster.workers[&0].running.len(), 0);
     cluster.tell(Event::News(0, News::Heartbeat(Heartbeat::default())));
     assert_eq!(cluster.workers[&0].running.len(), 2);
+}
+
+#[test]
+fn a_newcomer_that_is_the_home_of_nothing_does_not_lift_the_limit_on_a_steps_launches() {
+    let mut cluster = Cluster::mapped(1_600, 1 << 30);
+    cluster.workers.insert(1_600, Inventory::default());
+    let inventory = Inventory::default();
+    cluster.tell(Event::Connected { worker: 1_600, slots: 1, memory: 1 << 30, zone: String::new(), inventory });
+    cluster.plan_readers();
+    let launched = |cluster: &Cluster| cluster.workers.values().map(|worker| worker.running.len()).sum::<usize>();
+    assert!((1_600..=1_601).contains(&launched(&cluster)), "{} launches", launched(&cluster));
+    cluster.wait_for_tasks();
+    assert!(launched(&cluster) >= 2 * 1_600);
+}
+
+#[test]
+fn no_worker_is_searched_for_a_copy_while_all_have_enough_on_its_way() {
+    let [without, with] = [Copies::None, Copies::All].map(|copies| {
+        let scheduler = Scheduler::new(Config { copies, ..Config::default() }, 0);
+        let workers = (0..400).map(|id| (id, Inventory::default())).collect();
+        let mut cluster = Cluster { scheduler, workers, tasks: 400 * TASKS_PER_WORKER, ..Cluster::default() };
+        cluster.map(10 << 20);
+        cluster.work
+    });
+    assert!(with < without * 3 / 2, "{with} looks or commands, against {without}");
+}
+
+#[test]
+fn a_narrow_readers_wait_for_late_holders_is_found_without_a_look_at_each_late_worker() {
+    let [small, large] = [200, 1_600].map(|workers| {
+        let mut cluster = Cluster::mapped(workers, 1 << 10);
+        cluster.tasks = 2 * workers;
+        cluster.plan(1, |index| vec![Dependency { stage: 0, producers: index..index + 1, buckets: index..index + 1 }]);
+        // A quarter of the workers pause, and the others run dry, so they take back what has not started there.
+        cluster.workers.retain(|id, _| id % 4 != 0);
+        for (id, worker) in cluster.workers.clone() {
+            cluster.tell(Event::News(id, News::Computing(worker.running[0])));
+        }
+        (0..2).for_each(|_| cluster.wait_for_tasks());
+        let before = cluster.work;
+        for (id, worker) in cluster.workers.clone() {
+            for attempt in worker.running {
+                let input_digest = input_term(0, attempt.task.index, 1);
+                let product = Product { digest: 1, input_digest, bytes: 0, compute_ms: TASK_MS, shrinks: 0 };
+                cluster.tell(Event::News(id, News::Finished(attempt, product)));
+            }
+        }
+        (cluster.work - before) / u64::from(workers)
+    });
+    assert!(large * 2 <= small * 3, "{small} and {large} looks or commands for each worker");
 }
