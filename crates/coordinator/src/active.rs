@@ -31,6 +31,7 @@ use crate::options::CommitStep;
 use crate::process::{Process, STATE_FOLDERS};
 use crate::state::desk::Desk;
 use crate::state::{CoordinatorState, Outbox, Peers, first_job_of};
+use crate::workers::locations::Locations;
 use crate::workers::probe;
 
 /// A scheduler that takes this long to get to a tick is stuck rather than slow, so its term ends.
@@ -45,6 +46,7 @@ pub struct Active {
     pub process: Arc<Process>,
     pub desk: Arc<Desk>,
     pub peers: Peers,
+    pub locations: Locations,
     pub ledger: Mutex<Ledger>,
     pub history: History,
     pub uploads: Uploads,
@@ -78,6 +80,7 @@ impl Active {
                 uploads: Uploads::new(&process, term.log),
                 process,
                 peers: state.peers.clone(),
+                locations: Locations::default(),
                 desk: Desk::open(state, term_ended.clone())?,
                 ledger: Mutex::new(ledger),
                 history,

@@ -2,23 +2,39 @@
 //!
 //! A reader never buffers more than its limit, and believes a length only as fast as the bytes arrive.
 
-use std::io::{self, ErrorKind};
+use std::io::{self, Cursor, ErrorKind};
 use std::marker::PhantomData;
 
 use bytes::{Buf, BufMut, BytesMut};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::{AsyncRead, AsyncWrite};
-use tokio_util::codec::{Decoder, Encoder, Framed};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, Chain, ReadHalf, WriteHalf};
+use tokio_util::codec::{Decoder, Encoder, Framed, FramedParts, FramedRead, FramedWrite};
 
 const PREFIX: usize = size_of::<u32>();
 
 /// A `Stream` of `In` and a `Sink` of `Out`. Its `next` is safe to cancel.
 pub type Frames<S, In, Out> = Framed<S, Codec<In, Out>>;
 
+pub type Reader<S, In, Out> = FramedRead<Chain<Cursor<BytesMut>, ReadHalf<S>>, Codec<In, Out>>;
+pub type Writer<S, In, Out> = FramedWrite<WriteHalf<S>, Codec<In, Out>>;
+
 /// Frames of at most `limit` bytes, each way.
 pub fn frames<S: AsyncRead + AsyncWrite, In, Out>(stream: S, limit: usize) -> Frames<S, In, Out> {
     Framed::new(stream, Codec::new(limit))
+}
+
+/// Two halves that can wait apart. Unlike a `SplitSink`, the writer also takes frames that are encoded already.
+pub fn split<S: AsyncRead + AsyncWrite, In, Out>(
+    frames: Frames<S, In, Out>,
+) -> (Writer<S, In, Out>, Reader<S, In, Out>) {
+    let FramedParts { io, codec, read_buf, write_buf, .. } = frames.into_parts();
+    let (reader, writer) = tokio::io::split(io);
+    // A `FramedRead` would not look at the frames in a buffer that it was given until more bytes came.
+    let reader = FramedRead::new(AsyncReadExt::chain(Cursor::new(read_buf), reader), Codec::new(codec.limit));
+    let mut writer = FramedWrite::new(writer, codec);
+    *writer.write_buffer_mut() = write_buf;
+    (writer, reader)
 }
 
 pub struct Codec<In, Out> {
@@ -66,7 +82,19 @@ impl<In, Out: Serialize> Encoder<Out> for Codec<In, Out> {
     }
 }
 
-/// Postcard's own buffer calls `memcpy` for each number, and a large cluster is sent billions of them as locations.
+impl<In, Out: Serialize> Codec<In, Out> {
+    /// For a message that ends in an empty `Bytes`: encodes all that comes before the bytes, as if it had `tail` of them.
+    /// The caller writes those itself, so that thousands of connections need not each keep a buffer as large.
+    pub fn encode_head(&self, message: &Out, tail: usize) -> io::Result<Vec<u8>> {
+        let mut head = postcard::to_stdvec(message).map_err(invalid)?;
+        assert_eq!(head.pop(), Some(0), "the message ends in the length of no bytes");
+        let head = postcard::to_extend(&tail, head).map_err(invalid)?;
+        self.check(head.len() + tail)?;
+        Ok([&((head.len() + tail) as u32).to_le_bytes(), &head[..]].concat())
+    }
+}
+
+/// Postcard's own buffer calls `memcpy` for each number, and a list of locations has very many.
 struct Frame(Vec<u8>);
 
 impl postcard::ser_flavors::Flavor for Frame {

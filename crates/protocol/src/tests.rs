@@ -244,3 +244,14 @@ fn the_time_left_follows_the_pace_in_bytes_or_else_in_tasks() {
     );
     assert_eq!(StageStatus { finished_ms: Some(2_000), ..half }.remaining_ms(3_000), None);
 }
+
+#[test]
+fn a_head_and_its_tail_are_the_whole_frame() {
+    let (mut codec, stage) = (Codec::<(), _>::new(LIMIT), |plan| ToWorker::Stage { job: 1, stage: 0, plan });
+    for plan in [0, 127, 128, 1000].map(|length| Bytes::from(vec![7; length])) {
+        let mut whole = BytesMut::new();
+        codec.encode(stage(plan.clone()), &mut whole).unwrap();
+        assert_eq!([&codec.encode_head(&stage(Bytes::new()), plan.len()).unwrap(), &plan[..]].concat(), whole);
+    }
+    assert!(codec.encode_head(&stage(Bytes::new()), LIMIT).is_err());
+}

@@ -3,28 +3,31 @@
 //! A stage's plan and a peer's address are sent only with the first order on this connection that needs them.
 
 use std::collections::HashSet;
+use std::iter::once;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use futures::stream::{SplitSink, SplitStream};
-use futures::{SinkExt, StreamExt, TryStreamExt};
+use bytes::Bytes;
+use futures::{SinkExt, Stream, TryStreamExt};
 use reweave_operators::Report;
 use reweave_protocol::VERSION;
 use reweave_protocol::control::{FromWorker, ToWorker};
+use reweave_protocol::frames::{self, Codec};
 use reweave_protocol::http::CoordinatorEnd;
-use reweave_scheduler::{HEARTBEAT_MS, JobId, News, Order, Place, STORE, StageId, TICK_MS, WorkerId};
+use reweave_scheduler::{HEARTBEAT_MS, JobId, News, Order, STORE, StageId, TICK_MS, WorkerId};
+use tokio::io::{AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{sleep, timeout};
+use tokio_util::codec::FramedWrite;
 use tokio_util::sync::CancellationToken;
 
 use crate::active::Active;
 use crate::state::Link;
+use crate::workers::locations::{LEAST_SHARED, holders};
 
 const HELLO_TIME: Duration = Duration::from_secs(10);
-/// Every connection keeps a buffer as large as its largest frame, so a long table goes out in parts.
-const LOCATIONS_PER_FRAME: usize = 8192;
 
 pub async fn serve(active: Arc<Active>, mut connection: CoordinatorEnd) -> Result<()> {
     let hello = match timeout(HELLO_TIME, connection.try_next()).await? {
@@ -50,7 +53,7 @@ pub async fn serve(active: Arc<Active>, mut connection: CoordinatorEnd) -> Resul
     tracing::info!(worker = name, "worker connected");
     active.probe(worker);
 
-    let (sink, incoming) = connection.split();
+    let (sink, incoming) = frames::split(connection);
     let outgoing = Outgoing { active: &active, sink, stages: HashSet::new(), peers: Vec::new() };
     let ending = tokio::select! {
         ending = read(&active, worker, &sender, incoming) => ending,
@@ -66,7 +69,7 @@ async fn read(
     active: &Active,
     worker: WorkerId,
     sender: &UnboundedSender<ToWorker>,
-    mut incoming: SplitStream<CoordinatorEnd>,
+    mut incoming: impl Stream<Item = std::io::Result<FromWorker>> + Unpin,
 ) -> Result<()> {
     let mut last_report = None;
     while let Some(message) = incoming.try_next().await? {
@@ -103,16 +106,15 @@ async fn read(
 }
 
 /// The sending half of the connection, which remembers the stages and peers that it has already sent.
-struct Outgoing<'a> {
+struct Outgoing<'a, W> {
     active: &'a Active,
-    sink: SplitSink<CoordinatorEnd, ToWorker>,
+    sink: FramedWrite<W, Codec<FromWorker, ToWorker>>,
     stages: HashSet<(JobId, StageId)>,
-    /// Whether each worker's address has been sent, by worker id. It is looked up for every task in a table of
-    /// locations, so it must be quick.
+    /// Whether each worker's address has been sent, by worker id.
     peers: Vec<bool>,
 }
 
-impl Outgoing<'_> {
+impl<W: AsyncWrite + Unpin> Outgoing<'_, W> {
     async fn write(mut self, mut receiver: UnboundedReceiver<ToWorker>) -> Result<()> {
         // The welcome waits for the log, and not even a heartbeat may precede it.
         let mut early = Vec::new();
@@ -149,35 +151,45 @@ impl Outgoing<'_> {
     async fn feed(&mut self, message: ToWorker) -> std::io::Result<()> {
         match message {
             ToWorker::Stage { job, stage, .. } if !self.stages.insert((job, stage)) => return Ok(()),
-            ToWorker::Order(Order::Locations { job, stage, changes }) if changes.len() > LOCATIONS_PER_FRAME => {
-                for part in changes.chunks(LOCATIONS_PER_FRAME) {
-                    self.send_unknown_peers(part).await?;
-                    self.sink.feed(ToWorker::Order(Order::Locations { job, stage, changes: part.into() })).await?;
+            ToWorker::Stage { job, stage, plan } if plan.len() > self.sink.backpressure_boundary() => {
+                let head =
+                    self.sink.encoder().encode_head(&ToWorker::Stage { job, stage, plan: Bytes::new() }, plan.len())?;
+                self.sink.write_buffer_mut().extend_from_slice(&head);
+                return self.write_unbuffered(&plan).await;
+            }
+            ToWorker::Order(Order::Locations { job, stage, changes }) if changes.len() >= LEAST_SHARED => {
+                let encoded = self.active.locations.encode(job, stage, &changes).await?;
+                self.send_unknown_peers(encoded.holders.iter().copied()).await?;
+                for frame in &encoded.frames {
+                    self.write_unbuffered(frame).await?;
                     // Hundreds of connections do this at once, and heartbeats must be read meanwhile.
                     tokio::task::yield_now().await;
                 }
                 return Ok(());
             }
-            ToWorker::Order(Order::Locations { ref changes, .. }) => self.send_unknown_peers(changes).await?,
-            ToWorker::Order(Order::Copy { task, from }) => {
-                self.send_unknown_peers(&[(task.index, Some(Place::Worker(from)))]).await?
-            }
+            ToWorker::Order(Order::Locations { ref changes, .. }) => self.send_unknown_peers(holders(changes)).await?,
+            ToWorker::Order(Order::Copy { from, .. }) if from != STORE => self.send_unknown_peers(once(from)).await?,
             ToWorker::Order(Order::ForgetJob(ended)) => self.stages.retain(|&(job, _)| job != ended),
             _ => {}
         }
         self.sink.feed(message).await
     }
 
+    /// A connection keeps a buffer as large as the most that it has held, so what all workers are sent goes past that.
+    async fn write_unbuffered(&mut self, bytes: &[u8]) -> std::io::Result<()> {
+        self.sink.flush().await?;
+        self.sink.get_mut().write_all(bytes).await
+    }
+
     /// Gives the addresses of the holders that the worker has not heard of.
-    async fn send_unknown_peers(&mut self, locations: &[(u32, Option<Place>)]) -> std::io::Result<()> {
+    async fn send_unknown_peers(&mut self, holders: impl Iterator<Item = WorkerId>) -> std::io::Result<()> {
         let is_unknown = |&worker: &WorkerId| {
             if self.peers.len() <= worker as usize {
                 self.peers.resize(worker as usize + 1, false);
             }
             !std::mem::replace(&mut self.peers[worker as usize], true)
         };
-        let holders = locations.iter().filter_map(|(_, place)| place.map(Place::holder));
-        let unknown: Vec<WorkerId> = holders.filter(|&holder| holder != STORE).filter(is_unknown).collect();
+        let unknown: Vec<WorkerId> = holders.filter(is_unknown).collect();
         if unknown.is_empty() {
             return Ok(());
         }
@@ -187,4 +199,17 @@ impl Outgoing<'_> {
         };
         self.sink.feed(ToWorker::Peers(peers)).await
     }
+}
+
+#[tokio::test]
+async fn a_split_connection_gives_the_frames_that_it_had_read_ahead() {
+    let (near, far) = tokio::io::duplex(64);
+    let [mut near, mut far] = [near, far].map(|end| frames::frames::<_, u32, u32>(end, 64));
+    far.feed(1).await.unwrap();
+    far.send(2).await.unwrap();
+    assert_eq!(near.try_next().await.unwrap(), Some(1));
+    let (_writer, mut reader) = frames::split(near);
+    assert_eq!(reader.try_next().await.unwrap(), Some(2));
+    far.send(3).await.unwrap();
+    assert_eq!(reader.try_next().await.unwrap(), Some(3));
 }

@@ -1,4 +1,5 @@
 //! The coordinator's connections to its workers.
 
 pub(crate) mod link;
+pub(crate) mod locations;
 pub(crate) mod probe;
