@@ -47,6 +47,8 @@ attempt that had hung on its disk for 30 s to need no input, although guarantee 
 | a home keeps a version that was replaced | 7 (only a job's own fault fails it) |
 | a worker that only prefetched is not told that the job ended | 962 (tidy) |
 
+At ade863a the fifth and sixth needed new patterns, and all 19 were still caught. The last but one was by only 2 seeds.
+
 The third was missed at first. With ordered connections no fault made a reader fetch the wrong version, so the proof
 was never needed. The simulator now has a fault that does. The sixth was a real bug, which the audit found and the
 oracle had passed: each start had a lost output to excuse it. Now a task may not start again after the scheduler itself
