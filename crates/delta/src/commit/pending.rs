@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use futures::future::OptionFuture;
 use object_store::{ObjectMeta, ObjectStore};
 use reweave_storage::{Access, Stores, create_if_absent, show_location, url_of};
 
@@ -105,7 +106,7 @@ impl<'a> PendingCommit<'a> {
             // A version is valid whether or not its checkpoint is written.
             let _ = log.write_checkpoint().await;
         }
-        let newest = log.load(None).await?;
+        let newest = log.load_newest(self.site.table_id.is_none()).await?;
         let restored = self.change.restored_files();
         let own_files = if restored.is_empty() { self.change.added } else { &restored };
         let aborted_runs = match self.job.read(&log, newest.as_ref(), own_files).await? {
@@ -158,11 +159,15 @@ impl<'a> PendingCommit<'a> {
         // The search for a verdict has read all of the log, as the one after the commit will.
         let room = newest.map_or(MAX_REPLAY_BYTES, Version::room);
         let end = newest.map_or(0, |newest| newest.snapshot.version() + 1);
-        if (end <= 1 || gates.is_any_passed())
-            && has_only_aborts(&base.log, end).await?
-            && let Some(problem) = self.change.rules.obstacle_to_new_table(&base.log, self.stores).await?
-        {
-            return Ok(Some(problem));
+        let mut own_files = None;
+        if (end <= 1 || gates.is_any_passed()) && has_only_aborts(&base.log, end).await? {
+            let nesting = self.change.rules.obstacle_to_new_table(&base.log, self.stores);
+            // No VACUUM runs where there is no table, so there the job's files need not be looked for last.
+            let files = OptionFuture::from((end == 0).then(|| look_for(&base.log, self.change.added)));
+            match tokio::join!(nesting, files) {
+                (Ok(None), files) => own_files = files,
+                (obstacle, _) => return obstacle,
+            }
         }
         check_log_folder(&base.log).await?;
         if let Some(conflict) = self.follow_from_read_version(base, newest, end).await? {
@@ -189,7 +194,10 @@ impl<'a> PendingCommit<'a> {
             return Ok(Some(format!("the file {}, which was to be restored, is gone, as after a VACUUM", file.path)));
         }
         // This comes last, so that a VACUUM has little time to go unnoticed.
-        let (lost, written_ms) = look_for(&base.log, self.change.added).await?;
+        let (lost, written_ms) = match own_files {
+            Some(found) => found?,
+            None => look_for(&base.log, self.change.added).await?,
+        };
         self.store_ms = self.store_ms.max(written_ms);
         if self.store_ms == 0 && !base.table.files.is_empty() {
             self.store_ms = store_time_ms(&base.log).await?;
@@ -317,7 +325,8 @@ fn within(room: u64, lines: String) -> Result<String, String> {
 /// Whether there is no table, or only the empty one that aborts have made.
 async fn has_only_aborts(log: &Log, end: u64) -> Result<bool> {
     for version in 0..end {
-        if log.sound_commit_at(version).await?.and_then(|commit| commit.operation).as_deref() != Some(ABORT) {
+        let commit = log.sound_commit_at(version, &log.new_cache()).await?;
+        if commit.and_then(|commit| commit.operation).as_deref() != Some(ABORT) {
             return Ok(false);
         }
     }

@@ -12,6 +12,7 @@
 
 use std::collections::{BTreeMap, HashMap};
 
+use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
@@ -82,12 +83,13 @@ pub struct FoundCommit {
 /// What the newest version of the table says of the job. A table that has never existed says nothing.
 pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<Option<Verdict>> {
     let log = open(table, stores).await?;
-    let look = async || match job.read(&log, log.load(None).await?.as_ref(), &[]).await? {
+    let read = async || job.read(&log, log.load(None).await?.as_ref(), &[]).await;
+    let judge = async |(reading, gates): (Result<Reading>, Result<Gates>)| match reading? {
         Reading::Committed(found) => Ok(Some(Verdict::Committed(found))),
         Reading::IdTaken => Ok(Some(Verdict::IdTaken)),
         Reading::Broken(loss) => Err(Error::InDoubt(loss)),
         Reading::Uncommitted(Standing { aborted_runs, .. }) if aborted_runs.is_some() || !job.had_table => {
-            let (gates, mut runs) = (Gates::list(&log).await?, aborted_runs.unwrap_or(0));
+            let (gates, mut runs) = (gates?, aborted_runs.unwrap_or(0));
             while runs < u32::MAX && gates.winner(job, runs + 1) == Some(Side::Abort) {
                 runs += 1;
             }
@@ -98,6 +100,8 @@ pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Res
         }
         _ => Err(Error::InDoubt(format!("{} is deleted or not mounted", show_location(table)))),
     };
+    // Either may be read first: an abort's gate stays until the id has committed, and one that is found has the log read again.
+    let look = async || judge(join(read(), Gates::list(&log)).await).await;
     let mut verdict: Result<_> = look().await;
     // A file of the log may be cleaned away between its listing and its reading.
     for _ in 1..LOOKS {
@@ -158,7 +162,7 @@ async fn lost_file(log: &Log, version: u64, files: &[WrittenFile]) -> Result<Opt
     if let Some(file) = log.files(&newest).await?.iter().find_map(|live| lost.remove(&live.path)) {
         return Ok(Some(file));
     }
-    let read = |later| async move { log.sound_commit_at(later).await };
+    let read = |later| async move { log.sound_commit_at(later, &log.new_cache()).await };
     let mut commits = stream::iter(version + 1..=newest.snapshot.version()).map(read).buffered(4);
     while !lost.is_empty()
         && let Some(Some(commit)) = commits.try_next().await?
@@ -197,13 +201,21 @@ impl JobIdentity {
             return Ok(Reading::IdTaken);
         }
         let (version, files, rows) = (detail("/version").await?, detail("/files").await?, detail("/rows").await?);
-        let checked = self.check(log, FoundCommit { version, files, rows, ..Default::default() }, own_files).await;
+        let found = FoundCommit { version, files, rows, ..Default::default() };
+        let checked = self.check(log, table, found, own_files).await;
         checked.map_err(|error| if error.is_transient() { error } else { Error::InDoubt(error.to_string()) })
     }
 
     /// A commit counts only while readers can read it. Once the log is cleaned of it, only its own run knows its files.
-    async fn check(&self, log: &Log, found: FoundCommit, own_files: &[WrittenFile]) -> Result<Reading> {
-        let commit = log.sound_commit_at(found.version).await?.filter(|it| self.is_committed_by(it));
+    async fn check(
+        &self,
+        log: &Log,
+        newest: &Version,
+        found: FoundCommit,
+        own_files: &[WrittenFile],
+    ) -> Result<Reading> {
+        let commit =
+            log.sound_commit_at(found.version, &newest.fork_cache()).await?.filter(|it| self.is_committed_by(it));
         let logged: Option<Vec<_>> =
             commit.map(|commit| commit.added.iter().map(|(file, _)| WrittenFile::of(file)).collect());
         if let Some(file) = lost_file(log, found.version, logged.as_deref().unwrap_or(own_files)).await? {

@@ -86,8 +86,8 @@ impl Log {
     }
 
     /// The same, but one that is damaged or too large counts as cleaned away.
-    pub(crate) async fn sound_commit_at(&self, version: u64) -> Result<Option<Commit>> {
-        match self.commit_at(version, &self.new_cache()).await {
+    pub(crate) async fn sound_commit_at(&self, version: u64, cache: &LogCache) -> Result<Option<Commit>> {
+        match self.commit_at(version, cache).await {
             Err(Error::Data(_)) => Ok(None),
             commit => commit,
         }

@@ -4,12 +4,13 @@
 //! limit protects the coordinator, which replays the log of a table that it commits to. The library chooses which files
 //! it needs, so they are counted here and not in a listing.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use bytesize::ByteSize;
-use futures::stream::{BoxStream, StreamExt};
+use futures::future::{FutureExt, RemoteHandle};
+use futures::stream::{self, BoxStream, StreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -18,12 +19,13 @@ use object_store::{
 };
 use url::Url;
 
-use super::{Decoding, Replay};
+use super::{Decoding, LOG_FOLDER, Replay};
 use crate::{Error, Result};
 
 pub const MAX_BYTES: u64 = 1 << 30;
 
-#[derive(Debug)]
+type Listing = BoxStream<'static, object_store::Result<ObjectMeta>>;
+
 pub struct LogCache {
     location: Url,
     root: Path,
@@ -31,11 +33,30 @@ pub struct LogCache {
     files: InMemory,
     bytes: AtomicU64,
     replay: Option<Arc<Replay>>,
+    /// A listing that was begun before the library asked for it, and the name after which it starts.
+    early_listing: Mutex<Option<(Path, RemoteHandle<Listing>)>>,
 }
 
 impl LogCache {
     pub fn new(location: Url, root: Path, store: Arc<dyn ObjectStore>, replay: Option<Arc<Replay>>) -> LogCache {
-        LogCache { location, root, store, files: InMemory::new(), bytes: AtomicU64::default(), replay }
+        let (files, bytes, early_listing) = Default::default();
+        LogCache { location, root, store, files, bytes, replay, early_listing }
+    }
+
+    /// A cache with a limit of its own, which need not download again what this one has.
+    pub fn fork(&self) -> LogCache {
+        let empty = LogCache::new(self.location.clone(), self.root.clone(), self.store.clone(), self.replay.clone());
+        LogCache { files: self.files.fork(), ..empty }
+    }
+
+    /// Begins the listing that the library asks for once it has found no `_last_checkpoint`.
+    pub fn list_early(&self) {
+        let folder = self.root.clone().join(LOG_FOLDER);
+        let start = folder.clone().join(format!("{:020}", 0));
+        let begun = self.store.list_with_offset(Some(&folder), &start).fuse().into_future();
+        let (request, listing) = begun.map(|(first, rest)| stream::iter(first).chain(rest).boxed()).remote_handle();
+        tokio::spawn(request);
+        *self.early_listing.lock().expect("nobody panics with this lock") = Some((start, listing));
     }
 
     /// Counts memory that the replay takes, and may wait for its turn.
@@ -93,14 +114,18 @@ impl LogCache {
 
 /// The library puts each listed name into a URL as it is, and decodes that URL to read the file. It would read `a b`
 /// for `a%20b`, and the folder above for `%2e%2e`. So it is given names that come out right.
-fn escape_names(
-    listing: BoxStream<'static, object_store::Result<ObjectMeta>>,
-) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
+fn escape_names(listing: Listing) -> Listing {
     let escape = |file: ObjectMeta| {
         let location = Path::parse(file.location.as_ref().replace('%', "%25").replace('\\', "%5C"))?;
         Ok(ObjectMeta { location, ..file })
     };
     listing.map(move |file| escape(file?)).boxed()
+}
+
+impl std::fmt::Debug for LogCache {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "LogCache({self})")
+    }
 }
 
 impl std::fmt::Display for LogCache {
@@ -141,17 +166,16 @@ impl ObjectStore for LogCache {
         self.store.delete_stream(paths)
     }
 
-    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
+    fn list(&self, prefix: Option<&Path>) -> Listing {
         escape_names(self.store.list(prefix))
     }
 
     /// Without this, a store that can start a listing in the middle would list all and skip.
-    fn list_with_offset(
-        &self,
-        prefix: Option<&Path>,
-        offset: &Path,
-    ) -> BoxStream<'static, object_store::Result<ObjectMeta>> {
-        escape_names(self.store.list_with_offset(prefix, offset))
+    fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> Listing {
+        escape_names(match self.early_listing.lock().expect("nobody panics with this lock").take() {
+            Some((start, listing)) if start == *offset => listing.flatten_stream().boxed(),
+            _ => self.store.list_with_offset(prefix, offset),
+        })
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> object_store::Result<ListResult> {

@@ -85,6 +85,11 @@ impl Version {
     pub fn room(&self) -> u64 {
         self.cache.room()
     }
+
+    /// For reading again a commit that was replayed for this version.
+    pub fn fork_cache(&self) -> LogCache {
+        self.cache.fork()
+    }
 }
 
 /// What a version says of the table as a whole.
@@ -187,10 +192,15 @@ impl Log {
 
     /// Loads that version, or else the newest. Returns `None` if there is no table.
     pub async fn load(&self, version: Option<u64>) -> Result<Option<Version>> {
-        self.in_turn(|| self.try_load(version)).await
+        self.in_turn(|| self.try_load(version, false)).await
     }
 
-    async fn try_load(&self, version: Option<u64>) -> Result<Option<Version>> {
+    /// Loads the newest version. If the table `is_young`, and so unlikely to have a checkpoint, that takes a round trip less.
+    pub async fn load_newest(&self, is_young: bool) -> Result<Option<Version>> {
+        self.in_turn(|| self.try_load(None, is_young)).await
+    }
+
+    async fn try_load(&self, version: Option<u64>, is_young: bool) -> Result<Option<Version>> {
         // The library takes a folder that does not exist for an error.
         if let Some(folder) = self.folder().filter(|_| version.is_none())
             && let Ok(false) = tokio::fs::try_exists(folder).await
@@ -200,6 +210,9 @@ impl Log {
         let (mut wanted, mut tries) = (version, 0);
         let (snapshot, cache) = loop {
             let cache = self.new_cache();
+            if is_young && wanted.is_none() && self.folder().is_none() {
+                cache.list_early();
+            }
             let error = match Snapshot::try_new(&*self.log_store(cache.clone()), wanted).await {
                 Ok(snapshot) => break (snapshot, cache),
                 Err(DeltaTableError::NotATable(_)) if wanted.is_none() => return Ok(None),

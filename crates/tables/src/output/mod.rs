@@ -106,18 +106,20 @@ impl Destination {
         if export::is_site(location) {
             return Err(Error::about(location, "this name is kept for the drafts of exports"));
         }
-        let (writable, outer, newest) =
-            tokio::join!(check_writable(&log), enclosing_table(location, stores), log.load(None));
+        let header = async {
+            match log.load(None).await? {
+                Some(newest) => Ok(Some(newest.header)),
+                None => nesting::check_empty(&log).await.map(|()| None),
+            }
+        };
+        let (writable, outer, table) = tokio::join!(check_writable(&log), enclosing_table(location, stores), header);
         writable?;
         if let Some(outer) = outer? {
             let outer = show_location(&outer);
             let remedy = "to write some of its partitions, COPY to that table with the option replace_where";
             return Err(Error::about(location, format!("it is inside the Delta table {outer}; {remedy}")));
         }
-        let table = newest?.map(|version| version.header);
-        if table.is_none() {
-            nesting::check_empty(&log).await?;
-        }
+        let table = table?;
 
         let refuse = |problem: String| Error::about(location, problem);
         let header = header::after_write(table.as_ref(), rows, partition_by, options).map_err(refuse)?;

@@ -7,7 +7,7 @@
 use itertools::Itertools;
 use object_store::ObjectMeta;
 use reweave_delta::commit::{SITE_FOLDER, gate_of_stake, is_passed_gate};
-use reweave_storage::{Stores, is_hidden, show_location};
+use reweave_storage::{Stores, is_hidden, list_folder, show_location};
 
 use super::cleanup;
 use crate::delta::{LOG_FOLDER, Log};
@@ -16,7 +16,15 @@ use crate::{Error, Result};
 
 /// Refuses to make a table of a folder that holds anything but the files of jobs that are making one.
 pub(super) async fn check_empty(log: &Log) -> Result<()> {
-    let files = objects_at(&log.store, &log.location, &log.root).await?.unwrap_or_default();
+    let files = if log.location.has_host() && !log.root.is_root() {
+        // An object may have the folder's own name, even if the folder holds something, such as the job's own probe.
+        let (files, object) =
+            tokio::join!(list_folder(log.store.clone(), &log.location, &log.root), log.head(&log.root));
+        let object = object.or_else(|error| if error.is_denied() { Ok(None) } else { Err(error) })?;
+        files.map_err(|error| log.explain(error))?.into_iter().chain(object).collect()
+    } else {
+        objects_at(&log.store, &log.location, &log.root).await?.unwrap_or_default()
+    };
     let is_foreign = |file: &&ObjectMeta| {
         let name = file.location.filename().unwrap_or_default();
         // A first job that runs beside this one may have committed since the log was listed.

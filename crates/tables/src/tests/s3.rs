@@ -24,8 +24,12 @@ impl Server {
 
     /// Sets the faults, and returns how often each has fired so far.
     fn faults(&self, plan: &str) -> serde_json::Value {
+        self.ask(&format!("POST /_faults?{plan}"))
+    }
+
+    fn ask(&self, request: &str) -> serde_json::Value {
         let mut connection = std::net::TcpStream::connect(self.endpoint.trim_start_matches("http://")).unwrap();
-        write!(connection, "POST /_faults?{plan} HTTP/1.0\r\nContent-Length: 0\r\n\r\n").unwrap();
+        write!(connection, "{request} HTTP/1.0\r\nContent-Length: 0\r\n\r\n").unwrap();
         let mut reply = String::new();
         connection.read_to_string(&mut reply).unwrap();
         serde_json::from_str(reply.split_once("\r\n\r\n").unwrap().1).unwrap()
@@ -102,6 +106,20 @@ async fn a_write_that_succeeds_but_errs_is_still_ours() {
         assert_eq!(won, (0..8).map(|writer| writer == held[0]).collect::<Vec<_>>());
     }
     assert!(server.faults("")["fail-after-write"].as_u64() > Some(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_first_commit_asks_for_nothing_twice_in_one_reading() {
+    let mut place = Place::new();
+    let [server] = place.serve(["out"], &["--only", "nothing yet"]);
+    let rows = numbers(0..1);
+    let to = place.destination("s3://out/t", &rows, &[]).await.unwrap();
+    let files = place.write(&to, "first", "1", &[rows]).await;
+    server.faults("only=00000000000000000000");
+    assert_eq!(place.commit(&to, "first", &files).await, 0);
+    // The log is read before the gate, after it and after the commit. Version 0 is sought before it is made, and read after.
+    let requests = server.ask("GET /_requests");
+    assert_eq!((requests["listings"].as_u64(), requests["downloads"].as_u64()), (Some(3), Some(2)));
 }
 
 #[tokio::test(flavor = "multi_thread")]
