@@ -10,8 +10,8 @@ use std::sync::Arc;
 use crate::api::Reason;
 use crate::home_map::{CommonInputs, HomeMap, ReadersByBucket};
 use crate::locations::LocationTable;
-use crate::prepared::Read;
-use crate::queue::{Queue, Urgency, WideInputs};
+use crate::prepared::{Read, Reads};
+use crate::queue::{Group, Queue, Urgency, WideInputs};
 use crate::sums::{Demand, Sums};
 use crate::vocabulary::*;
 
@@ -132,11 +132,14 @@ pub(crate) struct Task {
 }
 
 /// Where a task waits. It is kept apart from the far larger [`Task`], so that queueing a whole stage touches little memory.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub(crate) struct Seat {
     pub queued: Option<Urgency>,
     /// The worker that it is kept for until its first launch, because that worker is prefetching its input.
     pub home: Option<WorkerId>,
+    /// What its place in the queue and its homeless group take from its shape.
+    pub smallness: u32,
+    pub wide_inputs: u64,
 }
 
 /// What has gone wrong with a task since it last finished.
@@ -172,6 +175,12 @@ pub(crate) struct Failures {
     pub failed_where_others_succeed: usize,
 }
 
+impl Seat {
+    pub fn group(&self, stage: StageId) -> Group {
+        self.home.map_or(Group::Homeless { stage, inputs: self.wide_inputs }, Group::Home)
+    }
+}
+
 impl Job {
     /// All its tasks with their ids, stage by stage.
     pub fn tasks(&self, job: JobId) -> impl Iterator<Item = (TaskId, &Task)> {
@@ -185,27 +194,33 @@ impl Job {
         stage.awaits_a_reader() || stage.readers.iter().any(|&reader| self.stages[reader as usize].must_run > 0)
     }
 
-    /// Whether a stage of this shape reads only outputs that the job has.
-    pub fn has_inputs_of(&self, shape: &StageShape) -> bool {
-        shape.tasks.iter().flat_map(|task| &task.dependencies).all(|Dependency { stage, producers, buckets }| {
+    /// Whether these are only outputs that the job has.
+    pub fn has_inputs_of(&self, reads: &Reads) -> bool {
+        let exists = |Read { stage, producers, .. }: &Read| {
             self.stages.get(*stage as usize).is_some_and(|stage| {
-                !stage.shape.durable
-                    && buckets.start <= buckets.end
-                    && producers.start <= producers.end
-                    && producers.end as usize <= stage.tasks.len()
+                !stage.shape.durable && producers.start <= producers.end && producers.end as usize <= stage.tasks.len()
             })
-        })
+        };
+        reads.producers.iter().all(exists) && reads.buckets.iter().all(|(_, buckets)| buckets.start <= buckets.end)
     }
 }
 
 impl Stage {
-    pub fn new(shape: Arc<StageShape>, reads: &[Read]) -> Self {
+    pub fn new(shape: Arc<StageShape>, reads: &Reads) -> Self {
         let len = shape.tasks.len();
+        let wide_inputs = WideInputs::among(&reads.producers, len);
+        let seat = |task: &TaskShape| Seat {
+            queued: None,
+            home: None,
+            smallness: task.input_bytes.leading_zeros(),
+            wide_inputs: wide_inputs.read_by(task),
+        };
         Stage {
             common_inputs: CommonInputs::of(&shape),
             is_read: vec![false; shape.buckets as usize],
             read_buckets: 0,
-            wide_inputs: WideInputs::among(reads, len),
+            seats: shape.tasks.iter().map(seat).collect(),
+            wide_inputs,
             shape,
             tasks: (0..len).map(|_| Task::default()).collect(),
             finished: 0,
@@ -215,7 +230,6 @@ impl Stage {
             totals: Totals::default(),
             lineage_ms: 0,
             last_succeeded: BTreeMap::new(),
-            seats: vec![Seat::default(); len],
             demand: Demand::new(len),
             unfinished_readers: Demand::new(len),
             must_run: 0,

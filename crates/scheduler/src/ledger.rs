@@ -9,7 +9,7 @@ use std::ops::Range;
 use crate::api::*;
 use crate::attempts::WITNESSES;
 use crate::graph::{Failures, Job, Stage};
-use crate::prepared::{Read, reads_of};
+use crate::prepared::{Reads, reads_of};
 use crate::queue::merge;
 use crate::state::State;
 use crate::vocabulary::*;
@@ -24,7 +24,7 @@ pub(crate) fn record(state: &mut State, record: Record) {
 }
 
 /// The same for a stage, whose tasks it leaves for the caller to review.
-pub(crate) fn record_stage(state: &mut State, job: JobId, stage: StageId, new: Stage, reads: &[Read]) {
+pub(crate) fn record_stage(state: &mut State, job: JobId, stage: StageId, new: Stage, reads: &Reads) {
     state.commands.push(Command::Record(Record::StagePlanned { job, stage, shape: new.shape.clone() }));
     add_stage(state, job, new, reads);
 }
@@ -77,19 +77,19 @@ pub(crate) fn apply(state: &mut State, record: &Record) {
     }
 }
 
-fn add_stage(state: &mut State, job: JobId, mut new: Stage, reads: &[Read]) {
+fn add_stage(state: &mut State, job: JobId, mut new: Stage, reads: &Reads) {
     let stages = &mut state.jobs.get_mut(&job).expect("the job is live").stages;
     let (reader, shape) = (stages.len() as StageId, &new.shape);
-    for stage in reads.chunk_by(|a, b| a.stage == b.stage).map(|reads| reads[0].stage) {
+    for stage in reads.producers.chunk_by(|a, b| a.stage == b.stage).map(|reads| reads[0].stage) {
         let input = &mut stages[stage as usize];
         input.has_readers = true;
         input.readers.push(reader);
         new.lineage_ms = new.lineage_ms.max(input.lineage_ms + input.totals.mean_ms());
         state.stale_tasks.extend(input.missing.iter().map(|&index| TaskId { job, stage, index }));
     }
-    for input in shape.tasks.iter().flat_map(|task| &task.dependencies).filter(|_| !shape.is_preliminary) {
-        let Stage { is_read, read_buckets, .. } = &mut stages[input.stage as usize];
-        let buckets = is_read.iter_mut().skip(input.buckets.start as usize).take(input.buckets.len());
+    for (stage, buckets) in reads.buckets.iter().filter(|_| !shape.is_preliminary) {
+        let Stage { is_read, read_buckets, .. } = &mut stages[*stage as usize];
+        let buckets = is_read.iter_mut().skip(buckets.start as usize).take(buckets.len());
         buckets.for_each(|is_read| *read_buckets += usize::from(!std::mem::replace(is_read, true)));
     }
     stages.push(new);

@@ -272,15 +272,15 @@ impl Scheduler {
     }
 
     fn handle_stage(&mut self, job: JobId, stage: StageId, shape: PreparedShape) {
-        let (state, PreparedShape { stage: new, reads }) = (&mut self.state, shape);
+        let (state, PreparedShape { stage: new, reads, order }) = (&mut self.state, shape);
         let Some(known) = state.jobs.get(&job).filter(|known| known.stages.len() <= stage as usize) else { return };
-        if known.stages.len() < stage as usize || !known.has_inputs_of(&new.shape) {
+        if known.stages.len() < stage as usize || !known.has_inputs_of(&reads) {
             let error = format!("stage {stage} is out of order, or reads outputs that were never planned");
             return state.fail_job(job, error);
         }
         ledger::record_stage(state, job, stage, *new, &reads);
         homes::handle_stage_planned(state, job, stage);
-        need::review_new_stage(state, job, stage, &reads);
+        need::review_new_stage(state, job, stage, &reads.producers, &order);
         if state.is_finished(job, stage) {
             state.commands.push(Command::StageFinished { job, stage });
         }

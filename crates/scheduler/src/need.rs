@@ -7,13 +7,11 @@
 //! Whatever changes a fact marks the task as stale, and [`review_stale_tasks`] applies the rule until none is left.
 //! A review may make other tasks stale: need flows from readers to producers, and readiness from producers to readers.
 
-use std::collections::BTreeMap;
-
 use crate::churn::HEDGED_ATTEMPTS;
 use crate::config::TICK_MS;
-use crate::graph::Stage;
+use crate::graph::{Job, Stage};
 use crate::prepared::Read;
-use crate::queue::{Urgency, merge};
+use crate::queue::{QueuedTask, Urgency, merge};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
@@ -54,20 +52,20 @@ pub(crate) fn prepare_new_stage(new: &mut Stage) {
 }
 
 /// Does the rest once the job has the stage, and queues its tasks. The missing outputs that they read are stale already.
-pub(crate) fn review_new_stage(state: &mut State, job: JobId, stage: StageId, reads: &[Read]) {
-    let stages = &mut state.job_mut(job).stages;
+pub(crate) fn review_new_stage(state: &mut State, job: JobId, stage: StageId, reads: &[Read], order: &[u32]) {
+    let Job { stages, queue, .. } = state.job_mut(job);
     for Read { stage, producers, readers } in reads {
         stages[*stage as usize].demand.count_readers(producers, *readers as i32);
         stages[*stage as usize].unfinished_readers.count_readers(producers, *readers as i32);
     }
-    let count = stages[stage as usize].must_run;
-    let mut groups = BTreeMap::<_, Vec<_>>::new();
-    for task in (0..count).map(|index| TaskId { job, stage, index }) {
-        state.seat_mut(task).queued = Some(Urgency::Ordinary);
-        groups.entry(state.group(task)).or_default().push(state.queue_entry(task, Urgency::Ordinary));
-    }
-    state.job_mut(job).queue.insert_all(groups);
-    state.reviews += u64::from(count);
+    let (seats, urgency) = (&mut stages[stage as usize].seats, Urgency::Ordinary);
+    seats.iter_mut().for_each(|seat| seat.queued = Some(urgency));
+    let entry = |&index: &u32| {
+        let seat = seats[index as usize];
+        (QueuedTask { urgency, smallness: seat.smallness, task: TaskId { job, stage, index } }, seat.group(stage))
+    };
+    queue.insert_all(order.iter().map(entry));
+    state.reviews += order.len() as u64;
 }
 
 /// Decides whether the task must run, which of its attempts stay, and whether it is queued.

@@ -13,8 +13,15 @@ use crate::vocabulary::{StageId, StageShape};
 /// A stage that is ready to be added to a job.
 pub struct PreparedShape {
     pub(crate) stage: Box<Stage>,
-    /// In the order of their stages.
-    pub(crate) reads: Vec<Read>,
+    pub(crate) reads: Reads,
+    /// Its tasks, in the order of the queue.
+    pub(crate) order: Vec<u32>,
+}
+
+/// What a stage's tasks read between them. Each list is in the order of the stages, and names a range once.
+pub(crate) struct Reads {
+    pub producers: Vec<Read>,
+    pub buckets: Vec<(StageId, Range<u32>)>,
 }
 
 /// A range of producers, and how often the stage's tasks read just that range.
@@ -24,15 +31,18 @@ pub(crate) struct Read {
     pub readers: usize,
 }
 
-pub(crate) fn reads_of(shape: &StageShape) -> Vec<Read> {
-    let inputs = shape.tasks.iter().flat_map(|task| &task.dependencies);
-    let mut ranges: Vec<_> = inputs.map(|it| (it.stage, it.producers.start, it.producers.end)).collect();
+pub(crate) fn reads_of(shape: &StageShape) -> Reads {
+    let inputs = || shape.tasks.iter().flat_map(|task| &task.dependencies);
+    let mut buckets: Vec<_> = inputs().map(|it| (it.stage, it.buckets.clone())).collect();
+    buckets.sort_unstable_by_key(|(stage, buckets)| (*stage, buckets.start, buckets.end));
+    buckets.dedup();
+    let mut ranges: Vec<_> = inputs().map(|it| (it.stage, it.producers.start, it.producers.end)).collect();
     ranges.sort_unstable();
     let read = |equal: &[(StageId, u32, u32)]| {
         let (stage, start, end) = equal[0];
         Read { stage, producers: start..end, readers: equal.len() }
     };
-    ranges.chunk_by(|a, b| a == b).map(read).collect()
+    Reads { producers: ranges.chunk_by(|a, b| a == b).map(read).collect(), buckets }
 }
 
 impl From<Arc<StageShape>> for PreparedShape {
@@ -40,7 +50,9 @@ impl From<Arc<StageShape>> for PreparedShape {
         let reads = reads_of(&shape);
         let mut stage = Box::new(Stage::new(shape, &reads));
         need::prepare_new_stage(&mut stage);
-        Self { stage, reads }
+        let mut order: Vec<u32> = (0..stage.must_run).collect();
+        order.sort_by_key(|&index| stage.seats[index as usize].smallness);
+        Self { stage, reads, order }
     }
 }
 

@@ -89,8 +89,11 @@ impl Queue {
     }
 
     /// Like [`Self::insert`] for each of these tasks of ordinary urgency, but builds the sets without searching them.
-    pub fn insert_all(&mut self, groups: BTreeMap<Group, Vec<QueuedTask>>) {
-        merge(&mut self.all, groups.values().flatten().copied().collect());
+    /// It is quickest if they come in order.
+    pub fn insert_all(&mut self, entries: impl Iterator<Item = (QueuedTask, Group)> + Clone) {
+        merge(&mut self.all, entries.clone().map(|(entry, _)| entry).collect());
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        entries.for_each(|(entry, group)| groups.entry(group).or_default().push(entry));
         for (group, tasks) in groups {
             let tasks = BTreeSet::from_iter(tasks);
             let first = *tasks.first().expect("no group is empty");

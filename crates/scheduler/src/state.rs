@@ -207,20 +207,18 @@ impl State {
     /// Whether the task lacks one of its wide inputs, as the rest of a homeless group then does too.
     pub fn lacks_wide_input(&self, id: TaskId) -> bool {
         let wide = &self.stage(id).wide_inputs;
-        wide.select(wide.read_by(self.shape(id))).any(|&(stage, ref producers)| {
+        wide.select(self.seat(id).wide_inputs).any(|&(stage, ref producers)| {
             self.stage(TaskId { stage, ..id }).missing.range(producers.clone()).next().is_some()
         })
     }
 
     pub fn queue_entry(&self, task: TaskId, urgency: Urgency) -> QueuedTask {
-        QueuedTask { urgency, smallness: self.shape(task).input_bytes.leading_zeros(), task }
+        QueuedTask { urgency, smallness: self.seat(task).smallness, task }
     }
 
     /// The group that the task is in while it is queued.
     pub fn group(&self, id: TaskId) -> Group {
-        let homeless =
-            || Group::Homeless { stage: id.stage, inputs: self.stage(id).wide_inputs.read_by(self.shape(id)) };
-        self.seat(id).home.map_or_else(homeless, Group::Home)
+        self.seat(id).group(id.stage)
     }
 
     /// The job to end when the disks are full: of those that hold enough to matter, the one of lowest priority, and
