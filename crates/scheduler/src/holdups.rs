@@ -10,7 +10,6 @@
 
 use crate::api::Evidence;
 use crate::backoff::Backoff;
-use crate::estimates::TRANSFER_BYTES_PER_MS;
 use crate::speed::SLOW_FACTOR;
 use crate::state::State;
 use crate::vocabulary::*;
@@ -40,8 +39,8 @@ pub(crate) fn look_for_slow_attempts(state: &mut State, id: WorkerId, was_awaite
     };
     let is_all_but_idle = worker.vitals.heartbeat.cpu_ms * 10 < worker.vitals.heartbeat.elapsed_ms;
     // To race an attempt that transfers have slowed would cause more of them. They excuse half of its time at the most.
-    let Heartbeat { transferred_bytes, elapsed_ms, .. } = worker.vitals.heartbeat;
-    let transfer_ms = (transferred_bytes / TRANSFER_BYTES_PER_MS / u64::from(worker.slots.count)).min(elapsed_ms / 2);
+    let heartbeat = &worker.vitals.heartbeat;
+    let transfer_ms = (heartbeat.transfer_ms() / u64::from(worker.slots.count)).min(heartbeat.elapsed_ms / 2);
     let mut has_found = false;
     for attempt in state.attempts_on(id).into_iter().filter(|attempt| attempt.has_started() && !attempt.is_slow) {
         let (task, stage) = (attempt.id.task, state.stage(attempt.id.task));

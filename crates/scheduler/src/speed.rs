@@ -13,6 +13,8 @@ pub(crate) const SLOW_FACTOR: u64 = 3;
 const REMEMBERED_TASKS: f64 = 16.0;
 /// A worker is taken to have worked this long at the usual speed, so that a few short tasks prove nothing.
 const PRIOR_MS: f64 = 500.0;
+/// A whole core moves no more parts than this if they miss the page cache, however small they are.
+const PARTS_PER_MS: u64 = 10;
 
 /// Cheap machines differ severalfold. If their homes were equal, the fast would have to steal a fifth of every shuffle,
 /// which would then move twice.
@@ -44,6 +46,17 @@ fn lag(rate: f64, peers_rate: f64) -> f64 {
     if rate == 0.0 { 1.0 } else { 1.0 - rate * SLOW_FACTOR as f64 / peers_rate }
 }
 
+impl Heartbeat {
+    /// The CPU time that its transfers may have taken.
+    pub(crate) fn transfer_ms(&self) -> Millis {
+        self.transferred_bytes / TRANSFER_BYTES_PER_MS + self.parts_ms()
+    }
+
+    fn parts_ms(&self) -> Millis {
+        (self.transferred_parts / PARTS_PER_MS).min(self.elapsed_ms)
+    }
+}
+
 impl Rates {
     pub fn of(heartbeat: &Heartbeat) -> Self {
         Rates {
@@ -52,14 +65,16 @@ impl Rates {
         }
     }
 
-    /// The [`lag`] of a worker's transfers behind these rates.
+    /// The [`lag`] of a worker's transfers behind these rates. Tiny parts fill a sound core at a few MB/s, so their number
+    /// is progress too.
     pub fn transfer_lag(self, heartbeat: &Heartbeat) -> f64 {
-        lag(Rates::of(heartbeat).transfer_bytes_per_ms, self.transfer_bytes_per_ms)
+        let by_parts = lag(heartbeat.parts_ms() as f64, heartbeat.elapsed_ms as f64);
+        lag(Rates::of(heartbeat).transfer_bytes_per_ms, self.transfer_bytes_per_ms).min(by_parts)
     }
 
     /// The [`lag`] of its cores. Moving bytes is work too, and may leave a task little of its core.
     pub fn cpu_lag(self, heartbeat: &Heartbeat) -> f64 {
-        let cpu_ms = heartbeat.cpu_ms + heartbeat.transferred_bytes / TRANSFER_BYTES_PER_MS;
+        let cpu_ms = heartbeat.cpu_ms + heartbeat.transfer_ms();
         lag(cpu_ms as f64 / heartbeat.computing_ms.max(1) as f64, self.cpu_fraction)
     }
 

@@ -158,14 +158,15 @@ pub struct Heartbeat {
     pub disk_full: bool,
     /// `None` if its file system does not say.
     pub disk: Option<DiskSpace>,
-    /// The time since its last heartbeat, which the next three fields cover.
+    /// The time since its last heartbeat, which the next four fields cover.
     pub elapsed_ms: Millis,
     /// For how long its slots had work and did not wait for a store, all together.
     pub computing_ms: Millis,
     /// How much of that time they had a core, and did not wait for one or for the disk.
     pub cpu_ms: Millis,
-    /// The shuffle bytes that it received and served.
+    /// The shuffle bytes that it received and served, and in how many parts of outputs.
     pub transferred_bytes: u64,
+    pub transferred_parts: u64,
     /// The longest that one of its slots, or its disk, has now had work and made no progress at all.
     pub stalled_ms: Millis,
     /// The attempts that have a slot and are stalled, or have done little but wait for a store.

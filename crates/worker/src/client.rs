@@ -160,7 +160,7 @@ pub async fn fetch(
 
 async fn take_from_disk(worker: &Worker, mut reading: Reading, recipient: &mut impl Recipient) -> io::Result<()> {
     while let Some(chunk) = reading.next().await? {
-        worker.meter.count_transfer(chunk.data.len());
+        worker.meter.count_transfer(chunk.data.len(), chunk.sections.len());
         recipient.take(chunk).await?;
     }
     Ok(())
@@ -220,7 +220,7 @@ async fn exchange(
         }
         segments_left -= ends;
         let data = connection.receive_bare(&sections).await?;
-        worker.meter.count_transfer(data.len());
+        worker.meter.count_transfer(data.len(), sections.len());
         if source.is_in_another_zone.load(Relaxed) {
             *worker.meter.cross_zone_bytes.lock().entry(request.job).or_default() += data.len() as u64;
         }

@@ -20,8 +20,9 @@ const STALLED_ONE_IN: u32 = 100;
 
 #[derive(Default)]
 pub struct Meter {
-    /// The shuffle bytes that were received or served since the last heartbeat.
+    /// The shuffle bytes that were received or served since the last heartbeat, and in how many parts.
     transferred_bytes: AtomicU64,
+    transferred_parts: AtomicU64,
     /// What was received from other zones for each job, and has not yet been reported.
     pub cross_zone_bytes: Mutex<BTreeMap<JobId, u64>>,
     /// The fetches that are under way, each with the worker that it asks.
@@ -33,8 +34,13 @@ pub struct Meter {
 }
 
 impl Meter {
-    pub fn count_transfer(&self, bytes: usize) {
+    pub fn count_transfer(&self, bytes: usize, parts: usize) {
         self.transferred_bytes.fetch_add(bytes as u64, Ordering::Relaxed);
+        self.transferred_parts.fetch_add(parts as u64, Ordering::Relaxed);
+    }
+
+    pub fn take_transferred_parts(&self) -> u64 {
+        self.transferred_parts.swap(0, Ordering::Relaxed)
     }
 
     pub fn take_transferred_bytes(&self) -> u64 {

@@ -89,7 +89,7 @@ pub async fn save(worker: &Worker, log: u64, task: TaskId) -> io::Result<Option<
             worker.block_store.read_file(held.clone(), start..held.bytes.min(start + OVERFLOW_PART_BYTES)).await?;
         let length = part.len();
         ask(folder.put(&name, start, part.into())).await?;
-        worker.meter.count_transfer(length);
+        worker.meter.count_transfer(length, 1);
     }
     Ok(Some(held.digest))
 }
@@ -118,7 +118,7 @@ impl File<'_> {
         while !range.is_empty() {
             let _call = self.worker.meter.store_reads.begin(());
             let bytes = ask(self.folder.get(&name, range.clone())).await?.ok_or(io::ErrorKind::InvalidData)?;
-            self.worker.meter.count_transfer(bytes.len());
+            self.worker.meter.count_transfer(bytes.len(), 1);
             range.start += bytes.len() as u64;
             all.extend_from_slice(&bytes);
         }

@@ -145,8 +145,9 @@ impl Server {
                 }
             };
             let Some(chunk) = chunk else { return Ok(()) };
+            let parts = chunk.sections.len();
             connection.send(&Answer::Chunk(chunk.sections), &chunk.data).await?;
-            self.worker.meter.count_transfer(chunk.data.len());
+            self.worker.meter.count_transfer(chunk.data.len(), parts);
         }
     }
 

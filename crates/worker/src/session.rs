@@ -187,6 +187,7 @@ impl Session {
             computing_ms: ms(usage.busy),
             cpu_ms: ms(usage.cpu),
             transferred_bytes: meter.take_transferred_bytes(),
+            transferred_parts: meter.take_transferred_parts(),
             stalled_ms: ms(usage.stall.max(meter.disk_stall())),
             idle_attempts: usage.idle_attempts,
             silence_ms: self.connection.as_ref().map_or(0, |connection| ms(connection.last_heard.elapsed())),

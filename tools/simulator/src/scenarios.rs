@@ -327,6 +327,9 @@ impl Player {
             ["moves", rate, "MB/s"] => self.change_heartbeat(id, |it| {
                 (it.elapsed_ms, it.transferred_bytes) = (1_000, rate.parse::<u64>().unwrap() * 1_000_000);
             }),
+            ["moves", count, "parts/s"] => self.change_heartbeat(id, |it| {
+                (it.elapsed_ms, it.transferred_parts) = (1_000, count.parse().unwrap());
+            }),
             ["has", percent, "of", "a", "core"] => self.change_heartbeat(id, |it| {
                 let cpu_ms = percent.trim_end_matches('%').parse::<Millis>().unwrap() * 10;
                 (it.elapsed_ms, it.computing_ms, it.cpu_ms) = (1_000, 1_000, cpu_ms);

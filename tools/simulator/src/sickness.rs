@@ -134,6 +134,7 @@ impl World<'_> {
             computing_ms: if has_hung_mount { 0 } else { computing * PULSE_MS },
             cpu_ms: if stalled_ms > 0 || has_hung_mount { 0 } else { computing * core_ms * speed / 100 / one_in },
             transferred_bytes: if is_moving { moved_bytes.max(reads_store.into()) } else { 0 },
+            transferred_parts: 0,
             stalled_ms,
             idle_attempts,
             silence_ms: now - worker.heard_at,

@@ -273,3 +273,26 @@ async fn a_copy_is_served_like_the_original_and_a_damaged_one_is_refused() {
     assert_eq!(copier.news().await, News::SourceUnreachable { source: 0, retries: 0 });
     assert_eq!(copier.news().await, News::CopyFailed { task: map(0) });
 }
+
+#[tokio::test]
+async fn both_ends_count_the_parts_that_they_move() {
+    let coordinator = Coordinator::start().await;
+    let (_a, mut source, peer) = coordinator.hire(0, &[]).await;
+    let (_b, mut reader, _) = coordinator.hire(1, &[]).await;
+    source.run(first(map(0)), Work::Make(0..3)).await;
+    reader.locate(0..1, Some(&peer));
+    reader.launch(first(reduce(0)), 0, Work::Read(vec![Read::new(MAPS, 0..1, 0..BUCKETS); 100]));
+
+    for end in [&mut source, &mut reader] {
+        let mut parts = 0;
+        soon(async {
+            while parts < 100 {
+                if let Some(News::Heartbeat(heartbeat)) = end.any_news().await {
+                    parts += heartbeat.transferred_parts;
+                }
+            }
+        })
+        .await;
+        assert_eq!(parts, 100);
+    }
+}
