@@ -112,3 +112,8 @@ We had also guessed that a gap in the readers' complaints resets their wait. It 
 
 A heartbeat gives a source's progress in bytes. One that serves parts of 800 bytes fills its core at 6 MB/s, and so looks slow beside peers that have moved 100. To count each part as at least 8 KiB, which is what a read
 costs by the figures above, would make that 60 MB/s. It is three lines in the worker's meter. We left it out, since only the crowded run can say whether it helps, and it would also hide some slow disks.
+
+## A sixth question, written first
+
+Does counting parts stop the false verdicts among 600 workers? And does the sick run of Half still stand still, now that both faults above are mended? The first takes 33,000 outputs
+on disks too full to cache them, and the second takes links that delay packets. One machine has neither. One trial of each, on the same machines, with a coordinator that prints the terms of its decisions.
