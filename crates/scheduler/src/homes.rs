@@ -333,19 +333,7 @@ pub(crate) fn find_laggard(
     let repays_serving = |&Laggard { home, last_task, finish_ms }: &Laggard| {
         let serving_ms = overhead_ms(state, last_task) * queue.count_homes() as u64 / state.workers.len() as u64;
         let tasks = (queue.group(Group::Home(home)).len() + LAUNCHED_AT_A_HOME) as u64;
-        let var = |name| std::env::var(name).map_or(0, |it| it.parse::<u64>().unwrap());
-        let spared_ms = match state.workers.get(&home) {
-            Some(worker) if var("OWN") == 1 && finish_ms < Millis::MAX => {
-                state.late_ms(home) / tasks + compute_ms(state, worker, last_task)
-            }
-            Some(worker) if var("OWN") == 2 && finish_ms < Millis::MAX => {
-                (state.late_ms(home) + if worker.busy_slots() > 0 { state.now - worker.slots.last_start } else { 0 })
-                    / tasks
-                    + compute_ms(state, worker, last_task)
-            }
-            _ => finish_ms / tasks,
-        };
-        spared_ms >= var("K").max(2) * serving_ms
+        finish_ms / tasks >= 2 * serving_ms
     };
     // While a producer is lost, the home may hold the only prefetched copy of its output, so a thief would have to wait.
     let is_worthwhile = |laggard @ &Laggard { last_task, finish_ms, .. }: &Laggard| match state.missing_input(last_task)
@@ -376,9 +364,6 @@ pub(crate) fn steal(state: &mut State, offers: &Offers, thief_id: WorkerId, lagg
     let more = (home_ms.saturating_sub(thief_ms) / (each_ms + compute_ms(state, thief, last)).max(1)) as usize;
     let count = bundle_size(state, offers, last, thief_id).min(tasks.len().div_ceil(2)).min(more.saturating_add(1));
     let stolen: Vec<TaskId> = tasks.iter().rev().take(count).map(|entry| entry.task).collect();
-    if last.stage == 6 {
-        eprintln!("STEAL {count}");
-    }
     stolen.iter().for_each(|&task| state.set_home(task, None));
     // A home that takes no work may be sick, and still be so when it is let back.
     if home_ms < Millis::MAX {

@@ -139,7 +139,6 @@ const SAMPLE: StageId = 2;
 pub const JOIN: StageId = 3;
 const SUMMARIES: StageId = 4;
 const CONDENSED: StageId = 5;
-const WINDOW: StageId = 6;
 /// How many neighbouring summaries are condensed into one.
 const SUMMARIES_PER_GROUP: u32 = 64;
 /// One scan in this many has the hot parcel.
@@ -265,20 +264,6 @@ pub fn cluster(workers: u32, job: Job) -> Setup {
 /// 40 TB on 600 workers, with the job log in an object store. The planner gives it about 36,000 scan tasks.
 pub fn real_size(maps: u32) -> Setup {
     Setup { log_ms: 30, ..cluster(600, nightly(200_000_000_000, maps, 32_000)) }
-}
-
-/// The same, but the pieces with the latest scans of each hot hub cost more, and write most of their stage's output.
-pub fn lumpy(percent: u64) -> Setup {
-    let mut setup = real_size(36_000);
-    let Stage { work, .. } = &mut setup.jobs[0].stages[WINDOW as usize];
-    let tasks = work.len();
-    for (index, work) in work.iter_mut().enumerate() {
-        let runs = [(90, 95), (345, 355), (670, 690), (860, 865)];
-        let is_late = runs.iter().any(|&(from, to)| (from..to).contains(&(index * 1_000 / tasks)));
-        work.compute_ms = work.compute_ms * if is_late { 250 } else { 94 } * percent / 10_000;
-        work.output_bytes = work.output_bytes * if is_late { 1_300 } else { 50 } / 100;
-    }
-    setup
 }
 
 /// 20 TB on 300 workers.
