@@ -117,3 +117,39 @@ costs by the figures above, would make that 60 MB/s. It is three lines in the wo
 
 Does counting parts stop the false verdicts among 600 workers? And does the sick run of Half still stand still, now that both faults above are mended? The first takes 33,000 outputs
 on disks too full to cache them, and the second takes links that delay packets. One machine has neither. One trial of each, on the same machines, with a coordinator that prints the terms of its decisions.
+
+### What counting parts did
+
+**Not as the lead had it.** The peers' rate is the median of the best that each has done. Cached parts of 100 bytes, counted as 8 KiB each, would have raised it to gigabytes a second, and so made
+everybody look slow. And a slow link with small parts would have passed for sound beside a modest rate. So a heartbeat gives the parts apart from the bytes, and they only excuse their own worker:
+it is not behind while it moves a third of the 10,000 a second that fill a core. A transcript has both a busy source and a bad link with such parts.
+
+| | a8887d1 | With parts counted |
+|---|---|---|
+| **Crowded:** wall s, and the window and the merge in it | 599; 92 and 26 | 607; 95 and 13 |
+| Sound workers that were excluded | Over 25 | 5, on three machines |
+| Living workers' outputs redone | 0.21% | None |
+| **Sick:** wall s | 560 | 459 |
+| Living workers' outputs redone | 2.4% | 1.4% |
+| The longest standstill | 85 s | 8.5 s without a finished task |
+
+So most false verdicts are gone, and the job is no faster. The five that remain came in the window's last 25 s. Three moved 1 to 1.5 MB/s, and fetches from the other two failed. We did not find out what held those machines up.
+In the sick trial only workers with a bad link were called `slow` or `stuck`: five with delays, five with 20 Mbit/s, and none that lost packets.
+That trial also has the two mends of limping, and one run cannot say that they ended the standstill, since 29a986e had none either. Both trials had the right answer by all three checks, and took 246 core-hours.
+
+### Stealing is still too eager, and we left it
+
+The window's first 27,000 tasks took 50 s, and its last 5,500 took 45. Some 2,300 ran away from their homes, where the costly pieces explain about 800. We estimate that each costs the cluster 4 s of CPU to spare its home half a second.
+A steal must spare twice what it costs the busy homes. But we price a read at half of what it takes, and a home's gain is judged by its running task, which the serving itself has slowed.
+
+We gave the simulated window such costly neighbours, and tried a higher bar. Mean seconds of the night at 40 TB (the switches are in 74f8eee):
+
+| A steal must spare | Calm | Calm, with reads as dear as the crowded run's | Pauses, losses and stalling links: 6 nights | Half with bad links: 4 nights |
+|---|---|---|---|---|
+| Twice its cost, as today | 618 | 683 | 681 | 740 |
+| Four times | 606 | 677 | 683 | 747 |
+| Four times, judged by finished tasks | 605 | 655 | 681 | 732 |
+| Eight times | 603 | 643 | 687, against 677 in the same 3 | 727, against 757 in the same 2 |
+| Sixteen times | 606 | 641 | 708, against 677 | 727, against 757 |
+
+One night varies by 10 s, or by 30 with bad links. So a higher bar gains 2 to 6% when calm, and nothing that we can tell from noise under the usual faults, which the real night always has. We had no machines left to try it on, and did not keep it.
