@@ -5,7 +5,7 @@
 //! did; otherwise Arrow computes the batch again, and finds either a real overflow or garbage under a NULL.
 //! Decimals take the same loop, where it is enough that the operands fit 64 bits.
 
-use std::ops::BitOrAssign;
+use std::ops::{BitOr, BitOrAssign};
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, Datum, Decimal128Array, PrimitiveArray};
@@ -205,13 +205,20 @@ fn try_small_decimals(
     right: &ColumnarValue,
     scales: [i8; 2],
 ) -> Option<Decimal128Array> {
-    let flag = |a: i128, b: i128| -i128::from(a != i128::from(a as i64) || b != i128::from(b as i64));
+    let excess = |&digits: &i128| (digits >> 64) as i64 ^ (digits as i64 >> 63);
+    let fits = |operand: &ColumnarValue| match operand {
+        ColumnarValue::Array(array) => {
+            array.as_primitive::<Decimal128Type>().values().iter().map(excess).fold(0, BitOr::bitor) == 0
+        }
+        scalar => constant::<Decimal128Type>(scalar).is_some_and(|digits| excess(&digits) == 0),
+    };
     let times = |a: i128, b: i64| i128::from(a as i64) * i128::from(b);
     let [to_left, to_right] = scales.map(|scale| 10_i64.checked_pow(scales[0].max(scales[1]).abs_diff(scale).into()));
     let (to_left, to_right) = (to_left?, if operator == Minus { -to_right? } else { to_right? });
     let result = match operator {
-        Multiply => combine::<Decimal128Type>(left, right, |a, b| (times(a, b as i64), flag(a, b))),
-        _ => combine::<Decimal128Type>(left, right, |a, b| (times(a, to_left) + times(b, to_right), flag(a, b))),
+        _ if !fits(left) || !fits(right) => None,
+        Multiply => combine::<Decimal128Type>(left, right, move |a, b| (times(a, b as i64), 0)),
+        _ => combine::<Decimal128Type>(left, right, move |a, b| (times(a, to_left) + times(b, to_right), 0)),
     };
     Some(result?.as_primitive().clone())
 }
@@ -230,15 +237,15 @@ fn combine<T: ArrowPrimitiveType<Native: Ord + BitOrAssign>>(
     match (left, right) {
         (Array(left), Array(right)) => {
             let pairs = left.as_primitive::<T>().values().iter().zip(right.as_primitive::<T>().values());
-            collect::<T>(pairs.map(|(&a, &b)| operate(a, b)), NullBuffer::union(left.nulls(), right.nulls()))
+            collect::<T>(pairs.map(move |(&a, &b)| operate(a, b)), NullBuffer::union(left.nulls(), right.nulls()))
         }
         (Array(left), Scalar(_)) => {
             let b = constant::<T>(right)?;
-            collect::<T>(left.as_primitive::<T>().values().iter().map(|&a| operate(a, b)), left.nulls().cloned())
+            collect::<T>(left.as_primitive::<T>().values().iter().map(move |&a| operate(a, b)), left.nulls().cloned())
         }
         (Scalar(_), Array(right)) => {
             let a = constant::<T>(left)?;
-            collect::<T>(right.as_primitive::<T>().values().iter().map(|&b| operate(a, b)), right.nulls().cloned())
+            collect::<T>(right.as_primitive::<T>().values().iter().map(move |&b| operate(a, b)), right.nulls().cloned())
         }
         (Scalar(_), Scalar(_)) => None,
     }
