@@ -45,3 +45,13 @@ def test_the_wide_columns_are_read_only_up_to_the_page(cluster, tables):
 def test_a_hot_tie_at_the_bound_is_still_divided(cluster, tables):
     query = "SELECT id, text FROM t ORDER BY hot, id LIMIT 50 OFFSET 5000"
     assert largest_task(tables.check(cluster, query, ordered=True, task_bytes="100KB")) < ROWS / 2
+
+
+def test_no_bound_is_sought_above_a_filter_that_leaves_too_few_rows(cluster, tables):
+    events = check(cluster, tables, "WHERE holed < 9 ORDER BY price, id LIMIT 5000").events
+    assert sum(task["rows_in"] for task in events.of("task_finished")) < 1.5 * ROWS
+
+
+def test_a_bound_is_sought_above_a_filter_of_row_groups_that_a_sample_misses(cluster, tables):
+    events = check(cluster, tables, "WHERE id >= 54000 ORDER BY id LIMIT 50 OFFSET 1000").events
+    assert any(stage["title"].endswith("subquery") for stage in events.stages().values())

@@ -23,23 +23,14 @@ impl Planner<'_> {
     /// Plans a sort, and leaves out the first `skip` of the rows that it fetches.
     pub(crate) async fn lower_sort(&self, plan: &logical_expr::Sort, skip: u64) -> Result<Fragment> {
         let fetch = plan.fetch.map(|fetch| fetch as u64);
-        let first_bytes =
-            |rows: &Fragment| fetch.map_or(u64::MAX, |fetch| fetch.saturating_mul(width_of(rows.types())));
-        let rows = match self.bound_top_rows(plan).await? {
-            Some((bounded, is_within)) => {
-                let rows = self.lower(&bounded).await?.filter(&self.compile(&is_within, plan.input.schema())?)?;
-                // Ties may make them more, which a repartition then mends.
-                Fragment { bytes: rows.bytes.min(first_bytes(&rows)), ..rows }
-            }
-            None => self.lower(&plan.input).await?,
-        };
+        let rows = self.lower_top_rows(plan).await?;
         let width = rows.types().len();
         let mut columns = Columns::all(self, plan.input.schema(), rows.types());
         let order = columns.add_order(&plan.expr)?;
         let mut rows = rows.project(columns.expressions)?;
 
         let sort = |rows| extend(rows, Operator::Sort { keys: order.clone(), fetch }, &[]);
-        let first_bytes = first_bytes(&rows);
+        let first_bytes = fetch.map_or(u64::MAX, |fetch| fetch.saturating_mul(width_of(rows.types())));
         if first_bytes <= self.settings.flush_bytes() / 4 {
             let bytes = rows.bytes.min(first_bytes.saturating_mul(rows.task_count()));
             rows = Fragment { bytes, ..rows.map(sort).step("top rows") };

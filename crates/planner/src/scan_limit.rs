@@ -13,12 +13,12 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 use reweave_functions::numbers::CANONICAL_FLOAT;
-use reweave_operators::Operator;
+use reweave_operators::{Operator, Sink};
 use reweave_sql::{predicate_of, scanned_table, scans_text};
 
 use crate::Planner;
 use crate::fragment::{Fragment, TaskGroup, unshrunk};
-use crate::nodes::extend;
+use crate::nodes::{extend, width_of};
 
 /// A trial is a scan of only the first tasks. It is made only if the whole scan has at least this many times its tasks.
 const TRIAL_ONE_IN: usize = 4;
@@ -60,13 +60,13 @@ impl Planner<'_> {
         Ok(!self.is_empty(&self.limit(rows.clone(), before, Some(1)).await?, "check the end").await?)
     }
 
-    /// For a sort that fetches a few wide rows of Parquet, finds a bound on its first key by running the same sort on that
-    /// column alone. Returns the input with the bound in its scan, which can then skip row groups, and a condition on that
-    /// input's rows which keeps the fetched rows and their ties.
-    pub(crate) async fn bound_top_rows(&self, sort: &Sort) -> Result<Option<(LogicalPlan, Expr)>> {
-        let Some((fetch @ 1.., order)) = sort.fetch.zip(sort.expr.first()) else { return Ok(None) };
-        let Some((key, filter, scan)) = self.trace_key(&order.expr, &sort.input) else { return Ok(None) };
-        let Some(table) = scanned_table(scan).filter(|_| !scans_text(scan)) else { return Ok(None) };
+    /// Lowers the input of a sort. If that fetches a few wide rows of Parquet, a bound on its first key is found first, by
+    /// running the same sort on that column alone. The scan can then skip row groups, and keeps only the fetched rows and their ties.
+    pub(crate) async fn lower_top_rows(&self, sort: &Sort) -> Result<Fragment> {
+        let all_rows = || self.lower(&sort.input);
+        let Some((fetch @ 1.., order)) = sort.fetch.zip(sort.expr.first()) else { return all_rows().await };
+        let Some((key, filter, scan)) = self.trace_key(&order.expr, &sort.input) else { return all_rows().await };
+        let Some(table) = scanned_table(scan).filter(|_| !scans_text(scan)) else { return all_rows().await };
         let needed = filter.iter().flat_map(|filter| filter.predicate.column_refs()).chain([&key]);
         let needed: Vec<usize> = needed.map(|column| table.schema.index_of(&column.name)).try_collect()?;
         let needed = needed.into_iter().sorted().dedup().collect_vec();
@@ -83,13 +83,20 @@ impl Planner<'_> {
         };
         let is_wide = narrow_bytes * 3 <= wide_bytes && wide_bytes >= 2 * self.settings.task_bytes(wide_bytes);
         if !is_comparable || !is_wide || fetch > FEW_TOP_ROWS.max(table.rows(&files) as usize / TOP_ROWS_ONE_IN) {
-            return Ok(None);
+            return all_rows().await;
         }
 
+        // Ties, or a poor sample, may make the rows more, which a repartition then mends.
+        let about_fetched =
+            |rows: Fragment| Fragment { bytes: rows.bytes.min(fetch as u64 * width_of(rows.types())), ..rows };
         let TableScan { table_name, source, filters, .. } = scan.clone();
         let mut keys = LogicalPlanBuilder::scan_with_filters(table_name, source, Some(needed), filters)?.build()?;
         if let Some(filter) = filter {
             keys = LogicalPlan::Filter(Filter::try_new(filter.predicate.clone(), keys.into())?);
+            // Many filters leave fewer rows than a long page has, and then there is no bound to find.
+            if fetch > FEW_TOP_ROWS && self.seems_to_pass_under(fetch as f64 / table.rows(&files), &keys).await? {
+                return Ok(about_fetched(all_rows().await?));
+            }
         }
         let value = order.expr.clone().transform_up(|part| match part {
             Expr::Column(_) => Ok(Transformed::yes(key.clone().into())),
@@ -100,7 +107,7 @@ impl Planner<'_> {
         let subquery = Arc::new(last.limit(fetch - 1, Some(1))?.build()?);
         let last = self.value_of(&Subquery { subquery, outer_ref_columns: Vec::new(), spans: <_>::default() }).await?;
         if last.is_null() {
-            return Ok(None);
+            return all_rows().await;
         }
 
         let is_within = |key: Expr| {
@@ -114,7 +121,17 @@ impl Planner<'_> {
             LogicalPlan::TableScan(_) => Ok(Transformed::yes(LogicalPlan::TableScan(bounded.clone()))),
             other => Ok(Transformed::no(other)),
         };
-        Ok(Some(((*sort.input).clone().transform_up(replace)?.data, is_within(order.expr.clone().unalias()))))
+        let rows = self.lower(&(*sort.input).clone().transform_up(replace)?.data).await?;
+        let is_within = self.compile(&is_within(order.expr.clone().unalias()), sort.input.schema())?;
+        Ok(about_fetched(rows.filter(&is_within)?))
+    }
+
+    /// Runs a sampling stage, to see whether a scan's filter passes less than this share of the rows. A sample whose row
+    /// groups were all skipped says nothing.
+    async fn seems_to_pass_under(&self, share: f64, filter: &LogicalPlan) -> Result<bool> {
+        let sample = self.lower(filter).await?.truncate(0).into_sample();
+        let reports = &self.run(sample, "sample", |_| Sink::Discard).await?.reports;
+        Ok(reports.iter().map(|it| it.rows_out as f64 - share * it.rows_in as f64).sum::<f64>() < 0.0)
     }
 
     /// Traces a sort key to a column of a scan. Only projections and one filter may lie between, and the filter must
