@@ -200,11 +200,3 @@ def test_integer_keys_pass_a_bitmap_whatever_their_range(cluster, tmp_path, key)
     tables.add("u", f"SELECT {key} AS k, i % 20 AS kind FROM range(600) r(i)", rows_per_file=600)
     result = tables.check(cluster, "SELECT k, kind FROM t JOIN u USING (k) WHERE kind = 0", task_bytes=TASK_BYTES)
     assert has_runtime_filter(result)
-
-
-def test_many_keys_filter_a_narrow_table_unless_they_could_match_most_of_it(cluster, tmp_path):
-    tables = Tables(tmp_path).add("ids", "SELECT i AS id FROM range(20000) r(i)")
-    tables.add("facts", "SELECT i * 7 % 20000 AS id, i % 100 AS share FROM range(40000) r(i)")
-    query = "SELECT count(*) FROM facts JOIN ids USING (id) WHERE share < {}"
-    assert has_runtime_filter(tables.check(cluster, query.format(25), task_bytes="50KB"))
-    assert not has_runtime_filter(tables.check(cluster, query.format(40), task_bytes="50KB"))

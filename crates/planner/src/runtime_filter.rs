@@ -34,9 +34,8 @@ use crate::trace::columns_below;
 /// filter.
 pub const MAX_SELECTIVITY: f64 = 0.6;
 /// Every task reads the whole Bloom filter. That pays only if each slot has this many bytes of rows to test for each
-/// key in it. Fewer will do if the keys are too few to match most of those rows.
+/// key in it.
 const MIN_BYTES_PER_KEY: u64 = 8;
-const MIN_BYTES_PER_RARE_KEY: u64 = 2;
 /// For a side of up to this size, each task builds the Bloom filter itself, which is quicker than a stage that builds
 /// it once. Each shuffle block that it must read counts as `BYTES_PER_BLOCK` more.
 const MAX_BYTES_BUILT_IN_PLACE: u64 = 1 << 20;
@@ -97,10 +96,7 @@ impl Planner<'_> {
     ) -> Result<RuntimeFilter> {
         let selectivity = first.rows as f64 / estimates[side].unfiltered_rows.max(1.0);
         let for_each_slot = estimates[1 - side].unfiltered_bytes() / u64::from(self.settings.slots.max(1));
-        let are_rare = first.rows as f64 <= MAX_SELECTIVITY * estimates[1 - side].unfiltered_rows;
-        let tested_bytes = first.rows * if are_rare { MIN_BYTES_PER_RARE_KEY } else { MIN_BYTES_PER_KEY };
-        let is_small =
-            tested_bytes <= for_each_slot && first.rows * MIN_BYTES_PER_KEY <= self.settings.broadcast_limit();
+        let is_small = first.rows * MIN_BYTES_PER_KEY <= for_each_slot.min(self.settings.broadcast_limit());
         let is_integer = matches!(first.routing.keys[..], [key] if first.types[key].is_signed_integer());
         let range =
             if is_integer && !join.null_equals_null { domains[0].range.max(domains[1].range) } else { f64::INFINITY };
@@ -133,10 +129,7 @@ impl Planner<'_> {
         {
             return Ok(Bloom { node: build(reader(&side.types)), read: side.read_all().read, shape });
         }
-        // The tasks decode only the keys, so one wave of them is enough.
-        let for_each_slot = (side.bytes + side.bytes / 16) / u64::from(self.settings.slots.max(1));
-        let task_bytes = self.settings.task_bytes(side.bytes).max(for_each_slot.min(self.settings.max_task_bytes()));
-        let groups = coalesce(&side.bucket_bytes(), task_bytes).into_iter();
+        let groups = coalesce(&side.bucket_bytes(), self.settings.task_bytes(side.bytes)).into_iter();
         let reads = groups.map(|buckets| side.read(buckets.start as u32..buckets.end as u32)).collect_vec();
         let parts = Fragment { bytes: u64::from(words) * 12, ..side.read_by(&reads).map(build).step("Bloom filter") };
         Ok(Bloom { node: reader(&BloomFilter::TYPES), read: self.store(parts).await?.read_all().read, shape })
