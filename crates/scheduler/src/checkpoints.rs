@@ -25,6 +25,8 @@ const REPAIRS_FOR_EVERYTHING: u64 = 1;
 const KEPT_CHECKPOINTS: usize = 3;
 /// The part of a repair that passes before the first rerun.
 const NOTICING_MS: Millis = 2_000;
+/// Where workers last no longer than this, any one output is likely to be lost.
+const SHORT_LIFE_MS: Millis = 120_000;
 
 /// For each stage, whether it is a checkpoint.
 fn checkpoints(job: &Job) -> Vec<bool> {
@@ -51,6 +53,16 @@ pub(crate) fn exposed(job: &Job) -> Vec<bool> {
     exposed
 }
 
+/// What the job's largest task adds to a repair, which waits for the slowest of its reruns while further losses come. On a
+/// large fleet few losses reach that task, so it counts for less the longer a worker lives.
+fn skew_ms(state: &State, job: &Job, exposed: &[bool], loss_interval_ms: Millis) -> Millis {
+    let excess_ms = |it: &Stage| it.totals.ms_for(it.largest_input_bytes).saturating_sub(it.totals.mean_ms());
+    let most_ms =
+        job.stages.iter().zip(exposed).filter(|(_, is_exposed)| **is_exposed).map(|(it, _)| excess_ms(it)).max();
+    let life_ms = loss_interval_ms * state.schedulable_workers().count() as u64;
+    most_ms.unwrap_or(0).saturating_mul(SHORT_LIFE_MS) / life_ms.max(SHORT_LIFE_MS)
+}
+
 /// A stage of which every output should be in a second place. The store comes first, if both will do.
 pub(crate) struct Worthy {
     pub job: JobId,
@@ -61,9 +73,6 @@ pub(crate) struct Worthy {
 
 /// The stages to copy now, in order: each job's checkpoints come first.
 pub(crate) fn worth_copying(state: &State, loss_interval_ms: Option<Millis>) -> Vec<Worthy> {
-    let losses_come_within = |repairs: u64, stage: &Stage| {
-        loss_interval_ms.is_some_and(|ms| ms < repairs * (NOTICING_MS + stage.lineage_ms + stage.totals.mean_ms()))
-    };
     let mut stages = Vec::new();
     for (&id, job) in state.jobs.iter().filter(|_| state.config.copies != Copies::None) {
         let has_evicted = job.stages.iter().any(|stage| stage.is_evicted);
@@ -72,6 +81,11 @@ pub(crate) fn worth_copying(state: &State, loss_interval_ms: Option<Millis>) -> 
             continue;
         }
         let (checkpoints, exposed) = (checkpoints(job), exposed(job));
+        let skew_ms = loss_interval_ms.map_or(0, |ms| skew_ms(state, job, &exposed, ms));
+        let losses_come_within = |repairs: u64, stage: &Stage| {
+            let repair_ms = NOTICING_MS + stage.lineage_ms + stage.totals.mean_ms() + skew_ms;
+            loss_interval_ms.is_some_and(|ms| ms < repair_ms.saturating_mul(repairs))
+        };
         let latest_first = || job.stages.iter().enumerate().rev().filter(|(_, it)| !it.shape.durable);
         let is_urgent = |stage: &Stage| copies_all || losses_come_within(REPAIRS_FOR_EVERYTHING, stage);
         let mut add = |number: usize, to_peer: bool| {

@@ -55,6 +55,7 @@ pub(crate) struct Stage {
     /// The [`input_term`] of each finished task.
     pub terms: Sums,
     pub totals: Totals,
+    pub largest_input_bytes: u64,
     /// How long a chain of reruns, one in each earlier stage, takes to restore this stage's input.
     pub lineage_ms: Millis,
     /// For each worker on which one of its attempts has succeeded or failed, whether the last of those succeeded.
@@ -221,6 +222,7 @@ impl Stage {
             read_buckets: 0,
             seats: shape.tasks.iter().map(seat).collect(),
             wide_inputs,
+            largest_input_bytes: shape.tasks.iter().map(|task| task.input_bytes).max().unwrap_or(0),
             shape,
             tasks: (0..len).map(|_| Task::default()).collect(),
             finished: 0,

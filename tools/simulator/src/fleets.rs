@@ -122,6 +122,21 @@ mod tests {
         }
     }
 
+    /// A loss comes every 6 s. A usual scan takes 3 s, and the largest 15 s.
+    #[test]
+    fn losses_that_come_within_the_largest_task_do_not_pile_up() {
+        let mut job = crate::workload::fixed_nightly(30_000_000, 48, 48);
+        job.stages[0].work.iter_mut().for_each(|work| work.compute_ms = 3_000);
+        job.stages[0].work[0].compute_ms *= 5;
+        job.stages[0].shape_mut().tasks[0].input_bytes *= 5;
+        let slow_links = Setup { bytes_per_ms: 2_500, transfer_cpu_percent: 5, ..Setup::calm(12, vec![job]) };
+        let calm = Setup { deadline_ms: 900_000, checks_invariants: false, size_predicts_time: false, ..slow_links };
+        let calm_ms = run(&calm).unwrap().wall_ms[&0];
+        let wall_ms = |seed| run(&Setup { seed, ..calm.clone() }.with_churn(6_000, Fault::Vanish)).unwrap().wall_ms[&0];
+        let mean_ms = (0..30).map(wall_ms).sum::<Millis>() / 30;
+        assert!(mean_ms < 5 * calm_ms / 2, "{mean_ms} ms against {calm_ms}");
+    }
+
     /// A known issue: copies on workers are lost as fast as they are made.
     #[test]
     #[should_panic(expected = "NeverEnded")]
