@@ -54,3 +54,47 @@ copy from a silent worker hold its receiver's place, together took the simulated
 
 **Built later: [saving to a store](saving-to-a-store.md).** A copy on a worker dies as fast as the original. With a loss every 2.5 s, the nightly job copied
 927 MiB for 160 MiB of shuffles, on the links that it needed for its work. Only a place that outlives the workers ends that.
+
+## One large task
+
+At half a turnover, one seed of six took 3.05 times the calm nightly job. One of its 47 scans takes 15 s, and the usual one 3 s. Slow runs showed two things.
+
+1. **A repair was judged by the mean task**, which gave 5.3 s, beside a loss every 4.6 s. Lost workers that had no work do not count, so the rule was often off. In one run no
+   output of the join was copied for 56 s. A repair waited for the large scan, three more workers went meanwhile, and their outputs had to be redone in turn.
+2. **The large scan itself loses its worker**, twice in one run, whose first stages took 51 s and not 16.
+
+**The rule** for the first adds the excess of the job's largest task to a repair. It goes by the task's size, so a sick worker does not raise it. It counts in full where workers live for
+two minutes or less, and in proportion beyond, since few losses of a large fleet reach that task. A job of even tasks is as it was.
+
+The simulator replayed a calm run's events, with links of 20 Mbit/s. Cells are the mean of 200 seeds, over the calm run:
+
+| A loss every | 4.6 s | 7 s | 14 s |
+|---|---|---|---|
+| Before | 1.72 | 2.47 | 1.51 |
+| A lost attempt of a large task is replaced first, and not last | 1.74 | 2.46 | 1.54 |
+| Only outputs that took longer than the time between losses are copied | 1.66 | 1.93 | 1.52 |
+| Repairs are judged by each stage's longest attempt | 1.56 | 1.55 | 1.53 |
+| **By the largest task's size** | 1.56 | 1.56 | 1.51 |
+
+That fewer losses took longer is the sign of the flaw. The second row was our first guess, since one such attempt had waited 6.5 s for a slot.
+
+**It has a price**, where copying now begins and lineage would have done. These jobs also have one large scan, and 30 seeds each. Cells are before, and after:
+
+| A loss every | 5 s | 6 s | 7 s | 8 s | 10 s | 12 s |
+|---|---|---|---|---|---|---|
+| Nightly, 30 million scans | 2.79, 2.23 | 5.07, 1.96 | 2.98, 1.65 | 1.47, 1.62 | 1.43, 1.56 | 1.32, 1.41 |
+| Nightly, 10 million | 1.89, 1.69 | 1.79, 1.68 | 1.57, 1.58 | 1.42, 1.59 | 1.53, 1.60 | 1.22, 1.25 |
+| A chain of two joins | 1.50, 1.38 | 1.40, 1.38 | 1.29, 1.34 | 1.32, 1.32 | 1.16, 1.26 | 1.15, 1.23 |
+
+At the real size, two seeds with 100 losses took 1.35 and 1.37 before, and 1.35 and 1.42 after. With a store they took 1.17 to 1.19 either way.
+
+**With real processes**, side by side at a load of 60 to 150, in seconds until the last stage. A calm run takes 27.5, so the target is 69.
+
+| A loss every | Runs of each | Before: mean (standard error), worst, runs over 69 | After |
+|---|---|---|---|
+| 4.6 s | 24 | 57.0 (3.4), 113, 5 | 55.5 (2.4), 89, 4 |
+| 6 s | 40 | 57.7 (2.6), 106, 6 | 51.9 (1.2), 69, 0 |
+| 7 s | 24 | 56.7 (3.7), 108, 3 | 52.1 (2.6), 102, 1 |
+
+**So half a turnover still misses in about one run of six**, and not in a fixed seed. In all four such runs the first stages took 32 to 40 s, which points to the second cause. [Hedging](hedging-a-long-task.md) is
+the mend for that, but it waits for ten losses and needs a store. We did not try it sooner, since it costs slots whenever a few workers go.

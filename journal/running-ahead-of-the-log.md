@@ -94,3 +94,36 @@ as soon as the write hung, and once found none. It now waits until they show the
 
 Jobs also got quick enough to outrun a fault. In `test_a_job_ends_while_a_worker_stays_sick`, waking all workers undid the first stop of the starved one, and the job
 once ended before the second, 100 ms later. The harness now repeats the stop throughout each turn.
+
+## The requests in a row
+
+The nightly job of 2.3 s still took 1.3 s longer with its store 30 ms away. We logged each request at the store, with a delay of 200 ms so that
+the chain shows. These are its round trips, for a job with an id that makes a new table:
+
+| Step | Before | Now | What changed |
+|---|---|---|---|
+| Asking the table about the id | 3 | 2 | The gates are listed beside the log |
+| Listing and sampling the input | 2 | 2 | |
+| Checking the output | 5 | 3 | That the folder is empty is checked beside the probe |
+| The stake, and the job's entry in the log | 3 | 3 | |
+| Writing, and the entry of the result | 3 | 3 | |
+| The readings before and after the gate | 12 | 8 | The log is listed while `_last_checkpoint` is sought. The job's files are looked for beside nested tables |
+| The gate, a look at the next version, and the commit | 3 | 3 | |
+| The reading that confirms it | 5 | 3 | The same early listing. The commit is not downloaded a second time |
+| Deleting the stake and the gate, and the last entry | 3 | 3 | |
+| **All** | **39** | **30** | |
+
+Each of the three entries may also wait up to two round trips for one that is being written. By the same changes an append to an existing table saves two, which we did not trace.
+
+**Not measured on a quiet machine.** Nine round trips are 0.27 s, which would make the quiet runs' 1.54 to 1.60 about 1.42 to 1.48. At a load of 31 to 56, three runs of each in turns
+took 1.15 to 1.27 times their calm runs before, and 1.19 to 1.36 after. Those calm runs varied by 0.9 s, so they show nothing either way.
+
+| Left as it is | Why |
+|---|---|
+| The gate and the stake are read after the log, and enclosing gates before enclosing tables | [The verdict](one-verdict.md) and the rule against nested tables rest on that order |
+| The look at the next version, which the write's own condition makes needless | It spares the upload of a commit that would lose, and guards a store whose condition is not atomic |
+| No early listing for a table that existed | Most have a checkpoint, so a page of 1,000 keys would be dropped, with its connection |
+| A location is asked for as an object only after its listing was empty | Under a policy for `prefix/*` that request is refused, and tried three times |
+
+**Mistakes on the way.** The first early listing polled an empty stream past its end, which panicked at every new table. And the check of an empty folder, once beside
+the probe, listed the probe, and so no longer asked whether an object has the folder's name. It now always asks.
