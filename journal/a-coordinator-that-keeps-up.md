@@ -116,10 +116,47 @@ They are now woken when no other task is stale.
 
 Small clusters decide as before. The whole traces of 2,000 of the simulator's seeds were equal before and after, but for the count of reviews. That was checked before the last row's change, which no seed is large enough to reach.
 
-**What is left.** [A calm run meets the limit, and a rough one misses it](../docs/benchmarks-at-scale.md#the-coordinator-at-200-tb) in up to three steps.
+**What was left at a18b2b6c.** A calm run met the limit, and a rough one missed it in up to three steps.
 
 - Those steps follow a new stage, and make some 7,500 records, which is three for each worker. The limit is waived while the best offer is an empty slot. The likely cause is
   a replacement, which is the home of nothing, and so stays empty until all homes are served. To waive the limit only for launches into empty slots is untried.
 - A successor had two steps of 120 ms in its first seconds, which we did not profile, and peaked at 8.3 GiB.
 - A quarter of the scheduler's thread still goes to looking for a worker that can take a copy, and a fifth to `late_input_ms`, which goes through the late workers.
 - Stand-ins have no stalling links, and a lost one refuses connections and is not silent. The simulator has both, but was not run at this size again: its model tracks each pair of workers.
+
+## One buffer for all workers
+
+**The memory was not the replay's**, as we had guessed. A successor had 2.8 GiB when its tasks ran again, and 5.0 once it had launched the repartition. That stage's plan is 810 KB,
+and each of 2,500 connections kept a write buffer as large. A large plan now goes to the socket from the one copy. A quarter of the
+connections' CPU went to encoding the same lists of locations, which are now [encoded once](../crates/coordinator/src/workers/locations.rs).
+
+The scheduler's three leads were right. `cost.rs` counts each by itself:
+
+| Cause | Change | Before | After |
+|---|---|---|---|
+| A worker that is the home of nothing lifted the limit on launches | Past the limit, only homes with an empty slot are served | 3,200 launches in a step | 1,600, one for each home |
+| Each output that was worth a copy searched all workers, while all their windows were full | A set of the workers whose window has room | 4.5 times the looks of a job without copies | Under 1.5 times |
+| A narrow input was compared with every late worker | Its few holders are looked up | 1,142 looks for each of 200 workers, and 6,987 for each of 1,600 | They grow by less than half |
+
+**The first try at the launches failed.** It ended the step at the first launch past the limit that filled no empty slot. But a worker that is given a bundle is at once a home,
+and takes its second task before the next worker has its first. So 625 of 1,600 workers got work, and a takeover cost the same 555 looks for each reader as with a plain limit.
+
+Adding the window stage then took 62, 77 and 100 ms in three runs. A third of the last went to passes over the tasks' inputs and to sorting the queue, which need only
+the shape. Those are now prepared too (c3b00ae3).
+
+| `--rough --restart`, under `perf` | Load | The successor's CPU | Peak GiB | Longest step that adds a stage | Longest other step |
+|---|---|---|---|---|---|
+| ade863ad | 120 to 150 | 120 s | 7.6 | 38 ms | 54 ms |
+| e8dce696's changes, two runs | 50 to 130 | 78, 83 s | 4.9, 4.5 | 62, 100 ms | 53, 80 ms |
+| c3b00ae3 | About 80 | 89 s | 4.9 | 68 ms | 52 ms |
+
+The first row did not repeat the long steps of a18b2b6c, and added its window stage in 33 ms. So one run says little about the longest step, and the gain of c3b00ae3 rests on the profile,
+where those passes are gone, and on adding one made-up stage: 69 to 102 ms before, and 57 to 84 after, six runs each.
+
+**What is left.** Of [seven further runs](../docs/benchmarks-at-scale.md#the-coordinator-at-200-tb), one had one step of 105 ms. It made 1,250 launches while the summaries ran, 5 s after a loss.
+That run was not profiled, and two that were did not repeat it. There are two suspects:
+
+- Nothing bounds a step's reviews. A tick may review every attempt, or a return wake every reader, and the same step then makes its launches.
+- In three of the profiled steps, the kernel took 20, 31 and 40 ms to zero new pages for the thread.
+
+A stage of just under 50,000 tasks is still added and launched in one step. One of 15,000 took up to 68 ms, and the job has none in between.
