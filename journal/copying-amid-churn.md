@@ -96,5 +96,7 @@ At the real size, two seeds with 100 losses took 1.35 and 1.37 before, and 1.35 
 | 6 s | 40 | 57.7 (2.6), 106, 6 | 51.9 (1.2), 69, 0 |
 | 7 s | 24 | 56.7 (3.7), 108, 3 | 52.1 (2.6), 102, 1 |
 
+The rows with `--overflow` stayed within their targets, in three seeds at a load of 26 to 39: up to 2.75 at one turnover, and 3.18 at three.
+
 **So half a turnover still misses in about one run of six**, and not in a fixed seed. In all four such runs the first stages took 32 to 40 s, which points to the second cause. [Hedging](hedging-a-long-task.md) is
 the mend for that, but it waits for ten losses and needs a store. We did not try it sooner, since it costs slots whenever a few workers go.

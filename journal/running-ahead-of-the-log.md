@@ -115,8 +115,15 @@ the chain shows. These are its round trips, for a job with an id that makes a ne
 
 Each of the three entries may also wait up to two round trips for one that is being written. By the same changes an append to an existing table saves two, which we did not trace.
 
-**Not measured on a quiet machine.** Nine round trips are 0.27 s, which would make the quiet runs' 1.54 to 1.60 about 1.42 to 1.48. At a load of 31 to 56, three runs of each in turns
-took 1.15 to 1.27 times their calm runs before, and 1.19 to 1.36 after. Those calm runs varied by 0.9 s, so they show nothing either way.
+**The count is surer than the times.** Nine round trips are 0.27 s, and calm runs vary by more. Four runs of each, in turns at a load of 6 to 13:
+
+| | Calm s | With the delay, s | Over the calm run |
+|---|---|---|---|
+| Before | 3.10, 2.84, 2.23, 2.86 | 3.83, 3.91, 3.69, 3.94 | 1.24, 1.38, 1.65, 1.38 |
+| Now | 2.65, 2.83, 2.87, 2.18 | 3.69, 3.81, 3.66, 3.20 | 1.39, 1.35, 1.27, 1.47 |
+
+We did not find out why a calm run takes either 2.2 or 2.8 s. Runs at a load of 31 to 78 showed nothing either way: the nightly job took 0.95 to 1.47 times its calm run before and
+1.19 to 1.36 after, and the chain once 1.56 after.
 
 | Left as it is | Why |
 |---|---|
