@@ -13,7 +13,6 @@ mod prefilter;
 mod projection;
 mod row_group;
 mod skipping;
-mod snappy;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::ops::Range;

@@ -1,6 +1,6 @@
 //! Hands a row group's bytes to the Parquet reader, from what has been fetched ahead or else from the store.
 //!
-//! A page that has a checksum is checked on the way, and one in [Snappy](super::snappy) is decompressed.
+//! A page that has a checksum is checked on the way.
 
 use std::io::{self, BufReader, Read};
 use std::ops::Range;
@@ -8,8 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use parquet::arrow::arrow_reader::RowGroups;
-use parquet::basic::Compression;
-use parquet::column::page::{Page, PageIterator, PageMetadata, PageReader};
+use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::{ParquetMetaData, RowGroupMetaData};
 use parquet::file::page_index::offset_index::PageLocation;
@@ -17,7 +16,6 @@ use parquet::file::reader::{ChunkReader, Length};
 use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::footer::Footer;
-use super::snappy;
 use crate::Error;
 use crate::fetch::Source;
 
@@ -151,14 +149,8 @@ impl RowGroups for Pages<'_> {
         let chunk = self.metadata().row_group(self.group).column(leaf);
         let locations = page_locations(self.footer, self.group, leaf).map(<[_]>::to_vec);
         let bytes = ChunkBytes { stored: self.stored.clone(), header_starts: Mutex::default() };
-        let open = |chunk| SerializedPageReader::new(Arc::new(bytes), chunk, self.num_rows(), locations);
-        let pages: Box<dyn PageReader> = if chunk.compression() == Compression::SNAPPY {
-            let as_stored = chunk.clone().into_builder().set_compression(Compression::UNCOMPRESSED).build()?;
-            Box::new(SnappyPages(open(&as_stored)?))
-        } else {
-            Box::new(open(chunk)?)
-        };
-        Ok(Box::new(OneChunk(Some(pages))))
+        let pages = SerializedPageReader::new(Arc::new(bytes), chunk, self.num_rows(), locations)?;
+        Ok(Box::new(OneChunk(Some(Box::new(pages)))))
     }
 
     fn row_groups(&self) -> Box<dyn Iterator<Item = &RowGroupMetaData> + '_> {
@@ -167,48 +159,6 @@ impl RowGroups for Pages<'_> {
 
     fn metadata(&self) -> &ParquetMetaData {
         &self.footer.metadata
-    }
-}
-
-/// Decompresses the pages of a reader that has been told that they need no decompressing.
-struct SnappyPages(SerializedPageReader<ChunkBytes>);
-
-impl PageReader for SnappyPages {
-    fn get_next_page(&mut self) -> Result<Option<Page>> {
-        let mut page = self.0.get_next_page()?;
-        // The second kind of page has its levels first, as they are. If it is all NULLs, it may have nothing else.
-        let (bytes, levels) = match &mut page {
-            Some(Page::DataPage { buf, .. } | Page::DictionaryPage { buf, .. }) => (buf, 0),
-            Some(Page::DataPageV2 { buf, def_levels_byte_len, rep_levels_byte_len, is_compressed: true, .. }) => {
-                (buf, *def_levels_byte_len as usize + *rep_levels_byte_len as usize)
-            }
-            _ => return Ok(page),
-        };
-        if bytes.len() != levels {
-            let plain = bytes.split_at_checked(levels).and_then(|(levels, rest)| snappy::decompress(levels, rest));
-            *bytes = plain.ok_or_else(|| ParquetError::General("a page is not valid Snappy".into()))?.into();
-        }
-        Ok(page)
-    }
-
-    fn peek_next_page(&mut self) -> Result<Option<PageMetadata>> {
-        self.0.peek_next_page()
-    }
-
-    fn skip_next_page(&mut self) -> Result<()> {
-        self.0.skip_next_page()
-    }
-
-    fn at_record_boundary(&mut self) -> Result<bool> {
-        self.0.at_record_boundary()
-    }
-}
-
-impl Iterator for SnappyPages {
-    type Item = Result<Page>;
-
-    fn next(&mut self) -> Option<Self::Item> {
-        self.get_next_page().transpose()
     }
 }
 
