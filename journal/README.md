@@ -102,6 +102,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [A web log, and an analyst's everyday queries](everyday-queries.md)
 - [TPC-DS 39, TPC-H's last gap, and a hundred fresh queries](a-third-set-of-fresh-queries.md)
 - [Several DISTINCTs, later pages, and TPC-H again](several-distincts-and-later-pages.md)
+- [A Snappy decoder of our own, which is not shipped](a-snappy-decoder.md)
 - [Where the nightly job's time went](where-the-nightly-jobs-time-went.md)
 - [What a row costs after it has been read](after-the-readers.md)
 - [A row should go to memory once](rows-to-memory-and-back.md)

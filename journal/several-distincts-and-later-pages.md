@@ -44,7 +44,7 @@ The rest of their gain, and that of the plain `GROUP BY`s, is from **numbering s
 
 A [bound on the key](reading-few-rows.md) was sought only for a thousand rows, since more were thought to lie in every row group. That is not so if the table is
 stored in the key's order. The bound is now also a filter, so it spares the sort even where it skips nothing, and it is sought for up to an eighth
-of a table. The planner then expects few rows, and runs no sampling stage for a small page. The last line is the price: there is no bound, and the search for one is wasted.
+of a table. The planner then expects few rows, and runs no sampling stage for a small page. The last line is the price: there is no bound, and the search for one is wasted. It has since been [mended](a-snappy-decoder.md#a-long-page-above-a-sparse-filter).
 
 The search still reads the whole key column, which DuckDB does not. So the gap grows with the table, and one a few times the size of `lineitem` is likely to miss the limit.
 
