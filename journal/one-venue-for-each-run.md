@@ -50,3 +50,7 @@ They also mended a smaller bug. `status` and `cancel` of a failed run asked only
 A job now records its table's name, and they ask the venues of all its id's runs.
 
 The wait for a stake remains, but only to spare a cluster's live run, and `--retry` does not wait. So a stake that was left behind no longer holds an id.
+
+**The needless abort has one case without a twin.** The outside check found a `CREATE OR APPEND` whose coordinator died after it had chosen the catalog. A sibling made the table, so the
+client's second sending chose that, aborted its own dead run, and failed. To start the next run unasked would mend it, but nobody can tell that run from a live one on another cluster. That
+one's client would be told of a failure, might send its rows under a new id, and would then have them twice. So it stays a known issue. A lead: a venue that names the sending's nonce.

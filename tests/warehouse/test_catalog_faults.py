@@ -377,3 +377,19 @@ def test_an_id_that_was_cancelled_as_it_was_prepared_can_be_retried_once_its_nam
         cluster.run("INSERT INTO t VALUES (1)", id=job.id, code=1)
         cluster.run("INSERT INTO t VALUES (1)", id=job.id, arguments=RETRY)
         assert [cluster.run(f"FROM {table}").rows[0].to_pylist() for table in "tu"] == [[1], []]
+
+
+@pytest.mark.xfail(reason="its dead run's venue is the catalog, so it is aborted", raises=AssertionError, strict=True)
+def test_a_create_or_append_outlasts_a_takeover_in_which_its_table_is_made(tmp_path, s3):
+    store = Store(tmp_path, s3)
+    with store.cluster() as cluster:
+        cluster.run("CREATE TABLE u (n BIGINT)")
+        s3.misbehave(hang_after_write=1, only="_runs")
+        job = cluster.submit("CREATE OR APPEND TABLE t AS SELECT 1 AS n")
+        wait_for(lambda: s3.fired().get("hang_after_write"), "the venue")
+        cluster.coordinator.process.kill()
+        s3.misbehave()
+        store.run("CREATE TABLE t AS SELECT 2 AS n")
+        cluster.coordinator.start()
+        code = job.wait(None).code
+    assert (code, store.column("FROM t ORDER BY n")) == (0, [1, 2])
