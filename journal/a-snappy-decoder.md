@@ -54,6 +54,22 @@ These are CPU seconds, as medians of five with 6 workers. At a load of 70, wall 
 
 The last line is the price: one more stage, of about 15 ms. A page within the first thousand rows is still searched for without a sample, and in vain if the filter leaves fewer.
 
+## All three on a quiet machine
+
+a2de6808 has none of these changes, and 05294ad2 has all. They took turns on a 32-core EPYC, with 16 workers. Cells are Reweave's total over DuckDB's, for each round.
+
+| | a2de6808 | 05294ad2 |
+|---|---|---|
+| TPC-H, time | 1.14, 1.09, 1.12 | 1.11, 1.10, 1.05 |
+| TPC-H, CPU | 1.00, 0.95, 0.99 | 0.94, 0.95, 0.90 |
+| TPC-DS, time | 1.09, 1.08 | 1.26, 1.06 |
+| Web logs, time | 1.19, 1.12 | 1.27, 1.19 |
+| Everyday queries, time | 1.03, 1.03 | 1.04, 0.97 |
+
+So the decoder's tenth of the samples became about 5% of the CPU, and a gain in time that is within the noise. We had expected twice that. And on this machine TPC-H met its limit without it.
+In the first round of 05294ad2, DuckDB too took a fifth longer on TPC-DS, so the host was probably busy. The web logs were worse in both rounds, and we did not find out why.
+The engine as it is, with only the two smaller changes, was not timed here.
+
 ## What failed
 
 **A runtime filter of more keys** (308210c3). Queries 9 and 21 shuffle all of `orders`, because the other side's 1.5 to 3.3 million keys count as too many. Allowing them cut the CPU of those joins' tasks
