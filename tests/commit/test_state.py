@@ -584,6 +584,7 @@ def has_stood_by(cluster):
     return "standing by" in cluster.coordinator.process.output()
 
 
+@pytest.mark.xfail(reason="a lack of bytes does not bring a snapshot forward", strict=True)
 def test_the_log_of_one_long_job_does_not_take_the_last_bytes(tmp_path):
     """A COPY is accepted on this disk with 1 MiB free, and each entry of the log takes two blocks of 4 KiB."""
     with small_disk(tmp_path / "disk", "size=64m") as disk, Cluster(tmp_path, 1, state=disk / "state") as cluster:

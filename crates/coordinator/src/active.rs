@@ -112,7 +112,7 @@ impl Active {
         }
         active.spawn(active.clone().tick());
         active.spawn(active.clone().expire_history());
-        active.spawn(active.clone().count_free());
+        active.spawn(active.clone().count_inodes());
         active.spawn(overflow::keep_sweeping(active.clone(), term));
         active.spawn(uploads::keep_sweeping(active.clone()));
         Ok(active)
@@ -120,8 +120,7 @@ impl Active {
 
     /// Appends each batch of records to the log, and then sends what waited for it. It returns only when the log is lost.
     pub async fn write_log(&self, log: &mut Log) -> Result<std::convert::Infallible> {
-        let most_bytes = self.ledger.lock().jobs.is_empty().then_some(0);
-        let mut compaction = Compaction { most_bytes, ..Compaction::default() };
+        let mut compaction = Compaction::default();
         loop {
             let lease_due = *self.last_write.lock() + LEASE_INTERVAL;
             let linger = (LINGER_PER_WORKER * self.peers.read().len() as u32).clamp(SHORTEST_LINGER, LONGEST_LINGER);
@@ -156,7 +155,7 @@ impl Active {
                     }
                     ledger.apply(entry, time_ms, record)?;
                 }
-                compaction.begin_if_due(self, log, &ledger, bytes as u64);
+                compaction.begin_if_due(self, log, &ledger);
             }
             for (connection, message) in messages {
                 let _ = connection.send(message);
@@ -238,9 +237,9 @@ impl Active {
         }
     }
 
-    async fn count_free(self: Arc<Self>) {
+    async fn count_inodes(self: Arc<Self>) {
         loop {
-            self.process.room.count_free().await;
+            self.process.room.count_inodes().await;
             sleep(LEASE_INTERVAL).await;
         }
     }
@@ -281,25 +280,21 @@ struct Compaction {
     writing: Option<AbortOnDropHandle<Result<Snapshot>>>,
     /// The log entry at which the last snapshot began, whether it succeeded or not.
     began_at: u64,
-    /// What has been logged since no job was live, and so the most that a snapshot takes. It is unknown until this term sees that.
-    most_bytes: Option<u64>,
     /// When snapshots were last deleted: the one that the log named, and whether its floor had passed all of them.
     swept_for: Option<(Option<Snapshot>, bool)>,
 }
 
 impl Compaction {
     /// Call it just after an append, so that the log's header is durable and the ledger is level with it.
-    fn begin_if_due(&mut self, active: &Active, log: &Log, ledger: &Ledger, appended_bytes: u64) {
+    fn begin_if_due(&mut self, active: &Active, log: &Log, ledger: &Ledger) {
         let (process, span) = (&active.process, log.span());
-        self.most_bytes = if ledger.jobs.is_empty() { Some(0) } else { self.most_bytes.map(|it| it + appended_bytes) };
         // A snapshot that the log never named, ours or a predecessor's, can be deleted only once the floor has passed
         // it.
         let state = (log.snapshot(), span.start > self.began_at.max(log.term().epoch));
         if self.swept_for.replace(state) != Some(state) {
             tokio::spawn(Snapshot::delete_before(process.snapshots.clone(), span.start));
         }
-        let most_entries = process.room.most_log_entries(self.most_bytes.unwrap_or(u64::MAX));
-        let most_entries = most_entries.min(process.options.snapshot_entries);
+        let most_entries = process.options.snapshot_entries.min(process.room.most_log_entries());
         if self.writing.is_none() && span.end - span.start.max(self.began_at) >= most_entries {
             let live = ledger.jobs.keys().copied().collect();
             let write = Snapshot::write(process.snapshots.clone(), span.end, all_batches(process, log), live);
