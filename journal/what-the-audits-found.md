@@ -277,3 +277,35 @@ P160 to P162 were added afterwards, with two new clients, and tried on the same 
 | 13038 | `dbt retry`, after a try that gives up on a coordinator at once, or whose hook fails | No complaint in 14 builds and 7 retries. One model had been written by an earlier try |
 | 13040 | The same, with the adapter from before 7ab00ab | It complains of doubled rows, as it should |
 | 13039 | Four `CREATE OR APPEND`s at once, to a new table | No complaint. 157 landed once each, and the other 15 were cancelled on purpose |
+
+Two more runs drew no complaint:
+
+| Engine | Seeds | Campaigns | Jobs | Struck |
+|---|---|---|---|---|
+| 19c632f | 13041 to 13044 | Four with `--lasting`, over 38 kinds of fault | 12,597 | 537 |
+| c3879350 | 13050 to 13057 | Eight | 5,753 | 808 |
+
+## The check of b9059322
+
+This ran on **b9059322** (0.1.0+193a03cb), independently of the work on the engine, on folders and on `test-s3`. The 32 cores were shared, at a load of 50 to 290.
+There were 1,050 faults, of 80 kinds. One campaign had `--lasting`, with eight kinds (13225).
+
+| Seeds | Campaigns | Jobs | Struck | Complaints |
+|---|---|---|---|---|
+| 13100 to 13105, 13107 and 13108 | 8 | 5,605 | 1,415 | 1 |
+| 13207, and 13210 to 13225 | 17 | 16,748 | 3,577 | 17 |
+| **All** | 25 | **22,353** | **4,992** | **18** |
+
+We stopped at the first complaint, which left 13106, 13109 to 13116 and 13124 without a verdict. The second row has those campaigns on fresh seeds, and the rest.
+No seed ran twice, and the judge is unchanged. No id committed twice, and no commit was lost.
+
+| Seed | What happened | Whose |
+|---|---|---|
+| 13101 | A `CREATE OR APPEND` was being prepared when the coordinator died. It was submitted again after a sibling had made the table, so its venue changed. Its own dead run was aborted, and it exited with 1 and stored nothing | **The engine's, and open.** It breaks P161 |
+| 13215 | A `MERGE` on day and id found no match, and inserted ten rows (version 27). An `UPDATE` that had read the table before then moved seven rows with those ids to that day (28), and spared the new ones. Had it run first, the `MERGE` would have matched. Had it run second, it would have changed seven more rows | **The engine's, and open** (P144). It takes any commit that removes no file for an append, even if its job read the table. The guide lets an `UPDATE` miss an append, and does not say that a `MERGE` can be one. By our reading it needs no fault |
+| 13210 | An unread output was gone 15 ms after a takeover, and ran again | The judge's, by our reading, as in 9132. It had finished 41 ms before the coordinator was killed. Those just before it were saved and evicted within 10 ms, so most likely it was too, ahead of the log |
+| 13216, 15 times | Jobs that had succeeded were forgotten, with their events, though they ended before the backup of `--state` that was restored. Each id then found its commit, with the same version | The judge's, by our reading. A late write put entry 1566 of the discarded log into the restored one, which ended at 1454. The coordinator reported that gap. These jobs were still in the log, and we infer that the late entry's floor lay beyond them. [The guide](../docs/faults.md#a-damaged-or-older-state) lets such a job be forgotten |
+
+All 59 cases of `calm.py` held, the 21 of `fairness.py` and the 11 spot checks. The nightly job ran on 300 worker processes (13230), lost 15, and had DuckDB's rows.
+
+Not checked: real machines, registered tables under faults, `--tamper`, and the other kinds of fault with `--lasting`. Nor was 011bbba4, which came later and takes back an early snapshot of the job log.
