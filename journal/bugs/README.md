@@ -8,6 +8,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [`GROUP BY ALL` had two meanings](group-by-all-had-two-meanings.md)
 - [`overwrite_partitions` kept the partition -0.0 beside a new one of 0.0](a-partition-of-negative-zero-stayed.md)
 - [`replace_where` and constraints were planned by a bare DataFusion](conditions-bypassed-our-sql.md)
+- [An `UPDATE` missed the rows that a `MERGE` had inserted](an-update-missed-a-merges-rows.md)
 - [`replace_where` refused a number in quotes](a-number-in-quotes-in-replace-where.md)
 - [`reweave sql FILE` ignored SIGTERM and Ctrl-C while it waited for standard input](the-shell-ignored-a-signal-while-it-read.md)
 - [`reweave sql` went on to its next file after a signal](a-late-signal-was-forgotten.md)

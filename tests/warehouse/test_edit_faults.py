@@ -9,7 +9,7 @@ import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
 from faults.proxy import proxy_before
-from harness import Cluster, wait_for
+from harness import Cluster, run_local, wait_for
 from harness.commits import crash_at, wait_for_state
 
 UPSERT = "ON t.id = s.id WHEN MATCHED THEN UPDATE SET n = t.n + s.n WHEN NOT MATCHED THEN INSERT *"
@@ -36,7 +36,21 @@ def table(tmp_path):
     return tmp_path / "t"
 
 
+def insert_by_merge(table):
+    rows = pa.table({"id": [9], "part": [0], "n": [0]})
+    merge = deltalake.DeltaTable(table).merge(rows, "t.id = s.id", source_alias="s", target_alias="t")
+    merge.when_not_matched_insert_all().execute()
+
+
+def by_reweave(statement):
+    return lambda table: run_local(table.parent, declared(table) + statement, workers=1)
+
+
 RIVALS = {
+    "merge": insert_by_merge,
+    "our merge": by_reweave(f"MERGE INTO t USING (VALUES (9, 0, 0)) s (id, part, n) {UPSERT}"),
+    "our append": by_reweave("INSERT INTO t (id, part, n) VALUES (9, 0, 0)"),
+    "our append of what it read": by_reweave("INSERT INTO t (id, part, n) SELECT 9, 0, max(n) FROM t"),
     "append": lambda table: append(table, 9),
     "append elsewhere": lambda table: append(table, 8, part=1),
     "compact": lambda table: deltalake.DeltaTable(table).optimize.compact(),
@@ -52,6 +66,11 @@ RIVALS = {
     [
         ("DELETE FROM t WHERE id <> 2", "append", [(2, 0), (9, 0)]),
         ("UPDATE t SET n = 1", "append", [(1, 1), (2, 1), (9, 0)]),
+        ("UPDATE t SET n = 1", "our append", [(1, 1), (2, 1), (9, 0)]),
+        ("UPDATE t SET n = 1", "our append of what it read", None),
+        ("UPDATE t SET id = id + 8", "merge", None),
+        ("UPDATE t SET id = id + 8", "our merge", None),
+        ("OPTIMIZE t", "our merge", [(1, 0), (2, 0), (9, 0)]),
         ("OPTIMIZE t", "append", [(1, 0), (2, 0), (9, 0)]),
         (MERGE.replace(" ON ", " ON t.part = 0 AND "), "append elsewhere", [(1, 1), (2, 0), (8, 0), (9, 1)]),
         (MERGE, "append", None),

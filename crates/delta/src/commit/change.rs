@@ -57,6 +57,7 @@ pub enum Effect {
 /// The files whose rows another writer has changed.
 pub(super) struct Changed {
     files: Vec<LiveFile>,
+    /// Whether it only added rows, and would have added the same whatever the table held.
     is_append: bool,
 }
 
@@ -136,7 +137,7 @@ impl TableState {
         if let Some(flaw) = commit.flaw {
             return Err(flaw.to_string());
         }
-        let (mut changed, is_append) = (Vec::new(), commit.removed.is_empty());
+        let (mut changed, is_append) = (Vec::new(), commit.removed.is_empty() && !commit.has_read);
         for (path, changes_rows) in commit.removed {
             changed.extend(self.files.remove(&path).filter(|_| changes_rows));
         }
