@@ -120,9 +120,20 @@ async fn the_lowest_rank_takes_the_slot_that_an_abort_frees() {
     control.order(Order::Abort(first(map(1))));
     control.expect_quiet(2).await;
     control.order(Order::Abort(first(map(9))));
-    for index in [0, 2, 3] {
-        control.expect_finished(first(map(index))).await;
-    }
+    // An attempt frees its slot before its output is opened, so they may finish in another order.
+    let (mut started, mut finished) = (Vec::new(), Vec::new());
+    soon(async {
+        while finished.len() < 3 {
+            match control.any_news().await {
+                Some(News::Computing(attempt)) => started.push(attempt),
+                Some(News::Finished(attempt, _)) => finished.push(attempt),
+                news => assert!(matches!(news, Some(News::Heartbeat(_))), "{news:?}"),
+            }
+        }
+    })
+    .await;
+    assert_eq!(started, [0, 2, 3].map(|index| first(map(index))));
+    assert!(started.iter().all(|attempt| finished.contains(attempt)), "{finished:?}");
     control.order(Order::ForgetJob(JOB));
     eventually(|| node.files("").is_empty()).await;
 }
