@@ -941,3 +941,18 @@ The reader wrote neither change. `a_limping_source_is_bypassed_in_a_silent_spell
 
 Verdict: stricter. The assertion and the spells are the same, and only the last version can tell. Tasks of 11 to 15 s all show the difference, so 13 s is no lucky point.
 With 16 s or more the rerun is aborted with the mend too. The test now needs both halves, so its failure does not say which is broken.
+
+## The order in which attempts take a slot
+
+The reader did not write the change. `the_lowest_rank_takes_the_slot_that_an_abort_frees` failed once under load, when task 3 finished before task 2. An attempt frees its slot
+before its output is opened, so the order of finishes was never promised. The test now checks the order of starts, and that each of them finishes. We ran both versions three times with each edit.
+
+| Temporary edit | Old test | New test |
+|---|---|---|
+| Task 2 waits 2 s before its output is opened | Fails as it did under load | Passes |
+| Slots go by arrival, or by the highest rank | Fails | Fails |
+| The waiter's abort is ignored | Fails | Fails |
+| The aborted waiter is forgotten but still runs, or stays in the queue | **Passes** | **Passes** |
+
+Verdict: the old test was wrong, and the new one is as strict. With no edit it passed 200 times in a row. The last row is a gap in both: the worker tells nothing of an attempt
+that it has forgotten, so neither sees it take a slot. A waiter that hangs should show it, which we did not try.
