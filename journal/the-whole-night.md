@@ -120,7 +120,7 @@ on disks too full to cache them, and the second takes links that delay packets. 
 
 ### What counting parts did
 
-**Not as the lead had it.** The peers' rate is the median of the best that each has done. Cached parts of 100 bytes, counted as 8 KiB each, would have raised it to gigabytes a second, and so made
+**Not as we had sketched it.** The peers' rate is the median of the best that each has done. Cached parts of 100 bytes, counted as 8 KiB each, would have raised it to gigabytes a second, and so made
 everybody look slow. And a slow link with small parts would have passed for sound beside a modest rate. So a heartbeat gives the parts apart from the bytes, and they only excuse their own worker:
 it is not behind while it moves a third of the 10,000 a second that fill a core. A transcript has both a busy source and a bad link with such parts.
 

@@ -42,12 +42,18 @@ def insert_by_merge(table):
     merge.when_not_matched_insert_all().execute()
 
 
+def overwrite_empty_partition(table):
+    rows = pa.table({"id": [9], "part": [1], "n": [0]})
+    deltalake.write_deltalake(table, rows, mode="overwrite", predicate="part = 1")
+
+
 def by_reweave(statement):
     return lambda table: run_local(table.parent, declared(table) + statement, workers=1)
 
 
 RIVALS = {
     "merge": insert_by_merge,
+    "overwrite": overwrite_empty_partition,
     "our merge": by_reweave(f"MERGE INTO t USING (VALUES (9, 0, 0)) s (id, part, n) {UPSERT}"),
     "our append": by_reweave("INSERT INTO t (id, part, n) VALUES (9, 0, 0)"),
     "our append of what it read": by_reweave("INSERT INTO t (id, part, n) SELECT 9, 0, max(n) FROM t"),
@@ -70,6 +76,8 @@ RIVALS = {
         ("UPDATE t SET n = 1", "our append of what it read", None),
         ("UPDATE t SET id = id + 8", "merge", None),
         ("UPDATE t SET id = id + 8", "our merge", None),
+        ("UPDATE t SET part = 1", "overwrite", None),
+        ("DELETE FROM t WHERE id <> 2", "our merge", None),
         ("OPTIMIZE t", "our merge", [(1, 0), (2, 0), (9, 0)]),
         ("OPTIMIZE t", "append", [(1, 0), (2, 0), (9, 0)]),
         (MERGE.replace(" ON ", " ON t.part = 0 AND "), "append elsewhere", [(1, 1), (2, 0), (8, 0), (9, 1)]),
@@ -94,6 +102,17 @@ def test_another_writer_commits_first(tmp_path, table, statement, rival, expecte
         result = job.wait(code=0 if expected else 1)
     assert expected or "was changed while the job ran" in result.stderr
     assert rows_of(table) == (expected or theirs)
+
+
+def test_an_update_does_not_pass_over_the_rows_that_another_writer_restores(tmp_path, table):
+    deltalake.DeltaTable(table).delete("id = 2")
+    with Cluster(tmp_path / "cluster", 0) as cluster:
+        job = cluster.submit(declared(table) + "UPDATE t SET n = 1")
+        wait_for_state(cluster, job, "queued", "running")
+        deltalake.DeltaTable(table).restore(1)
+        cluster.add_worker()
+        assert "was changed while the job ran" in job.wait(code=1).stderr
+    assert rows_of(table) == [(1, 0), (2, 0)]
 
 
 def test_two_merges_never_insert_one_key(tmp_path, table):

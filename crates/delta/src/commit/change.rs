@@ -137,7 +137,7 @@ impl TableState {
         if let Some(flaw) = commit.flaw {
             return Err(flaw.to_string());
         }
-        let (mut changed, is_append) = (Vec::new(), commit.removed.is_empty() && !commit.has_read);
+        let (mut changed, is_append) = (Vec::new(), commit.is_blind_append && commit.removed.is_empty());
         for (path, changes_rows) in commit.removed {
             changed.extend(self.files.remove(&path).filter(|_| changes_rows));
         }

@@ -15,8 +15,8 @@ use crate::{Error, Result};
 #[derive(Default)]
 pub struct Commit {
     pub operation: Option<String>,
-    /// Whether it says that its writer read the table. Some writers say that only by calling it a `MERGE`.
-    pub has_read: bool,
+    /// Whether it says that it appends without having read the table. Some writers give only their mode.
+    pub is_blind_append: bool,
     /// The `appId` of each `txn` action.
     pub transactions: Vec<String>,
     pub removed: Vec<(String, bool)>,
@@ -41,7 +41,8 @@ impl Commit {
         };
         if let Some(info) = take("commitInfo") {
             self.operation = self.operation.take().or_else(|| text(&info["operation"]));
-            self.has_read |= info["isBlindAppend"] == false || info["operation"] == "MERGE";
+            let is_append = info["operationParameters"]["mode"] == "Append";
+            self.is_blind_append = info["isBlindAppend"].as_bool().unwrap_or(is_append);
         }
         self.transactions.extend(take("txn").and_then(|txn| text(&txn["appId"])));
         if let Some(remove) = take("remove") {
