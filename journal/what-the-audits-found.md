@@ -302,10 +302,35 @@ No seed ran twice, and the judge is unchanged. No id committed twice, and no com
 | Seed | What happened | Whose |
 |---|---|---|
 | 13101 | A `CREATE OR APPEND` was being prepared when the coordinator died. It was submitted again after a sibling had made the table, so its venue changed. Its own dead run was aborted, and it exited with 1 and stored nothing | **The engine's, and open.** It breaks P161 |
-| 13215 | A `MERGE` on day and id found no match, and inserted ten rows (version 27). An `UPDATE` that had read the table before then moved seven rows with those ids to that day (28), and spared the new ones. Had it run first, the `MERGE` would have matched. Had it run second, it would have changed seven more rows | **The engine's, and open** (P144). It takes any commit that removes no file for an append, even if its job read the table. The guide lets an `UPDATE` miss an append, and does not say that a `MERGE` can be one. By our reading it needs no fault |
+| 13215 | A `MERGE` on day and id found no match, and inserted ten rows (version 27). An `UPDATE` that had read the table before then moved seven rows with those ids to that day (28), and spared the new ones. Had it run first, the `MERGE` would have matched. Had it run second, it would have changed seven more rows | **The engine's (P144). [Mended](bugs/an-update-missed-a-merges-rows.md) in cd847fc5 and 1a836b0e.** It took any commit that removed no file for an append, even if its job read the table. The guide let an `UPDATE` miss an append, and did not say that a `MERGE` could be one. By our reading it needed no fault |
 | 13210 | An unread output was gone 15 ms after a takeover, and ran again | The judge's, by our reading, as in 9132. It had finished 41 ms before the coordinator was killed. Those just before it were saved and evicted within 10 ms, so most likely it was too, ahead of the log |
 | 13216, 15 times | Jobs that had succeeded were forgotten, with their events, though they ended before the backup of `--state` that was restored. Each id then found its commit, with the same version | The judge's, by our reading. A late write put entry 1566 of the discarded log into the restored one, which ended at 1454. The coordinator reported that gap. These jobs were still in the log, and we infer that the late entry's floor lay beyond them. [The guide](../docs/faults.md#a-damaged-or-older-state) lets such a job be forgotten |
 
 All 59 cases of `calm.py` held, the 21 of `fairness.py` and the 11 spot checks. The nightly job ran on 300 worker processes (13230), lost 15, and had DuckDB's rows.
 
 Not checked: real machines, registered tables under faults, `--tamper`, and the other kinds of fault with `--lasting`. Nor was 011bbba4, which came later and takes back an early snapshot of the job log.
+
+## The check of 1a836b0e
+
+Since b9059322, 011bbba4 has taken back an early snapshot of the job log, and cd847fc5 and 1a836b0e have mended 13215: an `UPDATE` or a `DELETE` now passes only commits that declare themselves blind appends.
+Two repeats have no verdict. One on cd847fc5 was stopped after 3 minutes, for the second mend. One on 1a836b0e, with seeds from 13400, was interrupted, and its records were lost.
+
+This one ran on **1a836b0e** (0.1.0+50553ddb), independently of the work on the engine. It had every row of [the table of campaigns](../audit/README.md#campaigns), and the three rows of the warehouse and dbt on both stores.
+Two more campaigns had five lanes of `edits` (13521 and 13522). For the first half, the tests shared the 32 cores, at a load of up to about 90.
+
+| Seeds | Campaigns | Jobs | Struck | Faults | Complaints |
+|---|---|---|---|---|---|
+| 13500 to 13524 | 14 on folders, 11 on `test-s3` | **21,107** | **3,206** | 607, of 77 kinds | **0** |
+
+Each seed ran once, and the judge is unchanged. We also searched the records for the last check's two bugs:
+
+- **13215.** Nine `UPDATE`s and `DELETE`s failed for a conflict where their only rivals, appends aside, were `MERGE`s that removed no file. So the campaigns reached the mend. We infer that b9059322 would have let them commit.
+- **13101 is still open**, and did not show. Of 432 `CREATE OR APPEND`s, 402 landed, 29 were cancelled, and one was an ingest that lost its connection.
+
+Of the 59 cases of `calm.py`, 58 held. That of P87 prints "held" too, but checks nothing without a build of another version, and we had none.
+The 21 cases of `fairness.py` held, and the 11 spot checks. The nightly job ran on 300 worker processes (13530), lost 15, and had DuckDB's rows.
+
+Most campaigns lasted only 2 minutes, and those with `edits` 3 to 5, so they may miss a rare race. One had `--lasting` (13524), with `hung_disk`, `slow_link`, `most_cut` and `head_cut_from_workers`.
+
+Not checked: P87, real machines, registered tables under faults, `--tamper`, and the other kinds of fault with `--lasting`. Nor did we show that a campaign met the cases of the second mend,
+which are another program's `RESTORE` and its overwrite of an empty partition.
