@@ -54,6 +54,9 @@ pub struct Submission {
     /// How many aborted runs the id's table showed before a retry was first sent. It starts no run after any later one, so its
     /// repeats are harmless even on a cluster that has forgotten it.
     pub aborted_runs: Option<u32>,
+    /// Its client has been interrupted. A job that this request opens is cancelled from the start, so that an earlier request
+    /// which is still on its way finds that one, and starts none.
+    pub is_withdrawn: bool,
     /// The data frames that the script may read, whose parts have been uploaded.
     pub frames: Vec<Frame>,
 }

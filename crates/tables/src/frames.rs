@@ -51,7 +51,29 @@ pub fn decode(stream: Bytes) -> Result<(SchemaRef, Vec<RecordBatch>)> {
     decoder.finish().map_err(unreadable)?;
     let schema = decoder.schema().filter(|it| (1..=MAX_COLUMNS).contains(&it.fields().len()));
     let schema = schema.ok_or_else(|| unreadable(format!("it must have 1 to {MAX_COLUMNS} columns")))?;
+    if let Some(name) = absent_index(&schema) {
+        return Err(unreadable(format!(
+            "pandas has left out its index {name:?}, whose values are evenly spaced: call reset_index() on the frame first. \
+             To do without that index, call replace_schema_metadata() on the Arrow table"
+        )));
+    }
     Ok((Schema::new(columns_of(schema.fields()).map_err(unreadable)?).into(), batches))
+}
+
+/// A named index of which pandas has noted only the range. That is not made a column, since the note outlasts a sort of the rows.
+fn absent_index(schema: &Schema) -> Option<String> {
+    let note: serde_json::Value = serde_json::from_str(schema.metadata().get("pandas")?).ok()?;
+    let names = note["index_columns"].as_array()?.iter().map(|level| &level["name"]).filter(|name| !name.is_null());
+    let mut names = names.map(|name| name.as_str().map_or_else(|| name.to_string(), str::to_owned));
+    names.find(|name| schema.fields().find(name).is_none())
+}
+
+/// A bound value of an extension type, such as a UUID, as it would be in a frame.
+pub fn without_extension(field: &Field, values: &ArrayRef) -> Result<ArrayRef> {
+    if field.extension_type_name().is_none() {
+        return Ok(values.clone());
+    }
+    convert(values.clone(), &type_of(field).map_err(Error::Script)?).map_err(|error| Error::Script(error.to_string()))
 }
 
 fn columns_of(fields: &Fields) -> Result<Fields, String> {
