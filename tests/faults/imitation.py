@@ -7,6 +7,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 from harness.servers import s3_env, send
 
+# What a rule returns if it has written the answer by itself.
+WRITTEN = object()
+
 
 def refusal(status, code, message="", **headers):
     return status, headers, f"<Error><Code>{code}</Code><Message>{message}</Message></Error>".encode()
@@ -14,6 +17,19 @@ def refusal(status, code, message="", **headers):
 
 class Request(BaseHTTPRequestHandler):
     protocol_version, disable_nagle_algorithm = "HTTP/1.1", True
+
+    def names(self, text):
+        return text in urllib.parse.unquote(self.path)
+
+    def puts(self, text):
+        return self.command == "PUT" and self.names(text)
+
+    def deletes(self, text):
+        is_deletion = self.command == "DELETE" or self.command == "POST" and "delete" in self.query
+        return is_deletion and (self.names(text) or text.encode() in self.body)
+
+    def copies(self):
+        return "x-amz-copy-source" in self.headers
 
     def forward(self):
         return send(self.server.upstream, self.command, self.path, self.body, dict(self.headers))
@@ -23,7 +39,13 @@ class Request(BaseHTTPRequestHandler):
         path, _, query = self.path.partition("?")
         self.key = urllib.parse.unquote(path)
         self.query = dict(urllib.parse.parse_qsl(query, keep_blank_values=True))
-        status, headers, body = self.server.rule(self) or self.forward()
+        self.is_answered = False
+        answer = self.server.rule(self) or self.forward()
+        self.is_answered = True
+        if answer is not WRITTEN:
+            self.write(*answer)
+
+    def write(self, status, headers, body):
         self.send_response_only(status)
         length = headers.get("content-length", 0) if self.command == "HEAD" else len(body)
         for name, value in (headers | {"content-length": length}).items():
@@ -40,9 +62,10 @@ class Imitation(ThreadingHTTPServer):
 
     request_queue_size = 256
 
-    def __init__(self, upstream):
+    def __init__(self, upstream, rule=lambda request: None):
         super().__init__(("127.0.0.1", 0), Request)
-        self.upstream, self.rule, self.url = upstream, lambda request: None, f"http://127.0.0.1:{self.server_port}"
+        self.upstream, self.rule, self.address = upstream, rule, f"127.0.0.1:{self.server_port}"
+        self.url = f"http://{self.address}"
         account = {"gcs_base_url": self.url, "disable_oauth": True}
         account |= {"client_email": "", "private_key": "", "private_key_id": ""}
         google = {"GOOGLE_SERVICE_ACCOUNT_KEY": json.dumps(account), "GOOGLE_SKIP_SIGNATURE": "true"}

@@ -1,0 +1,85 @@
+"""A signal ends a client, which then submits nothing more."""
+
+import os
+import signal
+import subprocess
+import time
+
+from faults.imitation import Imitation, refusal
+from harness import REWEAVE
+from harness.command_line import SMALL
+from harness.open_bugs import open_bug
+from harness.site import Site, ends, query, wait_until, warehouse
+
+
+@open_bug("promise")
+def test_ctrl_c_does_not_start_the_job_that_it_is_to_cancel(tmp_path):
+    """Ctrl-C comes while no request of `run` has reached the coordinator. Seconds later the client sends the job
+    itself, and it commits. So a TRUNCATE that was stopped in time empties its table. It takes a short outage, and a
+    link that is slower than the job: 0.5 s here. `follow` in crates/cli/src/run.rs cancels by submitting the job
+    first, and a second request then races it.
+    """
+    with warehouse(tmp_path) as cluster:
+        worker = cluster.processes[1]
+        query(cluster, "CREATE TABLE loads AS SELECT 1 AS n")
+        (tmp_path / "job.sql").write_text("TRUNCATE loads")
+        for has_outage in False, True:
+            seen, is_down = [], has_outage
+            with Imitation(
+                cluster.addresses[0],
+                lambda request: seen.append(request) or (refusal(503, "Down") if is_down else time.sleep(0.5)),
+            ) as gateway:
+                # Without the outage, it is a paused worker that keeps the job from ending before Ctrl-C.
+                worker.send_signal(signal.SIGCONT if has_outage else signal.SIGSTOP)
+                client = cluster.start("client", REWEAVE, "run", "job.sql", "--coordinator", gateway.address)
+                wait_until(lambda: len(seen) > 1, "the client's requests")
+                client.send_signal(signal.SIGINT)
+                time.sleep(3)
+                is_down = False
+                client.wait(60)
+            worker.send_signal(signal.SIGCONT)
+            assert query(cluster, "FROM loads") == ["1"], (tmp_path / "client.log").read_text()
+
+
+@open_bug("hang")
+def test_sigterm_ends_a_client_whose_reader_takes_one_more_page(tmp_path):
+    """Rows and messages share a full pipe. After SIGTERM the reader takes one page, and then no more. The client stays,
+    and ignores further signals. Cause: `say` in cli/src/interrupts.rs polls, and then makes a write that can block.
+    The rows must take the room between those two calls, so this tries up to 200 clients.
+    """
+    with Site(tmp_path) as cluster:
+        cluster.coordinator()
+        cluster.workers(1, *SMALL)
+        assert cluster.submit("rows", "SELECT value FROM range(100000)").wait(60) == 0
+        command = [REWEAVE, "run", tmp_path / "rows.sql", "--job-id", "rows", "--format", "csv", *cluster.target]
+
+        def count_stuck(takes_a_page):
+            clients = [
+                subprocess.Popen(
+                    command,
+                    stdout=subprocess.PIPE,
+                    stderr=subprocess.STDOUT,
+                    bufsize=0,
+                    cwd=tmp_path,
+                    start_new_session=True,
+                )
+                for _ in range(10)
+            ]
+            cluster.processes += clients
+            for client in clients:
+                assert any(line == b"value\n" for line in client.stdout)
+            time.sleep(0.5)
+            for client in clients:
+                client.terminate()
+            time.sleep(0.3)
+            for client in clients * takes_a_page:
+                os.read(client.stdout.fileno(), 4096)
+                time.sleep(0.01)
+            late = [client for client in clients if not ends(client, 3)]
+            for client in late:
+                client.terminate()
+            return sum(not ends(client, 15) for client in late[:1])
+
+        assert count_stuck(takes_a_page=False) == 0
+        for turn in range(20):
+            assert count_stuck(takes_a_page=True) == 0, f"a client of round {turn} has outlived two signals by 15 s"

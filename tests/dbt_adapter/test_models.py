@@ -1,0 +1,293 @@
+"""A run of dbt stores what its models say."""
+
+import json
+
+import pytest
+from harness.dbt import DAYS, EVENTS, MICROBATCH, SLOW, Project
+from harness.open_bugs import open_bug
+from harness.site import sql, warehouse
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with warehouse(tmp_path, workers=2) as cluster:
+        yield cluster
+
+
+@open_bug("loss")
+def test_two_backfills_of_a_new_model_keep_each_others_rows(cluster):
+    """Two dbt commands backfill different days of a new model at once. Both exit with 0, and one's rows are gone. dbt
+    lists the tables once, as it starts. If the model's table is not in that list, the incremental materialization
+    (incremental.sql) sends CREATE OR REPLACE TABLE (reweave__create_table_as in tables.sql), and so replaces a
+    table that was made since. dbt's default is CREATE TABLE, which fails.
+    """
+
+    def backfill(name, overlaps):
+        project = Project(cluster, name)
+        project.model("events", EVENTS, materialized="table", event_time="seen")
+        project.model(
+            "daily",
+            "-- depends_on: {{ ref('slow') }}\nselect * from {{ ref('events') }}",
+            event_time="seen",
+            **MICROBATCH,
+        )
+        project.model("slow", SLOW)
+        project.ok("run", "-s", "events")
+        early = ["run", "-s", "daily", "--event-time-start=2027-01-01", "--event-time-end=2027-01-03"]
+        if not overlaps:
+            project.ok(*early)
+        with project.held("run", "-s", "slow", "daily", "--event-time-start=2027-01-03", "--event-time-end=2027-01-05"):
+            if overlaps:
+                project.ok(*early)
+        return sql(cluster, f"select id from {name}.daily where id < 3 order by 1")
+
+    assert backfill("in_turn", overlaps=False) == ["1", "2"]
+    assert backfill("at_once", overlaps=True) == ["1", "2"]
+
+
+@open_bug("loss")
+def test_a_backfill_replaces_its_own_day_if_the_event_time_is_text(cluster):
+    """A microbatch model's `event_time` is text such as 2027-01-02. Running that day again deletes the next, and
+    doubles its own. reweave__get_incremental_microbatch_sql (incremental.sql) writes the bounds as plain text, such
+    as '2027-01-02 00:00:00+00:00'. So the column is compared by the alphabet.
+    """
+
+    def backfill(name, day):
+        project = Project(cluster, name)
+        project.model("events", EVENTS, materialized="table", event_time="seen")
+        project.model(
+            "daily",
+            f"select id, {day} as day from {{{{ ref('events') }}}}",
+            event_time="day",
+            partition_by="day",
+            **MICROBATCH,
+        )
+        if project.dbt("run", *DAYS).returncode:
+            return "refused"
+        project.dbt("run", "-s", "daily", "--event-time-start=2027-01-02", "--event-time-end=2027-01-03")
+        return sql(cluster, f"select id from {name}.daily order by 1")
+
+    assert backfill("dates", "cast(seen as date)") == ["1", "2", "3", "4"]
+    assert backfill("texts", "strftime(seen, '%Y-%m-%d')") in (["1", "2", "3", "4"], "refused")
+
+
+@open_bug("loss")
+def test_sync_all_columns_rounds_no_stored_value(cluster):
+    """One day's file has only whole numbers. `sync_all_columns` then rounds the column in all earlier rows, and dbt
+    exits with 0. reweave__alter_column_type (catalog.sql) rewrites the table with a plain CAST, which the user did
+    not write. dbt's default macro casts too. Here the type of a registered file's column is inferred anew for each
+    job.
+    """
+
+    def two_days(name, second):
+        project = Project(cluster, name)
+        project.model("fees", f"from {name}_file", materialized="incremental", on_schema_change="sync_all_columns")
+        project.write("today.csv", "id,fee\n1,0.15\n2,12.4\n")
+        sql(cluster, f"create table {name}_file using csv location '{project.folder}/today.csv'")
+        project.ok("run")
+        project.write("today.csv", f"id,fee\n3,{second}\n")
+        project.dbt("run")
+        return sql(cluster, f"select fee from {name}.fees where id < 3 order by id")
+
+    assert two_days("fraction", "2.5") == ["0.15", "12.4"]
+    assert two_days("whole", "2") == ["0.15", "12.4"]
+
+
+@open_bug("wrong")
+def test_a_model_reads_its_table_as_it_was_before_the_change_of_schema(cluster):
+    """A model turns its own amounts into cents under `sync_all_columns`. 12.34 becomes 1200, where dbt-duckdb gives
+    1234. dbt computes a model's rows first, and changes the table then. The adapter passes the query on as a
+    subquery (reweave_subquery in incremental.sql), which runs only after process_schema_changes has rewritten the
+    table.
+    """
+
+    def cents(name, source):
+        sql(
+            cluster,
+            f"create schema {name}",
+            *(f"create table {name}.{it} as select 1 as id, 12.34::decimal(9, 2) as amount" for it in ("fees", "twin")),
+        )
+        project = Project(cluster, name)
+        project.model(
+            "fees",
+            f"select id, cast(amount * 100 as bigint) as amount from {source}",
+            materialized="incremental",
+            unique_key="id",
+            on_schema_change="sync_all_columns",
+        )
+        return project.dbt("run").returncode, sql(cluster, f"select amount from {name}.fees")
+
+    assert cents("other", "other.twin") in [(0, ["1234"]), (1, ["12.34"])]
+    assert cents("own", "{{ this }}") in [(0, ["1234"]), (1, ["12.34"])]
+
+
+@open_bug("wrong")
+def test_a_header_without_a_semicolon_does_not_swallow_its_model(cluster):
+    """If a `sql_header` that declares something lacks its semicolon, dbt shows OK and exits with 0, but has built
+    nothing. The header and the CREATE TABLE are then one statement. Statement.is_declaration (statements.py) looks
+    only at its first words, so Session.execute (session.py) keeps it for later, and never sends it.
+    """
+
+    def rebuild(name, end):
+        sql(cluster, f"create schema {name}", f"create table {name}.report as select 'yesterday' as day")
+        project = Project(cluster, name)
+        project.model(
+            "report",
+            "select tidy(' today ') as day",
+            materialized="table",
+            sql_header=f"create temporary function tidy(x text) returns text return trim(x){end}",
+        )
+        return project.dbt("run").returncode, sql(cluster, f"from {name}.report")
+
+    assert rebuild("ended", ";") == (0, ["today"])
+    assert rebuild("unended", "") in [(0, ["today"]), (1, ["yesterday"])]
+
+
+@open_bug("wrong")
+def test_a_seed_keeps_its_types_without_a_full_refresh(cluster):
+    """A seed's 2.5 is changed to 2.0. Its DOUBLE column becomes a BIGINT, and a model's 7 / size gives 3. dbt-duckdb
+    gives 3.5. Without --full-refresh, dbt empties a seed's table and fills it again, so the types stay. The
+    adapter's materialization (seeds.sql) always infers them anew.
+    """
+
+    def boxes(name, size):
+        project = Project(cluster, name)
+        project.model("boxes", "select 7 / size as boxes from {{ ref('sizes') }} where id = 1", materialized="table")
+        for text in ("1,2.5\n2,4.5", f"1,2.0\n2,{size}"):
+            project.write("seeds/sizes.csv", f"id,size\n{text}\n")
+            project.ok("build")
+        return sql(cluster, f"from {name}.boxes")
+
+    assert boxes("fraction", "4.5") == ["3.5"]
+    assert boxes("whole", "4.0") == ["3.5"]
+
+
+@open_bug("wrong")
+def test_a_declaration_in_a_pre_hook_lasts_for_every_batch(cluster):
+    """A microbatch model's pre-hook declares a function. Only the first batch has it. The rest use the stored one of
+    that name. Without a stored one they fail. dbt runs the hook once, and closes the connection after each batch.
+    ReweaveConnectionManager.open (connections.py) then makes a Session without the declarations.
+    """
+    sql(cluster, "create function fee(x bigint) returns bigint return x")
+
+    def fees(name, **config):
+        project = Project(cluster, name)
+        project.model("events", EVENTS, materialized="table", event_time="seen")
+        project.model(
+            "fees",
+            "select seen, fee(id) as fee from {{ ref('events') }}",
+            event_time="seen",
+            pre_hook="create temporary function fee(x bigint) returns bigint return x * 10",
+            **MICROBATCH | config,
+        )
+        project.ok("run", *DAYS)
+        return sql(cluster, f"select fee from {name}.fees order by seen")
+
+    assert fees("monthly", batch_size="month") == ["10", "20", "30", "40"]
+    assert fees("daily") == ["10", "20", "30", "40"]
+
+
+@open_bug("wrong")
+def test_a_model_does_not_write_into_the_source_that_its_hook_declares(cluster):
+    """A pre-hook declares a Delta table under the model's own name. From the second run on, the rows are appended to
+    that source. dbt exits with 0, the source's rows double, and the model gets none. In the default schema, the
+    declaration also hides the model's full name, "reweave"."public"."scans" (Scope::declaration_of in
+    crates/sql/src/scope.rs). Session.execute (session.py) puts it before the INSERT.
+    """
+
+    def two_runs(model, declared):
+        project = Project(cluster, model, schema="public")
+        sql(cluster, f"copy (select 1 as n) to '{project.folder}/raw' stored as delta")
+        project.model(
+            model,
+            f"from {declared}",
+            materialized="incremental",
+            pre_hook=f"create external table {declared} stored as delta location '{project.folder}/raw'",
+        )
+        for _ in range(2):
+            project.dbt("run")
+        return sql(cluster, f"from '{project.folder}/raw'")
+
+    assert two_runs("parcels", "raw") == ["1"] and sql(cluster, "from parcels") == ["1", "1"]
+    assert two_runs("scans", "scans") == ["1"]
+
+
+@open_bug("promise")
+def test_a_contract_is_checked_on_an_incremental_run(cluster):
+    """A model renames a column of its enforced contract. An incremental run exits with 0, and stores NULL in that
+    column. reweave_check_contract (tables.sql) is called only when the table is made. dbt-duckdb refuses the run.
+    """
+    project = Project(cluster)
+    columns = [{"name": "id", "data_type": "bigint"}, {"name": "zip", "data_type": "text"}]
+    project.write("models/all.yml", json.dumps({"models": [{"name": "homes", "columns": columns}]}))
+    config = {"materialized": "incremental", "on_schema_change": "append_new_columns", "contract": {"enforced": True}}
+    project.model("homes", "select 1 as id, '00501' as zip", **config)
+    project.ok("run")
+    project.model("homes", "select 2 as id, '00502' as zip_code", **config)
+    assert "enforced contract that failed" in project.dbt("run", "--full-refresh").stdout
+    assert project.dbt("run").returncode == 1, sql(cluster, "from shop.homes")
+
+
+@open_bug("promise")
+def test_a_grant_of_modify_holds_while_its_table_is_rebuilt(cluster):
+    """With `grants: {modify: [bob]}`, every run revokes bob's three rights one by one, and then grants them again. His
+    jobs are refused in between, and for good if the run ends there. SHOW GRANTS gives INSERT, UPDATE and DELETE,
+    and standardize_grants_dict (adapter.py) does not take those for `modify`.
+    """
+
+    def revocations(name, grants):
+        project = Project(cluster, name)
+        project.model(name, "select 1 as n", materialized="table", grants=grants)
+        for _ in range(2):
+            project.ok("run")
+        return [
+            it
+            for it in sql(cluster, f"describe history '{cluster.folder}/warehouse/_catalog'")
+            if "REVOKE" in it and name in it
+        ]
+
+    assert revocations("each", dict.fromkeys(["insert", "update", "delete"], ["bob"])) == []
+    assert revocations("together", {"modify": ["bob"]}) == []
+
+
+@open_bug("wrong")
+def test_a_snapshot_cuts_no_time_to_its_day(cluster):
+    """A snapshot's `updated_at` moves from a date to a timestamp. After two more runs, an unchanged row has no current
+    version. With `hard_deletes`, build_snapshot_staging_table (snapshots.sql) casts every stamp to a date, and not
+    only that of a deletion. So the row always looks changed, and its second new version has the id of the first.
+    """
+
+    def current(name, **config):
+        project = Project(cluster, name)
+        for column in "day", "seen", "seen":
+            project.snapshot(
+                "history",
+                "select 1 as id, date '2027-01-01' as day, timestamp '2027-01-01 10:00:00' as seen",
+                strategy="timestamp",
+                unique_key="id",
+                updated_at=column,
+                **config,
+            )
+            project.dbt("snapshot")
+        return sql(cluster, f"select id from {name}.history where dbt_valid_to is null")
+
+    assert current("ignoring") == ["1"]
+    assert current("invalidating", hard_deletes="invalidate") == ["1"]
+
+
+@open_bug("security")
+def test_a_grant_moves_to_a_user_whose_name_differs_in_case(cluster):
+    """A model's grant is changed from `Bob` to `bob`, who are two users. dbt exits with 0. `Bob` keeps the right, and
+    `bob` gets none. dbt's default apply_grants compares names in any case, and the adapter (catalog.sql) does not
+    replace it.
+    """
+
+    def grantees(name, successor):
+        project = Project(cluster, name)
+        for user in "Bob", successor:
+            project.model("m", "select 1 as n", materialized="table", grants={"delete": [user]})
+            project.ok("run")
+        return [it for it in sql(cluster, f"show grants on {name}.m") if "OWNER" not in it]
+
+    assert grantees("other", "cy") == ["cy,DELETE"]
+    assert grantees("alike", "bob") == ["bob,DELETE"]

@@ -1,0 +1,229 @@
+"""Over inferred text, a query gives the answer of the typed column or names the cause."""
+
+import re
+from urllib.parse import unquote
+
+import deltalake
+import pyarrow.parquet as pq
+from harness.command_line import alone, answer, folder_of, is_refused, right_or_refused, rows, run
+from harness.open_bugs import open_bug
+from harness.samples import GROUPED_AMOUNTS, PLAIN_AMOUNTS
+
+CHAIN = """
+WITH RECURSIVE chain(id, amount) AS (
+    SELECT 0::BIGINT, '0,00'
+    UNION ALL
+    SELECT bills.id, bills.amount FROM chain JOIN 'bills.csv' bills ON bills.id = chain.id + 1 {test})
+SELECT max(id) FROM chain"""
+
+
+@open_bug("wrong")
+def test_an_outer_join_keeps_its_unmatched_rows_under_a_test_of_text_that_looks_like_numbers(tmp_path):
+    """`LEFT JOIN payments ... WHERE amount IS NULL` gives no row, with exit 0, if that column of a CSV file has an `NA`
+    among its numbers. The check of such text wraps the test in `agreed`. `Simple::is_strict` in
+    functions/src/simple.rs calls that function strict, so `without_useless_padding` in sql/src/rules/filters.rs
+    makes an inner join of the outer one.
+    """
+    (tmp_path / "orders.csv").write_text("id\n1\n2\n3\n4\n")
+    script = "SELECT id FROM 'orders.csv' LEFT JOIN 'payments.csv' USING (id) WHERE amount IS NULL ORDER BY id"
+    for other in ["8", "NA"]:
+        (tmp_path / "payments.csv").write_text(f"id,amount\n1,5\n2,7\n8,6\n9,{other}\n")
+        done = run(tmp_path, script)
+        assert is_refused(done, "inferred as text") or rows(done) == ["3", "4"]
+
+
+def write_days(folder, last):
+    (folder / "loads.csv").write_text(f"id,day\n1,25/01/2027\n2,26/01/2027\n3,{last}\n")
+
+
+@open_bug("wrong")
+def test_a_window_does_not_part_two_spellings_of_one_day(tmp_path):
+    """`PARTITION BY day` takes the inferred texts 25/01/2027 and 2027-01-25 for two days, so the usual `row_number`
+    keeps a repeated row, with exit 0. A GROUP BY gives an error for them. `keys_of` in sql/src/lookalikes/groups.rs
+    knows only aggregates and a plain DISTINCT.
+    """
+    script = "SELECT id FROM 'loads.csv' QUALIFY row_number() OVER (PARTITION BY day ORDER BY id DESC) = 1 ORDER BY id"
+    for last in ["25/01/2027", "2027-01-25"]:
+        write_days(tmp_path, last)
+        done = run(tmp_path, script)
+        assert is_refused(done, "inferred as text") or rows(done) == ["2", "3"]
+
+
+def write_amounts(folder, *amounts):
+    (folder / "bills.csv").write_text("id,amount\n" + "".join(f'{n},"{it}"\n' for n, it in enumerate(amounts, 1)))
+
+
+@open_bug("wrong")
+def test_the_greatest_struct_does_not_go_by_the_alphabet(tmp_path):
+    """`max({'amount': amount, 'id': id})` takes the inferred text 9,50 for more than 100,00, with exit 0.
+    `check_totals` in sql/src/lookalikes/orders.rs checks only an argument that is itself text.
+    """
+    script = "SELECT most.id FROM (SELECT max({'amount': amount, 'id': id}) AS most FROM 'bills.csv')"
+    for greatest in ["9,75", "100,00"]:
+        write_amounts(tmp_path, "9,50", greatest, "8,25")
+        done = run(tmp_path, script)
+        assert is_refused(done, "inferred as text") or rows(done) == ["2"]
+
+
+@open_bug("wrong")
+def test_a_round_of_a_recursion_does_not_go_by_the_alphabet(tmp_path):
+    """A recursion that starts from a constant takes 9,50 for more than 50,00, and ends early with exit 0. `Walk::visit`
+    in sql/src/lookalikes/mod.rs gives the last round's rows only the marks of the first rows.
+    """
+    script = CHAIN.format(test="WHERE chain.amount < '50,00'")
+    for first in ["1,50", "9,50"]:
+        write_amounts(tmp_path, first, "10,25", "20,00")
+        done = run(tmp_path, script)
+        assert is_refused(done, "inferred as text") or rows(done) == ["3"]
+
+
+def column_of_delta(path, name):
+    files = deltalake.DeltaTable(path).get_add_actions().column("path").to_pylist()
+    return sorted(value for file in files for value in pq.ParquetFile(path / unquote(file)).read()[name].to_pylist())
+
+
+@open_bug("loss")
+def test_replace_where_does_not_delete_an_earlier_day_by_the_alphabet(tmp_path):
+    """`replace_where` of `day >= '13/02/2027'` also deletes the partition of 25/01/2027, and exits with 0. After WHERE,
+    the same condition on the same table is an error, and docs/tables.md says that `replace_where` means what it
+    would there. Cause: crates/sql/src/conditions.rs, `plan`, adds no check of lookalikes, and
+    tables/src/output/condition.rs, `evaluate_partitions`, compares plain text.
+    """
+
+    def replace_february(name, january, thirteenth, fourteenth):
+        where = folder_of(
+            tmp_path,
+            name,
+            {
+                "old.csv": f"day,n\n{january},1\n{thirteenth},2\n",
+                "new.csv": f"day,n\n{thirteenth},20\n{fourteenth},30\n",
+            },
+        )
+        answer(where, "COPY (FROM 'old.csv') TO 'daily' STORED AS DELTA PARTITIONED BY (day)")
+        done = alone(
+            where,
+            f"COPY (FROM 'new.csv') TO 'daily' STORED AS DELTA OPTIONS ('replace_where' 'day >= ''{thirteenth}''')",
+        )
+        return done, column_of_delta(where / "daily", "n")
+
+    done, left = replace_february("iso", "2027-01-25", "2027-02-13", "2027-02-14")
+    assert (done.returncode, left) == (0, [1, 20, 30])
+
+    done, left = replace_february("local", "25/01/2027", "13/02/2027", "14/02/2027")
+    assert left == ([1, 20, 30] if done.returncode == 0 else [1, 2])
+
+
+def follow_the_advice(tmp_path, name, values):
+    """`values` has each text's number. Where the error for their order spells out casts, one of them must give
+    those numbers.
+    """
+    where = folder_of(
+        tmp_path, name, {"a.csv": "id;v\n" + "".join(f"{number};{text}\n" for number, text in enumerate(values))}
+    )
+    refused = alone(where, "SELECT id FROM 'a.csv' ORDER BY v")
+    assert "inferred as text" in refused.stderr
+    answers = {
+        cast: alone(where, f"SELECT {cast} FROM 'a.csv' ORDER BY id")
+        for cast in re.findall(r"^  (.*CAST.*)", refused.stderr, re.MULTILINE)
+    }
+    answers = {cast: list(map(float, rows(done))) for cast, done in answers.items() if done.returncode == 0}
+    assert not answers or list(values.values()) in answers.values(), answers
+    return answers
+
+
+@open_bug("wrong")
+def test_the_cast_that_an_error_advises_keeps_an_exponent(tmp_path):
+    """For `9,5` and `1,5E+06`, the error says to write `CAST(translate(v, ',E+.', '.') AS DOUBLE)`. That reads
+    1,500,000 as 1.506. Cause: crates/functions/src/lookalikes/advice.rs, `for_numbers`, drops every other mark, and
+    never compares what its cast gives with the values.
+    """
+    assert follow_the_advice(tmp_path, "plain", {"9,5": 9.5, "120,25": 120.25, "1500000": 1.5e6})
+
+    follow_the_advice(tmp_path, "exponent", {"9,5": 9.5, "120,25": 120.25, "1,5E+06": 1.5e6})
+
+
+@open_bug("wrong")
+def test_count_does_not_take_a_late_na_for_a_value(tmp_path):
+    """`count(amount)` counts `NA` as a value if 1,100 different amounts come before it, although it is within the
+    sample. With fewer it is an error. Cause: crates/sql/src/lookalikes/comparisons.rs, `without_missing_words`,
+    looks only for the words that tables/src/text/sampled_texts.rs, `add`, had room for.
+    """
+
+    def count(amounts):
+        lines = "".join(f'{number},"{1000 + number:,}.50"\n' for number in range(amounts))
+        return alone(
+            folder_of(tmp_path, str(amounts), {"a.csv": f"id,amount\n{lines}{amounts},NA\n"}),
+            "SELECT count(amount) FROM 'a.csv'",
+        )
+
+    right_or_refused(count(500), ["500"], "amount")
+
+    right_or_refused(count(1500), ["1500"], "amount")
+
+
+@open_bug("wrong")
+def test_a_window_does_not_split_a_day_that_has_two_spellings(tmp_path):
+    """One file has 2027-01-25 and another 25/01/2027. GROUP BY refuses that. PARTITION BY makes two groups, so keeping
+    the latest row of each day keeps two. Cause: crates/sql/src/lookalikes/groups.rs, `keys_of`, knows only an
+    aggregate and a plain DISTINCT.
+    """
+    query = "SELECT id FROM '*.csv' QUALIFY row_number() OVER (PARTITION BY day ORDER BY id DESC) = 1"
+    files = {"a.csv": "id,day\n1,2027-01-25\n", "b.csv": "id,day\n2,2027-01-25\n"}
+    assert answer(folder_of(tmp_path, "same", files), query) == ["2"]
+
+    mixed = folder_of(tmp_path, "mixed", files | {"b.csv": "id,day\n2,25/01/2027\n"})
+    right_or_refused(alone(mixed, "SELECT max(id) FROM '*.csv' GROUP BY day"), ["2"], "inferred as text")
+    right_or_refused(alone(mixed, query), ["2"], "inferred as text")
+
+
+@open_bug("wrong")
+def test_the_greatest_struct_of_grouped_amounts_does_not_go_by_the_alphabet(tmp_path):
+    """`max({'amount': amount, 'id': id})` takes 9.50 for more than 1,250.50. `max(amount)` and `max_by` are refused.
+    Cause: crates/sql/src/lookalikes/orders.rs, `check_totals`, asks `Lineage::lookalike`, which leaves out a
+    struct's fields.
+    """
+    query = "SELECT max({'amount': amount, 'id': id})['id'] FROM 'a.csv'"
+    assert answer(folder_of(tmp_path, "plain", {"a.csv": PLAIN_AMOUNTS}), query) == ["2"]
+
+    right_or_refused(alone(folder_of(tmp_path, "grouped", {"a.csv": GROUPED_AMOUNTS}), query), ["2"], "amount")
+
+
+def in_order(tmp_path, name, *values):
+    """Gives the places of the values in the file, sorted by the values."""
+    text = "id,v\n" + "".join(f"{number},{value}\n" for number, value in enumerate(values))
+    return alone(folder_of(tmp_path, name, {"a.csv": text}), "SELECT id FROM 'a.csv' ORDER BY v")
+
+
+@open_bug("wrong")
+def test_times_with_a_zone_outside_the_list_do_not_go_by_the_alphabet(tmp_path):
+    """`13/02/2027 09:30 IST` is sorted before `25/01/2027 09:30 IST`. With CET that is an error. AEST, EET, ET, `a.m.`,
+    `09h30` and `09.30` after the date do the same. Cause: crates/functions/src/lookalikes/reading.rs,
+    `date_format`, gives up at anything that it does not know, and mod.rs, `with_sample`, then takes the column for
+    codes.
+    """
+    right_or_refused(
+        in_order(tmp_path, "cet", "25/01/2027 09:30 CET", "13/02/2027 09:30 CET"), ["0", "1"], "inferred as text"
+    )
+
+    right_or_refused(
+        in_order(tmp_path, "ist", "25/01/2027 09:30 IST", "13/02/2027 09:30 IST"), ["0", "1"], "inferred as text"
+    )
+
+
+@open_bug("wrong")
+def test_times_in_different_named_zones_are_not_ordered_by_their_clocks(tmp_path):
+    """`10:00:00 PST` is sorted before `11:00:00 EST`, which is two hours earlier. With offsets the order is right.
+    Cause: crates/functions/src/lookalikes/reading.rs, `date_format`, passes over the name of a zone, so the value
+    agrees with the text.
+    """
+    right_or_refused(
+        in_order(tmp_path, "offsets", "2027-01-25 11:00:00 -0500", "2027-01-25 10:00:00 -0800"),
+        ["0", "1"],
+        "inferred as text",
+    )
+
+    right_or_refused(
+        in_order(tmp_path, "names", "2027-01-25 11:00:00 EST", "2027-01-25 10:00:00 PST"),
+        ["0", "1"],
+        "inferred as text",
+    )

@@ -1,0 +1,225 @@
+"""A job fails only if no worker could do it."""
+
+import time
+
+import duckdb
+from faults.mounts import worker_with_disk
+from harness.command_line import rows
+from harness.open_bugs import open_bug
+from harness.samples import write_hashes
+from harness.site import Site, events, exit_code, output_of, pause, resume, wait_for_worker, wait_until
+
+
+@open_bug("promise")
+def test_a_worker_without_the_input_fails_no_job_after_a_restart_of_the_coordinator(tmp_path):
+    """If the one worker that cannot read the input is the first to find a new coordinator, a job fails within 0.1 s.
+    Two sound workers were in use a moment before, and come back 3 s later. They are paused only to fix the order.
+    Without that it happens by chance. `Scheduler::restore` in crates/scheduler/src/lib.rs forgets the workers that
+    hold nothing, and leaves `last_loss` empty. So for `attempts::end` one refusal is "every worker", and no
+    replacement is expected.
+    """
+    (tmp_path / "input").mkdir()
+    (tmp_path / "input/t.csv").write_text("x\n1\n2\n")
+    query = "SELECT sum(x) FROM 'input/t.csv'"
+    with Site(tmp_path) as cluster:
+        coordinator = cluster.coordinator()
+        sound = cluster.workers(2, "--memory", "512MiB")
+        cluster.worker("broken", "--memory", "512MiB", "--allow-read", tmp_path / "elsewhere")
+        for job in ["control", "restarted"]:
+            for name in ["w0", "w1", "broken"]:
+                wait_for_worker(cluster, name, "ready")
+            for worker in sound:
+                pause(worker)
+            if job == "restarted":
+                coordinator.kill()
+                coordinator.wait()
+                cluster.coordinator(address=cluster.addresses[0])
+                wait_for_worker(cluster, "broken", "ready")
+            client = cluster.submit(job, query)
+            exit_code(client, 3)
+            for worker in sound:
+                resume(worker)
+            assert client.wait(60) == 0 and output_of(cluster, job).split()[-1] == "3", (
+                f"{job}: {output_of(cluster, job)}"
+            )
+
+
+def write_wide_rows(path, key, rows):
+    duckdb.sql(
+        f"COPY (SELECT {key} AS k, repeat(md5(i::TEXT), 32) AS s FROM range({rows}) r(i)) "
+        f"TO '{path}' (ROW_GROUP_SIZE 4000)"
+    )
+
+
+@open_bug("promise")
+def test_a_short_pause_of_the_large_worker_fails_no_job(tmp_path):
+    """A job fails for lack of memory if the large worker pauses for 5 s while a small one is there. The large worker is
+    only `stalled`, and is back long before the 25 s that a pause is given. `least_memory` in
+    crates/scheduler/src/retries.rs looks only at the workers that can take work this instant. So the task that the
+    small worker handed back is given to it again, and its error there fails the job.
+    """
+    write_wide_rows(tmp_path / "t.parquet", "i % 3 = 0", 80_000)
+    query = "SELECT length(string_agg(s, '')) AS n FROM 't.parquet' GROUP BY k ORDER BY n"
+    expected = ["27307008", "54612992"]
+    with Site(tmp_path) as cluster:
+        cluster.coordinator()
+        large = cluster.worker("large", "--slots", 2, "--memory", "2GiB")
+        cluster.worker("small", "--memory", "128MiB")
+        wait_for_worker(cluster, "large", "ready")
+        wait_for_worker(cluster, "small", "ready")
+        assert rows(cluster.run(query)) == expected
+
+        pause(large)
+        end = time.monotonic() + 20
+        wait_for_worker(cluster, "large", "stalled")
+        client = cluster.submit("paused", query)
+        exit_code(client, end - time.monotonic())
+        resume(large)
+        assert client.wait(60) == 0 and output_of(cluster, "paused").split()[-2:] == expected, output_of(
+            cluster, "paused"
+        )
+
+
+@open_bug("hang")
+def test_an_urgent_job_goes_on_after_a_small_worker_has_handed_a_task_back(tmp_path):
+    """A task that a small worker has handed back gets no slot for as long as any other job has tasks queued. No node is
+    harmed. A job of priority 1 that takes 8 s stands still behind one of priority -1, until that ends.
+    `may_queue_ahead` in crates/scheduler/src/dispatch.rs lets such a task take only a free slot. The other job
+    queues ahead, so none comes free. `Shares::next_task` looks only at the head of each job's queue, so the tasks
+    behind it wait too.
+    """
+    # The hashes make the last stage outlast a task of the other job, so that every worker gets a share of it.
+    query = """SELECT length(whole) AS n FROM (SELECT string_agg(s, '') AS whole FROM 's3://wide/t.parquet' GROUP BY k)
+               WHERE md5(whole) <> encode(sha512(whole), 'hex') || encode(sha384(whole), 'hex')"""
+    long_query = "CREATE EXTERNAL TABLE t (x BIGINT) STORED AS CSV LOCATION 's3://many/'; SELECT sum(x) FROM t"
+    for memory in ["1GiB", "128MiB"]:
+        (folder := tmp_path / memory).mkdir()
+        with Site(folder) as cluster:
+            cluster.s3("wide", "many")
+            write_wide_rows(folder / "s3/wide/t.parquet", "i % 12", 360_000)
+            for number in range(3000):
+                (folder / f"s3/many/{number}.csv").write_text("x\n1\n")
+            cluster.coordinator()
+            cluster.workers(2, "--memory", "1GiB")
+            cluster.worker("third", "--memory", memory)
+            wait_for_worker(cluster, "third", "ready")
+            long_client = cluster.submit("long", long_query, "--option=task_bytes=1", "--option=priority=-1")
+            wait_until(lambda: events(cluster, "long", "task_started"), "the long job to start")
+            # This makes the other job long without using a core.
+            cluster.store.misbehave(delay_ms=400)
+            # The third worker need not get a task of the last stage at the first try.
+            for job in ["urgent0", "urgent1", "urgent2", "urgent3"]:
+                code = exit_code(cluster.submit(job, query, "--option=priority=1"), 45)
+                assert long_client.poll() is None, "the long job has ended too soon"
+                assert code == 0, f"with a third worker of {memory}: {output_of(cluster, job)}"
+                assert output_of(cluster, job).split()[-12:] == ["30720000"] * 12
+                if memory == "1GiB" or events(cluster, job, "task_stopped", cause="needs_memory"):
+                    break
+
+
+@open_bug("promise")
+def test_small_workers_that_join_do_not_fail_a_job_that_an_idle_large_one_can_run(tmp_path):
+    """A job fails for lack of memory on three small workers, while the large one that it was planned for stays idle. No
+    node is harmed. The large worker has over two thirds of the slots. Only operators that count their memory hand a
+    task back. Any other task is killed, and `count_ending` in crates/scheduler/src/ledger.rs notes no need of
+    memory for that. So `retries::suits` sends it to the next small worker, and `attempts::end` fails the job after
+    the third.
+    """
+    (tmp_path / "t.csv").write_text("n\n200000000\n")
+    query, expected = "SELECT md5(repeat('x', n)) FROM 't.csv'", ["4f2a97196a0065beeb3ddb86beb4cb40"]
+    with Site(tmp_path) as cluster:
+        cluster.coordinator()
+        cluster.worker("large", "--slots", 7, "--memory", "7GiB")
+        wait_for_worker(cluster, "large", "ready")
+        assert rows(cluster.run(query)) == expected
+
+        for name in ["small0", "small1", "small2"]:
+            cluster.worker(name, "--memory", "256MiB")
+            wait_for_worker(cluster, name, "ready")
+        assert rows(cluster.run(query)) == expected
+
+
+@open_bug("promise")
+def test_one_worker_that_cannot_use_the_overflow_fails_no_job_that_the_others_can_finish(tmp_path):
+    """One worker that is refused by the store of `--overflow` has sound saved outputs redone, and can fail the job. The
+    three other workers finish the same job in 5 s by themselves. With it the job takes about a minute.
+    `overflow::fetch` in crates/worker/src/overflow.rs calls every wanted output bad on any error.
+    `handle_bad_output` in crates/scheduler/src/overflow.rs believes that one reader, gives the outputs up and
+    blames the store. The worker is never blamed.
+    """
+    write_hashes(tmp_path / "t", 1)
+    query = """CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION 't';
+               WITH r AS MATERIALIZED (SELECT * FROM t)
+               SELECT count(*), length(max(a.c0) || max(c.c0)) FROM r a
+               JOIN (SELECT c0, rank() OVER (ORDER BY c0) AS n FROM r) b ON a.c0 = b.c0 JOIN r c ON c.id = b.n"""
+    with Site(tmp_path) as cluster:
+        cluster.s3("overflow", arguments=["--access-key", "test", "--secret-key", "test"])
+        cluster.coordinator("--overflow", "s3://overflow/")
+        for name in ["w0", "w1", "w2"]:
+            worker_with_disk(cluster, name, "4m", "--slots", 1, "--memory", "512MiB")
+            wait_for_worker(cluster, name, "ready")
+        assert rows(cluster.run(query, task_bytes=1_000_000)) == ["299999,64"]
+
+        cluster.env["AWS_SECRET_ACCESS_KEY"] = "outdated"
+        worker_with_disk(cluster, "broken", "4m", "--slots", 1, "--memory", "512MiB")
+        wait_for_worker(cluster, "broken", "ready")
+        code = exit_code(cluster.submit("broken-too", query, "--option=task_bytes=1000000"), 100)
+        assert code == 0 and output_of(cluster, "broken-too").split()[-1] == "299999,64", output_of(
+            cluster, "broken-too"
+        )[-300:]
+        assert not events(cluster, "broken-too", "saved_output_lost")
+
+
+@open_bug("promise")
+def test_a_smaller_worker_that_is_the_last_finds_the_top_rows_of_each_key(tmp_path):
+    """A query for each key's first row fails for lack of memory once a small worker has replaced the large one. No key
+    is hot, and each has 100 kB. The small worker runs the query if it is there from the start. `rank_limit` in
+    crates/operators/src/window/rank_limit.rs gathers the `chunk_bytes` of the plan, whatever the worker has. It
+    cannot spill, and its error counts as the query's.
+    """
+    query = """CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION 's3://wide/';
+               SELECT count(*), sum(length(s)) FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY s) AS n
+                   FROM t) WHERE n = 1"""
+    with Site(tmp_path) as cluster:
+        cluster.s3("wide")
+        write_wide_rows(tmp_path / "s3/wide/t.parquet", "i % 3000", 300_000)
+        cluster.coordinator()
+        small = cluster.worker("small", "--memory", "256MiB")
+        wait_for_worker(cluster, "small", "ready")
+        assert rows(cluster.run(query)) == ["3000,3072000"]
+        small.kill()
+        wait_for_worker(cluster, "small", None)
+
+        large = cluster.worker("large", "--memory", "2GiB")
+        wait_for_worker(cluster, "large", "ready")
+        cluster.store.misbehave(delay_ms=1500)
+        client = cluster.submit("replaced", query)
+        wait_until(lambda: events(cluster, "replaced", "task_started"), "the job to start")
+        large.kill()
+        cluster.store.misbehave()
+        cluster.worker("small", "--memory", "256MiB")
+        assert client.wait(90) == 0 and output_of(cluster, "replaced").split()[-1] == "3000,3072000", output_of(
+            cluster, "replaced"
+        )
+
+
+@open_bug("promise")
+def test_one_worker_without_its_file_of_certificates_fails_no_job(tmp_path):
+    """One worker whose `AWS_CA_BUNDLE` is not mounted fails every job that gives it a file in a bucket, at the first
+    try. It stays `ready`, and the error does not name it. The other worker could finish the job. A store that
+    cannot be set up gives `Error::Invalid`. `classify` in crates/operators/src/error.rs takes that for a fault of
+    the query, although it comes of this worker's own settings.
+    """
+    query = "CREATE EXTERNAL TABLE t (x BIGINT) STORED AS CSV LOCATION 's3://input/'; SELECT sum(x) FROM t"
+    with Site(tmp_path) as cluster:
+        cluster.s3("input")
+        for number in range(8):
+            (tmp_path / f"s3/input/{number}.csv").write_text("x\n1\n")
+        cluster.coordinator()
+        cluster.workers(1, "--memory", "512MiB")
+        assert rows(cluster.run(query, task_bytes=4)) == ["8"]
+
+        broken = cluster.worker("broken", "--memory", "512MiB", env={"AWS_CA_BUNDLE": str(tmp_path / "secrets/ca.pem")})
+        # To refuse to start would be fair.
+        wait_until(lambda: broken.poll() is not None or len(cluster.ask("workers")) == 2, "the broken worker")
+        assert rows(cluster.run(query, task_bytes=4)) == ["8"]

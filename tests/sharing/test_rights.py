@@ -1,0 +1,138 @@
+"""Rows change only as their owner has granted, and secrets stay secret."""
+
+import time
+
+from harness.command_line import SMALL, both
+from harness.open_bugs import open_bug
+from harness.samples import TWO_ROWS, write_to
+from harness.site import sql, wait_until_prepared
+from harness.users import TOKENS, Shared, SharedFiles, as_bob, with_users
+
+
+@open_bug("security")
+def test_a_user_does_not_replace_the_file_of_anothers_registered_table(tmp_path):
+    """A user with no grant replaces all rows of an admin's registered table, by an export to its file. Cause:
+    `check_write` in warehouse/src/rights.rs knows only the locations of Delta tables.
+    """
+    for folder, is_in_table in both(tmp_path):
+        with SharedFiles(folder) as cluster:
+            cluster.up()
+            cluster.do(
+                "root",
+                "COPY (SELECT 100 AS cents) TO 'files/rates.csv' STORED AS CSV",
+                f"CREATE TABLE rates USING CSV LOCATION '{folder}/files/rates.csv'",
+            )
+            cluster.by(
+                "bo", f"COPY (SELECT 1 AS cents) TO 'files/{'rates' if is_in_table else 'own'}.csv' STORED AS CSV"
+            )
+            assert cluster.do("root", "FROM rates") == ["100"]
+
+
+def lines_of(file):
+    return (
+        f"CREATE EXTERNAL TABLE f (line TEXT) STORED AS CSV "
+        f"LOCATION '{file}' OPTIONS (has_header 'false', delimiter ','); FROM f"
+    )
+
+
+@open_bug("security")
+def test_a_user_cannot_read_the_users_file(tmp_path):
+    """With the users file inside a prefix, a user reads the admin's token with a query. The coordinator only logs a
+    warning. Cause: the start of the coordinator, in coordinator/src/process.rs, warns and refuses nothing.
+    """
+    for folder, is_inside in both(tmp_path):
+        with SharedFiles(folder) as cluster:
+            cluster.write_users(users := "files/users" if is_inside else "users", *TOKENS)
+            if cluster.up(users=users):
+                assert TOKENS["root"] not in cluster.by("bo", lines_of(users)).stdout
+
+
+@open_bug("security")
+def test_a_token_that_is_struck_from_the_users_file_stops_working(tmp_path):
+    """Ten seconds after a user is struck from the users file, their token still reads and writes. Cause: `read_users`
+    in protocol/src/security.rs runs only at the start.
+    """
+    for folder, is_struck_later in both(tmp_path):
+        with SharedFiles(folder) as cluster:
+            cluster.write_users("users", "root", *["bo"] * is_struck_later)
+            cluster.up()
+            cluster.do("root", "CREATE TABLE pay AS SELECT 100 AS cents")
+            cluster.write_users("users", "root")
+            time.sleep(10 * is_struck_later)
+            assert [
+                cluster.by("bo", script).returncode for script in ["FROM pay", "CREATE TABLE kept AS FROM pay"]
+            ] == [2, 2]
+
+
+@open_bug("security")
+def test_a_job_does_not_commit_after_its_grant_was_revoked(tmp_path):
+    """A DELETE waits for a worker. The owner revokes the grant, and that is confirmed. The DELETE then empties the
+    table. Cause: `check_write` in warehouse/src/rights.rs runs only as the job is prepared.
+    """
+    for folder, is_queued_first in both(tmp_path):
+        with SharedFiles(folder) as cluster, SharedFiles(folder / "idle") as idle:
+            cluster.up()
+            idle.up(warehouse=["--warehouse", folder / "warehouse"], write=folder / "warehouse", workers=0)
+            cluster.do("ada", "CREATE TABLE t AS SELECT 1 AS n", "GRANT DELETE ON t TO bo")
+            idle.env["REWEAVE_TOKEN"] = TOKENS["bo"]
+            if is_queued_first:
+                idle.submit("purge", "DELETE FROM t WHERE n > 0")
+                wait_until_prepared(idle, "purge")
+            assert cluster.do("ada", "REVOKE DELETE ON t FROM bo", "FROM t") == ["1"]
+            idle.workers(1, *SMALL, *idle.prefixes)
+            idle.submit("purge", "DELETE FROM t WHERE n > 0").wait(60)
+            assert cluster.do("ada", "FROM t") == ["1"]
+
+
+@open_bug("security")
+def test_a_cluster_without_the_warehouse_respects_a_tables_owner(tmp_path):
+    """A user with no grant overwrites another's named table, from a cluster with the same users and no --warehouse.
+    Cause: only the catalog names the owner, and `check_write` in warehouse/src/rights.rs runs only where there is
+    one.
+    """
+    for folder, lacks_warehouse in both(tmp_path):
+        with SharedFiles(folder) as cluster, SharedFiles(folder / "other") as other:
+            cluster.up()
+            other.up(
+                warehouse=[] if lacks_warehouse else ["--warehouse", folder / "warehouse"], write=folder / "warehouse"
+            )
+            cluster.do("ada", "CREATE TABLE t AS SELECT 1 AS n")
+            other.by("bo", write_to("SELECT 2 AS n", f"'{cluster.location('t')}'", "overwrite"))
+            assert cluster.do("ada", "FROM t") == ["1"]
+
+
+@open_bug("security")
+def test_a_merge_with_only_the_insert_grant_changes_no_row(tmp_path):
+    """A user who has been granted only INSERT overwrites another's rows, with a MERGE whose one clause is an INSERT.
+    `merge` in crates/sql/src/edits.rs takes the needed grants from the clauses' verbs, and pastes the user's tokens
+    into the query that picks each row's clause. `Words::until` counts brackets by itself, and `OPERATOR(()` has one
+    that the parser does not count. So the condition leaves its CASE, and matched rows take the INSERT clause.
+    Nothing checks that an INSERT has no place.
+    """
+    merge = """CREATE FUNCTION yes(x INT) RETURNS BOOLEAN RETURN true;
+               MERGE INTO t USING (SELECT 1 AS k) AS s ON t.id = s.k WHEN NOT MATCHED AND {}
+                   THEN INSERT VALUES (1, 0)"""
+    breaks_out = (
+        "yes(1 OPERATOR(() 1 OPERATOR(() 1)) ELSE true END OR CASE WHEN true THEN (yes(1 OPERATOR()) 1 OPERATOR()) 1)"
+    )
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("ada", TWO_ROWS, "GRANT INSERT ON t TO bo")
+        assert cluster.by("bo", "UPDATE t SET n = 0").returncode == 2
+        for condition in ["yes(1)", breaks_out]:
+            cluster.by("bo", merge.format(condition))
+            assert cluster.do("ada", "FROM t ORDER BY id") == ["1,10", "2,20"], condition
+
+
+@open_bug("security")
+def test_a_table_that_is_registered_using_deltatable_has_its_owner(tmp_path):
+    """Any user can delete the rows of a table that an admin has registered with USING DELTATABLE. SHOW GRANTS names
+    only her. create_table (crates/sql/src/warehouse/ddl.rs) knows only the spelling DELTA, and Format::from_str
+    (crates/tables/src/file.rs) knows both. So the entry gets no `location`, and check_write (rights.rs) passes it
+    over.
+    """
+    with with_users(tmp_path) as cluster:
+        for spelling in "delta", "deltatable":
+            sql(cluster, f"copy (select 1 as n) to 'data/{spelling}' stored as delta")
+            cluster.run(f"create table by_{spelling} using {spelling} location 'data/{spelling}'")
+            as_bob(cluster, f"delete from by_{spelling}")
+            assert sql(cluster, f"from 'data/{spelling}'") == ["1"], spelling

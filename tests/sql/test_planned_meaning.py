@@ -1,0 +1,186 @@
+"""Planning keeps the meaning of WITH, recursion, ordered aggregates and joins."""
+
+from contextlib import suppress
+from subprocess import TimeoutExpired
+
+import duckdb
+import pytest
+from harness.command_line import is_refused, rows, run
+from harness.open_bugs import open_bug
+from harness.site import Site
+
+WALK = """
+WITH draws AS MATERIALIZED (SELECT id, random() AS luck FROM 'hubs.parquet')
+SELECT * FROM (
+    WITH RECURSIVE walk(step, id, luck) AS (
+        SELECT 0, 5::BIGINT, NULL::DOUBLE
+        UNION ALL
+        SELECT {distinct} step + 1, draws.id, draws.luck FROM walk JOIN draws ON draws.id = walk.id WHERE step < 5)
+    SELECT count(luck), count(DISTINCT luck) FROM walk)
+"""
+STEPS = """
+WITH RECURSIVE r(n) AS (
+    SELECT 1::BIGINT
+    UNION ALL
+    SELECT n + CASE WHEN n > 3 THEN (SELECT max(value) {plus} FROM range({count})) ELSE 1 END FROM r WHERE n < 20)
+SELECT n FROM r"""
+
+
+def write(folder, name, query):
+    duckdb.sql(f"COPY ({query}) TO '{folder / name}'")
+
+
+@open_bug("wrong")
+def test_a_materialized_query_is_drawn_once_for_all_rounds_of_a_recursion(tmp_path):
+    """A MATERIALIZED query with random() is drawn anew in each round of a recursion that joins it, so one row has five
+    values. DuckDB gives it one. `repeated_subplans` in planner/src/subquery.rs stores only what is written twice. A
+    round that is not small fuses the query with its own join, which makes a new stage and seed.
+    """
+    write(tmp_path, "hubs.parquet", "SELECT range AS id FROM range(300000)")
+    assert rows(run(tmp_path, WALK.format(distinct=""))) == ["5,1"]
+    assert rows(run(tmp_path, WALK.format(distinct="DISTINCT"))) == ["5,1"]
+
+
+@open_bug("wrong")
+def test_a_with_query_is_computed_once_although_one_use_asks_for_its_files(tmp_path):
+    """If one use of a WITH query calls input_file_name(), that use gets its own draws of uuid() or random(), so a join
+    of the two uses finds no row. `with_file_name` in sql/src/file_names.rs changes one copy of the query before
+    `varying_and_used_twice` in sql/src/fixes/copied_ctes.rs looks for equal copies.
+    """
+    write(tmp_path, "scans.parquet", "SELECT range AS id FROM range(1000)")
+    script = """
+        WITH keyed AS MATERIALIZED (SELECT id, uuid() AS key FROM 'scans.parquet')
+        SELECT count(source) FROM (SELECT key, {source} AS source FROM keyed) AS sources JOIN keyed USING (key)"""
+    assert rows(run(tmp_path, script.format(source="'scans.parquet'"))) == ["1000"]
+    done = run(tmp_path, script.format(source="input_file_name()"))
+    assert is_refused(done, "input_file_name") or rows(done) == ["1000"]
+
+
+@open_bug("wrong")
+def test_a_recursive_view_gives_its_rows_inside_a_recursion_of_the_same_name(tmp_path):
+    """A recursive view loses rows, with exit 0, if a recursion with the same name joins it: its subquery under a CASE
+    becomes NULL. `small_step` in planner/src/small_rounds.rs calls `with_subquery_values` without the round's rows
+    in `work_tables`. So `value_if_needed` looks at the outer recursion's rows, and finds no use.
+    """
+    script = f"""
+        CREATE VIEW steps AS {STEPS};
+        WITH RECURSIVE r(n) AS (SELECT 0::BIGINT UNION ALL SELECT steps.n FROM r, steps WHERE r.n = 0)
+        SELECT n FROM r ORDER BY n"""
+    expected = ["0", "1", "2", "3", "4", "9", "14", "19", "24"]
+    assert rows(run(tmp_path, script.format(plus="", count=6))) == expected
+    assert rows(run(tmp_path, script.format(plus="+ 1", count=5))) == expected
+
+
+@open_bug("promise")
+def test_a_recursion_may_have_a_subquery_with_arithmetic_under_a_case(tmp_path):
+    """A recursion fails with "r is used outside its query" if a CASE or a coalesce in its round has a subquery with
+    arithmetic. 31a55ce answered it. The cause is that of the recursive view: `small_step` in
+    planner/src/small_rounds.rs.
+    """
+    expected = ["1", "2", "3", "4", "9", "14", "19", "24"]
+    assert rows(run(tmp_path, STEPS.format(plus="", count=6) + " ORDER BY n")) == expected
+    assert rows(run(tmp_path, STEPS.format(plus="+ 1", count=5) + " ORDER BY n")) == expected
+
+
+@open_bug("wrong")
+def test_a_quotient_from_a_scalar_subquery_is_not_used_as_a_fraction(tmp_path):
+    """`round((SELECT sum(n) / count(*) ...), 2)` gives 3 for 3.5, with no error. `terms` in
+    sql/src/dialect/quotients.rs does not enter a scalar subquery.
+    """
+    write(tmp_path, "loads.parquet", "SELECT unnest([3, 4]) AS n")
+    mean = "SELECT sum(n) / count(*) AS mean FROM 'loads.parquet'"
+    for script in [f"SELECT round(mean, 2) FROM ({mean})", f"SELECT round(({mean}), 2)"]:
+        done = run(tmp_path, script)
+        assert is_refused(done, "quotient of integers") or float(rows(done)[0]) == 3.5
+
+
+@open_bug("wrong")
+def test_distinct_calls_with_one_order_see_no_null_that_the_table_lacks(tmp_path):
+    """Beside `max(DISTINCT n ORDER BY n DESC)`, `first_value(DISTINCT n ORDER BY n DESC)` is NULL, though no row has a
+    NULL. In planner/src/aggregate.rs, `lower_aggregate` counts one set of values, by the calls as written, and adds
+    no filters. `term` drops the order of `max`, so `deduplicate` makes two copies, with NULLs.
+    """
+    write(tmp_path, "loads.parquet", "SELECT range AS n FROM range(10)")
+    script = "SELECT max(DISTINCT n {order}), first_value(DISTINCT n ORDER BY n DESC) FROM 'loads.parquet'"
+    assert rows(run(tmp_path, script.format(order=""))) == ["9,9"]
+    assert rows(run(tmp_path, script.format(order="ORDER BY n DESC"))) == ["9,9"]
+
+
+@open_bug("wrong")
+def test_calls_of_last_with_one_order_take_the_same_row(tmp_path):
+    """Among rows that tie, `last(id ORDER BY day)` takes one row and `last(flag ORDER BY day)` of a boolean another.
+    The result is a pair that no row has, and that no order of the rows would give. `Function::accumulators` in
+    operators/src/expression.rs gets two of DataFusion's accumulators, by the type. One keeps the first of a tie,
+    and one the last.
+    """
+    write(
+        tmp_path,
+        "scans.parquet",
+        """
+        SELECT range // 2 AS parcel, DATE '2027-01-04' AS day, range AS id, range % 2 AS late, range % 2 = 1 AS is_late
+        FROM range(200)""",
+    )
+    script = """
+        SELECT count(*) FILTER (WHERE id % 2 <> late::INT) FROM (
+            SELECT last(id ORDER BY day) AS id, last({late} ORDER BY day) AS late FROM 'scans.parquet'
+                GROUP BY parcel)"""
+    assert rows(run(tmp_path, script.format(late="late"))) == ["0"]
+    assert rows(run(tmp_path, script.format(late="is_late"))) == ["0"]
+
+
+@open_bug("promise")
+def test_a_thinned_cross_join_makes_up_no_row_that_fails(tmp_path):
+    """A query fails with "Divide by zero", though every row has a match and no divisor is 0. `Link::linked` in
+    planner/src/join/wanted_pairs.rs thins a cross join on the padded side of a LEFT JOIN, which then pads rows with
+    NULLs. It lacks the test of `makes_up_rows` that `RuntimeFilter::below` has.
+    """
+    write(tmp_path, "routes.parquet", "SELECT range AS origin, range % 7 AS target FROM range(100)")
+    write(tmp_path, "wanted.parquet", "SELECT range AS origin, range % 7 AS target FROM range(3)")
+    script = """
+        WITH distances AS (
+            SELECT a.id AS origin, b.id AS target, a.id + b.id + 1 AS km FROM 'hubs.parquet' a, 'hubs.parquet' b),
+        prices AS (
+            SELECT origin, target, 1500 // coalesce(km, 0) AS price
+            FROM 'routes.parquet' LEFT JOIN distances USING (origin, target))
+        SELECT price FROM prices JOIN 'wanted.parquet' USING (origin, target) ORDER BY price"""
+    for hubs in [100, 1000]:
+        write(tmp_path, "hubs.parquet", f"SELECT range AS id FROM range({hubs})")
+        assert rows(run(tmp_path, script)) == ["300", "500", "1500"]
+
+
+def count_pairs(cluster, job, condition):
+    """The number of pairs, or None if it takes over 45 s. With a key or a range it takes under a second."""
+    table = f"'{cluster.folder}/slots.parquet'"
+    client = cluster.submit(job, f"SELECT count(*) FROM {table} a JOIN {table} b ON {condition}")
+    with suppress(TimeoutExpired):
+        client.wait(45)
+        return next(int(line) for line in (cluster.folder / f"{job}.log").read_text().splitlines() if line.isdigit())
+
+
+@open_bug("promise")
+@pytest.mark.parametrize(
+    "quick, slow",
+    [
+        ("a.opens BETWEEN b.opens AND b.closes", "a.opens_at BETWEEN b.opens_at AND b.closes_at"),
+        ("a.id = b.code", "a.id = b.code OR (a.id IS NULL AND b.code IS NULL)"),
+    ],
+    ids=["times_of_day", "null_safe_number_and_text"],
+)
+def test_a_join_does_not_try_every_pair(tmp_path, quick, slow):
+    """Two joins try all 250 billion pairs: one on a range of TIME values, and a null-safe one of a number and a text.
+    `interval_ends` in planner/src/join/mod.rs takes no time of day. `spelled_out` in
+    sql/src/rules/null_safe_keys.rs takes no key whose cast may fail.
+    """
+    write(
+        tmp_path,
+        "slots.parquet",
+        """
+        SELECT range AS id, range::VARCHAR AS code, TIMESTAMP '2027-01-04' + to_milliseconds(range * 100) AS opens,
+            opens + to_milliseconds(99) AS closes, opens::TIME AS opens_at, closes::TIME AS closes_at
+                FROM range(500000)""",
+    )
+    with Site(tmp_path) as cluster:
+        cluster.coordinator()
+        cluster.workers(1, "--memory", "1GiB")
+        assert count_pairs(cluster, "quick", quick) == 500000
+        assert count_pairs(cluster, "slow", slow) == 500000

@@ -1,0 +1,31 @@
+"""A drain that was ended does not come back."""
+
+import signal
+
+from harness.command_line import made, rows
+from harness.open_bugs import open_bug
+from harness.site import Site, role, wait_until
+
+
+@open_bug("promise")
+def test_undrain_opens_the_cluster_whichever_coordinator_is_active_later(tmp_path):
+    """A drained coordinator pauses, and becomes the standby. `undrain` opens the cluster. At the next takeover every
+    job is refused again. `set_draining` in crates/coordinator/src/api/drain.rs keeps the flag in the process, where
+    it outlasts the term, and `undrain` reaches only the active coordinator.
+    """
+    for name, first_step in [("calm", "undrain"), ("drained", "drain")]:
+        with Site(made(tmp_path / name)) as cluster:
+            first = cluster.coordinator()
+            wait_until(lambda: role(cluster.addresses[0]) == "active", "the first coordinator")
+            second = cluster.coordinator()
+            cluster.workers(1, "--memory", "1GiB")
+            assert command(first_step, *cluster.target).returncode == 0
+            first.send_signal(signal.SIGSTOP)
+            wait_until(lambda: role(cluster.addresses[1]) == "active", "the takeover")
+            first.send_signal(signal.SIGCONT)
+            wait_until(lambda: role(cluster.addresses[0]) == "standby", "the first to stand by")
+            assert command("undrain", *cluster.target).returncode == 0
+            assert rows(cluster.run("SELECT 1")) == ["1"]
+            second.terminate()
+            wait_until(lambda: role(cluster.addresses[0]) == "active", "the second takeover")
+            assert rows(cluster.run("SELECT 1")) == ["1"]

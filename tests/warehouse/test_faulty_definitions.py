@@ -1,0 +1,100 @@
+"""An error never becomes fewer rows of a listing, or an old definition."""
+
+import threading
+from contextlib import contextmanager
+
+from harness.command_line import SMALL, alone, both, rows
+from harness.open_bugs import open_bug
+from harness.samples import write_to
+from harness.site import Site, sql
+
+
+def write_after_an_edit(folder, edit, statement):
+    """The catalog's rate is 10, until `edit` changes the file. Runs the statement after that."""
+    (catalog := folder / "catalog.sql").write_text("CREATE VIEW rate AS SELECT 10 AS percent;")
+    with Site(folder) as cluster:
+        cluster.coordinator("--catalog", catalog)
+        cluster.workers(1, *SMALL)
+        assert sql(cluster, "FROM rate") == ["10"]
+        edit(catalog)
+        return cluster.run(statement)
+
+
+@open_bug("wrong")
+def test_a_job_does_not_commit_from_a_catalog_that_has_been_replaced(tmp_path):
+    """An edit of --catalog changes a view, and has a typo in another. A COPY commits the old view's rows, and exits
+    with 0 and a note. Cause: `current` in coordinator/src/planning/catalog.rs falls back on the old text for every
+    job.
+    """
+    for folder, has_typo in both(tmp_path):
+        text = (
+            f"CREATE VIEW rate AS SELECT 20 AS percent; "
+            f"CREATE VIEW other AS {'SELEKT' if has_typo else 'SELECT'} 1 AS n;"
+        )
+        done = write_after_an_edit(
+            folder, lambda catalog: catalog.write_text(text), write_to("FROM rate", "'./report'")
+        )
+        assert has_typo and done.returncode != 0 or rows(alone(folder, "FROM './report'")) == ["20"], done.stderr
+
+
+@contextmanager
+def outage(folder, statements, errs):
+    """The warehouse and `--state` are in folders. The bucket answers 500 for 45 s."""
+    with Site(folder) as cluster:
+        cluster.s3("bucket/input")
+        (folder / "s3/bucket/input/hubs.csv").write_text("hub,city\n1,Leeds\n")
+        cluster.coordinator("--warehouse", folder / "warehouse")
+        cluster.workers(1, "--memory", "1GiB")
+        assert [cluster.run(it).returncode for it in statements] == [0] * len(statements)
+        cluster.store.misbehave(fail=int(errs))
+        (healing := threading.Timer(45, cluster.store.misbehave)).start()
+        try:
+            yield cluster
+        finally:
+            healing.cancel()
+
+
+@open_bug("wrong")
+def test_an_outage_of_a_store_takes_no_rows_from_information_schema(tmp_path):
+    """While a store errs for some 10 to 30 s, a SELECT of `information_schema.columns` exits with 0, and lacks all rows
+    of a registered CSV table. Cause: `Reader::list` in sql/src/warehouse/browse.rs drops every error of
+    `columns_of`, a passing one too.
+    """
+    register = ["CREATE TABLE hubs USING CSV LOCATION 's3://bucket/input/hubs.csv'"]
+    for folder, errs in both(tmp_path):
+        with outage(folder, register, errs) as cluster:
+            done = cluster.run(
+                "SELECT column_name FROM information_schema.columns WHERE table_name = 'hubs' ORDER BY 1"
+            )
+            assert errs and done.returncode != 0 or rows(done) == ["city", "hub"], f"outage: {errs}"
+
+
+def columns_in_an_outage(folder, *statements):
+    """The columns that `information_schema` gives for `it`: while its store is well, and while that errs for 40 s."""
+    with Site(folder) as cluster:
+        cluster.s3("store")
+        cluster.coordinator("--warehouse", folder / "warehouse")
+        cluster.workers(1, "--memory", "512MiB")
+        query = "select column_name from information_schema.columns where table_name = 'it' order by 1"
+        calm = sql(cluster, *statements, query)
+        cluster.store.misbehave(fail=1)
+        (healing := threading.Timer(40, cluster.store.misbehave)).start()
+        done = cluster.run(query)
+        healing.cancel()
+        return calm, "refused" if done.returncode else rows(done)
+
+
+@open_bug("wrong")
+def test_information_schema_lists_a_views_columns_although_its_store_errs(tmp_path):
+    """While a store answers 500 for 40 s, `information_schema.columns` has no rows for a view of it, and exits with 0.
+    DESCRIBE waits, and so does the same query for a Delta table. Reader::list (crates/sql/src/warehouse/browse.rs)
+    drops any error of columns_of.
+    """
+    calm, troubled = columns_in_an_outage(
+        tmp_path,
+        "copy (select 1 as a, 2 as b) to 's3://store/t' stored as delta",
+        "create table t location 's3://store/t'",
+        "create view it as from t",
+    )
+    assert calm == ["a", "b"]
+    assert troubled in (["a", "b"], "refused")

@@ -1,0 +1,113 @@
+"""A cluster tells its warehouse from a copy, and from a bare mount point."""
+
+import subprocess
+from contextlib import suppress
+
+import pytest
+from faults.mounts import unmounted
+from harness.command_line import in_warehouse, made, rows, shell
+from harness.open_bugs import open_bug
+from harness.samples import TWO_ROWS
+from harness.site import sql, warehouse
+from harness.users import Shared
+
+
+def finish_in(folder, new_place, statement, query):
+    """Stops a cluster with one job queued, copies its warehouse, and starts it on `new_place`. Returns the job's
+    exit code and the query's rows.
+    """
+    with Shared(folder) as cluster:
+        cluster.up(warehouse="output/old").do("ada", TWO_ROWS, "GRANT INSERT ON t TO bo")
+        cluster.stop_workers()
+        client = cluster.submit("queued", statement)
+        cluster.wait_for("queued", "queued", "running")
+        cluster.down()
+        shell(folder, "cp -a output/old output/new")
+        cluster.up(warehouse=f"output/{new_place}")
+        return client.wait(110), cluster.do("ada", query)
+
+
+@open_bug("loss")
+def test_a_queued_insert_follows_a_warehouse_that_was_copied_to_a_new_place(tmp_path):
+    """A cluster is stopped, and started on a copy of its warehouse. A queued INSERT commits to the abandoned original,
+    and exits with 0. The cluster's table never gets the rows, and the id goes on giving 0. After `mv` the job is
+    `unknown` instead: `cancel` gives 75, and `drain` waits for it. `Destination::location` in
+    crates/tables/src/output/mod.rs is logged as an absolute URL, and `Driver::run` resumes it without comparing it
+    with `--warehouse`.
+    """
+    for place in ["old", "new"]:
+        code, ids = finish_in(tmp_path / place, place, "INSERT INTO t VALUES (3, 30)", "SELECT id FROM t ORDER BY id")
+        assert code != 0 or ids == ["1", "2", "3"], place
+
+
+def append_without_mount(folder, volume, is_absent, statement, query):
+    """Appends twice, the second time while `volume` may be a bare mount point. Returns that exit code, and the rows
+    once it is back.
+    """
+    with Shared(folder) as cluster:
+        rows(cluster.up().by("ada", statement.format(1), "--job-id", "monday"))
+        if is_absent:
+            shell(folder, f"mv {volume} unmounted && mkdir {volume}")
+        done = cluster.by("ada", statement.format(2), "--job-id", "tuesday")
+        if is_absent:
+            shell(folder, f"mv {volume} hidden-under-the-mount && mv unmounted {volume}")
+        return done.returncode, cluster.do("ada", query)
+
+
+@open_bug("loss")
+def test_a_running_cluster_makes_no_second_catalog_on_a_bare_mount_point(tmp_path):
+    """While the warehouse's volume is not mounted, CREATE OR APPEND makes a new catalog on the bare mount point, and
+    exits with 0. Once the volume is back the rows are hidden, and the id still gives 0. The coordinator had read
+    the true catalog a moment before. `Warehouse::read_afresh` in crates/warehouse/src/snapshot.rs takes a missing
+    `_catalog/` for a new warehouse.
+    """
+    for is_absent in [False, True]:
+        code, days = append_without_mount(
+            tmp_path / str(is_absent),
+            "warehouse",
+            is_absent,
+            "CREATE OR APPEND TABLE days AS SELECT {} AS day",
+            "FROM days ORDER BY day",
+        )
+        assert code != 0 or days == ["1", "2"], is_absent
+
+
+@open_bug("loss")
+def test_a_statement_on_a_copied_warehouse_leaves_the_original_alone(tmp_path):
+    """A table that lies in the warehouse's folder is registered, and the warehouse is copied whole. A DELETE on the
+    copy empties the original. After a move the table cannot be read. `define_in` in
+    crates/sql/src/warehouse/change.rs stores an absolute location, also for a place inside the warehouse.
+    """
+    made_by_name = ["CREATE TABLE t AS SELECT 1 AS id"]
+    registered = [
+        "COPY (SELECT 1 AS id) TO 'warehouse/daily' STORED AS DELTA",
+        "CREATE TABLE t LOCATION 'warehouse/daily'",
+    ]
+    for name, statements in [("named", made_by_name), ("registered", registered)]:
+        folder = made(tmp_path / name)
+        if all(in_warehouse(folder, statement).returncode == 0 for statement in statements):
+            shell(folder, "cp -a warehouse staging")
+            in_warehouse(folder, "DELETE FROM t", warehouse="staging")
+            assert rows(in_warehouse(folder, "FROM t")) == ["1"], name
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with warehouse(tmp_path, workers=2) as cluster:
+        yield cluster
+
+
+@open_bug("loss")
+def test_a_coordinator_begins_no_new_warehouse_on_a_bare_mount_point(cluster):
+    """The warehouse's volume is unmounted under a running cluster. CREATE OR APPEND exits with 0, and its rows are gone
+    once it is back. Warehouse::read (crates/warehouse/src/snapshot.rs) takes a catalog that has vanished for one
+    that was never made, although it has just read it. The job then makes a second catalog and table on the mount
+    point.
+    """
+    sql(cluster, "create or append table t as select 1 as n", "create or append table t as select 2 as n")
+    assert sql(cluster, "from t order by n") == ["1", "2"]
+    with unmounted(cluster.folder / "warehouse"):
+        client = cluster.submit("third", "create or append table t as select 3 as n")
+        with suppress(subprocess.TimeoutExpired):
+            client.wait(15)
+    assert (client.wait(60) == 0) == ("3" in sql(cluster, "from t"))
