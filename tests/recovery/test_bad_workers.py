@@ -859,7 +859,7 @@ def test_a_worker_that_was_short_of_threads_keeps_its_slot(tmp_path):
 def test_a_worker_that_waits_for_a_route_ends_when_it_is_told_to_drain(tmp_path):
     command = [REWEAVE, "worker", "--listen", "0.0.0.0:0", "--worker-token", "secret", "--dir", tmp_path / "w"]
     # No address of IPv6 can be reached from a socket of IPv4, and this asks no name server.
-    with Process([*command, "--coordinator", "[::1]:7420"], tmp_path / "worker.log") as worker:
+    with Process([*command, "--insecure", "--coordinator", "[::1]:7420"], tmp_path / "worker.log") as worker:
         worker.wait_until(lambda: "waiting for a route" in worker.output(), "it to wait")
         worker.signal(signal.SIGTERM)
         assert worker.wait(20) == 0

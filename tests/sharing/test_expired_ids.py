@@ -8,7 +8,6 @@ from contextlib import suppress
 
 from faults.gateway import through_gateway
 from harness.command_line import both, rows
-from harness.open_bugs import open_bug
 from harness.site import Site, wait_until
 from harness.users import Shared
 
@@ -70,12 +69,7 @@ def reuse_expired_id(folder, is_late, user, query):
         return rows(fetch(user, query))
 
 
-@open_bug("security")
 def test_a_user_who_takes_an_expired_id_does_not_get_its_former_owners_rows(tmp_path):
-    """The store answers one read of a result late, just as `--retention` ends. Another user's later job with that id is
-    given the first user's rows. `History::parts` in crates/coordinator/src/jobs/history.rs puts the late list into
-    `recent_parts` after `expire` has cleared it. That cache goes by the id alone, and `add` does not clear it.
-    """
     for is_late in [False, True]:
         assert reuse_expired_id(tmp_path / str(is_late), is_late, "bo", "SELECT 7 AS own") == ["7"], is_late
 
@@ -122,13 +116,7 @@ def rows_of_the_next_job(folder, is_slow, first, second, server=(), first_flags=
             return rows(cluster.run(second, "--job-id", "total", *second_flags))
 
 
-@open_bug("wrong")
 def test_an_id_that_is_used_again_after_its_retention_gives_its_own_rows(tmp_path):
-    """A SELECT exits with 0 and prints the rows of an earlier, different query that had its id. It takes one slow
-    answer of the store, to a client that fetches the earlier rows just as their job expires. Cause:
-    `History::parts` in coordinator/src/jobs/history.rs puts what it has read into `recent_parts` after `expire` has
-    cleared that, and `add` does not clear it for the id's next job.
-    """
     for folder, is_slow in both(tmp_path):
         assert rows_of_the_next_job(folder, is_slow, "SELECT 'monday' AS day", "SELECT 'tuesday' AS day") == [
             "tuesday"

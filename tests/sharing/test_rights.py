@@ -3,17 +3,12 @@
 import time
 
 from harness.command_line import SMALL, both
-from harness.open_bugs import open_bug
 from harness.samples import TWO_ROWS, write_to
 from harness.site import sql, wait_until_prepared
 from harness.users import TOKENS, Shared, SharedFiles, as_bob, with_users
 
 
-@open_bug("security")
 def test_a_user_does_not_replace_the_file_of_anothers_registered_table(tmp_path):
-    """A user with no grant replaces all rows of an admin's registered table, by an export to its file. Cause:
-    `check_write` in warehouse/src/rights.rs knows only the locations of Delta tables.
-    """
     for folder, is_in_table in both(tmp_path):
         with SharedFiles(folder) as cluster:
             cluster.up()
@@ -35,11 +30,7 @@ def lines_of(file):
     )
 
 
-@open_bug("security")
 def test_a_user_cannot_read_the_users_file(tmp_path):
-    """With the users file inside a prefix, a user reads the admin's token with a query. The coordinator only logs a
-    warning. Cause: the start of the coordinator, in coordinator/src/process.rs, warns and refuses nothing.
-    """
     for folder, is_inside in both(tmp_path):
         with SharedFiles(folder) as cluster:
             cluster.write_users(users := "files/users" if is_inside else "users", *TOKENS)
@@ -47,11 +38,7 @@ def test_a_user_cannot_read_the_users_file(tmp_path):
                 assert TOKENS["root"] not in cluster.by("bo", lines_of(users)).stdout
 
 
-@open_bug("security")
 def test_a_token_that_is_struck_from_the_users_file_stops_working(tmp_path):
-    """Ten seconds after a user is struck from the users file, their token still reads and writes. Cause: `read_users`
-    in protocol/src/security.rs runs only at the start.
-    """
     for folder, is_struck_later in both(tmp_path):
         with SharedFiles(folder) as cluster:
             cluster.write_users("users", "root", *["bo"] * is_struck_later)
@@ -64,11 +51,7 @@ def test_a_token_that_is_struck_from_the_users_file_stops_working(tmp_path):
             ] == [2, 2]
 
 
-@open_bug("security")
 def test_a_job_does_not_commit_after_its_grant_was_revoked(tmp_path):
-    """A DELETE waits for a worker. The owner revokes the grant, and that is confirmed. The DELETE then empties the
-    table. Cause: `check_write` in warehouse/src/rights.rs runs only as the job is prepared.
-    """
     for folder, is_queued_first in both(tmp_path):
         with SharedFiles(folder) as cluster, SharedFiles(folder / "idle") as idle:
             cluster.up()
@@ -84,12 +67,7 @@ def test_a_job_does_not_commit_after_its_grant_was_revoked(tmp_path):
             assert cluster.do("ada", "FROM t") == ["1"]
 
 
-@open_bug("security")
 def test_a_cluster_without_the_warehouse_respects_a_tables_owner(tmp_path):
-    """A user with no grant overwrites another's named table, from a cluster with the same users and no --warehouse.
-    Cause: only the catalog names the owner, and `check_write` in warehouse/src/rights.rs runs only where there is
-    one.
-    """
     for folder, lacks_warehouse in both(tmp_path):
         with SharedFiles(folder) as cluster, SharedFiles(folder / "other") as other:
             cluster.up()
@@ -101,14 +79,7 @@ def test_a_cluster_without_the_warehouse_respects_a_tables_owner(tmp_path):
             assert cluster.do("ada", "FROM t") == ["1"]
 
 
-@open_bug("security")
 def test_a_merge_with_only_the_insert_grant_changes_no_row(tmp_path):
-    """A user who has been granted only INSERT overwrites another's rows, with a MERGE whose one clause is an INSERT.
-    `merge` in crates/sql/src/edits.rs takes the needed grants from the clauses' verbs, and pastes the user's tokens
-    into the query that picks each row's clause. `Words::until` counts brackets by itself, and `OPERATOR(()` has one
-    that the parser does not count. So the condition leaves its CASE, and matched rows take the INSERT clause.
-    Nothing checks that an INSERT has no place.
-    """
     merge = """CREATE FUNCTION yes(x INT) RETURNS BOOLEAN RETURN true;
                MERGE INTO t USING (SELECT 1 AS k) AS s ON t.id = s.k WHEN NOT MATCHED AND {}
                    THEN INSERT VALUES (1, 0)"""
@@ -123,13 +94,7 @@ def test_a_merge_with_only_the_insert_grant_changes_no_row(tmp_path):
             assert cluster.do("ada", "FROM t ORDER BY id") == ["1,10", "2,20"], condition
 
 
-@open_bug("security")
 def test_a_table_that_is_registered_using_deltatable_has_its_owner(tmp_path):
-    """Any user can delete the rows of a table that an admin has registered with USING DELTATABLE. SHOW GRANTS names
-    only her. create_table (crates/sql/src/warehouse/ddl.rs) knows only the spelling DELTA, and Format::from_str
-    (crates/tables/src/file.rs) knows both. So the entry gets no `location`, and check_write (rights.rs) passes it
-    over.
-    """
     with with_users(tmp_path) as cluster:
         for spelling in "delta", "deltatable":
             sql(cluster, f"copy (select 1 as n) to 'data/{spelling}' stored as delta")

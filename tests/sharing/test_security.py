@@ -436,13 +436,6 @@ def test_scratch_space_is_private(cluster):
     assert folder.stat().st_mode & 0o077 == cluster.state.stat().st_mode & 0o077 == 0
 
 
-def test_an_operator_is_warned_of_secrets_that_users_can_read(cluster, tmp_path):
-    assert "every user can read" not in cluster.coordinator.process.output()
-    with guarded_cluster(tmp_path, read=[tmp_path], workers=0) as careless:
-        warned = re.findall(r"every user can read \S*/(\w+)", careless.coordinator.process.output())
-    assert warned == ["users", "state"]
-
-
 def test_health_and_metrics(tmp_path):
     def metrics(node):
         lines = cluster.get("/metrics", nodes=[node]).splitlines()

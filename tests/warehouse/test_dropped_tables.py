@@ -5,7 +5,6 @@ import csv
 from faults.clocks import backdate_files, days_ago, wrong_clock
 from faults.gateway import Bucket
 from harness.command_line import SMALL, alone, both, in_warehouse, made, rows, shell
-from harness.open_bugs import open_bug
 from harness.samples import TWO_ROWS, WAREHOUSE
 from harness.site import Site, sql, wait_until_prepared
 
@@ -23,11 +22,7 @@ def insert_during(folder, *statements):
         return job.wait(60), sql(cluster, "FROM t ORDER BY n")
 
 
-@open_bug("loss")
 def test_an_insert_is_not_confirmed_into_a_dropped_table(tmp_path):
-    """A table is dropped and made anew while an INSERT waits. The INSERT then exits with 0, and no named table has its
-    row. Cause: `check_commit` in delta/src/commit/pending.rs does not read the catalog again.
-    """
     for folder, is_dropped in both(tmp_path):
         assert insert_during(folder, *["DROP TABLE t", "CREATE TABLE t AS SELECT 1 AS n"] * is_dropped) in [
             (0, ["1", "2"]),
@@ -35,12 +30,7 @@ def test_an_insert_is_not_confirmed_into_a_dropped_table(tmp_path):
         ]
 
 
-@open_bug("promise")
 def test_one_refusal_does_not_keep_a_dropped_table_for_good(tmp_path):
-    """The DROP that is to delete an expired table meets a store that refuses for a moment. The catalog has forgotten
-    the table by then, so no later DROP deletes its rows. Cause: `clean_up` in coordinator/src/jobs/commit.rs is
-    tried once, after the commit.
-    """
     for folder, refuses in both(tmp_path):
         with Bucket(folder) as cluster:
 
@@ -57,13 +47,7 @@ def test_one_refusal_does_not_keep_a_dropped_table_for_good(tmp_path):
             assert list(cluster.lake.glob("w/tables/*/*.parquet")) == []
 
 
-@open_bug("loss")
 def test_a_slow_clock_does_not_cost_a_dropped_table_its_seven_days(tmp_path):
-    """A table is dropped from a machine whose clock is behind. The next DROP, seconds later and on a sound machine,
-    deletes its files. `Snapshot::edit` in crates/warehouse/src/snapshot.rs dates a drop by the later of its own
-    clock and the catalog's previous commit. In a quiet catalog both are old. The seven days shrink by the lesser of
-    the clock's error and the time since that commit.
-    """
     for name, clock in [("right", {}), ("behind", wrong_clock("-8d"))]:
         folder = made(tmp_path / name)
         for statement in [TWO_ROWS, "CREATE VIEW v AS SELECT 1 AS one"]:

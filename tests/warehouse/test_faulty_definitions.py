@@ -4,7 +4,6 @@ import threading
 from contextlib import contextmanager
 
 from harness.command_line import SMALL, alone, both, rows
-from harness.open_bugs import open_bug
 from harness.samples import write_to
 from harness.site import Site, sql
 
@@ -20,12 +19,7 @@ def write_after_an_edit(folder, edit, statement):
         return cluster.run(statement)
 
 
-@open_bug("wrong")
 def test_a_job_does_not_commit_from_a_catalog_that_has_been_replaced(tmp_path):
-    """An edit of --catalog changes a view, and has a typo in another. A COPY commits the old view's rows, and exits
-    with 0 and a note. Cause: `current` in coordinator/src/planning/catalog.rs falls back on the old text for every
-    job.
-    """
     for folder, has_typo in both(tmp_path):
         text = (
             f"CREATE VIEW rate AS SELECT 20 AS percent; "
@@ -54,12 +48,7 @@ def outage(folder, statements, errs):
             healing.cancel()
 
 
-@open_bug("wrong")
 def test_an_outage_of_a_store_takes_no_rows_from_information_schema(tmp_path):
-    """While a store errs for some 10 to 30 s, a SELECT of `information_schema.columns` exits with 0, and lacks all rows
-    of a registered CSV table. Cause: `Reader::list` in sql/src/warehouse/browse.rs drops every error of
-    `columns_of`, a passing one too.
-    """
     register = ["CREATE TABLE hubs USING CSV LOCATION 's3://bucket/input/hubs.csv'"]
     for folder, errs in both(tmp_path):
         with outage(folder, register, errs) as cluster:
@@ -84,12 +73,7 @@ def columns_in_an_outage(folder, *statements):
         return calm, "refused" if done.returncode else rows(done)
 
 
-@open_bug("wrong")
 def test_information_schema_lists_a_views_columns_although_its_store_errs(tmp_path):
-    """While a store answers 500 for 40 s, `information_schema.columns` has no rows for a view of it, and exits with 0.
-    DESCRIBE waits, and so does the same query for a Delta table. Reader::list (crates/sql/src/warehouse/browse.rs)
-    drops any error of columns_of.
-    """
     calm, troubled = columns_in_an_outage(
         tmp_path,
         "copy (select 1 as a, 2 as b) to 's3://store/t' stored as delta",

@@ -6,7 +6,6 @@ from contextlib import suppress
 import pytest
 from faults.mounts import unmounted
 from harness.command_line import in_warehouse, made, rows, shell
-from harness.open_bugs import open_bug
 from harness.samples import TWO_ROWS
 from harness.site import sql, warehouse
 from harness.users import Shared
@@ -27,14 +26,7 @@ def finish_in(folder, new_place, statement, query):
         return client.wait(110), cluster.do("ada", query)
 
 
-@open_bug("loss")
 def test_a_queued_insert_follows_a_warehouse_that_was_copied_to_a_new_place(tmp_path):
-    """A cluster is stopped, and started on a copy of its warehouse. A queued INSERT commits to the abandoned original,
-    and exits with 0. The cluster's table never gets the rows, and the id goes on giving 0. After `mv` the job is
-    `unknown` instead: `cancel` gives 75, and `drain` waits for it. `Destination::location` in
-    crates/tables/src/output/mod.rs is logged as an absolute URL, and `Driver::run` resumes it without comparing it
-    with `--warehouse`.
-    """
     for place in ["old", "new"]:
         code, ids = finish_in(tmp_path / place, place, "INSERT INTO t VALUES (3, 30)", "SELECT id FROM t ORDER BY id")
         assert code != 0 or ids == ["1", "2", "3"], place
@@ -54,13 +46,7 @@ def append_without_mount(folder, volume, is_absent, statement, query):
         return done.returncode, cluster.do("ada", query)
 
 
-@open_bug("loss")
 def test_a_running_cluster_makes_no_second_catalog_on_a_bare_mount_point(tmp_path):
-    """While the warehouse's volume is not mounted, CREATE OR APPEND makes a new catalog on the bare mount point, and
-    exits with 0. Once the volume is back the rows are hidden, and the id still gives 0. The coordinator had read
-    the true catalog a moment before. `Warehouse::read_afresh` in crates/warehouse/src/snapshot.rs takes a missing
-    `_catalog/` for a new warehouse.
-    """
     for is_absent in [False, True]:
         code, days = append_without_mount(
             tmp_path / str(is_absent),
@@ -72,12 +58,7 @@ def test_a_running_cluster_makes_no_second_catalog_on_a_bare_mount_point(tmp_pat
         assert code != 0 or days == ["1", "2"], is_absent
 
 
-@open_bug("loss")
 def test_a_statement_on_a_copied_warehouse_leaves_the_original_alone(tmp_path):
-    """A table that lies in the warehouse's folder is registered, and the warehouse is copied whole. A DELETE on the
-    copy empties the original. After a move the table cannot be read. `define_in` in
-    crates/sql/src/warehouse/change.rs stores an absolute location, also for a place inside the warehouse.
-    """
     made_by_name = ["CREATE TABLE t AS SELECT 1 AS id"]
     registered = [
         "COPY (SELECT 1 AS id) TO 'warehouse/daily' STORED AS DELTA",
@@ -97,13 +78,7 @@ def cluster(tmp_path):
         yield cluster
 
 
-@open_bug("loss")
 def test_a_coordinator_begins_no_new_warehouse_on_a_bare_mount_point(cluster):
-    """The warehouse's volume is unmounted under a running cluster. CREATE OR APPEND exits with 0, and its rows are gone
-    once it is back. Warehouse::read (crates/warehouse/src/snapshot.rs) takes a catalog that has vanished for one
-    that was never made, although it has just read it. The job then makes a second catalog and table on the mount
-    point.
-    """
     sql(cluster, "create or append table t as select 1 as n", "create or append table t as select 2 as n")
     assert sql(cluster, "from t order by n") == ["1", "2"]
     with unmounted(cluster.folder / "warehouse"):

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::UnixStream;
 use tokio::net::unix::{OwnedReadHalf, OwnedWriteHalf};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 
 use crate::buffers::Buffers;
 
@@ -26,7 +26,12 @@ const NO_BUFFER: usize = usize::MAX;
 pub type Receiver<In> = BoxStream<'static, (In, Bytes)>;
 
 /// Sending never waits, and works from any thread. If the other process has ended, only the receiver tells of it.
-pub struct Sender<Out>(mpsc::UnboundedSender<Vec<Bytes>>, Option<Arc<Buffers>>, PhantomData<fn(Out)>);
+pub struct Sender<Out>(mpsc::UnboundedSender<Outgoing>, Option<Arc<Buffers>>, PhantomData<fn(Out)>);
+
+enum Outgoing {
+    Frame(Vec<Bytes>),
+    Flush(oneshot::Sender<()>),
+}
 
 impl<Out> Clone for Sender<Out> {
     fn clone(&self) -> Self {
@@ -50,7 +55,14 @@ impl<Out: Serialize> Sender<Out> {
         let numbers = [message.len(), payload_bytes, buffer.unwrap_or(NO_BUFFER)];
         let header = numbers.iter().flat_map(|&number| (number as u64).to_le_bytes()).collect();
         payload.splice(..0, [header, message.into()]);
-        let _ = self.0.send(payload);
+        let _ = self.0.send(Outgoing::Frame(payload));
+    }
+
+    /// Returns once all that has been sent would outlast this process.
+    pub async fn flush(&self) {
+        let (flushed, done) = oneshot::channel();
+        let _ = self.0.send(Outgoing::Flush(flushed));
+        let _ = done.await;
     }
 
     /// The memory that the shared buffers take. It is not among either process's [private bytes](crate::private_bytes).
@@ -73,8 +85,15 @@ pub(crate) fn open<In: DeserializeOwned + Send + 'static, Out>(
     Ok((Sender(sender, outgoing, PhantomData), stream::unfold((BufReader::new(reader), incoming), next).fuse().boxed()))
 }
 
-async fn write_frames(mut socket: OwnedWriteHalf, mut frames: mpsc::UnboundedReceiver<Vec<Bytes>>) -> io::Result<()> {
-    while let Some(pieces) = frames.recv().await {
+async fn write_frames(mut socket: OwnedWriteHalf, mut frames: mpsc::UnboundedReceiver<Outgoing>) -> io::Result<()> {
+    while let Some(next) = frames.recv().await {
+        let pieces = match next {
+            Outgoing::Frame(pieces) => pieces,
+            Outgoing::Flush(flushed) => {
+                let _ = flushed.send(());
+                continue;
+            }
+        };
         let mut slices: Vec<IoSlice> = pieces.iter().map(|piece| IoSlice::new(piece)).collect();
         let mut unwritten = &mut slices[..];
         while !unwritten.is_empty() {

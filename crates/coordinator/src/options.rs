@@ -10,7 +10,11 @@ use clap::{Args, FromArgMatches};
 use humantime::parse_duration;
 use reweave_protocol::Security;
 use reweave_scheduler::Copies;
-use reweave_storage::{StorageOptions, parse_unambiguous, show_location};
+use reweave_storage::{StorageOptions, parse_location, parse_unambiguous, show_location};
+use reweave_warehouse::Warehouse;
+use url::Url;
+
+use crate::process::STATE_FOLDERS;
 
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7420";
 
@@ -116,9 +120,17 @@ pub struct PlannerOptions {
     pub storage: StorageOptions,
     #[arg(long)]
     pub warehouse: Option<String>,
+    #[arg(long)]
+    pub state: Option<String>,
 }
 
 impl PlannerOptions {
+    pub(crate) fn open_warehouse(&self) -> anyhow::Result<Option<Warehouse>> {
+        let [warehouse, state] = [&self.warehouse, &self.state].map(|it| it.as_deref().map(parse_location).transpose());
+        let state = state?;
+        Ok(warehouse?.map(|location| Warehouse::of_cluster(location, state)))
+    }
+
     /// What a process may hold in all. Listing millions of files takes this much.
     pub fn most_bytes(&self) -> u64 {
         16 * self.limits.planning_memory.as_u64()
@@ -128,7 +140,8 @@ impl PlannerOptions {
         let memory = format!("--planning-memory={}", self.limits.planning_memory.as_u64());
         let time = format!("--planning-time={}ms", self.limits.planning_time.as_millis());
         let warehouse = self.warehouse.iter().map(|location| format!("--warehouse={location}")).collect();
-        [vec![memory, time], warehouse, self.storage.to_args()].concat()
+        let state = self.state.iter().map(|location| format!("--state={location}")).collect();
+        [vec![memory, time], warehouse, state, self.storage.to_args()].concat()
     }
 }
 
@@ -169,8 +182,23 @@ impl Options {
         Ok(())
     }
 
+    pub(crate) fn admits_plain_users(&self) -> bool {
+        self.security.insecure || !(self.storage.allow_read.is_empty() && self.storage.allow_write.is_empty())
+    }
+
+    /// Closes the coordinator's own files to scripts. Of `--state` those are only our folders, since it may be in other use too.
+    pub(crate) fn keep_private(&mut self, state: &Url) {
+        self.storage.keep_files_private(self.security.files().chain(self.catalog.as_deref()));
+        self.storage.private.extend(STATE_FOLDERS.map(|folder| format!("{}/{folder}", show_location(state))));
+    }
+
     pub(crate) fn for_planners(&self) -> PlannerOptions {
-        PlannerOptions { limits: self.planning, storage: self.storage.clone(), warehouse: self.warehouse.clone() }
+        PlannerOptions {
+            limits: self.planning,
+            storage: self.storage.clone(),
+            warehouse: self.warehouse.clone(),
+            state: self.state.clone(),
+        }
     }
 
     pub(crate) fn scheduler_config(&self) -> reweave_scheduler::Config {

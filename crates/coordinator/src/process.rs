@@ -15,6 +15,7 @@ use object_store::memory::InMemory;
 use parking_lot::Mutex;
 use reweave_protocol::Gate;
 use reweave_storage::{Access, Overflow, Stores, parse_location, show_location};
+use reweave_warehouse::{IDENTITY_FOLDER, Warehouse};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -44,6 +45,7 @@ pub struct Process {
     pub gate: Gate,
     pub stores: Arc<Stores>,
     pub catalog: CatalogFile,
+    pub warehouse: Option<Warehouse>,
     pub planners: Planners,
     /// What `--state` names.
     pub location: Url,
@@ -82,14 +84,12 @@ pub struct Process {
 
 impl Process {
     pub fn new(mut options: Options, gate: Gate, address: SocketAddr) -> Result<Self> {
-        let is_confined = !(options.storage.allow_read.is_empty() && options.storage.allow_write.is_empty());
         ensure!(
-            is_confined || options.security.insecure || !gate.has_plain_users(),
-            "any user could read any file, even the others' tokens: give --allow-read and --allow-write, or --insecure"
+            options.admits_plain_users() || !gate.has_plain_users(),
+            "any user could read and write any file that this process can: give --allow-read and --allow-write, or --insecure"
         );
         let catalog = CatalogFile::open(options.catalog.clone())?;
         options.settle_warehouse()?;
-        let stores = Stores::new(&options.storage)?;
         let location = options.state.as_deref().context("give --state: a folder or s3:// location for the job log")?;
         let location = parse_location(location)?;
         if location.scheme() == "file"
@@ -102,12 +102,11 @@ impl Process {
                 tracing::warn!("other users of the machine may be able to read --state: {error}");
             }
         }
-        let users_file = options.security.users.iter().filter_map(|file| parse_location(file.to_str()?).ok());
-        for private in users_file.chain([location.clone()]).filter(|_| gate.has_plain_users()) {
-            if stores.open(&private, Access::Read).is_ok() {
-                tracing::warn!("every user can read {private}: move it outside --allow-read and --allow-write");
-            }
+        // A cluster for one client has no secret from that client.
+        if !options.throwaway {
+            options.keep_private(&location);
         }
+        let stores = Stores::new(&options.storage)?;
         let (store, root) = stores.open(&location, Access::Internal)?;
         let rows = Folder { store, root };
         let state =
@@ -122,6 +121,7 @@ impl Process {
         let uploads = Overflow::open(&stores, &show_location(&uploads_location))?.folder("uploads");
         guard_logs(options.for_planners());
         Ok(Self {
+            warehouse: options.for_planners().open_warehouse()?,
             planners: Planners::new(options.for_planners()),
             room: Room::new(location.to_file_path().ok().filter(|_| !location.has_host()), options.throwaway),
             file_lists: FileLists::new(options.planning.planning_memory.as_u64()),
@@ -190,8 +190,18 @@ impl Process {
     }
 }
 
-pub const STATE_FOLDERS: [&str; 9] =
-    ["log", "log-copy", "snapshots", "snapshots-copy", "jobs", "jobs-copy", "events", "results", "rows"];
+pub const STATE_FOLDERS: [&str; 10] = [
+    "log",
+    "log-copy",
+    "snapshots",
+    "snapshots-copy",
+    "jobs",
+    "jobs-copy",
+    "events",
+    "results",
+    "rows",
+    IDENTITY_FOLDER,
+];
 
 /// Closes `--state` to the machine's other users. If it is in other use too, only our folders in it are closed.
 fn make_private(state: &Path) -> io::Result<()> {

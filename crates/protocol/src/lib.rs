@@ -13,11 +13,13 @@ mod security;
 mod strangers;
 #[cfg(test)]
 mod tests;
+mod users;
 
 pub use client::Client;
 pub use listener::Listener;
-pub use security::{Gate, Security, Stream, User};
+pub use security::{Gate, Security, Stream};
 pub use strangers::{Stranger, Strangers};
+pub use users::User;
 
 /// Checks a flag's `host:port`, which would otherwise be retried as if its server were down.
 pub fn parse_address(text: &str) -> Result<String, &'static str> {

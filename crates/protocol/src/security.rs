@@ -7,7 +7,7 @@ use std::fmt;
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -19,10 +19,11 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
-use crate::api::{Problem, ProblemKind};
+use crate::users::{User, UsersFile};
 
 /// How often the certificates are read again, while connections are being made.
 const TLS_READ_INTERVAL: Duration = Duration::from_secs(1);
+const USERS_READ_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A connection, in the clear or under TLS.
 pub type Stream = Either<TcpStream, Box<TlsStream<TcpStream>>>;
@@ -51,7 +52,7 @@ pub struct Security {
     // This saves setting up tokens, and has no gain to measure. It is off because whoever reaches the port can then
     // read and write as the cluster's user. Turn it on only where every user of the machine and of its network is
     // trusted. See journal/bugs/other-users-of-the-machine.md.
-    /// Even without credentials, listen beyond loopback and serve the other users of this machine
+    /// Even without credentials or a certificate, listen beyond loopback and serve the other users of this machine
     #[arg(long, env = "REWEAVE_INSECURE", value_parser = parse_switch)]
     pub insecure: bool,
 }
@@ -72,6 +73,11 @@ impl Security {
         settings.into_iter().filter_map(|(name, value)| Some((name, value?))).collect()
     }
 
+    /// Whoever could read or replace one of these could pass for another.
+    pub fn files(&self) -> impl Iterator<Item = &Path> {
+        [&self.users, &self.tls_key, &self.tls_cert, &self.tls_ca].into_iter().filter_map(Option::as_deref)
+    }
+
     /// Reads the files that the settings name.
     pub fn load(&self) -> anyhow::Result<Gate> {
         ensure!(
@@ -79,8 +85,8 @@ impl Security {
             "the worker token must be printable ASCII, unspaced"
         );
         let tls = Arc::new(Mutex::new(self.load_tls()?));
-        let users = self.users.as_deref().map(read_users).transpose()?;
-        Ok(Gate { settings: Arc::new(self.clone()), users: users.map(Arc::from), tls })
+        let users = self.users.as_deref().map(read_users).transpose()?.unwrap_or_default();
+        Ok(Gate { settings: Arc::new(self.clone()), users: Arc::new(Mutex::new(users)), tls })
     }
 
     fn tls_files(&self) -> Vec<Option<Vec<u8>>> {
@@ -108,43 +114,11 @@ impl fmt::Debug for Security {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct User {
-    pub name: String,
-    /// An admin may fetch the rows of other users' jobs, cancel them and change their priority, and has no limits of
-    /// their own.
-    pub admin: bool,
-    /// The highest priority that this user's jobs may ask for.
-    pub highest_priority: i32,
-}
-
-impl User {
-    /// `rights` are the words after the token in the users file.
-    fn new(name: &str, rights: &[&str]) -> Option<Self> {
-        let (admin, highest_priority) = match rights {
-            [] => (false, 0),
-            ["admin"] => (true, i32::MAX),
-            [right] => (false, right.strip_prefix("priority=")?.parse().ok().filter(|&it| it >= 0)?),
-            _ => return None,
-        };
-        Some(Self { name: name.to_owned(), admin, highest_priority })
-    }
-
-    pub fn check_priority(&self, priority: i32) -> Result<(), Problem> {
-        let Self { name, highest_priority, .. } = self;
-        if priority > *highest_priority {
-            let rule = format!("{name} may ask for priority {highest_priority} at most: an admin can allow more");
-            return Err(Problem::new(ProblemKind::Forbidden, rule));
-        }
-        Ok(())
-    }
-}
-
 /// The loaded [`Security`] settings, which are cheap to clone. The default lets everyone in, in the clear.
 #[derive(Clone, Default)]
 pub struct Gate {
     settings: Arc<Security>,
-    users: Option<Arc<[(User, String)]>>,
+    users: Arc<Mutex<Vec<(User, String)>>>,
     tls: Arc<Mutex<Tls>>,
 }
 
@@ -185,7 +159,7 @@ impl Gate {
 
     /// Refuses a coordinator's listener that strangers could use, as workers or as clients.
     pub fn check_coordinator_listener(&self, address: SocketAddr) -> anyhow::Result<()> {
-        let missing = match (self.worker_token(), &self.users) {
+        let missing = match (self.worker_token(), &self.settings.users) {
             (None, None) => Some("--worker-token and --users"),
             (None, Some(_)) => Some("--worker-token"),
             (Some(_), None) => Some("--users"),
@@ -195,12 +169,17 @@ impl Gate {
     }
 
     fn check_listener(&self, address: SocketAddr, missing: Option<&str>) -> anyhow::Result<()> {
-        if let Some(flags) = missing.filter(|_| !self.settings.insecure && !address.ip().is_loopback()) {
+        let is_exposed = !self.settings.insecure && !address.ip().is_loopback();
+        if let Some(flags) = missing.filter(|_| is_exposed) {
             bail!("anyone who can reach {address} could use it: give {flags}, or --insecure if you trust the network");
         }
         ensure!(
             self.settings.tls_cert.is_some() || !self.uses_tls(),
             "to listen with TLS, give --tls-cert and --tls-key"
+        );
+        ensure!(
+            self.uses_tls() || !is_exposed,
+            "tokens would reach {address} in the clear: give --tls-cert and --tls-key, or --insecure if you trust the network"
         );
         Ok(())
     }
@@ -222,9 +201,11 @@ impl Gate {
 
     /// The user who bears `token`. Without a users file, everyone is one anonymous admin.
     pub fn identify(&self, token: Option<&str>) -> Option<User> {
-        let Some(users) = &self.users else { return User::new("anonymous", &["admin"]) };
+        if self.settings.users.is_none() {
+            return User::new("anonymous", &["admin"]);
+        }
         // Every token is compared, so that the time does not tell which one matched.
-        users
+        self.users()
             .iter()
             .fold(None, |found, (user, expected)| if is_same(expected, token) { Some(user) } else { found })
             .cloned()
@@ -232,7 +213,47 @@ impl Gate {
 
     /// Whether there are users who are not admins.
     pub fn has_plain_users(&self) -> bool {
-        self.users.iter().flat_map(|users| users.iter()).any(|(user, _)| !user.admin)
+        self.users().iter().any(|(user, _)| !user.admin)
+    }
+
+    pub fn is_admin(&self, name: &str) -> bool {
+        self.settings.users.is_none() || self.users().iter().any(|(user, _)| user.admin && user.name == name)
+    }
+
+    fn users(&self) -> MutexGuard<'_, Vec<(User, String)>> {
+        self.users.lock().expect("nobody panics with this lock")
+    }
+
+    /// Keeps the users as their file has them, for as long as it is awaited. While that cannot be read, they stay as they are.
+    pub async fn follow_users(self, admits_plain_users: bool) {
+        // A pipe can be read only once.
+        let Some(path) = self.settings.users.as_deref().filter(|path| path.is_file()) else { return };
+        let (mut last, mut in_force) = (None, None);
+        loop {
+            tokio::time::sleep(USERS_READ_INTERVAL).await;
+            let reading = tokio::fs::read(path).await.map_err(|error| error.to_string());
+            // One reading alone may have met a file that was half written.
+            let is_settled = last.replace(reading.clone()) == last;
+            if !is_settled || in_force == last {
+                continue;
+            }
+            match in_force.insert(reading) {
+                Err(error) => {
+                    tracing::error!("the previous users stay in force: cannot read {}: {error}", path.display())
+                }
+                Ok(text) => {
+                    let UsersFile { mut users, faults } = UsersFile::parse(path, &String::from_utf8_lossy(text));
+                    faults.iter().for_each(|fault| tracing::error!("this line admits nobody: {fault}"));
+                    for (user, _) in users.extract_if(.., |(user, _)| !user.admin && !admits_plain_users) {
+                        tracing::error!(
+                            "{} is no admin, and is kept out without --allow-read and --allow-write",
+                            user.name
+                        );
+                    }
+                    *self.users() = users;
+                }
+            }
+        }
     }
 
     pub fn uses_tls(&self) -> bool {
@@ -295,34 +316,15 @@ fn parse_switch(text: &str) -> Result<bool, &'static str> {
 }
 
 /// A token has to fit in an HTTP header.
-fn is_token(text: &str) -> bool {
+pub(crate) fn is_token(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_graphic())
 }
 
+/// At the start there is nobody to keep serving, so any fault is an error.
 fn read_users(path: &Path) -> anyhow::Result<Vec<(User, String)>> {
     let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    let mut users: Vec<(User, String)> = Vec::new();
-    for (line, number) in text.lines().map(str::trim).zip(1..) {
-        if line.is_empty() || line.starts_with('#') {
-            continue;
-        }
-        let entry = match &line.split_whitespace().collect::<Vec<_>>()[..] {
-            [name, token, rights @ ..] if is_token(token) => User::new(name, rights).map(|user| (user, *token)),
-            _ => None,
-        };
-        let Some((user, token)) = entry else {
-            bail!("{}:{number}: expected `name token`, then `admin`, `priority=N` or nothing", path.display())
-        };
-        // Anybody could guess the word that comes second if a template has left the token out.
-        let is_missing = token == "admin" || token.starts_with("priority=") || token.starts_with('#');
-        ensure!(
-            !is_missing,
-            "{}:{number}: a token must not be `admin`, or begin with `priority=` or `#`",
-            path.display()
-        );
-        ensure!(users.iter().all(|(_, taken)| taken != token), "{}:{number}: two users share a token", path.display());
-        users.push((user, token.to_owned()));
-    }
+    let UsersFile { users, faults } = UsersFile::parse(path, &text);
+    ensure!(faults.is_empty(), "{}", faults[0]);
     Ok(users)
 }
 

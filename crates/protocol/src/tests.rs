@@ -186,11 +186,15 @@ fn beyond_loopback_a_listener_needs_credentials_or_consent() {
     let allows = |gate: Gate, address| {
         (gate.check_worker_listener(address).is_ok(), gate.check_coordinator_listener(address).is_ok())
     };
-    let token_only = Security { worker_token: Some("sesame".into()), ..Security::default() };
+    let folder = tempfile::tempdir().unwrap();
+    let token_only = Security { worker_token: Some("sesame".into()), ..self_signed(folder.path(), "reweave") };
+    std::fs::write(folder.path().join("users"), "ada secret").unwrap();
+    let whole = Security { users: Some(folder.path().join("users")), ..token_only.clone() };
     assert_eq!(allows(Gate::default(), local), (true, true));
     assert_eq!(allows(Gate::default(), public), (false, false));
     assert_eq!(allows(token_only.load().unwrap(), public), (true, false));
-    assert_eq!(allows(with_users("ada secret").unwrap(), public), (true, true));
+    assert_eq!(allows(with_users("ada secret").unwrap(), public), (false, false));
+    assert_eq!(allows(whole.load().unwrap(), public), (true, true));
     assert_eq!(allows(Security { insecure: true, ..Security::default() }.load().unwrap(), public), (true, true));
 }
 

@@ -21,6 +21,8 @@ use crate::warehouse::excerpt::Reader;
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     pub(crate) script: Arc<Script>,
+    /// Whether the file has held another text since this was read from it.
+    pub is_outdated: bool,
     pub(crate) warehouse: Option<Arc<Warehouse>>,
     pub(crate) user: User,
     pub(crate) frames: Pinned,
@@ -39,7 +41,7 @@ impl Catalog {
 
     /// With the warehouse behind it, which is changed on behalf of this user.
     pub fn with_warehouse(&self, warehouse: Option<Arc<Warehouse>>, user: User) -> Catalog {
-        Catalog { script: self.script.clone(), warehouse, user, frames: Pinned::new() }
+        Catalog { script: self.script.clone(), is_outdated: self.is_outdated, warehouse, user, frames: Pinned::new() }
     }
 
     /// Adds a data frame that the user has uploaded, for the script that is prepared with this catalog.

@@ -37,6 +37,14 @@ impl From<reweave_storage::Error> for Error {
     }
 }
 
+/// For a listing, which one broken table must not spoil. An outage says nothing of the table, so it stays an error.
+pub(crate) fn unless_broken<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if error.is_transient() => Err(error),
+        outcome => Ok(outcome.ok()),
+    }
+}
+
 /// Returns the end of a message about an unknown `name`, which suggests the most similar known one.
 pub(crate) fn suggest<'a>(name: &str, known: impl IntoIterator<Item = &'a str>) -> String {
     let distance = |other: &&str| levenshtein(&name.to_lowercase(), &other.to_lowercase());

@@ -3,9 +3,11 @@
 //! The limits are for work whose size a script decides. Listing files and reading a table's log grow with the data
 //! instead, so the limits are lifted meanwhile, and start afresh afterwards.
 
-use std::sync::Mutex;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use reweave_child::{limit_cpu_time, limit_this_process, own_private_bytes};
 
 /// It is `None` in a process that has no limits.
@@ -33,6 +35,33 @@ pub(crate) fn restored_for<T>(planning: impl FnOnce() -> T) -> T {
     let planned = planning();
     lift();
     planned
+}
+
+/// The parent's part in steps that a question can do without, should they end the process.
+pub struct Trials {
+    /// The steps that have ended earlier processes.
+    pub fatal: Vec<u64>,
+    /// Returns once the parent is sure to learn that this step has begun, or that the last has ended.
+    pub announce: Box<dyn Fn(Option<u64>) -> BoxFuture<'static, ()> + Send + Sync>,
+}
+
+static TRIALS: Mutex<Option<Arc<Trials>>> = Mutex::new(None);
+
+pub fn hold_trials(trials: Trials) {
+    *TRIALS.lock().expect("nobody panics with this lock") = Some(Arc::new(trials));
+}
+
+/// Runs a step with limits of its own, unless one with the same `input` has ended a process.
+pub(crate) async fn unless_fatal<T>(input: &impl Hash, step: impl Future<Output = T>) -> Option<T> {
+    let Some(trials) = TRIALS.lock().expect("nobody panics with this lock").clone() else { return Some(step.await) };
+    let name = BuildHasherDefault::<DefaultHasher>::default().hash_one(input);
+    if trials.fatal.contains(&name) {
+        return None;
+    }
+    lifted_for((trials.announce)(Some(name))).await;
+    let outcome = step.await;
+    lifted_for((trials.announce)(None)).await;
+    Some(outcome)
 }
 
 fn lift() {

@@ -2,8 +2,10 @@
 
 use std::ops::ControlFlow;
 
-use datafusion::common::{Column, Result, SchemaError, plan_err, schema_err};
+use datafusion::common::{Column, Result, SchemaError, TableReference, plan_err, schema_err};
+use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::IdentNormalizer;
+use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{
     ExcludeSelectItem, Expr, Function, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, Query,
     Select, SetExpr, SetQuantifier, TableFactor, Value, VisitMut, VisitorMut, WildcardAdditionalOptions,
@@ -79,6 +81,27 @@ impl VisitorMut for Each<'_> {
         }
         ControlFlow::Continue(())
     }
+}
+
+/// The tables and views that a statement names. DataFusion's list has the table functions that it calls too.
+pub fn tables_in(statement: &Statement) -> Vec<TableReference> {
+    struct EraseFunctions;
+    impl VisitorMut for EraseFunctions {
+        type Break = ();
+
+        fn pre_visit_table_factor(&mut self, table: &mut TableFactor) -> ControlFlow<()> {
+            if let TableFactor::Table { name, args: Some(_), .. } = table {
+                *name = Ident::new("").into();
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let mut statement = statement.clone();
+    if let Statement::Statement(sql) = &mut statement {
+        let _ = sql.visit(&mut EraseFunctions);
+    }
+    let (names, _) = resolve_table_references(&statement, true).unwrap_or_default();
+    names.into_iter().filter(|name| !name.table().is_empty()).collect()
 }
 
 pub fn take(expr: &mut Expr) -> Expr {

@@ -35,8 +35,8 @@ impl Confined {
     fn checked(&self, prefix: Option<&Path>, list: impl FnOnce() -> Listing) -> Listing {
         match self.check(prefix.unwrap_or(&Path::default())) {
             Ok(()) => {
-                let allowed = self.allowed.clone();
-                list().try_filter(move |file| std::future::ready(!allowed.hides(file.location.as_ref()))).boxed()
+                let Confined { allowed, bucket, .. } = self.clone();
+                list().try_filter(move |file| std::future::ready(!allowed.hides(Some(&bucket), &file.location))).boxed()
             }
             Err(error) => stream::iter([Err(error)]).boxed(),
         }

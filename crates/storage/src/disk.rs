@@ -191,7 +191,7 @@ impl Walk {
     ) -> Result<Option<ObjectMeta>> {
         let name = path.to_str().ok_or_else(|| failure(path, io::Error::other("its name is not valid UTF-8")))?;
         let location = Path::parse(name)?;
-        if self.allowed.hides(location.as_ref()) {
+        if self.allowed.hides(None, &location) {
             return Ok(None);
         }
         let is_passed = self.after.as_ref().is_some_and(|after| location <= *after);

@@ -17,11 +17,13 @@ mod messages;
 mod mounts;
 mod options;
 mod overflow;
+mod private;
 mod reads;
 mod region;
 #[cfg(test)]
 mod tests;
 mod waiting;
+mod wildcards;
 
 use std::sync::Arc;
 
@@ -41,8 +43,10 @@ pub use messages::{describe, is_denial};
 pub use mounts::hung_mount;
 pub use options::StorageOptions;
 pub use overflow::{OVERFLOW_PART_BYTES, Overflow, refuse_link_into_overflow};
+pub use private::WORKER_FOLDER;
 pub use reads::{Reach, read_onto};
 pub use waiting::{observe_waits, wait_for};
+pub use wildcards::{patterns_reached, wildcard};
 
 use buckets::Buckets;
 use confined::Confined;
@@ -138,7 +142,7 @@ impl Stores {
     /// As [`Stores::open`], for a caller whose timeouts must go on while the check of the prefixes waits for a mount.
     pub async fn open_async(&self, url: &Url, access: Access) -> Result<(Arc<dyn ObjectStore>, Path)> {
         let allowed = self.allowed(access);
-        if url.has_host() || !matches!(*allowed, Allowed::Under { .. }) {
+        if url.has_host() || !allowed.minds_links() {
             return self.open(url, access);
         }
         let path = location::path_of(url)?;
@@ -169,6 +173,11 @@ impl Stores {
                 .map_err(object_store::Error::from)?;
         }
         Ok(())
+    }
+
+    /// The prefixes under which scripts may write, unless they may anywhere.
+    pub fn writable_prefixes(&self) -> Option<&[Url]> {
+        if let Allowed::Under { prefixes, .. } = &*self.writable { Some(prefixes) } else { None }
     }
 
     /// The server that requests are being retried on, if any, and why.

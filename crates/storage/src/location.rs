@@ -16,6 +16,7 @@ use url::Url;
 
 use crate::mounts::watched;
 use crate::overflow::{is_in_overflow, refusal};
+use crate::private::{self, Private};
 use crate::{Error, Result};
 
 const AZURE_ACCOUNT: &str = "AZURE_STORAGE_ACCOUNT_NAME";
@@ -174,10 +175,11 @@ pub(crate) fn on_disk(path: &Path) -> PathBuf {
 pub(crate) enum Allowed {
     /// The engine's own access, which alone reaches saved outputs.
     Internal,
-    Everything,
+    AllBut(Private),
     Under {
         prefixes: Vec<Url>,
         verb: &'static str,
+        private: Private,
     },
 }
 
@@ -197,13 +199,29 @@ impl Allowed {
         self.check_where(bucket, path, || resolve_links(&on_disk(path)))
     }
 
+    fn private(&self) -> Option<&Private> {
+        match self {
+            Allowed::Internal => None,
+            Allowed::AllBut(private) | Allowed::Under { private, .. } => Some(private),
+        }
+    }
+
+    /// Whether a check of a path may have to look at the disk.
+    pub fn minds_links(&self) -> bool {
+        matches!(self, Allowed::Under { .. }) || self.private().is_some_and(|private| !private.is_empty())
+    }
+
     /// Whether a listing leaves this out.
-    pub fn hides(&self, path: &str) -> bool {
-        !matches!(self, Allowed::Internal) && is_in_overflow(path)
+    pub fn hides(&self, bucket: Option<&str>, path: &Path) -> bool {
+        self.check_hidden(bucket, path, path.as_ref()).is_err()
     }
 
     fn check_hidden(&self, bucket: Option<&str>, path: &Path, real: &str) -> Result<()> {
-        if self.hides(real) { Err(refusal(&show(bucket, path))) } else { Ok(()) }
+        match self.private() {
+            Some(_) if is_in_overflow(real) => Err(refusal(&show(bucket, path))),
+            Some(private) if private.has(bucket, real) => Err(private::refusal(&show(bucket, path))),
+            _ => Ok(()),
+        }
     }
 
     /// Checks where a file that was opened for `path` really is, since a link may have changed after `path` was checked.
@@ -220,10 +238,12 @@ impl Allowed {
     pub fn hold(&self, place: &std::path::Path, below: impl AsRef<std::path::Path>, path: &Path) -> io::Result<Held> {
         // This opens nothing for reading, so it needs no permission, and does not wait for the writer of a pipe.
         #[cfg(target_os = "linux")]
-        if let Allowed::Under { .. } = self {
+        if self.minds_links() {
             let opened = File::options().read(true).custom_flags(libc::O_PATH).open(place)?;
             if let Ok(real) = name_of(&opened).read_link() {
-                self.check_where(None, path, || Some(real.join(below))).map_err(io::Error::other)?;
+                let real = real.join(below);
+                self.check_hidden(None, path, &real.to_string_lossy()).map_err(io::Error::other)?;
+                self.check_where(None, path, || Some(real)).map_err(io::Error::other)?;
                 return Ok(Held { name: name_of(&opened), _opened: Some(opened) });
             }
         }
@@ -231,7 +251,7 @@ impl Allowed {
     }
 
     fn check_where(&self, bucket: Option<&str>, path: &Path, real: impl FnOnce() -> Option<PathBuf>) -> Result<()> {
-        let Allowed::Under { prefixes, verb } = self else { return Ok(()) };
+        let Allowed::Under { prefixes, verb, .. } = self else { return Ok(()) };
         let listed = || prefixes.iter().map(show_location).reduce(|a, b| format!("{a}, {b}")).unwrap_or("none".into());
         let prefixes = || prefixes.iter().filter(|url| bucket_of(url) == bucket).filter_map(|url| path_of(url).ok());
         let is_allowed = match bucket {
@@ -252,7 +272,7 @@ impl Allowed {
 }
 
 /// Makes calls to a mount, which may hang, without keeping the runtime's few threads from its other tasks.
-fn may_hang<T>(calls: impl FnOnce() -> T) -> T {
+pub(crate) fn may_hang<T>(calls: impl FnOnce() -> T) -> T {
     match Handle::try_current().is_ok_and(|runtime| runtime.runtime_flavor() == RuntimeFlavor::MultiThread) {
         true => tokio::task::block_in_place(calls),
         false => calls(),

@@ -1,11 +1,13 @@
 //! What the operator says about storage. Credentials are not here: they come from the `AWS_*` variables.
 
 use std::collections::HashMap;
+use std::path::{Path, PathBuf};
 
 use url::Url;
 
 use crate::braces::split_outside_braces;
 use crate::location::Allowed;
+use crate::private::{CREDENTIAL_FILES, Private};
 use crate::{Error, Result, expand_braces, parse_location};
 
 /// The key of the endpoint for buckets that have none of their own.
@@ -25,6 +27,10 @@ pub struct StorageOptions {
     /// Lets scripts write, and read, under this folder or S3 prefix
     #[arg(long, env = "REWEAVE_ALLOW_WRITE", value_name = "PREFIX")]
     pub allow_write: Vec<String>,
+
+    /// A location of the server's own, which it passes on to its children
+    #[arg(long, hide = true)]
+    pub private: Vec<String>,
 }
 
 impl StorageOptions {
@@ -32,18 +38,32 @@ impl StorageOptions {
     pub fn to_args(&self) -> Vec<String> {
         [("s3-endpoint", &self.s3_endpoints), ("allow-read", &self.allow_read), ("allow-write", &self.allow_write)]
             .into_iter()
+            .chain([("private", &self.private)])
             .flat_map(|(flag, values)| values.iter().map(move |value| format!("--{flag}={value}")))
             .collect()
     }
 
+    /// Closes these files to scripts, and those that hold a store's credentials.
+    pub fn keep_files_private<'a>(&mut self, files: impl IntoIterator<Item = &'a Path>) {
+        let credentials = CREDENTIAL_FILES.iter().filter_map(std::env::var_os).map(PathBuf::from);
+        for file in files.into_iter().map(Path::to_owned).chain(credentials).filter(|file| file.is_file()) {
+            // A link's target may have another name.
+            let names = [std::path::absolute(&file), file.canonicalize()].into_iter().flatten();
+            self.private.extend(names.map(|name| name.display().to_string()));
+        }
+        self.private.dedup();
+    }
+
     /// What may be read, and what may be written.
     pub(crate) fn allowed(&self) -> Result<(Allowed, Allowed)> {
+        let private = Private::new(&self.private)?;
         if self.allow_read.is_empty() && self.allow_write.is_empty() {
-            return Ok((Allowed::Everything, Allowed::Everything));
+            return Ok((Allowed::AllBut(private.clone()), Allowed::AllBut(private)));
         }
         let writable = prefixes(&self.allow_write)?;
         let readable = [prefixes(&self.allow_read)?, writable.clone()].concat();
-        Ok((Allowed::Under { prefixes: readable, verb: "read" }, Allowed::Under { prefixes: writable, verb: "write" }))
+        let under = |prefixes, verb| Allowed::Under { prefixes, verb, private: private.clone() };
+        Ok((under(readable, "read"), under(writable, "write")))
     }
 
     pub(crate) fn endpoints(&self) -> Result<HashMap<String, String>> {

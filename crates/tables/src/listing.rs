@@ -6,13 +6,12 @@ use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use glob::{MatchOptions, Pattern};
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use reweave_storage::{
     Access, MAX_FILES, NOT_A_FILE, Stores, expand_braces, inode_in, is_hidden, is_named_as_upload, is_transient,
-    list_folder, parse_unambiguous, show_location, url_of,
+    list_folder, parse_unambiguous, patterns_reached, show_location, url_of, wildcard,
 };
 use url::Url;
 
@@ -366,34 +365,4 @@ pub(crate) async fn objects_at(
         Err(object_store::Error::NotFound { .. }) => Ok(None),
         Err(error) => Err(Error::caused(url, &error)),
     }
-}
-
-/// For each number of the patterns, whether the names can match just so many. What is below a match matches too.
-fn patterns_reached(patterns: &[Option<Pattern>], names: &[&str]) -> Vec<bool> {
-    let mut reached = vec![false; patterns.len() + 1];
-    reached[0] = true;
-    for name in names {
-        let before = std::mem::replace(&mut reached, vec![false; patterns.len() + 1]);
-        let mut is_reached = false;
-        for (at, pattern) in patterns.iter().enumerate() {
-            // A `**` may stand for no folder at all.
-            is_reached = before[at] || is_reached && patterns[at - 1].is_none();
-            match pattern {
-                Some(pattern) => reached[at + 1] |= is_reached && pattern.matches_with(name, MatchOptions::new()),
-                None if is_reached => reached[at..=at + 1].fill(true),
-                None => {}
-            }
-        }
-        reached[patterns.len()] |= before[patterns.len()];
-    }
-    reached
-}
-
-/// Returns `None` for `**`.
-fn wildcard(name: &str) -> Option<Pattern> {
-    let mut pattern = name.split('*').map(Pattern::escape).collect::<Vec<_>>().join("*");
-    while pattern.contains("**") {
-        pattern = pattern.replace("**", "*");
-    }
-    (name != "**").then(|| Pattern::new(&pattern).expect("all else is escaped"))
 }

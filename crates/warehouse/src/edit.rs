@@ -9,8 +9,8 @@ use reweave_delta::commit;
 use reweave_delta::log::{Entries, Header};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{DROPPED, RELATIONS, check_format, get, mark_as_catalog, under};
-use crate::{DEFAULT_SCHEMA, Entry, Key, Kind, Privilege, User};
+use crate::entry::{DROPPED, RELATIONS, Texts, check_format, get, mark_as_catalog, under};
+use crate::{DEFAULT_SCHEMA, Entry, Key, Kind, Privilege, User, limits};
 
 type Changes = BTreeMap<String, Option<Entry>>;
 
@@ -22,6 +22,9 @@ pub struct Edit {
     pub(crate) time_ms: i64,
     /// The dropped tables that it forgets, by key. Their folders are deleted once it has committed.
     pub(crate) expired: BTreeMap<String, Option<String>>,
+    /// The same for those whose folders still have files. Each keeps a bare entry, so that a deletion which fails is tried again.
+    #[serde(default)]
+    pub(crate) doomed: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,10 +68,22 @@ impl commit::Edit for Edit {
         check_format(header)
     }
 
-    fn changes(&self, entries: &Entries) -> Result<BTreeMap<String, Option<String>>, String> {
+    fn changes(&self, entries: &Entries, version: u64) -> Result<Texts, String> {
         let encode = |entry: Entry| serde_json::to_string(&entry).expect("plain data always encodes");
-        let changes = self.apply(entries)?.into_iter().map(|(key, entry)| (key, entry.map(encode)));
-        Ok(self.expired.keys().map(|key| (key.clone(), None)).chain(changes).collect())
+        let sign = |entry: Entry| Entry {
+            dropped_version: entry.dropped_ms.map(|_| version),
+            given_by: (!self.user.is_admin && entry.owner != self.user.name).then(|| self.user.name.clone()),
+            ..entry
+        };
+        let mut changes: Texts =
+            self.apply(entries)?.into_iter().map(|(key, it)| (key, it.map(sign).map(encode))).collect();
+        limits::check(entries, &changes, &self.user)?;
+        changes.extend(self.expired.keys().map(|key| (key.clone(), None)));
+        for key in self.doomed.keys() {
+            let bare = get(entries, key)?.map(|entry| Entry { former_keys: Default::default(), ..entry });
+            changes.insert(key.clone(), bare.map(encode));
+        }
+        Ok(changes)
     }
 }
 
@@ -93,7 +108,7 @@ impl Edit {
     }
 
     pub fn expired_folders(&self) -> impl Iterator<Item = &str> {
-        self.expired.values().flatten().map(String::as_str)
+        self.expired.values().flatten().chain(self.doomed.values()).map(String::as_str)
     }
 
     fn apply(&self, entries: &Entries) -> Result<Changes, String> {
@@ -169,6 +184,7 @@ impl Edit {
 
     fn removal(&self, key: &Key, mut entry: Entry) -> impl Iterator<Item = (String, Option<Entry>)> {
         entry.former_keys.insert(key.stored());
+        entry.grants.clear();
         entry.dropped_ms = Some(self.time_ms);
         let kept = entry.is_delta().then(|| (format!("{DROPPED}{}", uuid::Uuid::new_v4().simple()), Some(entry)));
         kept.into_iter().chain([(key.stored(), None)])

@@ -15,6 +15,9 @@ pub(crate) const RELATIONS: &str = "relation/";
 /// A table that has been dropped keeps an entry under this prefix for as long as it keeps its files.
 pub(crate) const DROPPED: &str = "dropped/";
 
+/// The new text of each entry that changes, or none if it is removed.
+pub(crate) type Texts = BTreeMap<String, Option<String>>;
+
 /// Tables and views share their names. No name holds a slash.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Key {
@@ -51,6 +54,10 @@ pub struct Entry {
     /// Where a Delta table is that was only registered.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub location: Option<String>,
+    /// The path from the warehouse to a registered table that lies in it. It overrules the location, so that the table goes
+    /// with a warehouse that is moved or copied.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub inside: Option<String>,
     /// What follows the name in the CREATE of a view, a function or any other external table.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sql: Option<String>,
@@ -61,11 +68,25 @@ pub struct Entry {
     pub former_keys: BTreeSet<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub dropped_ms: Option<i64>,
+    /// The version of the catalog that dropped it, whose file tells when that was by the store's clock.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dropped_version: Option<u64>,
+    /// It counts against the [limit](crate::limits) of the user who handed it over, until its new owner changes it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub given_by: Option<String>,
 }
 
 impl Entry {
     pub fn is_delta(&self) -> bool {
         self.folder.is_some() || self.location.is_some()
+    }
+
+    /// The clauses and the location of a table of plain files. Its SQL ends in the latter, where every quote is doubled.
+    pub fn files(&self) -> Option<(&str, String)> {
+        const START: &str = " LOCATION '";
+        let sql = self.sql.as_ref().filter(|_| self.kind == Kind::Table)?.strip_suffix('\'')?;
+        let mut splits = sql.rmatch_indices(START).map(|(at, _)| (&sql[..at], &sql[at + START.len()..]));
+        splits.find(|(_, rest)| !rest.starts_with('\'')).map(|(clauses, rest)| (clauses, rest.replace("''", "'")))
     }
 }
 
@@ -104,7 +125,7 @@ impl Display for Privilege {
     }
 }
 
-fn decode(key: &str, text: &str) -> Result<Entry, String> {
+pub(crate) fn decode(key: &str, text: &str) -> Result<Entry, String> {
     serde_json::from_str(text).map_err(|error| format!("the catalog's entry {key} is damaged: {error}"))
 }
 

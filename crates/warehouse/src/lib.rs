@@ -7,8 +7,11 @@
 //! |---|---|
 //! | `entry` | The stored format, which docs/warehouse.md promises |
 //! | `edit` | What each statement does to the entries, as a pure function |
+//! | `limits` | How much the catalog may hold |
 //! | `snapshot` | Reads the catalog |
+//! | `identity` | Tells a new warehouse from one that is not mounted |
 //! | `folders` | Where things lie, and the deletion of a table's folder |
+//! | `place` | Which locations are the same, or lie in one another |
 //! | `rights` | Who may write to a location |
 //! | `venue` | Keeps each run to one log, whichever table has its name by now |
 //!
@@ -17,6 +20,9 @@
 mod edit;
 mod entry;
 mod folders;
+mod identity;
+mod limits;
+mod place;
 mod rights;
 mod snapshot;
 mod venue;
@@ -24,6 +30,8 @@ mod venue;
 pub use edit::{Action, Edit, IfExists};
 pub use entry::{DEFAULT_SCHEMA, Entry, Key, Kind, Privilege};
 pub use folders::Root;
-pub use rights::User;
+pub use identity::IDENTITY_FOLDER;
+pub use place::Place;
+pub use rights::{User, Write, refuse_claim};
 pub use snapshot::{Snapshot, Warehouse};
 pub use venue::Run;

@@ -1,11 +1,12 @@
 //! Who may change what. Rows are guarded by their location, so it does not matter by which name or path a script reaches them.
 
+use futures::future::join_all;
 use reweave_delta::{Error, Result};
-use reweave_storage::parse_location;
+use reweave_storage::{Stores, parse_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::{Entry, Key, Privilege, Snapshot};
+use crate::{Entry, Key, Place, Privilege, Snapshot, Warehouse};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct User {
@@ -30,58 +31,137 @@ impl User {
     }
 }
 
-impl Snapshot {
-    /// Refuses a write to a named table that the user may not change, and one to any other place in the warehouse's own folders.
-    pub async fn check_write(&self, user: &User, needs: &[Privilege], location: &Url) -> Result<()> {
-        let (real, tables) = (without_links(location).await, without_links(&self.root.tables()).await);
-        let (folder, mut is_named) = (real.strip_prefix(&tables).and_then(|it| it.strip_suffix('/')), false);
-        for (key, table) in self.relations()? {
-            let is_this = match &table.location {
-                // Every write would otherwise wait for a mount that hangs under any registered table.
-                Some(_) if user.is_admin => false,
-                Some(own) => real.starts_with(&without_links(&parse_location(own)?).await),
-                None => folder.is_some() && table.folder.as_deref() == folder,
-            };
-            if is_this {
-                user.check_has(needs, &key, &table)?;
-                is_named = true;
+/// What a COPY, an export or any other statement is about to change.
+pub struct Write<'a> {
+    pub user: &'a User,
+    pub needs: &'a [Privilege],
+    pub location: &'a Url,
+    /// Those that the new files may have, if the location is a folder.
+    pub endings: &'a [&'a str],
+}
+
+/// A place that the catalog gives to a table.
+struct Holding {
+    key: Key,
+    table: Entry,
+    place: Place,
+}
+
+impl Write<'_> {
+    pub const ANY_ENDING: &'static [&'static str] = &["csv", "json", "parquet"];
+
+    /// Refuses a write to a table that the user may not change, and one to any other place in a warehouse's own folders. That
+    /// need not be the cluster's `own` warehouse. Returns whether the location is that of a Delta table which the latter names.
+    pub async fn check(&self, own: Option<&Snapshot>, stores: &Stores) -> Result<bool> {
+        let place = Place::at(self.location).await;
+        let (is_named, own_root) = match own {
+            Some(own) => (self.check_in(own, &place).await?, Some(Place::at(&own.root.0).await.real)),
+            None => (false, None),
+        };
+        for (root, rest) in place.real.match_indices('/').map(|(at, _)| place.real.split_at(at)) {
+            if !matches!(rest.split('/').nth(1), Some("tables" | "_catalog")) || own_root.as_deref() == Some(root) {
+                continue;
+            }
+            let Ok(root) = parse_location(&format!("{root}/")) else { continue };
+            match Warehouse::at(root).read(stores).await {
+                Ok(other) if other.table_id().is_some() => drop(self.check_in(&other, &place).await?),
+                // Many folders are named `tables`, and a cluster need not be allowed to look beside those.
+                Err(error) if error.is_transient() || rest.split('/').nth(2).is_some_and(is_of_our_making) => {
+                    return Err(error);
+                }
+                _ => {}
             }
         }
-        if is_named { Ok(()) } else { self.check_outside(location).await }
+        Ok(is_named)
+    }
+
+    async fn check_in(&self, catalog: &Snapshot, place: &Place) -> Result<bool> {
+        if let Some(folder) = Place::at(&catalog.root.tables()).await.path_to(place) {
+            let named = catalog.relations()?.into_iter().find(|(_, table)| table.folder.as_deref() == Some(folder));
+            if let Some((key, table)) = named {
+                return self.user.check_has(self.needs, &key, &table).map(|()| true);
+            } else if catalog.folders()?.contains(folder) {
+                return Err(refusal(
+                    self.location,
+                    "its table has been dropped, and this is a folder that the warehouse keeps for itself",
+                ));
+            }
+        }
+        catalog.check_outside(self.location, place).await?;
+        let (mut delta, mut files): (Vec<_>, Vec<_>) =
+            catalog.registered(self.user).await?.into_iter().partition(|it| it.table.is_delta());
+        delta.retain(|it| it.place.holds(place) || it.place.spelled == place.spelled);
+        files.retain(|it| delta.is_empty() && place.with_files(self.endings).any(|file| it.place.matches(&file)));
+        delta.iter().chain(&files).try_for_each(|it| self.user.check_has(self.needs, &it.key, &it.table))?;
+        Ok(!delta.is_empty())
+    }
+}
+
+/// Whether a folder is named as [`crate::Root::new_folder`] names them.
+fn is_of_our_making(folder: &str) -> bool {
+    folder.rsplit('-').next().is_some_and(|end| end.len() == 32 && uuid::Uuid::parse_str(end).is_ok())
+}
+
+fn refusal(location: &Url, problem: &str) -> Error {
+    Error::Script(Error::about(location, problem).to_string())
+}
+
+pub fn refuse_claim(what: &str) -> Error {
+    Error::Script(format!("only an admin may register {what}; to give it a name for reading, make a view of it"))
+}
+
+impl Snapshot {
+    /// The places of the tables that were only registered. No link is followed for an admin, who may write them all.
+    async fn registered(&self, user: &User) -> Result<Vec<Holding>> {
+        let holding = |(key, table): (Key, Entry)| {
+            let location = self.registered_location(&table)?;
+            Some(async move { Holding { key, table, place: Place::of_pattern(&location, !user.is_admin).await } })
+        };
+        Ok(join_all(self.relations()?.into_iter().filter_map(holding)).await)
     }
 
     /// Registering a Delta table keeps all others from writing it, which they could until then.
     pub async fn check_registration(&self, user: &User, location: &Url) -> Result<()> {
         if !user.is_admin {
-            let advice = "to give it a name for reading, make a view of it";
-            return Err(Error::Script(format!("only an admin may register a Delta table; {advice}")));
+            return Err(refuse_claim("a Delta table"));
         }
-        self.check_outside(location).await
+        self.check_outside(location, &Place::at(location).await).await
     }
 
-    async fn check_outside(&self, location: &Url) -> Result<()> {
-        let real = without_links(location).await;
+    /// So does registering other files. Refuses what is another's table, or everybody's. Returns whether the user must also show
+    /// that nobody else exports there.
+    pub async fn check_claim(&self, user: &User, location: &str, stores: &Stores) -> Result<bool> {
+        if user.is_admin {
+            return Ok(false);
+        }
+        let shared = join_all(stores.writable_prefixes().unwrap_or_default().iter().map(Place::unless_hung)).await;
+        let pattern = Place::of_pattern(location, true).await;
+        if stores.writable_prefixes().is_some() && !shared.iter().any(|prefix| pattern.enters(prefix)) {
+            return Ok(false);
+        }
+        let takes_all = |prefix: &Place| {
+            let mut any_file = Write::ANY_ENDING.iter().flat_map(|it| [format!("*.{it}"), format!("*/*.{it}")]);
+            any_file.any(|file| pattern.matches(&prefix.join(&file)))
+        };
+        if shared.iter().any(takes_all) {
+            return Err(refuse_claim("all of a place where everybody writes"));
+        }
+        let mut others = self.registered(user).await?.into_iter().filter(|it| it.table.owner != user.name);
+        match others.find(|it| it.place.matches(&pattern) || pattern.matches(&it.place)) {
+            Some(other) => Err(refuse_claim(&format!("files of {}'s table {}", other.table.owner, other.key))),
+            None => Ok(true),
+        }
+    }
+
+    async fn check_outside(&self, location: &Url, place: &Place) -> Result<()> {
         for own in [self.root.catalog(), self.root.tables()] {
-            let own = without_links(&own).await;
-            if real.starts_with(&own) || own.starts_with(&real) {
+            let own = Place::at(&own).await;
+            if own.holds(place) || place.holds(&own) {
                 let problem =
                     "it overlaps a folder that the warehouse keeps for itself; make a table with CREATE TABLE ... AS";
-                return Err(Error::Script(Error::about(location, problem).to_string()));
+                return Err(refusal(location, problem));
             }
         }
         Ok(())
     }
-}
-
-/// The location as a URL that ends in a slash. The links are resolved in as much of a folder's path as exists.
-async fn without_links(location: &Url) -> String {
-    let mut real = location.clone();
-    let path = location.to_file_path().ok().filter(|_| !location.has_host()).unwrap_or_default();
-    for start in path.ancestors() {
-        if let (Ok(start), Ok(rest)) = (tokio::fs::canonicalize(start).await, path.strip_prefix(start)) {
-            real = Url::from_file_path(start.join(rest)).unwrap_or(real);
-            break;
-        }
-    }
-    format!("{}/", real.as_str().trim_end_matches('/'))
 }

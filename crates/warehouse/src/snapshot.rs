@@ -3,19 +3,21 @@
 //! Invariant: a reading shows every commit that was made before it began. A process keeps its last one, and then asks the store
 //! only whether that version's file is still the same, and whether another follows it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
+use futures::TryStreamExt;
+use futures::future::join_all;
 use object_store::ObjectMeta;
 use parking_lot::Mutex;
 use reweave_delta::commit::Edit as _;
 use reweave_delta::log::{Entries, Log, apply_changes};
 use reweave_delta::{Error, Result};
-use reweave_storage::{Access, Stores, parse_location};
+use reweave_storage::{Access, Stores, parse_location, show_location};
 use url::Url;
 
 use crate::entry::{self, DROPPED, RELATIONS, check_format};
-use crate::{Action, Edit, Entry, Key, Root, User};
+use crate::{Action, Edit, Entry, Key, Place, Root, User, identity};
 
 /// A reading that is more commits behind than this is made afresh, from a checkpoint.
 const MOST_COMMITS_FOLLOWED: usize = 8;
@@ -28,6 +30,8 @@ const MOST_EXPIRED: usize = 32;
 pub struct Warehouse {
     pub root: Root,
     last: Mutex<Option<Snapshot>>,
+    /// The `--state` in which its [identity] is noted.
+    state: Option<Url>,
 }
 
 /// The catalog at one version.
@@ -48,11 +52,20 @@ struct Position {
 
 impl Warehouse {
     pub fn at(location: Url) -> Self {
-        Warehouse { root: Root(location), last: Mutex::default() }
+        Warehouse { root: Root(location), last: Mutex::default(), state: None }
+    }
+
+    pub fn of_cluster(location: Url, state: Option<Url>) -> Self {
+        Warehouse { state, ..Warehouse::at(location) }
+    }
+
+    pub async fn holds(&self, location: &Url) -> bool {
+        location.as_str().starts_with(&format!("{}/", self.root.0))
+            || Place::unless_hung(&self.root.0).await.holds(&Place::unless_hung(location).await)
     }
 
     pub async fn read(&self, stores: &Stores) -> Result<Snapshot> {
-        let (location, last) = (self.root.catalog(), self.last.lock().take());
+        let (location, last) = (self.root.catalog(), self.last.lock().clone());
         let reading = async {
             let log = Log::open(&location, Access::Read, stores).await?;
             if let Some(last) = last
@@ -60,7 +73,16 @@ impl Warehouse {
             {
                 return Ok(newest);
             }
-            self.read_afresh(&log).await
+            let Some(state) = &self.state else { return self.read_afresh(&log).await };
+            let read = async || {
+                let snapshot = self.read_afresh(&log).await?;
+                identity::check(&snapshot, state, stores).await.map(|()| snapshot)
+            };
+            match read().await {
+                // The first statement may have committed between the two readings.
+                Err(Error::InDoubt(_)) => read().await,
+                read => read,
+            }
         };
         let snapshot = stores.watch_mount(&location, reading).await?;
         Ok(self.last.lock().insert(snapshot).clone())
@@ -135,8 +157,30 @@ impl Snapshot {
     pub fn location_of(&self, entry: &Entry) -> Result<Option<Url>> {
         match &entry.folder {
             Some(folder) => self.root.table(folder).map(Some),
-            None => Ok(entry.location.as_deref().map(parse_location).transpose()?),
+            None if entry.is_delta() => {
+                Ok(self.registered_location(entry).as_deref().map(parse_location).transpose()?)
+            }
+            None => Ok(None),
         }
+    }
+
+    /// Where a table is that was only registered. For plain files that may be a pattern.
+    pub fn registered_location(&self, entry: &Entry) -> Option<String> {
+        let inside =
+            entry.inside.as_ref().map(|path| format!("{}/{path}", show_location(&self.root.0).trim_end_matches('/')));
+        inside.or(entry.location.clone()).or_else(|| Some(entry.files()?.1))
+    }
+
+    /// See [`Entry::inside`].
+    pub async fn path_to(&self, location: &str) -> Option<String> {
+        let place = Place::at(&parse_location(location).ok()?).await;
+        Place::at(&self.root.0).await.path_to(&place).map(String::from)
+    }
+
+    /// Where this warehouse has the table that another, of which it may be a copy, made at this location.
+    pub fn counterpart(&self, table: &Url) -> Result<Option<Url>> {
+        let folder = table.path().rsplit_once("/tables/").map_or("", |(_, folder)| folder);
+        self.folders()?.contains(folder).then(|| self.root.table(folder)).transpose()
     }
 
     /// The table that has this name, and then those that had it before they were renamed or dropped.
@@ -160,22 +204,71 @@ impl Snapshot {
         chrono::Utc::now().timestamp_millis().min(self.store_ms()) - DROPPED_KEPT_MS
     }
 
+    fn next_version(&self) -> u64 {
+        self.log.as_ref().map_or(0, |log| log.version + 1)
+    }
+
     /// Fails if the edit could not be made to this version.
     pub fn edit(&self, user: &User, key: Key, action: Action) -> Result<Edit> {
-        let (time_ms, expiry_ms) = (chrono::Utc::now().timestamp_millis().max(self.store_ms()), self.expiry_ms());
-        let dropped = if let Action::Drop { .. } = action { self.under(DROPPED)? } else { Vec::new() };
-        let is_expired = |entry: &Entry| entry.dropped_ms.is_some_and(|ms| ms < expiry_ms);
-        let expired = dropped.into_iter().filter(|(_, entry)| is_expired(entry)).take(MOST_EXPIRED);
-        let expired = expired.map(|(rest, entry)| (format!("{DROPPED}{rest}"), entry.folder)).collect();
-        let edit = Edit { key, action, user: user.clone(), time_ms, expired };
-        edit.changes(&self.entries).map_err(Error::Script)?;
-        Ok(edit)
+        let time_ms = chrono::Utc::now().timestamp_millis().max(self.store_ms());
+        let edit = Edit { key, action, user: user.clone(), time_ms, expired: BTreeMap::new(), doomed: BTreeMap::new() };
+        self.changes(&edit).map(|_| edit)
+    }
+
+    /// Has a DROP take along some of the tables that were dropped long ago. One that the store will not tell of is left for later.
+    pub async fn add_expired(&self, edit: &mut Edit, stores: &Stores) -> Result<()> {
+        let Action::Drop { .. } = edit.action else { return Ok(()) };
+        let is_old = |(_, entry): &(_, Entry)| entry.dropped_ms.is_some_and(|ms| ms < self.expiry_ms());
+        let old = self.under(DROPPED)?.into_iter().filter(is_old);
+        let mut old = Vec::from_iter(old.map(|(rest, entry)| (format!("{DROPPED}{rest}"), entry)));
+        // Those that can never be deleted must not always stand before the rest.
+        old.sort_by_cached_key(|_| uuid::Uuid::new_v4());
+        old.truncate(MOST_EXPIRED);
+        let looks: Vec<_> = old.iter().map(|(key, entry)| self.remains_of(key, entry, stores)).collect();
+        for ((key, entry), remains) in old.iter().zip(join_all(looks).await) {
+            match remains {
+                Ok(Remains::Expired(folder)) => drop(edit.doomed.insert(key.clone(), folder)),
+                Ok(Remains::Gone) => drop(edit.expired.insert(key.clone(), entry.folder.clone())),
+                Ok(Remains::Kept) | Err(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn remains_of(&self, key: &str, dropped: &Entry, stores: &Stores) -> Result<Remains> {
+        // A DROP goes by a clock that may be slow, and its job may wait for days. So the commit that wrote the entry must be old too.
+        if let Some(version) = dropped.dropped_version {
+            let log = Log::open(&self.root.catalog(), Access::Read, stores).await?;
+            let file = log.head(&log.commit_path(version)).await?;
+            if file.is_some_and(|file| file.last_modified.timestamp_millis() >= self.expiry_ms())
+                && let Some(commit) = log.commit_at(version, &log.new_cache()).await?
+                && commit.entries.iter().any(|(written, text)| written == key && text.as_ref() == self.entries.get(key))
+            {
+                return Ok(Remains::Kept);
+            }
+        }
+        let Some(folder) = &dropped.folder else { return Ok(Remains::Gone) };
+        let table = Log::open(&self.root.table(folder)?, Access::Write, stores).await?;
+        let is_empty = matches!(table.store.list(Some(&table.root)).try_next().await, Ok(None));
+        Ok(if is_empty { Remains::Gone } else { Remains::Expired(folder.clone()) })
+    }
+
+    fn changes(&self, edit: &Edit) -> Result<entry::Texts> {
+        edit.changes(&self.entries, self.next_version()).map_err(Error::Script)
     }
 
     /// The catalog as it would be after the edit.
     pub fn after(&self, edit: &Edit) -> Result<Snapshot> {
         let mut after = self.clone();
-        apply_changes(Arc::make_mut(&mut after.entries), edit.changes(&self.entries).map_err(Error::Script)?);
+        apply_changes(Arc::make_mut(&mut after.entries), self.changes(edit)?);
         Ok(after)
     }
+}
+
+/// What is left of a dropped table.
+enum Remains {
+    Kept,
+    /// Its time is over, and this folder still has files.
+    Expired(String),
+    Gone,
 }

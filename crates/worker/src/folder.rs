@@ -14,6 +14,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use reweave_storage::WORKER_FOLDER;
 use rustix::fs::fstatvfs;
 use tokio::sync::Semaphore;
 
@@ -53,7 +54,7 @@ impl Folder {
         let parent = std::path::absolute(parent)?;
         let mut number = 0;
         let (data, lock) = loop {
-            let root = parent.join(format!("reweave-worker-{number}"));
+            let root = parent.join(format!("{WORKER_FOLDER}{number}"));
             if let Some(lock) = try_lock(&root)? {
                 break (root.join("data"), lock);
             }

@@ -138,7 +138,9 @@ impl Worker {
         slot_arguments: &'static [&'static str],
     ) -> anyhow::Result<(Arc<Self>, mpsc::UnboundedReceiver<Event>)> {
         let budget = Budget::new(options.memory(), options.slots)?;
-        let overflow = overflow::Access::new(Stores::new(&options.storage)?);
+        let mut storage = options.storage.clone();
+        storage.keep_files_private(options.security.tls_key.as_deref());
+        let overflow = overflow::Access::new(Stores::new(&storage)?);
         let (events, receiver) = Events::channel();
         let meter = Meter::default();
         let worker = Self {
@@ -154,7 +156,7 @@ impl Worker {
             block_store: BlockStore::new(budget.index_bytes, budget.open_outputs, &meter),
             client: Client::new(budget.fetches, budget.pooled),
             overflow,
-            slots: Slots::start(budget, options.storage.clone(), slot_arguments, &meter),
+            slots: Slots::start(budget, storage, slot_arguments, &meter),
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
             prefetch_bytes: Arc::new(Semaphore::new(budget.prefetch_bytes)),
             prefetch_turns: Semaphore::new(pace::TURNS),

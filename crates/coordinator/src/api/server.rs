@@ -38,6 +38,8 @@ pub async fn start(options: Options, more_routes: impl FnOnce(&Coordinator) -> R
     process.planners.keep_one_ready().await;
     let coordinator = Coordinator::stand_by(process);
     tracing::info!("listening on {}", coordinator.process.address);
+    let Process { gate, options, .. } = &*coordinator.process;
+    coordinator.spawn(gate.clone().follow_users(options.admits_plain_users()));
     let router = routes::router(&coordinator, more_routes(&coordinator));
     coordinator.spawn(serve(listener, coordinator.clone(), router));
     Ok(coordinator)

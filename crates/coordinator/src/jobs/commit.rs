@@ -24,6 +24,7 @@ use url::Url;
 
 use crate::active::Active;
 use crate::jobs::ledger::{self, Job, JobProgress, wait_for};
+use crate::jobs::rights;
 use crate::log::record::Outcome;
 use crate::options::CommitStep;
 
@@ -77,6 +78,12 @@ pub async fn decide(
     if !matches!(end, End::Open | End::Forgotten) {
         table.withdraw_notice(&active.process.stores).await;
     }
+    if let Some(warehouse) =
+        active.process.warehouse.as_ref().filter(|_| table.edits_catalog() && table.site().table_id.is_none())
+    {
+        // The cluster must know of the catalog that it has made, even if no statement reads it before its mount goes.
+        let _ = timeout(STORAGE_CHECK, warehouse.read(&active.process.stores)).await;
+    }
     let is_new_table = matches!(end, End::Committed(FoundCommit { is_of_new_table: true, .. }));
     let location = show_location(if is_new_table { &table.location } else { table.site().location });
     Some(Ending::Outcome(match end {
@@ -109,6 +116,7 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let computed_ms = job.borrow().status.started_ms.map_or(0, |ms| unix_ms().saturating_sub(ms));
     let mut decision =
         Decision::new(table.site().run, wish, role, Duration::from_millis(computed_ms), options.retention);
+    let needs = table.needs(&files, &rewritten);
     let mut pending = Pending::new(table, &identity, &files, &rewritten, stores);
     let (silences, mut silence) = unbounded_channel();
     let mut watching = pin!(watch_storage(table.site().location, stores, silences));
@@ -117,16 +125,20 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     loop {
         let wish = decision.wish();
         let crash_if_at = |step| (wish == Wish::Commit).then(|| options.crash_if_at(step));
+        let read = async |pending: &mut Pending<'_>| match pending.read(wish).await? {
+            reading if wish == Wish::Commit => rights::judge(reading, &active.process, job, table, &needs).await,
+            reading => Ok(reading),
+        };
         let acting = async {
             match &command {
                 Command::Read => {
                     crash_if_at(CommitStep::BeforeIntent);
-                    answer(pending.read(wish), Event::Read).await
+                    answer(read(&mut pending), Event::Read).await
                 }
                 Command::Wait(_) | Command::Doubt(_) => {
                     let pause = sleep(pauses.next().expect("they never end"));
                     futures::future::select(pin!(pause), pin!(nudge.notified())).await;
-                    answer(pending.read(wish), Event::Read).await
+                    answer(read(&mut pending), Event::Read).await
                 }
                 &Command::CreateGate(side) => {
                     crash_if_at(CommitStep::AfterIntent);
@@ -264,7 +276,7 @@ pub async fn clean_up(active: &Active, job: &Job) {
         return;
     }
     let Some(tag) = job.borrow().settings.as_ref().map(|settings| settings.job_tag.clone()) else { return };
-    let Some(destination) = job.borrow().script.as_ref().and_then(|it| it.destination.clone()) else { return };
+    let Some(destination) = job.borrow().target() else { return };
     let committed = job.borrow().status.commit.as_ref().map(|commit| commit.location.clone());
     let has_reruns = job.borrow().full_status().stages.iter().any(|stage| stage.rerun > 0);
     let may_have_orphans = job.borrow().may_have_orphans;

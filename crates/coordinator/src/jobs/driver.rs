@@ -29,7 +29,7 @@ use crate::jobs::commit::{self, Ending};
 use crate::jobs::ledger::{self, Job, JobProgress, wait_for};
 use crate::jobs::lookups;
 use crate::jobs::submission::{failed, read_options};
-use crate::jobs::{makers, time_left, vacuum};
+use crate::jobs::{makers, rights, time_left, vacuum};
 use crate::log::record::{Outcome, PlannedStage, Record, Script};
 use crate::planning::{
     Asker, Output, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind, Table,
@@ -119,6 +119,9 @@ impl Driver {
             None if is_alone => Role::Alone,
             None => Role::First,
         };
+        if submission.is_none() {
+            rights::follow_warehouse(&self.active, self.id, &self.job).await;
+        }
         match submission {
             Some(submission) => match self.begin(submission).await {
                 Ok(None) => {}
@@ -438,7 +441,7 @@ impl Driver {
                     }),
                     Reply::Costs(costs) => ledger::update_without_waking(&self.job, |progress| progress.costs = Some(Arc::new(costs))),
                     Reply::Failed(problem) => return Err(PlannerError::Refused(problem)),
-                    Reply::Answer(_) | Reply::WaitingFor(_) => unreachable!("no question was asked"),
+                    Reply::Answer(_) | Reply::WaitingFor(_) | Reply::Trying(_) => unreachable!("no question was asked"),
                 },
                 Some((fingerprint, stage, reports)) = running.next() => {
                     let payload = postcard::to_stdvec(&reports).expect("plain data always encodes");

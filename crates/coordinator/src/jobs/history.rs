@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::io::{BufReader, BufWriter};
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
@@ -176,7 +176,7 @@ pub struct History {
     rows: Folder,
     known: Mutex<BTreeMap<Run, Entry>>,
     /// The lists of parts that were asked for last, the latest first.
-    recent_parts: Mutex<VecDeque<(String, Arc<Parts>)>>,
+    recent_parts: Mutex<VecDeque<(Archived, Arc<Parts>)>>,
     readings: Arc<Semaphore>,
 }
 
@@ -197,6 +197,13 @@ impl Run {
     fn file(&self) -> String {
         if self.time_ms == 0 { self.id.clone() } else { format!("{},{}", self.id, self.time_ms) }
     }
+}
+
+/// One job. Its run alone does not tell it from a later job, which has the same files once this one has expired.
+#[derive(Clone, PartialEq)]
+struct Archived {
+    run: Run,
+    time_ms: Option<u64>,
 }
 
 #[derive(Default)]
@@ -226,6 +233,20 @@ impl History {
     fn latest(&self, id: &str) -> Run {
         let run = |time_ms| Run { id: id.into(), time_ms };
         self.known.lock().range(run(0)..=run(u64::MAX)).next_back().map_or_else(|| run(0), |(run, _)| run.clone())
+    }
+
+    fn archived(&self, id: &str) -> Archived {
+        let run = self.latest(id);
+        Archived { time_ms: self.known.lock().get(&run).map(|entry| entry.archived_ms), run }
+    }
+
+    /// Call it after reading a job's files. If the job has expired since that began, they may have been another's.
+    fn if_still_there<T>(&self, job: &Archived, then: impl FnOnce(&mut Entry) -> T) -> Result<T> {
+        match self.known.lock().get_mut(&job.run) {
+            Some(entry) if Some(entry.archived_ms) == job.time_ms => Ok(then(entry)),
+            Some(_) => bail!("another job has just taken the id {}", job.run.id),
+            None => Err(Forgotten(job.run.id.clone()).into()),
+        }
     }
 
     fn run_of(&self, status: &JobStatus) -> Run {
@@ -294,16 +315,16 @@ impl History {
 
     /// A job whose files are lost, damaged or somebody else's is forgotten, so that its id asks its table again.
     pub async fn status(&self, name: &str) -> Result<JobStatus> {
-        self.status_of(&self.latest(name)).await
+        self.status_of(&self.archived(name)).await
     }
 
-    async fn status_of(&self, run: &Run) -> Result<JobStatus> {
-        let mut readable = Ok(());
+    async fn status_of(&self, job: &Archived) -> Result<JobStatus> {
+        let (run, mut readable) = (&job.run, Ok(()));
         for kind in ["jobs", "jobs-copy"] {
             let stored = self.state.get(kind, &run.file()).await;
             let status = stored.as_ref().ok().and_then(|bytes| serde_json::from_slice::<JobStatus>(bytes).ok());
             if let Some(status) = status.filter(|status| status.id == run.id && status.state.has_ended()) {
-                return Ok(status);
+                return self.if_still_there(job, |_| status);
             }
             if let Err(error) = stored
                 && !matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }))
@@ -312,22 +333,20 @@ impl History {
             }
         }
         readable?;
-        let mut known = self.known.lock();
-        if let Some(summary) = known.get(run).and_then(|entry| entry.summary.clone()) {
-            return Ok(*summary);
-        }
-        known.entry(run.clone()).and_modify(|entry| entry.is_void = true);
-        Err(Forgotten(run.id.clone()).into())
+        self.if_still_there(job, |entry| {
+            entry.is_void |= entry.summary.is_none();
+            entry.summary.as_deref().cloned().ok_or_else(|| Forgotten(run.id.clone()).into())
+        })?
     }
 
     /// The status without its stages, which is read from the store only once.
     pub async fn summary(&self, name: &str) -> Result<JobStatus> {
-        let run = self.latest(name);
-        if let Some(summary) = self.known.lock().get(&run).and_then(|entry| entry.summary.clone()) {
+        let job = self.archived(name);
+        if let Some(summary) = self.if_still_there(&job, |entry| entry.summary.clone())? {
             return Ok(*summary);
         }
-        let summary = self.status_of(&run).await?.summary();
-        self.known.lock().entry(run).and_modify(|entry| entry.summary = Some(Box::new(summary.clone())));
+        let summary = self.status_of(&job).await?.summary();
+        self.if_still_there(&job, |entry| entry.summary = Some(Box::new(summary.clone())))?;
         Ok(summary)
     }
 
@@ -353,7 +372,9 @@ impl History {
 
     pub async fn events(&self, name: &str) -> Result<Vec<Event>> {
         let turn = self.readings.clone().acquire_owned().await?;
-        let compressed = self.state.get("events", &self.latest(name).file()).await?;
+        let job = self.archived(name);
+        let compressed = self.state.get("events", &job.run.file()).await?;
+        self.if_still_there(&job, |_| ())?;
         tokio::task::spawn_blocking(move || {
             // This goes on even if the client has hung up.
             let _turn = turn;
@@ -364,15 +385,16 @@ impl History {
     }
 
     pub async fn parts(&self, name: &str) -> Result<Arc<Parts>> {
-        let name = &self.latest(name).file();
-        let known = self.recent_parts.lock().iter().find(|(job, _)| job == name).map(|(_, parts)| parts.clone());
+        let wanted = self.archived(name);
+        let known = self.recent_parts.lock().iter().find(|(job, _)| *job == wanted).map(|(_, parts)| parts.clone());
         let parts = match known {
             Some(parts) => parts,
-            None => postcard::from_bytes(&self.state.get_checked("results", name, None).await?)?,
+            None => postcard::from_bytes(&self.state.get_checked("results", &wanted.run.file(), None).await?)?,
         };
+        self.if_still_there(&wanted, |_| ())?;
         let mut recent = self.recent_parts.lock();
-        recent.retain(|(job, _)| job != name);
-        recent.push_front((name.to_owned(), parts.clone()));
+        recent.retain(|(job, _)| *job != wanted);
+        recent.push_front((wanted, parts.clone()));
         recent.truncate(RECENT_RESULTS);
         Ok(parts)
     }
@@ -432,7 +454,7 @@ impl History {
                 self.state.delete_unless_foreign("results", &name)
             );
             self.known.lock().remove(&run);
-            self.recent_parts.lock().retain(|(job, _)| *job != name);
+            self.recent_parts.lock().retain(|(job, _)| job.run != run);
             rest?;
         }
         let rows = self.rows.list("rows").await?;

@@ -94,7 +94,7 @@ pub struct JobProgress {
     /// still applies.
     pub is_damaged: bool,
     /// Its table, as it was logged when the job was stopped or set aside. This outlasts damage to the job's first records.
-    target: Option<Arc<Destination>>,
+    pub(super) target: Option<Arc<Destination>>,
     /// The parts of a finished query's result. The first holds only the schema.
     pub rows: Vec<Rows>,
     pub events: Vec<Event>,

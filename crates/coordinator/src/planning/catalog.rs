@@ -1,7 +1,7 @@
 //! The `--catalog` file, which may change while the coordinator runs.
 //!
-//! Invariant: a query sees the file as it is when the query arrives, or else the last text that was sound. A job keeps
-//! the catalog that it was prepared with.
+//! Invariant: a query sees the file as it is when the query arrives, or else the last text that was sound. Nothing is
+//! written from the latter. A job keeps the catalog that it was prepared with.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -13,6 +13,7 @@ use reweave_sql::Catalog;
 use tokio::sync::Mutex;
 
 use crate::jobs::submission::failed;
+use crate::planning::messages::CatalogText;
 use crate::planning::{Asker, Planners, Question};
 
 /// How often the file is read while no query comes, so that whoever broke it is told at once.
@@ -43,7 +44,7 @@ impl CatalogFile {
     }
 
     /// The text of the catalog that is in force, and what users should know if the file holds another.
-    pub async fn current(&self, planners: &Planners) -> (Arc<str>, Option<String>) {
+    pub async fn current(&self, planners: &Planners) -> (CatalogText, Option<String>) {
         let mut last = self.last.lock().await;
         if let Some(path) = &self.path
             && let text = tokio::fs::read_to_string(path).await.map_err(|error| error.to_string())
@@ -51,10 +52,8 @@ impl CatalogFile {
         {
             let check = async {
                 let catalog: Arc<str> = text.as_deref().map_err(failed)?.into();
-                planners
-                    .ask::<()>(Question::CheckCatalog, catalog.clone(), Asker::default(), drop)
-                    .await
-                    .map(|_| catalog)
+                let new = CatalogText { text: catalog.clone(), is_outdated: false };
+                planners.ask::<()>(Question::CheckCatalog, new, Asker::default(), drop).await.map(|_| catalog)
             };
             match check.await {
                 Ok(catalog) => {
@@ -66,7 +65,7 @@ impl CatalogFile {
                     let note =
                         format!("the catalog {} could not be checked, so the previous one is in force", path.display());
                     tracing::warn!("{note}: {}", problem.message);
-                    return (last.catalog.clone(), Some(note));
+                    return (CatalogText { text: last.catalog.clone(), is_outdated: true }, Some(note));
                 }
                 Err(problem) => {
                     let fault = format!("the catalog {} is faulty, so the previous one is in force", path.display());
@@ -76,7 +75,7 @@ impl CatalogFile {
             }
             last.text = text;
         }
-        (last.catalog.clone(), last.fault.clone())
+        (CatalogText { text: last.catalog.clone(), is_outdated: last.fault.is_some() }, last.fault.clone())
     }
 
     pub async fn watch(&self, planners: &Planners) {

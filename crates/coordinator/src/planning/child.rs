@@ -18,13 +18,14 @@ use reweave_child::{Receiver, Sender};
 use reweave_operators::{Report, Sink};
 use reweave_planner::{CostModel, Finished, Runner, Settings, Stage};
 use reweave_protocol::api::{Problem, ProblemKind, Submission};
+use reweave_sql::limits::Trials;
 use reweave_sql::{Catalog, Outputs, Prepared, limits};
 use reweave_storage::{Stores, parse_location, show_location};
 use reweave_warehouse::{Key, Run, User, Warehouse};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
-use super::messages::{Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
+use super::messages::{CatalogText, Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::jobs::submission::{failed, read_options};
 use crate::log::record::{PlannedStage, SCRIPT_TAG, decode_prepared};
 use crate::options::{PlannerOptions, PlanningLimits};
@@ -45,9 +46,9 @@ const MAX_MESSAGE_BYTES: usize = 64 << 10;
 const WAIT_REPORT_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Serves the parent's requests until it is gone.
-pub async fn serve_as_planner(PlannerOptions { storage, limits, warehouse }: PlannerOptions) -> anyhow::Result<()> {
-    let ((sender, requests), stores) = (reweave_child::connect()?, Stores::new(&storage)?);
-    let warehouse = warehouse.as_deref().map(parse_location).transpose()?.map(|it| Arc::new(Warehouse::at(it)));
+pub async fn serve_as_planner(options: PlannerOptions) -> anyhow::Result<()> {
+    let ((sender, requests), stores) = (reweave_child::connect()?, Stores::new(&options.storage)?);
+    let (warehouse, limits) = (options.open_warehouse()?.map(Arc::new), options.limits);
     let server =
         Server { sender, requests, stores, limits, warehouse, catalog: Default::default(), last_prepared: None };
     let (runtime, (running, ended)) = (tokio::runtime::Handle::current(), oneshot::channel::<()>());
@@ -96,12 +97,17 @@ impl Server {
 
     async fn handle(&mut self, request: Request, payload: Bytes) -> Result<(), Problem> {
         match request {
-            Request::Ask(question, catalog) => {
+            Request::Ask(question, catalog, fatal) => {
+                let sender = self.sender.clone();
+                limits::hold_trials(Trials {
+                    fatal,
+                    announce: Box::new(move |step| announce(sender.clone(), step).boxed()),
+                });
                 self.last_prepared = None;
                 limits::enforce(self.limits.planning_memory.as_u64(), Some(self.limits.planning_time));
                 let reporting = report_waits(self.stores.clone(), self.sender.clone());
                 tokio::select! {
-                    outcome = self.answer(question, catalog) => outcome,
+                    outcome = self.answer(*question, catalog) => outcome,
                     () = reporting => unreachable!("it never returns"),
                 }
             }
@@ -116,10 +122,15 @@ impl Server {
         }
     }
 
-    async fn answer(&mut self, question: Question, catalog_text: Arc<str>) -> Result<(), Problem> {
-        if self.catalog.0 != catalog_text {
-            self.catalog = (catalog_text.clone(), Catalog::parse(&catalog_text).map_err(rejected)?);
+    async fn answer(
+        &mut self,
+        question: Question,
+        CatalogText { text, is_outdated }: CatalogText,
+    ) -> Result<(), Problem> {
+        if self.catalog.0 != text {
+            self.catalog = (text.clone(), Catalog::parse(&text).map_err(rejected)?);
         }
+        self.catalog.1.is_outdated = is_outdated;
         let user = match &question {
             Question::Prepare { user, .. } => user.clone(),
             // No other question leads to a change.
@@ -156,6 +167,9 @@ impl Server {
         let answer = match question {
             Question::Prepare { submission, run, may_have_successor, user, .. } => {
                 let mut prepared = prepare(&submission).await.map_err(rejected_for_now)?;
+                if let Some(destination) = prepared.destination() {
+                    destination.check_names().await.map_err(|error| rejected(error.into()))?;
+                }
                 let (run, elsewhere) = match (&self.warehouse, &prepared.written_name, prepared.destination()) {
                     (Some(warehouse), Some(name), Some(table)) => {
                         let run = Run { name, job_id: &submission.id, user: &user.name, number: run };
@@ -288,6 +302,11 @@ async fn report_waits(stores: Arc<Stores>, sender: Sender<Reply>) {
         tokio::time::sleep(WAIT_REPORT_INTERVAL).await;
         sender.send(&Reply::WaitingFor(stores.awaited().or_else(reweave_storage::hung_mount)));
     }
+}
+
+async fn announce(sender: Sender<Reply>, trial: Option<u64>) {
+    sender.send(&Reply::Trying(trial));
+    sender.flush().await
 }
 
 /// The values that a client binds: one row, or none.

@@ -13,8 +13,8 @@ use crate::log::record::PlannedStage;
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
-    /// The text is that of the catalog.
-    Ask(Question, Arc<str>),
+    /// The numbers are those of the [trials](Reply::Trying) that are to be left out.
+    Ask(Box<Question>, CatalogText, Vec<u64>),
     /// Plans the stages of a prepared script, which is the payload. It ends with the job's last stage, or a failure.
     Plan(Settings),
     /// The stage with this fingerprint and id has finished. The payload is the list of its tasks' encoded reports.
@@ -22,6 +22,13 @@ pub enum Request {
     /// Decodes a file of a Delta log, which is the payload, to see whether that can be survived with the memory for such
     /// a decoding.
     TryLogFile(Decoding),
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct CatalogText {
+    pub text: Arc<str>,
+    /// See [`reweave_sql::Catalog::is_outdated`].
+    pub is_outdated: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,6 +87,8 @@ pub enum Reply {
     Failed(Problem),
     /// The storage server that a question is waiting for, if any.
     WaitingFor(Option<String>),
+    /// See [`reweave_sql::limits::Trials`].
+    Trying(Option<u64>),
     Costs(CostModel),
     /// Asks for a stage to be run. Only the job's last stage has a result.
     Stage(Box<PlannedStage>, Option<ResultKind>),

@@ -8,6 +8,7 @@
 //! lowest priority, then of the user who has most, and then the youngest. So the oldest of the most urgent always ends.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::messages::{Question, Reply, Request};
+use super::messages::{CatalogText, Question, Reply, Request};
 use crate::jobs::ledger::Job;
 use crate::jobs::submission::{failed, settings};
 use crate::options::PlannerOptions;
@@ -41,6 +42,7 @@ const MAX_KILLS: u32 = 4;
 const KILL_MEMORY: Duration = Duration::from_secs(60);
 /// A request fails if no process could be started for it in this time.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+const FATAL_TRIALS_REMEMBERED: usize = 4096;
 
 pub type Planner = Child<Reply, Request>;
 
@@ -75,6 +77,8 @@ pub struct Planners {
     busy: Mutex<Vec<Weak<Busy>>>,
     /// Evicted requests start again one by one. None holds this while it lacks room, since another may need less.
     evicted: tokio::sync::Mutex<()>,
+    /// The stored views that have ended a process which only listed their columns.
+    fatal_trials: Mutex<VecDeque<u64>>,
 }
 
 /// On whose behalf a process is used. The default is the coordinator itself.
@@ -121,7 +125,13 @@ struct Idle {
 
 impl Planners {
     pub fn new(options: PlannerOptions) -> Self {
-        Self { options, idle: Mutex::default(), busy: Mutex::default(), evicted: Default::default() }
+        Self {
+            options,
+            idle: Mutex::default(),
+            busy: Mutex::default(),
+            evicted: Default::default(),
+            fatal_trials: Mutex::default(),
+        }
     }
 
     /// Starts a process unless one is idle, so that the next query need not wait for one.
@@ -212,19 +222,20 @@ impl Planners {
     pub async fn ask<T: DeserializeOwned + Send>(
         &self,
         question: Question,
-        catalog: Arc<str>,
+        catalog: CatalogText,
         asker: Asker,
         waiting_for: impl Fn(Option<String>) + Sync,
     ) -> Result<(T, Bytes), Problem> {
-        let (request, waiting_for) = (&Request::Ask(question, catalog), &waiting_for);
         let (job, mut lease) = (asker.job_id(), self.lease(asker));
         loop {
             let (planner, busy) = lease.planner().await?;
-            planner.sender.send(request);
+            let (fatal, mut trial) = (self.fatal_trials.lock().clone(), None);
+            planner.sender.send(&Request::Ask(question.clone().into(), catalog.clone(), fatal.into()));
             let outcome = async {
                 loop {
                     match planner.receive().await? {
                         (Reply::WaitingFor(server), _) => waiting_for(server),
+                        (Reply::Trying(step), _) => trial = step,
                         (Reply::Answer(answer), payload) => return Ok((answer, payload)),
                         (Reply::Failed(problem), _) => return Err(PlannerError::Refused(problem)),
                         _ => unreachable!("a question plans no stages for the coordinator"),
@@ -232,6 +243,17 @@ impl Planners {
                 }
             };
             let outcome = busy.unless_evicted(outcome).await;
+            if let Some(trial) = trial
+                && let Err(PlannerError::Exited(exit @ (Exit::OutOfMemory | Exit::OutOfTime | Exit::Crashed(_)))) =
+                    &outcome
+                && !exit.has_status()
+            {
+                tracing::warn!("a planner process {exit} over a stored view, which is now listed without columns");
+                let mut fatal = self.fatal_trials.lock();
+                fatal.push_front(trial);
+                fatal.truncate(FATAL_TRIALS_REMEMBERED);
+                continue;
+            }
             if let Some((answer, payload)) = lease.finish(outcome, job)? {
                 return Ok((
                     serde_json::from_str(&answer).map_err(|_| failed("a type is nested too deeply"))?,
@@ -390,7 +412,7 @@ pub async fn explain_alone(
 ) -> Result<Vec<StageOutline>, Problem> {
     let planners = Planners::new(options.for_planners());
     let question = Question::Explain(submission, settings(Default::default(), slots, None));
-    let answer = planners.ask(question, "".into(), Asker::default(), drop).await;
+    let answer = planners.ask(question, CatalogText::default(), Asker::default(), drop).await;
     planners.close().await;
     Ok(answer?.0)
 }

@@ -217,14 +217,21 @@ impl Change<'_> {
         });
         let mut actions = table.opening(info, &header, job, now);
         if let Some(entries) = &self.entries {
-            actions.extend(entries.actions(&table.entries, job)?);
+            actions.extend(entries.actions(table, job)?);
         }
         // A catalog keeps these for every statement, so it goes without the counts, which are 0.
         let recorded = if self.entries.is_some() { 2 } else { 4 };
         actions.extend(job.commit_actions(table.next_version, self.added).into_iter().take(recorded));
         let live = table.files.values().collect_vec();
         let replaced = self.rules.replaces(&live, self.added)?;
-        let removed = replaced.set_indices().map(|index| live[index]).chain(self.rewritten);
+        let mut removed = replaced.set_indices().map(|index| live[index]).chain(self.rewritten).peekable();
+        let append_only = table.header.as_ref().and_then(|header| header.property("delta.appendOnly"));
+        if append_only.is_some_and(|it| it.eq_ignore_ascii_case("true"))
+            && self.effect != Effect::Move
+            && removed.peek().is_some()
+        {
+            return Err("this Delta table uses delta.appendOnly, and the job would change or remove its rows".into());
+        }
         actions.extend(removed.unique_by(|file| &file.path).map(|file| {
             json!({"remove": {
                 "path": file.path,

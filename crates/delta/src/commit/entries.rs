@@ -24,7 +24,7 @@ pub trait Edit: Sync {
     /// Completes the header of a new log, and refuses that of one whose entries it does not understand.
     fn adopt(&self, header: &mut Header, is_new: bool) -> Result<(), String>;
     /// The new text of each entry that changes, or none if it is removed. It fails if the edit does not suit these entries.
-    fn changes(&self, entries: &Entries) -> Result<BTreeMap<String, Option<String>>, String>;
+    fn changes(&self, entries: &Entries, version: u64) -> Result<BTreeMap<String, Option<String>>, String>;
 }
 
 pub struct EntryChange<'a> {
@@ -39,8 +39,8 @@ pub struct NewTable<'a> {
 }
 
 impl EntryChange<'_> {
-    pub(super) fn actions(&self, entries: &Entries, job: &JobIdentity) -> Result<Vec<Value>, String> {
-        let changes = self.edit.changes(entries)?;
+    pub(super) fn actions(&self, log: &TableState, job: &JobIdentity) -> Result<Vec<Value>, String> {
+        let changes = self.edit.changes(&log.entries, log.next_version)?;
         let named = self.new_table.as_ref().filter(|_| !changes.is_empty());
         let actions = changes.into_iter().map(|(key, text)| {
             json!({"domainMetadata": {"domain": key, "removed": text.is_none(), "configuration": text.unwrap_or_default()}})

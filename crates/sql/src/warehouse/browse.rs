@@ -17,8 +17,9 @@ use url::Url;
 
 use super::excerpt::Reader;
 use super::{ddl, in_quotes, key_of, literal, spelled};
+use crate::error::unless_broken;
 use crate::information_schema::{Listing, in_full};
-use crate::limits::lifted_for;
+use crate::limits::{lifted_for, unless_fatal};
 use crate::scope::Scope;
 use crate::script::{Query, QueryKind, Script, parse_text};
 use crate::source::Source;
@@ -135,7 +136,7 @@ impl Wanted {
 }
 
 impl Reader<'_> {
-    /// The schemas, and the tables and views. One that cannot be read just now is listed without columns.
+    /// The schemas, and the tables and views. One that is broken is listed without columns, but a store that is down fails the listing.
     pub async fn list(&mut self, wanted: &Wanted) -> Result<(Vec<String>, Vec<Listing>)> {
         let Some(catalog) = self.snapshot().await? else { return Ok(Default::default()) };
         let (mut listings, mut tables) = (Vec::new(), Vec::new());
@@ -148,7 +149,7 @@ impl Reader<'_> {
             match catalog.location_of(&entry) {
                 _ if !wanted.with_columns => {}
                 Ok(Some(location)) => tables.push((listings.len(), location)),
-                _ => schema = self.columns_of(format!("SELECT * FROM {}", spelled(&key))).await.ok(),
+                _ => schema = self.columns_unless_broken(&key).await?,
             }
             listings.push(Listing { name, is_view: entry.kind == Kind::View, schema });
         }
@@ -156,12 +157,18 @@ impl Reader<'_> {
         let opened = tables.into_iter().map(|(at, table)| async move { (at, reader.columns_at(&table).await) });
         let opened = stream::iter(opened.collect_vec());
         for (at, columns) in lifted_for(opened.buffer_unordered(TABLES_OPENED_AT_ONCE).collect::<Vec<_>>()).await {
-            listings[at].schema = match columns {
-                Err(error) if error.is_transient() => return Err(error),
-                columns => columns.ok(),
-            };
+            listings[at].schema = unless_broken(columns)?;
         }
         Ok((catalog.schemas()?, listings))
+    }
+
+    /// Another's view may be too heavy to plan, which ends this process. So the coordinator is told which one is being tried.
+    async fn columns_unless_broken(&mut self, key: &Key) -> Result<Option<SchemaRef>> {
+        let query = format!("SELECT * FROM {}", spelled(key));
+        let script = Script::parse(Source::new(query.clone()))?;
+        let Some(reached) = unless_broken(self.declarations_for(&script).await)? else { return Ok(None) };
+        let columns = unless_fatal(&reached.excerpt.declarations, self.columns_of(query)).await;
+        columns.map_or(Ok(None), unless_broken)
     }
 
     pub async fn columns_at(&self, table: &Url) -> Result<SchemaRef> {
@@ -171,7 +178,7 @@ impl Reader<'_> {
     /// The columns that a script's query gives. A view of `information_schema` gets them without a listing, or it would list itself.
     pub(super) async fn columns_of(&mut self, script: String) -> Result<SchemaRef> {
         let (mut script, state) = (Script::parse(Source::new(script))?, reweave_functions::session_state());
-        let declared = self.declarations_for(&script).await?.0.apply(&self.catalog.script, &mut script)?;
+        let declared = self.declarations_for(&script).await?.excerpt.apply(&self.catalog.script, &mut script)?;
         let scope = Scope::new(&declared, &script, &state);
         let plan = scope.plan_query(&scope.pin(None, self.stores).await?)?;
         crate::placeholders::refuse_unbound(plan).and_then(|it| scope.schema_of(it)).map_err(|it| scope.diagnose(&it))

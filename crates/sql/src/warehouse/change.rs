@@ -12,11 +12,11 @@ use std::path::Path;
 use itertools::Itertools;
 use reweave_storage::{parse_location, parse_unambiguous, show_location};
 use reweave_tables::{CATALOG_COLUMN, Columns, Destination, WriteOptions};
-use reweave_warehouse::{Action, Edit, Entry, IfExists, Key, Kind, Root, Snapshot};
+use reweave_warehouse::{Action, Edit, Entry, IfExists, Key, Kind, Root, Snapshot, Write};
 use url::Url;
 
 use super::ddl::{Column, Ddl};
-use super::excerpt::{Mentions, Reader, declaration, declared_in, is_registered};
+use super::excerpt::{Mentions, Reader, declaration, declared_in, is_built_in};
 use super::{key_of, literal, quoted, spelled};
 use crate::limits::lifted_for;
 use crate::scope::{Scope, locate, locate_input};
@@ -120,16 +120,19 @@ impl Reader<'_> {
         location: &Url,
         definition: Option<&Definition>,
     ) -> Result<()> {
-        if definition.is_none_or(|it| it.edit.is_none())
-            && let Some(snapshot) = self.snapshot().await?
-        {
-            lifted_for(snapshot.check_write(&self.catalog.user, output.needs, location)).await?;
+        if definition.is_none_or(|it| it.edit.is_none()) {
+            let (snapshot, endings) = (self.snapshot().await?, Destination::endings(output.export));
+            let write = Write { user: &self.catalog.user, needs: output.needs, location, endings };
+            lifted_for(self.stores.watch_mount(location, write.check(snapshot.as_ref(), self.stores))).await?;
         }
         Ok(())
     }
 
     pub async fn define(&mut self, script: &Script, folder: Option<&Path>) -> Result<Option<Definition>> {
         let query = script.query()?;
+        if query.output.is_some() && query.explain.is_none() {
+            self.refuse_outdated_names(script).await?;
+        }
         let Some(Output { target: Target::Catalog(key, ddl), .. }) = &query.output else { return Ok(None) };
         let refuse = |problem: String| Err(script.source.error_at(query.place, problem));
         let Some(snapshot) = self.snapshot().await? else {
@@ -150,6 +153,17 @@ impl Reader<'_> {
             Err(Error::BadScript(problem)) if !problem.contains('\n') => refuse(problem),
             defined => defined.map(Some),
         }
+    }
+
+    /// A query can carry a note that `--catalog` has been edited since its definitions were read. Rows that are stored cannot.
+    async fn refuse_outdated_names(&mut self, script: &Script) -> Result<()> {
+        if self.catalog.is_outdated
+            && let Some(name) = self.declarations_for(script).await?.from_catalog.first()
+        {
+            let problem = format!("{name} is declared by the --catalog file, which is faulty or could not be checked");
+            return Err(reweave_tables::Error::Data(format!("{problem}, so nothing is written from it")).into());
+        }
+        Ok(())
     }
 
     async fn define_in(
@@ -196,15 +210,25 @@ impl Reader<'_> {
             Ddl::Register { if_exists, location, clauses: None } => {
                 let location = parse_unambiguous(&locate(location, folder))?;
                 lifted_for(catalog.check_registration(user, &location)).await?;
-                Action::Create(Entry { location: Some(show_location(&location)), ..Entry::default() }, *if_exists)
+                let location = show_location(&location);
+                let inside = catalog.path_to(&location).await;
+                Action::Create(Entry { location: Some(location), inside, ..Entry::default() }, *if_exists)
             }
             Ddl::Register { if_exists, location, clauses: Some(clauses) } => {
-                let sql = format!("{} LOCATION {}", clauses.trim(), literal(&locate_input(location, folder)?));
-                Action::Create(Entry { sql: Some(sql), ..Entry::default() }, *if_exists)
+                let location = locate_input(location, folder)?;
+                if lifted_for(catalog.check_claim(user, &location, self.stores)).await? {
+                    lifted_for(Destination::refuse_others_exports(user, &location, self.stores)).await?;
+                }
+                let sql = format!("{} LOCATION {}", clauses.trim(), literal(&location));
+                Action::Create(
+                    Entry { sql: Some(sql), inside: catalog.path_to(&location).await, ..Entry::default() },
+                    *if_exists,
+                )
             }
             Ddl::Edit(action) => action.clone(),
         };
-        let edit = edit(action.clone())?;
+        let mut edit = edit(action.clone())?;
+        lifted_for(catalog.add_expired(&mut edit, self.stores)).await?;
         if let Action::Create(entry, _) = action
             && entry.kind != Kind::Schema
         {
@@ -245,7 +269,7 @@ impl Reader<'_> {
             None => format!("SELECT * FROM {}", spelled(key)),
             Some(function) => {
                 // Many built-in functions are only other spellings, which no registry lists.
-                let (bare, mut is_free) = (Default::default(), !is_registered(&function.name));
+                let (bare, mut is_free) = (Default::default(), !is_built_in(&function.name));
                 for arguments in 0..4 {
                     let error = Reader::new(&bare, self.stores).columns_of(call(arguments)).await.err();
                     let unknown = ["Invalid function", "there is no function named"];

@@ -3,7 +3,7 @@
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::Ident;
 use itertools::Itertools;
-use reweave_tables::WriteOptions;
+use reweave_tables::{Format, WriteOptions};
 use reweave_warehouse::{Action, DEFAULT_SCHEMA, Entry, IfExists, Key, Kind, Privilege};
 
 use super::{is_fit, literal, quoted};
@@ -177,8 +177,8 @@ fn create_table(words: &mut Words, replaces: bool, or_appends: bool) -> Result<Q
             break;
         }
     }
-    let format = format.filter(|format| format != "delta");
-    if let Some(unknown) = format.as_ref().and_then(|format| format.parse::<reweave_tables::Format>().err()) {
+    let format = format.filter(|format| !matches!(format.parse(), Ok(Format::Delta)));
+    if let Some(unknown) = format.as_ref().and_then(|format| format.parse::<Format>().err()) {
         return plan_err!("{unknown}");
     }
     if let Some(location) = location {

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement;
-use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{Expr, Statement as Sql, VisitMut};
 use reweave_storage::{Stores, show_location};
 use reweave_warehouse::{Entry, Key, Kind, Snapshot};
@@ -21,18 +20,27 @@ use crate::information_schema::{COLUMNS, Listing};
 use crate::limits::lifted_for;
 use crate::script::{QueryKind, Script, Target, parse_text};
 use crate::source::Source;
-use crate::syntax::{each_expression, name_of_call};
+use crate::syntax::{each_expression, name_of_call, tables_in};
 use crate::{Catalog, Error, Result};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Excerpt {
     /// A CREATE for each entry that the script reaches.
-    declarations: Vec<String>,
+    pub(super) declarations: Vec<String>,
     /// For `information_schema`, and to suggest a name.
     listings: Vec<Listing>,
     schemas: Vec<String>,
     /// The query that runs in place of the last statement's own.
     pub query: Option<String>,
+}
+
+/// What a script uses and does not declare.
+pub(super) struct Reached {
+    /// It lacks its listing.
+    pub excerpt: Excerpt,
+    /// What that would have to hold.
+    listing: Option<Wanted>,
+    pub from_catalog: BTreeSet<Key>,
 }
 
 /// One question's access to the warehouse. It reads the catalog once at most.
@@ -56,28 +64,37 @@ impl<'a> Reader<'a> {
     }
 
     pub async fn excerpt_for(&mut self, script: &Script) -> Result<Excerpt> {
-        let (mut excerpt, listing) = self.declarations_for(script).await?;
+        if self.catalog.warehouse.is_none() {
+            return Ok(Excerpt::default());
+        }
+        let Reached { mut excerpt, listing, .. } = self.declarations_for(script).await?;
         if let Some(wanted) = listing {
             (excerpt.schemas, excerpt.listings) = self.list(&wanted).await?;
         }
         Ok(excerpt)
     }
 
-    /// An excerpt without its listing, and what that would have to hold.
-    pub(super) async fn declarations_for(&mut self, script: &Script) -> Result<(Excerpt, Option<Wanted>)> {
-        let mut excerpt = Excerpt::default();
-        if self.catalog.warehouse.is_none() {
-            return Ok((excerpt, None));
-        }
-        let (mut mentions, mut seen) = (Mentions::of(script), declared_in(&self.catalog.script));
+    pub(super) async fn declarations_for(&mut self, script: &Script) -> Result<Reached> {
+        let (mut excerpt, mut from_catalog) = (Excerpt::default(), BTreeSet::new());
+        let (mut mentions, in_catalog) = (Mentions::of(script), declared_in(&self.catalog.script));
         let mut wanted: Vec<Key> = mentions.keys().difference(&declared_in(script)).cloned().collect();
+        // The script's own view or function may be built on the one whose name it takes.
+        let is_own_table = |key: &Key| {
+            let mut namesakes = script.declarations.iter().filter(|it| key_of(&it.name).as_ref() == Some(key));
+            namesakes.any(|it| matches!(&it.statement, Statement::CreateExternalTable(table) if !table.if_not_exists))
+        };
+        from_catalog.extend(mentions.keys().into_iter().filter(|key| in_catalog.contains(key) && !is_own_table(key)));
+        let mut seen = BTreeSet::new();
         let mut lacks_table = false;
         while let Some(key) = wanted.pop() {
-            let is_built_in = matches!(&key, Key::Function(name) if is_registered(name));
-            if is_built_in || !seen.insert(key.clone()) {
+            if in_catalog.contains(&key) {
+                from_catalog.insert(key);
                 continue;
             }
-            let snapshot = self.snapshot().await?.expect("there is a warehouse");
+            if matches!(&key, Key::Function(name) if is_built_in(name)) || !seen.insert(key.clone()) {
+                continue;
+            }
+            let Some(snapshot) = self.snapshot().await? else { continue };
             let Some(entry) = snapshot.get(&key)? else {
                 lacks_table |= matches!(key, Key::Relation(..));
                 continue;
@@ -95,7 +112,7 @@ impl<'a> Reader<'a> {
             1 => Some(Wanted { with_columns, ..Wanted::by(script) }),
             _ => Some(Wanted { with_columns, ..Wanted::default() }),
         };
-        Ok((excerpt, listing))
+        Ok(Reached { excerpt, listing, from_catalog })
     }
 }
 
@@ -130,18 +147,23 @@ pub(super) fn declaration(key: &Key, entry: &Entry, snapshot: &Snapshot) -> Resu
     let kind = if entry.kind == Kind::Table { "EXTERNAL TABLE".into() } else { entry.kind.to_string().to_uppercase() };
     let rest = match snapshot.location_of(entry)? {
         Some(location) => format!("STORED AS DELTA LOCATION {}", literal(&show_location(&location))),
+        None if let Some(((clauses, _), location)) = entry.files().zip(snapshot.registered_location(entry)) => {
+            format!("{clauses} LOCATION {}", literal(&location))
+        }
         None => entry.sql.clone().unwrap_or_default(),
     };
     Ok(format!("CREATE {kind} {} {rest}", spelled(key)))
 }
 
-pub(super) fn is_registered(function: &str) -> bool {
+pub(super) fn is_built_in(function: &str) -> bool {
+    /// These are no functions, but in some places the parser makes calls of them.
+    const WORDS: &str = "cube current_catalog current_user rollup session_user unnest unnest_outer user";
     static NAMES: std::sync::LazyLock<BTreeSet<String>> = std::sync::LazyLock::new(|| {
         let state = reweave_functions::session_state();
         let of_rows = state.scalar_functions().keys().chain(state.higher_order_functions().keys());
         of_rows.chain(state.aggregate_functions().keys()).chain(state.window_functions().keys()).cloned().collect()
     });
-    NAMES.contains(function)
+    NAMES.contains(function) || WORDS.split(' ').any(|word| word == function)
 }
 
 pub fn declared_in(script: &Script) -> BTreeSet<Key> {
@@ -166,7 +188,7 @@ impl Mentions {
             _ => None,
         });
         for mut statement in views.chain(script.query.iter().flat_map(|query| query.kind.statements()).cloned()) {
-            mentions.tables.extend(resolve_table_references(&statement, true).unwrap_or_default().0);
+            mentions.tables.extend(tables_in(&statement));
             if let Statement::Statement(sql) = &mut statement {
                 mentions.add_calls(sql);
             }

@@ -11,6 +11,7 @@ mod header;
 mod named;
 mod nesting;
 mod options;
+mod rights;
 mod schema;
 mod statement;
 mod statistics;

@@ -8,7 +8,7 @@ use arrow::datatypes::{DataType, Field, Schema};
 use itertools::Itertools;
 use reweave_delta::commit::{Change, EntryChange, NewTable};
 use reweave_storage::{Stores, show_location};
-use reweave_warehouse::{Edit, Root, Snapshot};
+use reweave_warehouse::{Edit, Privilege, Root, Snapshot};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -24,6 +24,8 @@ pub(super) struct Named {
     columns: Option<Columns>,
     catalog: Option<CatalogCommit>,
     work: Option<Work>,
+    /// What the clauses of a MERGE need. The jobs of 31fb1c37 lack it.
+    needs: Option<Vec<Privilege>>,
 }
 
 /// What the statement does to its table's columns.
@@ -84,7 +86,7 @@ impl Destination {
             };
             CatalogCommit { root: catalog.root.clone(), table, edit }
         });
-        self.run = Run::Named(1, Box::new(Named { columns, catalog, work: None }));
+        self.run = Run::Named(1, Box::new(Named { columns, catalog, ..Named::default() }));
     }
 
     pub fn work(&self) -> Option<&Work> {
@@ -96,6 +98,38 @@ impl Destination {
         self.run = Run::Named(1, Box::new(Named { work: Some(work), ..Named::default() }));
     }
 
+    pub(super) fn noted_needs(&self) -> Option<&[Privilege]> {
+        self.named()?.needs.as_deref()
+    }
+
+    /// Call it after [`Destination::set_work`].
+    pub fn note_needs(&mut self, needs: &[Privilege]) {
+        if let Run::Named(_, named) = &mut self.run {
+            named.needs = Some(needs.into());
+        }
+    }
+
+    pub fn edits_catalog(&self) -> bool {
+        self.catalog().is_some()
+    }
+
+    /// The same run in this warehouse, if that is the one which it was prepared for, or a copy of it.
+    pub fn in_warehouse(&self, warehouse: &Snapshot) -> Result<Option<Destination>> {
+        let (mut moved, root) = (self.clone(), &warehouse.root);
+        let location = match &mut moved.run {
+            Run::Named(_, named) if let Some(commit) = &named.catalog => {
+                let is_same =
+                    commit.table.table_id.as_deref() == warehouse.table_id() && warehouse.table_id().is_some();
+                let table = Destination { location: root.catalog(), ..commit.table.clone() };
+                let location = commit.edit.new_folder().map_or(Ok(root.catalog()), |folder| root.table(folder))?;
+                named.catalog = Some(CatalogCommit { root: root.clone(), table, edit: commit.edit.clone() });
+                is_same.then_some(location)
+            }
+            _ => warehouse.counterpart(&self.location)?,
+        };
+        Ok(location.map(|location| Destination { location, ..moved }))
+    }
+
     /// The table whose log gives the verdict.
     pub(super) fn judge(&self) -> &Destination {
         self.catalog().map_or(self, |catalog| &catalog.table)
@@ -103,7 +137,7 @@ impl Destination {
 
     /// The whole statement's change, given that of its COPY.
     pub(super) fn as_statement<'a>(&'a self, mut copy: Change<'a>) -> Change<'a> {
-        let Some(Named { columns, catalog, work: None }) = self.named() else { return copy };
+        let Some(Named { columns, catalog, work: None, .. }) = self.named() else { return copy };
         copy.operation = match columns {
             Some(Columns::Add(_)) => "ADD COLUMNS",
             _ if catalog.is_some() => "CREATE TABLE",

@@ -1,0 +1,78 @@
+//! A job may wait for days between being prepared and its commit. This judges it again, by the warehouse as it is by then.
+
+use std::sync::Arc;
+
+use backon::Retryable;
+use futures::future::OptionFuture;
+use reweave_delta::commit::{Reading, Standing};
+use reweave_scheduler::JobId;
+use reweave_storage::show_location;
+use reweave_tables::{Destination, Error, Result};
+use reweave_warehouse::{Place, Privilege, User, Write};
+
+use crate::active::Active;
+use crate::jobs::commit;
+use crate::jobs::ledger::Job;
+use crate::log::record::Outcome;
+use crate::process::Process;
+
+/// Puts an obstacle into a reading that would lead to a commit, if the job may no longer make that.
+pub async fn judge(
+    mut reading: Reading,
+    process: &Process,
+    job: &Job,
+    table: &Destination,
+    needs: &[Privilege],
+) -> Result<Reading> {
+    if let Reading::Uncommitted(Standing { obstacle: obstacle @ None, lost_stake: None, .. }) = &mut reading {
+        match check(process, job, table, needs).await {
+            Err(Error::Script(refusal)) => *obstacle = Some(refusal),
+            checked => checked?,
+        }
+    }
+    Ok(reading)
+}
+
+async fn check(process: &Process, job: &Job, table: &Destination, needs: &[Privilege]) -> Result<()> {
+    let Process { warehouse, gate, stores, .. } = process;
+    let stray = |what| {
+        Error::Script(format!(
+            "{} is no longer {what} of this cluster's warehouse",
+            show_location(table.site().location)
+        ))
+    };
+    // Whether the user may make an edit is judged with each version of the catalog that it tries for.
+    if table.edits_catalog() {
+        let own = warehouse.as_ref().ok_or_else(|| stray("the catalog"))?.root.catalog();
+        let is_own = Place::at(&own).await.is(&Place::at(table.site().location).await);
+        return is_own.then_some(()).ok_or_else(|| stray("the catalog"));
+    }
+    let (name, is_by_name) = {
+        let status = &job.borrow().status;
+        (status.user.clone(), status.table_name.is_some())
+    };
+    let (user, location) = (&User { is_admin: gate.is_admin(&name), name }, &table.output()?);
+    // No entry could stand in such a job's way, so it does not wait for the catalog.
+    if user.is_admin && !is_by_name && !Place::at(location).await.names().any(|name| name == "tables") {
+        return Ok(());
+    }
+    let catalog = OptionFuture::from(warehouse.as_ref().map(|it| it.read(stores))).await.transpose()?;
+    let write = Write { user, needs, location, endings: Destination::endings(table.export()) };
+    let is_named = write.check(catalog.as_ref(), stores).await?;
+    if is_by_name && !is_named { Err(stray("a table")) } else { Ok(()) }
+}
+
+/// Stops a resumed job whose warehouse has been moved or copied. Its plan has the old paths, but its verdict is in the new place.
+pub async fn follow_warehouse(active: &Active, id: JobId, job: &Job) {
+    let (Some(warehouse), Some(table)) = (&active.process.warehouse, job.borrow().target()) else { return };
+    let is_by_name = table.edits_catalog() || job.borrow().status.table_name.is_some();
+    if !is_by_name || warehouse.holds(table.site().location).await {
+        return;
+    }
+    let find = || async { table.in_warehouse(&warehouse.read(&active.process.stores).await?) };
+    let tell = |error: &Error, _| job.send_modify(|it| it.status.waiting_for = Some(format!("the storage: {error}")));
+    let Ok(Some(moved)) = find.retry(commit::PAUSES).when(Error::is_transient).notify(tell).await else { return };
+    let error = "the warehouse has moved since the job was prepared; --retry runs it anew";
+    commit::stop(active, id, job, Outcome::failure(error)).await;
+    job.send_modify(|progress| progress.target = Some(Arc::new(moved)));
+}

@@ -1,0 +1,67 @@
+//! What a server keeps for itself: its secrets, its `--state` and its shuffle files. No script reaches those, whatever the prefixes.
+//!
+//! Every script's locations pass its coordinator, which knows its own files. It does not know its workers' folders, so those
+//! go by their names, as [saved outputs](crate::overflow) do.
+
+use object_store::path::Path;
+
+use crate::location::{bucket_of, may_hang, on_disk, path_of};
+use crate::{Error, Result, parse_location, resolve_links};
+
+/// A worker's folder has this name, and then a number.
+pub const WORKER_FOLDER: &str = "reweave-worker-";
+/// The variables that name a file with a store's credentials.
+pub(crate) const CREDENTIAL_FILES: [&str; 6] = [
+    "AWS_WEB_IDENTITY_TOKEN_FILE",
+    "AWS_CONTAINER_AUTHORIZATION_TOKEN_FILE",
+    "AZURE_FEDERATED_TOKEN_FILE",
+    "GOOGLE_APPLICATION_CREDENTIALS",
+    "GOOGLE_SERVICE_ACCOUNT",
+    "GOOGLE_SERVICE_ACCOUNT_PATH",
+];
+
+/// Files and folders, each with its bucket.
+#[derive(Clone, Debug)]
+pub(crate) struct Private(Vec<(Option<String>, Path)>);
+
+impl Private {
+    pub fn new(locations: &[String]) -> Result<Private> {
+        let place = |location: &String| {
+            let url = parse_location(location)?;
+            Ok((bucket_of(&url).map(String::from), path_of(&url)?))
+        };
+        locations.iter().map(place).collect::<Result<_>>().map(Private)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    /// A link that leads there under another name is found out only when it is [held](crate::location::Allowed::hold).
+    pub fn has(&self, bucket: Option<&str>, path: &str) -> bool {
+        let mut places = self.0.iter().filter(|(own, _)| own.as_deref() == bucket).map(|(_, place)| place);
+        let whole = || std::path::Path::new("/").join(path);
+        if bucket.is_some() {
+            return places.any(|place| whole().starts_with(on_disk(place)));
+        }
+        // Links are resolved each time, since that is how Kubernetes replaces a secret. Few paths have a name that calls for it.
+        let is_named =
+            |place: &&Path| place.filename().is_some_and(|own| path.split('/').any(|it| it.eq_ignore_ascii_case(own)));
+        let leads_there = |place| {
+            let real = may_hang(|| resolve_links(&whole()).zip(resolve_links(&on_disk(place))));
+            real.is_some_and(|(path, place)| path.starts_with(place))
+        };
+        path.split('/').any(is_worker_folder) || places.filter(is_named).any(leads_there)
+    }
+}
+
+fn is_worker_folder(name: &str) -> bool {
+    name.split_at_checked(WORKER_FOLDER.len())
+        .is_some_and(|(start, number)| start.eq_ignore_ascii_case(WORKER_FOLDER) && number.parse::<u32>().is_ok())
+}
+
+pub(crate) fn refusal(location: &str) -> Error {
+    Error::Invalid(format!(
+        "{location} is among a server's own secrets, --state and shuffle files, which no script may use"
+    ))
+}

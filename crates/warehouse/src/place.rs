@@ -1,0 +1,101 @@
+//! Compares locations, whichever links lead to them.
+
+use std::time::Duration;
+
+use reweave_storage::{expand_braces, parse_location, patterns_reached, show_location, wildcard};
+use url::Url;
+
+/// A mount that hangs under one registered table must not stop all writes elsewhere.
+const LINK_PATIENCE: Duration = Duration::from_secs(5);
+
+/// A file, a folder with all that is in it, or a pattern of those.
+#[derive(Clone)]
+pub struct Place {
+    /// Neither ends in a slash.
+    pub(crate) spelled: String,
+    pub(crate) real: String,
+}
+
+impl Place {
+    /// The links are resolved in as much of a path as exists.
+    pub async fn at(location: &Url) -> Place {
+        let mut place = Place::as_spelled(&show_location(location));
+        let path = location.to_file_path().ok().filter(|_| !location.has_host()).unwrap_or_default();
+        for start in path.ancestors() {
+            if let (Ok(start), Ok(rest)) = (tokio::fs::canonicalize(start).await, path.strip_prefix(start)) {
+                place.real = start.join(rest).to_string_lossy().trim_end_matches('/').into();
+                break;
+            }
+        }
+        place
+    }
+
+    /// That of a registered table. Its braces are expanded only once something may match, since they can stand for very many names.
+    pub(crate) async fn of_pattern(text: &str, follows_links: bool) -> Place {
+        match parse_location(text) {
+            Ok(location) if follows_links => Place::unless_hung(&location).await,
+            Ok(location) => Place::as_spelled(&show_location(&location)),
+            // The name of its bucket has braces.
+            Err(_) => Place::as_spelled(text),
+        }
+    }
+
+    pub(crate) async fn unless_hung(location: &Url) -> Place {
+        let place = tokio::time::timeout(LINK_PATIENCE, Place::at(location)).await;
+        place.unwrap_or_else(|_| Place::as_spelled(&show_location(location)))
+    }
+
+    fn as_spelled(text: &str) -> Place {
+        let spelled = text.trim_end_matches('/').to_owned();
+        Place { real: spelled.clone(), spelled }
+    }
+
+    pub(crate) fn join(&self, below: &str) -> Place {
+        Place { spelled: format!("{}/{below}", self.spelled), real: format!("{}/{below}", self.real) }
+    }
+
+    /// The place, and a file of each kind in it.
+    pub fn with_files(&self, endings: &[&str]) -> impl Iterator<Item = Place> {
+        endings.iter().map(|ending| self.join(&format!("part-000000.{ending}"))).chain([self.clone()])
+    }
+
+    pub fn names(&self) -> impl Iterator<Item = &str> {
+        self.spelled.split('/').chain(self.real.split('/'))
+    }
+
+    pub fn is(&self, other: &Place) -> bool {
+        self.real == other.real
+    }
+
+    /// The path from this folder to a place inside it.
+    pub(crate) fn path_to<'a>(&self, inner: &'a Place) -> Option<&'a str> {
+        inner.real.strip_prefix(&self.real)?.strip_prefix('/')
+    }
+
+    pub(crate) fn holds(&self, other: &Place) -> bool {
+        self.is(other) || self.path_to(other).is_some()
+    }
+
+    /// Whether a table that has this as its pattern would read all that is at the other place.
+    pub fn matches(&self, other: &Place) -> bool {
+        self.reach(other).any(|reached| reached.last() == Some(&true))
+    }
+
+    /// Whether it could read anything there.
+    pub(crate) fn enters(&self, other: &Place) -> bool {
+        self.reach(other).any(|reached| reached.contains(&true))
+    }
+
+    fn reach(&self, other: &Place) -> impl Iterator<Item = Vec<bool>> {
+        let pairs = [(&self.spelled, &other.spelled), (&self.real, &other.real)].into_iter();
+        let start_alike = |(pattern, path): &(&String, &String)| {
+            pattern.chars().take_while(|it| !"{*".contains(*it)).zip(path.chars()).all(|(one, other)| one == other)
+        };
+        pairs.filter(start_alike).flat_map(|(pattern, path)| {
+            expand_braces(pattern).unwrap_or_default().into_iter().map(|pattern| {
+                let pattern = Vec::from_iter(pattern.trim_end_matches('/').split('/').map(wildcard));
+                patterns_reached(&pattern, &Vec::from_iter(path.split('/')))
+            })
+        })
+    }
+}
