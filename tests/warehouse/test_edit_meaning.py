@@ -1,12 +1,14 @@
 """An edit changes the rows that it names, of the table that it names."""
 
+import shutil
 import threading
 
 import deltalake
 import pyarrow as pa
+import pytest
+from adbc_driver_manager import Error as DriverError
 from faults.imitation import Imitation
 from harness.command_line import alone, run, sorted_answer
-from harness.open_bugs import open_bug
 from harness.site import Site
 
 
@@ -26,15 +28,7 @@ def beside_appends(folder, cluster, statement, append, most):
         return alone(folder, statement, env=cluster.env | {"AWS_ENDPOINT_URL": gateway.url}), appended
 
 
-@open_bug("loss")
 def test_a_delete_of_duplicates_keeps_the_rows_that_are_appended_as_it_starts(tmp_path):
-    """`DELETE FROM t WHERE id NOT IN (SELECT max(id) FROM t GROUP BY parcel)` deletes rows that are no duplicates, if
-    an INSERT confirmed them while the DELETE was being prepared. All statements exit with 0. No order of them gives
-    that table. `Scope::pin` (crates/sql/src/scope.rs) pins the subquery's `t` in `pin_all`, and then loads the log
-    again for the target in `Table::pin_with_places`. So the target has rows that the subquery lacks.
-    `Change::conflicts_with` (crates/delta/src/commit/change.rs) then excuses the append as one that the edit has
-    not seen.
-    """
     with Site(tmp_path) as cluster:
         cluster.s3("lake")
         for name, appends in [("calm", 0), ("busy", 6)]:
@@ -52,13 +46,7 @@ def test_a_delete_of_duplicates_keeps_the_rows_that_are_appended_as_it_starts(tm
             assert sorted(map(int, sql(f"{t} SELECT id FROM t"))) == kept, name
 
 
-@open_bug("loss")
 def test_a_merge_of_a_random_sample_writes_no_nulls(tmp_path):
-    """`WHEN MATCHED AND id IN (SELECT ... ORDER BY random() LIMIT 20) THEN UPDATE SET cents = cents + 5` exits with 0,
-    and sets `cents` to NULL in nearly all of those rows. `merge` (crates/sql/src/edits.rs) writes the choice of the
-    clause out again as the guard of each value, and each copy draws anew. The refusal in `Actions::bind` uses
-    `is_volatile`, which does not look into a subquery.
-    """
     for name, order in [("sorted", "id"), ("drawn", "random()")]:
         sorted_answer(tmp_path, f"COPY (SELECT value AS id, 100 AS cents FROM range(1000)) TO '{name}' STORED AS DELTA")
         done = alone(
@@ -72,13 +60,7 @@ def test_a_merge_of_a_random_sample_writes_no_nulls(tmp_path):
         assert sorted_answer(tmp_path, f"SELECT cents, count(*) FROM './{name}' GROUP BY cents") == expected, name
 
 
-@open_bug("loss")
 def test_a_delete_from_a_location_in_quotes_spares_the_named_table(tmp_path):
-    """`COPY ... TO 'daily'` writes the folder `daily`, as in the guide. `DELETE FROM 'daily'` then empties the
-    warehouse's table of that name, leaves the folder as it is, and exits with 0. The guide says that a name in such
-    quotes is a location. `is_path` (crates/sql/src/scope.rs) goes by a dot or a slash, and `Words::table_name`
-    drops the kind of quote.
-    """
     depot = ["--warehouse", "depot"]
     for name, location in [("weekly", "./weekly"), ("daily", "daily")]:
         sorted_answer(tmp_path, f"CREATE TABLE {name} AS SELECT 1 AS n", *depot)
@@ -87,13 +69,7 @@ def test_a_delete_from_a_location_in_quotes_spares_the_named_table(tmp_path):
         assert sorted_answer(tmp_path, f"FROM {name}", *depot) == ["1"], name
 
 
-@open_bug("loss")
 def test_a_delete_from_a_declared_table_takes_the_rows_that_a_select_shows(tmp_path):
-    """A script declares a Delta table's column of timestamps as a DATE. `SELECT ... WHERE day > '2027-01-04'` shows one
-    row. A DELETE with the same condition also deletes the rows of 4 January, and exits with 0. `Scope::location_of`
-    (crates/sql/src/scope.rs) keeps only the location of a declared table. `Scope::pin` pins the target from that,
-    so a statement that changes the table ignores the declared columns.
-    """
     for name, columns in [("as_stored", "(id BIGINT, day TIMESTAMP)"), ("as_dates", "(id BIGINT, day DATE)")]:
         sorted_answer(
             tmp_path,
@@ -108,13 +84,7 @@ def test_a_delete_from_a_declared_table_takes_the_rows_that_a_select_shows(tmp_p
         ], name
 
 
-@open_bug("wrong")
 def test_a_clause_without_a_match_refuses_the_side_that_it_lacks(tmp_path):
-    """`WHEN NOT MATCHED BY SOURCE THEN UPDATE SET seen = s.seen` overwrites `seen` with NULL in every such row, and
-    exits with 0. DuckDB refuses it, since there is no row of `s`. The guide lists no such difference. `qualified`
-    (crates/sql/src/edits.rs) confines only bare names to the clause's side. A name with a table reaches the NULLs
-    of the outer join.
-    """
     for name, side in [("own", "t"), ("other", "s")]:
         sorted_answer(tmp_path, f"COPY (SELECT 1 AS id, 20270104 AS seen) TO '{name}' STORED AS DELTA")
         alone(
@@ -125,13 +95,7 @@ def test_a_clause_without_a_match_refuses_the_side_that_it_lacks(tmp_path):
         assert sorted_answer(tmp_path, f"FROM './{name}'") == ["1,20270104"], name
 
 
-@open_bug("promise")
 def test_an_update_may_fill_a_column_with_wide_values(tmp_path):
-    """An UPDATE that gives each of 8,000 narrow rows a text of 64 kB runs out of memory "even with one row at a time",
-    on a worker of 512 MiB. A COPY writes the same rows on that worker. `Patch::open`
-    (crates/operators/src/patch.rs) joins all edits of one batch of the file with `concat_batches`. Only the old
-    rows' width limits that batch.
-    """
     sorted_answer(tmp_path, "COPY (SELECT value AS id, '' AS label FROM range(10000, 18000)) TO 't' STORED AS DELTA")
     label = "repeat('abc' || id, 8000)"
     for statement in [
@@ -142,12 +106,7 @@ def test_an_update_may_fill_a_column_with_wide_values(tmp_path):
         assert done.returncode == 0, (statement[:6], done.stderr[-400:])
 
 
-@open_bug("promise")
 def test_a_merge_casts_no_text_of_a_row_that_it_deletes(tmp_path):
-    """A feed of changes has empty text for the time of a deleted row. The MERGE fails to parse that, though the row
-    takes the DELETE clause. The same feed works for a DATE column. `merge` (crates/sql/src/edits.rs) gives a plain
-    column no guard, since it cannot fail. `stored_as` then casts it for all rows.
-    """
     for kind in ["DATE", "TIMESTAMP"]:
         sorted_answer(
             tmp_path, f"COPY (SELECT value AS id, NULL::{kind} AS seen FROM range(2)) TO '{kind}' STORED AS DELTA"
@@ -161,11 +120,7 @@ def test_a_merge_casts_no_text_of_a_row_that_it_deletes(tmp_path):
         assert sorted_answer(tmp_path, f"SELECT id, seen::DATE FROM './{kind}'") == ["1,2027-01-04"]
 
 
-@open_bug("promise")
 def test_optimize_obeys_a_condition_with_a_subquery(tmp_path):
-    """`OPTIMIZE t WHERE day = (SELECT max(day) FROM t)` rewrites the small files of every partition. `rows_to_write`
-    (crates/planner/src/rewrite.rs) uses only the filters that were pushed into the scan.
-    """
     for name, day in [("constant", "2"), ("subquery", "(SELECT max(day) FROM './subquery')")]:
         for _ in range(2):
             deltalake.write_deltalake(
@@ -173,3 +128,77 @@ def test_optimize_obeys_a_condition_with_a_subquery(tmp_path):
             )
         alone(tmp_path, f"OPTIMIZE './{name}' WHERE day = {day}")
         assert sum("/day=1/" in file for file in deltalake.DeltaTable(tmp_path / name).file_uris()) == 2, name
+
+
+def test_an_edit_sees_one_version_of_a_table_that_it_names_in_two_ways(tmp_path):
+    with Site(tmp_path) as cluster:
+        cluster.s3("lake")
+        t = "CREATE EXTERNAL TABLE t STORED AS DELTA LOCATION 's3://lake/t';"
+
+        def sql(script):
+            return sorted_answer(tmp_path, script, env=cluster.env)
+
+        sql("COPY (SELECT 1 AS id) TO 's3://lake/t' STORED AS DELTA")
+        update = f"{t} UPDATE t SET id = 0 WHERE id NOT IN (SELECT id FROM 's3a://lake/t/')"
+        done, appended = beside_appends(tmp_path, cluster, update, lambda n: sql(f"{t} INSERT INTO t VALUES ({n})"), 5)
+        assert done.returncode == 0, done.stderr
+        assert sorted(map(int, sql(f"{t} FROM t"))) == [1, *appended]
+
+
+def test_a_copy_of_a_table_keeps_its_own_version(sql, tmp_path):
+    deltalake.write_deltalake(tmp_path / "t", pa.table({"id": [1]}))
+    shutil.copytree(tmp_path / "t", tmp_path / "copy")
+    deltalake.write_deltalake(tmp_path / "copy", pa.table({"id": [2]}), mode="append")
+    t, copy = f"'{tmp_path}/t'", f"'{tmp_path}/copy'"
+    assert sql(f"INSERT INTO {t} FROM {copy}", f"FROM {t} ORDER BY id") == [(1,), (1,), (2,)]
+
+
+def test_values_go_to_the_columns_that_a_declared_table_shows(sql, tmp_path):
+    deltalake.write_deltalake(tmp_path / "t", pa.table({"a": [1], "b": [2]}))
+    swapped, narrow = (
+        f"CREATE OR REPLACE EXTERNAL TABLE t ({columns}) STORED AS DELTA LOCATION '{tmp_path}/t';"
+        for columns in ["b INT, a BIGINT", "b BIGINT"]
+    )
+    sql(swapped + "INSERT INTO t VALUES (4, 3)")
+    sql(swapped + "MERGE INTO t USING (SELECT 1) ON false WHEN NOT MATCHED THEN INSERT VALUES (6, 5)")
+    with pytest.raises(DriverError, match="a is stored, but not declared"):
+        sql(narrow + "INSERT OVERWRITE t FROM t")
+    sql(narrow + "DELETE FROM t WHERE b = 2")
+    assert sql(f"FROM '{tmp_path}/t' ORDER BY a") == [(3, 4), (5, 6)]
+
+
+def test_an_edit_that_could_mean_something_else_is_refused(sql):
+    sql("CREATE TABLE t AS SELECT 1 AS id, 2 AS n, {'a': 3, 'b': 4} AS pair")
+    merge = "MERGE INTO t USING range(3) ON id = value WHEN NOT MATCHED"
+    for statement, why in [
+        ("DELETE FROM t RETURNING", "a whole clause"),
+        ("DELETE FROM t LIMIT", "a whole clause"),
+        ("DELETE FROM t WHERE", "an expression"),
+        ("TRUNCATE 't'", "a location or a name"),
+        ("DELETE FROM t WHERE id IN (SELECT id FROM 't')", "a location or a name"),
+        ("UPDATE t SET id = unnest(pair), n = 9", "unnest"),
+        (f"{merge} THEN INSERT (id) VALUES (t.id)", "no row of the table"),
+        (
+            f"{merge} AND EXISTS (FROM range(2) r WHERE r.value = t.n) THEN INSERT (id) VALUES (0)",
+            "no row of the table",
+        ),
+    ]:
+        with pytest.raises(DriverError, match=why):
+            sql(statement)
+    assert sql("SELECT id, n FROM t") == [(1, 2)]
+
+
+def test_a_subquery_in_a_clause_that_no_row_takes_does_not_fail(sql):
+    sql("CREATE TABLE t AS SELECT 1 AS id")
+    sql("""MERGE INTO t USING range(3) ON id = value
+        WHEN MATCHED AND id > 9 THEN UPDATE SET id = (SELECT 1 // r.value FROM range(1) r)""")
+    assert sql("FROM t") == [(1,)]
+
+
+def test_optimize_compacts_the_partitions_that_a_subquery_gives(sql, tmp_path):
+    for _ in range(2):
+        rows = pa.table({"n": [1, 2, 3], "day": [1, 2, 3]})
+        deltalake.write_deltalake(tmp_path / "t", rows, partition_by=["day"], mode="append")
+    sql(f"OPTIMIZE '{tmp_path}/t' WHERE day IN (SELECT n FROM '{tmp_path}/t' WHERE n > 1)")
+    files = deltalake.DeltaTable(tmp_path / "t").file_uris()
+    assert [sum(f"/day={day}/" in file for file in files) for day in [1, 2, 3]] == [2, 1, 1]

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray, make_array, new_empty_array};
 use datafusion::arrow::compute::kernels::cmp::distinct;
-use datafusion::arrow::datatypes::{DataType, FieldRef, Fields, Int64Type, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, FieldRef, Fields, Float64Type, Int64Type, TimeUnit};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result, ScalarValue, exec_err};
 use datafusion::logical_expr::{Expr, lit};
@@ -20,7 +20,7 @@ use crate::texts::{
 };
 use crate::times::{TIMESTAMP, tick_of};
 
-pub(crate) const ALL: [Simple; 2] = [PREPARED_ITEMS, UNCHANGED_BY_CAST];
+pub(crate) const ALL: [Simple; 4] = [PREPARED_ITEMS, UNCHANGED_BY_CAST, WHOLE_MICROSECONDS, NEAREST_FLOAT];
 
 /// `value`, made ready for a cast. Arrow's casts cut off a fraction where DuckDB's and PostgreSQL's round, and spell
 /// times in another way.
@@ -151,6 +151,37 @@ fn refuse_changes(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let value = array_value_to_string(values, row)?;
     exec_err!("'{value}' is needed as {to} here, which cannot hold all of it; CAST it to the type that you mean")
 }
+
+/// The text of a time, which fails the job if it has digits that a table's timestamp would lose.
+pub const WHOLE_MICROSECONDS: Simple = Simple {
+    name: "whole_microseconds",
+    naming: Naming::Argument,
+    result: as_first,
+    body: Arrays(|values, _| {
+        let is_too_fine = |text: &&str| {
+            let fraction = text.rsplit_once('.').map_or("", |(_, fraction)| fraction);
+            fraction.bytes().take_while(u8::is_ascii_digit).skip(6).any(|digit| digit != b'0')
+        };
+        match cast(&values[0], &DataType::Utf8)?.as_string::<i32>().iter().flatten().find(is_too_fine) {
+            Some(text) => exec_err!("'{text}' is finer than a table's microseconds; cast it to TIMESTAMP in the query"),
+            None => Ok(values[0].clone()),
+        }
+    }),
+};
+
+/// A double that is written as some FLOAT is, such as 0.1, becomes exactly that FLOAT. Any other stays as it is.
+pub const NEAREST_FLOAT: Simple = Simple {
+    name: "nearest_float",
+    naming: Naming::Argument,
+    result: |_| Some(DataType::Float64),
+    body: Arrays(|values, doubles| {
+        let nearest = |double: f64| match double as f32 {
+            float if float.to_string().parse() == Ok(double) => float.into(),
+            _ => double,
+        };
+        Ok(Arc::new(cast(&values[0], doubles)?.as_primitive::<Float64Type>().unary::<_, Float64Type>(nearest)))
+    }),
+};
 
 /// The field of the items of a list, or of the entries of a map.
 pub fn items_of(data_type: &mut DataType) -> Option<&mut FieldRef> {

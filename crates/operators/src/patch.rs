@@ -5,6 +5,7 @@
 //!
 //! Invariant: the rows keep their order, and each takes at most one edit, or the job fails.
 
+use std::iter::Fuse;
 use std::ops::Range;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, MutableArrayData, RecordBatch, make_array, new_null_array};
@@ -12,11 +13,11 @@ use arrow::compute::{concat_batches, filter, filter_record_batch};
 use arrow::datatypes::Int64Type;
 use arrow::util::display::array_value_to_string;
 use datafusion::common::{Result, exec_datafusion_err, exec_err, internal_datafusion_err};
-use itertools::Itertools;
+use itertools::{Itertools, PutBack, put_back};
 use reweave_tables::{Clause, cast_exactly};
 use serde::{Deserialize, Serialize};
 
-use crate::batches::Batches;
+use crate::batches::{BATCH_BYTES, Batches, bytes_of};
 use crate::selection::Selection;
 
 /// A message shows so many of a row's values.
@@ -55,32 +56,57 @@ impl Patch {
             }));
         }
         let Some(edits) = inputs.pop() else { return output.of_each(first) };
-        let mut edits = itertools::put_back(edits.fuse());
-        Box::new(first.filter_ok(|rows| rows.num_rows() > 0).map(move |rows| {
-            let rows = rows?;
-            let places = integers(&rows, self.names.len());
-            let (mut own, mut edited) = (Vec::new(), Vec::new());
-            while let Some(batch) = edits.next().transpose()? {
-                let wanted = integers(&batch, 0);
-                let start = wanted.partition_point(|place| *place < places[0]);
-                let end = wanted.partition_point(|place| *place <= places[places.len() - 1]);
-                for place in &wanted[start..end] {
-                    let row =
-                        places.binary_search(place).map_err(|_| internal_datafusion_err!("an edit has no row"))?;
-                    if edited.last() == Some(&row) {
-                        return self.refuse_second_edit(&rows, row);
-                    }
-                    edited.push(row);
+        let (mut rows, mut edits) = (put_back(first.filter_ok(|rows| rows.num_rows() > 0)), put_back(edits.fuse()));
+        Box::new(std::iter::from_fn(move || {
+            Some(rows.next()?.and_then(|batch| {
+                let (patched, count) = self.patch_start(&batch, &mut edits, &output)?;
+                if count < batch.num_rows() {
+                    rows.put_back(Ok(batch.slice(count, batch.num_rows() - count)));
                 }
-                own.extend((start < end).then(|| batch.slice(start, end - start)));
-                if end < wanted.len() {
-                    edits.put_back(Ok(batch.slice(end, wanted.len() - end)));
-                    break;
-                }
-            }
-            let Some(schema) = own.first().map(RecordBatch::schema) else { return output.of(&rows) };
-            self.apply(&rows, &concat_batches(&schema, &own)?, &edited, &output)
+                Ok(patched)
+            }))
         }))
+    }
+
+    /// Patches the rows, or only the first so many if their edits are large. Returns that number too.
+    fn patch_start(
+        &self,
+        rows: &RecordBatch,
+        edits: &mut PutBack<Fuse<Batches>>,
+        output: &Selection,
+    ) -> Result<(RecordBatch, usize)> {
+        let mut places = integers(rows, self.names.len());
+        let (mut own, mut edited, mut bytes) = (Vec::new(), Vec::new(), 0);
+        while let Some(batch) = edits.next().transpose()? {
+            let wanted = integers(&batch, 0);
+            let start = wanted.partition_point(|place| *place < places[0]);
+            let end = wanted.partition_point(|place| *place <= places[places.len() - 1]);
+            for place in &wanted[start..end] {
+                let row = places.binary_search(place).map_err(|_| internal_datafusion_err!("an edit has no row"))?;
+                if edited.last() == Some(&row) {
+                    return self.refuse_second_edit(rows, row);
+                }
+                edited.push(row);
+            }
+            if start < end {
+                own.push(batch.slice(start, end - start));
+                bytes += bytes_of(&own[own.len() - 1]);
+            }
+            if end < wanted.len() {
+                edits.put_back(Ok(batch.slice(end, wanted.len() - end)));
+                break;
+            }
+            // The next batch is still looked at, since it may have a second edit of the last row.
+            if let Some(&last) = edited.last().filter(|_| bytes > BATCH_BYTES) {
+                places = &places[..=last];
+            }
+        }
+        let rows = rows.slice(0, places.len());
+        let patched = match own.first().map(RecordBatch::schema) {
+            Some(schema) => self.apply(&rows, &concat_batches(&schema, &own)?, &edited, output),
+            None => output.of(&rows),
+        };
+        Ok((patched?, places.len()))
     }
 
     /// `edited` has the row of each edit.
@@ -136,7 +162,7 @@ impl Patch {
         Ok(make_array(new.freeze()))
     }
 
-    fn refuse_second_edit(&self, rows: &RecordBatch, row: usize) -> Result<RecordBatch> {
+    fn refuse_second_edit<T>(&self, rows: &RecordBatch, row: usize) -> Result<T> {
         let values = self.names.iter().zip(rows.columns()).filter(|(_, values)| values.is_valid(row));
         let shown = values
             .take(SHOWN_COLUMNS)

@@ -12,7 +12,8 @@ use std::sync::Arc;
 use datafusion::arrow::array::{ArrayRef, Int64Array};
 use datafusion::arrow::datatypes::{Schema, SchemaRef};
 use datafusion::common::{Result, ScalarValue};
-use datafusion::logical_expr::{self, LogicalPlan};
+use datafusion::logical_expr::utils::split_conjunction;
+use datafusion::logical_expr::{self, Expr, LogicalPlan};
 use datafusion::physical_expr::expressions::BinaryExpr;
 use itertools::Itertools;
 use reweave_operators::{Node, Operator, Patch, Task};
@@ -53,7 +54,13 @@ impl Planner<'_> {
         };
 
         if let (Work::Compact, Some(scan), Some(table)) = (work, scan, table) {
-            let files = table.files_matching(predicate_of(table, &scan.filters, self.state)?.as_ref());
+            let mut files = table.files_matching(predicate_of(table, &scan.filters, self.state)?.as_ref());
+            // What the scan does not know of the condition, such as a subquery, shows only when the query is run.
+            if !is_settled_by(self.query, &scan.filters) {
+                let places = self.lower(self.query).await?;
+                let chosen = self.files_of(places).await?;
+                files.retain(|file| !self.runner.gives_values() || chosen.contains(&file.first_place().into()));
+            }
             let tasks = self.compactions(files).into_iter().map(task_for).pad_using(1, |_| Task::default());
             return Ok((rewriting(patch(true, vec![scan_of(table)]), tasks.collect()), schema));
         }
@@ -97,8 +104,12 @@ impl Planner<'_> {
             let around = [start..large, large + 1..end].into_iter().filter(|it| !it.is_empty());
             around.map(|it| edits.read(it)).chain(edits.slices(large, sizes[large as usize] / target)).collect()
         });
+        self.files_of(Fragment { is_preliminary: true, ..edits.read_by(&reads.collect_vec()) }).await
+    }
+
+    /// The first place of each file that has any of these places.
+    async fn files_of(&self, places: Fragment) -> Result<HashSet<ScalarValue>> {
         let first = BinaryExpr::new(column(0), logical_expr::Operator::BitwiseAnd, literal(-PLACES_IN_A_FILE));
-        let places = Fragment { is_preliminary: true, ..edits.read_by(&reads.collect_vec()) };
         let firsts = places.project(vec![Arc::new(first)])?.map(|rows| distinct(rows, None));
         Ok(self.values_of(firsts, "list the files to rewrite", u64::MAX).await?.into_iter().collect())
     }
@@ -175,6 +186,19 @@ impl Planner<'_> {
         }
         let groups = groups.into_iter().map(|(_, parts)| parts);
         groups.filter(|parts| parts.len() > 1 || parts[0].file.has_deleted_rows()).collect()
+    }
+}
+
+/// Whether the query takes all the rows that pass these filters of its scan.
+fn is_settled_by(query: &LogicalPlan, filters: &[Expr]) -> bool {
+    match query {
+        LogicalPlan::TableScan(_) => true,
+        LogicalPlan::Projection(step) => is_settled_by(&step.input, filters),
+        LogicalPlan::Filter(step) => {
+            split_conjunction(&step.predicate).iter().all(|it| filters.contains(it))
+                && is_settled_by(&step.input, filters)
+        }
+        _ => false,
     }
 }
 

@@ -2,17 +2,17 @@
 //!
 //! Invariant: as in a COPY, a value is stored exactly or fails the job.
 
-use datafusion::arrow::datatypes::{DataType, Schema};
-use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Result, ScalarValue, plan_err};
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit, placeholder};
 use datafusion::sql::sqlparser::ast::{Ident, Value};
 use datafusion::sql::sqlparser::tokenizer::TokenWithSpan;
 use itertools::Itertools;
 use reweave_tables::WriteOptions;
 
 use crate::script::{Output, Privilege, Query, QueryKind, Target, parse_one, parse_text, tokens_of};
+use crate::stored::{spelled_as, stored_as};
 use crate::syntax::name_among;
+use crate::target::TargetColumns;
 use crate::warehouse::in_quotes;
 use crate::words::Words;
 
@@ -89,15 +89,29 @@ pub fn take_with(words: &mut Words) -> Option<Vec<TokenWithSpan>> {
 
 fn partition_value(words: &mut Words) -> Result<(Ident, Option<Value>)> {
     let column = words.parse(|it| it.parse_identifier())?;
-    if !words.eat("=") {
-        return Ok((column, None));
-    }
+    Ok((column, words.eat("=").then(|| constant(words)).transpose()?))
+}
+
+/// Also takes the forms in which a value is [bound](crate::placeholders::bind).
+fn constant(words: &mut Words) -> Result<Value> {
+    let is_bracketed = words.eat("(");
+    let is_typed = is_bracketed && words.eat("arrow_cast (");
     let (_, is_negative) = (words.eat("DATE"), words.eat("-"));
-    match words.parse(|it| it.parse_value())?.value {
-        Value::Number(digits, _) if is_negative => Ok((column, Some(Value::Number(format!("-{digits}"), false)))),
-        _ if is_negative => words.expected("a number"),
-        value => Ok((column, Some(value))),
+    let value = match words.parse(|it| it.parse_value())?.value {
+        Value::Number(digits, _) => Value::Number(if is_negative { format!("-{digits}") } else { digits }, false),
+        _ if is_negative => return words.expected("a number"),
+        Value::HexStringLiteral(_) => return plan_err!("a table cannot be partitioned by bytes"),
+        value => value,
+    };
+    if is_typed {
+        words.expect(",")?;
+        words.parse(|it| it.parse_literal_string())?;
+        words.expect(")")?;
     }
+    if is_bracketed {
+        words.expect(")")?;
+    }
+    Ok(value)
 }
 
 fn as_condition((column, value): &(Ident, Option<Value>)) -> Option<String> {
@@ -119,49 +133,41 @@ impl Assignment {
     }
 
     /// The rows, with the table's columns.
-    pub fn apply(&self, rows: LogicalPlan, table: &Schema) -> Result<LogicalPlan> {
-        let all = table.fields().iter().map(|field| field.name().clone()).collect_vec();
-        let known = |written: &Ident| match name_among(written, &all)? {
-            name if all.contains(&name) => Ok(name),
-            _ => plan_err!("the table has no column {written}"),
-        };
+    pub fn apply(&self, rows: LogicalPlan, table: &TargetColumns) -> Result<LogicalPlan> {
+        let name_of = |column: &usize| table.stored[*column].name();
         let mut values = Vec::new();
         for (column, value) in self.partition.iter().filter_map(|(column, value)| Some((column, value.clone()?))) {
-            let name = known(column)?;
-            let text = (value != Value::Null).then(|| value.clone().into_string().unwrap_or(value.to_string()));
-            values.push((cast(lit(ScalarValue::Utf8(text)), table.field_with_name(&name)?.data_type().clone()), name));
+            let column = table.position(column)?;
+            let value = match value {
+                Value::Null => lit(ScalarValue::Null),
+                Value::Placeholder(name) => placeholder(name),
+                _ => {
+                    let text = value.clone().into_string().unwrap_or(value.to_string());
+                    spelled_as(text, table.stored[column].data_type())?
+                }
+            };
+            values.push((value, column));
         }
         let given = rows.schema().columns();
-        let names: Vec<_> = match &self.listed[..] {
-            _ if self.is_by_name => given.iter().map(|column| known(&Ident::new(&column.name))).try_collect()?,
-            [] => all.iter().filter(|&name| values.iter().all(|(_, fixed)| fixed != name)).cloned().collect(),
-            listed => listed.iter().map(known).try_collect()?,
+        let columns: Vec<_> = match &self.listed[..] {
+            _ if self.is_by_name => given.iter().map(|it| table.position(&Ident::new(&it.name))).try_collect()?,
+            [] => table.unlisted()?.into_iter().filter(|it| values.iter().all(|(_, fixed)| fixed != it)).collect(),
+            listed => listed.iter().map(|it| table.position(it)).try_collect()?,
         };
-        if names.len() != given.len() {
-            let (wanted, given) = (names.len(), given.len());
-            return plan_err!("the INSERT needs {wanted} columns ({}), but is given {given}", names.join(", "));
+        if columns.len() != given.len() {
+            let (wanted, given, names) = (columns.len(), given.len(), columns.iter().map(name_of).join(", "));
+            return plan_err!("the INSERT needs {wanted} columns ({names}), but is given {given}");
         }
-        values.extend(given.into_iter().map(Expr::Column).zip(names));
-        if let Some(name) = values.iter().map(|(_, name)| name).duplicates().next() {
-            return plan_err!("the column {name} is given twice");
+        values.extend(given.into_iter().map(Expr::Column).zip(columns));
+        if let Some(twice) = values.iter().map(|(_, column)| column).duplicates().next() {
+            return plan_err!("the column {} is given twice", name_of(twice));
         }
-        let columns = table.fields().iter().map(|field| {
-            let value = values.iter().find(|(_, name)| name == field.name());
+        let columns = table.stored.iter().enumerate().map(|(at, field)| {
+            let value = values.iter().find(|(_, column)| *column == at);
             let value = value.map_or(lit(ScalarValue::Null), |(value, _)| value.clone());
-            Ok(stored_as(value, &rows, field.data_type()).alias(field.name()))
+            stored_as(value, &rows, field.data_type()).alias(field.name())
         });
-        let columns = columns.collect::<Result<Vec<_>>>()?;
+        let columns = columns.collect_vec();
         LogicalPlanBuilder::from(rows).project(columns)?.build()
-    }
-}
-
-/// A time is commonly given as text, and a constant such as 0.1 is no more a DOUBLE than a FLOAT. The writer makes every other
-/// cast, and checks that it loses nothing.
-pub fn stored_as(value: Expr, rows: &LogicalPlan, to: &DataType) -> Expr {
-    let is_constant = || rows.exists(|it| Ok(matches!(it, LogicalPlan::TableScan(_)))).is_ok_and(|scans| !scans);
-    match (value.get_type(rows.schema()), to) {
-        (Ok(from), DataType::Timestamp(..)) if from.is_string() => cast(value, to.clone()),
-        (Ok(DataType::Float64), DataType::Float32) if is_constant() => cast(value, to.clone()),
-        _ => value,
     }
 }

@@ -7,6 +7,7 @@
 //! [`prepare`] does all the I/O and reads the clock, once. What it returns goes into the job log, and gives the same
 //! plan to whichever coordinator reads it, however the files have changed since.
 
+mod aliases;
 mod catalog;
 mod conditions;
 mod desugar;
@@ -34,8 +35,10 @@ mod script;
 mod source;
 mod splitting;
 mod statements;
+mod stored;
 mod subqueries;
 mod syntax;
+mod target;
 #[cfg(test)]
 mod tests;
 mod upkeep;
@@ -58,7 +61,7 @@ pub use catalog::Catalog;
 pub use error::{Error, Result};
 pub use information_schema::{CATALOG as DEFAULT_CATALOG, Listing, SCHEMA as DEFAULT_SCHEMA};
 pub use placeholders::{Bound, Description, MAY_BE_FRACTION, bind, describe};
-pub use plans::{find_node, is_materialized, may_vary};
+pub use plans::{find_node, is_materialized, is_wanted_once, may_vary};
 pub use reweave_tables::unshared;
 pub use rules::failures::{
     guarded, lenient, may_fail, may_fail_for_a_row, may_only_overflow, or_null, original_of_lenient,
@@ -179,9 +182,11 @@ pub async fn prepare(
             }
             let partitioning = output.assignment.as_ref().map(|it| it.check_partitioning(&destination.partition_by));
             partitioning.transpose().map_err(|it| scope.diagnose(&it))?;
+            stored::refuse_cut_quotients(&plan, &destination, &scope, &tables)?;
             if let Some(intent) = &output.intent {
                 let work = intent.settle(&plan, &scope, &tables, &mut destination, stores).await?;
                 destination.set_work(work);
+                destination.note_needs(output.needs);
             }
             let mut scans = Vec::new();
             scan::for_each_scan(&plan, |table, filters| scans.push((table.clone(), filters.to_vec())));

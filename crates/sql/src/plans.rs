@@ -19,6 +19,11 @@ pub fn is_materialized(step: &LogicalPlan) -> bool {
     matches!(step, LogicalPlan::SubqueryAlias(alias) if alias.alias.table() == MATERIALIZED)
 }
 
+/// Whether all uses of the plan must see the same rows, which they might not if each computed its own.
+pub fn is_wanted_once(plan: &LogicalPlan) -> Result<bool> {
+    Ok(may_vary(plan)? || find_node(plan, |step| Ok(is_materialized(step)))?.is_some())
+}
+
 /// Three branches are a UNION of a UNION.
 pub fn branches_of(rows: &LogicalPlan) -> Vec<&LogicalPlan> {
     match rows {

@@ -22,13 +22,12 @@ use datafusion::logical_expr::{
 };
 use datafusion::sql::parser::Statement;
 use datafusion::sql::planner::{ParserOptions, SqlToRel, object_name_to_table_reference};
-use datafusion::sql::resolve::resolve_table_references;
 use datafusion::sql::sqlparser::ast::{ObjectName, Query, Statement as Sql};
 use futures::FutureExt;
 use futures::future::{join_all, ready};
 use itertools::Itertools;
 use reweave_storage::{Stores, absolute_location, expand_braces, parse_location};
-use reweave_tables::{Clause, Definition, Format, Table};
+use reweave_tables::{Clause, Definition, Format, Moment, Table};
 
 use crate::diagnostics::diagnose;
 use crate::dialect::typing::Typing;
@@ -42,6 +41,8 @@ use crate::macros::Macros;
 use crate::scan::{Pinned, PinnedTable};
 use crate::script::{Declaration, Output, QueryKind, Script, Target, column_name};
 use crate::source::SourceSpan;
+use crate::syntax::tables_in;
+use crate::target::TargetColumns;
 use crate::upkeep::{Intent, own_columns};
 use crate::{Error, Result, desugar, edits, file_names, information_schema, optimizer, path_table};
 
@@ -134,28 +135,36 @@ impl<'a> Scope<'a> {
         let mut reached = BTreeSet::new();
         self.reach(query, self.declarations.len(), &mut reached);
         let lists_columns = reached.contains(&Resolved::InformationSchema(information_schema::COLUMNS.into()));
+        let moment = Moment::new(stores);
+        // An edit counts as made before the appends that it has not seen. So no other table may be older than its own.
+        let target = self.pin_target(folder, &moment).await?;
         let mut pinned = if lists_columns { self.pin_readable(folder, stores).await } else { Pinned::new() };
-        for (key, table) in self.pin_all(reached, folder, stores).await {
+        for (key, table) in self.pin_all(reached, folder, &moment).await {
             pinned.insert(key, table?);
         }
         pinned.extend(self.script.frames.clone());
         if self.calls_for_file_names() {
             file_names::pin_again(&mut pinned);
         }
-        if let Some(Output { target: Target::Table(name), assignment: Some(_), .. }) = &self.script.query()?.output {
-            let table = lifted_for(Table::pin(&path_table::delta(self.location_of(name, folder)?), stores)).await?;
-            let columns = table.schema.fields().iter().map(|field| (**field).clone()).collect();
-            pinned.insert(TARGET.into(), Arc::new(Table::without_rows(columns)));
-        }
-        if let Some(Output { target: Target::Table(name), intent: Some(_), .. }) = &self.script.query()?.output {
-            let location = self.location_of(name, folder)?;
-            let (url, definition) = (parse_location(&location)?, path_table::delta(location));
-            pinned.insert(
-                edits::TARGET.into(),
-                Arc::new(lifted_for(Table::pin_with_places(&definition, &url, stores)).await?),
-            );
-        }
+        pinned.extend(target);
         Ok(pinned)
+    }
+
+    /// The table that the statement changes, if its query needs that, with its key.
+    async fn pin_target(&self, folder: Option<&Path>, moment: &Moment<'_>) -> Result<Option<(String, Arc<Table>)>> {
+        let (key, table) = match &self.script.query()?.output {
+            Some(Output { target: Target::Table(name), assignment: Some(_), .. }) => {
+                let table = lifted_for(moment.pin(&path_table::delta(self.location_of(name, folder)?))).await?;
+                (TARGET, Table::without_rows(table.schema.fields().iter().map(|field| (**field).clone()).collect()))
+            }
+            Some(Output { target: Target::Table(name), intent: Some(_), .. }) => {
+                let location = self.location_of(name, folder)?;
+                let (url, definition) = (parse_location(&location)?, path_table::delta(location));
+                (edits::TARGET, lifted_for(moment.pin_with_places(&definition, &url)).await?)
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some((key.into(), Arc::new(table))))
     }
 
     fn calls_for_file_names(&self) -> bool {
@@ -167,7 +176,7 @@ impl<'a> Scope<'a> {
     /// Pins every declared table that can be read. It is for listings, which one broken table must not spoil.
     pub async fn pin_readable(&self, folder: Option<&Path>, stores: &Stores) -> Pinned {
         let declared = (0..self.declarations.len()).map(|index| self.declared(index)).collect();
-        let pins = self.pin_all(declared, folder, stores).await;
+        let pins = self.pin_all(declared, folder, &Moment::new(stores)).await;
         pins.into_iter().filter_map(|(key, table)| Some((key, table.ok()?))).collect()
     }
 
@@ -176,7 +185,7 @@ impl<'a> Scope<'a> {
         &self,
         meanings: BTreeSet<Resolved>,
         folder: Option<&Path>,
-        stores: &Stores,
+        moment: &Moment<'_>,
     ) -> Vec<(String, Result<Arc<Table>>)> {
         let pins = meanings.iter().filter_map(|meaning| {
             // A declaration is planned here, before the limits are lifted.
@@ -184,11 +193,12 @@ impl<'a> Scope<'a> {
                 Resolved::Table(index) => ready(self.definition(*index, folder)).left_future(),
                 Resolved::Path(location) | Resolved::CatalogPath(location) => {
                     let folder = folder.filter(|_| matches!(meaning, Resolved::Path(_)));
-                    async move { path_table::define(locate_input(location, folder)?, stores).await }.right_future()
+                    async move { path_table::define(locate_input(location, folder)?, moment.stores).await }
+                        .right_future()
                 }
                 Resolved::View(_) | Resolved::InformationSchema(_) => return None,
             };
-            let table = async move { Ok(Arc::new(Table::pin(&definition.await?, stores).await?)) };
+            let table = async move { Ok(Arc::new(moment.pin(&definition.await?).await?)) };
             Some(table.map(|table| (meaning.key(), table)))
         });
         lifted_for(join_all(pins)).await
@@ -196,8 +206,7 @@ impl<'a> Scope<'a> {
 
     /// Adds what `statement` refers to, directly or through views. Unknown names are left for planning to report.
     fn reach(&self, statement: &Statement, visible: usize, reached: &mut BTreeSet<Resolved>) {
-        let (names, _) = resolve_table_references(statement, true).unwrap_or_default();
-        for meaning in names.iter().filter_map(|name| self.resolve_name(name, visible)) {
+        for meaning in tables_in(statement).iter().filter_map(|name| self.resolve_name(name, visible)) {
             if reached.insert(meaning.clone())
                 && let Resolved::View(index) = meaning
             {
@@ -366,16 +375,23 @@ impl<'a> Scope<'a> {
             .and_then(|plan| only_reads.verify_plan(&plan).and_then(|()| unnamed_subqueries::hide_added_names(plan)));
         let plan =
             if self.calls_for_file_names() { plan.and_then(|it| file_names::as_columns(it, tables)) } else { plan };
-        let plan = match &self.script.query()?.output {
-            Some(Output { assignment: Some(assignment), .. }) => {
-                plan.and_then(|rows| assignment.apply(rows, &tables[TARGET].schema))
-            }
-            Some(Output { intent: Some(Intent::Edit(actions)), .. }) => plan.and_then(|rows| {
-                let (edits, clauses) = actions.bind(rows, &own_columns(&tables[edits::TARGET]))?;
+        let plan = plan.map_err(|error| self.diagnose(&error))?;
+        let Some(output @ Output { target: Target::Table(name), .. }) = &self.script.query()?.output else {
+            return Ok(plan);
+        };
+        let declared = match self.resolve_name(name, self.declarations.len()) {
+            Some(Resolved::Table(index)) => self.definition(index, None)?.schema,
+            _ => None,
+        };
+        let columns = |key: &str| TargetColumns::new(own_columns(&tables[key]), declared.as_deref());
+        let plan = match output {
+            Output { assignment: Some(assignment), .. } => columns(TARGET).and_then(|it| assignment.apply(plan, &it)),
+            Output { intent: Some(Intent::Edit(actions)), .. } => columns(edits::TARGET).and_then(|columns| {
+                let (edits, clauses) = actions.bind(plan, &columns)?;
                 self.clauses.get_or_init(|| clauses);
                 Ok(edits)
             }),
-            _ => plan,
+            _ => Ok(plan),
         };
         plan.map_err(|error| self.diagnose(&error))
     }

@@ -3,12 +3,13 @@
 //! This is the allow-list. A statement that is not named here, such as SET, never reaches DataFusion.
 
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 
 use datafusion::arrow::datatypes::{DataType, Field, Fields, Schema, SchemaRef};
 use datafusion::common::{DataFusionError, Result as DataFusionResult, TableReference, plan_err};
 use datafusion::sql::parser::{CopyToSource, CopyToStatement, CreateExternalTable, DFParserBuilder, Statement};
 use datafusion::sql::planner::{IdentNormalizer, object_name_to_table_reference};
-use datafusion::sql::sqlparser::ast::{ObjectName, Statement as Sql, Value};
+use datafusion::sql::sqlparser::ast::{Ident, ObjectName, Statement as Sql, Value, visit_relations};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use itertools::Itertools;
@@ -18,12 +19,14 @@ pub use reweave_warehouse::Privilege;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
+use crate::aliases::{Aliases, unit_named};
 use crate::diagnostics::diagnose;
 use crate::fixes::{comments, ignored_clauses};
 use crate::information_schema::{Listing, in_full};
 use crate::insert::Assignment;
 use crate::macros::Macro;
 use crate::plans::MATERIALIZED;
+use crate::scope::is_path;
 use crate::source::{SECRET, Source, SourceSpan};
 use crate::syntax::normalized;
 use crate::warehouse::browse::{self, Inquiry};
@@ -155,7 +158,15 @@ impl Output {
 
 impl Script {
     pub fn parse(source: Source) -> Result<Script> {
-        Script::parse_as(source, true)
+        let script = Script::parse_as(source, true)?;
+        for (sql, place) in script.queries() {
+            let check =
+                |table: &_| refuse_unclear_location(table).map_or_else(ControlFlow::Break, ControlFlow::Continue);
+            if let ControlFlow::Break(error) = visit_relations(sql, check) {
+                return Err(diagnose(&error, &script.source, place));
+            }
+        }
+        Ok(script)
     }
 
     /// Unlike in a job's script, a view or a function at the end is declared like any other.
@@ -190,7 +201,19 @@ impl Script {
             };
             added.map_err(|error| diagnose(&error, &script.source, place))?;
         }
+        let mut aliases = Aliases::new(&tokens, &script.source, is_job);
+        script.queries().try_for_each(|(sql, _)| aliases.check(sql))?;
+        script.macros.iter().try_for_each(|function| aliases.check(&function.body))?;
         Ok(script)
+    }
+
+    /// Its views and its query, each with its place.
+    fn queries(&self) -> impl Iterator<Item = (&Sql, SourceSpan)> {
+        let views = self.declarations.iter().map(|it| (&it.statement, it.place));
+        let own = self.query.iter().flat_map(|query| query.kind.statements().into_iter().map(|it| (it, query.place)));
+        views
+            .chain(own)
+            .filter_map(|(it, place)| if let Statement::Statement(sql) = it { Some((&**sql, place)) } else { None })
     }
 
     pub fn query(&self) -> Result<&Query> {
@@ -328,7 +351,23 @@ fn parse_own(mut words: Words, is_last: bool) -> DataFusionResult<Option<Query>>
     Ok(query.map(|query| Query { explain, ..query }))
 }
 
+/// `COPY ... TO 'daily'` writes a folder. So `'daily'` must not mean a table of that name anywhere else.
+pub fn refuse_unclear_location(table: &ObjectName) -> DataFusionResult<()> {
+    match table.0.iter().exactly_one().ok().and_then(|it| it.as_ident()) {
+        Some(Ident { value, quote_style: Some('\''), .. }) if !is_path(value) => plan_err!(
+            "'{value}' may be a location or a name: write './{value}' for a file or folder, or {value} for a table"
+        ),
+        _ => Ok(()),
+    }
+}
+
 pub fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
+    let mut statements = DFParserBuilder::new(for_parser(tokens)?).build()?.parse_statements()?;
+    statements.pop_front().map_or_else(refuse, Ok)
+}
+
+/// Respells or refuses what the library's parser would misread.
+pub fn for_parser(tokens: &[TokenWithSpan]) -> DataFusionResult<Vec<TokenWithSpan>> {
     let mut tokens = with_whole_keys(with_implied_selects(without_idle_from(without_materialized(tokens))));
     keep_lists_of_subqueries(&mut tokens);
     // VALUE is no keyword here. Otherwise `sum(CASE value WHEN ...)` would be read as the pair of a key and a VALUE,
@@ -344,15 +383,29 @@ pub fn parse_one(tokens: &[TokenWithSpan]) -> DataFusionResult<Statement> {
     }
     interval_as_column(&mut tokens);
     refuse_bare_units(&tokens)?;
-    refuse_continued_text(&tokens)?;
+    units_in_singular(&mut tokens);
     refuse_one_sided_trim_with_comma(&tokens)?;
-    let mut statements = DFParserBuilder::new(tokens).build()?.parse_statements()?;
-    statements.pop_front().map_or_else(refuse, Ok)
+    Ok(tokens)
 }
 
-fn is_unit(word: &str) -> bool {
-    const UNITS: &str = "year quarter month week day hour minute second millisecond microsecond nanosecond";
-    UNITS.split(' ').any(|unit| unit == word.to_lowercase().trim_end_matches('s'))
+/// The parser knows some units only in the singular, and would take the plural in `INTERVAL 2 QUARTERS` for an alias.
+fn units_in_singular(tokens: &mut [TokenWithSpan]) {
+    let mut words = tokens
+        .iter_mut()
+        .map(|it| &mut it.token)
+        .filter(|it| !matches!(it, Token::Whitespace(_) | Token::Minus | Token::Plus))
+        .collect_vec();
+    for at in 2..words.len() {
+        if let [Token::Word(first), Token::Number(..) | Token::SingleQuotedString(_), Token::Word(last)] =
+            &words[at - 2..=at]
+            && first.keyword == Keyword::INTERVAL
+            && last.quote_style.is_none()
+            && !words[at - 1].to_string().contains(char::is_alphabetic)
+            && let Some(unit @ ("quarter" | "decade" | "century")) = unit_named(&last.value)
+        {
+            *words[at] = Token::make_keyword(unit);
+        }
+    }
 }
 
 /// In `d + 1 month` the parser takes the unit for an alias, and a day is added.
@@ -362,25 +415,9 @@ fn refuse_bare_units(tokens: &[TokenWithSpan]) -> DataFusionResult<()> {
         if let [before, Token::Plus | Token::Minus, Token::Number(count, _), Token::Word(unit)] = four
             && !matches!(before, Token::Word(word) if word.keyword == Keyword::INTERVAL)
             && unit.quote_style.is_none()
-            && is_unit(&unit.value)
-            && !unit.value.to_lowercase().starts_with("day")
+            && unit_named(&unit.value).is_some_and(|unit| unit != "day")
         {
             return plan_err!("write INTERVAL '{count} {unit}', or AS {unit} if that is an alias");
-        }
-    }
-    Ok(())
-}
-
-/// In standard SQL, text goes on in the quotes on the next line. The parser takes those for an alias.
-fn refuse_continued_text(tokens: &[TokenWithSpan]) -> DataFusionResult<()> {
-    let tokens = tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_)));
-    let before_options =
-        tokens.take_while(|it| !matches!(&it.token, Token::Word(word) if word.keyword == Keyword::OPTIONS));
-    for (first, second) in before_options.tuple_windows() {
-        if let (Token::SingleQuotedString(_), Token::SingleQuotedString(_)) = (&first.token, &second.token)
-            && first.span.end.line < second.span.start.line
-        {
-            return plan_err!("write || or a comma between {first} and {second}");
         }
     }
     Ok(())
@@ -409,18 +446,19 @@ fn refuse_one_sided_trim_with_comma(tokens: &[TokenWithSpan]) -> DataFusionResul
 /// The parser takes `interval - 1` for a literal. Before an operator the word is a column's name, unless that is a sign
 /// with a quote or a unit after it.
 fn interval_as_column(tokens: &mut [TokenWithSpan]) {
-    use Keyword::{AND, AS, ASC, BETWEEN, DESC, ELSE, END, FROM, IN, IS, LIKE, OR, THEN, WHEN};
+    use Keyword::{AND, AS, ASC, BETWEEN, DESC, ELSE, END, FROM, IN, IS, LIKE, OR, THEN, WHEN, WHERE};
     let mut tokens: Vec<_> =
         tokens.iter_mut().map(|it| &mut it.token).filter(|it| !matches!(it, Token::Whitespace(_))).collect();
     for index in 1..tokens.len() {
         let is_column = match &tokens[index + 1..] {
             _ if *tokens[index - 1] == Token::DoubleColon => false,
             [Token::Minus | Token::Plus, Token::SingleQuotedString(_), ..] => false,
-            [Token::Minus | Token::Plus, _, Token::Word(unit), ..] if is_unit(&unit.value) => false,
+            [Token::Minus | Token::Plus, _, Token::Word(unit), ..] if unit_named(&unit.value).is_some() => false,
             [Token::Word(next), ..] => {
-                [AND, AS, ASC, BETWEEN, DESC, ELSE, END, FROM, IN, IS, LIKE, OR, THEN, WHEN].contains(&next.keyword)
+                [AND, AS, ASC, BETWEEN, DESC, ELSE, END, FROM, IN, IS, LIKE, OR, THEN, WHEN, WHERE]
+                    .contains(&next.keyword)
             }
-            after => matches!(after, [Token::Minus | Token::Plus | Token::Mul, ..]),
+            after => matches!(after, [] | [Token::Minus | Token::Plus | Token::Mul, ..]),
         };
         if let (true, Token::Word(word)) = (is_column, &mut *tokens[index])
             && word.keyword == Keyword::INTERVAL

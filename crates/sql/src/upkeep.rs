@@ -12,11 +12,12 @@ use reweave_tables::{Clause, Destination, Table, Verb, Work, check_assignment};
 use reweave_warehouse::Privilege::{Delete, Insert, Update};
 
 use crate::Result;
-use crate::edits::{Actions, TARGET, condition_to_end, fill, statement};
+use crate::edits::{Actions, TARGET, condition_to_end, statement};
 use crate::limits::lifted_for;
 use crate::scan::Pinned;
 use crate::scope::Scope;
-use crate::script::{Query, tokens_of};
+use crate::script::{Query, for_parser};
+use crate::syntax::parser;
 use crate::words::Words;
 
 /// What the statement says, before its table is known.
@@ -59,12 +60,12 @@ pub fn parse(mut words: Words) -> DataFusionResult<Option<Query>> {
             Intent::Restore { option, value, is_forced: words.eat("FORCE") }
         }
     };
-    let condition = match intent {
-        Intent::Compact => condition_to_end(words)?,
-        _ => words.expect_end().map(|()| tokens_of("false"))?,
-    };
-    let query = fill(&format!("SELECT {PLACE}, 0::BIGINT FROM {TARGET} WHERE (?)"), &[&condition]);
-    statement(table, verb, &[Insert, Update, Delete], intent, &query).map(Some)
+    let mut rows = parser(&format!("SELECT {PLACE}, 0::BIGINT FROM {TARGET} WHERE false")).parse_select()?;
+    match intent {
+        Intent::Compact => rows.selection = condition_to_end(words.with(&for_parser(words.tokens)?))?,
+        _ => words.expect_end()?,
+    }
+    Ok(Some(statement(table, verb, &[Insert, Update, Delete], intent, rows)))
 }
 
 fn hours(words: &mut Words) -> DataFusionResult<TimeDelta> {
@@ -107,6 +108,7 @@ impl Intent {
                 let is_allowed = |name: &String| name == PLACE || table.partition_by.contains(name);
                 let reads_more = |step: &LogicalPlan| {
                     Ok(matches!(step, LogicalPlan::TableScan(_))
+                        && step.schema().has_column_with_unqualified_name(PLACE)
                         && !step.schema().fields().iter().all(|field| is_allowed(field.name())))
                 };
                 if crate::find_node(plan, reads_more).is_ok_and(|scan| scan.is_some()) {

@@ -11,7 +11,7 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use crate::script::parse_one;
+use crate::script::{parse_one, refuse_unclear_location};
 use crate::source::Source;
 use crate::statements::offset;
 
@@ -28,6 +28,11 @@ impl<'a> Words<'a> {
         let is_solid = |it: &TokenWithSpan| !matches!(it.token, Token::Whitespace(_) | Token::SemiColon);
         let end = tokens.iter().rposition(is_solid).map_or(0, |last| last + 1);
         Words { tokens: &tokens[tokens.iter().position(is_solid).unwrap_or(0)..end], source }
+    }
+
+    /// Other tokens of the same script.
+    pub fn with(self, tokens: &'a [TokenWithSpan]) -> Self {
+        Words::new(tokens, self.source)
     }
 
     fn skip(&mut self, count: usize) {
@@ -98,7 +103,9 @@ impl<'a> Words<'a> {
     }
 
     pub fn table_name(&mut self) -> Result<TableReference> {
-        object_name_to_table_reference(self.parse(|it| it.parse_object_name(false))?, true)
+        let name = self.parse(|it| it.parse_object_name(false))?;
+        refuse_unclear_location(&name)?;
+        object_name_to_table_reference(name, true)
     }
 
     /// Items with commas between them.

@@ -52,6 +52,7 @@ pub use output::{
     CATALOG_COLUMN, Clause, Columns, ConditionKind, Destination, FilesInUse, Verb, Work, WriteOptions, cast_exactly,
     check_assignment, full_file_bytes, with_notes, write,
 };
+pub use pin::Moment;
 pub use read::{Reading, read};
 use reweave_delta::column_mapping;
 pub use reweave_delta::commit::{JobIdentity, Verdict, WrittenFile};

@@ -17,7 +17,7 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::Operator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Between, BinaryExpr, Cast, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
+use datafusion::logical_expr::{Between, BinaryExpr, Cast, Distinct, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
 use reweave_functions::casts::{UNCHANGED_BY_CAST, scale};
 use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
 use reweave_functions::quotients::FLOOR_DIVIDE;
@@ -25,34 +25,39 @@ use reweave_functions::quotients::FLOOR_DIVIDE;
 use super::error_context::names_in;
 use crate::plans::columns_of;
 
-/// These would give a fraction if an argument had one.
-const KEEP_FRACTIONS: &str = "abs any_value coalesce decimal_as_double first_value greatest last_value least max min \
-    nullif spelled_out sum";
+/// These give the same for a quotient whether or not it has kept its fraction, or ask for a whole number. Any other function
+/// that gives a number, or holds some, is taken to pass the fraction on.
+const DROP_FRACTIONS: &str = "approx_distinct array_length array_position array_positions bit_and bit_or bit_xor \
+    cardinality count factorial floor floor_divide gcd generate_series grouping lcm ntile range whole";
+/// The second argument of these is a position, a count or an exponent.
+const COUNT_BY_SECOND: &str =
+    "array_element array_repeat array_resize lag lead map_extract nth_value power round trunc";
 
 /// Looks at what `part` does with a quotient. Its operands must have been coerced, and it must not.
 pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> Result<()> {
+    let becomes_fraction = |call: &Expr| has_fractions(call, schema) && is_any_cut(terms(call, schema), schema, inputs);
+    let is_fraction = |value: &Expr| may_be_fraction(value, schema);
     let is_lost = match part {
         Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
             has_fraction(field.data_type()) && is_cut(expr, schema, inputs)
         }
         Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
             ("floor", [value]) => {
-                if let Some(operands) = operands(value, schema) {
-                    *value = FLOOR_DIVIDE.call(operands.map(Expr::clone));
-                }
+                round_down(value, schema);
                 false
             }
             ("round" | "trunc", [value, places]) => !is_negative(places) && is_cut(value, schema, inputs),
-            ("round" | "ceil" | "sqrt" | "exp" | "ln", [value]) => is_cut(value, schema, inputs),
-            ("power", [_, root]) => operands(root, schema).is_some_and(|[one, _]| *plain(one) == lit(1_i64)),
-            _ => false,
+            ("trunc", [_]) => false,
+            ("round" | "ceil", [value]) => is_cut(value, schema, inputs),
+            ("power", [_, root]) if operands(root, schema).is_some_and(|[one, _]| *plain(one) == lit(1_i64)) => true,
+            _ => becomes_fraction(part),
         },
-        Expr::AggregateFunction(call) if call.func.name() == "avg" => {
-            is_any_cut(call.params.args.iter().collect(), schema, inputs)
+        Expr::AggregateFunction(_) | Expr::WindowFunction(_) => becomes_fraction(part),
+        Expr::Case(_) => {
+            let results = terms(part, schema);
+            results.iter().any(|it| has_fractions(it, schema)) && is_any_cut(results, schema, inputs)
         }
-        Expr::WindowFunction(call) if call.fun.name() == "avg" => {
-            is_any_cut(call.params.args.iter().collect(), schema, inputs)
-        }
+        Expr::InList(test) => test.list.iter().any(is_fraction) && is_cut(&test.expr, schema, inputs),
         Expr::Between(Between { expr, low, high, .. }) => {
             (is_fraction(low) || is_fraction(high)) && is_cut(expr, schema, inputs)
         }
@@ -62,6 +67,10 @@ pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) ->
         // Whole hours may well be multiplied by a rate, once they are a column. So the inputs are not searched.
         Expr::BinaryExpr(BinaryExpr { left, op: Multiply | Divide, right }) => {
             [left.get_type(schema)?, right.get_type(schema)?].iter().any(has_fraction)
+                && is_any_cut(vec![left, right], schema, &[])
+        }
+        Expr::BinaryExpr(BinaryExpr { left, op: Plus | Minus, right }) => {
+            [&**left, right].iter().any(|it| plain(it).as_literal().is_some() && has_fractions(it, schema))
                 && is_any_cut(vec![left, right], schema, &[])
         }
         _ => false,
@@ -76,7 +85,21 @@ pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) ->
     )
 }
 
-fn has_fraction(given: &DataType) -> bool {
+/// In `floor(x / 60 / 60)` both quotients are rounded down, which gives the same as rounding once.
+fn round_down(value: &mut Expr, schema: &DFSchema) {
+    if DECIMAL_AS_DOUBLE.is_called_by(value)
+        && let Expr::ScalarFunction(call) = value
+    {
+        return round_down(&mut call.args[0], schema);
+    }
+    let Some([mut dividend, divisor]) = operands(value, schema).map(|both| both.map(Expr::clone)) else { return };
+    if constant(&divisor) > Some(0) {
+        round_down(&mut dividend, schema);
+    }
+    *value = FLOOR_DIVIDE.call([dividend, divisor]);
+}
+
+pub fn has_fraction(given: &DataType) -> bool {
     given.is_floating() || scale(given) > Some(0)
 }
 
@@ -84,11 +107,22 @@ fn is_negative(number: &Expr) -> bool {
     matches!(plain(number).as_literal(), Some(ScalarValue::Int64(Some(..0)) | ScalarValue::Int32(Some(..0))))
 }
 
-/// Whether it is a constant such as 0.5.
-fn is_fraction(number: &Expr) -> bool {
-    let constant = number.as_literal().filter(|it| it.data_type().is_numeric());
-    let constant = constant.and_then(|it| it.cast_to(&DataType::Float64).and_then(f64::try_from).ok());
-    constant.is_some_and(|it| it.fract() != 0.0)
+fn has_fractions(value: &Expr, schema: &DFSchema) -> bool {
+    value.get_type(schema).is_ok_and(|it| has_fraction(&it))
+}
+
+/// Whether it may lie between two integers, as 0.5 and a rate do, but not 1.0 or `floor(x)`.
+fn may_be_fraction(number: &Expr, schema: &DFSchema) -> bool {
+    let is_whole = match number {
+        Expr::Literal(constant, _) => {
+            !constant.cast_to(&DataType::Float64).and_then(f64::try_from).is_ok_and(|it| it.fract() != 0.0)
+        }
+        Expr::ScalarFunction(call) => {
+            matches!((call.name(), call.args.len()), ("floor" | "ceil" | "round" | "trunc", 1))
+        }
+        _ => false,
+    };
+    has_fractions(number, schema) && !is_whole
 }
 
 /// The dividend and the divisor, if integers are divided with `/` and that may leave a remainder.
@@ -158,6 +192,11 @@ fn is_any_cut(mut values: Vec<&Expr>, schema: &DFSchema, inputs: &[&LogicalPlan]
         if operands(value, schema).is_some() || is_widened() && is_cut(plain(value), schema, &[]) {
             return true;
         }
+        if let Expr::ScalarSubquery(subquery) = value
+            && has_cut_column(&subquery.subquery, &[0])
+        {
+            return true;
+        }
         columns.extend(value.try_as_col().filter(|_| value.get_type(schema).is_ok_and(|it| it.is_integer())));
         values.extend(terms(value, schema));
     }
@@ -167,14 +206,24 @@ fn is_any_cut(mut values: Vec<&Expr>, schema: &DFSchema, inputs: &[&LogicalPlan]
     })
 }
 
+/// Whether any of its columns is such a quotient.
+pub fn gives_quotient(rows: &LogicalPlan) -> bool {
+    has_cut_column(rows, &Vec::from_iter(0..rows.schema().fields().len()))
+}
+
 fn has_cut_column(rows: &LogicalPlan, positions: &[usize]) -> bool {
     let (inputs, columns) = (rows.inputs(), columns_of(rows.schema()).collect::<Vec<_>>());
     // These are its last columns. The others come from its inputs.
     let computed: &[Expr] = match rows {
-        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) => {
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
             return inputs.iter().any(|input| has_cut_column(input, positions));
         }
+        LogicalPlan::Values(step) => {
+            let values = step.values.iter().flat_map(|row| positions.iter().map(|&at| &row[at]));
+            return is_any_cut(values.collect(), &DFSchema::empty(), &[]);
+        }
         LogicalPlan::Projection(step) => &step.expr,
+        LogicalPlan::Distinct(Distinct::On(step)) => &step.select_expr,
         // A quotient that is a key is a bucket.
         LogicalPlan::Aggregate(step) => &step.aggr_expr,
         LogicalPlan::Window(step) => &step.window_expr,
@@ -187,7 +236,12 @@ fn has_cut_column(rows: &LogicalPlan, positions: &[usize]) -> bool {
 /// The parts of `value` whose fractions it would keep.
 fn terms<'a>(value: &'a Expr, schema: &DFSchema) -> Vec<&'a Expr> {
     let of_call = |name: &str, arguments: &'a [Expr]| {
-        arguments.iter().filter(|_| KEEP_FRACTIONS.split(' ').any(|it| it == name)).collect()
+        let is_among = |names: &str| names.split(' ').any(|it| it == name);
+        if is_among(DROP_FRACTIONS) || !value.get_type(schema).is_ok_and(|it| it.is_numeric() || it.is_nested()) {
+            return Vec::new();
+        }
+        let is_count = |at: usize| at == 1 && is_among(COUNT_BY_SECOND) || at > 0 && name == "array_slice";
+        arguments.iter().enumerate().filter(|(at, _)| !is_count(*at)).map(|(_, it)| it).collect()
     };
     let undoes = |factor: &Expr, quotient: &Expr| {
         operands(quotient, schema).is_some_and(|[_, divisor]| plain(divisor) == plain(factor))

@@ -13,7 +13,8 @@ use reweave_storage::{Access, Stores, is_transient, list_folder, url_of};
 use tokio::task::spawn_blocking;
 use url::Url;
 
-use crate::delta::{FileStatistics, Log, PinnedVersion, Version};
+use super::moment::{Moment, pinned};
+use crate::delta::{FileStatistics, Log, Version};
 use crate::fetch::Source;
 use crate::file::DeletionVector;
 use crate::places::{self, PLACE};
@@ -46,12 +47,12 @@ pub(super) async fn pin(
     location: &Url,
     mut fields: Vec<Field>,
     has_places: bool,
-    stores: &Stores,
+    moment: &Moment<'_>,
 ) -> Result<Table> {
-    let log = Log::open(location, Access::Read, stores).await?;
+    let log = Log::open(location, Access::Read, moment.stores).await?;
     let no_table = || Error::about(location, "there is no Delta table here: check the location and STORED AS");
-    let newest = log.load(None).await?.ok_or_else(no_table)?;
-    let (table_id, number) = (newest.snapshot.metadata().id().to_owned(), newest.snapshot.version());
+    let newest = moment.newest(&log).await?.ok_or_else(no_table)?;
+    let delta_version = Some(pinned(&log, &newest));
     let version = match chosen_version(&log, &newest, &definition.options).await? {
         None => newest,
         older => log.load(older).await?.ok_or_else(no_table)?,
@@ -109,7 +110,6 @@ pub(super) async fn pin(
         options: TextOptions::parse(Format::Delta, &BTreeMap::new())?,
         column_mapping: version.header.column_mapping(),
     };
-    let delta_version = Some(PinnedVersion { location: location.clone(), table_id, number });
     Ok(Table { delta_version, statistics, lookalikes, ..Table::new(layout, files, &unsampled) })
 }
 

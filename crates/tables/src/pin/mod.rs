@@ -4,6 +4,7 @@
 
 mod cache;
 mod delta;
+mod moment;
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::cast;
@@ -16,6 +17,7 @@ use url::Url;
 
 use self::cache::Listing;
 pub(crate) use self::delta::chosen_version;
+pub use self::moment::Moment;
 use crate::fetch::note_checksums;
 use crate::listing::{self, Listed};
 use crate::pruning::Pruner;
@@ -35,10 +37,10 @@ impl Definition {
     }
 }
 
-impl Table {
+impl Moment<'_> {
     /// Lists the files and notes their versions, and samples a few for the schema and for sizes.
-    pub async fn pin(definition: &Definition, stores: &Stores) -> Result<Table> {
-        let format = definition.format;
+    pub async fn pin(&self, definition: &Definition) -> Result<Table> {
+        let (format, stores) = (definition.format, self.stores);
         let locations = listing::expand(&definition.locations)?;
         let location = locations.first().ok_or_else(|| Error::Script("a table needs a location".into()))?;
         let declared = definition.schema.iter().flat_map(|schema| schema.fields().iter());
@@ -47,14 +49,14 @@ impl Table {
         match format {
             Format::Delta if locations.len() > 1 => return Err(Error::Script("a Delta table has one location".into())),
             Format::Delta => {
-                return stores.watch_mount(location, delta::pin(definition, location, fields, false, stores)).await;
+                return stores.watch_mount(location, delta::pin(definition, location, fields, false, self)).await;
             }
             _ => {}
         }
 
         let options = TextOptions::parse(format, &definition.options)?;
         let is_compressed = options.compression.is_some_and(|compression| compression != Compression::Plain);
-        let (found, notices) = listing::list(&locations, format, is_compressed, stores).await?;
+        let (found, notices) = self.files(&locations, format, is_compressed).await?;
         let partition_names = partition_names(definition, &fields, &found);
         let listing = Listing { definition: definition.clone(), fields, partition_names, found };
         let mut table = match cache::recall(&listing) {
@@ -67,8 +69,15 @@ impl Table {
     }
 
     /// Pins a Delta table with the columns of its log, and with [places](crate::places).
-    pub async fn pin_with_places(definition: &Definition, location: &Url, stores: &Stores) -> Result<Table> {
-        stores.watch_mount(location, delta::pin(definition, location, Vec::new(), true, stores)).await
+    pub async fn pin_with_places(&self, definition: &Definition, location: &Url) -> Result<Table> {
+        self.stores.watch_mount(location, delta::pin(definition, location, Vec::new(), true, self)).await
+    }
+}
+
+impl Table {
+    /// Pins a table by itself. Those of one statement are pinned at one [`Moment`].
+    pub async fn pin(definition: &Definition, stores: &Stores) -> Result<Table> {
+        Moment::new(stores).pin(definition).await
     }
 
     /// This Delta table with only the files that may have rows for some scan, and with sizes from a sample of those. Each

@@ -1,0 +1,134 @@
+//! The parser takes any word that it has no use for as an alias. So the unit in `INTERVAL 30 MINS`, the suffix of `2D` and the
+//! kind in `t EXCEPTION JOIN u` would be dropped, and the query would answer something else.
+//!
+//! Invariant: an alias without AS is refused if it could as well belong to what comes before or after it.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, CastKind, DataType, Expr, Ident, Select, SelectItem, TableFactor, Value, Visit, Visitor,
+};
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
+use itertools::Itertools;
+
+use crate::Result;
+use crate::source::Source;
+
+/// After a value these are operators, or parts of a type or a call, in some dialect.
+const AFTER_VALUES: &str = "null not asc desc distinct array unsigned";
+/// After a table these are kinds of join, or would choose among its rows or columns.
+const AFTER_TABLES: &str = "all distinct exception exclude asc desc";
+const UNITS: &str = "millennium century decade year quarter month week day hour minute second millisecond \
+    microsecond nanosecond";
+
+/// The singular, if the word is a unit of time.
+pub fn unit_named(word: &str) -> Option<&'static str> {
+    let word = word.to_lowercase().replace("centuries", "century").replace("millennia", "millennium");
+    UNITS.split(' ').find(|unit| *unit == word.trim_end_matches('s'))
+}
+
+pub struct Aliases<'a> {
+    source: &'a Source,
+    /// Whether `a - b months` is refused. That may be sound, so a view that is already stored may have it.
+    doubts_sums: bool,
+    /// The token before each one of the script, by where that starts.
+    before: BTreeMap<Location, &'a TokenWithSpan>,
+    /// Two texts in a row, by the second. The parser gives no position to an alias in single quotes.
+    continued_texts: BTreeMap<&'a str, (&'a TokenWithSpan, &'a TokenWithSpan)>,
+}
+
+impl<'a> Aliases<'a> {
+    pub fn new(tokens: &'a [TokenWithSpan], source: &'a Source, doubts_sums: bool) -> Self {
+        let pairs = tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_))).tuple_windows::<(_, _)>();
+        let before = pairs.clone().map(|(one, next)| (next.span.start, one)).collect();
+        let continued_texts = pairs.filter_map(|(one, next)| match &next.token {
+            Token::SingleQuotedString(text) if one.to_string().ends_with('\'') => Some((text.as_str(), (one, next))),
+            _ => None,
+        });
+        Aliases { source, doubts_sums, before, continued_texts: continued_texts.collect() }
+    }
+
+    pub fn check(&mut self, tree: &impl Visit) -> Result<()> {
+        tree.visit(self).break_value().map_or(Ok(()), Err)
+    }
+
+    /// `value` is what a column's alias names.
+    fn check_one(&self, alias: &Ident, value: Option<&Expr>) -> ControlFlow<crate::Error> {
+        if let Some((first, second)) =
+            self.continued_texts.get(&*alias.value).filter(|_| alias.quote_style == Some('\''))
+        {
+            let message = format!("write || or a comma between {first} and {second}");
+            return ControlFlow::Break(self.source.error_at(second.span.into(), message));
+        }
+        let Some(before) = self.before.get(&alias.span.start) else { return ControlFlow::Continue(()) };
+        let reserved = if value.is_some() { AFTER_VALUES } else { AFTER_TABLES };
+        let problem = match (&before.token, alias.quote_style) {
+            (Token::Word(word), _) if word.keyword == Keyword::AS => None,
+            (_, Some(_)) => None,
+            (Token::Number(..), _) if before.span.end == alias.span.start => {
+                Some(format!("a number takes no suffix: write a cast such as {before}::DOUBLE"))
+            }
+            _ if reserved.split(' ').any(|word| alias.value.eq_ignore_ascii_case(word)) => {
+                Some(format!("{alias} is not understood here: write it in another way"))
+            }
+            _ => value
+                .filter(|it| lacks_unit(it, &alias.value) || self.doubts_sums && may_add_units(it, &alias.value))
+                .map(|_| "write an interval as in INTERVAL '30 minutes' or n * INTERVAL '1 month'".into()),
+        };
+        let Some(problem) = problem else { return ControlFlow::Continue(()) };
+        ControlFlow::Break(
+            self.source.error_at(alias.span.into(), format!("{problem}, or AS {alias} if that is an alias")),
+        )
+    }
+}
+
+/// In `day + n months` the number would count days.
+fn may_add_units(value: &Expr, word: &str) -> bool {
+    matches!(value, Expr::BinaryOp { op: BinaryOperator::Plus | BinaryOperator::Minus, .. })
+        && unit_named(word).is_some_and(|unit| unit != "day" && !unit.eq_ignore_ascii_case(word))
+}
+
+/// Whether `word` could be the unit of what the value ends with.
+fn lacks_unit(value: &Expr, word: &str) -> bool {
+    match value {
+        Expr::BinaryOp { right: last, .. } | Expr::UnaryOp { expr: last, .. } | Expr::Between { high: last, .. } => {
+            lacks_unit(last, word)
+        }
+        Expr::Interval(interval) if interval.leading_field.is_none() => match &*interval.value {
+            Expr::Value(count) if let Value::SingleQuotedString(text) = &count.value => {
+                !text.contains(char::is_alphabetic)
+                    && (!text.contains(':') || word.split('_').all(|it| unit_named(it).is_some()))
+            }
+            _ => true,
+        },
+        Expr::Cast { data_type: DataType::Interval { .. }, kind: CastKind::DoubleColon, .. } => {
+            unit_named(word).is_some()
+        }
+        _ => false,
+    }
+}
+
+impl Visitor for Aliases<'_> {
+    type Break = crate::Error;
+
+    fn pre_visit_select(&mut self, select: &Select) -> ControlFlow<Self::Break> {
+        select.projection.iter().try_for_each(|item| match item {
+            SelectItem::ExprWithAlias { expr, alias } => self.check_one(alias, Some(expr)),
+            _ => ControlFlow::Continue(()),
+        })
+    }
+
+    fn pre_visit_table_factor(&mut self, table: &TableFactor) -> ControlFlow<Self::Break> {
+        use TableFactor::{Derived, Function, NestedJoin, Table, UNNEST};
+        match table {
+            Table { alias, .. }
+            | Derived { alias, .. }
+            | Function { alias, .. }
+            | NestedJoin { alias, .. }
+            | UNNEST { alias, .. } => alias.iter().try_for_each(|alias| self.check_one(&alias.name, None)),
+            _ => ControlFlow::Continue(()),
+        }
+    }
+}
