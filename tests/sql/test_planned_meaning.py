@@ -6,7 +6,6 @@ from subprocess import TimeoutExpired
 import duckdb
 import pytest
 from harness.command_line import is_refused, rows, run
-from harness.open_bugs import open_bug
 from harness.site import Site
 
 WALK = """
@@ -30,23 +29,13 @@ def write(folder, name, query):
     duckdb.sql(f"COPY ({query}) TO '{folder / name}'")
 
 
-@open_bug("wrong")
 def test_a_materialized_query_is_drawn_once_for_all_rounds_of_a_recursion(tmp_path):
-    """A MATERIALIZED query with random() is drawn anew in each round of a recursion that joins it, so one row has five
-    values. DuckDB gives it one. `repeated_subplans` in planner/src/subquery.rs stores only what is written twice. A
-    round that is not small fuses the query with its own join, which makes a new stage and seed.
-    """
     write(tmp_path, "hubs.parquet", "SELECT range AS id FROM range(300000)")
     assert rows(run(tmp_path, WALK.format(distinct=""))) == ["5,1"]
     assert rows(run(tmp_path, WALK.format(distinct="DISTINCT"))) == ["5,1"]
 
 
-@open_bug("wrong")
 def test_a_with_query_is_computed_once_although_one_use_asks_for_its_files(tmp_path):
-    """If one use of a WITH query calls input_file_name(), that use gets its own draws of uuid() or random(), so a join
-    of the two uses finds no row. `with_file_name` in sql/src/file_names.rs changes one copy of the query before
-    `varying_and_used_twice` in sql/src/fixes/copied_ctes.rs looks for equal copies.
-    """
     write(tmp_path, "scans.parquet", "SELECT range AS id FROM range(1000)")
     script = """
         WITH keyed AS MATERIALIZED (SELECT id, uuid() AS key FROM 'scans.parquet')
@@ -56,12 +45,7 @@ def test_a_with_query_is_computed_once_although_one_use_asks_for_its_files(tmp_p
     assert is_refused(done, "input_file_name") or rows(done) == ["1000"]
 
 
-@open_bug("wrong")
 def test_a_recursive_view_gives_its_rows_inside_a_recursion_of_the_same_name(tmp_path):
-    """A recursive view loses rows, with exit 0, if a recursion with the same name joins it: its subquery under a CASE
-    becomes NULL. `small_step` in planner/src/small_rounds.rs calls `with_subquery_values` without the round's rows
-    in `work_tables`. So `value_if_needed` looks at the outer recursion's rows, and finds no use.
-    """
     script = f"""
         CREATE VIEW steps AS {STEPS};
         WITH RECURSIVE r(n) AS (SELECT 0::BIGINT UNION ALL SELECT steps.n FROM r, steps WHERE r.n = 0)
@@ -71,22 +55,13 @@ def test_a_recursive_view_gives_its_rows_inside_a_recursion_of_the_same_name(tmp
     assert rows(run(tmp_path, script.format(plus="+ 1", count=5))) == expected
 
 
-@open_bug("promise")
 def test_a_recursion_may_have_a_subquery_with_arithmetic_under_a_case(tmp_path):
-    """A recursion fails with "r is used outside its query" if a CASE or a coalesce in its round has a subquery with
-    arithmetic. 31a55ce answered it. The cause is that of the recursive view: `small_step` in
-    planner/src/small_rounds.rs.
-    """
     expected = ["1", "2", "3", "4", "9", "14", "19", "24"]
     assert rows(run(tmp_path, STEPS.format(plus="", count=6) + " ORDER BY n")) == expected
     assert rows(run(tmp_path, STEPS.format(plus="+ 1", count=5) + " ORDER BY n")) == expected
 
 
-@open_bug("wrong")
 def test_a_quotient_from_a_scalar_subquery_is_not_used_as_a_fraction(tmp_path):
-    """`round((SELECT sum(n) / count(*) ...), 2)` gives 3 for 3.5, with no error. `terms` in
-    sql/src/dialect/quotients.rs does not enter a scalar subquery.
-    """
     write(tmp_path, "loads.parquet", "SELECT unnest([3, 4]) AS n")
     mean = "SELECT sum(n) / count(*) AS mean FROM 'loads.parquet'"
     for script in [f"SELECT round(mean, 2) FROM ({mean})", f"SELECT round(({mean}), 2)"]:
@@ -94,25 +69,14 @@ def test_a_quotient_from_a_scalar_subquery_is_not_used_as_a_fraction(tmp_path):
         assert is_refused(done, "quotient of integers") or float(rows(done)[0]) == 3.5
 
 
-@open_bug("wrong")
 def test_distinct_calls_with_one_order_see_no_null_that_the_table_lacks(tmp_path):
-    """Beside `max(DISTINCT n ORDER BY n DESC)`, `first_value(DISTINCT n ORDER BY n DESC)` is NULL, though no row has a
-    NULL. In planner/src/aggregate.rs, `lower_aggregate` counts one set of values, by the calls as written, and adds
-    no filters. `term` drops the order of `max`, so `deduplicate` makes two copies, with NULLs.
-    """
     write(tmp_path, "loads.parquet", "SELECT range AS n FROM range(10)")
     script = "SELECT max(DISTINCT n {order}), first_value(DISTINCT n ORDER BY n DESC) FROM 'loads.parquet'"
     assert rows(run(tmp_path, script.format(order=""))) == ["9,9"]
     assert rows(run(tmp_path, script.format(order="ORDER BY n DESC"))) == ["9,9"]
 
 
-@open_bug("wrong")
 def test_calls_of_last_with_one_order_take_the_same_row(tmp_path):
-    """Among rows that tie, `last(id ORDER BY day)` takes one row and `last(flag ORDER BY day)` of a boolean another.
-    The result is a pair that no row has, and that no order of the rows would give. `Function::accumulators` in
-    operators/src/expression.rs gets two of DataFusion's accumulators, by the type. One keeps the first of a tie,
-    and one the last.
-    """
     write(
         tmp_path,
         "scans.parquet",
@@ -128,12 +92,7 @@ def test_calls_of_last_with_one_order_take_the_same_row(tmp_path):
     assert rows(run(tmp_path, script.format(late="is_late"))) == ["0"]
 
 
-@open_bug("promise")
 def test_a_thinned_cross_join_makes_up_no_row_that_fails(tmp_path):
-    """A query fails with "Divide by zero", though every row has a match and no divisor is 0. `Link::linked` in
-    planner/src/join/wanted_pairs.rs thins a cross join on the padded side of a LEFT JOIN, which then pads rows with
-    NULLs. It lacks the test of `makes_up_rows` that `RuntimeFilter::below` has.
-    """
     write(tmp_path, "routes.parquet", "SELECT range AS origin, range % 7 AS target FROM range(100)")
     write(tmp_path, "wanted.parquet", "SELECT range AS origin, range % 7 AS target FROM range(3)")
     script = """
@@ -157,7 +116,6 @@ def count_pairs(cluster, job, condition):
         return next(int(line) for line in (cluster.folder / f"{job}.log").read_text().splitlines() if line.isdigit())
 
 
-@open_bug("promise")
 @pytest.mark.parametrize(
     "quick, slow",
     [
@@ -167,10 +125,6 @@ def count_pairs(cluster, job, condition):
     ids=["times_of_day", "null_safe_number_and_text"],
 )
 def test_a_join_does_not_try_every_pair(tmp_path, quick, slow):
-    """Two joins try all 250 billion pairs: one on a range of TIME values, and a null-safe one of a number and a text.
-    `interval_ends` in planner/src/join/mod.rs takes no time of day. `spelled_out` in
-    sql/src/rules/null_safe_keys.rs takes no key whose cast may fail.
-    """
     write(
         tmp_path,
         "slots.parquet",

@@ -1,15 +1,15 @@
-//! `first_value(x ORDER BY ...)` of many groups, which is also what `arg_min`, `max_by` and `DISTINCT ON` become.
+//! `first_value(x ORDER BY ...)` and `last_value` of many groups. The first is also what `arg_min`, `max_by` and `DISTINCT ON` become.
 //!
 //! DataFusion's keeps a list of boxed values for each group. Here a group has only the place of its leading row.
 //!
-//! Invariant: of equal rows the earliest wins, and the state is DataFusion's: the value, the order's keys, and whether there was a row.
+//! Invariant: of equal rows the earliest is the first and the latest is the last, whatever the value's type. So calls with one order
+//! take one row. The state is DataFusion's: the value, the order's keys, and whether there was a row.
 
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, UInt32Array, new_null_array};
 use arrow::compute::{interleave, take_arrays};
-use arrow::datatypes::DataType;
-use arrow::row::{RowConverter, Rows, SortField};
+use arrow::row::{Row, RowConverter, Rows, SortField};
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use itertools::Itertools;
@@ -24,6 +24,7 @@ const SPARE_BYTES: usize = 4 << 10;
 
 pub(crate) struct FirstRows {
     converter: RowConverter,
+    is_last: bool,
     ignore_nulls: bool,
     leaders: Vec<Place>,
     chunks: Vec<Chunk>,
@@ -40,12 +41,12 @@ struct Chunk {
 
 impl FirstRows {
     pub fn computes(function: &Function) -> bool {
-        let is_plain = |it: &DataType| it.is_primitive() || matches!(it, DataType::Utf8 | DataType::Boolean);
-        function.name == "first_value"
+        let keys = function.arguments.iter().skip(1).map(|key| SortField::new(key.data_type.clone()));
+        matches!(function.name.as_str(), "first_value" | "last_value")
             && !function.distinct
             && !function.order.is_empty()
             && function.order.iter().map(|key| key.column).eq(1..function.arguments.len())
-            && function.arguments.iter().all(|argument| is_plain(&argument.data_type))
+            && RowConverter::supports_fields(&keys.collect_vec())
     }
 
     pub fn new(function: &Function) -> Result<Self> {
@@ -55,6 +56,7 @@ impl FirstRows {
         let (converter, ignore_nulls) = (RowConverter::new(fields.collect())?, function.ignore_nulls);
         let mut this = Self {
             converter,
+            is_last: function.name == "last_value",
             ignore_nulls,
             leaders: Vec::new(),
             chunks: Vec::new(),
@@ -101,18 +103,20 @@ impl GroupsAccumulator for FirstRows {
     ) -> Result<()> {
         self.leaders.resize(count, NO_ROW);
         let (keys, new) = (self.converter.convert_columns(&columns[1..])?, self.chunks.len() as u32);
-        let mut winners: Vec<u32> = Vec::new();
+        let (mut winners, is_last) = (Vec::<u32>::new(), self.is_last);
+        let beats = |row: Row, leader: Row| (row < leader) != is_last;
+        let ignored = columns[0].logical_nulls().filter(|_| self.ignore_nulls);
         for (row, &group) in groups.iter().enumerate() {
             let passes = filter.is_none_or(|filter| filter.is_valid(row) && filter.value(row));
-            if !passes || self.ignore_nulls && columns[0].is_null(row) {
+            if !passes || ignored.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
                 continue;
             }
             let leader @ (chunk, at) = self.leaders[group];
             if chunk == new {
-                if keys.row(row) < keys.row(winners[at as usize] as usize) {
+                if beats(keys.row(row), keys.row(winners[at as usize] as usize)) {
                     winners[at as usize] = row as u32;
                 }
-            } else if leader == NO_ROW || keys.row(row) < self.chunks[chunk as usize].keys.row(at as usize) {
+            } else if leader == NO_ROW || beats(keys.row(row), self.chunks[chunk as usize].keys.row(at as usize)) {
                 self.leaders[group] = (new, winners.len() as u32);
                 winners.push(row as u32);
             }

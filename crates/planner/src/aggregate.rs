@@ -86,6 +86,9 @@ impl Planner<'_> {
     ) -> Result<Fragment> {
         let rows = self.lower_filtered(&plan.input, filters).await?;
         let mut calls: Vec<_> = plan.aggr_expr.iter().map(|it| aggregate_in(it).cloned()).try_collect()?;
+        for call in calls.iter_mut().filter(|call| call.func.order_sensitivity().is_insensitive()) {
+            call.params.order_by.clear();
+        }
         distinct_values::share(&mut calls, plan.input.schema());
         let key_expressions = grouping_set_to_exprlist(&plan.group_expr)?;
         let sets = grouping_sets(&plan.group_expr, &key_expressions);
@@ -328,8 +331,7 @@ pub fn aggregate_in(expression: &Expr) -> Result<&AggregateFunction> {
 
 fn term(call: &AggregateFunction, columns: &mut Columns, always_filter: bool) -> Result<Term> {
     let params = &call.params;
-    let order_by = if call.func.order_sensitivity().is_insensitive() { &[][..] } else { &params.order_by };
-    let (mut positions, mut order) = (columns.add_all(&params.args)?, columns.add_order(order_by)?);
+    let (mut positions, mut order) = (columns.add_all(&params.args)?, columns.add_order(&params.order_by)?);
     if params.distinct && order.iter().any(|key| key.column != positions[0]) {
         return not_impl_err!("{} with DISTINCT can be ordered only by its own value", call.func.name());
     }

@@ -12,7 +12,7 @@ use std::cmp::Ordering;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{JoinType, Result, ScalarValue};
+use datafusion::common::{Result, ScalarValue};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, TableScan, lit};
 use futures::future::try_join_all;
@@ -28,7 +28,7 @@ use crate::estimate::{Domain, Estimate};
 use crate::exchange::{Exchange, coalesce, task_of};
 use crate::fragment::{Fragment, TaskGroup, unshrunk};
 use crate::nodes::{distinct, extend, node, reader, select};
-use crate::trace::columns_below;
+use crate::trace::{columns_below, decides_matches};
 
 /// A side that has kept more than this fraction of its table is likely to match too much of the other to be worth a
 /// filter.
@@ -269,14 +269,8 @@ impl RuntimeFilter {
     /// a group. The join drops those, but nothing that may fail must see them first.
     pub fn below(&self, plan: &LogicalPlan, input: usize) -> Option<Self> {
         let keys = columns_below(plan, input, &self.keys)?;
-        let makes_up_rows = match plan {
-            LogicalPlan::Join(join) => match join.join_type {
-                JoinType::Left | JoinType::LeftAnti | JoinType::LeftMark => input == 1,
-                JoinType::Right | JoinType::RightAnti | JoinType::RightMark => input == 0,
-                _ => false,
-            },
-            other => matches!(other, LogicalPlan::Aggregate(total) if !total.aggr_expr.is_empty()),
-        };
+        let makes_up_rows = decides_matches(plan, input)
+            || matches!(plan, LogicalPlan::Aggregate(total) if !total.aggr_expr.is_empty());
         if makes_up_rows && self.is_below_risk {
             return None;
         }

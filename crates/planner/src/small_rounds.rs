@@ -22,6 +22,7 @@ use crate::fragment::{Fragment, TaskGroup, unshrunk};
 use crate::join::risky_keys::RiskyKeys;
 use crate::nodes::{distinct, join_node, node, reader};
 use crate::recursion::without_repeats;
+use crate::subquery_guards::may_look_at_input;
 
 /// A join without keys tries every pair, so its table may have only this many rows.
 const MAX_PAIRED_ROWS: u64 = 1000;
@@ -49,7 +50,7 @@ impl Planner<'_> {
         let (mut way, mut sides, mut plan) = (Vec::new(), Vec::new(), &*query.recursive_term);
         let scan = loop {
             let uses = plan.inputs().into_iter().map(|input| uses_of(&query.name, input)).collect_vec();
-            if uses_of(&query.name, plan) != 1 || self.repeated.contains(plan) {
+            if uses_of(&query.name, plan) != 1 || self.repeated.contains(plan) || may_look_at_input(plan)? {
                 return Ok(None);
             }
             let below = match (plan, &uses[..]) {
@@ -146,7 +147,7 @@ fn is_work_table(name: &str, plan: &LogicalPlan) -> bool {
 }
 
 /// How often the plan and its subqueries read the last round of the recursion with this name.
-fn uses_of(name: &str, plan: &LogicalPlan) -> usize {
+pub(crate) fn uses_of(name: &str, plan: &LogicalPlan) -> usize {
     let mut uses = 0;
     let count = |step: &LogicalPlan| {
         uses += usize::from(is_work_table(name, step));

@@ -15,7 +15,7 @@ use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result, ScalarValue, exec_err, internal_err, not_impl_err};
 use datafusion::logical_expr::utils::split_conjunction;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, Subquery};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, RecursiveQuery, Subquery};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use reweave_operators::{Rows, Sink};
@@ -26,6 +26,7 @@ use crate::estimate::{Domain, estimate};
 use crate::exchange::Exchange;
 use crate::fragment::Fragment;
 use crate::runtime_filter::{MAX_SELECTIVITY, RuntimeFilter};
+use crate::small_rounds::uses_of;
 
 /// The limit on the values of all a job's scalar subqueries, which are copied into its log and its plans.
 const BYTES_OF_ALL_VALUES: u64 = 32 << 20;
@@ -48,6 +49,9 @@ pub fn bytes_for_each_value(plan: &LogicalPlan) -> Result<u64> {
 pub fn repeated_subplans(plan: &LogicalPlan) -> Result<HashSet<LogicalPlan>> {
     let (mut seen, mut repeated) = (HashSet::new(), HashSet::new());
     plan.apply_with_subqueries(|part| {
+        if let LogicalPlan::RecursiveQuery(query) = part {
+            repeated.extend(fixed_for_all_rounds(query)?);
+        }
         if seen.insert(part.clone()) {
             return Ok(TreeNodeRecursion::Continue);
         }
@@ -57,6 +61,19 @@ pub fn repeated_subplans(plan: &LogicalPlan) -> Result<HashSet<LogicalPlan>> {
         Ok(TreeNodeRecursion::Jump)
     })?;
     Ok(repeated)
+}
+
+/// Each round is a use of the parts that do not depend on the round before. These are the largest that must be computed once.
+fn fixed_for_all_rounds(query: &RecursiveQuery) -> Result<Vec<LogicalPlan>> {
+    let mut fixed = Vec::new();
+    query.recursive_term.apply_with_subqueries(|part| {
+        if matches!(part, LogicalPlan::Subquery(_)) || uses_of(&query.name, part) > 0 {
+            return Ok(TreeNodeRecursion::Continue);
+        }
+        fixed.extend(reweave_sql::is_wanted_once(part)?.then(|| part.clone()));
+        Ok(TreeNodeRecursion::Jump)
+    })?;
+    Ok(fixed)
 }
 
 fn is_expensive(step: &LogicalPlan) -> bool {

@@ -49,6 +49,14 @@ pub(crate) fn rows_that_need(subquery: &Subquery, plan: &LogicalPlan) -> Result<
     Ok(Some(LogicalPlan::Filter(Filter::try_new(lenient(&guard), Arc::new(input.clone()))?)))
 }
 
+/// Whether the operator's input may have to be planned before the values of its subqueries are known.
+pub(crate) fn may_look_at_input(plan: &LogicalPlan) -> Result<bool> {
+    let mut guarded = uses_in(plan)?.into_iter().filter_map(|(used, guard)| guard.and(Some(used.subquery)));
+    guarded.try_fold(false, |found, rows| {
+        Ok(found || rows.max_rows().is_none_or(|most| most > 1) || may_fail_anywhere(&rows)?)
+    })
+}
+
 /// Each use of a subquery, with a condition that the rows meet for which it is evaluated.
 fn uses_in(plan: &LogicalPlan) -> Result<Vec<(Subquery, Option<Expr>)>> {
     let mut uses = Vec::new();

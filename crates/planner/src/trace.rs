@@ -47,3 +47,13 @@ fn position(expression: &Expr, schema: &DFSchema) -> Option<usize> {
         _ => None,
     }
 }
+
+/// Whether the operator is a join that gives its other side's rows in another form, or only then, if this input lacks their match.
+pub fn decides_matches(plan: &LogicalPlan, input: usize) -> bool {
+    let LogicalPlan::Join(join) = plan else { return false };
+    match join.join_type {
+        JoinType::Left | JoinType::LeftAnti | JoinType::LeftMark => input == 1,
+        JoinType::Right | JoinType::RightAnti | JoinType::RightMark => input == 0,
+        _ => false,
+    }
+}

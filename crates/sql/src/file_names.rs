@@ -3,6 +3,7 @@
 //! A script that calls it has each of its tables pinned twice, once with that column. The scan below a call is given the second
 //! table, and the column is handed up from there. This comes before any rule, so the call is a plain column to all of them.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -11,6 +12,7 @@ use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
 use reweave_tables::FILE_NAME;
 
+use crate::plans::{columns_of, is_wanted_once};
 use crate::scan::{Pinned, PinnedTable, scanned_table};
 
 pub const FUNCTION: &str = "input_file_name";
@@ -57,6 +59,28 @@ pub fn as_columns(plan: LogicalPlan, tables: &Pinned) -> Result<LogicalPlan> {
                 node.into(),
             )?),
         }))
+    });
+    with_equal_copies(rewritten?.data, tables)
+}
+
+/// A WITH query is computed once only if its copies are equal. So if one of them has been given the column, all are.
+fn with_equal_copies(plan: LogicalPlan, tables: &Pinned) -> Result<LogicalPlan> {
+    let mut widened = HashSet::new();
+    plan.apply_with_subqueries(|node| {
+        if matches!(node, LogicalPlan::SubqueryAlias(_)) && file_name_in(node).is_ok() && is_wanted_once(node)? {
+            widened.insert(node.clone());
+        }
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let rewritten = plan.transform_down_with_subqueries(|node| {
+        if matches!(node, LogicalPlan::SubqueryAlias(_))
+            && !widened.contains(&node)
+            && let Some(copy) = with_file_name(&node, tables).ok().filter(|it| widened.contains(it))
+        {
+            let own = Projection::try_new(columns_of(node.schema()).collect(), copy.into())?;
+            return Ok(Transformed::yes(LogicalPlan::Projection(own)));
+        }
+        Ok(Transformed::no(node))
     });
     Ok(rewritten?.data)
 }

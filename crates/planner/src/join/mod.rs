@@ -387,7 +387,10 @@ fn result_columns(join: &Join, inputs: &[Input; 2]) -> Vec<usize> {
 fn interval_ends<'a>(condition: &'a Expr, sides: [&LogicalPlan; 2]) -> Option<[[&'a Expr; 2]; 2]> {
     let is_end = |value: &Expr, side: usize| {
         let schema = sides[side].schema();
-        let is_ordered = |it: DataType| it.is_numeric() || matches!(it, DataType::Date32 | DataType::Timestamp(..));
+        let is_ordered = |it: DataType| {
+            it.is_numeric()
+                || matches!(it, DataType::Date32 | DataType::Timestamp(..) | DataType::Time32(_) | DataType::Time64(_))
+        };
         let is_own = value.any_column_refs() && value.column_refs().iter().all(|column| schema.has_column(column));
         is_own && !value.is_volatile() && value.get_type(schema).is_ok_and(is_ordered)
     };

@@ -10,11 +10,11 @@ use datafusion::common::{Column, JoinConstraint, JoinType, NullEquality, Result}
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, Join, LogicalPlan, LogicalPlanBuilder, Projection};
 use itertools::Itertools;
-use reweave_sql::{find_node, is_materialized, may_vary};
+use reweave_sql::{is_wanted_once, may_vary};
 
 use super::interval_ends;
 use crate::estimate::estimate;
-use crate::trace::columns_below;
+use crate::trace::{columns_below, decides_matches};
 
 /// The pairs must be this many times the rows of the table, which costs about as much as a small stage if it has fewer.
 const MIN_GAIN: f64 = 8.0;
@@ -49,9 +49,7 @@ impl Link<'_> {
             plain.filter_map(|(key, own)| Some((position(key)?, own.clone()))).unzip();
         let linked = self.linked((**rows).clone(), &columns, &own)?;
         // What must be computed only once has to stay equal to its other uses.
-        let is_once =
-            |plan| Result::<_>::Ok(may_vary(plan)? || find_node(plan, |it| Ok(is_materialized(it)))?.is_some());
-        Ok(if linked.transformed && !is_once(rows)? && !may_vary(self.table)? {
+        Ok(if linked.transformed && !is_wanted_once(rows)? && !may_vary(self.table)? {
             linked.data.into()
         } else {
             rows.clone()
@@ -64,8 +62,9 @@ impl Link<'_> {
         {
             return Ok(Transformed::yes(pairs));
         }
-        let mut sources =
-            (0..rows.inputs().len()).map(|input| columns_below(&rows, input, columns)).collect_vec().into_iter();
+        // What is computed from a row that has wrongly lost its match might fail, before the table's join drops that row.
+        let source = |input| columns_below(&rows, input, columns).filter(|_| !decides_matches(&rows, input));
+        let mut sources = (0..rows.inputs().len()).map(source).collect_vec().into_iter();
         rows.map_children(|input| match sources.next().flatten() {
             Some(columns) => self.linked(input, &columns, own),
             None => Ok(Transformed::no(input)),

@@ -8,14 +8,14 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DataFusionError, Result};
+use datafusion::common::{Column, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{conjunction, disjunction, find_out_reference_exprs};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
 use itertools::Itertools;
 
 use crate::lookalikes;
-use crate::plans::{columns_of, find_node, fresh_column, is_materialized, may_vary, project_as};
+use crate::plans::{columns_of, find_node, fresh_column, is_materialized, is_wanted_once, project_as};
 use crate::rules::failures::{lenient, may_fail};
 use crate::scan::PinnedTable;
 
@@ -82,9 +82,7 @@ pub fn varying_and_used_twice(plan: &LogicalPlan) -> Result<Option<LogicalPlan>>
     let (mut seen, mut repeated) = (HashSet::new(), Vec::new());
     plan.apply_with_subqueries(|node| {
         let is_second_use = matches!(node, LogicalPlan::SubqueryAlias(_)) && !seen.insert(node.clone());
-        let is_wanted_once =
-            || Ok::<_, DataFusionError>(may_vary(node)? || node.exists(|step| Ok(is_materialized(step)))?);
-        if is_second_use && is_wanted_once()? && outer_columns(node)?.is_empty() {
+        if is_second_use && is_wanted_once(node)? && outer_columns(node)?.is_empty() {
             repeated.push(node.clone());
             return Ok(TreeNodeRecursion::Jump);
         }
