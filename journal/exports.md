@@ -3,7 +3,7 @@
 **The problem.** 60 of Wikimedia's 349 files export a directory. Here the only way was to redirect a `SELECT`, which for 219 MB of CSV left 179 MB in the
 coordinator's state. An export must appear whole, once for each id, and never after a reported failure. But a plain file has no log to give [a verdict](one-verdict.md).
 
-Only the last was built.
+Only the last was built. How a draft gets its name has [changed since](publishing-an-export.md).
 
 | Option | Against |
 |---|---|

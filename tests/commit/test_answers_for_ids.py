@@ -62,13 +62,7 @@ def test_an_id_does_not_commit_again_once_its_dropped_table_is_deleted(tmp_path)
         assert send_again_after_a_drop(folder, 8 if is_deleted else 6, table, "INSERT INTO t VALUES (1)", table) == []
 
 
-@open_bug("wrong")
 def test_a_committed_id_is_not_called_failed_because_of_its_tables_path(tmp_path):
-    """A committed id is sent again while its table's folder denies access. That gives 75, unless the path has
-    `/metadata/identity/`. Then it gives 1, "nothing committed", and "there are no credentials". Cause: `describe`
-    in storage/src/messages.rs searches text that holds the user's path, and drops the words that `is_denial` looks
-    for.
-    """
     as_plain_user = ["setpriv", "--bounding-set=-dac_override,-dac_read_search", "--inh-caps=-all"] * (os.getuid() == 0)
     for folder, has_words in both(tmp_path):
         table = folder / "metadata" / ("identity" if has_words else "people")
@@ -85,12 +79,7 @@ def test_a_committed_id_is_not_called_failed_because_of_its_tables_path(tmp_path
         assert done.returncode == 75, done.stderr
 
 
-@open_bug("promise")
 def test_a_folders_name_does_not_make_a_plain_failure_unknown(tmp_path):
-    """A COPY to a path below a plain file fails with 1. If a folder on the way is named `403 Forbidden`, it gives 75,
-    so the guide's script would ask for ever. Cause: `is_denial` in storage/src/messages.rs searches text that holds
-    the user's path.
-    """
     for folder, has_words in both(tmp_path):
         (place := folder / ("403 Forbidden" if has_words else "404 Not Found")).mkdir()
         (place / "file").write_text("text")
@@ -110,12 +99,7 @@ def ask_again(folder, script, status):
         return send()
 
 
-@open_bug("wrong")
 def test_a_committed_id_is_not_called_failed_while_its_log_cannot_be_listed(tmp_path):
-    """A committed id is sent again while a gateway refuses every request. A 403 gives 75. A 404, 405, 407 or 409 gives
-    1, "nothing committed". Cause: `may_be_named_in` in delta/src/commit/witness.rs takes a refused listing for an
-    empty log.
-    """
     for folder, is_other in both(tmp_path):
         done = ask_again(folder, write_to("SELECT 1 AS n"), 404 if is_other else 403)
         assert done.returncode in (0, 75), done.stderr

@@ -28,8 +28,10 @@ class Request(BaseHTTPRequestHandler):
         is_deletion = self.command == "DELETE" or self.command == "POST" and "delete" in self.query
         return is_deletion and (self.names(text) or text.encode() in self.body)
 
-    def copies(self):
-        return "x-amz-copy-source" in self.headers
+    def publishes(self):
+        """Whether it makes an exported file appear, by a copy or by completing an upload."""
+        completes = self.command == "POST" and "uploadId" in self.query and not self.names("draft-")
+        return completes or "x-amz-copy-source" in self.headers
 
     def forward(self):
         return send(self.server.upstream, self.command, self.path, self.body, dict(self.headers))

@@ -51,7 +51,7 @@ def with_a_late_copy(cluster, may_delete, first, meanwhile):
     def judge(request):
         if not may_delete and (request.command == "DELETE" or "?delete" in request.path):
             return refusal(403, "AccessDenied")
-        if "x-amz-copy-source" in request.headers and not held:
+        if request.publishes() and not held:
             held.append(request)
             release.wait(300)
 
@@ -67,13 +67,7 @@ def with_a_late_copy(cluster, may_delete, first, meanwhile):
         wait_until(lambda: held[0].is_answered, "the late copy")
 
 
-@open_bug("loss")
 def test_a_late_copy_does_not_bring_an_older_export_back(tmp_path):
-    """In a bucket that forbids deletions, an export's copy that arrives late replaces the file of a newer export, which
-    had exited with 0. `move_draft` in crates/tables/src/output/export/verdict.rs copies without a condition. It
-    counts on the draft being gone after the first copy, but lets the deletion fail, since "a policy may forbid
-    deletions".
-    """
     with Site(tmp_path) as cluster:
         cluster.s3("out")
         script = "COPY (SELECT '%s' AS report) TO 's3://out/report.csv' STORED AS CSV"
@@ -89,18 +83,12 @@ def delete_drafts(folder):
         draft.unlink()
 
 
-@open_bug("loss")
 def test_an_export_whose_draft_is_lost_does_not_pass_off_the_old_file(tmp_path):
-    """If an export's draft is deleted between its verdict and its move, the job exits with 0, and the file still has
-    yesterday's rows. Without an older file the same loss is an error. `move_draft` in
-    crates/tables/src/output/export/verdict.rs takes any file of that name for the moved draft, and checks neither
-    its size nor its bytes.
-    """
     with Site(tmp_path) as cluster:
         cluster.s3("out")
         (tmp_path / "s3/out/daily.csv").write_text("report\nold\n")
         with Imitation(
-            cluster.store.address, lambda request: "x-amz-copy-source" in request.headers and delete_drafts(tmp_path)
+            cluster.store.address, lambda request: request.puts("verdict-") and delete_drafts(tmp_path)
         ) as gateway:
             env = cluster.env | {"AWS_ENDPOINT_URL": gateway.url}
             for name in "first.csv", "daily.csv":
@@ -108,11 +96,7 @@ def test_an_export_whose_draft_is_lost_does_not_pass_off_the_old_file(tmp_path):
                 assert done.returncode != 0 or (tmp_path / "s3/out" / name).read_text() == "report\nnew\n", done.stderr
 
 
-@open_bug("promise")
 def test_a_failed_export_says_so_if_its_rows_could_not_be_deleted(tmp_path):
-    """An export is cancelled, and the store refuses to delete its draft. The rows stay in the bucket, and nothing is
-    logged. Cause: `delete_drafts` in tables/src/output/export/mod.rs counts errors as deletions.
-    """
     for folder, refuses in both(tmp_path):
         with Bucket(folder) as cluster:
             (cluster.lake / "in").mkdir()
@@ -174,18 +158,13 @@ def edition(cluster):
         return (cluster.folder / "s3/bucket/report.csv").read_text().split()[1]
 
 
-@open_bug("loss")
 def test_an_export_whose_copy_lost_its_answer_does_not_replace_a_later_export(tmp_path):
-    """In a bucket, an export to one file takes effect twice if the answer to its copy is lost. Readers see the old
-    edition, then the new one, whose job exits with 0, and then the old one for good. Cause: `move_draft` in
-    tables/src/output/export/verdict.rs copies without a condition, and the draft outlives the copy.
-    """
     for folder, is_lost in both(tmp_path):
         once, go_on = threading.Lock(), threading.Event()
 
         def rule(request):
             answer = request.forward()
-            if is_lost and request.copies() and once.acquire(blocking=False):
+            if is_lost and request.publishes() and once.acquire(blocking=False):
                 go_on.wait(25)
                 return refusal(500, "InternalError")
             return answer
@@ -265,14 +244,7 @@ def export(number, location):
     return f"COPY (SELECT {number} AS n) TO '{location}' STORED AS CSV"
 
 
-@open_bug("loss")
 def test_an_export_outlasts_a_copy_that_azure_ends_later(tmp_path):
-    """If Azure answers an export's copy with `pending`, the job exits with 0, and the file has no bytes. The old file
-    is gone too. Azure's Copy Blob may end after its answer. The destination is empty meanwhile, and stays so if the
-    source changes. `move_draft` in tables/src/output/export/verdict.rs deletes the draft as soon as `copy` returns,
-    and object_store's `copy_request` does not read `x-ms-copy-status`. Azurite always copies at once, so a proxy
-    gives that answer.
-    """
     with Site(tmp_path) as cluster:
         store = AzureContainer(cluster)
         with Imitation(store.address, copies := PendingCopies(store)) as gateway:
@@ -282,26 +254,22 @@ def test_an_export_outlasts_a_copy_that_azure_ends_later(tmp_path):
             done = run(tmp_path, export(2, "az://data/report.csv"), env=store.env(gateway.address))
             copies.wait()
             assert store.get("report.csv") == (b"n\n2\n" if done.returncode == 0 else b"n\n1\n"), done.stderr
+            rows(run(tmp_path, export(3, "az://data/parts/"), env=store.env(gateway.address)))
+            assert copies.status and store.get("parts/part-000000.csv") == b"n\n3\n"
 
 
 def failing_copies(count, body):
-    """Answers the next `count[0]` of S3's CopyObject calls with 200 and this body, and copies nothing."""
+    """Answers the next `count[0]` requests that would publish a file with 200 and this body, and does nothing."""
 
     def intercept(request):
-        if "x-amz-copy-source" in request.headers and count[0] > 0:
+        if request.publishes() and count[0] > 0:
             count[0] -= 1
             return 200, {"content-type": "application/xml"}, body
 
     return intercept
 
 
-@open_bug("loss")
 def test_an_export_notices_a_copy_that_s3_fails_after_its_200(tmp_path):
-    """If S3 fails an export's copy inside an answer of 200, the job exits with 0, and last night's file stays in place.
-    The draft is deleted, so the new rows are gone. S3 documents that a 200 to CopyObject may hold an error.
-    object_store notices only the words `InternalError` and `SlowDown` there. `move_draft` in
-    tables/src/output/export/verdict.rs never looks at the destination.
-    """
     with Site(tmp_path) as cluster:
         store = SeaweedBucket(cluster)
         for number, code in enumerate(["InternalError", "ServiceUnavailable"]):
@@ -339,29 +307,17 @@ def run_for(seconds, cluster, name, script, env):
     return process.returncode, (cluster.folder / f"{name}.log").read_text()
 
 
-@open_bug("hang")
 def test_an_export_ends_if_s3_takes_35_seconds_to_copy_it(tmp_path):
-    """An export never appears, and its job never succeeds, if the store takes over 30 s to copy the draft. S3 takes
-    that long for a few GB, and an export may have 5 GB. `SharedClient::send` in storage/src/client.rs gives a
-    request without a body 30 s in all. The job has committed by then, and each try starts the copy anew.
-    """
     with Site(tmp_path) as cluster:
         cluster.s3("data")
         for seconds in [2, 35]:
-            with Imitation(
-                cluster.store.address, lambda it: "x-amz-copy-source" in it.headers and answer_slowly(it, seconds)
-            ) as gateway:
+            with Imitation(cluster.store.address, lambda it: it.publishes() and answer_slowly(it, seconds)) as gateway:
                 env = {"AWS_ENDPOINT_URL": gateway.url}
                 code, log = run_for(85, cluster, f"copy{seconds}", export(seconds, "s3://data/report.csv"), env)
             assert (code, (tmp_path / "s3/data/report.csv").read_text()) == (0, f"n\n{seconds}\n"), log
 
 
-@open_bug("promise")
 def test_a_large_export_may_have_slowdown_in_its_name(tmp_path):
-    """On S3 an export of over 8 MiB never succeeds if its location has `SlowDown` or `InternalError` in it. The answer
-    that completes an upload in parts repeats the key. object_store's `body_contains_error` takes any answer with
-    one of those words for a failure. `write` in tables/src/output/export/write.rs uploads in parts.
-    """
     with Site(tmp_path) as cluster:
         store = SeaweedBucket(cluster)
         for name in ["HubDelays", "HubSlowDowns"]:

@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use datafusion::error::DataFusionError;
-use reweave_storage::{describe, is_denial, show_location};
+use reweave_storage::{Kind, describe, show_location};
 use url::Url;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -18,7 +18,7 @@ pub enum Error {
     Data(String),
     /// A file is missing, changed or forbidden, as this process sees it. One with other keys or mounts may fare better.
     #[error("{0}")]
-    Access(String),
+    Access(String, Kind),
     /// The storage did not answer, or not well. It may later.
     #[error("{0}")]
     Transient(String),
@@ -34,12 +34,17 @@ impl Error {
 
     /// Whether the storage withholds what it may well hold.
     pub fn is_denied(&self) -> bool {
-        matches!(self, Error::InDoubt(_)) || matches!(self, Error::Access(message) if is_denial(message))
+        matches!(self, Error::InDoubt(_) | Error::Access(_, Kind::Denied))
     }
 
     /// Whether the allowed prefixes exclude what was asked for, or the place that a link leads to.
     pub fn is_outside_prefixes(&self) -> bool {
-        matches!(self, Error::Access(message) if message.contains("is outside the locations that this cluster"))
+        matches!(self, Error::Access(_, Kind::OutsidePrefixes))
+    }
+
+    /// Whether the storage has said that there is no such file, folder or bucket.
+    pub fn is_absent(&self) -> bool {
+        matches!(self, Error::Access(_, Kind::Absent))
     }
 
     pub fn is_bad_script(&self) -> bool {
@@ -55,13 +60,13 @@ impl Error {
         let message = format!("{}: {}", show_location(url), describe(error));
         match error {
             _ if has_transient_cause(error) => Error::Transient(message),
-            _ if has_access_cause(error) => Error::Access(message),
+            _ if let Some(kind) = access_cause(error) => Error::Access(message, kind),
             _ => Error::Data(message),
         }
     }
 
     pub fn inaccessible(url: &Url, problem: impl Display) -> Error {
-        Error::Access(format!("{}: {problem}", show_location(url)))
+        Error::Access(format!("{}: {problem}", show_location(url)), Kind::Other)
     }
 }
 
@@ -70,7 +75,7 @@ impl From<reweave_storage::Error> for Error {
         match error {
             reweave_storage::Error::Invalid(message) => Error::Script(message),
             error if error.is_transient() => Error::Transient(describe(&error)),
-            error => Error::Access(describe(&error)),
+            error => Error::Access(describe(&error), error.kind()),
         }
     }
 }
@@ -88,7 +93,7 @@ pub fn is_transient(error: &DataFusionError) -> bool {
 
 /// Whether a task failed because storage refused this process, or lacks a file for it. Ask [`is_transient`] first.
 pub fn is_inaccessible(error: &DataFusionError) -> bool {
-    has_access_cause(error)
+    access_cause(error).is_some()
 }
 
 /// The error and all that led to it. Delta's kernel does not give a store's error as the source of its own.
@@ -102,11 +107,10 @@ fn causes<'a>(
     })
 }
 
-fn has_access_cause(error: &(dyn std::error::Error + 'static)) -> bool {
-    causes(error).any(|cause| {
-        matches!(cause.downcast_ref(), Some(Error::Access(_)))
-            || cause.is::<reweave_storage::Error>()
-            || cause.is::<object_store::Error>()
+fn access_cause(error: &(dyn std::error::Error + 'static)) -> Option<Kind> {
+    causes(error).find_map(|cause| match cause.downcast_ref() {
+        Some(Error::Access(_, kind)) => Some(*kind),
+        _ => cause.downcast_ref().map(reweave_storage::Error::kind).or_else(|| cause.downcast_ref().map(Kind::of)),
     })
 }
 

@@ -4,6 +4,7 @@ pub mod column_mapping;
 pub mod commit;
 mod error;
 pub mod log;
+pub mod publication;
 
 pub use error::{Error, Result, is_inaccessible, is_transient};
 pub use log::{Decoding, guard_logs, try_decoding};

@@ -8,6 +8,7 @@ use std::time::Duration;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::azure::MicrosoftAzureBuilder;
 use object_store::gcp::GoogleCloudStorageBuilder;
+use object_store::multipart::MultipartStore;
 use object_store::{BackoffConfig, ObjectStore, RetryConfig};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
@@ -17,10 +18,13 @@ use crate::options::ANY_BUCKET;
 use crate::region::RegionFollower;
 use crate::{Error, Result, describe};
 
+pub(crate) trait Bucket: ObjectStore + MultipartStore {}
+impl<T: ObjectStore + MultipartStore> Bucket for T {}
+
 pub(crate) struct Buckets {
     endpoints: HashMap<String, String>,
     client: SharedClient,
-    opened: Mutex<HashMap<String, Arc<dyn ObjectStore>>>,
+    opened: Mutex<HashMap<String, Arc<dyn Bucket>>>,
 }
 
 impl Buckets {
@@ -32,7 +36,7 @@ impl Buckets {
         self.client.awaited()
     }
 
-    pub fn open(&self, scheme: &str, bucket: &str) -> Result<Arc<dyn ObjectStore>> {
+    pub fn open(&self, scheme: &str, bucket: &str) -> Result<Arc<dyn Bucket>> {
         let (key, mut opened) = (format!("{scheme}://{bucket}"), self.opened.lock());
         if let Some(store) = opened.get(&key) {
             return Ok(store.clone());
@@ -43,7 +47,7 @@ impl Buckets {
         let retry = RetryConfig { backoff, max_retries: 12, retry_timeout: Duration::from_secs(90) };
         // The library's error for a bad configuration would be taken for an outage, and waited out.
         let misconfigured = |error: object_store::Error| Error::Invalid(format!("{key}: {}", describe(&error)));
-        let store: Arc<dyn ObjectStore> = match scheme {
+        let store: Arc<dyn Bucket> = match scheme {
             "gs" => {
                 let builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket).with_retry(retry);
                 Arc::new(builder.with_http_connector(self.client.accepting_gzip()).build().map_err(misconfigured)?)

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::kinds::LACKS_REQUEST;
 use crate::messages::{BAD_CERTIFICATE, awaited, root_cause};
 
 /// A read that runs out of time is resumed, so a silent server can be given up on soon. An upload may be a whole Parquet file.
@@ -68,12 +69,13 @@ impl SharedClient {
     }
 
     async fn send(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
-        let is_upload = request.body().content_length() > UPLOAD_BYTES;
+        let is_assembly = is_assembly(&request);
+        let is_upload = is_assembly || request.body().content_length() > UPLOAD_BYTES;
         let client = self.clients[usize::from(is_upload)].get_or_init(|| {
+            // Idle connections are not limited, since closing all but a few would use up the machine's ports.
             let options = ClientOptions::new()
                 .with_allow_http(true)
                 .with_timeout(if is_upload { UPLOAD_TIMEOUT } else { REQUEST_TIMEOUT })
-                .with_pool_max_idle_per_host(4)
                 .with_pool_idle_timeout(Duration::from_secs(15));
             let options = private_authorities()?.into_iter().fold(options, ClientOptions::with_root_certificate);
             ReqwestConnector::default().connect(&options).map_err(|error| error.to_string())
@@ -95,6 +97,7 @@ impl SharedClient {
                 _ => error,
             }
         };
+        let is_read = request.method().is_safe();
         let is_listing =
             request.uri().query().is_some_and(|query| query.contains("list-type=") || query.contains("comp=list"));
         // The connection belongs to the runtime that opens it. The body is left to the caller, so the server sends no
@@ -103,18 +106,40 @@ impl SharedClient {
         let response = response.map_err(|error| HttpError::new(HttpErrorKind::Interrupted, error))?.map_err(failed)?;
         let status = response.status();
         if status == 501 {
-            return Err(without_retry(format!("the store lacks this request, status code: {status}")));
+            return Err(without_retry(format!("{LACKS_REQUEST}{status}")));
         }
         let is_error = status.is_client_error() || status.is_server_error();
-        if !is_listing && !is_error {
+        // Azure shows a blob without bytes while it copies to that.
+        if is_read && response.headers().get("x-ms-copy-status").is_some_and(|status| status == "pending") {
+            let pending = std::io::Error::other("a file is still being copied");
+            return Err(failed(HttpError::new(HttpErrorKind::Interrupted, pending)));
+        }
+        if !is_listing && !is_error && !is_assembly {
             return Ok(response);
         }
         // The library resumes a download that breaks off, but no other body. Read here, the request fails and is retried.
-        let (head, body) = response.into_parts();
+        let (mut head, body) = response.into_parts();
         let body = body.bytes().await.map_err(failed)?;
-        let body = if is_error { gist_of(&String::from_utf8_lossy(&body)).into() } else { body.into() };
+        let text = String::from_utf8_lossy(&body);
+        let body = match () {
+            () if is_error => gist_of(&text).into(),
+            () if is_listing => body.into(),
+            () if text.contains("<Error>") => {
+                head.status = 500.try_into().expect("it is a status");
+                gist_of(&text).into()
+            }
+            // The library takes these words for a failure, even in the key that the answer repeats.
+            () => text.replace("SlowDown", "").replace("InternalError", "").into(),
+        };
         Ok(HttpResponse::from_parts(head, body))
     }
+}
+
+/// Whether the store is to make a whole file, from another or from uploaded parts. That may take minutes, so S3 answers 200 at
+/// once, and tells of a failure in the body.
+fn is_assembly(request: &HttpRequest) -> bool {
+    let completes = request.method() == "POST" && request.uri().query().is_some_and(|it| it.contains("uploadId="));
+    completes || ["x-amz-copy-source", "x-goog-copy-source"].iter().any(|name| request.headers().contains_key(*name))
 }
 
 fn without_retry(message: String) -> HttpError {

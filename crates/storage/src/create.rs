@@ -13,6 +13,7 @@ use futures::future::select_ok;
 use object_store::path::Path;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 
+use crate::kinds::Answer;
 use crate::{Result, is_transient};
 
 const TRIES: usize = 6;
@@ -49,7 +50,7 @@ pub async fn probe_create_if_absent(store: &dyn ObjectStore, folder: &Path) -> R
         Err(Error::AlreadyExists { .. } | Error::Precondition { .. }) => return Ok(()),
         Ok(_) => "ignores",
         Err(Error::NotImplemented { .. }) => "does not implement",
-        Err(error) if error.to_string().contains("status code: 501") => "does not implement",
+        Err(error) if Answer::behind(&error).is_some_and(|it| it.status == Some(501)) => "does not implement",
         Err(error) => return Err(error.into()),
     };
     Err(crate::Error::Invalid(format!(

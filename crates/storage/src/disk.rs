@@ -15,6 +15,7 @@ use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, GetResultPayload, ListResult, ObjectMeta, Result};
 
+use crate::Kind;
 use crate::location::{Allowed, Held, on_disk};
 use crate::mounts::watched;
 
@@ -37,18 +38,6 @@ pub(crate) fn failure(path: impl Into<PathBuf>, source: io::Error) -> Error {
 
 pub(crate) fn forbidden(refusal: crate::Error) -> Error {
     Error::Generic { store: "Storage", source: refusal.into() }
-}
-
-/// Whether a file system may stop giving this error by itself, as one on a network does when its server is back, or a
-/// full one when somebody makes room.
-pub(crate) fn may_pass(error: &io::Error) -> bool {
-    use ErrorKind::*;
-    // EIO, ENFILE and EMFILE have no kinds of their own.
-    matches!(error.raw_os_error(), Some(5 | 23 | 24))
-        || matches!(error.kind(), StaleNetworkFileHandle | TimedOut | Interrupted | WouldBlock | ResourceBusy)
-        || matches!(error.kind(), NotConnected | ConnectionAborted | ConnectionReset | ConnectionRefused)
-        || matches!(error.kind(), HostUnreachable | NetworkUnreachable | NetworkDown | OutOfMemory)
-        || matches!(error.kind(), StorageFull | QuotaExceeded)
 }
 
 /// A file's ETag. It holds the time of the last change, which unlike the time of modification cannot be set back.
@@ -86,7 +75,9 @@ fn look_at(place: &std::path::Path, location: &Path, allowed: &Allowed) -> Resul
     };
     match own.is_symlink().then(|| allowed.hold(place, "", location).and_then(|held| fs::metadata(&held.name))) {
         Some(Ok(target)) => Ok(Some(target)),
-        Some(Err(error)) if may_pass(&error) || error.get_ref().is_some_and(|it| it.is::<crate::Error>()) => {
+        Some(Err(error))
+            if Kind::on_disk(&error) == Kind::Outage || error.get_ref().is_some_and(|it| it.is::<crate::Error>()) =>
+        {
             Err(failure(on_disk(location), error))
         }
         Some(Err(_)) | None => Ok(Some(own)),

@@ -11,6 +11,7 @@ mod create;
 mod disk;
 mod folder;
 mod folder_upload;
+mod kinds;
 mod list;
 mod location;
 mod messages;
@@ -20,6 +21,7 @@ mod overflow;
 mod private;
 mod reads;
 mod region;
+mod staged;
 #[cfg(test)]
 mod tests;
 mod waiting;
@@ -37,14 +39,16 @@ pub use braces::expand_braces;
 pub use create::{NumberedFiles, create_if_absent, delete_if_present, get_if_present, probe_create_if_absent};
 pub use disk::{NOT_A_FILE, agree_but_for_inodes, inode_in, is_named_as_upload, version_on_disk};
 pub use folder::DATA_DRAFT_PREFIX;
+pub use kinds::{Kind, is_transient};
 pub use list::{MAX_FILES, is_hidden, list_folder};
 pub use location::{absolute_location, parse_location, parse_unambiguous, resolve_links, show_location, url_of};
-pub use messages::{describe, is_denial};
+pub use messages::describe;
 pub use mounts::hung_mount;
 pub use options::StorageOptions;
 pub use overflow::{OVERFLOW_PART_BYTES, Overflow, refuse_link_into_overflow};
 pub use private::WORKER_FOLDER;
 pub use reads::{Reach, read_onto};
+pub use staged::{StagedUpload, Uploads};
 pub use waiting::{observe_waits, wait_for};
 pub use wildcards::{patterns_reached, wildcard};
 
@@ -68,23 +72,16 @@ pub enum Error {
 }
 
 impl Error {
-    pub fn is_transient(&self) -> bool {
-        matches!(self, Error::Store(error) if is_transient(error))
+    pub fn kind(&self) -> Kind {
+        match self {
+            Error::Store(error) => Kind::of(error),
+            Error::Forbidden(..) => Kind::OutsidePrefixes,
+            _ => Kind::Other,
+        }
     }
-}
 
-/// Whether the same request may succeed later: the store was unreachable, overloaded or failing.
-pub fn is_transient(error: &object_store::Error) -> bool {
-    match error {
-        object_store::Error::Generic { store: "S3" | "GCS" | "MicrosoftAzure", source } => {
-            messages::may_pass(&source.to_string())
-        }
-        object_store::Error::Generic { .. } => {
-            let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |error| error.source());
-            causes.any(|cause| cause.downcast_ref().is_some_and(disk::may_pass))
-        }
-        object_store::Error::JoinError { .. } => true,
-        _ => false,
+    pub fn is_transient(&self) -> bool {
+        self.kind() == Kind::Outage
     }
 }
 

@@ -1,15 +1,17 @@
-//! Sorts a store's errors, and says them in a user's words: what is wrong, and what to do next.
+//! Says a store's errors in a user's words: what is wrong, and what to do next.
 //!
 //! The client library keeps its causes private, so its messages are all there is to go by. One that is not recognized
-//! is passed on as it is.
+//! is passed on as it is. Nothing is decided by these words: an error's [kind](crate::Kind) is found apart.
 
 /// Without credentials, the client asks this address for the machine's.
 const METADATA_SERVICE: &str = "169.254.169.254";
+const OTHER_METADATA_SERVICES: [&str; 2] =
+    ["/computeMetadata/v1/instance/service-accounts/", "/metadata/identity/oauth2/token"];
 const NO_CREDENTIALS: &str = "set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY (~/.aws/credentials is not read)";
 const NO_OTHER_CREDENTIALS: &str =
     "set GOOGLE_APPLICATION_CREDENTIALS for gs://, or AZURE_STORAGE_ACCOUNT_KEY for az://";
 pub(crate) const BAD_CERTIFICATE: &str = "invalid peer certificate";
-const REDIRECT: &str = "Received redirect without LOCATION";
+pub(crate) const REDIRECT: &str = "Received redirect without LOCATION";
 const ADVICE: [(&str, &str); 7] = [
     ("AuthorizationHeaderMalformed", "check AWS_REGION"),
     ("x-amz-checksum", "set AWS_CHECKSUM_ALGORITHM=sha256"),
@@ -32,7 +34,7 @@ const NOISE: [&str; 8] = [
 
 pub fn describe(error: &dyn std::error::Error) -> String {
     let message = error.to_string();
-    if ["/computeMetadata/", "/metadata/identity/"].iter().any(|service| message.contains(service)) {
+    if OTHER_METADATA_SERVICES.iter().any(|service| message.contains(service)) {
         return format!("there are no credentials: {NO_OTHER_CREDENTIALS}");
     }
     if message.contains(&format!("http://{METADATA_SERVICE}/")) {
@@ -53,39 +55,20 @@ pub fn describe(error: &dyn std::error::Error) -> String {
     NOISE.iter().fold(message, |message, noise| message.replace(noise, ""))
 }
 
-/// Whether a bucket's error is an outage, and not a refusal that the same request would meet again.
-pub(crate) fn may_pass(message: &str) -> bool {
-    // A role's token is renewed by the next request.
-    const PASSING: [&str; 5] = ["RequestTimeout", "ExpiredToken", "InternalError", "SlowDown", "ServiceUnavailable"];
-    // The deletion of a key is refused inside an answer of 200: by S3 with a word, and by Azure with a status.
-    match message.rsplit_once("status code: ").or(message.rsplit_once("(code: ")) {
-        Some((_, answer)) if answer.starts_with("501") => false,
-        Some((_, answer)) => {
-            ["5", "408", "429"].iter().any(|status| answer.starts_with(status))
-                || PASSING.iter().any(|code| answer.contains(code))
-        }
-        None => !message.contains(BAD_CERTIFICATE) && !message.contains(REDIRECT),
-    }
-}
-
-/// Whether an error, as [`describe`] gives it, says that the storage withholds what it may well hold. A bucket or a file
-/// that does not exist is no such case.
-pub fn is_denial(message: &str) -> bool {
-    // S3 answers 400 to a token that it does not know, and to a signature for another region.
-    let of_buckets = ["301 Moved", "400 Bad Request", "401 Unauthorized", "403 Forbidden", "501 Not", BAD_CERTIFICATE];
-    let of_disks = ["(os error 1)", "(os error 13)", "(os error 40)"];
-    of_buckets.iter().chain(&of_disks).any(|sign| message.contains(sign)) && !message.contains("InvalidBucketName")
-}
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Redacted(String, #[source] Box<dyn std::error::Error + Send + Sync>);
 
 /// The library hides the URLs of its requests to Azure, since they hold the SAS token, but not that of a deletion.
 pub(crate) fn without_signature(error: object_store::Error) -> object_store::Error {
     let object_store::Error::Generic { store: store @ "MicrosoftAzure", source } = error else { return error };
     let message = source.to_string();
     let words = message.split(' ').map(|word| word.split_once('?').map_or(word, |(url, _)| url));
-    object_store::Error::Generic { store, source: words.collect::<Vec<_>>().join(" ").into() }
+    let redacted = Redacted(words.collect::<Vec<_>>().join(" "), root_cause(&*source).to_string().into());
+    object_store::Error::Generic { store, source: redacted.into() }
 }
 
-pub(crate) fn root_cause<'a>(error: &'a (dyn std::error::Error + 'static)) -> &'a dyn std::error::Error {
+pub(crate) fn root_cause<'a>(error: &'a (dyn std::error::Error + 'static)) -> &'a (dyn std::error::Error + 'static) {
     std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error)
 }
 

@@ -169,7 +169,9 @@ async fn download(source: Source) -> Result<Bytes> {
     match source.fetch(0..source.file.size).await {
         Ok(bytes) if source.file.checksum == Some(checksum(&bytes)) => Ok(bytes),
         Ok(_) => Err(Error::about(&source.file.url, "the uploaded rows are damaged: send them again")),
-        Err(Error::Access(why)) => Err(Error::Access(format!("the uploaded rows cannot be read: {advice}: {why}"))),
+        Err(Error::Access(why, kind)) => {
+            Err(Error::Access(format!("the uploaded rows cannot be read: {advice}: {why}"), kind))
+        }
         Err(error) => Err(error),
     }
 }

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use reweave_storage::{Access, Stores, create_if_absent, show_location};
+use reweave_storage::{Access, Kind, Stores, create_if_absent, show_location};
 use tokio::task::spawn_blocking;
 use tokio::time::timeout;
 use twox_hash::{XxHash3_64, XxHash3_128};
@@ -114,6 +114,14 @@ impl Site<'_> {
     }
 }
 
+/// A table that this cluster may only read may still have the commit of an earlier run.
+pub async fn open_to_ask(table: &Url, stores: &Stores) -> Result<Log> {
+    match Log::open(table, Access::Write, stores).await {
+        Ok(log) => Ok(log),
+        Err(refusal) => Log::open(table, Access::Read, stores).await.map_err(|_| refusal),
+    }
+}
+
 /// No outcome depends on a deletion, so a policy may forbid them all.
 pub async fn discard(log: &Log, file: Option<Path>) {
     if let Some(file) = file {
@@ -191,14 +199,20 @@ pub async fn check_writable(log: &Log) -> Result<()> {
     // It has a thread of its own, so that its caller can still tell of a mount that hangs.
     let probe = spawn_blocking(move || {
         // The probe must not make the table's folder, so it takes the nearest one that exists.
-        let existing = nearest_existing(&folder);
+        let (existing, file) = loop {
+            let existing = nearest_existing(&folder);
+            let file = tempfile::Builder::new().prefix(".probe-").tempfile_in(&existing);
+            // An export that ends may take its empty site away.
+            if file.is_ok() || existing == nearest_existing(&folder) {
+                break (existing, file);
+            }
+        };
         let link = existing.join(format!(".probe-{}", uuid::Uuid::new_v4()));
-        let file = tempfile::Builder::new().prefix(".probe-").tempfile_in(&existing);
         file.map(|file| std::fs::hard_link(&file, &link).map(|()| drop(std::fs::remove_file(&link))))
     });
     match probe.await.map_err(|error| log.explain(error))?.map_err(|error| unwritable(log, error))? {
         Ok(()) => Ok(()),
-        Err(error) if may_pass(&error) => Err(unwritable(log, error)),
+        Err(error) if Kind::on_disk(&error) == Kind::Outage => Err(unwritable(log, error)),
         Err(error) => Err(refuse(format!("its file system has no hard links ({error})"))),
     }
 }
@@ -217,13 +231,6 @@ fn nearest_existing(table: &std::path::Path) -> PathBuf {
 
 fn unwritable(log: &Log, error: std::io::Error) -> Error {
     let refusal = Error::about(&log.location, format!("it is not writable: {}", error.kind()));
-    if may_pass(&error) { Error::Transient(format!("{}: {error}", show_location(&log.location))) } else { refusal }
-}
-
-/// Whether the error is one of a disk that is failing or full, and no refusal.
-fn may_pass(error: &std::io::Error) -> bool {
-    use std::io::ErrorKind::*;
-    let refusals =
-        [PermissionDenied, ReadOnlyFilesystem, NotADirectory, NotFound, Unsupported, InvalidInput, InvalidFilename];
-    !refusals.contains(&error.kind())
+    let outage = || Error::Transient(format!("{}: {error}", show_location(&log.location)));
+    if Kind::on_disk(&error) == Kind::Outage { outage() } else { refusal }
 }

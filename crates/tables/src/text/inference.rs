@@ -127,7 +127,7 @@ pub(crate) async fn infer(
         }
     }
     // A bad file is the business of the queries that read it, unless the columns depend on it.
-    let matters = |head: &Result<Head>| fields.is_empty() || !matches!(head, Err(Error::Data(_) | Error::Access(_)));
+    let matters = |head: &Result<Head>| fields.is_empty() || !matches!(head, Err(Error::Data(_) | Error::Access(..)));
     let mut heads: Vec<Head> = heads.into_iter().filter(matters).collect::<Result<_>>()?;
 
     let csv_names = if format == Format::Csv { lay_out(&mut heads, options, &fields)? } else { Vec::new() };

@@ -5,13 +5,16 @@
 //!
 //! To the rest of the engine the site is the job's table. See journal/exports.md.
 
+mod file;
+mod folder;
+mod record;
 mod verdict;
 mod write;
 
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
-use futures::{StreamExt, TryStreamExt};
+use futures::TryStreamExt;
 use itertools::Itertools;
 use object_store::path::{Path, PathPart};
 use reweave_delta::commit::check_writable;
@@ -185,7 +188,8 @@ pub(super) async fn delete_drafts(site: &Log, job_tag: &str) -> Result<usize> {
     let start = format!("{DRAFT}{job_tag}-");
     let is_own =
         move |file: &Path| file.filename().is_some_and(|name| name.trim_start_matches('.').starts_with(&start));
-    let files = site.store.list(Some(&site.root)).map_ok(|file| file.location);
-    let drafts = files.try_filter(move |file| std::future::ready(is_own(file)));
-    Ok(site.store.delete_stream(drafts.boxed()).count().await)
+    let drafts = site.store.list(Some(&site.root)).try_filter(|file| std::future::ready(is_own(&file.location)));
+    let drafts: Vec<_> = drafts.try_collect().await.map_err(|error| site.explain(error))?;
+    let count = drafts.len();
+    super::cleanup::delete(site, drafts).await.map(|()| count)
 }

@@ -1,64 +1,52 @@
 //! The verdict of an export. The same [decision](reweave_delta::commit::Decision) leads to it as to a table's, and its site's
 //! numbered files stand for a table's versions: each is created only if absent, on top of those that have been read.
 //!
-//! Whoever reads a commit first gives its drafts their names, unless that is marked as done. A draft can be moved only once, so
-//! any number may do so at once, and none brings back a file that has since been replaced.
+//! Whoever reads a commit first gives its drafts their names, unless that is marked as done. Any number may do so at once.
 
-use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
+use futures::TryStreamExt;
 use object_store::path::Path;
 use reweave_delta::commit::{
-    self, FoundCommit, JobIdentity, PendingCommit, Race, Reading, Side, Standing, Verdict, Wish, look_for,
+    self, FoundCommit, JobIdentity, PendingCommit, Race, Reading, Side, Standing, Verdict, Wish, look_for, open_to_ask,
 };
-use reweave_storage::{Access, Stores, create_if_absent, delete_if_present, show_location};
-use serde::{Deserialize, Serialize};
-use twox_hash::XxHash3_128;
+use reweave_delta::publication;
+use reweave_storage::{Stores, create_if_absent, delete_if_present, show_location};
 use url::Url;
 
-use super::{MUST_BE_NEW, beside, is_site, obstacle_at, one_file_of, shown_output};
+use super::file::ExportedFile;
+use super::record::{Contents, Record, as_json, path_of, read_json};
+use super::{MUST_BE_NEW, beside, folder, is_site, obstacle_at, one_file_of, shown_output};
 use crate::delta::{LiveFile, Log};
 use crate::output::{Destination, WrittenFile};
 use crate::{Error, Result};
 
-const SUCCESS: &str = "_SUCCESS";
-const MOVES_AT_ONCE: usize = 32;
-
-/// A run's commit or abort.
-#[derive(Serialize, Deserialize)]
-struct Record {
-    job: String,
-    user: String,
-    fingerprint: i64,
-    run: u32,
-    rows: u64,
-    /// Each draft, and the name that it gets. An abort has none.
-    files: Option<Vec<(String, String)>>,
-}
-
-/// The records that concern a job. All who export to a folder share them, so that only one can. Each id has its own for a file.
+/// The records that concern a job.
 struct Records<'a> {
     site: Log,
     job: &'a JobIdentity,
+    stores: &'a Stores,
     all: Vec<Record>,
 }
 
 impl<'a> Records<'a> {
-    async fn read(site: &Url, job: &'a JobIdentity, stores: &Stores) -> Result<Self> {
-        let mut records = Records { site: Log::open(site, Access::Write, stores).await?, job, all: Vec::new() };
-        loop {
-            let (site, path) = (&records.site, records.path(records.all.len()));
-            match async { site.store.get(&path).await?.bytes().await }.await {
-                Ok(bytes) => records.all.push(serde_json::from_slice(&bytes).map_err(|error| site.explain(error))?),
-                Err(object_store::Error::NotFound { .. }) if records.all.is_empty() => return Ok(records),
-                Err(object_store::Error::NotFound { .. }) => return site.sync_folder("").await.map(|()| records),
-                Err(error) => return Err(site.explain(error)),
-            }
+    async fn read(site: &Url, job: &'a JobIdentity, stores: &'a Stores) -> Result<Self> {
+        let mut records = Records { site: open_to_ask(site, stores).await?, job, stores, all: Vec::new() };
+        while let Some(record) = read_json(&records.site, &records.next_path()).await? {
+            records.all.push(record);
         }
+        if !records.all.is_empty() {
+            records.site.sync_folder("").await?;
+        }
+        Ok(records)
     }
 
-    fn path(&self, name: impl std::fmt::Display) -> Path {
-        let id = one_file_of(&self.site).map(|_| format!("{:032x}-", XxHash3_128::oneshot(self.job.id.as_bytes())));
-        self.site.root.clone().join(format!("verdict-{}{name}", id.unwrap_or_default()))
+    fn next_path(&self) -> Path {
+        path_of(&self.site, &self.job.id, self.all.len())
+    }
+
+    /// The run's abort, as the next record.
+    fn abort_of(&self, run: u32) -> Record {
+        let JobIdentity { id: job, user, fingerprint, .. } = self.job.clone();
+        Record { job, user, fingerprint, run, rows: 0, files: None, contents: Vec::new(), number: self.all.len() }
     }
 
     /// A commit is told only once its files are in place.
@@ -71,49 +59,28 @@ impl<'a> Records<'a> {
         if ![commit.fingerprint, JobIdentity::ANY_SCRIPT].contains(&self.job.fingerprint) {
             return Ok(Reading::IdTaken);
         }
-        if let Some(lost) = self.put_in_place(files).await? {
+        let lost = match ExportedFile::of(&self.site, self.stores)? {
+            Some(file) if publication::publish(&file, commit).await? => None,
+            Some(_) => one_file_of(&self.site).map(|name| beside(&self.site, name)).transpose()?,
+            None => folder::publish(&self.site, commit).await?,
+        };
+        if let Some(lost) = lost {
             let id = &self.job.id;
             return Ok(Reading::Broken(format!(
-                "job {id} has committed, but the draft of /{lost} is lost; use a new id"
+                "job {id} has committed, but the draft of /{lost} is lost, and that file lacks its rows; use a new id"
             )));
         }
         let has_own_files = files.iter().map(|(draft, _)| draft).eq(own_files.iter().map(|file| &file.path));
         let (files, rows) = (files.len() as u64, commit.rows);
         Ok(Reading::Committed(FoundCommit { files, rows, has_own_files, ..FoundCommit::default() }))
     }
+}
 
-    /// Returns a file that is neither a draft nor in its place, if there is one.
-    async fn put_in_place(&self, files: &[(String, String)]) -> Result<Option<Path>> {
-        let (site, done) = (&self.site, self.path("done"));
-        if site.head(&done).await?.is_some() {
-            return Ok(None);
-        }
-        let moves: Vec<_> = files.iter().map(|(draft, name)| self.move_draft(draft, name)).collect();
-        let lost: Vec<_> = stream::iter(moves).buffer_unordered(MOVES_AT_ONCE).try_collect().await?;
-        if let Some(lost) = lost.into_iter().flatten().next() {
-            return Ok(Some(lost));
-        }
-        if one_file_of(site).is_none() {
-            site.store.put(&beside(site, SUCCESS)?, "".into()).await.map_err(|error| site.explain(error))?;
-        }
-        site.store.put(&done, "".into()).await.map(|_| None).map_err(|error| site.explain(error))
-    }
-
-    async fn move_draft(&self, draft: &str, name: &str) -> Result<Option<Path>> {
-        let site = &self.site;
-        let (from, to) = (site.root.clone().join(draft), beside(site, name)?);
-        // A policy may forbid deletions in a bucket.
-        let moved = if site.folder().is_some() {
-            site.store.rename(&from, &to).await
-        } else {
-            site.store.copy(&from, &to).await
-        };
-        match moved {
-            Ok(()) => commit::discard(site, Some(from)).await,
-            Err(_) if site.head(&from).await?.is_none() => return Ok(site.head(&to).await?.is_none().then_some(to)),
-            Err(error) => return Err(site.explain(error)),
-        }
-        Ok(None)
+/// A gateway may answer 404 to everything, so only a listing shows that it is the store which lacks a file.
+async fn check_store_answers(site: &Log) -> Result<()> {
+    match site.store.list(Some(&site.root)).try_next().await {
+        Err(error) if reweave_storage::Kind::of(&error) != reweave_storage::Kind::Absent => Err(site.explain(error)),
+        _ => Ok(()),
     }
 }
 
@@ -122,12 +89,21 @@ pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Res
     if !is_site(table) {
         return commit::find_commit(table, job, stores).await;
     }
-    match Records::read(table, job, stores).await?.tell(&[]).await {
+    let site = open_to_ask(table, stores).await?;
+    let reading = async {
+        let records = Records::read(table, job, stores).await?;
+        if records.all.is_empty() {
+            check_store_answers(&site).await?;
+        }
+        records.tell(&[]).await.map_err(|it| if it.is_transient() { it } else { Error::InDoubt(it.to_string()) })
+    };
+    match reading.await {
         Ok(Reading::Committed(found)) => Ok(Some(Verdict::Committed(found))),
         Ok(Reading::IdTaken) => Ok(Some(Verdict::IdTaken)),
         Ok(Reading::Uncommitted(standing)) => Ok(standing.aborted_runs.filter(|&runs| runs > 0).map(Verdict::Aborted)),
         Ok(Reading::Broken(why) | Reading::Missing(why)) => Err(Error::InDoubt(why)),
-        Err(error) => Err(if error.is_transient() { error } else { Error::InDoubt(error.to_string()) }),
+        Err(error) if error.is_transient() || error.is_absent() || error.is_outside_prefixes() => Err(error),
+        Err(error) => Err(Error::InDoubt(error.to_string())),
     }
 }
 
@@ -136,10 +112,12 @@ pub async fn may_have_committed(table: &Url, job: &JobIdentity, stores: &Stores)
     if !is_site(table) {
         return commit::may_have_committed(table, job, stores).await;
     }
-    let records = Records { site: Log::open(table, Access::Read, stores).await?, job, all: Vec::new() };
-    match records.site.head(&records.path(0)).await {
-        Err(error) if error.is_transient() => Err(error),
-        found => Ok(matches!(found, Ok(Some(_)))),
+    let site = open_to_ask(table, stores).await?;
+    let first = path_of(&site, &job.id, 0);
+    match tokio::try_join!(site.head(&first), check_store_answers(&site)) {
+        Ok((first, ())) => Ok(first.is_some()),
+        Err(error) if error.is_transient() || error.is_outside_prefixes() => Err(error),
+        Err(error) => Ok(!error.is_absent()),
     }
 }
 
@@ -151,6 +129,8 @@ pub struct Pending<'a> {
     files: &'a [WrittenFile],
     stores: &'a Stores,
     last_read: Option<Records<'a>>,
+    /// The turn that a commit to one file would take, as of the last reading.
+    turn: u64,
 }
 
 impl<'a> Pending<'a> {
@@ -165,7 +145,7 @@ impl<'a> Pending<'a> {
             .export()
             .is_none()
             .then(|| PendingCommit::new(to.site(), job, to.change_replacing(files, rewritten), stores));
-        Pending { table, to, job, files, stores, last_read: None }
+        Pending { table, to, job, files, stores, last_read: None, turn: 0 }
     }
 
     pub async fn read(&mut self, wish: Wish) -> Result<Reading> {
@@ -184,12 +164,15 @@ impl<'a> Pending<'a> {
         if !self.to.site().has_stake(site).await? {
             standing.lost_stake = self.to.stake.as_ref().map(|name| format!("{shown}/{name}"));
         } else if wish == Wish::Commit {
+            if let Some(file) = ExportedFile::of(site, self.stores)? {
+                self.turn = publication::next_turn(&file).await?;
+            }
             let rival = records.all.iter().find(|record| record.files.is_some());
             let rival = rival.map(|it| format!("{MUST_BE_NEW}, but job {} has exported to it", it.job));
             let lost = look_for(site, self.files).await?.0.first().map(|it| format!("its draft {} is lost", it.path));
             let obstacle = rival.or(lost).or(obstacle_at(site).await?);
             // Files that are in the way may be those of this very id, from another cluster.
-            if obstacle.is_some() && site.head(&records.path(records.all.len())).await?.is_some() {
+            if obstacle.is_some() && site.head(&records.next_path()).await?.is_some() {
                 return Err(Error::Transient(format!("{shown}: it changed as it was read")));
             }
             standing.obstacle = obstacle.map(|why| format!("{}: {why}", shown_output(&shown)));
@@ -211,30 +194,38 @@ impl<'a> Pending<'a> {
             None => format!("part-{number:06}.{:?}", export.format).to_lowercase(),
         };
         let files = self.files.iter().enumerate().map(|(number, draft)| (draft.path.clone(), name(number)));
-        let (files, rows) =
-            ((side == Side::Commit).then(|| files.collect()), self.files.iter().map(|it| it.rows).sum());
-        let JobIdentity { id: job, user, fingerprint, .. } = self.job.clone();
-        let record = Record { job, user, fingerprint, run: self.to.site().run, rows, files };
-        let text = serde_json::to_string(&record).expect("plain data always encodes");
-        let is_won = create_if_absent(&*records.site.store, &records.path(records.all.len()), text.into()).await?;
+        let mut record = records.abort_of(self.to.site().run);
+        if side == Side::Commit {
+            // A task of an earlier release has reported no digest.
+            let digested = self.files.iter().filter(|draft| !draft.statistics.is_empty());
+            record.contents = digested.map(|it| Contents { bytes: it.bytes, digest: it.statistics.clone() }).collect();
+            (record.files, record.rows) = (Some(files.collect()), self.files.iter().map(|it| it.rows).sum());
+            if let Some(file) = ExportedFile::of(&records.site, self.stores)? {
+                return publication::commit(&file, self.turn, &record).await;
+            }
+        }
+        let is_won = create_if_absent(&*records.site.store, &records.next_path(), as_json(&record)).await?;
         Ok(if is_won { Race::Won } else { Race::Lost })
     }
 }
 
 impl Destination {
-    /// Deletes the stake of an export that has ended. Nobody `may_ask_again` about a generated id, so the commit of one file goes
-    /// too, and leaves nothing beside that file. A copy of the run then lacks its stake, and so does nothing.
+    /// Deletes the stake of an export that has ended. If no client and no coordinator `may_ask_again` about its id, the commit
+    /// of one file goes too, and leaves nothing beside that file.
     pub async fn tidy_export(&self, job: &JobIdentity, may_ask_again: bool, stores: &Stores) -> Result<()> {
-        let Some(export) = self.export() else { return Ok(()) };
+        if self.export().is_none() {
+            return Ok(());
+        }
         let records = Records::read(&self.location, job, stores).await?;
         let site = &records.site;
         self.site().free_room(site, job).await;
-        let is_needless =
-            export.is_one_file && !may_ask_again && matches!(records.all[..], [Record { files: Some(_), .. }]);
-        let needless = is_needless.then(|| [records.path(0), records.path("done")]).into_iter().flatten();
-        let stake = self.stake.as_deref().map(|name| site.root.clone().join(name));
-        for file in stake.into_iter().chain(needless).collect::<Vec<_>>() {
-            delete_if_present(&site.store, &file).await.map_err(|error| site.explain(error))?;
+        if let Some(stake) = self.stake.as_deref().map(|name| site.root.clone().join(name)) {
+            delete_if_present(&site.store, &stake).await.map_err(|error| site.explain(error))?;
+        }
+        if let ([commit @ Record { files: Some(_), .. }], false) = (&records.all[..], may_ask_again)
+            && let Some(file) = ExportedFile::of(site, stores)?
+        {
+            file.forget(commit).await?;
         }
         if let Some(folder) = site.folder() {
             // This fails unless it is empty.

@@ -14,6 +14,7 @@ use parquet::arrow::ArrowWriter;
 use reweave_storage::{Access, Stores};
 use tokio::io::AsyncWriteExt;
 
+use super::record::Tally;
 use super::{DRAFT, Export};
 use crate::output::write::{conform, properties};
 use crate::output::{Destination, WrittenFile};
@@ -23,10 +24,10 @@ use crate::{Error, Format, printing};
 const PART_BYTES: usize = 8 << 20;
 const PARTS_AT_ONCE: usize = 3;
 const MAX_ROW_GROUP_BYTES: usize = 128 << 20;
-/// S3 copies no larger object in one request, and a copy is how a draft gets its name there.
+/// S3 copies no larger object in one request, which is how a folder's part gets its name. One file passes through the coordinator.
 const MAX_BYTES_IN_A_BUCKET: u64 = 5_000_000_000;
 
-/// No rows make no draft, unless the export is one file.
+/// No rows make no draft, unless the export is one file. A draft's `statistics` are the digest of its bytes.
 pub async fn write(
     to: &Destination,
     export: Export,
@@ -38,7 +39,7 @@ pub async fn write(
     let (store, site) = stores.open(&to.location, Access::Write).map_err(Error::from)?;
     let path = format!("{DRAFT}{job_tag}-{attempt_tag}").replace(|it: char| !it.is_ascii_alphanumeric(), "-");
     let upload = BufWriter::with_capacity(store, site.join(&*path), PART_BYTES).with_max_concurrency(PARTS_AT_ONCE);
-    let mut draft = Draft { to, upload, file: WrittenFile { path, ..WrittenFile::default() } };
+    let mut draft = Draft { to, upload, tally: Tally::default(), file: WrittenFile { path, ..WrittenFile::default() } };
     let mut writing = std::pin::pin!(async {
         if let Err(error) = draft.fill(export, rows, memory).await {
             let _ = draft.upload.abort().await;
@@ -48,7 +49,7 @@ pub async fn write(
             return Ok(Vec::new());
         }
         match draft.upload.shutdown().await.map_err(|error| error.downcast::<object_store::Error>()) {
-            Ok(()) => Ok(vec![draft.file]),
+            Ok(()) => Ok(vec![WrittenFile { statistics: draft.tally.contents().digest, ..draft.file }]),
             Err(Ok(error)) => Err(Error::caused(&to.location, &error).into()),
             Err(Err(error)) => Err(Error::caused(&to.location, &error).into()),
         }
@@ -64,6 +65,7 @@ pub async fn write(
 struct Draft<'a> {
     to: &'a Destination,
     upload: BufWriter,
+    tally: Tally,
     file: WrittenFile,
 }
 
@@ -108,6 +110,7 @@ impl Draft<'_> {
         if self.to.location.has_host() && self.file.bytes > MAX_BYTES_IN_A_BUCKET {
             return exec_err!("a file that is exported to a bucket can have 5 GB at most; export to a folder");
         }
+        self.tally.add(&bytes);
         let mut bytes = Bytes::from(bytes);
         while !bytes.is_empty() {
             let part = bytes.split_to(bytes.len().min(PART_BYTES));

@@ -1,0 +1,142 @@
+//! The requests by which an export to one file is [published](reweave_delta::publication), on a disk and in a bucket.
+
+use async_trait::async_trait;
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use reweave_delta::commit::{discard, run_name};
+use reweave_delta::publication::SharedFile;
+use reweave_storage::{NumberedFiles, StagedUpload, Stores, Uploads, create_if_absent, delete_if_present, url_of};
+
+use super::record::{Record, Tally, as_json, read_json};
+use super::{beside, one_file_of};
+use crate::delta::Log;
+use crate::{Error, Result};
+
+const TURNS: &str = "turns";
+const PART_BYTES: u64 = 8 << 20;
+const DOWNLOADS_AT_ONCE: usize = 2;
+
+pub(super) struct ExportedFile<'a> {
+    site: &'a Log,
+    path: Path,
+    turns: NumberedFiles,
+    stores: &'a Stores,
+}
+
+/// What can replace the file only once.
+pub(super) enum Ticket {
+    /// On a disk it is the draft itself, which a rename takes away.
+    Draft(Path),
+    Upload(StagedUpload),
+}
+
+impl<'a> ExportedFile<'a> {
+    /// There is none if the site is that of a folder.
+    pub fn of(site: &'a Log, stores: &'a Stores) -> Result<Option<Self>> {
+        let turns = NumberedFiles::new(site.store.clone(), site.root.clone().join(TURNS));
+        one_file_of(site).map(|name| Ok(ExportedFile { site, path: beside(site, name)?, turns, stores })).transpose()
+    }
+
+    fn draft_of(&self, commit: &Record) -> Result<Path> {
+        let draft = commit.files.iter().flatten().next().map(|(draft, _)| self.site.root.clone().join(&**draft));
+        draft.ok_or_else(|| Error::about(&self.site.location, format!("job {} has no draft on record", commit.job)))
+    }
+
+    fn ticket_of(&self, commit: &Record) -> Path {
+        self.site.root.clone().join(format!("upload-{}", run_name(&commit.job, commit.run)))
+    }
+
+    fn uploads(&self) -> Result<Uploads> {
+        Ok(Uploads::to(&url_of(&self.site.location, &self.path), self.stores)?)
+    }
+
+    /// Deletes all record of a published commit, on a disk. Its turn can then be taken beside a later one. Two renames do not mind
+    /// that, but on Azure one upload would void the other.
+    pub async fn forget(&self, commit: &Record) -> Result<()> {
+        let Some(folder) = self.site.folder() else { return Ok(()) };
+        if let Some((turn, _)) = self.last_turn().await?.filter(|(_, last)| last.job == commit.job) {
+            self.turns.delete(turn).await?;
+            for file in [commit.path(self.site), commit.mark(self.site)] {
+                delete_if_present(&self.site.store, &file).await.map_err(|error| self.site.explain(error))?;
+            }
+            let _ = tokio::fs::remove_dir(folder.join(TURNS)).await;
+        }
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl SharedFile for ExportedFile<'_> {
+    type Commit = Record;
+    type Ticket = Ticket;
+
+    async fn last_turn(&self) -> Result<Option<(u64, Record)>> {
+        for turn in self.turns.list().await?.into_iter().rev() {
+            if let Some(bytes) = self.turns.get(turn).await? {
+                return Ok(Some((turn, serde_json::from_slice(&bytes).map_err(|error| self.site.explain(error))?)));
+            }
+        }
+        Ok(None)
+    }
+
+    async fn take_turn(&self, turn: u64, commit: &Record) -> Result<bool> {
+        Ok(self.turns.create(turn, as_json(commit)).await?)
+    }
+
+    async fn create_verdict(&self, commit: &Record) -> Result<bool> {
+        Ok(create_if_absent(&*self.site.store, &commit.path(self.site), as_json(commit)).await?)
+    }
+
+    async fn agreed_ticket(&self, commit: &Record) -> Result<Option<Ticket>> {
+        if self.site.folder().is_none() {
+            return Ok(read_json(self.site, &self.ticket_of(commit)).await?.map(Ticket::Upload));
+        }
+        let draft = self.draft_of(commit)?;
+        Ok(commit.fits(0, self.site, &draft).await?.then_some(Ticket::Draft(draft)))
+    }
+
+    async fn offer_ticket(&self, commit: &Record) -> Result<()> {
+        let (site, draft) = (self.site, self.draft_of(commit)?);
+        let Some(found) = site.head(&draft).await?.filter(|_| site.folder().is_none()) else { return Ok(()) };
+        let (uploads, mut tally) = (self.uploads()?, Tally::default());
+        let download = |start| site.store.get_range(&draft, start..found.size.min(start + PART_BYTES));
+        let parts = stream::iter((0..found.size).step_by(PART_BYTES as usize)).map(download);
+        let upload =
+            uploads.stage(parts.buffered(DOWNLOADS_AT_ONCE).inspect_ok(|part| tally.add(part)).boxed()).await?;
+        let is_whole = commit.contents.first().is_none_or(|written| *written == tally.contents());
+        if !is_whole || !create_if_absent(&*site.store, &self.ticket_of(commit), as_json(&upload)).await? {
+            uploads.discard(&upload).await;
+        }
+        Ok(())
+    }
+
+    async fn redeem(&self, ticket: &Ticket) -> Result<bool> {
+        match ticket {
+            Ticket::Upload(upload) => Ok(self.uploads()?.complete(upload).await?),
+            Ticket::Draft(draft) => match self.site.store.rename(draft, &self.path).await {
+                Ok(()) => Ok(true),
+                Err(_) if self.site.head(draft).await?.is_none() => Ok(false),
+                Err(error) => Err(self.site.explain(error)),
+            },
+        }
+    }
+
+    async fn holds(&self, commit: &Record) -> Result<bool> {
+        // Without the draft's contents on record, only its absence can show that it was moved.
+        if commit.contents.is_empty() && self.site.head(&self.draft_of(commit)?).await?.is_some() {
+            return Ok(false);
+        }
+        commit.equals(0, self.site, &self.path).await
+    }
+
+    async fn is_published(&self, commit: &Record) -> Result<bool> {
+        commit.is_published(self.site).await
+    }
+
+    async fn mark_published(&self, commit: &Record) -> Result<()> {
+        commit.mark_published(self.site).await?;
+        discard(self.site, Some(self.draft_of(commit)?)).await;
+        Ok(())
+    }
+}

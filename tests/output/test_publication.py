@@ -1,0 +1,149 @@
+"""A draft replaces its file once, in the order of the commits, and counts only when it has been seen there."""
+
+import concurrent.futures
+import json
+import shutil
+import threading
+
+import pytest
+from faults.imitation import Imitation, refusal
+from harness import Cluster, run_local, wait_for
+from harness.commits import crash_at
+from harness.servers import send
+
+
+def export(location, edition):
+    return f"COPY (SELECT '{edition}' AS edition) TO '{location}' STORED AS CSV"
+
+
+def edition_in(file):
+    return file.read_text().split()[1]
+
+
+def replaces(request, name):
+    """Whether the request gives a file of this name its bytes, in whichever way."""
+    is_whole = "uploadId" in request.query if request.command == "POST" else not request.query
+    return request.command in ("PUT", "POST") and request.key.endswith(name) and is_whole
+
+
+@pytest.fixture(params=["folder", "bucket"])
+def place(request, tmp_path):
+    if request.param == "folder":
+        return tmp_path / "lake", tmp_path / "lake", {}
+    s3 = request.getfixturevalue("s3")
+    return "s3://lake", s3.bucket("lake"), s3.env
+
+
+@pytest.fixture
+def store(s3):
+    with Imitation(s3.address) as imitation:
+        imitation.lake = s3.bucket("lake")
+        yield imitation
+
+
+def test_an_export_that_died_after_its_verdict_does_not_replace_a_later_one(tmp_path, place):
+    location, folder, env = place
+    with Cluster(tmp_path, workers=1, env=env, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(export(f"{location}/a.csv", "monday"))
+        cluster.coordinator.process.wait()
+        run_local(tmp_path, export(f"{location}/a.csv", "tuesday"), env=env)
+        cluster.coordinator.start()
+        job.wait()
+    assert edition_in(folder / "a.csv") == "tuesday"
+
+
+def test_an_old_file_of_the_same_size_does_not_pass_for_a_lost_draft_or_hold_up_the_next(tmp_path, place):
+    location, folder, env = place
+    run_local(tmp_path, export(f"{location}/a.csv", "sunday"), env=env)
+    with Cluster(tmp_path, workers=1, env=env, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(export(f"{location}/a.csv", "monday"))
+        cluster.coordinator.process.wait()
+        [draft] = folder.glob(".*/draft-*")
+        draft.unlink()
+        cluster.coordinator.start()
+        job.wait(75)
+        run_local(tmp_path, export(f"{location}/a.csv", "tuesday"), env=env)
+    assert edition_in(folder / "a.csv") == "tuesday"
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_a_verdict_of_the_last_release_is_finished_and_counts(tmp_path, place, has_moved):
+    location, folder, env = place
+    script, site = export(f"{location}/a.csv", "monday"), folder / ".a.csv.reweave-export"
+    with Cluster(tmp_path, workers=1, env=env, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(script)
+        cluster.coordinator.process.wait()
+        [verdict], [draft] = site.glob("verdict-*"), site.glob("draft-*")
+        record = json.loads(verdict.read_text())
+        verdict.write_text(json.dumps({it: record[it] for it in "job user fingerprint run rows files".split()}))
+        shutil.rmtree(site / "turns", ignore_errors=True)
+        if has_moved:
+            draft.rename(folder / "a.csv")
+        cluster.coordinator.start()
+        job.wait()
+    assert edition_in(folder / "a.csv") == "monday"
+    run_local(tmp_path, export(f"{location}/a.csv", "tuesday"), env=env)
+    with Cluster(tmp_path / "other", workers=1, env=env) as cluster:
+        cluster.run(script, id=job.id)
+    assert edition_in(folder / "a.csv") == "tuesday"
+
+
+@pytest.mark.parametrize("scheme", ["s3", "gs"])
+def test_a_request_that_arrives_again_brings_no_edition_back(tmp_path, store, scheme):
+    sent = []
+
+    def rule(request):
+        if request.command == "DELETE" or "delete" in request.query:
+            return refusal(403, "AccessDenied")
+        if replaces(request, "/a.csv"):
+            sent.append((request.command, request.path, request.body, dict(request.headers)))
+
+    store.rule = rule
+    # The file has its first bytes again, so that no condition on its ETag would tell.
+    for edition in ("empty", "monday", "empty"):
+        run_local(tmp_path, export(f"{scheme}://lake/a.csv", edition), env=store.env)
+    assert len(sent) == 3
+    send(store.upstream, *sent[1])
+    assert edition_in(store.lake / "a.csv") == "empty"
+
+
+def test_a_lost_answer_brings_no_edition_back(tmp_path, store):
+    once, go_on = threading.Lock(), threading.Event()
+
+    def rule(request):
+        if replaces(request, "/a.csv") and once.acquire(blocking=False):
+            request.forward()
+            go_on.wait(120)
+            return refusal(500, "InternalError")
+
+    store.rule = rule
+    with Cluster(tmp_path, workers=1, env=store.env) as cluster:
+        monday = cluster.submit(export("s3://lake/a.csv", "monday"))
+        wait_for((store.lake / "a.csv").exists, "the first edition")
+        cluster.run(export("s3://lake/a.csv", "tuesday"))
+        go_on.set()
+        monday.wait()
+    assert edition_in(store.lake / "a.csv") == "tuesday"
+
+
+@pytest.mark.parametrize(("location", "file"), [("a.csv", "a.csv"), ("out", "out/part-000000.csv")])
+@pytest.mark.parametrize("answer", [refusal(200, "ServiceUnavailable"), (200, {}, b"")], ids=["error", "empty"])
+def test_an_answer_of_200_is_no_proof(tmp_path, store, location, file, answer):
+    answers = [answer]
+    store.rule = lambda request: answers and replaces(request, file) and answers.pop()
+    run_local(tmp_path, export(f"s3://lake/{location}", "monday"), env=store.env)
+    assert not answers and edition_in(store.lake / file) == "monday"
+
+
+def test_exports_to_one_file_at_once_all_succeed(tmp_path, place):
+    location, folder, env = place
+    with Cluster(tmp_path, workers=1, env=env) as cluster, concurrent.futures.ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda number: cluster.run(export(f"{location}/a.csv", number)), range(24)))
+    assert int(edition_in(folder / "a.csv")) in range(24)
+
+
+def test_an_export_without_bytes_empties_its_file(tmp_path, place):
+    location, folder, env = place
+    for rows in (1, 0):
+        run_local(tmp_path, f"COPY (FROM range({rows})) TO '{location}/a.json' STORED AS JSON", env=env)
+        assert len((folder / "a.json").read_text().splitlines()) == rows
