@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
+from harness.open_bugs import open_bug
 from harness.samples import TWO_ROWS
 from harness.site import sql
 from harness.users import Shared, as_bob, with_users
@@ -74,3 +75,43 @@ def test_a_stored_function_does_not_change_what_rollup_means(tmp_path):
         assert sql(cluster, report) == ["1", "1", "2"]
         as_bob(cluster, "create function rollup(x text) returns text return x")
         assert sql(cluster, report) == ["1", "1", "2"]
+
+
+def test_no_stored_function_has_a_name_that_the_parser_makes_a_call_of(tmp_path):
+    with Shared(tmp_path) as cluster:
+        cluster.up()
+        for name in ["cube", "user", "current_user", "session_user", "current_catalog", "unnest", "grouping_id"]:
+            assert cluster.by("bo", f'CREATE FUNCTION "{name}"(x INT) RETURNS INT RETURN x').returncode == 2, name
+
+
+def test_what_a_user_gives_away_counts_against_their_own_limit(tmp_path):
+    def store(user, name):
+        return cluster.by(user, f"CREATE VIEW {name} AS SELECT /* {'x' * 1_040_000} */ 1 AS a")
+
+    with Shared(tmp_path) as cluster:
+        cluster.up()
+        for number in range(16):
+            assert store("bo", f"v{number}").returncode == 0
+            cluster.do("bo", f"ALTER VIEW v{number} OWNER TO ada")
+        assert "bo would have over 16 MiB" in store("bo", "more").stderr
+        assert store("ada", "own").returncode == 0
+        cluster.do("ada", "DROP VIEW v0")
+        assert store("bo", "more").returncode == 0
+
+
+def test_a_view_that_was_too_heavy_is_listed_once_it_is_mended(tmp_path):
+    listing = "SELECT column_name FROM information_schema.columns"
+    with Shared(tmp_path) as cluster:
+        cluster.up("--planning-memory", "64MiB")
+        function = "CREATE OR REPLACE FUNCTION f(x BIGINT) RETURNS BIGINT RETURN {}".format
+        cluster.do("bo", function("x"), "CREATE VIEW v AS SELECT f(f(f(f(f(f(f(f(1)))))))) AS a")
+        assert cluster.do("bo", function("greatest(x, x, x, x, x, x, x, x, x, x)"), listing) == []
+        assert cluster.do("bo", function("x"), listing) == ["a"]
+
+
+@open_bug("promise", shows="belongs to bo")
+def test_a_user_does_not_take_the_id_of_anothers_nightly_job(tmp_path):
+    with Shared(tmp_path) as cluster:
+        cluster.up().by("bo", "SELECT 1", "--job-id", "nightly-2027-01-10")
+        done = cluster.by("root", TWO_ROWS, "--job-id", "nightly-2027-01-10", "--retry")
+        assert done.returncode == 0, done.stderr

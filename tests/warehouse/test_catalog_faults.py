@@ -126,7 +126,8 @@ def test_a_cancelled_statement_stays_without_effect_when_an_older_state_is_resto
     [
         ("CREATE TABLE s.t", "CREATE TABLE s.t AS SELECT 2 AS n", 1, [2]),
         ("CREATE TABLE IF NOT EXISTS s.t", "CREATE TABLE s.t AS SELECT 2 AS n", 0, [2]),
-        ("CREATE OR REPLACE TABLE s.t", "CREATE TABLE s.t AS SELECT 2 AS n", 0, [1]),
+        ("CREATE OR REPLACE TABLE s.t", "CREATE TABLE s.t AS SELECT 2 AS n", 1, [2]),
+        ("CREATE OR REPLACE TABLE s.t", "CREATE VIEW s.v AS SELECT 2 AS n", 0, [1]),
         ("CREATE TABLE s.t", "DROP SCHEMA s", 1, []),
     ],
 )
@@ -263,6 +264,8 @@ def test_a_retry_that_comes_too_late_to_abort_a_run_elsewhere_reports_its_commit
         second = store.submit(statement, RETRY, id="x", env=env)
         with second.client:
             second.client.wait_until(reached.is_set, "the abort")
+            if move == "replace":
+                store.run("DROP TABLE t")  # The first run would not replace a table that it has never seen.
             assert finish_first().code == 0
             go_on.set()
             assert "already committed" in second.wait().stderr

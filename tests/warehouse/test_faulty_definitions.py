@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from harness.command_line import SMALL, alone, both, rows
 from harness.samples import write_to
-from harness.site import Site, sql
+from harness.site import Site, sql, warehouse
 
 
 def write_after_an_edit(folder, edit, statement):
@@ -82,3 +82,24 @@ def test_information_schema_lists_a_views_columns_although_its_store_errs(tmp_pa
     )
     assert calm == ["a", "b"]
     assert troubled in (["a", "b"], "refused")
+
+
+def test_a_faulty_catalog_stops_just_the_writes_that_use_it(tmp_path):
+    (catalog := tmp_path / "catalog.sql").write_text(
+        "CREATE VIEW rate AS SELECT 10 AS n; CREATE FUNCTION f(x INT) RETURNS INT RETURN x;"
+    )
+    with warehouse(tmp_path, "--catalog", catalog) as cluster:
+        sql(cluster, "CREATE VIEW v AS FROM rate", "CREATE TABLE t (n BIGINT)")
+        catalog.unlink()
+        for query in ["FROM rate", "FROM v", "SELECT f(1)"]:
+            done = cluster.run(f"INSERT INTO t {query}")
+            assert done.returncode == 1 and "nothing is written from it" in done.stderr
+        assert sql(cluster, "INSERT INTO t SELECT abs(-1)", "FROM t") == ["1"]
+
+
+def test_an_outage_takes_no_columns_from_a_table_that_the_script_declares(tmp_path):
+    script = """CREATE EXTERNAL TABLE hubs STORED AS CSV LOCATION 's3://bucket/input/hubs.csv';
+                SELECT column_name FROM information_schema.columns ORDER BY 1"""
+    with outage(tmp_path, [], errs=True) as cluster:
+        done = cluster.run(script)
+        assert done.returncode != 0 or rows(done) == ["city", "hub"]

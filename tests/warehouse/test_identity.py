@@ -1,7 +1,9 @@
 """A cluster tells its warehouse from a copy, and from a bare mount point."""
 
+import re
 import subprocess
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 from faults.mounts import unmounted
@@ -86,3 +88,57 @@ def test_a_coordinator_begins_no_new_warehouse_on_a_bare_mount_point(cluster):
         with suppress(subprocess.TimeoutExpired):
             client.wait(15)
     assert (client.wait(60) == 0) == ("3" in sql(cluster, "from t"))
+
+
+def test_a_restarted_cluster_begins_a_new_warehouse_only_when_it_is_told_to(tmp_path):
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("ada", TWO_ROWS)
+        cluster.down()
+        shell(tmp_path, "mv warehouse unmounted && mkdir warehouse")
+        cluster.up()
+        for statement in ["SHOW TABLES", "CREATE SCHEMA s", "COPY (SELECT 1 AS n) TO 'warehouse/t' STORED AS DELTA"]:
+            done = cluster.by("ada", statement)
+            assert done.returncode != 0 and "mount or restore it" in done.stderr
+        assert list((tmp_path / "warehouse").iterdir()) == []
+        Path(re.search(r"delete (\S+)", done.stderr)[1]).unlink()
+        assert cluster.do("ada", "CREATE TABLE t AS SELECT 7 AS n", "FROM t") == ["7"]
+
+
+@pytest.mark.parametrize("move", ["cp -a", "mv"])
+def test_queued_jobs_end_in_the_warehouses_new_place_and_can_be_retried(tmp_path, move):
+    statements = {"a": "INSERT INTO t VALUES (3, 30)", "b": "CREATE TABLE u AS SELECT 4 AS id", "c": "DROP VIEW v"}
+    with Shared(tmp_path) as cluster:
+        cluster.up(warehouse="output/old").do("ada", TWO_ROWS, "CREATE VIEW v AS SELECT 1")
+        cluster.stop_workers()
+        clients = [cluster.submit(job, statement) for job, statement in statements.items()]
+        for job in statements:
+            cluster.wait_for(job, "queued", "running")
+        cluster.down()
+        shell(tmp_path, f"{move} output/old output/new")
+        before = sorted(tmp_path.glob("output/old/**/*"))
+        cluster.up(warehouse="output/new")
+        assert [client.wait(100) for client in clients] == [1, 1, 1]
+        for job, statement in statements.items():
+            rows(cluster.by("root", statement, "--job-id", job, "--retry"))
+        assert cluster.do("ada", "SELECT id FROM t UNION ALL FROM u ORDER BY id") == ["1", "2", "3", "4"]
+        assert sorted(tmp_path.glob("output/old/**/*")) == before
+
+
+def test_a_copy_spares_the_original_of_a_table_that_was_registered_by_its_whole_path(tmp_path):
+    rows(in_warehouse(tmp_path, "COPY (SELECT 1 AS id) TO 'warehouse/daily' STORED AS DELTA"))
+    rows(in_warehouse(tmp_path, "CREATE TABLE t LOCATION 'warehouse/daily'"))
+    [commit] = tmp_path.glob("warehouse/_catalog/_delta_log/*.json")
+    commit.write_text(commit.read_text().replace(r",\"inside\":\"daily\"", ""))  # As 31fb1c37 wrote it.
+    shell(tmp_path, "cp -a warehouse staging")
+    assert "another copy of this warehouse" in in_warehouse(tmp_path, "DELETE FROM t", warehouse="staging").stderr
+    rows(in_warehouse(tmp_path, "INSERT INTO t VALUES (2)"))
+    assert rows(in_warehouse(tmp_path, "FROM t ORDER BY id")) == ["1", "2"]
+
+
+def test_tables_that_are_registered_inside_a_warehouse_move_with_it(tmp_path):
+    for name, format in [("d", "DELTA"), ("c.csv", "CSV")]:
+        rows(in_warehouse(tmp_path, f"COPY (SELECT 1 AS id) TO 'warehouse/{name}' STORED AS {format}"))
+        rows(in_warehouse(tmp_path, f"CREATE TABLE {name[0]} USING {format} LOCATION 'warehouse/{name}'"))
+    shell(tmp_path, "mv warehouse moved")
+    rows(in_warehouse(tmp_path, "INSERT INTO d FROM c", warehouse="moved"))
+    assert rows(in_warehouse(tmp_path, "FROM d", warehouse="moved")) == ["1", "1"]

@@ -58,7 +58,7 @@ impl Catalog {
         let (schemas, stored) = Reader::new(self, stores).list(wanted).await?;
         let (no_script, state) = (Script::default(), session_state());
         let scope = Scope::new(&self.script, &no_script, &state);
-        let tables = if wanted.with_columns { scope.pin_readable(None, stores).await } else { Pinned::new() };
+        let tables = if wanted.with_columns { scope.pin_readable(None, stores).await? } else { Pinned::new() };
         let all = stored.into_iter().chain(scope.list(&tables)).map(|listing| (listing.name.clone(), listing));
         Ok((schemas, BTreeMap::from_iter(all).into_values().collect()))
     }

@@ -31,7 +31,7 @@ use reweave_tables::{Clause, Definition, Format, Moment, Table};
 
 use crate::diagnostics::diagnose;
 use crate::dialect::typing::Typing;
-use crate::error::suggest;
+use crate::error::{suggest, unless_broken};
 use crate::fixes::{
     self, ambiguous_call_names, series_arguments, subscripts, unique_keys, unnamed_subqueries, unnested_structs,
 };
@@ -138,7 +138,7 @@ impl<'a> Scope<'a> {
         let moment = Moment::new(stores);
         // An edit counts as made before the appends that it has not seen. So no other table may be older than its own.
         let target = self.pin_target(folder, &moment).await?;
-        let mut pinned = if lists_columns { self.pin_readable(folder, stores).await } else { Pinned::new() };
+        let mut pinned = if lists_columns { self.pin_readable(folder, stores).await? } else { Pinned::new() };
         for (key, table) in self.pin_all(reached, folder, &moment).await {
             pinned.insert(key, table?);
         }
@@ -174,10 +174,10 @@ impl<'a> Scope<'a> {
     }
 
     /// Pins every declared table that can be read. It is for listings, which one broken table must not spoil.
-    pub async fn pin_readable(&self, folder: Option<&Path>, stores: &Stores) -> Pinned {
+    pub async fn pin_readable(&self, folder: Option<&Path>, stores: &Stores) -> Result<Pinned> {
         let declared = (0..self.declarations.len()).map(|index| self.declared(index)).collect();
         let pins = self.pin_all(declared, folder, &Moment::new(stores)).await;
-        pins.into_iter().filter_map(|(key, table)| Some((key, table.ok()?))).collect()
+        pins.into_iter().map(|(key, table)| Ok(unless_broken(table)?.map(|table| (key, table)))).flatten_ok().collect()
     }
 
     /// Pins the tables among `meanings`, all at once.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use reweave_delta::commit;
 use reweave_delta::log::{Entries, Header};
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 
 use crate::entry::{DROPPED, RELATIONS, Texts, check_format, get, mark_as_catalog, under};
 use crate::{DEFAULT_SCHEMA, Entry, Key, Kind, Privilege, User, limits};
@@ -25,6 +26,9 @@ pub struct Edit {
     /// The same for those whose folders still have files. Each keeps a bare entry, so that a deletion which fails is tried again.
     #[serde(default)]
     pub(crate) doomed: BTreeMap<String, String>,
+    /// A hash of each view and function that its new one was tried with, by key.
+    #[serde(default)]
+    pub(crate) premises: BTreeMap<String, u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +81,7 @@ impl commit::Edit for Edit {
         };
         let mut changes: Texts =
             self.apply(entries)?.into_iter().map(|(key, it)| (key, it.map(sign).map(encode))).collect();
+        self.check_premises(entries)?;
         limits::check(entries, &changes, &self.user)?;
         changes.extend(self.expired.keys().map(|key| (key.clone(), None)));
         for key in self.doomed.keys() {
@@ -111,6 +116,26 @@ impl Edit {
         self.expired.values().flatten().chain(self.doomed.values()).map(String::as_str)
     }
 
+    pub fn rest_on(&mut self, key: &Key, entry: &Entry) {
+        self.premises.extend(hash_of_definition(entry).filter(|_| *key != self.key).map(|hash| (key.stored(), hash)));
+    }
+
+    /// Two definitions that are each sound may together make a circle. That takes one which uses this one's name.
+    fn check_premises(&self, entries: &Entries) -> Result<(), String> {
+        let (Key::Schema(name) | Key::Relation(_, name) | Key::Function(name)) = &self.key;
+        let name = name.replace('"', "").to_lowercase();
+        let may_use_name =
+            |entry: &Entry| entry.sql.as_ref().is_some_and(|sql| sql.replace('"', "").to_lowercase().contains(&name));
+        for (key, then) in &self.premises {
+            if get(entries, key)?.as_ref().and_then(hash_of_definition).is_some_and(|now| now != *then)
+                && under(entries, "")?.iter().any(|(other, entry)| *other != self.key.stored() && may_use_name(entry))
+            {
+                return Err(format!("{key}, which {} uses, was changed while the job ran; run it again", self.key));
+            }
+        }
+        Ok(())
+    }
+
     fn apply(&self, entries: &Entries) -> Result<Changes, String> {
         let (key, only) = (&self.key, |entry| Changes::from([(self.key.stored(), Some(entry))]));
         let Some(mut entry) = find(entries, key)? else {
@@ -135,6 +160,10 @@ impl Edit {
             _ if is_default_schema(key) => Err(format!("the schema {key} is everybody's, and is always there")),
             Action::Create(new, IfExists::Replace) => {
                 check_own(new.kind)?;
+                // A Delta table is replaced where it is, and only its own log could tell what the job has missed.
+                if new.folder.is_some() && entry.is_delta() {
+                    return Err(format!("the table {key} already exists: it was made while the job ran; run it again"));
+                }
                 let new = Entry { owner: entry.owner.clone(), grants: entry.grants.clone(), ..new.clone() };
                 Ok(self.removal(key, entry).chain(only(new)).collect())
             }
@@ -189,6 +218,10 @@ impl Edit {
         let kept = entry.is_delta().then(|| (format!("{DROPPED}{}", uuid::Uuid::new_v4().simple()), Some(entry)));
         kept.into_iter().chain([(key.stored(), None)])
     }
+}
+
+fn hash_of_definition(entry: &Entry) -> Option<u64> {
+    entry.sql.as_ref().filter(|_| entry.kind != Kind::Table).map(|sql| XxHash3_64::oneshot(sql.as_bytes()))
 }
 
 fn is_default_schema(key: &Key) -> bool {

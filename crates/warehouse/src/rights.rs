@@ -55,20 +55,25 @@ impl Write<'_> {
     pub async fn check(&self, own: Option<&Snapshot>, stores: &Stores) -> Result<bool> {
         let place = Place::at(self.location).await;
         let (is_named, own_root) = match own {
-            Some(own) => (self.check_in(own, &place).await?, Some(Place::at(&own.root.0).await.real)),
+            Some(own) => (self.check_in(own, &place).await?, Some(Place::at(&own.root.0).await)),
             None => (false, None),
         };
+        // An entry of 31fb1c37 does not say if its table lay inside the warehouse, of which this one may be a copy.
+        let may_be_originals = is_named && own_root.as_ref().is_some_and(|root| !root.holds(&place));
         for (root, rest) in place.real.match_indices('/').map(|(at, _)| place.real.split_at(at)) {
-            if !matches!(rest.split('/').nth(1), Some("tables" | "_catalog")) || own_root.as_deref() == Some(root) {
+            let may_be_root = may_be_originals || matches!(rest.split('/').nth(1), Some("tables" | "_catalog"));
+            if !may_be_root || own_root.as_ref().is_some_and(|own| own.real == root) {
                 continue;
             }
             let Ok(root) = parse_location(&format!("{root}/")) else { continue };
             match Warehouse::at(root).read(stores).await {
+                Ok(other) if may_be_originals && other.table_id() == own.and_then(Snapshot::table_id) => {
+                    let problem = "it lies in another copy of this warehouse; register this copy's own table anew";
+                    return Err(refusal(self.location, problem));
+                }
                 Ok(other) if other.table_id().is_some() => drop(self.check_in(&other, &place).await?),
                 // Many folders are named `tables`, and a cluster need not be allowed to look beside those.
-                Err(error) if error.is_transient() || rest.split('/').nth(2).is_some_and(is_of_our_making) => {
-                    return Err(error);
-                }
+                Err(error) if error.is_transient() || is_of_our_making(rest) => return Err(error),
                 _ => {}
             }
         }
@@ -97,9 +102,10 @@ impl Write<'_> {
     }
 }
 
-/// Whether a folder is named as [`crate::Root::new_folder`] names them.
-fn is_of_our_making(folder: &str) -> bool {
-    folder.rsplit('-').next().is_some_and(|end| end.len() == 32 && uuid::Uuid::parse_str(end).is_ok())
+/// Whether a path from a warehouse's root leads through a folder that [`crate::Root::new_folder`] might have named.
+fn is_of_our_making(path: &str) -> bool {
+    let end = path.strip_prefix("/tables/").and_then(|rest| rest.split('/').next()?.rsplit('-').next());
+    end.is_some_and(|end| end.len() == 32 && uuid::Uuid::parse_str(end).is_ok())
 }
 
 fn refusal(location: &Url, problem: &str) -> Error {

@@ -3,7 +3,7 @@
 //! Invariant: a reading shows every commit that was made before it began. A process keeps its last one, and then asks the store
 //! only whether that version's file is still the same, and whether another follows it.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use futures::TryStreamExt;
@@ -211,7 +211,8 @@ impl Snapshot {
     /// Fails if the edit could not be made to this version.
     pub fn edit(&self, user: &User, key: Key, action: Action) -> Result<Edit> {
         let time_ms = chrono::Utc::now().timestamp_millis().max(self.store_ms());
-        let edit = Edit { key, action, user: user.clone(), time_ms, expired: BTreeMap::new(), doomed: BTreeMap::new() };
+        let (expired, doomed, premises) = Default::default();
+        let edit = Edit { key, action, user: user.clone(), time_ms, expired, doomed, premises };
         self.changes(&edit).map(|_| edit)
     }
 

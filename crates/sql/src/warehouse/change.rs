@@ -7,6 +7,7 @@
 //! | Any other CREATE TABLE without a LOCATION | A new folder | The catalog |
 //! | All others, which have no rows | | The catalog |
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use itertools::Itertools;
@@ -232,7 +233,9 @@ impl Reader<'_> {
         if let Action::Create(entry, _) = action
             && entry.kind != Kind::Schema
         {
-            self.check_usable(key, &entry, catalog.after(&edit)?, script).await?;
+            for used in self.check_usable(key, &entry, catalog.after(&edit)?, script).await? {
+                catalog.get(&used)?.inspect(|entry| edit.rest_on(&used, entry));
+            }
         }
         Ok(Definition::without_rows(catalog, edit))
     }
@@ -258,8 +261,14 @@ impl Reader<'_> {
         })
     }
 
-    /// Tries a new entry as another user's script would, on the catalog as it will be `after` the statement.
-    async fn check_usable(&mut self, key: &Key, entry: &Entry, after: Snapshot, script: &Script) -> Result<()> {
+    /// Tries a new entry as another user's script would, on the catalog as it will be `after` the statement. Returns the names that it uses.
+    async fn check_usable(
+        &mut self,
+        key: &Key,
+        entry: &Entry,
+        after: Snapshot,
+        script: &Script,
+    ) -> Result<BTreeSet<Key>> {
         let declared = Script::parse_declarations(Source::new(declaration(key, entry, &after)?))?;
         if let Some(tie) = Mentions::of(&declared).tie_to(script) {
             return Err(Error::BadScript(format!("{NOT_STORED}: {tie}")));
@@ -281,12 +290,14 @@ impl Reader<'_> {
                 call(function.parameters.len())
             }
         };
-        let tried = Reader { snapshot: Some(after), ..*self }.columns_of(trial).await;
+        let mut other = Reader { snapshot: Some(after), ..*self };
+        let tried = other.columns_of(trial).await;
         if tried.is_err() && entry.kind == Kind::View {
             // This error points into the script.
             self.columns_of(script.source.text.clone()).await?;
         }
-        tried.map(drop)
+        tried?;
+        Ok(other.declarations_for(&declared).await?.sought)
     }
 }
 

@@ -41,6 +41,8 @@ pub(super) struct Reached {
     /// What that would have to hold.
     listing: Option<Wanted>,
     pub from_catalog: BTreeSet<Key>,
+    /// The names that the warehouse was asked for.
+    pub sought: BTreeSet<Key>,
 }
 
 /// One question's access to the warehouse. It reads the catalog once at most.
@@ -84,14 +86,14 @@ impl<'a> Reader<'a> {
             namesakes.any(|it| matches!(&it.statement, Statement::CreateExternalTable(table) if !table.if_not_exists))
         };
         from_catalog.extend(mentions.keys().into_iter().filter(|key| in_catalog.contains(key) && !is_own_table(key)));
-        let mut seen = BTreeSet::new();
+        let mut sought = BTreeSet::new();
         let mut lacks_table = false;
         while let Some(key) = wanted.pop() {
             if in_catalog.contains(&key) {
                 from_catalog.insert(key);
                 continue;
             }
-            if matches!(&key, Key::Function(name) if is_built_in(name)) || !seen.insert(key.clone()) {
+            if matches!(&key, Key::Function(name) if is_built_in(name)) || !sought.insert(key.clone()) {
                 continue;
             }
             let Some(snapshot) = self.snapshot().await? else { continue };
@@ -112,7 +114,7 @@ impl<'a> Reader<'a> {
             1 => Some(Wanted { with_columns, ..Wanted::by(script) }),
             _ => Some(Wanted { with_columns, ..Wanted::default() }),
         };
-        Ok(Reached { excerpt, listing, from_catalog })
+        Ok(Reached { excerpt, listing, from_catalog, sought })
     }
 }
 

@@ -1,0 +1,14 @@
+# A table that was registered `USING DELTATABLE` had no owner
+
+**Showed** when any user deleted its rows.
+
+**Cause.** The parser compared the format with the word `delta`, and the reader knew two spellings. So the entry was stored as one of plain
+files.
+
+**Fix.** Both ask `Format::from_str`. Entries that were stored the old way are guarded as registered files now are.
+
+**Cost.** None.
+
+**Tests.** `test_a_table_that_is_registered_using_deltatable_has_its_owner`.
+
+**Found by** independent testing of the warehouse's names, at 31fb1c37.

@@ -1,0 +1,23 @@
+# Whose place it is
+
+**The problem.** Only Delta tables had owners, so [an export could replace](bugs/an-export-replaced-a-registered-file.md) the files of a registered
+table. But any user may register files. If that gave them the place, an analyst who names the nightly job's folder would stop that job.
+
+Only the last was built. The others fell on paper.
+
+| Option | Against |
+|---|---|
+| Every registration takes its place | Anybody can stop another's exports, even by mistake |
+| Only an admin's does | A user's own table is anybody's to change |
+| Only an admin may register where scripts write, as for Delta | Users could no longer name their own exports, and a view takes no options |
+| The catalog records who exports where | A write to the warehouse for each export, and no record of earlier ones |
+| **Every registration takes its place, but one that would take another's is refused** | A place where nobody has exported yet goes to whoever comes first |
+
+A place is another's if their table has it, or if the verdict of an export there names them. It is everybody's if the pattern would match any file
+of a kind in a prefix of `--allow-write`, or one folder below. Where scripts cannot write, nothing is taken, so nothing is refused.
+
+One function, `Write::check`, judges each write: as its job is prepared, and [again before its commit](bugs/rights-were-judged-only-at-the-start.md).
+It compares locations both as they are spelled and with their links resolved.
+
+**A wrong guess:** to expand each registered pattern's braces and resolve each name. One entry can stand for 100,000 names, which every other user's
+write would have paid for. Links are resolved in the part that exists, and braces only where the fixed start matches.

@@ -1,0 +1,62 @@
+"""Registered files have their table's owner, and nobody takes another's place by registering it."""
+
+import pytest
+from harness.samples import TWO_ROWS
+from harness.users import Shared
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Shared(tmp_path) as cluster:
+        yield cluster.up()
+
+
+def export(place, n=1, format="CSV"):
+    return f"COPY (SELECT {n} AS n) TO 'output/{place}' STORED AS {format}"
+
+
+def register(name, place, format="CSV"):
+    return f"CREATE TABLE {name} USING {format} LOCATION 'output/{place}'"
+
+
+def assert_refused(cluster, user, why, *statements):
+    for statement in statements:
+        done = cluster.by(user, statement)
+        assert done.returncode in (1, 2) and why in done.stderr, (statement, done.stderr)
+
+
+@pytest.mark.parametrize("pattern", ["it''s", "it''s/*.csv", "it''s/{a,b}*.csv", "it''s/**/*.csv"])
+def test_only_a_grant_lets_another_add_to_registered_files_or_replace_one(cluster, pattern):
+    cluster.do("ada", export("it''s/a.csv"), export("it''s/b.csv"), register("t", pattern), export("it''s/a.csv", 2))
+    (cluster.folder / "output/link").symlink_to("it's")
+    places = ["it''s/a.csv", "it''s/a2.csv", "link/a.csv", "it''s/a3.csv/"]
+    assert_refused(cluster, "bo", "belongs to ada", *(export(place, 9) for place in places))
+    cluster.do("bo", export("it''s-not/a.csv"))
+    assert cluster.do("ada", "GRANT INSERT, DELETE ON t TO bo", "SELECT sum(n) FROM t") == ["3"]
+    assert cluster.do("bo", export("it''s/a.csv", 9), "SELECT sum(n) FROM t") == ["10"]
+
+
+def test_a_pattern_guards_only_what_it_would_read(cluster):
+    cluster.do("ada", export("days/1/", format="PARQUET"), register("t", "days/*/*.parquet", "PARQUET"))
+    assert_refused(cluster, "bo", "belongs to ada", *(export("days/2/", 9, it) for it in ("PARQUET", "DELTA")))
+    assert cluster.do("bo", export("days/notes.csv"), "FROM t") == ["1"]
+
+
+def test_a_user_does_not_register_what_is_anothers_or_everybodys(cluster):
+    cluster.by("ada", export("reports/a.csv"), "--job-id", "nightly")
+    for folder in ("input", "output"):
+        (cluster.folder / folder / "rates.csv").write_text("n\n1\n")
+        cluster.do("ada", f"CREATE TABLE {folder}_rates USING CSV LOCATION '{folder}/rates.csv'")
+    places = ["reports/a.csv", "reports", "reports/*.csv", "rates.csv", "rat*.csv", "**/*.csv", "*.csv"]
+    assert_refused(cluster, "bo", "only an admin may register", *(register("t", place) for place in places))
+    cluster.do("bo", "CREATE TABLE t USING CSV LOCATION 'input/rates.csv'")
+    cluster.do("ada", export("reports/a.csv"), export("rates.csv"))
+
+
+def test_no_output_passes_for_a_log_or_for_a_jobs_own_files(cluster):
+    cluster.do("ada", TWO_ROWS, export("parts/", format="PARQUET"))
+    (cluster.folder / "output/_spark_metadata").mkdir()
+    (cluster.folder / "output/link").symlink_to("_spark_metadata")
+    places = ["_delta_log/0.csv", "_reweave/gate-1.csv", ".hoodie/a.csv", "link/0.csv", ".a.csv.reweave-export/b.csv"]
+    assert_refused(cluster, "bo", "is kept for", *map(export, places), export("a/_spark_metadata", format="DELTA"))
+    assert cluster.do("ada", export("table", format="DELTA"), "FROM 'output/parts/'") == ["1"]

@@ -1,0 +1,44 @@
+"""Rights hold at the moment of a commit, and on whichever cluster makes it."""
+
+from harness.command_line import in_warehouse, rows
+from harness.open_bugs import open_bug
+from harness.samples import TWO_ROWS, write_to
+from harness.site import wait_until
+from harness.users import TOKENS, Shared, SharedFiles
+
+
+def test_a_job_of_a_former_admin_or_owner_does_not_commit(tmp_path):
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("ada", TWO_ROWS)
+        cluster.stop_workers()
+        jobs = []
+        for user in ("ada", "root"):
+            jobs.append(cluster.submit(user, "TRUNCATE TABLE t", "--token", TOKENS[user]))
+            cluster.wait_for(user, "queued", "running")
+        rows(in_warehouse(tmp_path, "ALTER TABLE t OWNER TO bo"))
+        (tmp_path / "users").write_text("root {root}\nada {ada}".format(**TOKENS))
+        wait_until(lambda: not cluster.ask("status", "ada", "--token", TOKENS["bo"]), "the users to be read again")
+        cluster.add_workers(1)
+        assert [job.wait(100) for job in jobs] == [1, 1]
+        assert len(cluster.do("ada", "FROM t")) == 2
+
+
+def test_a_cluster_without_the_warehouse_keeps_out_of_its_own_folders(tmp_path):
+    with SharedFiles(tmp_path) as cluster, SharedFiles(tmp_path / "other") as other:
+        cluster.up()
+        other.up(warehouse=[], write=tmp_path / "warehouse")
+        cluster.do("ada", "CREATE TABLE t AS SELECT 1 AS n")
+        for place in ("_catalog", "tables/new"):
+            assert "keeps for itself" in other.by("root", write_to("SELECT 1 AS n", f"'../warehouse/{place}'")).stderr
+        for place in (cluster.location("t"), "../warehouse/own/tables/new"):
+            other.do("ada", write_to("SELECT 2 AS n", f"'{place}'", "append"))
+
+
+@open_bug("security", shows="overwritten")
+def test_a_cluster_without_the_warehouse_respects_the_owner_of_a_registered_table(tmp_path):
+    with SharedFiles(tmp_path) as cluster, SharedFiles(tmp_path / "other") as other:
+        cluster.up()
+        other.up(warehouse=[], write=tmp_path / "files")
+        cluster.do("root", write_to("SELECT 1 AS n", "'files/t'"), "CREATE TABLE t LOCATION 'files/t'")
+        other.by("bo", write_to("SELECT 2 AS n", "'../files/t'", "overwrite"))
+        assert cluster.do("root", "FROM t") == ["1"], "overwritten"
