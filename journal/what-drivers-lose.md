@@ -20,3 +20,17 @@ common, so the integer stays. Asking for text everywhere would end all changed v
 One entry was ours after all: beside a `FLOAT` we asked for a `FLOAT`, and a double lost its digits. Arithmetic now asks for a double.
 
 An ADBC cursor that is given no values makes the same calls, with the same data, as one that is given its last values again.
+
+## Writes
+
+The same file records these too.
+
+| The program | The server gets |
+|---|---|
+| JDBC's `executeBatch()` with nothing added | The calls and bytes of a batch with the last values. Refusing a repeat would refuse two equal rows in turn |
+| JDBC's `setAutoCommit(false)` and `rollback()` | Nothing |
+| ADBC's `rollback()` | Nothing, from a server without transactions. `connect` warns of that, unless it has `autocommit=True` |
+| pandas' `to_sql(if_exists="replace")` | A plain `DROP TABLE "t"`, before pandas has looked at the frame. If that cannot be converted, no other call follows |
+
+We could claim to have transactions, and then fail ADBC's rollback after a write. That was not built: the warning would go, and a program that counts on an
+uncommitted write being undone would be told nothing at all. Nor was holding a `DROP` back until an ingest follows, since a user's own would be confirmed and not done.

@@ -5,13 +5,17 @@ The server here is not ours, and only records. If a newer driver fails a test, t
 
 import itertools
 import subprocess
+from types import SimpleNamespace
 
+import pandas as pd
 import pyarrow as pa
 import pytest
 from adbc_driver_flightsql import dbapi
 from harness import ROOT
+from harness.drivers import adbc, jdbc
 from harness.flight_recorder import FlightRecorder
 from harness.jdbc import JAVA, fetch_driver, needs_java
+from harness.site import query, warehouse
 
 # What a server could ask for.
 TYPES = {
@@ -98,3 +102,42 @@ def test_adbc_sends_its_last_values_again_exactly_as_if_they_had_been_given():
         return server.calls
 
     assert calls([]) == calls(None) == calls([7]) != calls([8])
+
+
+def sent_by_jdbc(folder, code):
+    with FlightRecorder({"update": pa.string()}) as server:
+        site = SimpleNamespace(folder=folder, addresses=[f"127.0.0.1:{server.port}"])
+        assert jdbc(site, f'var s = connection.prepareStatement("@update"); {code}') == ["returned"]
+    return server.calls, server.actions
+
+
+@needs_java
+def test_jdbc_sends_an_empty_batch_exactly_as_one_with_the_last_values(tmp_path):
+    york, hull = (f's.setString(1, "{hub}"); s.addBatch(); s.executeBatch();' for hub in ("York", "Hull"))
+    empty, again, other = (sent_by_jdbc(tmp_path, york + it) for it in ("s.executeBatch();", york, hull))
+    assert empty == again != other
+
+
+@needs_java
+def test_jdbc_sends_nothing_for_a_transaction_or_its_rollback(tmp_path):
+    write = 's.setString(1, "York"); s.executeUpdate();'
+    undone = f"connection.setAutoCommit(false); {write} connection.rollback();"
+    assert sent_by_jdbc(tmp_path, undone) == sent_by_jdbc(tmp_path, write)
+
+
+def test_adbc_warns_that_there_are_no_transactions_and_sends_nothing_for_a_rollback():
+    with FlightRecorder(TYPES) as server:
+        with pytest.warns(Warning, match="Cannot disable autocommit"):
+            link = dbapi.connect(f"grpc://127.0.0.1:{server.port}")
+        with link:
+            link.rollback()
+    assert (server.actions, server.calls) == (["CloseSession"], [])
+
+
+def test_pandas_drops_a_table_as_a_user_would_before_it_looks_at_the_frame(tmp_path):
+    """This one needs our server, for its list of tables."""
+    with warehouse(tmp_path) as cluster, adbc(cluster) as link:
+        query(cluster, "CREATE TABLE t (n INT)")
+        with pytest.raises(pa.ArrowInvalid):
+            pd.DataFrame({"n": [1, "a"]}).to_sql("t", link, if_exists="replace")
+        assert cluster.ask("jobs")[0]["script"] == 'DROP TABLE "t"'

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 import pandas
 import pyarrow
+import pytest
 from adbc_driver_manager import Error as DriverError
 from harness.drivers import adbc, jdbc
 from harness.jdbc import needs_java
@@ -13,13 +14,7 @@ from harness.site import query, warehouse
 
 
 @needs_java
-@open_bug("loss")
 def test_a_delete_through_a_jdbc_statement_runs_once(tmp_path):
-    """One call of JDBC's `Statement.executeUpdate` runs a DELETE, an UPDATE or a MERGE twice, and commits both. So
-    "delete the oldest day" deletes two days, and `n = n + 10` adds 20. There is no error and no fault. The cause is
-    `Call::update` in crates/flight/src/query.rs, which answers -1 for an edit. To JDBC a count of -1 means that the
-    statement has rows. So the driver goes on to ask for them, and that submits the same text as a second job.
-    """
     with warehouse(tmp_path) as cluster:
         make = "CREATE OR REPLACE TABLE scans AS SELECT * FROM (VALUES (1), (2), (3)) AS days(day)"
         delete = "DELETE FROM scans WHERE day = (SELECT min(day) FROM scans)"
@@ -30,14 +25,9 @@ def test_a_delete_through_a_jdbc_statement_runs_once(tmp_path):
         assert query(cluster, "SELECT day FROM scans ORDER BY 1") == ["2", "3"]
 
 
-@open_bug("loss")
+@open_bug("loss", shows="there is no table named loads")
 def test_a_to_sql_that_replaces_a_table_leaves_the_old_rows_or_the_new(tmp_path):
-    """pandas' `to_sql(if_exists="replace")` with a frame of over 16 MiB fails, and the table is gone, with its history
-    and grants. The guide offers `to_sql` beside the modes, where a replacement is one commit that keeps the table.
-    pandas sends DROP TABLE and then an ingest in mode `create`, and counts on a transaction. `Call::act` in
-    crates/flight/src/lib.rs has none, so the DROP stays. The frame is one batch, which is over the driver's limit
-    and LARGEST_MESSAGE. The files are kept for 7 days.
-    """
+    """pandas sends a plain DROP TABLE, and the driver then refuses to send a batch of over 16 MiB."""
     with warehouse(tmp_path) as cluster, adbc(cluster) as connection:
         for count in 2, 3:
             pandas.DataFrame({"n": range(count)}).to_sql("loads", connection, index=False, if_exists="replace")
@@ -48,13 +38,7 @@ def test_a_to_sql_that_replaces_a_table_leaves_the_old_rows_or_the_new(tmp_path)
         assert query(cluster, "SELECT count(*) FROM loads") in (["3"], ["2200000"])
 
 
-@open_bug("loss")
 def test_an_ingest_keeps_a_named_index_of_consecutive_ids(tmp_path):
-    """`adbc_ingest(name, frame.set_index("id"))` succeeds, and the table has no `id`, if the ids are evenly spaced, as
-    1, 2, 3 are. The guide says that an index's named levels become columns. pandas keeps such an index as a range,
-    and Arrow sends that only in the schema's metadata `pandas`. `decode` in crates/tables/src/frames.rs drops that
-    metadata unread. Only the Python package's `_with_named_index` keeps the promise.
-    """
     with warehouse(tmp_path) as cluster, adbc(cluster) as connection, connection.cursor() as cursor:
         frame = pandas.DataFrame({"id": [101, 102, 107], "hub": ["Leeds", "York", "Hull"]})
         cursor.adbc_ingest("uneven", frame.set_index("id"))
@@ -85,12 +69,9 @@ def test_a_bound_uuid_finds_the_uuid_that_was_ingested(tmp_path):
 
 
 @needs_java
-@open_bug("wrong")
+@open_bug("wrong", shows=r"s\.executeBatch\(\); s\.executeBatch")
 def test_an_empty_jdbc_batch_does_not_insert_the_last_row_again(tmp_path):
-    """JDBC's `executeBatch()` with nothing added, as at the end of the usual loop, inserts the last batch's row a
-    second time. `Call::put` in crates/flight/src/lib.rs binds them anew, so `UnusedBindings` does not help. A
-    server may be unable to tell.
-    """
+    """For a batch with nothing added, the driver sends its last values again. See test_driver_limits.py."""
     with warehouse(tmp_path) as cluster:
         batch = (
             'var s = connection.prepareStatement("INSERT INTO loads VALUES (?)"); s.setString(1, "York"); '
@@ -100,3 +81,42 @@ def test_an_empty_jdbc_batch_does_not_insert_the_last_row_again(tmp_path):
             query(cluster, "CREATE OR REPLACE TABLE loads (hub TEXT)")
             jdbc(cluster, code)
             assert query(cluster, "FROM loads") == ["York"], code
+
+
+@needs_java
+@pytest.mark.parametrize(
+    "call",
+    [
+        "System.out.println(connection.createStatement().executeUpdate(sql));",
+        "System.out.println(connection.prepareStatement(sql).executeUpdate());",
+        "var it = connection.createStatement(); System.out.println(it.execute(sql) ? -1 : it.getUpdateCount());",
+        "var it = connection.prepareStatement(sql); it.execute(); System.out.println(it.getUpdateCount());",
+    ],
+    ids=["update", "prepared update", "execute", "prepared execute"],
+)
+def test_each_kind_of_statement_is_one_job_of_jdbc_and_counts_the_rows_that_it_changes(tmp_path, call):
+    counts = {
+        "CREATE SCHEMA s": 0,
+        "CREATE TABLE t AS SELECT value AS n FROM range(10)": 10,
+        "INSERT INTO t VALUES (20)": 1,
+        "/* Three. */ UPDATE t SET n = n + 100 WHERE n < 3": 3,
+        "DELETE FROM t WHERE n = 77": 0,
+        "DELETE FROM t WHERE false": 0,
+        "CREATE TEMP VIEW v AS SELECT 3 AS n; DELETE FROM t WHERE n IN (FROM v)": 1,
+        "MERGE INTO t USING (FROM range(6)) s ON n = value WHEN MATCHED AND n > 4 THEN DELETE "
+        "WHEN NOT MATCHED AND value > 1 THEN INSERT VALUES (value)": 3,
+        "ALTER TABLE t ADD COLUMN x INT": 0,
+        "GRANT INSERT ON t TO bob": 0,
+        "CREATE VIEW w AS FROM t": 0,
+        f"COPY (FROM t) TO '{tmp_path}/out.csv' STORED AS CSV": 11,
+        "VACUUM t": 0,
+        "DELETE FROM t": 11,
+        "TRUNCATE t": 0,
+        "DROP TABLE t": 0,
+    }
+    with warehouse(tmp_path) as cluster:
+        statements = ", ".join(f'"{it}"' for it in counts)
+        printed = jdbc(cluster, f"for (String sql : new String[] {{{statements}}}) {{ {call} }}")
+        # The driver sends a prepared statement's `execute` as a query, and so has no count for it.
+        assert printed == [*("-1" if "it.execute()" in call else str(it) for it in counts.values()), "returned"]
+        assert [job["state"] for job in cluster.ask("jobs")] == ["succeeded"] * len(counts)

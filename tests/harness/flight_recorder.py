@@ -6,6 +6,7 @@ import pyarrow as pa
 import pyarrow.flight
 
 PREPARED = b"type.googleapis.com/arrow.flight.protocol.sql.ActionCreatePreparedStatementResult"
+ONE_ROW_CHANGED = b"\x08\x01"
 ROWS = pa.schema([("n", pa.int64())])
 
 
@@ -16,13 +17,18 @@ def message(*fields):
 
 
 class FlightRecorder(pyarrow.flight.FlightServerBase):
-    """The statement `@name` or `@name 3` has one parameter of the type `types[name]`, or none if that is `None`."""
+    """The statement `@name` or `@name 3` has one parameter of the type `types[name]`, or none if that is `None`.
+
+    One whose name begins with `update` has no rows.
+    """
 
     def __init__(self, types):
         super().__init__("grpc://127.0.0.1:0")
         self.types = types
         # Each call that prepares, binds or runs: its kind, its statement, and all the data that came with it.
         self.calls = []
+        # The type of every action, such as one that ends a transaction.
+        self.actions = []
 
     def record(self, kind, body, data=None):
         statement = re.search(rb"@(\w+( \d+)?)", body)[1].decode()
@@ -30,15 +36,18 @@ class FlightRecorder(pyarrow.flight.FlightServerBase):
         return statement
 
     def do_action(self, context, action):
+        self.actions.append(action.type)
         if action.type == "CreatePreparedStatement":
             statement = self.record("prepare", action.body.to_pybytes())
             kind = self.types[statement.split()[0]]
-            schemas = (it.serialize().to_pybytes() for it in (ROWS, pa.schema([] if kind is None else [("$1", kind)])))
+            rows = pa.schema([]) if statement.startswith("update") else ROWS
+            schemas = (it.serialize().to_pybytes() for it in (rows, pa.schema([] if kind is None else [("$1", kind)])))
             yield message(PREPARED, message(f"@{statement}".encode(), *schemas))
 
     def do_put(self, context, descriptor, reader, writer):
         batches = [(it.data.schema.serialize(), it.data.serialize(), it.app_metadata) for it in reader]
-        self.record("bind", descriptor.command, batches)
+        if self.record("bind", descriptor.command, batches).startswith("update"):
+            writer.write(pa.py_buffer(ONE_ROW_CHANGED))
 
     def get_flight_info(self, context, descriptor):
         if b"CommandPreparedStatementQuery" not in descriptor.command:

@@ -120,7 +120,7 @@ def test_values_of_every_kind_and_bound_parameters(sql):
         cursor.execute("UPDATE t SET x = ? WHERE id = ?", (0.25, 2))
         cursor.fetch_arrow_table()
         cursor.adbc_statement.set_sql_query("update t SET id = 1 WHERE id = 1")
-        assert cursor.adbc_statement.execute_update() == -1
+        assert cursor.adbc_statement.execute_update() == 1
     assert sql('SELECT "Seen At"::TEXT, day::TEXT, price::TEXT, box, x FROM t ORDER BY id') == [
         (None,) * 5,
         ("2027-01-04 06:00:00", "2027-01-04", "1.50", {"w": 2}, 0.25),

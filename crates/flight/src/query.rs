@@ -26,6 +26,8 @@ use crate::unsigned::signed_batch;
 
 /// The protocol has no warnings, so a job's notices are in the metadata of its result's schema, under this key.
 const NOTICES_KEY: &str = "reweave.notices";
+/// The stage of a MERGE, an UPDATE or a DELETE that reads one row for each that changes. A commit counts whole files.
+const READS_EDITS: &str = "list the files to rewrite";
 /// A driver runs its values as soon as it has bound them, so only abandoned ones grow this old.
 const MAX_UNUSED_BINDINGS: usize = 10_000;
 
@@ -194,13 +196,12 @@ impl Call {
         stream::iter(0..parts).map(read).buffered(2).map(|read| read.map_err(internal)?).try_flatten().boxed()
     }
 
-    /// Returns how many rows it wrote. Those of a rewritten file are not the rows that changed, whose number is unknown: -1.
+    /// Returns how many rows it wrote or changed. It is never -1, the protocol's "unknown": JDBC takes that for a statement
+    /// with rows, and runs it again to get them.
     pub async fn update(&self, statement: Handle) -> Result<i64> {
-        let script = format!("{}\n;", statement.script.to_uppercase());
-        let is_edit = |last: &&str| ["MERGE", "UPDATE", "DELETE"].iter().any(|verb| last.starts_with(verb));
-        let is_edit = reweave_sql::split(&script).0.last().is_some_and(is_edit);
         let job = self.wait_for_success(&self.submit(statement).await?).await?;
-        Ok(job.commit.map_or(0, |commit| if is_edit { -1 } else { commit.rows as i64 }))
+        let edits = job.stages.iter().rfind(|stage| stage.title.contains(READS_EDITS)).map(|stage| stage.rows_in);
+        Ok(job.commit.map_or(0, |commit| edits.unwrap_or(commit.rows) as i64))
     }
 
     pub async fn cancel(&self, query: FlightInfo) -> Result<CancelStatus> {
