@@ -9,6 +9,7 @@ from faults.imitation import Imitation, refusal
 from harness import REWEAVE
 from harness.command_line import SMALL
 from harness.open_bugs import open_bug
+from harness.processes import environment
 from harness.site import Site, ends, query, wait_until, warehouse
 
 
@@ -41,12 +42,7 @@ def test_ctrl_c_does_not_start_the_job_that_it_is_to_cancel(tmp_path):
             assert query(cluster, "FROM loads") == ["1"], (tmp_path / "client.log").read_text()
 
 
-@open_bug("hang")
 def test_sigterm_ends_a_client_whose_reader_takes_one_more_page(tmp_path):
-    """Rows and messages share a full pipe. After SIGTERM the reader takes one page, and then no more. The client stays,
-    and ignores further signals. Cause: `say` in cli/src/interrupts.rs polls, and then makes a write that can block.
-    The rows must take the room between those two calls, so this tries up to 200 clients.
-    """
     with Site(tmp_path) as cluster:
         cluster.coordinator()
         cluster.workers(1, *SMALL)
@@ -83,3 +79,38 @@ def test_sigterm_ends_a_client_whose_reader_takes_one_more_page(tmp_path):
         assert count_stuck(takes_a_page=False) == 0
         for turn in range(20):
             assert count_stuck(takes_a_page=True) == 0, f"a client of round {turn} has outlived two signals by 15 s"
+
+
+# Fills stderr in the moment before the client writes that it was interrupted, as its own rows might.
+FILL_FIRST = r"""
+#define _GNU_SOURCE
+#include <poll.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t write(int file, const void *bytes, size_t count) {
+    static char page[4096];
+    struct pollfd room = {file, POLLOUT};
+    while (file == 2 && memmem(bytes, count, "interrupted", 11) && poll(&room, 1, 0) > 0)
+        syscall(SYS_write, file, page, sizeof page);
+    return syscall(SYS_write, file, bytes, count);
+}
+"""
+
+
+def test_sigterm_ends_a_client_whose_pipe_fills_just_before_its_last_message(tmp_path):
+    subprocess.run(
+        ["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "fill.so"], input=FILL_FIRST, text=True, check=True
+    )
+    (tmp_path / "rows.sql").write_text("SELECT value FROM range(100000)")
+    with warehouse(tmp_path) as cluster:
+        command = [REWEAVE, "run", tmp_path / "rows.sql", "--format", "csv", *cluster.target]
+        env = environment({"LD_PRELOAD": str(tmp_path / "fill.so")})
+        client = subprocess.Popen(
+            command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, env=env, start_new_session=True
+        )
+        cluster.processes.append(client)
+        assert client.stdout.readline() == b"value\n"
+        client.terminate()
+        assert ends(client, 30) and client.returncode == 1
+        assert bytes(4096) in client.stderr.read()

@@ -1,8 +1,10 @@
 //! Ctrl-C, and the SIGTERM with which a scheduler such as Airflow stops a task.
 
-use std::io::{ErrorKind, Write};
-use std::sync::Once;
+use std::io::Write;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::sync::{Arc, Once};
+use std::time::Duration;
 
 use anyhow::Result;
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -12,23 +14,39 @@ static IS_SIGNALLED: AtomicBool = AtomicBool::new(false);
 
 /// Writes to stderr. After a signal it gives up on a reader that has paused, as `less` does with `2>&1`.
 pub fn say(text: String) {
-    // A pipe that has any room takes this much without waiting.
-    for piece in text.as_bytes().chunks(libc::PIPE_BUF) {
-        while !await_room() {
-            if IS_SIGNALLED.load(Relaxed) {
-                return;
-            }
+    let text = Arc::new(text);
+    let write = move || _ = std::io::stderr().write_all(text.as_bytes());
+    // Any write may block, since the rows can take whatever room there was. So it is left to a thread that can be abandoned.
+    let ((done, written), on_thread) = (channel(), write.clone());
+    let writer = std::thread::Builder::new().spawn(move || {
+        on_thread();
+        done.send(())
+    });
+    if writer.is_err() {
+        return write();
+    }
+    while written.recv_timeout(Duration::from_secs(1)) == Err(RecvTimeoutError::Timeout) {
+        if IS_SIGNALLED.load(Relaxed) && !poll_stderr(libc::POLLOUT, 0) {
+            return;
         }
-        let _ = std::io::stderr().write_all(piece);
     }
 }
 
-/// Returns false if stderr has stayed full for a second, or until a signal came. Other errors are left to the write.
-fn await_room() -> bool {
-    let mut stderr = libc::pollfd { fd: libc::STDERR_FILENO, events: libc::POLLOUT, revents: 0 };
+/// Takes it for a SIGTERM when nobody is left to read stderr, which must be a pipe to the parent.
+pub fn terminate_with_parent() -> std::io::Result<()> {
+    let watch = || {
+        while !poll_stderr(0, -1) {}
+        // SAFETY: raising a signal touches no memory.
+        unsafe { libc::raise(libc::SIGTERM) };
+    };
+    std::thread::Builder::new().spawn(watch).map(drop)
+}
+
+/// Returns whether stderr has one of the events, or has lost its reader.
+fn poll_stderr(events: libc::c_short, timeout_ms: libc::c_int) -> bool {
+    let mut stderr = libc::pollfd { fd: libc::STDERR_FILENO, events, revents: 0 };
     // SAFETY: it only touches `stderr`, which outlives it.
-    let ready = unsafe { libc::poll(&mut stderr, 1, 1000) };
-    ready > 0 || ready < 0 && std::io::Error::last_os_error().kind() != ErrorKind::Interrupted
+    unsafe { libc::poll(&mut stderr, 1, timeout_ms) > 0 }
 }
 
 pub struct Interrupts {

@@ -1,7 +1,6 @@
 //! Says in words how a job is going: live lines on a terminal, plain lines elsewhere, and a summary at the end.
 
-use std::io::{IsTerminal, Write};
-use std::sync::Once;
+use std::io::IsTerminal;
 use std::time::{Duration, Instant};
 
 use bytesize::ByteSize;
@@ -131,15 +130,10 @@ impl Drop for Progress {
     }
 }
 
-/// Writes one line of JSON. If the parent has died, nobody can receive the result, so the job is cancelled.
+/// Writes one line of JSON.
 fn report_to_parent(status: &JobStatus) {
-    static CANCEL: Once = Once::new();
     let stages: Vec<_> = status.stages.iter().map(|stage| (stage.finished, stage.tasks, stage_line(stage))).collect();
-    let line = format!("{}\n", serde_json::json!({ "stages": stages, "time_left": time_left(status) }));
-    if std::io::stderr().write_all(line.as_bytes()).is_err() {
-        // SAFETY: raising a signal touches no memory, and `Interrupts` is listening for this one.
-        CANCEL.call_once(|| _ = unsafe { libc::raise(libc::SIGTERM) });
-    }
+    say!("{}", serde_json::json!({ "stages": stages, "time_left": time_left(status) }));
 }
 
 fn time_left(status: &JobStatus) -> Option<String> {

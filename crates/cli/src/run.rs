@@ -73,6 +73,10 @@ async fn run_script(arguments: Arguments) -> Result<()> {
         (submission.id, submission.has_new_id, submission.retry) = (id, false, retry.then_some(0));
     }
     api::check_job_id(&submission.id)?;
+    // Whoever gives --set also gives the script, but a program's parameters may come from anybody.
+    if embedded.is_some() && !submission.parameters.is_empty() {
+        reweave_sql::check_single_values(&submission.script, &submission.parameters).map_err(usage)?;
+    }
     // The file is opened first, so that a wrong path is not found out after the job has committed.
     let create = |path: PathBuf| {
         std::fs::File::create(&path).map_err(|error| usage(format!("cannot write {}: {error}", path.display())))
@@ -80,6 +84,7 @@ async fn run_script(arguments: Arguments) -> Result<()> {
     let events = events.map(create).transpose()?;
     let mut interrupts = Interrupts::listen()?;
     if let Some(mark) = &embedded {
+        crate::interrupts::terminate_with_parent().map_err(|error| Problem::new(ProblemKind::Unavailable, error))?;
         say!("{mark}{}", serde_json::json!({ "job_id": submission.id }));
     }
     let advice = format!("try again with `reweave run --job-id {}`", submission.id);
@@ -182,13 +187,15 @@ pub async fn follow(
             confirm(wait(client, submission, first_run, status, &mut progress).await.map_err(as_unknown)?).await
         };
         tokio::select! {
-            status = submit => return status,
+            biased;
             () = interrupts.next() => {}
+            status = submit => return status,
         }
         if !client.has_connected() {
             return Err(Problem::new(ProblemKind::Unavailable, "interrupted before any coordinator was reached"));
         }
         progress.say("cancelling");
+        let submission = &Submission { is_withdrawn: true, ..submission.clone() };
         let cancel = async {
             loop {
                 // The submission may still be on its way, and must not start the job after all.

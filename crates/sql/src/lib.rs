@@ -74,6 +74,7 @@ use scope::Scope;
 pub use script::Explain;
 use script::{Script, Target};
 use source::Source;
+pub use source::check_single_values;
 pub use statements::{Declared, declared_by, is_query, split};
 pub use warehouse::browse::Wanted;
 pub use warehouse::change::{NOT_STORED, Outputs};

@@ -118,8 +118,7 @@ impl Source {
 
     /// Each token with its text and the byte at which that starts. A `${name}` counts as a word, or a part of one.
     fn pieces(&self) -> Result<Vec<(Token, &str, usize)>, TokenizerError> {
-        let masked = PARAMETER.replace_all(&self.text, |found: &Captures| "_".repeat(found[0].chars().count()));
-        let tokens = Tokenizer::new(&PlainComments, &masked).tokenize_with_location()?;
+        let tokens = Tokenizer::new(&PlainComments, &masked(&self.text)).tokenize_with_location()?;
         let (mut characters, mut at, mut start) = (self.text.chars(), Location::new(1, 1), 0);
         let mut pieces = Vec::new();
         for (position, TokenWithSpan { token, span }) in tokens.into_iter().with_position() {
@@ -253,6 +252,48 @@ impl Source {
     fn secrets(&self) -> impl Iterator<Item = Match<'_>> {
         let found = SECRET.captures_iter(&self.text).chain(LIKELY_SECRET.captures_iter(&self.text));
         found.filter_map(|found| found.iter().skip(1).flatten().next())
+    }
+}
+
+/// The text with a word of as many characters for each `${name}`.
+pub fn masked(text: &str) -> String {
+    PARAMETER.replace_all(text, |found: &Captures| "_".repeat(found[0].chars().count())).into_owned()
+}
+
+/// Fails if a parameter outside quotes would be more than one value or one name. Other mistakes are left to [`Source::fill`].
+pub fn check_single_values(script: &str, parameters: &BTreeMap<String, String>) -> Result<()> {
+    check_length(script.len())?;
+    let written = Source::new(script.trim_start_matches('\u{feff}').to_owned());
+    let mut is_condition = false;
+    for (token, text, start) in written.pieces().unwrap_or_default() {
+        let Ok(filled) = fill_token(&token, text, is_condition, parameters, script) else { break };
+        // A prefix such as E would change the rules of the quotes that follow it.
+        let is_prefix = written.text[start + text.len()..].starts_with(['\'', '"', '&']);
+        let is_bare =
+            !text.ends_with(['\'', '"', '`', '$']) || matches!(&token, Token::Word(it) if it.quote_style.is_none());
+        if is_bare && filled != text && (is_prefix || !is_single_value(&filled)) {
+            let place = SourceSpan::after(&written.text[..start], text.chars().count());
+            let advice = "put text in quotes, as '${name}', and write other SQL into the script";
+            return Err(written.error_at(place, format!("{text} must be one value or one name: {advice}")));
+        }
+        if let Some(last) = if filled == text { Some(token) } else { last_token(&filled) }
+            && !matches!(last, Token::Whitespace(_))
+        {
+            if is_condition && let Some(condition) = last_token(text).and_then(as_option) {
+                check_single_values(&condition, parameters)?;
+            }
+            is_condition = names_condition(last);
+        }
+    }
+    Ok(())
+}
+
+fn is_single_value(text: &str) -> bool {
+    use Token::{Minus, Number, Period, Plus, SingleQuotedString, Word};
+    match &Tokenizer::new(&PlainComments, text).tokenize().unwrap_or_default()[..] {
+        [Number(..) | SingleQuotedString(_)] | [Minus | Plus, Number(..)] => true,
+        [Word(_), rest @ ..] => rest.chunks(2).all(|part| matches!(part, [Period, Word(_)])),
+        _ => false,
     }
 }
 

@@ -7,7 +7,7 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token};
 use crate::Result;
 use crate::fixes::comments::hides_a_line;
 use crate::script::Script;
-use crate::source::Source;
+use crate::source::{Source, masked};
 use crate::warehouse::{ddl, in_quotes};
 use crate::words::Words;
 
@@ -18,7 +18,7 @@ const LEAST_STACK_BYTES: usize = 8 << 20;
 /// The statements that a semicolon has ended, and the unfinished one after them, which may be empty.
 pub fn split(text: &str) -> (Vec<&str>, &str) {
     // Only an open quote or comment keeps text from being tokens.
-    let Ok(tokens) = Source::new(text.replace("${", "__")).tokens() else { return (Vec::new(), text) };
+    let Ok(tokens) = Source::new(masked(text)).tokens() else { return (Vec::new(), text) };
     let (mut statements, mut start) = (Vec::new(), None);
     // A comment that hides a line is kept, so that it is refused.
     for token in tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_)) || hides_a_line(&it.token)) {
@@ -47,7 +47,7 @@ pub struct Declared {
 
 /// Whether it is a statement that only reads, or a COPY.
 pub fn is_query(statement: &str) -> bool {
-    let source = Source::new(statement.replace("${", "__"));
+    let source = Source::new(masked(statement));
     let tokens = source.tokens().unwrap_or_default();
     let mut words = Words::new(&tokens, &source);
     crate::insert::take_with(&mut words);
@@ -79,5 +79,6 @@ fn only_a_semicolon_outside_quotes_and_comments_ends_a_statement() {
     assert_eq!(split(text), (vec!["SELECT 'é;' ;", "SELECT\n${n};"], "SELECT 3"));
     assert_eq!(split("SELECT 1; -- done"), (vec!["SELECT 1;"], ""));
     assert_eq!(split("${query}; /*! ; */ -- then\rSELECT 2"), (vec!["${query};"], "-- then\rSELECT 2"));
+    assert_eq!(split("SELECT $${;}$$; SELECT 2"), (vec!["SELECT $${;}$$;"], "SELECT 2"));
     assert_eq!(split("SELECT ';"), (vec![], "SELECT ';"));
 }

@@ -167,7 +167,9 @@ impl Session<'_> {
                     _ if !is_meta(&step) => self.run_all(&step, false, &mut interrupts).await,
                     [".quit" | ".exit" | "\\q" | "quit" | "exit"] => return Ok(()),
                     [".format", name] => Format::from_str(name, true).map(|it| self.format = it).map_err(usage),
-                    _ => print_lines(vec![HELP.to_owned()]),
+                    [".help" | "\\?" | "\\h" | "help"] => print_lines(vec![HELP.to_owned()]),
+                    // What was pasted after it may count on it, as after `\c staging`.
+                    _ => Err(usage(format!("the shell has no command {}\n{HELP}", step.trim()))),
                 };
                 if let Err(error) = outcome {
                     say!("error: {error:#}");
@@ -185,10 +187,9 @@ impl Session<'_> {
             statements.into_iter().chain([last]).filter(|statement| !statement.is_empty()).collect();
         let parameters = self.settings.parameters.iter().cloned().collect();
         let declared: Vec<_> = statements.iter().map(|it| reweave_sql::declared_by(it, &parameters)).collect();
-        // Declarations with queries, or a file of them, mean the same with a warehouse as without one.
-        let is_plain =
-            statements.iter().zip(&declared).all(|(it, declared)| matches!(declared, Ok(Some(_))) || is_query(it));
-        let may_store = !(is_plain && (is_file || statements.last().is_some_and(|it| is_query(it))));
+        // Declarations and then queries, or a file of only declarations, mean the same with a warehouse as without one.
+        let rest = &statements[declared.iter().take_while(|it| matches!(it, Ok(Some(_)))).count()..];
+        let may_store = if rest.is_empty() { !is_file } else { !rest.iter().all(|it| is_query(it)) };
         for (statement, declared) in statements.into_iter().zip(declared) {
             ensure!(!self.was_interrupted, "interrupted");
             match declared.map_err(usage)? {
