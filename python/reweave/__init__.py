@@ -124,11 +124,18 @@ class Connection:
 
     def cancel(self, job_id):
         """Asks the cluster to cancel a job. The call that runs the job tells its outcome."""
-        command = [_PROGRAM, "cancel", "--", job_id]
-        with _start(command, job_id, stdout=subprocess.DEVNULL, env=os.environ | self._settings) as program:
-            said = program.stderr.read().decode(errors="replace")
+        self._ask("cancel", "--", job_id, job_id=job_id)
+
+    def _jobs(self):
+        """The cluster's live jobs and its latest ended ones, as `reweave jobs` has them."""
+        return [json.loads(line) for line in self._ask("jobs", "--json").splitlines()]
+
+    def _ask(self, *command, job_id=None):
+        with _start([_PROGRAM, *command], job_id, stdout=subprocess.PIPE, env=os.environ | self._settings) as program:
+            answer, said = program.communicate()
         if program.returncode != 0:
-            raise Error(said.removeprefix("error: ").rstrip(), program.returncode, job_id)
+            raise Error(said.decode(errors="replace").removeprefix("error: ").rstrip(), program.returncode, job_id)
+        return answer
 
 
 def _write_frame(name, frame, files, job_id):

@@ -27,14 +27,7 @@ def in_chunks(path, rows):
     return pyarrow.RecordBatchReader.from_batches(batches[0].schema, batches)
 
 
-@open_bug("wrong")
 def test_an_uploaded_stream_whose_later_batch_has_another_type_is_not_garbled(tmp_path):
-    """An upload of a stream succeeds, and stores 4613937818241073152 for 3, if a later batch has doubles where the
-    first has integers. One empty cell does that to a chunk of `pandas.read_csv`. PyArrow's own `read_all` and
-    writers refuse such a stream. `write` in python/reweave/_frames.py passes a reader through
-    `RecordBatchReader.from_stream`. The C interface carries only the first schema, so the bits are taken for that
-    type before `write_batch` can check them.
-    """
     with warehouse(tmp_path) as cluster:
         connection = package().connect(cluster.addresses[0])
         (path := tmp_path / "loads.csv").write_text("hub,parcels\nA,1\nB,2\nC,3\nD,4\n")
@@ -49,14 +42,7 @@ def test_an_uploaded_stream_whose_later_batch_has_another_type_is_not_garbled(tm
         assert query(cluster, "SELECT sum(parcels) FROM gappy") == ["6"]
 
 
-@open_bug("wrong")
 def test_mixed_python_objects_are_refused_or_kept(tmp_path):
-    """An upload of a pandas column with a date and then datetimes succeeds, and stores the datetimes without their
-    times of day. In the other order it is refused. Likewise 45000 among datetimes becomes a time on 1 January 1970.
-    The guide says that mixed objects are an error, and that each value is stored exactly. `write` in
-    python/reweave/_frames.py leaves the check to `pyarrow.Table.from_pandas`, which takes the type from the first
-    value and forces the rest into it.
-    """
     with warehouse(tmp_path) as cluster:
         connection, noon = package().connect(cluster.addresses[0]), datetime.datetime(2027, 1, 5, 12, 30)
         connection.upload("alike", pandas.DataFrame({"due": [datetime.datetime(2027, 1, 4), noon]}))
@@ -93,14 +79,7 @@ def await_end(program):
         )
 
 
-@open_bug("wrong")
 def test_an_upload_does_not_start_after_its_python_has_died(tmp_path):
-    """Python is killed while its upload waits for a paused coordinator. Seconds later its orphan submits the job, which
-    commits. No job existed when Python died, and the guide says that its death cancels one. So the task is run
-    again, and the rows are there twice. Only `report_to_parent` in crates/cli/src/progress.rs notices the death,
-    and that is first called 0.5 s after the submission. Nothing looks in `frames::upload`, or before
-    `client.submit` in crates/cli/src/run.rs.
-    """
     with warehouse(tmp_path) as cluster:
         coordinator, worker = cluster.processes
         upload = "upload('loads', pyarrow.table({'n': [1]}), mode='append')"
@@ -116,12 +95,7 @@ def test_an_upload_does_not_start_after_its_python_has_died(tmp_path):
             )
 
 
-@open_bug("wrong")
 def test_a_frame_with_a_capital_hides_the_table_of_its_name(tmp_path):
-    """With `frames={"Sales": frame}`, a query of `"Sales"` reads the warehouse's table "Sales", and not the frame. An
-    ingest and `to_sql` make such names, which need the quotes. `key` in crates/sql/src/frames.rs puts the frame's
-    name in lower case, so it hides the table `sales` instead.
-    """
     with warehouse(tmp_path) as cluster:
         connection = package().connect(cluster.addresses[0])
         for name in "loads", "Sales":
@@ -147,13 +121,7 @@ def with_one_outage(cluster, call):
             call(package().connect(cluster.addresses[0]), error.job_id)
 
 
-@open_bug("loss")
 def test_the_advised_retry_of_an_uploaded_stream_does_not_empty_the_table(tmp_path):
-    """An upload of a `RecordBatchReader` in mode `replace` gets 75. The same call with `job_id=error.job_id` succeeds,
-    and empties the table. In mode `append` it succeeds and stores nothing. `write` in python/reweave/_frames.py
-    reads the stream to its end, and `Connection.sql` deletes that copy on an error. The next call takes the spent
-    stream for one without rows.
-    """
     with warehouse(tmp_path) as cluster:
         table = pyarrow.table({"n": [1, 2, 3]})
         for frame in table, table.to_reader():

@@ -1,6 +1,7 @@
 //! A client's data frames are views that its script declares before all else. So they hide the tables of their names, and no
 //! stored view can read one.
 
+use itertools::Itertools;
 use reweave_tables::Format;
 
 use crate::scan::Pinned;
@@ -13,7 +14,7 @@ const PREFIX: &str = "data frame ";
 
 pub fn key(name: &str) -> Result<String> {
     if (1..=128).contains(&name.len()) && name.chars().all(|it| it.is_alphanumeric() || it == '_') {
-        return Ok(format!("{PREFIX}{}", name.to_ascii_lowercase()));
+        return Ok(format!("{PREFIX}{name}"));
     }
     Err(Error::BadScript(format!("a data frame's name has 1 to 128 letters, digits or _, unlike {name:.200?}")))
 }
@@ -22,8 +23,14 @@ pub fn key(name: &str) -> Result<String> {
 pub fn declare(mut script: Script, tables: &Pinned) -> Result<Script> {
     for (key, table) in tables.iter().filter(|(_, table)| table.layout.format == Format::Frame) {
         let Some(name) = key.strip_prefix(PREFIX).filter(|name| self::key(name).is_ok()) else { continue };
-        let view = Source::new(format!(r#"CREATE VIEW "{name}" AS SELECT * FROM "{key}""#));
-        script.declarations.splice(..0, Script::parse_declarations(view)?.declarations);
+        if script.frames.keys().any(|other| other != key && other.eq_ignore_ascii_case(key)) {
+            return Err(Error::BadScript(format!("two data frames are named {name}, if case is ignored")));
+        }
+        // Its name finds it with quotes and without.
+        for name in [name.to_owned(), name.to_ascii_lowercase()].iter().dedup() {
+            let view = Source::new(format!(r#"CREATE VIEW "{name}" AS SELECT * FROM "{key}""#));
+            script.declarations.splice(..0, Script::parse_declarations(view)?.declarations);
+        }
         script.frames.insert(key.clone(), table.clone());
     }
     Ok(script)
