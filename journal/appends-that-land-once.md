@@ -19,8 +19,8 @@ the id, which gives its verdict. In case the cluster has forgotten it, it also r
 Waiting for a live job would keep its work, but the user may have mended the model since.
 
 **Skipping only the statement would lose rows.** A common pre-hook deletes the day that the model appends. So the pre-hooks are skipped too. A `run_query` in
-the model's text runs before the adapter is asked, so if that has changed the table, the retry fails and says so. Hooks get no lasting ids: one that
-refreshes a staging table must run again once its source is mended.
+the model's text runs before the adapter is asked, so if that has changed the table, the retry fails and says so. Hooks at first got no lasting ids, since one that
+refreshes a staging table must run again once its source is mended. [That has changed](resuming-a-dbt-node.md).
 
 ## `CREATE OR APPEND`
 

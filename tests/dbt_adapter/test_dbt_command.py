@@ -17,11 +17,11 @@ DBT = "import signal, dbt.cli.main; signal.signal(signal.SIGINT, signal.default_
 APPEND = "{{ config(materialized='incremental') }} select 2 as n where '{{ invocation_id }}' <> ''"
 
 
-def start(home, env, folder, model, command=("run",), **target):
+def start(home, env, folder, model, command=("run",), settings="", **target):
     """Starts dbt on a project whose one model is `m`."""
     (folder / "models").mkdir(parents=True, exist_ok=True)
     (folder / "models/m.sql").write_text(model)
-    (folder / "dbt_project.yml").write_text("{name: shop, profile: shop}")
+    (folder / "dbt_project.yml").write_text(f"{{name: shop, profile: shop, {settings}}}")
     profile = {"target": "it", "outputs": {"it": {"type": "reweave", **target}}}
     (folder / "profiles.yml").write_text(yaml.safe_dump({"shop": profile}))
     return Process([home / "bin/python", "-c", DBT, *command], folder / "output", env=env, cwd=folder)
@@ -53,7 +53,8 @@ def test_a_profiles_token_tls_and_options_are_used(home, env, tmp_path):
     assert TOKENS["bob"] not in (tmp_path / "shop/logs/dbt.log").read_text()
 
 
-def test_deduplicate_keeps_rows_that_have_a_null(home, env, tmp_path):
+@pytest.mark.parametrize("settings", ["", "dispatch: [{macro_namespace: dbt_utils, search_order: [shop, dbt_utils]}]"])
+def test_deduplicate_keeps_rows_that_have_a_null(home, env, tmp_path, settings):
     # A stand-in for the package, which finds its macro in the same way.
     package = tmp_path / "shop/dbt_packages/dbt_utils"
     (package / "macros").mkdir(parents=True)
@@ -67,7 +68,7 @@ def test_deduplicate_keeps_rows_that_have_a_null(home, env, tmp_path):
         {{ dbt_utils.deduplicate('scans', 'id', 'n desc') }}"""
     with (
         with_warehouse(tmp_path / "cluster", workers=1) as cluster,
-        start(home, env, tmp_path / "shop", model, coordinator=cluster.address) as dbt,
+        start(home, env, tmp_path / "shop", model, settings=settings, coordinator=cluster.address) as dbt,
     ):
         assert dbt.wait() == 0, dbt.output()
         assert cluster.query("SELECT n FROM m ORDER BY n").rows[0].to_pylist() == [2, 3]

@@ -6,15 +6,10 @@ from datetime import UTC, datetime, timedelta
 import pytest
 from harness.command_line import both, command
 from harness.dbt import DAYS, EVENTS, MICROBATCH, SLOW, Project
-from harness.open_bugs import open_bug
 from harness.site import Site, sql, wait_until, warehouse
 
 
-@open_bug("wrong")
 def test_dbt_retry_does_not_double_the_rows_of_a_hook(tmp_path):
-    """A post-hook inserts a row, and the next hook fails. `dbt retry` runs both again, exits with 0, and the row is
-    there twice. Cause: `Session._run` in python/dbt/adapters/reweave/session.py gives hooks random ids.
-    """
     hooks = ["insert into shop.ledger select * from {{ this }}", "select * from shop.late"]
     model = f"{{{{ config(materialized='incremental', post_hook={hooks!r}) }}}} select 100 as cents"
     for folder, fails_first in both(tmp_path):
@@ -34,14 +29,7 @@ def cluster(tmp_path):
         yield cluster
 
 
-@open_bug("loss")
 def test_a_retry_keeps_the_older_rows_of_the_models_that_follow(cluster):
-    """After `dbt run --no-populate-cache` and a failed hook, `dbt retry` rebuilds the next incremental model from
-    nothing. The branch `OK, by an earlier try` in incremental.sql returns its table without having listed the
-    schema. dbt's cache then takes that table for the schema's only one, and each later model is made with CREATE OR
-    REPLACE.
-    """
-
     def three_days(name, *flags):
         project = Project(cluster, name)
         project.model(
@@ -64,13 +52,7 @@ def test_a_retry_keeps_the_older_rows_of_the_models_that_follow(cluster):
     assert three_days("uncached", "--no-populate-cache") == ["1", "2", "3"]
 
 
-@open_bug("loss")
 def test_a_retry_of_a_full_refresh_keeps_the_batches_that_had_succeeded(cluster):
-    """One batch of `dbt run --full-refresh` fails. `dbt retry` exits with 0, and the table has only that batch. A retry
-    runs only the failed batches, and keeps the flag. The materialization (incremental.sql) obeys
-    should_full_refresh() for the first of them. The root is in dbt Core 1.11, and dbt-duckdb does the same.
-    """
-
     def four_batches(name, *flags):
         project = Project(cluster, name)
         project.model("events", EVENTS, materialized="table", event_time="seen")
@@ -140,13 +122,7 @@ class StalledStore(Site):
         wait_until(lambda: self.ask("status", job)[0]["ended_ms"], "the first try's job")
 
 
-@open_bug("loss")
 def test_a_retry_ends_the_earlier_job_of_a_table_model(tmp_path):
-    """dbt gives up on a coordinator, and `dbt retry` builds a table. The first try's job goes on, and puts its older
-    rows over that. Only the incremental materialization has a lasting id and calls settle_earlier_try. A table's
-    statement (tables.sql) has a random id, which no retry cancels.
-    """
-
     def rebuild(folder, cancels):
         with StalledStore(folder) as cluster:
             project = Project(cluster, patience="2s")
@@ -176,14 +152,7 @@ def last_week(project, query, **config):
     project.model("daily", query, event_time="day", **MICROBATCH | {"begin": begin} | config)
 
 
-@open_bug("loss")
 def test_a_retry_of_a_first_build_runs_every_batch(tmp_path):
-    """dbt gives up on a coordinator during the first batch of a new microbatch model. `dbt retry` exits with 0, and
-    most days are missing. The batch's job makes the table after the restart. dbt has no batch on record as done, so
-    it plans the retry anew. It finds a table, and runs only the last two days. Nothing in retries.py tells it that
-    the table is a part of this same command. No later `dbt run` fills the gap.
-    """
-
     def week(folder, commits):
         with StalledStore(folder) as cluster:
             project = Project(cluster, patience="2s")
@@ -226,24 +195,13 @@ def retry_elsewhere(folder, hook, still_runs):
         return retry.returncode, sql(second, "select id from shop.m order by id")
 
 
-@open_bug("loss")
 def test_a_retry_on_another_cluster_keeps_the_days_rows(tmp_path):
-    """`dbt retry` is sent to a second cluster of the warehouse, while the first try's job still runs. It exits with 0,
-    and the day has no rows. settle (retries.py) takes "there is no job" for "no job runs". That job then commits,
-    the pre-hook deletes its rows, and the retry's INSERT finds its id committed and writes nothing.
-    """
     hook = "delete from {{ this }} where id = 1"
     assert retry_elsewhere(tmp_path / "ended", hook, still_runs=False) == (0, ["0", "1"])
     assert retry_elsewhere(tmp_path / "running", hook, still_runs=True)[1] == ["0", "1"]
 
 
-@open_bug("wrong")
 def test_a_retry_does_not_call_a_dropped_table_built(cluster):
-    """A new model's post-hook fails, and the user drops its table. `dbt retry` shows `OK, by an earlier try`, and there
-    is no table. settle (retries.py) believes the cluster's "too late to cancel", and _jobs_that_changed passes over
-    "there is no table named". dbt-duckdb builds the table.
-    """
-
     def retry(name, *repair):
         project = Project(cluster, name)
         project.model("m", "select 1 as n", materialized="incremental", post_hook="select 1 / {{ env_var('WELL') }}")

@@ -2,7 +2,7 @@
 
 import csv
 import io
-from datetime import date
+from datetime import date, datetime
 from decimal import Decimal
 
 import pytest
@@ -96,6 +96,11 @@ class TestReplacing:
         build(f"{old}_{new}", failing, materialized=new, passes=False)
         assert rows(project, f"{old}_{new}") == [(1,)]
 
+    def test_a_view_does_not_replace_the_table_that_it_reads(self, project):
+        build("own_source", "select 1 as n", materialized="table")
+        assert "would read itself" in build("own_source", "from {{ this }}", materialized="view", passes=False)
+        assert rows(project, "own_source") == [(1,)]
+
     def test_a_table_keeps_its_history_and_gets_its_grants(self, project):
         build("shared", "select 1 as n", materialized="table", grants={"insert": ["ann", "Bob"]})
         build("shared", "select 'x' as s", materialized="table", grants={"insert": ["Bob"], "delete": ["Bob"]})
@@ -114,16 +119,80 @@ class TestReplacing:
 class TestContracts:
     @pytest.fixture(scope="class")
     def models(self):
-        column = {"name": "n", "data_type": "decimal(9, 2)", "constraints": [{"type": "not_null"}]}
-        model = {"name": "bound", "config": {"contract": {"enforced": True}}, "columns": [column]}
-        return {"schema.yml": {"models": [model]}}
+        def model(name, kind, *constraints):
+            column = {"name": "n", "data_type": kind, "constraints": list(constraints)}
+            config = {"contract": {"enforced": True}, "on_schema_change": "fail"}
+            return {"name": name, "config": config, "columns": [column]}
 
-    def test_types_are_checked_and_constraints_warned_of(self, project):
-        assert "not supported" in build("bound", "select 1::numeric(9, 2) as n", materialized="table")
+        models = [
+            model("bound", "decimal(9, 2)", {"type": "not_null"}),
+            model("checked", "bigint", {"type": "not_null"}, {"type": "check", "expression": "n::text <> '7'"}),
+            model("keyed", "bigint") | {"constraints": [{"type": "primary_key", "columns": ["n"]}]},
+            model("noted", "bigint", {"type": "unique", "warn_unenforced": False}),
+        ]
+        return {"schema.yml": {"models": models}} | {f"{it['name']}.sql": "select 1" for it in models}
+
+    def test_types_are_checked(self, project):
+        build("bound", "select 1::numeric(9, 2) as n", materialized="table")
         assert "mismatch" in build("bound", "select 1::numeric(9, 1) as n", materialized="table", passes=False)
+
+    @pytest.mark.parametrize("kind", ["table", "incremental"])
+    def test_a_row_that_breaks_a_constraint_fails_its_model(self, project, kind):
+        build("checked", "select 1 as n", "--full-refresh", materialized=kind)
+        for value, broken in ("null", "not_null"), ("7", "check"):
+            query = f"from (values (2), ({value})) t (n)"
+            assert f"breaks the constraint {broken}" in build("checked", query, materialized=kind, passes=False)
+        assert rows(project, "checked") == [(1,)]
+
+    def test_a_key_is_enforced_or_refused_unless_it_is_only_a_note(self, project):
+        build("keyed", "select value as n from range(2)", materialized="table")
+        assert "breaks the constraint" in build(
+            "keyed", "select 1 as n from range(2)", materialized="table", passes=False
+        )
+        assert "cannot enforce" in build("keyed", "select 1 as n", materialized="incremental", passes=False)
+        assert rows(project, "keyed") == [(0,), (1,)]
+        build("noted", "select 1 as n", materialized="incremental")
+
+
+class TestStatements:
+    def test_a_header_runs_once_before_a_merge(self, project):
+        project.run_sql("create table {schema}.runs (n int)")
+        header = f"insert into {project.test_schema}.runs values (1)"
+        for _ in range(2):
+            build("merged", "select 1 as id", materialized="incremental", unique_key="id", sql_header=header + ";")
+        assert len(rows(project, "runs")) == 2
+
+    def test_a_declaration_that_swallows_a_statement_is_an_error(self, project):
+        hook = "create temp view v as select 1 as n delete from {{ this }}"
+        build("swallowed", "select 1 as n", materialized="table", post_hook=hook, passes=False)
+
+    @pytest.mark.parametrize("kind", ["table", "view"])
+    def test_what_looks_like_a_parameter_is_text(self, project, kind):
+        build(f"text_{kind}", "select 'Dear ${name}' as s", materialized=kind)
+        assert rows(project, f"text_{kind}") == [("Dear ${name}",)]
+
+    def test_a_model_that_fails_changes_no_column(self, project):
+        config = {"materialized": "incremental", "on_schema_change": "sync_all_columns"}
+        build("narrowed", "select 1 as n, 2 as kept", **config)
+        build("narrowed", "select 1 // value as n from range(2)", passes=False, **config)
+        assert rows(project, "narrowed") == [(1, 2)]
+
+    def test_a_batch_finds_the_rows_of_a_source_whose_event_time_is_text(self, project):
+        build("texts", "from (values ('2027-01-01'), ('2027-01-02')) t (day)", event_time="day")
+        config = {"incremental_strategy": "microbatch", "event_time": "day", "batch_size": "day", "begin": "2027-01-01"}
+        flags = "--event-time-start=2027-01-01", "--event-time-end=2027-01-02"
+        build("days", "select day::date as day from {{ ref('texts') }}", *flags, materialized="incremental", **config)
+        assert rows(project, "days") == [(date(2027, 1, 1),)]
 
 
 class TestSeeds:
+    def test_a_column_keeps_its_type_unless_a_value_would_change(self, project):
+        for line in "a1,1,2027-01-04,2027-01-04", "007,2.5,2027-01-04 10:00:00,":
+            write_file(f"code,size,seen,gone\n{line}\n", "seeds", "typed.csv")
+            run_dbt(["seed", "--select", "typed"])
+        assert rows(project, "typed") == [("007", 2.5, datetime(2027, 1, 4, 10), None)]
+        assert ask(project, "describe {schema}.typed")[-1][:2] == ("gone", "Date32")
+
     @pytest.mark.parametrize("count", [0, 8, 1500])
     def test_any_text_arrives_in_one_commit(self, project, count):
         texts = ["it's", "a\\b\\", "${x}", "é😀", 'two\n"lines"', "; --", "/* %s ?", "{{ x }}"]
@@ -175,3 +244,19 @@ def test_an_open_comment_or_quote_is_left_for_the_engine_to_refuse(text):
 )
 def test_types_get_their_names_in_sql(arrow, sql):
     assert sql_type(arrow) == sql
+
+
+@pytest.mark.parametrize(
+    ("text", "writes", "target"),
+    [
+        ('insert into "reweave"."Shop"."a""b" values (1)', True, '"reweave"."Shop"."a""b"'),
+        ("with a as (select 1) INSERT OVERWRITE TABLE Shop.T from a", True, '"reweave"."shop"."t"'),
+        ("create table if not exists t (n int)", True, '"reweave"."public"."t"'),
+        ("create or replace temp view v as select 1", False, '"reweave"."public"."v"'),
+        ("delete from 's3://a/b'", True, "'s3://a/b'"),
+        ("copy (select 1) to 'out'", True, None),
+        ("with a as (select 1) from a", False, None),
+    ],
+)
+def test_what_a_statement_changes(text, writes, target):
+    assert [(it.writes, it.target) for it in split(text)] == [(writes, target)]

@@ -1,21 +1,25 @@
 """What dbt asks of an adapter in Python. The statements that build models are in the macros."""
 
 from dataclasses import dataclass
-from decimal import Decimal
+from datetime import datetime, timezone
 from multiprocessing.context import SpawnContext
+from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import pyarrow
 from dbt.adapters.base import BaseRelation, available
 from dbt.adapters.base.impl import ConstraintSupport
+from dbt.adapters.base.relation import EventTimeFilter
 from dbt.adapters.sql import SQLAdapter
 from dbt_common.contracts.constraints import ConstraintType
 from dbt_common.contracts.metadata import CatalogTable, ColumnMetadata, TableMetadata
 from dbt_common.exceptions import DbtDatabaseError
 
-from . import retries
+from . import grants, retries, seeds
 from .columns import ReweaveColumn, sql_type
 from .connections import ReweaveConnectionManager
+from .session import Session
+from .statements import split
 
 if TYPE_CHECKING:
     import agate
@@ -25,6 +29,9 @@ if TYPE_CHECKING:
 class ReweaveRelation(BaseRelation):
     # Under `--empty` and in a microbatch, dbt's alias would clash with the one that the model gives.
     require_alias: bool = False
+
+    def _render_event_time_filtered(self, event_time_filter: EventTimeFilter) -> str:
+        return _between(event_time_filter.field_name, event_time_filter.start, event_time_filter.end)
 
 
 @dataclass(frozen=True, eq=False, repr=False)
@@ -46,10 +53,11 @@ class ReweaveAdapter(SQLAdapter):
     def __init__(self, config: Any, mp_context: SpawnContext) -> None:
         super().__init__(config, mp_context)
         # dbt would not look here for a package's macros, and the default `deduplicate` drops rows that have a NULL.
-        # An order that the project gives comes first, and wins.
-        order = {"macro_namespace": "dbt_utils", "search_order": [config.project_name, "dbt", "dbt_utils"]}
-        config.dispatch = [*config.dispatch, order]
-        retries.note_first_invocation()
+        own = next((it for it in config.dispatch if it["macro_namespace"] == "dbt_utils"), None)
+        order = list(own["search_order"] if own else [config.project_name, "dbt_utils"])
+        order.insert(order.index("dbt_utils") if "dbt_utils" in order else len(order), "dbt")
+        config.dispatch = [{"macro_namespace": "dbt_utils", "search_order": order}, *config.dispatch]
+        self.ConnectionManager.command = retries.Command()
 
     @classmethod
     def date_function(cls) -> str:
@@ -58,21 +66,73 @@ class ReweaveAdapter(SQLAdapter):
     def valid_incremental_strategies(self) -> list[str]:
         return ["append", "merge", "delete+insert", "insert_overwrite", "microbatch"]
 
+    @property
+    def _session(self) -> Session:
+        session: Session = self.connections.get_thread_connection().handle
+        return session
+
     @available
-    def lasting_job_id(self, relation: BaseRelation, batch: str) -> str:
-        """The same in a command and in all its retries."""
-        return retries.lasting_id(self.connections.get_thread_connection().handle, f"{relation.render()} {batch}")
+    def begin_build(self, relation: BaseRelation, batch: str, version: str | None) -> str:
+        """Returns the id of the job that writes the rows. It is the same in all tries that have the same `version`."""
+        session = self._session
+        session.relation = relation.render()
+        job_id = self._id_of_batch(batch)
+        if version is not None:
+            digest = session.command.digest(f"{session.relation} {retries.as_in_any_try(version)}")
+            job_id = f"{session.id_prefix}{session.command.mark}{digest[:20]}"
+        session.node.main_ids.add(job_id)
+        return job_id
+
+    def _id_of_batch(self, batch: str) -> str:
+        return f"{self._session.id_prefix}-{self._session.command.digest(f'{self._session.relation} {batch}')}"
 
     @available
     def give_next_job_id(self, job_id: str | None) -> None:
-        self.connections.get_thread_connection().handle.next_job_id = job_id
+        self._session.next_job_id = job_id
 
     @available
-    def settle_earlier_try(self, job_id: str, relation: BaseRelation) -> bool:
+    def begin_phase(self, name: str | None, skips_writes: bool = False) -> None:
+        self._session.begin_phase(name)
+        self._session.skips_writes = skips_writes
+
+    @available
+    def run_header(self, header: str | None) -> None:
+        """Runs it once, however many statements ask for it."""
+        if header and not self._session.has_run_header:
+            self._session.has_run_header = True
+            self.execute(header)
+
+    @available
+    def settle_earlier_try(self, job_id: str) -> bool:
         """Returns whether that has written the rows."""
-        session = self.connections.get_thread_connection().handle
         with self.connections.exception_handler(job_id):
-            return retries.is_retry() and retries.settle(session, job_id, relation.render())
+            return self._session.settle(job_id)
+
+    @available
+    def confirm_rows(self, job_id: str) -> None:
+        """A retry's job also succeeds if an earlier run of it has committed, as on another cluster."""
+        with self.connections.exception_handler(job_id):
+            if self._session.command.is_retry:
+                self._session.has_rows_of(job_id, is_expected=True)
+
+    @available
+    def is_partly_built(self, node: str) -> bool:
+        return node in self._session.command.partly_built
+
+    @available
+    def has_forgotten_batch(self, batch: str) -> bool:
+        """Whether an earlier try has written a batch that this one has not come by."""
+        session, job_id = self._session, self._id_of_batch(batch)
+        with self.connections.exception_handler(job_id):
+            return job_id not in session.node.main_ids and session.settle(job_id)
+
+    @available
+    def mentions(self, sql: str | None, relation: BaseRelation) -> bool:
+        return any(it.count_of(relation.render()) for it in split(sql or ""))
+
+    @available
+    def time_is_between(self, time: str, start: datetime, end: datetime) -> str:
+        return _between(time, start, end)
 
     @available
     def subquery(self, sql: str) -> Subquery:
@@ -110,9 +170,10 @@ class ReweaveAdapter(SQLAdapter):
         table = TableMetadata(type=kind, database=relation.database, schema=relation.schema, name=relation.identifier)
         return CatalogTable(metadata=table, columns=columns, stats={}) if columns else None
 
-    def standardize_grants_dict(self, grants_table: "agate.Table") -> dict[str, list[str]]:
-        granted = grants_table.where(lambda row: row["privilege"] != "OWNER")
-        return super().standardize_grants_dict(granted.rename({"privilege": "privilege_type"}))
+    @available
+    def changes_of_grants(self, relation: BaseRelation, wanted: grants.Grants) -> tuple[grants.Grants, grants.Grants]:
+        _, cursor = self.connections.add_select_query(f"show grants on {relation.render()}")
+        return grants.changes(cursor.fetchall(), wanted)
 
     @classmethod
     def convert_number_type(cls, agate_table: "agate.Table", col_idx: int) -> str:
@@ -123,13 +184,35 @@ class ReweaveAdapter(SQLAdapter):
         return "bigint"
 
     @available
-    def frame_of_text(self, seed: "agate.Table") -> pyarrow.Table:
-        """A seed's values as text, in `column1` and so on. The engine casts them, since it knows every type."""
-        columns = (pyarrow.array(map(_text, column), pyarrow.large_string()) for column in seed.columns)
-        return pyarrow.table({f"column{number}": column for number, column in enumerate(columns, 1)})
+    def digest_of_seed(self, seed: "agate.Table") -> str:
+        """dbt's checksum of a large seed is only its path."""
+        return self._session.command.digest(repr([tuple(row) for row in [seed.column_names, *seed.rows]]))
+
+    @available
+    def read_seed(
+        self, model: dict[str, Any], seed: "agate.Table", stored: list[ReweaveColumn]
+    ) -> tuple[pyarrow.Table, list[str]]:
+        """Its values as text, and their types. Those of the `stored` columns stay, unless a value would change."""
+        from dbt_common.clients import agate_helper
+
+        given, named = model["config"].get("column_types") or {}, {it.name.lower(): it for it in stored}
+        types, texts = [], []
+        for index, name in enumerate(seed.column_names):
+            inferred, kept = self.convert_type(seed, index) or "text", named.get(name.lower())
+            fits = kept and name not in given and seeds.fits(seed.columns[index], inferred, kept)
+            types.append(kept.data_type if kept and fits else given.get(name) or inferred)
+            texts += [name] if types[-1] == "text" != inferred else []
+        # dbt has read 007 as a number.
+        if texts:
+            path = Path(model["root_path"], model["original_file_path"])
+            seed = agate_helper.from_csv(path, [*given, *texts], model["config"].get("delimiter", ","))
+        return seeds.frame_of_text(seed), types
 
 
-def _text(value: object) -> str | None:
-    if value is None:
-        return None
-    return format(value, "f") if isinstance(value, Decimal) else str(value)
+def _between(time: str, start: datetime | None, end: datetime | None) -> str:
+    """The bounds are typed, or a column of text would be compared with them by the alphabet."""
+    bounds = {sign: it for sign, it in {">=": start, "<": end}.items() if it}
+    in_utc = {
+        sign: it.astimezone(timezone.utc).replace(tzinfo=None) if it.tzinfo else it for sign, it in bounds.items()
+    }
+    return " and ".join(f"{time} {sign} timestamp '{bound}'" for sign, bound in in_utc.items())

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, ClassVar
 
 from dbt.adapters.contracts.connection import AdapterResponse, Connection, ConnectionState, Credentials
 from dbt.adapters.sql import SQLConnectionManager
@@ -11,6 +11,7 @@ from dbt_common.exceptions import DbtDatabaseError
 
 import reweave
 
+from .retries import Command
 from .session import Session
 
 
@@ -40,6 +41,8 @@ class ReweaveCredentials(Credentials):
 
 class ReweaveConnectionManager(SQLConnectionManager):
     TYPE = "reweave"
+    # The adapter sets it, as dbt makes one for each command. `open` is given no instance to find it in.
+    command: ClassVar[Command]
 
     @classmethod
     def open(cls, connection: Connection) -> Connection:
@@ -47,7 +50,7 @@ class ReweaveConnectionManager(SQLConnectionManager):
             profile = connection.credentials
             settings = {name: getattr(profile, name) for name in ("token", "tls_ca", "tls_name", "patience")}
             cluster = reweave.connect(profile.coordinator, **settings)
-            connection.handle = Session(cluster, profile.options, connection.name or "")
+            connection.handle = Session(cluster, profile.options, connection.name or "", cls.command)
             connection.state = ConnectionState.OPEN
         return connection
 

@@ -1,71 +1,92 @@
-"""Lets `dbt retry` write an incremental model's rows once, whatever became of the try before it.
+"""What a command shares with its retries, so that together they do each piece of work once.
 
-A command and all its retries give the statement that writes those rows one job id, and a table commits an id once.
-The id comes from the first command's `invocation_id`, which each retry passes on in the `run_results.json` it leaves.
+They give a statement one job id, and a table commits an id once. The ids come from the first command's `invocation_id`,
+which each retry passes on in the `run_results.json` that it leaves.
 """
 
 import hashlib
 import json
+import re
+import threading
+from collections import defaultdict
+from dataclasses import dataclass, field
+from datetime import datetime, timezone
 from pathlib import Path
 
 import click
 from dbt_common.events.functions import get_metadata_vars
-from dbt_common.invocation import get_invocation_id
+from dbt_common.invocation import get_invocation_id, get_invocation_started_at
 
 import reweave
 
-from .session import Session, is_of_this_command
-
 _FIRST_INVOCATION = "reweave_first_invocation_id"
-# `DESCRIBE HISTORY` lists no more.
-_MOST_VERSIONS = 2000
+_TIME = re.compile(r"(\d{4}-\d\d-\d\d)[ T](\d\d:\d\d:\d\d)(\.\d+)?")
 
 
-def note_first_invocation() -> None:
-    """Call it in dbt's main thread. A retry takes on the flags of the earlier command, so only `click` can tell one."""
-    # dbt writes these into each of its artifacts, as `metadata.env`.
-    passed_on, command = get_metadata_vars(), click.get_current_context(silent=True)
-    passed_on.pop(_FIRST_INVOCATION, None)
-    if command and command.command.name == "retry":
-        project = command.obj["runtime_config"]
-        results = Path(project.project_root, command.obj["flags"].state or project.target_path, "run_results.json")
-        earlier = json.loads(results.read_bytes())["metadata"]
-        passed_on[_FIRST_INVOCATION] = earlier["env"].get(_FIRST_INVOCATION, earlier["invocation_id"])
+@dataclass
+class Node:
+    """What this try knows of a node. It outlasts the connection, which dbt closes after each batch."""
+
+    # The cluster remembers none, so they go before each later statement. The keys are their words.
+    declarations: dict[str, str] = field(default_factory=dict)
+    declared_names: set[str] = field(default_factory=set)
+    # The ids under which it has set out to write the node's rows, one for each batch.
+    main_ids: set[str] = field(default_factory=set)
+    # Those of its other jobs, unless an earlier try had committed them.
+    other_ids: set[str] = field(default_factory=set)
 
 
-def is_retry() -> bool:
-    return _FIRST_INVOCATION in get_metadata_vars()
+class Command:
+    """Make it in dbt's main thread. A retry takes on the flags of the earlier command, so only `click` can tell one."""
+
+    def __init__(self) -> None:
+        self.nodes: dict[str, Node] = defaultdict(Node)
+        # The models of which dbt runs only the batches that had failed.
+        self.partly_built: set[str] = set()
+        self._first = get_invocation_id()
+        # dbt writes these into each of its artifacts, as `metadata.env`.
+        passed_on, context = get_metadata_vars(), click.get_current_context(silent=True)
+        passed_on.pop(_FIRST_INVOCATION, None)
+        if context and context.command.name == "retry":
+            project = context.obj["runtime_config"]
+            path = Path(project.project_root, context.obj["flags"].state or project.target_path, "run_results.json")
+            earlier = json.loads(path.read_bytes())
+            self._first = earlier["metadata"]["env"].get(_FIRST_INVOCATION, earlier["metadata"]["invocation_id"])
+            passed_on[_FIRST_INVOCATION] = self._first
+            batches = {it["unique_id"]: it.get("batch_results") or {} for it in earlier["results"]}
+            self.partly_built = {node for node, results in batches.items() if results.get("successful")}
+        self.is_retry = self._may_have_live_jobs = _FIRST_INVOCATION in passed_on
+        self._lock = threading.Lock()
+        # It is in the ids of all tries' jobs, but for those that write an incremental model's rows.
+        self.mark = f"-{self.digest('')[:12]}-"
+
+    def digest(self, work: str) -> str:
+        return hashlib.sha256(f"{self._first} {work}".encode(errors="surrogatepass")).hexdigest()[:32]
+
+    def end_earlier_jobs(self, cluster: reweave.Connection) -> None:
+        """Call it before any job is started. It fails while the outcome of one is unknown."""
+        with self._lock:
+            if self._may_have_live_jobs:
+                for job in cluster._jobs():
+                    if self.mark in job["id"] and job["state"] not in ("succeeded", "failed", "cancelled"):
+                        end_job(cluster, job["id"])
+                self._may_have_live_jobs = False
 
 
-def lasting_id(session: Session, work: str) -> str:
-    first = get_metadata_vars().get(_FIRST_INVOCATION, get_invocation_id())
-    return f"{session.id_prefix}-{hashlib.sha256(f'{first} {work}'.encode()).hexdigest()[:32]}"
-
-
-def settle(session: Session, job_id: str, table: str) -> bool:
-    """Ends the id's earlier run, and returns whether that has committed. It fails while nobody can tell."""
-    has_committed = False
+def end_job(cluster: reweave.Connection, job_id: str) -> bool:
+    """Returns whether the cluster knows that it has succeeded."""
     try:
-        session.cluster.cancel(job_id)
+        cluster.cancel(job_id)
     except reweave.Error as error:
-        has_committed = "too late to cancel" in str(error)
-        if not has_committed and "there is no job" not in str(error):
+        if "too late to cancel" in str(error):
+            return True
+        if "there is no job" not in str(error):
             raise
-    # The cluster may have forgotten the job, but its table has not.
-    jobs = _jobs_that_changed(session, table)
-    has_committed |= any(job.startswith(job_id) for job in jobs)
-    # As by a `run_query` in the model's text, which may have deleted the rows in order to write them anew.
-    if has_committed and any(map(is_of_this_command, jobs)):
-        doubt = f"job {job_id} had written the model's rows, but this retry has changed {table} since"
-        raise reweave.Error(f"{doubt}. If they are gone, write them again with `dbt run`")
-    return has_committed
+    return False
 
 
-def _jobs_that_changed(session: Session, table: str) -> list[str]:
-    try:
-        session.execute(f"describe history {table} limit {_MOST_VERSIONS}")
-    except reweave.Error as error:
-        if str(error).startswith("there is no table named") or "has no HISTORY" in str(error):
-            return []
-        raise
-    return [job for *_, operation, _, _, job in session.fetchall() if job and operation != "ABORT"]
+def as_in_any_try(sql: str) -> str:
+    """Leaves out the `invocation_id` and the times of this try, such as `run_started_at`, which hooks often record."""
+    began, now = (f"{it:%Y-%m-%d %H:%M:%S}" for it in (get_invocation_started_at(), datetime.now(timezone.utc)))
+    sql = sql.replace(get_invocation_id(), "")
+    return _TIME.sub(lambda time: "" if began <= f"{time[1]} {time[2]}" <= now else time[0], sql)

@@ -8,30 +8,47 @@ import contextlib
 import re
 import secrets
 import time
+from dataclasses import dataclass, field
 from typing import Any
 
 import pyarrow
 from dbt.adapters.events.logging import AdapterLogger
-from dbt_common.invocation import get_invocation_id
 
 import reweave
 
-from .statements import split
+from .retries import Command, Node, as_in_any_try, end_job
+from .statements import Statement, split
 
 _LOG = AdapterLogger("Reweave")
+# `DESCRIBE HISTORY` lists no more.
+_MOST_VERSIONS = 2000
+_COMMITTED_OTHERWISE = re.compile(r"job \S+ (has already committed to|was already submitted .* Its state is succeeded)")
+
+
+@dataclass
+class _Phase:
+    """A run of statements, such as a model's post-hooks, that a retry takes up where the earlier try left it."""
+
+    id_prefix: str
+    # Each id is a digest of the one before. So once a statement differs from the earlier try's, the rest are new.
+    chain: str
+    passed_over: set[str] = field(default_factory=set)
 
 
 class Session:
-    def __init__(self, cluster: reweave.Connection, options: dict[str, Any], node: str) -> None:
-        self.cluster, self._options = cluster, options
-        self.id_prefix = "dbt-" + re.sub(r"[^A-Za-z0-9._]", "_", node)[:80]
-        # The cluster remembers none, so they go before each later statement. dbt may send one `sql_header` twice.
-        self._declarations: dict[str, str] = {}
+    def __init__(self, cluster: reweave.Connection, options: dict[str, Any], name: str, command: Command) -> None:
+        self.cluster, self._options, self.command = cluster, options, command
+        self.node = command.nodes[name] if name.startswith("model.") else Node()
+        self.id_prefix = "dbt-" + re.sub(r"[^A-Za-z0-9._]", "_", name)[:80]
         self._is_running = self._is_cancelled = False
         self._rows = pyarrow.table({})
+        self._phase: _Phase | None = None
         self.job_id: str | None = None
-        # For the last statement of the next text. It may have had runs that failed.
+        # For the last statement of the next text that writes. It may have had runs that failed.
         self.next_job_id: str | None = None
+        # The name of what the node builds.
+        self.relation: str | None = None
+        self.skips_writes = self.has_run_header = False
 
     def cursor(self) -> "Session":
         return self
@@ -39,32 +56,117 @@ class Session:
     def close(self) -> None:
         """Nothing is open between statements."""
 
+    def begin_phase(self, name: str | None) -> None:
+        """The writes that follow get lasting ids. With `None` they get random ones, and so run in every try."""
+        digest = self.command.digest(as_in_any_try(f"{self.relation} {name}"))
+        self._phase = _Phase(f"{self.id_prefix}{self.command.mark}{digest[:8]}-", digest) if name else None
+
     def execute(self, sql: str, bindings: object = None) -> None:
         """`bindings` can only map names to data frames, which the statements then read as tables."""
         if bindings and not isinstance(bindings, dict):
             raise reweave.Error("values cannot be bound: write them into the statement", 2)
         self._rows, self.job_id = pyarrow.table({}), None
-        last_id, self.next_job_id, scripts = self.next_job_id, None, []
-        for statement in split(sql):
+        # dbt sends a COMMIT before some hooks. Every statement has committed already.
+        statements = [it for it in split(sql) if it.words.upper() != "COMMIT" and not (self.skips_writes and it.writes)]
+        writes = [it for it in statements if it.writes]
+        if self._phase and writes:
+            self._phase.chain += as_in_any_try(";".join([*self.node.declarations, *(it.words for it in writes)]))
+        for statement in statements:
             if statement.is_declaration:
-                self._declarations.pop(statement.words, None)
-                self._declarations[statement.words] = statement.text
-            # dbt sends this before some hooks. Every statement has committed already.
-            elif statement.words.upper() != "COMMIT":
-                scripts.append("\n;".join([*self._declarations.values(), statement.text]))
-        for number, script in enumerate(scripts, 1):
-            self._run(script, bindings, last_id if number == len(scripts) else None)
+                self._declare(statement, is_last=statement is statements[-1])
+                continue
+            self._check_not_hidden(statement)
+            script = self._script(statement.text)
+            if self.next_job_id and writes and statement is writes[-1]:
+                job_id, self.next_job_id = self.next_job_id, None
+                self._run(script, bindings, job_id)
+            elif self._phase and statement.writes:
+                self._run_once(self._phase, script, bindings, statement.target)
+            else:
+                self._run(script, bindings)
 
-    def _run(self, script: str, frames: object, given_id: str | None) -> None:
-        self.job_id = given_id or f"{self.id_prefix}{_mark_of_command()}{secrets.token_hex(12)}"
+    def _script(self, last: str) -> str:
+        return "\n;".join([*self.node.declarations.values(), last])
+
+    def _declare(self, statement: Statement, is_last: bool) -> None:
+        self.node.declarations.pop(statement.words, None)
+        self.node.declarations[statement.words] = statement.text
+        self.node.declared_names |= {statement.target} if statement.target else set()
+        # Nothing else might send it, and for want of a semicolon it may have swallowed a statement.
+        if is_last:
+            self._run(self._script("describe select 1"))
+
+    def _check_not_hidden(self, statement: Statement) -> None:
+        """A declaration hides even the full name of a table, so the model would read or change the wrong one."""
+        verb = statement.words.partition(" ")[0].upper()
+        if self.relation and self.relation in self.node.declared_names and verb not in ("GRANT", "REVOKE", "SHOW"):
+            is_made = verb in ("CREATE", "DROP") and statement.target == self.relation
+            if statement.count_of(self.relation) > is_made:
+                raise reweave.Error(f"a hook or a header hides {self.relation}: declare its table by another name", 2)
+
+    def _run_once(self, phase: _Phase, script: str, frames: object, table: str | None) -> None:
+        phase.chain = self.command.digest(phase.chain)
+        job_id = phase.id_prefix + phase.chain[:20]
+        history = self.history(table) if table and self.command.is_retry else []
+        earlier = {it for it in history if it.startswith(phase.id_prefix)} - self.node.other_ids
+        if job_id in earlier:
+            phase.passed_over.add(job_id)
+            _LOG.info("Passing over a change to {} that an earlier try has made, as job {}", table, job_id)
+            return
+        # Such as a DELETE that is as it was, and an INSERT that is not.
+        if earlier & phase.passed_over and earlier - phase.passed_over:
+            raise reweave.Error(f"an earlier try has changed {table} by another statement than this: use `dbt run`")
+        try:
+            self._run(script, frames, job_id)
+        except reweave.Error as error:
+            # No history showed the id, and the script differs only in what `as_in_any_try` leaves out.
+            if not _COMMITTED_OTHERWISE.match(str(error)):
+                raise
+        self.node.other_ids.add(job_id)
+
+    def _run(self, script: str, frames: object = None, given_id: str | None = None) -> None:
+        self.command.end_earlier_jobs(self.cluster)
+        self.job_id = given_id or f"{self.id_prefix}{self.command.mark}{secrets.token_hex(12)}"
+        if not given_id:
+            self.node.other_ids.add(self.job_id)
         self._is_running = True
         try:
             if self._is_cancelled:
                 raise reweave.Error("the run was cancelled")
             how = {"options": self._options, "job_id": self.job_id, "progress": False, "on_notice": _log}
-            self._rows = self.cluster.sql(script, frames=frames, retry=bool(given_id), **how)
+            # dbt has no such parameters, so each stands for itself.
+            parameters = {name: "${" + name + "}" for name in re.findall(r"\$\{([\w.-]+)\}", script)}
+            self._rows = self.cluster.sql(script, frames=frames, parameters=parameters, retry=bool(given_id), **how)
         finally:
             self._is_running = False
+
+    def history(self, table: str) -> list[str]:
+        """The ids of the jobs that have changed the table, the latest first. Other programs' are empty."""
+        try:
+            self._run(f"describe history {table} limit {_MOST_VERSIONS}")
+        except reweave.Error as error:
+            if str(error).startswith("there is no table named") or "has no HISTORY" in str(error):
+                return []
+            raise
+        return [job or "" for *_, operation, _, _, job in self.fetchall() if operation != "ABORT"]
+
+    def settle(self, job_id: str) -> bool:
+        """Ends the earlier run of the job that writes the node's rows, and returns whether that has committed."""
+        return self.command.is_retry and self.has_rows_of(job_id, is_expected=end_job(self.cluster, job_id))
+
+    def has_rows_of(self, job_id: str, is_expected: bool) -> bool:
+        """Asks the table, since the cluster may have forgotten the job. It fails if the rows may be gone again."""
+        history = self.history(self.relation or "")
+        place = next((place for place, job in enumerate(history) if job.startswith(job_id)), None)
+        if place is None and is_expected:
+            doubt = f"{self.relation} has no record of that"
+        # As by a `run_query` in the model's text, which may have deleted the rows in order to write them anew.
+        elif place is not None and self.node.other_ids.intersection(history[:place]):
+            doubt = f"this retry has changed {self.relation} since"
+        else:
+            return place is not None
+        advice = "If they are gone, write them again with `dbt run`"
+        raise reweave.Error(f"job {job_id} had written the model's rows, but {doubt}. {advice}")
 
     def cancel(self) -> None:
         """Is called by another thread. It asks again while the job has not reached the coordinator."""
@@ -76,7 +178,7 @@ class Session:
 
     @property
     def description(self) -> list[tuple[str, pyarrow.DataType]] | None:
-        return [(field.name, field.type) for field in self._rows.schema] or None
+        return [(it.name, it.type) for it in self._rows.schema] or None
 
     def fetchmany(self, size: int) -> list[tuple[Any, ...]]:
         taken, self._rows = self._rows[:size], self._rows[size:]
@@ -87,14 +189,6 @@ class Session:
 
     def fetchone(self) -> tuple[Any, ...] | None:
         return next(iter(self.fetchmany(1)), None)
-
-
-def _mark_of_command() -> str:
-    return f"-{get_invocation_id()[:8]}-"
-
-
-def is_of_this_command(job_id: str) -> bool:
-    return _mark_of_command() in job_id
 
 
 def _log(notice: str) -> None:

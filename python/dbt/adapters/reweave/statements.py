@@ -14,6 +14,15 @@ _TOKEN = re.compile(
 )
 _COMMENT_MARK = re.compile(r"/\*|\*/")
 _DECLARATION = re.compile(r"CREATE (OR REPLACE )?(EXTERNAL TABLE|TEMP(ORARY)? (VIEW|FUNCTION)) ")
+_READS = re.compile(r"(SELECT|FROM|VALUES|TABLE|PIVOT|UNPIVOT|DESCRIBE|DESC|SHOW|EXPLAIN)\b|\(", re.IGNORECASE)
+_PART = r""""[^"]*"(?:\ "[^"]*")*|`[^`]*`|'[^']*'|\w+"""
+_TARGET = re.compile(
+    rf"""(?: (?:WITH\ .*?\)\ )? (?:INSERT(?:\ INTO|\ OVERWRITE)+ | MERGE\ INTO | DELETE\ FROM) (?:\ TABLE)?
+           | MERGE | UPDATE | OPTIMIZE | VACUUM | RESTORE(?:\ TABLE)? | TRUNCATE(?:\ TABLE)?
+           | (?:CREATE|ALTER|DROP) (?:\ \w+){{0,3}}? \ (?:TABLE|VIEW) (?:\ IF(?:\ NOT)?\ EXISTS)? )
+        \ ((?:{_PART})(?:\ \.\ (?:{_PART})){{0,2}})""",
+    re.VERBOSE | re.IGNORECASE | re.DOTALL,
+)
 
 
 class Statement(NamedTuple):
@@ -25,6 +34,27 @@ class Statement(NamedTuple):
     def is_declaration(self) -> bool:
         """Whether it runs nothing, and means something only to the script that it is in."""
         return bool(_DECLARATION.match(self.words.upper()))
+
+    def count_of(self, name: str) -> int:
+        """How often it has the name, spelled in that very way, outside comments and texts."""
+        return sum(f" {self.words} ".count(f" {it.words} ") for it in split(name))
+
+    @property
+    def writes(self) -> bool:
+        if self.words.upper().startswith("WITH "):
+            return self.target is not None
+        return not (self.is_declaration or _READS.match(self.words))
+
+    @property
+    def target(self) -> str | None:
+        """The table or view that it changes or declares: its name in full as dbt spells it, or its path in quotes."""
+        if not (found := _TARGET.match(self.words)):
+            return None
+        if found[1].startswith("'"):
+            return found[1]
+        parts = re.findall(_PART, found[1])
+        names = [it[1:-1].replace('" "', '""') if it[0] in '"`' else it.lower() for it in parts]
+        return ".".join(f'"{name}"' for name in ["reweave", "public"][: 3 - len(names)] + names)
 
 
 def split(text: str) -> Iterator[Statement]:

@@ -48,9 +48,18 @@
   {% endif %}
 {% endmacro %}
 
+{# A column keeps its type if a stored value would change. The new rows must then fit that type, or their statement fails. #}
 {% macro reweave__alter_column_type(relation, column_name, new_column_type) %}
   {% set column = adapter.quote(column_name) %}
-  {% do reweave_rewrite(relation, '* replace (cast(' ~ column ~ ' as ' ~ new_column_type ~ ') as ' ~ column ~ ')') %}
+  {% set old_type = (adapter.get_columns_in_relation(relation) | selectattr('name', 'eq', column_name) | first).data_type %}
+  {% set changes = '(try_cast(try_cast(%s as %s) as %s) is distinct from %s)' % (column, new_column_type, old_type, column) %}
+  {% if run_query('select 1 from ' ~ relation.render() ~ ' where ' ~ changes ~ ' limit 1').rows %}
+    {% do log('%s of %s stays %s, since %s cannot hold its values' % (column, relation, old_type, new_column_type), info=true) %}
+  {% else %}
+    {# Another job may have added such a value since, and the cast of this message then fails. #}
+    {% set guard = "cast(case when " ~ changes ~ " then 'a stored value would change' end as boolean) is null" %}
+    {% do reweave_rewrite(relation, '* replace (cast(' ~ column ~ ' as ' ~ new_column_type ~ ') as ' ~ column ~ ')', guard) %}
+  {% endif %}
 {% endmacro %}
 
 {% macro reweave_partitioning(relation) %}
@@ -58,13 +67,22 @@
 {% endmacro %}
 
 {# ALTER TABLE can neither drop a column nor change its type. #}
-{% macro reweave_rewrite(relation, select_list) %}
+{% macro reweave_rewrite(relation, select_list, guard='true') %}
   {% set partition_by = reweave_partitioning(relation) %}
   {% call statement('rewrite') %}
     create or replace table {{ relation.render() }}
     {% if partition_by %} partitioned by ({{ get_quoted_csv(partition_by) }}) {% endif %}
-    as select {{ select_list }} from {{ relation.render() }}
+    as select {{ select_list }} from {{ relation.render() }} where {{ guard }}
   {% endcall %}
+{% endmacro %}
+
+{% macro reweave__apply_grants(relation, grant_config, should_revoke=true) %}
+  {% if grant_config %}
+    {% set lacking, surplus = adapter.changes_of_grants(relation, grant_config) %}
+    {% set statements = get_dcl_statement_list(relation, surplus if should_revoke else {}, get_revoke_sql)
+      + get_dcl_statement_list(relation, lacking, get_grant_sql) %}
+    {% do call_dcl_statements(statements) if statements %}
+  {% endif %}
 {% endmacro %}
 
 {% macro reweave__get_grant_sql(relation, privilege, grantees) %}

@@ -8,24 +8,35 @@
     {% do exceptions.raise_compiler_error("insert_overwrite needs partition_by. To replace all rows, use materialized='table'") %}
   {% endif %}
 
-  {% set job_id = adapter.lasting_job_id(relation, model.batch.id if model.batch else '') %}
-  {# The pre-hooks are passed over too, since one may delete the rows that the model is about to write. #}
-  {% if adapter.settle_earlier_try(job_id, relation) %}
-    {% call noop_statement('main', 'OK, by an earlier try', 'OK') %}{{ sql }}{% endcall %}
-    {{ return(reweave_finish(relation, relation)) }}
-  {% endif %}
-  {% set existing = reweave_begin() %}
+  {% set build = reweave_begin(relation) %}
+  {% set existing = build.existing %}
+  {# A retry keeps --full-refresh even where it runs only the batches that had failed. #}
+  {% set is_partly_built = adapter.is_partly_built(model.unique_id) %}
+  {% if model.batch %}{% do reweave_check_batches(existing, is_partly_built) %}{% endif %}
 
-  {% if existing is none or existing.is_view or should_full_refresh() %}
-    {% do reweave_replace(existing, relation, sql, job_id) %}
+  {# A project's own strategy may read the new rows again after it has changed the table, so they are stored. #}
+  {% set is_custom = strategy not in ['default', 'append', 'merge', 'delete+insert', 'insert_overwrite', 'microbatch'] %}
+  {% set stored = default__make_temp_relation(relation, '__dbt_tmp_' ~ build.job_id[-8:]) %}
+
+  {% if build.is_done %}
+    {% do adapter.drop_relation(stored) if load_cached_relation(stored) %}
+  {% elif existing is none or existing.is_view or should_full_refresh() and not is_partly_built %}
+    {% do reweave_replace(existing, relation, sql, build.job_id) %}
   {% else %}
-    {# A project's own strategy may read the new rows again after it has changed the table, so they are stored. #}
-    {% set is_custom = strategy not in ['default', 'append', 'merge', 'delete+insert', 'insert_overwrite', 'microbatch'] %}
-    {% set rows = make_temp_relation(relation) if is_custom else reweave_subquery(sql) %}
-    {% if is_custom %}{% do run_query(get_create_table_as_sql(true, rows, sql)) %}{% endif %}
-
+    {% set query = reweave_under_contract(sql) %}
     {% set on_schema_change = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
+    {# So they are before a change of columns: the model may read its own table, or fail. #}
+    {% set is_stored = is_custom or reweave_changes_columns(on_schema_change, adapter.subquery(query), existing) %}
+    {% set rows = stored if is_stored else adapter.subquery(query) %}
+    {% set phase = 'strategy ' ~ build.job_id ~ query if is_custom else none %}
+    {% if is_stored %}
+      {% do adapter.begin_phase(phase and 'rows of ' ~ phase) %}
+      {% do run_query(get_create_table_as_sql(true, rows, query)) %}
+      {% do adapter.begin_phase(none) %}
+    {% endif %}
+
     {% set columns = process_schema_changes(on_schema_change, rows, existing) or adapter.get_columns_in_relation(existing) %}
+    {% do adapter.begin_phase(phase) %}
     {% call statement('main') %}
       {{ strategy_sql({
         'target_relation': relation,
@@ -34,18 +45,37 @@
         'dest_columns': columns,
         'incremental_predicates': config.get('predicates') or config.get('incremental_predicates'),
       }) }}
-      {% do adapter.give_next_job_id(job_id) %}
+      {% do adapter.give_next_job_id(build.job_id) %}
     {% endcall %}
-    {% if is_custom %}{% do adapter.drop_relation(rows) %}{% endif %}
+    {% do adapter.begin_phase(none) %}
+    {% do adapter.drop_relation(stored) if is_stored or load_cached_relation(stored) %}
   {% endif %}
 
-  {{ return(reweave_finish(existing, relation)) }}
+  {{ return(reweave_finish(build, relation)) }}
 {% endmaterialization %}
 
-{# The session remembers what the header declares, for each statement that the query is put into. #}
-{% macro reweave_subquery(sql) %}
-  {% if config.get('sql_header') %}{% do run_query(config.get('sql_header')) %}{% endif %}
-  {{ return(adapter.subquery(sql)) }}
+{# dbt plans a retry's batches by its record of the earlier try and by whether there is a table. Those may disagree. #}
+{% macro reweave_check_batches(existing, is_partly_built) %}
+  {% set first = (model.config.begin | string | replace('-', '') | replace(' ', 'T') ~ 'T00')[:model.batch.id | length] %}
+  {% set disagree = (existing is none) if is_partly_built else adapter.has_forgotten_batch(first) %}
+  {% if disagree %}
+    {% do exceptions.raise_compiler_error(
+      'This retry would leave out batches that ' ~ this ~ ' lacks. Use `dbt run --full-refresh --select ' ~ model.name ~ '`'
+    ) %}
+  {% endif %}
+{% endmacro %}
+
+{% macro reweave_changes_columns(on_schema_change, rows, table) %}
+  {% if on_schema_change not in ['append_new_columns', 'sync_all_columns'] %}{{ return(false) }}{% endif %}
+  {% set changes = check_for_schema_changes(rows, table) %}
+  {{ return(changes.schema_changed if on_schema_change == 'sync_all_columns' else changes.source_not_in_target) }}
+{% endmacro %}
+
+{# dbt's begins with the header, which has run already. #}
+{% macro reweave__get_merge_sql(target, source, unique_key, dest_columns, incremental_predicates=none) %}
+  {% do adapter.run_header(config.get('sql_header')) %}
+  {% set merge = default__get_merge_sql(target, source, unique_key, dest_columns, incremental_predicates) %}
+  {{ return(merge | replace(config.get('sql_header') or '', '', 1)) }}
 {% endmacro %}
 
 {% macro reweave__get_incremental_default_sql(arg_dict) %}
@@ -69,10 +99,8 @@
 
 {% macro reweave__get_incremental_microbatch_sql(arg_dict) %}
   {% set time = 'DBT_INTERNAL_DEST.' ~ model.config.event_time %}
-  {{ return(reweave_delete_and_insert(arg_dict, [], [
-    time ~ " >= '" ~ model.batch.event_time_start ~ "'",
-    time ~ " < '" ~ model.batch.event_time_end ~ "'",
-  ])) }}
+  {% set is_in_batch = adapter.time_is_between(time, model.batch.event_time_start, model.batch.event_time_end) %}
+  {{ return(reweave_delete_and_insert(arg_dict, [], [is_in_batch])) }}
 {% endmacro %}
 
 {#

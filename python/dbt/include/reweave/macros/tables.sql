@@ -2,31 +2,56 @@
 
 {% materialization table, adapter='reweave' %}
   {% set relation = this.incorporate(type='table') %}
-  {% set existing = reweave_begin() %}
-  {% do reweave_replace(existing, relation, sql) %}
-  {{ return(reweave_finish(existing, relation)) }}
+  {% set build = reweave_begin(relation, reweave_version()) %}
+  {% if not build.is_done %}{% do reweave_replace(build.existing, relation, sql, build.job_id) %}{% endif %}
+  {{ return(reweave_finish(build, relation)) }}
 {% endmaterialization %}
 
 {% materialization view, adapter='reweave' %}
   {% set relation = this.incorporate(type='view') %}
-  {% set existing = reweave_begin() %}
-  {% do reweave_replace(existing, relation, sql) %}
-  {{ return(reweave_finish(existing, relation)) }}
+  {% if adapter.mentions(sql, relation) %}
+    {% do exceptions.raise_compiler_error('The view ' ~ relation ~ ' would read itself, in place of what has that name now') %}
+  {% endif %}
+  {% set build = reweave_begin(relation, reweave_version()) %}
+  {% do reweave_replace(build.existing, relation, sql) %}
+  {{ return(reweave_finish(build, relation)) }}
 {% endmaterialization %}
 
-{# Returns what has the model's name now, if anything. #}
-{% macro reweave_begin() %}
-  {% do run_hooks(pre_hooks, inside_transaction=false) %}
-  {% do run_hooks(pre_hooks, inside_transaction=true) %}
-  {{ return(load_cached_relation(this)) }}
+{# A retry builds a node anew if this has changed. An incremental model has none, since it would add its rows again. #}
+{% macro reweave_version() %}
+  {{ return([model.checksum.checksum, model.compiled_code, config.get('sql_header'), config.get('partition_by'), config.get('column_types')] | join(' ')) }}
 {% endmacro %}
 
-{% macro reweave_finish(existing, relation) %}
+{#
+  Runs the pre-hooks and the header. Returns what has the model's name now, the id of the job that is to write its rows,
+  and whether an earlier try has done that. Then they only declare, since a hook may delete the rows to make room for them.
+#}
+{% macro reweave_begin(relation, version=none) %}
+  {% set job_id = adapter.begin_build(relation, model.batch.id if model.batch else '', version) %}
+  {% set is_done = relation.is_table and adapter.settle_earlier_try(job_id) %}
+  {% do adapter.begin_phase('pre-hooks', is_done) %}
+  {% do run_hooks(pre_hooks, inside_transaction=false) %}
+  {% do run_hooks(pre_hooks, inside_transaction=true) %}
+  {% do adapter.begin_phase('header ' ~ (model.batch.id if model.batch else ''), is_done) %}
+  {% do adapter.run_header(config.get('sql_header')) %}
+  {% do adapter.begin_phase(none) %}
+  {% if is_done %}
+    {% call noop_statement('main', 'OK, by an earlier try', 'OK') %}{{ sql }}{% endcall %}
+  {% endif %}
+  {{ return({'existing': load_cached_relation(this), 'job_id': job_id, 'is_done': is_done}) }}
+{% endmacro %}
+
+{% macro reweave_finish(build, relation) %}
+  {% if relation.is_table and not build.is_done %}{% do adapter.confirm_rows(build.job_id) %}{% endif %}
+  {% do adapter.begin_phase('post-hooks ' ~ build.job_id) %}
   {% do run_hooks(post_hooks, inside_transaction=true) %}
-  {% do apply_grants(relation, config.get('grants'), should_revoke=existing is not none) %}
+  {% do adapter.begin_phase(none) %}
+  {% do apply_grants(relation, config.get('grants'), should_revoke=true) %}
   {% do persist_docs(relation, model) %}
   {% do adapter.commit() %}
+  {% do adapter.begin_phase('last hooks ' ~ build.job_id) %}
   {% do run_hooks(post_hooks, inside_transaction=false) %}
+  {% do adapter.begin_phase(none) %}
   {{ return({'relations': [relation]}) }}
 {% endmacro %}
 
@@ -46,11 +71,16 @@
   {% endif %}
 {% endmacro %}
 
-{# There are no temporary tables. A macro that asks for one gets an ordinary table, and must drop it. #}
+{#
+  There are no temporary tables. A macro that asks for one gets an ordinary table, and must drop it.
+  A first build replaces nothing: dbt's list of tables is as old as the command, and another may have made this one since.
+#}
 {% macro reweave__create_table_as(temporary, relation, sql) -%}
-  {%- if not temporary and reweave_check_contract(sql) %}{% set sql = get_select_subquery(sql) %}{% endif -%}
-  {{ config.get('sql_header') or '' }}
-  create or replace table {{ relation.render() }}
+  {%- do adapter.run_header(config.get('sql_header')) -%}
+  {%- if not temporary %}{% set sql = reweave_under_contract(sql) %}{% endif -%}
+  {%- set kind = config.get('materialized') -%}
+  {%- set replaces = temporary or kind in ['table', 'seed'] or kind == 'incremental' and should_full_refresh() -%}
+  create {{ 'or replace ' if replaces }}table {{ relation.render() }}
   {%- if not temporary and config.get('partition_by') %} partitioned by ({{ reweave_list(config.get('partition_by')) | join(', ') }}){% endif %} as
 {{ sql }}
 {% endmacro %}
@@ -61,8 +91,8 @@
 {% endmacro %}
 
 {% macro reweave__create_view_as(relation, sql) -%}
+  {%- do adapter.run_header(config.get('sql_header')) -%}
   {%- do reweave_check_contract(sql) -%}
-  {{ config.get('sql_header') or '' }}
   create or replace view {{ relation.render() }} as
 {{ sql }}
 {% endmacro %}
@@ -71,16 +101,6 @@
   {% call statement('rename_relation') %}
     alter {{ from_relation.type or 'table' }} {{ from_relation.render() }} rename to {{ to_relation.render() }}
   {% endcall %}
-{% endmacro %}
-
-{# Returns whether the model has one. Rendering its constraints warns that they are not supported. #}
-{% macro reweave_check_contract(sql) %}
-  {% set is_enforced = config.get('contract') and config.get('contract').enforced %}
-  {% if is_enforced %}
-    {% do get_assert_columns_equivalent(sql) %}
-    {% do get_table_columns_and_constraints() %}
-  {% endif %}
-  {{ return(is_enforced) }}
 {% endmacro %}
 
 {% macro reweave_list(one_or_many) %}

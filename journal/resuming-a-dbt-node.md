@@ -1,0 +1,26 @@
+# Resuming a dbt node
+
+**The problem.** Only an incremental model's own statement had [a lasting id](appends-that-land-once.md). Independent testing at 31fb1c37 showed a retry doubling a hook's rows,
+a table's old job overwriting the retry's, and a repeated pre-hook deleting rows that had just landed. The hard part is to say when a statement is "the same" in another try.
+
+Only the last option was built.
+
+| A statement is known by | Against |
+|---|---|
+| Nothing: restore the tables on a failure, and run all again | dbt may have lost its cluster, and a `RESTORE` takes back others' commits |
+| Its place among the hooks | A user who removes or adds a hook, or a loop over the days that are missing, makes another statement pass for done |
+| Its text | Audit hooks hold `invocation_id` and `run_started_at`. And an edited `DELETE` would run again, while the `INSERT` after it would not |
+| **Its text without this try's id and times, and that of all the writes before it** | A text that varies in another way runs again, as it did before |
+
+So a retry passes over a prefix of each phase: the pre-hooks, the header, a project's strategy, the post-hooks. The post-hooks' chain begins with the id of the model's statement,
+so they all run after a table is built anew. One mix is left, an unchanged `DELETE` before an edited `INSERT` that had committed. The table's history shows it, and the retry fails.
+
+Every id but an incremental model's own holds a mark of the first command. So one listing finds the jobs to cancel, without knowing their texts. That one id stays as 31fb1c37 made it,
+so a retry across the upgrade does not append twice.
+
+**What it costs.** A pre-hook that fills a staging table is not run again after its source is mended. The model then fails as before, and needs `dbt run`. Running such "harmless" statements again
+was rejected: after `CREATE OR REPLACE stage AS FROM inbox; DELETE FROM inbox`, it would lose the inbox. A retry also reads one history for each write.
+
+A `run_query` in a model's text has no lasting id. dbt runs it at each compilation and for each batch, and it often makes a table only to read and drop it.
+
+`tests/dbt_adapter/test_resuming.py` fails eight kinds of node before and after each of their writes, and compares the tables with a calm run's.

@@ -1,0 +1,43 @@
+{# A contract's columns are compared before a model runs. Its constraints are checked by the statement that writes the rows. #}
+
+{# Returns whether the model has one. #}
+{% macro reweave_check_contract(sql) %}
+  {% set is_enforced = config.get('contract') and config.get('contract').enforced %}
+  {% if is_enforced %}{% do get_assert_columns_equivalent(sql) %}{% endif %}
+  {{ return(is_enforced) }}
+{% endmacro %}
+
+{# The query, which fails at a row that breaks a constraint. SQL has no way to raise an error but a cast of its message. #}
+{% macro reweave_under_contract(sql) %}
+  {% if not reweave_check_contract(sql) %}{{ return(sql) }}{% endif %}
+  {% set cases %}
+    {%- for column in model.columns.values() %}{% for constraint in column.constraints %}
+      {{- reweave_when_broken(constraint, [adapter.quote(column.name) if column.quote else column.name]) }}
+    {%- endfor %}{% endfor %}
+    {%- for constraint in model.constraints %}{{ reweave_when_broken(constraint, constraint.columns or []) }}{% endfor -%}
+  {% endset %}
+  {% set checked %}
+    select * from (select *, case {{ cases }} end as dbt_breach from {{ adapter.subquery(sql) }})
+    where cast(dbt_breach as boolean) is null
+  {% endset %}
+  {{ return(get_select_subquery(checked if cases | trim else sql)) }}
+{% endmacro %}
+
+{% macro reweave_when_broken(constraint, columns) %}
+  {% set kind, breaches = constraint.type, [] %}
+  {% set is_key = kind in ['unique', 'primary_key'] %}
+  {% if kind in ['not_null', 'primary_key'] %}
+    {% for column in columns %}{% do breaches.append(column ~ ' is null') %}{% endfor %}
+  {% endif %}
+  {% if kind == 'check' %}
+    {% do breaches.append('not (' ~ constraint.expression ~ ')') %}
+  {% elif is_key and columns and config.get('materialized') == 'table' %}
+    {% do breaches.append(columns | join(' is not null and ') ~ ' is not null and count(*) over (partition by ' ~ columns | join(', ') ~ ') > 1') %}
+  {% elif kind != 'not_null' and constraint.warn_unenforced and constraint.warn_unsupported %}
+    {% do exceptions.raise_compiler_error(
+      'Reweave cannot enforce a ' ~ kind ~ ' constraint on this model. Use a test, or give it `warn_unenforced: false` to keep it as a note'
+    ) %}
+  {% endif %}
+  {% set message = 'a row breaks the constraint ' ~ kind ~ ' (' ~ (constraint.expression or columns | join(', ')) ~ ')' %}
+  {{ return(' when ' ~ breaches | join(' or ') ~ " then '" ~ escape_single_quotes(message) ~ "'" if breaches else '') }}
+{% endmacro %}
