@@ -1,5 +1,7 @@
 # A VACUUM beside live jobs
 
+The order of deletion and commit, and what it knows of jobs elsewhere, [have since changed](a-vacuum-commits-first.md).
+
 **The problem.** Until its commit, a job's file looks like an orphan, and its input may belong to a version that has since been replaced.
 Another program's `VACUUM` can [take either](one-verdict.md#what-no-writer-can-prevent). Ours should take neither, whatever its retention.
 

@@ -131,12 +131,7 @@ def test_the_advised_retry_of_an_uploaded_stream_does_not_empty_the_table(tmp_pa
             assert query(cluster, "SELECT count(*) FROM loads") == ["3"], type(frame)
 
 
-@open_bug("promise")
 def test_a_neighbours_fast_clock_does_not_delete_a_live_upload(tmp_path):
-    """Two clusters share a warehouse, and one's clock is 8 days ahead. It deletes the other's uploaded frame at once,
-    and that job fails. `list` in crates/coordinator/src/jobs/uploads.rs takes a file's age from its own clock
-    alone.
-    """
     frame = pa.table({"id": [1, 2]})
     for name, clock in [("right", {}), ("ahead", wrong_clock("+8d"))]:
         with Shared(tmp_path / name) as cluster, Site(made(tmp_path / name / "neighbour")) as neighbour:

@@ -1,17 +1,22 @@
 """A backup that is taken as the guide says can be restored."""
 
+import os
+import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
+from harness import REWEAVE
 from harness.command_line import in_warehouse, made, rows, shell
-from harness.open_bugs import open_bug
+from harness.documents import blocks
 from harness.samples import TWO_ROWS
+from harness.site import wait_until
 from harness.users import Shared
 
 
 def restore_backup_taken_around(folder, pause_at, meanwhile):
-    """Backs a warehouse up with tar, in the guide's order. Its pipe stalls at the first name with `pause_at`, while
+    """Backs a warehouse up with plain tar. Its pipe stalls at the first name with `pause_at`, while
     `meanwhile` runs.
     """
     command = ["tar", "cf", "-", "--sort=name", "--blocking-factor=1", "-C", "warehouse", "_catalog", "tables"]
@@ -28,32 +33,69 @@ def restore_backup_taken_around(folder, pause_at, meanwhile):
     subprocess.run(["tar", "xf", "-"], input=archive + tar.communicate()[0], cwd=made(folder / "restored"), check=True)
 
 
-@open_bug("promise")
+def back_up(folder, copy, meanwhile=None):
+    """Runs the guide's script. The statement `meanwhile` commits once the backup has begun, before each listing."""
+    [script] = blocks("docs/deploying.md", "bash")
+    tools = made(folder / f"{copy}-tools")
+    if meanwhile:
+        (tools / "meanwhile.sql").write_text(meanwhile)
+        run = f"{REWEAVE} run {tools}/meanwhile.sql --workers 1 --memory 1GiB --warehouse {folder}/warehouse"
+        (tools / "find").write_text(f'#!/bin/sh\n{run} >&2 && exec {shutil.which("find")} "$@"\n')
+        (tools / "find").chmod(0o755)
+    env = os.environ | {"PATH": f"{tools}:{os.environ['PATH']}"}
+    command = ["bash", "-c", script, "backup.sh", "warehouse", copy]
+    return subprocess.run(command, cwd=folder, env=env, capture_output=True, text=True, timeout=240)
+
+
 def test_a_backup_that_was_taken_during_an_insert_can_be_read(tmp_path):
-    """A warehouse is backed up as the guide says, while an INSERT commits. The restored table cannot be read: its log
-    names a file that the backup lacks. tar, cp and rsync all list a table's folder before they reach its
-    `_delta_log/`. docs/warehouse.md orders only `_catalog/` and `tables/`, and there is no command for a backup.
-    The error says that the file was deleted, and gives no remedy. A missing file must never be passed over. If the
-    fix is another procedure, make this test follow it.
-    """
-    for name, statement in [("idle", "SELECT 1"), ("busy", "INSERT INTO t VALUES ('late', 2)")]:
-        folder = made(tmp_path / name)
-        rows(
-            in_warehouse(
-                folder, 'CREATE TABLE t PARTITIONED BY ("Day") AS SELECT uuid() AS id, 1 AS "Day" FROM range(5000)'
-            )
-        )
-        restore_backup_taken_around(folder, b"/Day=1/reweave.", lambda: rows(in_warehouse(folder, statement)))
-        assert int(rows(in_warehouse(folder, "SELECT count(DISTINCT id) FROM t", warehouse="restored"))[0]) >= 5000
+    table = 'CREATE TABLE t PARTITIONED BY ("Day") AS SELECT uuid() AS id, 1 AS "Day" FROM range(5000)'
+    rows(in_warehouse(tmp_path, table))
+    rows(back_up(tmp_path, "restored", meanwhile="INSERT INTO t VALUES ('late', 2)"))
+    for warehouse, count in [("warehouse", "5001"), ("restored", "5000")]:
+        assert rows(in_warehouse(tmp_path, "SELECT count(DISTINCT id) FROM t", warehouse=warehouse)) == [count]
 
 
-@open_bug("promise")
+def test_a_backup_fails_if_a_vacuum_runs_meanwhile(tmp_path):
+    rows(in_warehouse(tmp_path, TWO_ROWS))
+    rows(in_warehouse(tmp_path, "VACUUM t"))
+    rows(back_up(tmp_path, "after"))
+    done = back_up(tmp_path, "during", meanwhile="VACUUM t")
+    assert done.returncode == 1 and "Take the backup again" in done.stderr
+
+
+def test_backups_under_load_are_whole(tmp_path):
+    confirmed, backups = [], []
+
+    def insert(id):
+        while not (tmp_path / "stop").exists():
+            cluster.do("ada", f"INSERT INTO t VALUES ({id}, {id})", f"CREATE TABLE t{id} AS SELECT 1 AS n")
+            confirmed.append(str(id))
+            id += 2
+
+    with Shared(tmp_path) as cluster, ThreadPoolExecutor() as pool:
+        cluster.up().do("ada", "CREATE TABLE t (id INT, day INT) PARTITIONED BY (day)")
+        writers = [pool.submit(insert, first) for first in range(2)]
+        try:
+            wait_until(lambda: confirmed, "the first insert")
+            for number in range(3):
+                before = set(confirmed)
+                rows(back_up(tmp_path, f"copy{number}"))
+                backups.append(before)
+        finally:
+            (tmp_path / "stop").touch()
+        for writer in writers:
+            writer.result()
+    shutil.rmtree(tmp_path / "warehouse")
+    for number, before in enumerate(backups):
+        copy = f"copy{number}"
+        assert before <= set(rows(in_warehouse(tmp_path, "SELECT id FROM t", warehouse=copy)))
+        listing = "SELECT table_name FROM information_schema.tables WHERE table_name ~ '^t[0-9]+$'"
+        newest = sorted(rows(in_warehouse(tmp_path, listing, warehouse=copy)), key=lambda name: int(name[1:]))[-4:]
+        query = " UNION ALL ".join(f"SELECT n FROM {name}" for name in newest)
+        assert rows(in_warehouse(tmp_path, query, warehouse=copy)) == ["1"] * len(newest)
+
+
 def test_a_backup_that_was_taken_during_a_checkpoint_can_be_read(tmp_path):
-    """A backup lists the catalog's log between a commit and its checkpoint. In the restored warehouse no table can be
-    read, though the log is whole. The backup has the new `_last_checkpoint`, and not the file that it names.
-    `Log::try_load` in crates/delta/src/log/mod.rs fails on that hint, and does not replay the log without it. A
-    table's log fares the same.
-    """
     log = tmp_path / "warehouse/_catalog/_delta_log"
     with Shared(tmp_path) as cluster:
         cluster.up().do("ada", TWO_ROWS)

@@ -12,18 +12,11 @@ from faults.clocks import backdate_table, in_one_second
 from faults.gateway import Bucket
 from harness.command_line import both, rows, run, sorted_answer
 from harness.foreign_stores import AzureContainer
-from harness.open_bugs import open_bug
 from harness.samples import TABLE, write_to
 from harness.site import Site, sql
 
 
-@open_bug("security")
 def test_a_delete_and_a_vacuum_erase_a_row_whose_file_has_a_namesake(tmp_path):
-    """DuckDB gives the Parquet files of all partitions the same name. In a table that was converted from such a folder,
-    VACUUM exits with 0 but keeps a removed file for as long as any partition has a live file of that name. The row
-    that was to be erased can still be selected. `FilesInUse` (crates/tables/src/output/upkeep.rs) knows files by
-    their names alone, without their folders.
-    """
     for name, pattern in [("unique", "data_{uuid}"), ("alike", "data_{i}")]:
         table = tmp_path / name
         duckdb.sql(f"""COPY (FROM (VALUES (1, 'ann@example.org', 1), (2, 'bob@example.org', 2)) v (id, email, hub))
@@ -42,14 +35,7 @@ def files_with(folder, text):
     ]
 
 
-@open_bug("security")
 def test_a_delete_and_a_vacuum_erase_a_row_from_the_log_too(tmp_path):
-    """After a DELETE, and a VACUUM 400 days later, the erased row still stands in `_delta_log` in plain text, as the
-    least and greatest values of its file. A row that was inserted alone is there whole. Any user can select it from
-    there. `Statistics::to_json` (crates/tables/src/output/statistics.rs) logs the values, and nothing in Reweave
-    ever deletes an old commit or checkpoint. Other writers do so after `delta.logRetentionDuration`, 30 days by
-    default.
-    """
     ann = "(2, 'ann@example.org')"
     for name, values in [("between", f"(1, 'a'), {ann}, (3, 'z')"), ("alone", ann)]:
         sorted_answer(tmp_path, f"COPY (FROM (VALUES {values}) v (id, email)) TO '{name}' STORED AS DELTA")
@@ -59,12 +45,7 @@ def test_a_delete_and_a_vacuum_erase_a_row_from_the_log_too(tmp_path):
         assert files_with(tmp_path / name, "ann@example.org") == [], name
 
 
-@open_bug("promise")
 def test_a_restore_that_has_failed_does_not_keep_rows_from_being_erased(tmp_path):
-    """A RESTORE gives notice, and then fails because the store refuses its next write. Every later VACUUM exits with 0,
-    and spares the deleted rows' file. Cause: `claim_site` in coordinator/src/jobs/driver.rs does not withdraw the
-    notice.
-    """
     for folder, restores in both(tmp_path):
         with Bucket(folder) as cluster:
             cluster.up()
@@ -89,12 +70,7 @@ def stored_values(store, prefix):
     return {value for name in names for value in pq.read_table(pa.BufferReader(store.get(name)))[0].to_pylist()}
 
 
-@open_bug("promise")
 def test_a_vacuum_in_a_bucket_erases_the_row_that_was_just_deleted(tmp_path):
-    """In a bucket, `DELETE ...; VACUUM t RETAIN 0 HOURS FORCE` exits with 0, and leaves the file with the deleted row.
-    `plan_vacuum` in tables/src/output/upkeep.rs takes the store's time from `store_time_ms`, which a bucket cuts to
-    whole seconds. A removal in the same second has milliseconds, and so counts as later than the VACUUM.
-    """
     with Site(tmp_path) as cluster:
         store = AzureContainer(cluster)
         cluster.env |= store.env()
@@ -109,12 +85,7 @@ def test_a_vacuum_in_a_bucket_erases_the_row_that_was_just_deleted(tmp_path):
         assert stored_values(store, f"depot/tables/{in_one_second(cluster, [make], erase)}-") == {"Bob"}
 
 
-@open_bug("promise")
 def test_a_vacuum_erases_the_old_files_of_a_change_feed(tmp_path):
-    """A VACUUM never deletes a file in `_change_data`, so a deleted row of a table with a change feed stays for ever.
-    The guide says that VACUUM works on such a table. Spark's and deltalake's exempt that folder from the hidden
-    ones. `own_data_files` in tables/src/output/upkeep.rs does not.
-    """
     for feed in ["false", "true"]:
         table = tmp_path / feed
         write_deltalake(table, pa.table({"who": ["Ann", "Bob"]}), configuration={"delta.enableChangeDataFeed": feed})
@@ -124,12 +95,7 @@ def test_a_vacuum_erases_the_old_files_of_a_change_feed(tmp_path):
         assert {who for file in table.rglob("*.parquet") for who in pq.read_table(file)["who"].to_pylist()} == {"Bob"}
 
 
-@open_bug("promise")
 def test_a_vacuum_erases_a_removed_file_whose_name_has_no_ending(tmp_path):
-    """After a DELETE and a VACUUM, the row is still on disk if its Parquet file's name does not end in `.parquet`.
-    Delta allows any name, and Trino and Hive give theirs no ending. `own_data_files` in tables/src/output/upkeep.rs
-    goes by the name, even if the log shows that the file was removed.
-    """
     for number, name in enumerate(["000000_0.parquet", "000000_0"]):
         write_deltalake(table := tmp_path / f"t{number}", pa.table({"who": ["Ann", "Bob"]}))
         file, commit = next(table.glob("*.parquet")), next(table.glob("_delta_log/*.json"))

@@ -1,11 +1,13 @@
 """A VACUUM deletes only what is its table's own, and no longer needed."""
 
+import os
 import time
 from contextlib import suppress
 
 import deltalake
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 from faults.clocks import backdate_table
 from faults.gateway import Bucket
 from faults.mounts import mounted
@@ -16,14 +18,7 @@ from harness.samples import TABLE, write_to
 from harness.site import Site, ends, sql, start_alone, states, wait_until
 
 
-@open_bug("loss")
 def test_a_vacuum_keeps_a_retention_that_has_two_units(tmp_path):
-    """Spark takes `interval 1 week 3 days` as a table's retention. A plain VACUUM, without RETAIN or FORCE, reads only
-    the first unit. It deletes the files of a version that was replaced 8 days ago. With `interval 0 days 12 hours`
-    it keeps nothing at all. `retention_of` (crates/tables/src/output/upkeep.rs) trusts the kernel's parser, which
-    stops after one unit. `seconds_in` (crates/delta/src/log/checkpoint.rs) reads it rightly, but only checkpoints
-    use that.
-    """
     for name, retention in [("one", "interval 10 days"), ("two", "interval 1 week 3 days")]:
         deltalake.write_deltalake(
             tmp_path / name, pa.table({"n": [1]}), configuration={"delta.deletedFileRetentionDuration": retention}
@@ -36,13 +31,7 @@ def test_a_vacuum_keeps_a_retention_that_has_two_units(tmp_path):
         ) == ["1"]
 
 
-@open_bug("loss")
 def test_a_vacuum_deletes_nothing_through_a_link_that_leaves_the_table(tmp_path):
-    """A table's folder has a symbolic link to the folder of raw Parquet files that it is loaded from. A plain VACUUM
-    follows the link, and deletes every raw file that is over 7 days old. They were never in the table, and nothing
-    can bring them back. `Destination::vacuum` (crates/tables/src/output/upkeep.rs) uses a listing that follows
-    links, and `own_data_files` judges a file by its path through the link.
-    """
     for name, is_linked in [("plain", False), ("linked", True)]:
         (raw := tmp_path / f"{name}_raw").mkdir()
         pq.write_table(pa.table({"n": [1]}), raw / "scans.parquet")
@@ -54,14 +43,7 @@ def test_a_vacuum_deletes_nothing_through_a_link_that_leaves_the_table(tmp_path)
         assert (raw / "scans.parquet").exists(), name
 
 
-@open_bug("hang")
 def test_a_vacuum_and_two_jobs_that_create_or_append_all_end(tmp_path):
-    """With `--max-running 1`, a VACUUM and two `CREATE OR APPEND`s of another, new table wait for each other for ever,
-    and every later job queues behind them. There is no fault. The VACUUM has the only place, and waits until no job
-    is `preparing`. The second CREATE OR APPEND is `preparing` until the first has ended. The first is queued.
-    `files_in_use` (crates/coordinator/src/jobs/vacuum.rs) waits for every job that is preparing, whatever its
-    table, and keeps its place meanwhile. `take_turn` (crates/coordinator/src/jobs/makers.rs) waits in that state.
-    """
     for name, upkeep in [("optimize", "OPTIMIZE old"), ("vacuum", "VACUUM old")]:
         (folder := tmp_path / name).mkdir()
         sorted_answer(folder, "CREATE TABLE old AS SELECT 1 AS n", "--warehouse", "depot")
@@ -83,12 +65,7 @@ def test_a_vacuum_and_two_jobs_that_create_or_append_all_end(tmp_path):
             assert [state(id)["state"] for id in ("upkeep", "first", "second")] == ["succeeded"] * 3, name
 
 
-@open_bug("promise")
 def test_a_table_whose_retention_is_30_days_can_be_restored_and_vacuumed(tmp_path):
-    """Spark takes `30 days` and `INTERVAL 30 DAYS` as a table's retention. RESTORE and VACUUM both fail on such a
-    table, saying that it "is no duration". VACUUM does so with RETAIN and FORCE too, and Reweave has no statement
-    that changes the property. `retention_of` (crates/tables/src/output/upkeep.rs) knows only the kernel's spelling.
-    """
     for name, retention in [("kernel", "interval 30 days"), ("spark", "30 days")]:
         deltalake.write_deltalake(
             tmp_path / name, pa.table({"n": [1]}), configuration={"delta.deletedFileRetentionDuration": retention}
@@ -119,11 +96,7 @@ def commit_beside_a_vacuum(folder, statement, is_elsewhere):
         return code, found.stdout.split()[1:] or found.stderr
 
 
-@open_bug("loss")
 def test_a_vacuum_without_a_cluster_spares_the_files_of_a_confirmed_append(tmp_path):
-    """An append exits with 0. Reweave's own short VACUUM, run without a cluster, then deletes its file. No query can
-    read the table. Cause: `files_in_use` in coordinator/src/jobs/vacuum.rs knows only the jobs of its own cluster.
-    """
     for folder, is_elsewhere in both(tmp_path):
         assert commit_beside_a_vacuum(folder, write_to("SELECT 2 AS n"), is_elsewhere) in [(0, ["1", "2"]), (1, ["1"])]
 
@@ -136,11 +109,7 @@ def first_version(cluster):
     return done.stdout.split()[1:] or done.stderr
 
 
-@open_bug("loss")
 def test_a_cancelled_vacuum_has_deleted_nothing(tmp_path):
-    """`cancel` exits with 0, and the VACUUM with 1, as cancelled. The old version's file is deleted all the same.
-    Cause: `delete_old_files` in coordinator/src/jobs/vacuum.rs runs before the job's outcome is decided.
-    """
     for folder, has_begun in both(tmp_path):
         with Bucket(folder) as cluster:
             cluster.up()
@@ -166,11 +135,7 @@ def restore_beside_a_vacuum(cluster, vacuum, restore):
     return code == 0, found.stdout.split()[1:] or found.stderr
 
 
-@open_bug("loss")
 def test_a_forced_restore_brings_back_no_file_that_a_running_vacuum_deletes(tmp_path):
-    """RESTORE ... FORCE exits with 0 beside a VACUUM that has given notice. The file then goes, and no query can read
-    the table. Cause: `Restoration::give_notice` in delta/src/commit/restore.rs ignores every notice under FORCE.
-    """
     for folder, is_forced in both(tmp_path):
         with Bucket(folder) as cluster:
             cluster.up()
@@ -185,9 +150,6 @@ def test_a_forced_restore_brings_back_no_file_that_a_running_vacuum_deletes(tmp_
 
 @open_bug("promise")
 def test_a_vacuum_by_name_frees_a_full_warehouse(tmp_path):
-    """On a full disk, `VACUUM t` fails after a minute and frees nothing. The same VACUUM by the table's path works.
-    `choose_venue` in crates/warehouse/src/venue.rs must first write a file with bytes.
-    """
     for name in ["by-path", "by-name"]:
         folder = made(tmp_path / name)
         with mounted(folder / "warehouse", "-t", "tmpfs", "-o", "size=8m", "tmpfs"):
@@ -198,13 +160,7 @@ def test_a_vacuum_by_name_frees_a_full_warehouse(tmp_path):
             rows(in_warehouse(folder, f"VACUUM {'t' if name == 'by-name' else repr(str(path))} RETAIN 0 HOURS FORCE"))
 
 
-@open_bug("hang")
 def test_a_vacuum_and_two_jobs_that_make_one_table_do_not_stop_the_cluster(tmp_path):
-    """A running VACUUM waits for every `preparing` job. A second CREATE OR APPEND stays `preparing` until the first has
-    ended. The first is queued until a place of `--max-running` is free. Once VACUUMs hold all places, no job ever
-    ends again, with no fault and idle workers. Cause: `files_in_use` in coordinator/src/jobs/vacuum.rs keeps its
-    place while it waits for a job in `makers::take_turn`.
-    """
     for folder, has_second in both(tmp_path):
         with Site(folder) as cluster:
             assert run(folder, "CREATE TABLE old AS SELECT 1 AS n", "--warehouse", "warehouse").returncode == 0
@@ -223,3 +179,62 @@ def test_a_vacuum_and_two_jobs_that_make_one_table_do_not_stop_the_cluster(tmp_p
             while time.monotonic() < end and None in [client.poll() for client in clients]:
                 time.sleep(0.2)
             assert {client.poll() for client in clients} == {0}, states(cluster)
+
+
+@pytest.mark.parametrize(("hours", "outcome"), [(0.5, (0, ["1", "2"])), (2, (1, ["1"]))])
+def test_a_job_that_a_vacuum_has_abandoned_cannot_commit(tmp_path, hours, outcome):
+    """Its file is still there when it looks. A job that has been silent for less than an hour is spared."""
+    with Bucket(tmp_path) as cluster:
+        cluster.up()
+        sql(cluster, write_to("SELECT 1 AS n"))
+        commit = cluster.hold(lambda it: it.puts("_delta_log/") and b'"add"' in it.body)
+        commit.wait(job := cluster.submit("load", write_to("SELECT 2 AS n")))
+        for file in cluster.lake.glob("t/*.parquet"):
+            os.utime(file, (time.time() - hours * 3600,) * 2)
+        deletion = cluster.hold(lambda it: it.deletes(".parquet"))
+        deletion.wait(vacuum := start_alone(cluster, "vacuum", f"VACUUM {TABLE} RETAIN 0 HOURS FORCE"))
+        commit.release()
+        wait_until((cluster.lake / f"t/_delta_log/{2:020}.json").exists, "the job's verdict")
+        deletion.release()
+        assert vacuum.wait(120) == 0
+        assert (job.wait(120), rows(cluster.run(f"SELECT n FROM {TABLE} ORDER BY n"))) == outcome
+
+
+def test_a_vacuum_that_cannot_delete_is_finished_by_its_id(tmp_path):
+    with Bucket(tmp_path) as cluster:
+        cluster.up()
+        sql(cluster, write_to("SELECT 1 AS n"), f"DELETE FROM {TABLE}")
+        vacuum = [f"VACUUM {TABLE} RETAIN 0 HOURS FORCE", "--job-id", "erase"]
+        cluster.refuse(lambda it: it.deletes(".parquet"))
+        done = alone(tmp_path, *vacuum, env=cluster.env)
+        assert done.returncode == 75 and "committed VACUUM" in done.stderr, done.stderr
+        cluster.refuse(lambda it: False)
+        assert list(cluster.lake.glob("t/*.parquet"))
+        rows(alone(tmp_path, *vacuum, env=cluster.env))
+        assert not list(cluster.lake.glob("t/*.parquet"))
+
+
+def test_a_vacuum_spares_live_files_that_the_log_reaches_by_links(tmp_path):
+    table = tmp_path / "t"
+    deltalake.write_deltalake(table, pa.table({"day": [1, 2], "n": [1, 2]}), partition_by=["day"])
+    for path, name in [(table / "day=1", "moved"), (next(table.glob("day=2/*")), "renamed.parquet")]:
+        path.symlink_to(path.rename(table / name))
+    rows(alone(tmp_path, "VACUUM './t' RETAIN 0 HOURS FORCE"))
+    assert sorted_answer(tmp_path, "SELECT n FROM './t'") == ["1", "2"]
+
+
+@pytest.mark.parametrize(
+    ("properties", "first_kept"),
+    [({}, 2), ({"delta.logRetentionDuration": "5 weeks 6 days"}, 0), ({"delta.enableExpiredLogCleanup": "false"}, 0)],
+)
+def test_ids_keep_their_outcomes_when_a_vacuum_cleans_the_log(tmp_path, properties, first_kept):
+    table, load = tmp_path / "t", ["INSERT INTO './t' VALUES (2)", "--job-id", "load"]
+    deltalake.write_deltalake(table, pa.table({"n": [1]}), configuration=properties)
+    rows(alone(tmp_path, *load))
+    rows(alone(tmp_path, "DELETE FROM './t' WHERE n = 1"))
+    backdate_table(table, days=40)
+    for step in [["INSERT INTO './t' VALUES (3)"], ["VACUUM './t'"], load, [*load, "--retry"]]:
+        rows(alone(tmp_path, *step))
+    assert sorted(int(it.stem) for it in table.glob("_delta_log/*.json")) == list(range(first_kept, 5))
+    assert sorted_answer(tmp_path, "FROM './t'") == ["2", "3"]
+    assert deltalake.DeltaTable(table, version=2).to_pyarrow_table()["n"].to_pylist() == [2]

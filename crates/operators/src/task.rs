@@ -19,7 +19,7 @@ use crate::files::{Files, HeadStart};
 use crate::memory::{Limits, Memory};
 use crate::pipeline::{self, Sources};
 use crate::profile::Profiler;
-use crate::{Operator, Report, StagePlan, Task};
+use crate::{Operator, Report, Sink, StagePlan, Task};
 
 /// What the worker provides for an attempt.
 pub struct Context {
@@ -80,10 +80,14 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
         profiler: Profiler::start(),
     };
     let batches = pipeline::open(&branch.node, &mut sources)?;
-    let report = branch.sink.consume(batches, &branch.node.types, seed, memory, context)?;
+    let mut report = branch.sink.consume(batches, &branch.node.types, seed, memory, context)?;
     let skipped_lines = skipped_lines.lock().expect("counting does not panic").clone();
     let profile = sources.profiler.finish(task.branch, report.rows_out);
     let rewrites = matches!(branch.node.operator, Operator::Patch(_));
+    if rewrites && let Sink::Table { destination, .. } = &branch.sink {
+        let sources: Vec<_> = task.files.iter().map(|part| part.file.log_entry().to_owned()).collect();
+        destination.keep_spellings(&mut report.files, &sources)?;
+    }
     let rewritten = task.files.iter().filter(|part| rewrites && part.piece == 0);
     let rewritten = rewritten.map(|part| part.file.log_entry().to_owned()).collect();
     Ok(Report { rows_in: sources.rows_in.load(Ordering::Relaxed), skipped_lines, profile, rewritten, ..report })

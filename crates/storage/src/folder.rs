@@ -26,10 +26,12 @@ use object_store::{
 };
 use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat};
 use rustix::io::Errno;
+use url::Url;
 
 use crate::disk::{self, Walk, forbidden};
 use crate::folder_upload::Upload;
 use crate::location::{Allowed, Held, on_disk};
+use crate::{Access, Stores};
 
 /// How the temporary name of a table's data file begins. Programs that read a folder pass over it as hidden, yet a VACUUM
 /// deletes it, since Spark and `deltalake` both exempt this prefix from the hidden names that they leave alone.
@@ -304,6 +306,54 @@ pub(crate) fn sweep(allowed: &Allowed, path: &Path) {
             let _ = fs::remove_file(draft.path());
         }
     }
+}
+
+impl Stores {
+    /// All files in and below a folder that a script may write. A link below it is not followed, but listed as itself, without
+    /// an ETag. So this is the listing for whoever deletes: what a link leads to is somebody else's.
+    pub async fn list_without_links(&self, url: &Url) -> crate::Result<Vec<ObjectMeta>> {
+        let (allowed, (store, root)) = (self.allowed(Access::Write), self.open_async(url, Access::Write).await?);
+        if url.has_host() {
+            return Ok(store.list(Some(&root)).try_collect().await?);
+        }
+        let walk = move || {
+            let (mut folders, mut files) = (vec![root], Vec::new());
+            while let Some(folder) = folders.pop() {
+                match list_one_level(&allowed, &folder, &mut folders, &mut files) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                    listed => listed.map_err(|error| disk::failure(on_disk(&folder), error))?,
+                }
+            }
+            Ok::<_, Error>(files)
+        };
+        Ok(tokio::task::spawn_blocking(walk).await.map_err(Error::from)??)
+    }
+}
+
+/// A name that no store could have, or that has just gone, is nothing to delete, and is left out.
+fn list_one_level(
+    allowed: &Allowed,
+    folder: &Path,
+    folders: &mut Vec<Path>,
+    files: &mut Vec<ObjectMeta>,
+) -> io::Result<()> {
+    let held = allowed.hold(&on_disk(folder), "", folder)?;
+    for entry in fs::read_dir(&held.name)? {
+        let entry = entry?;
+        let location = entry.file_name().to_str().and_then(|name| Path::parse(format!("{folder}/{name}")).ok());
+        let Some(location) = location.filter(|it| !allowed.hides(None, it)) else { continue };
+        match entry.metadata() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+            Ok(found) if found.is_dir() => folders.push(location),
+            Ok(found) => {
+                let (last_modified, e_tag) =
+                    (found.modified()?.into(), found.is_file().then(|| disk::version_on_disk(&found)));
+                files.push(ObjectMeta { location, last_modified, size: found.len(), e_tag, version: None });
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Makes the folder if need be and if it may, and syncs its name and those of its parents.

@@ -10,7 +10,7 @@ use std::ops::Range;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -94,10 +94,20 @@ impl Overflow {
         }
     }
 
-    /// When the newest file below this folder was written.
-    pub async fn last_written(&self) -> Result<Option<SystemTime>> {
-        let times = self.store.list(Some(&self.path)).map_ok(|file| Some(file.last_modified.into()));
-        Ok(times.try_fold(None, async |newest, time| Ok(newest.max(time))).await?)
+    /// Whether the files below this folder are all older than this, by the store's clock as well as by this machine's.
+    pub async fn is_older_than(&self, age: Duration) -> Result<bool> {
+        let times = self.store.list(Some(&self.path)).map_ok(|file| Some(SystemTime::from(file.last_modified)));
+        let written = times.try_fold(None, async |newest, time| Ok(newest.max(time))).await?;
+        let is_old_at = |now: SystemTime| written.is_some_and(|it| now.duration_since(it).is_ok_and(|it| it > age));
+        if !is_old_at(SystemTime::now()) {
+            return Ok(false);
+        }
+        // Inside the folder, the probe would itself be a new file.
+        let probe = self.path.parent().unwrap_or_default().join(format!(".probe-{:032x}", rand::random::<u128>()));
+        self.store.put(&probe, "".into()).await?;
+        let found = self.store.head(&probe).await;
+        self.store.delete(&probe).await?;
+        Ok(is_old_at(found?.last_modified.into()))
     }
 
     pub async fn delete(&self) -> Result<()> {

@@ -25,6 +25,7 @@ use url::Url;
 use crate::active::Active;
 use crate::jobs::ledger::{self, Job, JobProgress, wait_for};
 use crate::jobs::rights;
+use crate::jobs::vacuum::{NOTICE_PATIENCE, withdraw_notice};
 use crate::log::record::Outcome;
 use crate::options::CommitStep;
 
@@ -76,7 +77,7 @@ pub async fn decide(
     let identity = job.borrow().request().identity();
     table.site().tidy(&identity, end, &active.process.stores).await;
     if !matches!(end, End::Open | End::Forgotten) {
-        table.withdraw_notice(&active.process.stores).await;
+        withdraw_notice(active, table, matches!(end, End::Committed(_)), NOTICE_PATIENCE).await;
     }
     if let Some(warehouse) =
         active.process.warehouse.as_ref().filter(|_| table.edits_catalog() && table.site().table_id.is_none())

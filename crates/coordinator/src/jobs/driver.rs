@@ -5,7 +5,7 @@
 //! even runs the planner again, whose stages answer from the log.
 
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use backon::Retryable;
@@ -60,6 +60,8 @@ struct Driver {
     room: parking_lot::Mutex<Option<OwnedSemaphorePermit>>,
     /// The room in `--state` for the rows in its reports, which is kept until they are in the history.
     inline_room: parking_lot::Mutex<Option<Promise>>,
+    /// The table that it has given notice to, which is done before the job is logged.
+    noticed: OnceLock<Arc<Destination>>,
 }
 
 enum Enqueued {
@@ -76,7 +78,15 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<(Subm
     let script = job.borrow().script.clone();
     // A resumed job has its script in memory already, whether or not there is room.
     let room = script.and_then(|it| active.process.file_lists.take(priority, it.prepared.len()).now_or_never()?);
-    let driver = Driver { active: active.clone(), id, job, is_admins, room: room.into(), inline_room: None.into() };
+    let driver = Driver {
+        active: active.clone(),
+        id,
+        job,
+        is_admins,
+        room: room.into(),
+        inline_room: None.into(),
+        noticed: OnceLock::new(),
+    };
     active.spawn(active.process.drivers.track_future(async move {
         let run = async {
             // Without its driver the job would never end, so a broken invariant here fails this job, and no other.
@@ -114,6 +124,7 @@ impl Driver {
 
     async fn run(&self, submission: Option<Submission>) -> Ending {
         let is_alone = self.active.process.options.throwaway && submission.is_some();
+        let may_vacuum = submission.as_ref().is_some_and(|it| it.script.to_lowercase().contains("vacuum"));
         let role = match self.job.borrow().computed {
             Some(_) => Role::Successor,
             None if is_alone => Role::Alone,
@@ -125,6 +136,7 @@ impl Driver {
         match submission {
             Some(submission) => match self.begin(submission).await {
                 Ok(None) => {}
+                Ok(Some(known)) if may_vacuum => return vacuum::finish(&self.active, self.id, &self.job, known).await,
                 Ok(Some(known)) => return Ending::Outcome(known),
                 Err(problem) => return Ending::Outcome(self.failure(problem)),
             },
@@ -144,8 +156,7 @@ impl Driver {
                 problem = self.too_many_files(), if script.destination.is_some() => Err(problem),
                 // The last report may have come since the files were last weighed.
                 computed = self.compute(&script, &settings) => self.too_many_files().now_or_never().map_or(computed, Err),
-            }?;
-            vacuum::delete_old_files(&self.active, &self.job).await
+            }
         };
         let computed = tokio::select! {
             biased;
@@ -163,7 +174,21 @@ impl Driver {
         let Some(table) = self.job.borrow().target() else {
             return self.job.borrow().cause_to_stop().map(Ending::Outcome);
         };
-        commit::decide(&self.active, self.id, &self.job, &table, wish, role).await
+        let (active, id, job) = (&self.active, self.id, &self.job);
+        let Some(planned) = table.vacuum() else { return commit::decide(active, id, job, &table, wish, role).await };
+        let surveyed = tokio::select! {
+            biased;
+            () = async {}, if wish != Wish::Commit => Ok(table.clone()),
+            _ = wait_for(job, JobProgress::cause_to_stop) => Ok(table.clone()),
+            surveyed = vacuum::survey(active, &table, planned) => surveyed,
+        };
+        if let Err(problem) = &surveyed {
+            commit::stop(active, id, job, self.failure(problem.clone())).await;
+        }
+        Some(match commit::decide(active, id, job, &surveyed.unwrap_or(table), wish, role).await? {
+            Ending::Outcome(outcome) => vacuum::finish(active, id, job, outcome).await,
+            forgotten => forgotten,
+        })
     }
 
     async fn conclude(&self, role: Role) -> Ending {
@@ -379,6 +404,9 @@ impl Driver {
 
     async fn claim_site(&self, destination: &Destination) -> Result<(), Problem> {
         let (job, began) = (self.job.borrow().request().identity(), Instant::now());
+        if destination.gives_notice() {
+            self.noticed.get_or_init(|| Arc::new(destination.clone()));
+        }
         let claim = || async {
             destination.give_notice(&self.active.process.stores).await?;
             destination.site().claim(&job, &self.active.process.stores).await
@@ -386,7 +414,11 @@ impl Driver {
         let tries =
             claim.retry(commit::PAUSES).when(|error| error.is_transient() && began.elapsed() < STORAGE_PATIENCE);
         let waiting_for = |what| self.job.send_modify(|it| it.status.waiting_for = Some(what));
-        tries.notify(|error, _| waiting_for(format!("the output's storage: {error}"))).await.map_err(failed)
+        let claimed = tries.notify(|error, _| waiting_for(format!("the output's storage: {error}"))).await;
+        if claimed.is_err() {
+            vacuum::withdraw_notice(&self.active, destination, false, vacuum::NOTICE_PATIENCE).await;
+        }
+        claimed.map_err(failed)
     }
 
     /// Returns once the job's result is fixed.
@@ -541,6 +573,15 @@ impl Driver {
             && let Err(error) = self.active.history.discard_rows(self.id).await
         {
             tracing::warn!(job = status.id, "cannot delete the job's rows, so they are left to expire: {error:#}");
+        }
+        let noticed = self.noticed.get().cloned().or_else(|| self.job.borrow().target());
+        if let Some(table) = noticed {
+            let has_committed = status.state == JobState::Succeeded;
+            let withdraw = |patience| vacuum::withdraw_notice(&self.active, &table, has_committed, patience);
+            // A process that is closing still makes one try.
+            if self.active.process.closing.run_until_cancelled(withdraw(STORAGE_PATIENCE)).await.is_none() {
+                withdraw(vacuum::NOTICE_PATIENCE).await;
+            }
         }
         commit::clean_up(&self.active, &self.job).await;
         let on_error = |error: &anyhow::Error, _| tracing::warn!(job = status.id, "cannot archive the job: {error:#}");

@@ -61,9 +61,8 @@ async fn sweep(active: &Active, overflow: &Overflow, term: Term) -> Result<()> {
     }
     let patience = ABANDONED_AFTER.min(active.process.options.retention);
     for log in overflow.folders::<u64>().await?.into_iter().filter(|&log| log != term.log) {
-        let written = overflow.folder(log).last_written().await?;
         let was_ours = active.process.logs.lock().contains(&log);
-        if was_ours || written.and_then(|time| time.elapsed().ok()).is_some_and(|age| age > patience) {
+        if was_ours || overflow.folder(log).is_older_than(patience).await? {
             overflow.folder(log).delete().await?;
         }
     }

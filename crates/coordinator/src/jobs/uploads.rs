@@ -215,7 +215,7 @@ async fn list(
                 };
                 uploads.known.lock().entry(name).or_insert(found);
             }
-        } else if folder.last_written().await?.and_then(|it| it.elapsed().ok()).is_some_and(|it| it > ABANDONED_AFTER) {
+        } else if folder.is_older_than(ABANDONED_AFTER).await? {
             folder.delete().await?;
         }
     }

@@ -1,49 +1,142 @@
-//! A VACUUM deletes its files here, just before its commit, because only the coordinator knows which files live jobs are using.
+//! The two steps round a [`Vacuum`]'s commit. They are taken here, because only the coordinator knows what its live jobs are using.
 //!
-//! Its time was fixed when it was prepared. So a successor may repeat this, and a deposed coordinator may go on with it: neither
-//! takes a file that a later job has written, or reads as a part of the table's newest version.
+//! Once it has committed the job can neither fail nor be cancelled, but it succeeds only when its files are gone. It holds no
+//! place in the queue meanwhile, since the jobs that it waits for may need one.
+
+use std::sync::Arc;
+use std::time::Duration;
 
 use backon::Retryable;
 use itertools::Itertools;
-use reweave_protocol::api::{JobState, Problem};
-use reweave_sql::Prepared;
-use reweave_tables::{Error, FilesInUse};
-use tokio::time::Instant;
+use reweave_delta::log::{FilesInUse, Log, Vacuum};
+use reweave_protocol::api::{Commit, JobState, Problem};
+use reweave_scheduler::JobId;
+use reweave_storage::{Access, parse_location, show_location};
+use reweave_tables::{Destination, Error};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::active::Active;
-use crate::jobs::commit::PAUSES;
+use crate::jobs::commit::{Ending, PAUSES};
 use crate::jobs::driver::STORAGE_PATIENCE;
 use crate::jobs::ledger::{Job, wait_for};
 use crate::jobs::submission::failed;
-use crate::log::record::decode_prepared;
+use crate::log::record::{Outcome, decode_prepared};
 
-/// Does nothing unless the job is a VACUUM.
-pub async fn delete_old_files(active: &Active, job: &Job) -> Result<(), Problem> {
-    let (Some(table), began) = (job.borrow().target(), Instant::now()) else { return Ok(()) };
-    if !table.is_vacuum() {
-        return Ok(());
+/// How long clients wait while the storage refuses a deletion. The job itself goes on trying.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a job's end waits for its notice to be deleted. That is tried again afterwards.
+pub const NOTICE_PATIENCE: Duration = Duration::from_secs(1);
+/// Each try lists the whole table.
+const LONGEST_PAUSE: Duration = Duration::from_secs(30);
+/// How long jobs that came after the VACUUM's time get to choose their files. Only those that ask for an expired version can lose any.
+const LATE_JOB_PATIENCE: Duration = Duration::from_secs(10);
+
+/// The table with the jobs that its VACUUM is to abandon.
+pub async fn survey(active: &Active, table: &Destination, vacuum: &Vacuum) -> Result<Arc<Destination>, Problem> {
+    let (process, began) = (&active.process, Instant::now());
+    let survey = || {
+        process.clean_alone(&table.location, async {
+            let log = Log::open(&table.location, Access::Write, &process.stores).await?;
+            // Here alone it deletes first, or it could never commit. It has abandoned no job yet, so no row is at risk.
+            if log.is_full().await {
+                vacuum.finish(&log, files_in_use(active), &process.stores).await?;
+            }
+            vacuum.survey(&log, &files_in_use(active).await?, &process.stores).await
+        })
+    };
+    let tries = survey.retry(PAUSES).when(|error| error.is_transient() && began.elapsed() < STORAGE_PATIENCE);
+    Ok(Arc::new(table.with_vacuum(tries.await.map_err(failed)?)))
+}
+
+/// Gives the job its outcome, once any VACUUM that it has committed or found committed has done its work.
+pub async fn finish(active: &Active, id: JobId, job: &Job, outcome: Outcome) -> Ending {
+    let commit = match &outcome {
+        Outcome::Succeeded(Some(commit)) | Outcome::FoundCommitted(commit) if commit.files == 0 => commit,
+        _ => return Ending::Outcome(outcome),
+    };
+    active.decide(|state| state.set_waits_for_table(id, true));
+    let began = Instant::now();
+    let tell = |error: &Error, _| {
+        tracing::warn!(job = job.borrow().status.id, "a VACUUM has committed, and will try again to delete: {error}");
+        let patience = if error.is_transient() { STORAGE_PATIENCE } else { REFUSAL_PATIENCE };
+        job.send_modify(|it| {
+            it.status.waiting_for = Some(format!("the storage to delete the files of its committed VACUUM: {error}"));
+            if began.elapsed() > patience {
+                it.status.state = JobState::Unknown;
+            }
+        });
+    };
+    let tries = (|| delete(active, job, commit)).retry(PAUSES.with_max_delay(LONGEST_PAUSE));
+    let is_remembered = |_: &Error| began.elapsed().saturating_sub(STORAGE_PATIENCE) < active.process.options.retention;
+    match tries.when(is_remembered).notify(tell).await {
+        Ok(()) => Ending::Outcome(outcome),
+        Err(_) => Ending::Forgotten,
     }
-    let process = &active.process;
-    let vacuum = || process.clean_alone(&table.location, table.vacuum(files_in_use(active), &process.stores));
-    vacuum.retry(PAUSES).when(|error| error.is_transient() && began.elapsed() < STORAGE_PATIENCE).await.map_err(failed)
+}
+
+async fn delete(active: &Active, job: &Job, commit: &Commit) -> Result<(), Error> {
+    let (process, table) = (&active.process, &parse_location(&commit.location)?);
+    let log = match Log::open(table, Access::Write, &process.stores).await {
+        // A cluster that may only read the table still tells that the id has committed.
+        Err(error) if error.is_outside_prefixes() => return Ok(()),
+        log => log?,
+    };
+    let commit = match log.commit_at(commit.version, &log.new_cache()).await {
+        // A damaged commit counts as cleaned away.
+        Err(Error::Data(_)) => None,
+        commit => commit?,
+    };
+    let Some(vacuum) = commit.and_then(|commit| Vacuum::in_parameters(&commit.parameters)) else { return Ok(()) };
+    await_preparing_jobs(active, job, vacuum.before_ms).await;
+    process.clean_alone(table, vacuum.finish(&log, files_in_use(active), &process.stores)).await
+}
+
+/// This is for a run that can commit no more. A RESTORE's notice that stayed would keep its files from being erased.
+pub async fn withdraw_notice(active: &Active, table: &Destination, has_committed: bool, patience: Duration) {
+    let withdraw = || table.withdraw_notice(has_committed, &active.process.stores);
+    if timeout(patience, withdraw.retry(PAUSES)).await.is_err() {
+        tracing::warn!("cannot delete the notice of an ended job from {}", show_location(&table.location));
+    }
+}
+
+/// A job that is being prepared may have chosen its files already.
+async fn await_preparing_jobs(active: &Active, job: &Job, before_ms: i64) {
+    let deadline = Instant::now() + LATE_JOB_PATIENCE;
+    for other in jobs(active) {
+        let status = other.borrow().status.summary();
+        if status.state != JobState::Preparing || !other.borrow().has_asked_table {
+            continue;
+        }
+        job.send_modify(|it| it.status.waiting_for = Some(format!("job {} to choose its files", status.id)));
+        let prepared = wait_for(&other, |progress| (progress.status.state != JobState::Preparing).then_some(()));
+        if status.submitted_ms as i64 <= before_ms {
+            prepared.await
+        } else {
+            let _ = timeout_at(deadline, prepared).await;
+        }
+    }
+    job.send_modify(|it| it.status.waiting_for = Some("its files to be deleted".into()));
+}
+
+fn jobs(active: &Active) -> Vec<Job> {
+    active.ledger.lock().jobs.values().cloned().collect_vec()
 }
 
 async fn files_in_use(active: &Active) -> Result<FilesInUse, Error> {
-    let (jobs, mut in_use) = (active.ledger.lock().jobs.values().cloned().collect_vec(), FilesInUse::default());
-    for job in jobs {
-        // It may have chosen its files already.
-        wait_for(&job, |progress| (progress.status.state != JobState::Preparing).then_some(())).await;
+    let mut in_use = FilesInUse::default();
+    for job in jobs(active) {
         let script = {
             let progress = job.borrow();
             let is_live = !progress.status.state.has_ended();
-            progress.settings.iter().filter(|_| is_live).for_each(|settings| in_use.add_output(&settings.job_tag));
+            let tags = if is_live { &mut in_use.live_tags } else { &mut in_use.ended_tags };
+            tags.extend(progress.settings.iter().map(|settings| settings.job_tag.clone()));
             progress.script.clone().filter(|_| is_live)
         };
         let Some(script) = script else { continue };
         let prepared = tokio::task::spawn_blocking(move || decode_prepared(&script.prepared).ok()).await.ok().flatten();
         let unknown =
             || Error::Data(format!("the files of job {} are not known: let it end first", job.borrow().status.id));
-        Prepared::input_files(&prepared.ok_or_else(unknown)?).for_each(|file| in_use.add_input(file));
+        in_use.inputs.extend(prepared.ok_or_else(unknown)?.input_files().map(String::from));
     }
     Ok(in_use)
 }

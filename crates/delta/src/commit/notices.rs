@@ -1,15 +1,17 @@
-//! How a VACUUM and a RESTORE learn of each other, wherever they run. Each writes a notice in the [`SITE_FOLDER`] before its job
-//! is logged, and only then looks for the other's. So at least one of the two gives way.
+//! How a VACUUM and a RESTORE learn of each other, wherever they run. Each writes a notice in the [`SITE_FOLDER`], and only then
+//! looks for the other's. So at least one of the two gives way.
 //!
 //! | File | Tells | Deleted |
 //! |---|---|---|
-//! | `vacuum-MS` | That files which were removed by this time may go at any moment | When two have later times |
-//! | `restore-UUID` | The files to spare, one on each line | After its verdict, or by a VACUUM once it has expired |
+//! | `vacuum-MS` | That a VACUUM has set out to take the files which were removed by this time. `FORCE` overrides it | When two have later times, or if it fails |
+//! | `deleting-MS.UUID` | That such files may go at any moment | When that try has ended, or by a later VACUUM once it is old |
+//! | `restore-UUID` | The files to spare, one on each line | When the job has ended, or by a VACUUM once it has expired |
 
 use futures::TryStreamExt;
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
+use reweave_storage::delete_if_present;
 
 use super::SITE_FOLDER;
 use super::site::discard;
@@ -17,29 +19,75 @@ use crate::Result;
 use crate::log::Log;
 
 const VACUUM: &str = "vacuum-";
+const DELETING: &str = "deleting-";
 const RESTORE: &str = "restore-";
 
 pub async fn give_for_vacuum(log: &Log, before_ms: i64) -> Result<()> {
     log.store.put(&path(log, VACUUM, &before_ms.to_string()), "".into()).await.map_err(|error| log.explain(error))?;
     // The last but one stays too, or a listing that is under way might see neither.
-    for (_, superseded) in vacuums(log).await?.into_iter().rev().skip(2) {
-        discard(log, Some(superseded)).await;
+    for (_, superseded) in timed(log, VACUUM).await?.into_iter().rev().skip(2) {
+        discard(log, Some(superseded.location)).await;
     }
     Ok(())
 }
 
-/// Returns the latest time that a VACUUM has given notice of.
-pub(super) async fn give_for_restore(log: &Log, id: &str, files: Vec<&str>) -> Result<Option<i64>> {
-    log.store.put(&path(log, RESTORE, id), files.join("\n").into()).await.map_err(|error| log.explain(error))?;
-    Ok(vacuums(log).await?.pop().map(|(time, _)| time))
+pub async fn withdraw_for_vacuum(log: &Log, before_ms: i64) -> Result<()> {
+    withdraw(log, VACUUM, &before_ms.to_string()).await
 }
 
-pub(super) async fn withdraw_for_restore(log: &Log, id: &str) {
-    discard(log, Some(path(log, RESTORE, id))).await
+/// `delete` must look for the notices of RESTOREs first. If it does all its work, the notices of tries that began before `dead_ms`
+/// and had no more to do go as well.
+pub(crate) async fn while_deleting(
+    log: &Log,
+    before_ms: i64,
+    dead_ms: i64,
+    delete: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    let own = path(log, DELETING, &format!("{before_ms}.{}", uuid::Uuid::new_v4()));
+    log.store.put(&own, "".into()).await.map_err(|error| log.explain(error))?;
+    let deleted = delete.await;
+    // A request that has had no answer may yet land.
+    if !deleted.as_ref().is_err_and(|error| error.is_transient()) {
+        discard(log, Some(own)).await;
+    }
+    deleted?;
+    for (time, notice) in timed(log, DELETING).await? {
+        if time <= before_ms && notice.last_modified.timestamp_millis() < dead_ms {
+            discard(log, Some(notice.location)).await;
+        }
+    }
+    Ok(())
+}
+
+/// What the notices of VACUUMs say of a file that is out of its table.
+pub(super) enum Threat {
+    None,
+    Announced,
+    /// This is the notice.
+    Deleting(Path),
+}
+
+/// The first of the `files` was removed at `removed_ms`.
+pub(super) async fn give_for_restore(log: &Log, id: &str, files: Vec<&str>, removed_ms: i64) -> Result<Threat> {
+    log.store.put(&path(log, RESTORE, id), files.join("\n").into()).await.map_err(|error| log.explain(error))?;
+    let (announced, deleting) = tokio::try_join!(timed(log, VACUUM), timed(log, DELETING))?;
+    Ok(match [announced, deleting].map(|mut notices| notices.pop().filter(|(time, _)| removed_ms <= *time)) {
+        [_, Some((_, notice))] => Threat::Deleting(notice.location),
+        [Some(_), None] => Threat::Announced,
+        [None, None] => Threat::None,
+    })
+}
+
+pub(super) async fn withdraw_for_restore(log: &Log, id: &str) -> Result<()> {
+    withdraw(log, RESTORE, id).await
+}
+
+async fn withdraw(log: &Log, kind: &str, id: &str) -> Result<()> {
+    delete_if_present(&log.store, &path(log, kind, id)).await.map_err(|error| log.explain(error))
 }
 
 /// The files that RESTOREs may yet commit, as the log spells them. One that gave notice before `expired_ms` is past its deadline.
-pub async fn files_being_restored(log: &Log, expired_ms: i64) -> Result<Vec<String>> {
+pub(crate) async fn files_being_restored(log: &Log, expired_ms: i64) -> Result<Vec<String>> {
     let mut files = Vec::new();
     for notice in list(log, RESTORE).await? {
         if notice.last_modified.timestamp_millis() < expired_ms {
@@ -56,10 +104,10 @@ pub async fn files_being_restored(log: &Log, expired_ms: i64) -> Result<Vec<Stri
 }
 
 /// In the order of their times.
-async fn vacuums(log: &Log) -> Result<Vec<(i64, Path)>> {
-    let time = |file: &Path| file.filename()?.strip_prefix(VACUUM)?.parse().ok();
-    let files = list(log, VACUUM).await?.into_iter();
-    Ok(files.filter_map(|file| Some((time(&file.location)?, file.location))).sorted().collect())
+async fn timed(log: &Log, kind: &str) -> Result<Vec<(i64, ObjectMeta)>> {
+    let time = |file: &Path| file.filename()?.strip_prefix(kind)?.split('.').next()?.parse().ok();
+    let files = list(log, kind).await?.into_iter();
+    Ok(files.filter_map(|file| Some((time(&file.location)?, file))).sorted_by_key(|it| it.0).collect())
 }
 
 async fn list(log: &Log, kind: &str) -> Result<Vec<ObjectMeta>> {

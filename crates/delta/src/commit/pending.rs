@@ -8,12 +8,14 @@ use std::time::{Duration, Instant};
 use futures::future::OptionFuture;
 use object_store::{ObjectMeta, ObjectStore};
 use reweave_storage::{Access, Stores, create_if_absent, show_location, url_of};
+use serde_json::Value;
 
 use super::change::{ABORT, TableState};
 use super::site::{Gates, check_log_folder, store_time_ms};
-use super::witness::look_for;
+use super::witness::{look_for, transaction};
 use super::{Change, JobIdentity, Race, Reading, SITE_FOLDER, Side, Site, Standing, Wish};
-use crate::log::{LOG_FOLDER, Log, MAX_REPLAY_BYTES, Version, check_decoding};
+pub use crate::log::LOG_RETENTION;
+use crate::log::{Header, LOG_FOLDER, Log, MAX_REPLAY_BYTES, Vacuum, Version, check_decoding};
 use crate::{Error, Result};
 
 const VERSIONS_BETWEEN_CHECKPOINTS: u64 = 32;
@@ -26,7 +28,6 @@ const COMMITS_READ_AT_ONCE: u64 = 32;
 const CATCH_UP_ROUNDS: u32 = 12;
 /// How long lost races are repeated on the strength of one reading of the table.
 const RACE_TIME: Duration = Duration::from_secs(5);
-pub const LOG_RETENTION: &str = "delta.logRetentionDuration";
 
 /// A run whose verdict is not yet known.
 pub struct PendingCommit<'a> {
@@ -121,7 +122,12 @@ impl<'a> PendingCommit<'a> {
         // A job of format 9 has a marker in place of a stake, whose removal was its abort. Only an absent mount imitates that.
         let has_lost_marker = !has_stake && self.site.stake.is_some_and(|name| !name.starts_with(SITE_FOLDER));
         let is_mounted = has_stake || (has_lost_marker && (table_id.is_some() || log.folder().is_none()));
-        if !self.site.table_id.map_or(is_mounted, |ours| Some(ours) == table_id) {
+        // Other programs give a table a new id when they replace it, though its log goes on, and so can give the verdict.
+        let is_replaced = match self.site.table_id.filter(|ours| Some(*ours) != table_id) {
+            Some(ours) if has_stake || aborted_runs >= Some(self.site.run) => log.has_had_id(ours).await?,
+            _ => false,
+        };
+        if !self.site.table_id.map_or(is_mounted, |ours| Some(ours) == table_id || is_replaced) {
             return Ok(Reading::Missing(show_location(&log.location)));
         }
         if has_lost_marker {
@@ -130,6 +136,7 @@ impl<'a> PendingCommit<'a> {
 
         let mut base = Base { log, versions, gates, table: TableState::default(), anchor: Anchor::Missing };
         let obstacle = match wish {
+            Wish::Commit if is_replaced => Some("another program replaced the table while the job ran".into()),
             Wish::Commit => self.check_commit(&mut base, newest.as_ref(), &known_gates).await?,
             Wish::Abort | Wish::Compute => {
                 let room = newest.as_ref().map_or(MAX_REPLAY_BYTES, Version::room);
@@ -193,6 +200,11 @@ impl<'a> PendingCommit<'a> {
         if let Some(file) = look_for(&base.log, &restored).await?.0.first() {
             return Ok(Some(format!("the file {}, which was to be restored, is gone, as after a VACUUM", file.path)));
         }
+        if let Some((newest, file)) = newest.zip(self.change.added.first())
+            && base.log.has_abandoned(newest, &file.path).await?
+        {
+            return Ok(Some("the job wrote nothing for so long that a VACUUM elsewhere has taken its files".into()));
+        }
         // This comes last, so that a VACUUM has little time to go unnoticed.
         let (lost, written_ms) = match own_files {
             Some(found) => found?,
@@ -225,6 +237,11 @@ impl<'a> PendingCommit<'a> {
             Err(Error::Data(_)) => {}
             loaded => base.start_at(loaded?.as_ref(), true).await?,
         }
+        let now = newest.map(|newest| &newest.header);
+        if now.is_some_and(|now| self.undoes_columns(base.table.header.as_ref(), now)) {
+            let problem = "the table was changed while the job ran: its columns are not those that the job read";
+            return Ok(Some(format!("{problem}; run it again")));
+        }
         let cache = base.log.new_cache();
         while (read + 1..end).contains(&base.table.next_version)
             && let Some(mut commit) = base.log.commit_at(base.table.next_version, &cache).await?
@@ -253,11 +270,26 @@ impl<'a> PendingCommit<'a> {
         Ok((!self.change.has_same_files(&base.table)).then_some(doubt))
     }
 
+    /// Whether the commit would define the table anew from what the job has `read`, though its columns may have changed since.
+    fn undoes_columns(&self, read: Option<&Header>, now: &Header) -> bool {
+        let columns = |header: &Header| {
+            let schema: Value = header.schema_text().parse().unwrap_or_default();
+            schema["fields"].as_array().cloned().unwrap_or_default()
+        };
+        read.is_none_or(|read| columns(read) != columns(now))
+            && self.change.rules.header_after(Some(now)).is_ok_and(|after| !columns(&after).starts_with(&columns(now)))
+    }
+
     fn lines(&self, side: Side, table: &TableState) -> Result<String, String> {
         // A VACUUM counts the retention of the files that are replaced from this time.
         let now = chrono::Utc::now().timestamp_millis().max(self.store_ms);
         let actions = match side {
-            Side::Commit => self.change.commit_actions(table, self.job, now)?,
+            Side::Commit => {
+                let mut actions = self.change.commit_actions(table, self.job, now)?;
+                let vacuum = Vacuum::in_parameters(&self.change.parameters);
+                actions.extend(vacuum.iter().flat_map(Vacuum::abandonments).map(|id| transaction(id, 0)));
+                actions
+            }
             Side::Abort => self.change.abort_actions(table, self.job, self.site.run, now)?,
         };
         Ok(actions.iter().map(|action| format!("{action}\n")).collect())
@@ -303,7 +335,9 @@ impl<'a> PendingCommit<'a> {
                 }
                 // A VACUUM may have taken the job's files.
                 let is_vacuum = commit.operation.as_ref().is_some_and(|name| name.starts_with("VACUUM"));
-                let is_harmless = |changed| side == Side::Abort || !(is_vacuum || self.change.conflicts_with(&changed));
+                let needs_reading = is_vacuum || (commit.metadata.is_some() && self.change.read_version.is_some());
+                let is_harmless =
+                    |changed| side == Side::Abort || !(needs_reading || self.change.conflicts_with(&changed));
                 if self.job.is_named_in(&commit) || !base.table.follow(commit).is_ok_and(is_harmless) {
                     return Ok(false);
                 }

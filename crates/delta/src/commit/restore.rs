@@ -11,12 +11,14 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use super::notices::Threat;
 use super::site::store_time_ms;
 use super::witness::look_for;
 use super::{Change, WrittenFile, notices};
-use crate::log::{Header, LiveFile, Log, PinnedVersion, Version};
+use crate::log::{Commit, Header, LiveFile, Log, PinnedVersion, Version, job_of};
 use crate::{Error, Result};
 
+const LOST_FILES: &str = "reweaveLostFiles";
 pub(super) const EXPIRED: &str = "its files are near the end of their retention, or past it, so a VACUUM may be deleting \
     them; end the RESTORE with FORCE, once you are sure that none is running";
 
@@ -29,15 +31,18 @@ pub struct Restoration {
     removed: Vec<LiveFile>,
     /// Each comes with its statistics.
     restored: Vec<(LiveFile, Option<String>)>,
-    /// When the first of those was removed, and when a commit is too late. A forced RESTORE has neither.
+    /// When the first of those was removed, and when a commit is too late. A forced RESTORE has no deadline.
     removed_ms: Option<i64>,
     deadline_ms: Option<i64>,
     /// What makes the name of its notice unique.
     notice: String,
+    /// Some of the removed files that were lost already. It repairs the commits that added those, and undoes all others.
+    #[serde(default)]
+    lost: Vec<String>,
 }
 
 impl Restoration {
-    /// `retention` is the table's, unless the user vouches that no VACUUM is running.
+    /// `retention` is the table's, unless the user vouches that no other program's VACUUM is running.
     pub async fn new(log: &Log, newest: &Version, wanted: &Version, retention: Option<TimeDelta>) -> Result<Self> {
         let (mut removed, mut restored) = (log.files(newest).await?, log.replay_files(wanted, true).await?);
         let key = |file: &LiveFile| json!([file.path, file.deletion_vector]).to_string();
@@ -56,7 +61,15 @@ impl Restoration {
         if let Some(lost) = look_for(log, &needed).await?.0.first() {
             return refuse(format!("its file {} is gone, as after a VACUUM", lost.path));
         }
-        let removed_ms = if retention.is_some() { first_removal(log, newest, &restored).await? } else { None };
+        let removed_ms = first_removal(log, newest, &restored).await?;
+        let leaving: Vec<_> = removed
+            .iter()
+            .filter(|file| job_of(&file.path).is_some() && !is_elsewhere(&file.path))
+            .map(WrittenFile::of)
+            .collect();
+        // One file of each job is enough to tell that its commit was broken.
+        let lost = look_for(log, &leaving).await?.0.into_iter().unique_by(|file| job_of(&file.path));
+        let lost = lost.map(|file| file.path.clone()).collect();
         // The last seventh, which is usually a day, allows for wrong clocks and for a commit that is slow to land.
         let deadline_ms =
             removed_ms.zip(retention).map(|(ms, kept)| ms.saturating_add(kept.num_milliseconds() / 7 * 6));
@@ -75,22 +88,31 @@ impl Restoration {
             removed_ms,
             deadline_ms,
             notice: uuid::Uuid::new_v4().to_string(),
+            lost,
         })
     }
 
     /// Makes later VACUUMs spare the files, and fails if an earlier one may be deleting them.
     pub async fn give_notice(&self, log: &Log) -> Result<()> {
-        let cleared_ms = notices::give_for_restore(log, &self.notice, self.paths().collect()).await?;
-        if self.removed_ms.zip(cleared_ms).is_some_and(|(removed, cleared)| removed <= cleared) {
-            self.withdraw_notice(log).await;
-            return Err(Error::about(&log.location, format!("version {} cannot be restored: {EXPIRED}", self.version)));
-        }
-        Ok(())
+        let Some(removed_ms) = self.removed_ms else { return Ok(()) };
+        let why = match notices::give_for_restore(log, &self.notice, self.paths().collect(), removed_ms).await? {
+            Threat::Deleting(notice) => {
+                format!("a VACUUM may be deleting its files; let that end or, if it was killed, delete /{notice}")
+            }
+            Threat::Announced if self.deadline_ms.is_some() => EXPIRED.into(),
+            Threat::Announced | Threat::None => return Ok(()),
+        };
+        Err(Error::about(&log.location, format!("version {} cannot be restored: {why}", self.version)))
     }
 
     /// It must not be able to commit any more.
-    pub async fn withdraw_notice(&self, log: &Log) {
+    pub async fn withdraw_notice(&self, log: &Log) -> Result<()> {
         notices::withdraw_for_restore(log, &self.notice).await
+    }
+
+    /// The files that a RESTORE of ours found lost, by their paths. Other programs' do not tell.
+    pub(super) fn lost_before(commit: &Commit) -> Option<Vec<String>> {
+        serde_json::from_str(commit.parameters[LOST_FILES].as_str()?).ok()
     }
 
     /// The files that it brings back, as the log spells them.
@@ -99,10 +121,9 @@ impl Restoration {
     }
 
     pub fn as_change<'a>(&'a self, empty: Change<'a>) -> Change<'a> {
-        let (parameters, read_version) = (json!({"version": self.version.to_string()}), Some(&self.read));
         Change {
-            parameters,
-            read_version,
+            parameters: json!({"version": self.version.to_string(), LOST_FILES: json!(self.lost).to_string()}),
+            read_version: Some(&self.read),
             rewritten: &self.removed,
             restored: &self.restored,
             deadline_ms: self.deadline_ms,

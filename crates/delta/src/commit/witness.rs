@@ -23,16 +23,14 @@ use serde_json::{Value, json};
 use url::Url;
 
 use super::site::Gates;
-use super::{Reading, Side, Standing, WrittenFile};
-use crate::log::{Commit, LOG_FOLDER, Log, Version};
+use super::{Reading, Restoration, Side, Standing, WrittenFile};
+use crate::log::{Commit, LOG_FOLDER, Log, Version, job_of};
 use crate::{Error, Result};
 
 pub(super) const JOB_TAG: &str = "reweaveJob";
 const PREFIX: &str = "reweave/";
 /// An earlier release put this in place of the hash when it took a commit back, and failed the job.
 const UNDONE: i64 = -1;
-/// These strike a lost file from the log, which does not bring its rows back.
-const REPAIRS: [&str; 2] = ["FSCK", "RESTORE"];
 const FILES_CHECKED_AT_ONCE: usize = 64;
 const LOOKS: u32 = 8;
 /// A commit of ours begins with this action, which names its job.
@@ -164,15 +162,25 @@ async fn lost_file(log: &Log, version: u64, files: &[WrittenFile]) -> Result<Opt
     }
     let read = |later| async move { log.sound_commit_at(later, &log.new_cache()).await };
     let mut commits = stream::iter(version + 1..=newest.snapshot.version()).map(read).buffered(4);
-    while !lost.is_empty()
+    // A repair strikes a lost file from the log, which does not bring its rows back. Another program's RESTORE does not say
+    // whether it is one, and counts as one unless a VACUUM follows it.
+    let mut in_doubt = None;
+    while (!lost.is_empty() || in_doubt.is_some())
         && let Some(Some(commit)) = commits.try_next().await?
     {
         let removed = commit.removed.iter().filter_map(|(path, _)| lost.remove(path)).max();
-        if removed.is_some() && commit.operation.is_some_and(|name| REPAIRS.contains(&name.as_str())) {
-            return Ok(removed);
+        match (commit.operation.as_deref().unwrap_or_default(), removed) {
+            ("FSCK", Some(file)) => return Ok(Some(file)),
+            ("RESTORE", Some(file)) => match Restoration::lost_before(&commit) {
+                Some(known) if known.iter().any(|it| job_of(it) == job_of(&file)) => return Ok(Some(file)),
+                Some(_) => {}
+                None => in_doubt = Some(file),
+            },
+            (operation, _) if operation.starts_with("VACUUM") => in_doubt = None,
+            _ => {}
         }
     }
-    Ok(None)
+    Ok(in_doubt)
 }
 
 impl JobIdentity {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use arrow::array::{AsArray, RecordBatch};
 use arrow::compute::cast;
@@ -14,7 +14,6 @@ use delta_kernel::table_configuration::TableConfiguration;
 use deltalake_core::table::normalize_table_url;
 use futures::TryStreamExt;
 use futures::future::BoxFuture;
-use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use parquet::arrow::ProjectionMask;
@@ -25,14 +24,11 @@ use serde_json::json;
 use tokio::task::spawn_blocking;
 
 use super::commit_file::{try_parsing, try_schema};
+use super::retention::{ENDLESS, FILE_RETENTION};
 use super::{LOG_FOLDER, Log, ROWS_AT_ONCE};
 use crate::{Error, Result};
 
-const TOMBSTONE_RETENTION: &str = "delta.deletedFileRetentionDuration";
 const TRANSACTION_RETENTION: &str = "delta.setTransactionRetentionDuration";
-const DAY_SECONDS: u64 = 86_400;
-/// A time of a thousand years stands for one without end.
-const ENDLESS_SECONDS: u64 = 365_000 * DAY_SECONDS;
 /// JSON of this size cannot take much more than 100 MB, and is not worth a process.
 const HARMLESS_JSON_BYTES: usize = 1 << 20;
 const MAX_DECODED_BYTES: usize = 4 << 30;
@@ -50,7 +46,7 @@ static GUARD: OnceLock<Guard> = OnceLock::new();
 impl Log {
     /// Spares later readers the replay of all commits so far. A commit is valid without it, so a failure is only logged.
     pub async fn write_checkpoint(&self) -> Result<()> {
-        self.in_turn(|| self.try_checkpoint())
+        self.in_turn(|| self.try_checkpoint(None))
             .await
             .inspect_err(|error| tracing::warn!("cannot write a checkpoint: {error}"))
     }
@@ -94,24 +90,20 @@ impl Log {
         Ok(false)
     }
 
-    async fn try_checkpoint(&self) -> Result<()> {
-        let (engine, root) = (self.engine(), normalize_table_url(&self.location));
-        let load = {
-            let (engine, root) = (engine.clone(), root.clone());
-            spawn_blocking(move || Snapshot::builder_for(root).build(&*engine))
-        };
-        let snapshot = load.await.map_err(|error| self.explain(error))?.map_err(|error| self.explain(error))?;
+    /// Writes that of this version, or else of the newest.
+    pub(super) async fn try_checkpoint(&self, version: Option<u64>) -> Result<()> {
+        let loaded = self.try_load(version, false).await?.ok_or_else(|| Error::about(&self.location, "it is gone"))?;
+        let (engine, root) = (self.log_store(loaded.cache.clone()).engine(None), normalize_table_url(&self.location));
+        let snapshot = loaded.snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
         let commit = self.store.head(&self.commit_path(snapshot.version())).await.map_err(|it| self.explain(it))?;
         let clock_lead = SystemTime::from(commit.last_modified).elapsed().unwrap_or_default();
 
         // The kernel drops the tombstones and transactions that it takes to be old, but it misreads most of Spark's ways
         // to spell a time, and trusts this machine's clock. So it is shown other properties than those that it copies.
         let mut metadata = json!(snapshot.table_configuration().metadata());
-        let kept_for = metadata["configuration"][TOMBSTONE_RETENTION].as_str().unwrap_or("7 days");
-        let seconds = seconds_in(kept_for).unwrap_or(u64::MAX).min(ENDLESS_SECONDS);
-        let seconds = (Duration::from_secs(seconds) + clock_lead).as_secs();
-        metadata["configuration"][TOMBSTONE_RETENTION] = json!(format!("interval {seconds} seconds"));
-        metadata["configuration"][TRANSACTION_RETENTION] = json!(format!("interval {ENDLESS_SECONDS} seconds"));
+        let seconds = loaded.header.file_retention().unwrap_or(ENDLESS).num_seconds() + clock_lead.as_secs() as i64;
+        metadata["configuration"][FILE_RETENTION] = json!(format!("interval {seconds} seconds"));
+        metadata["configuration"][TRANSACTION_RETENTION] = json!(format!("interval {} seconds", ENDLESS.num_seconds()));
         let write = move || {
             let (metadata, protocol) = (serde_json::from_value(metadata)?, snapshot.table_configuration().protocol());
             let table = TableConfiguration::try_new(metadata, protocol.clone(), root, snapshot.version())?;
@@ -139,18 +131,6 @@ fn has_transaction_in_parquet(file: Bytes, app_id: &str) -> Result<bool, ArrowEr
         }
     }
     Ok(false)
-}
-
-/// Reads a time such as `30 days` or `INTERVAL 1 WEEK 2 HOURS`.
-fn seconds_in(interval: &str) -> Option<u64> {
-    let interval = interval.trim().to_lowercase();
-    let words = interval.strip_prefix("interval").unwrap_or(&interval).split_whitespace().collect_vec();
-    let (pairs @ [_, ..], []) = words.as_chunks::<2>() else { return None };
-    pairs.iter().try_fold(0_u64, |total, [number, unit]| {
-        let units = [("second", 1), ("minute", 60), ("hour", 3600), ("day", DAY_SECONDS), ("week", 7 * DAY_SECONDS)];
-        let (_, seconds) = units.into_iter().find(|(name, _)| *name == unit.trim_end_matches('s'))?;
-        total.checked_add(number.parse::<u64>().ok()?.checked_mul(seconds)?)
-    })
 }
 
 /// From now on, this process decodes no checkpoint and no large commit that `guard` has not passed.

@@ -15,12 +15,16 @@ use crate::{Error, Result};
 #[derive(Default)]
 pub struct Commit {
     pub operation: Option<String>,
+    /// Its `operationParameters`.
+    pub parameters: Value,
     /// Whether it says that it appends without having read the table. Some writers give only their mode.
     pub is_blind_append: bool,
     /// The `appId` of each `txn` action.
     pub transactions: Vec<String>,
     pub removed: Vec<(String, bool)>,
     pub added: Vec<(LiveFile, bool)>,
+    /// The files of its change feed.
+    pub feed: Vec<String>,
     /// The new text of each [entry](super::Entries) that it changes, or none if it removes it.
     pub entries: Vec<(String, Option<String>)>,
     pub protocol: Option<Protocol>,
@@ -39,18 +43,24 @@ impl Commit {
             bytes += VALUE_BYTES + text.len();
             Some(text.to_owned())
         };
-        if let Some(info) = take("commitInfo") {
+        let info = take("commitInfo");
+        if let Some(info) = &info {
             self.operation = self.operation.take().or_else(|| text(&info["operation"]));
             let is_append = info["operationParameters"]["mode"] == "Append";
             self.is_blind_append = info["isBlindAppend"].as_bool().unwrap_or(is_append);
         }
         self.transactions.extend(take("txn").and_then(|txn| text(&txn["appId"])));
+        self.feed.extend(take("cdc").and_then(|file| text(&file["path"])));
         if let Some(remove) = take("remove") {
             self.removed.extend(text(&remove["path"]).map(|path| (path, remove["dataChange"] != false)));
         }
         if let Some(entry) = take("domainMetadata") {
             let kept = text(&entry["configuration"]).filter(|_| entry["removed"] != true);
             self.entries.extend(text(&entry["domain"]).map(|key| (key, kept)));
+        }
+        if let Some(info) = info {
+            self.parameters = info["operationParameters"].clone();
+            bytes += weigh(&self.parameters);
         }
         if let Some(add) = take("add") {
             bytes += FILE_BYTES

@@ -1,5 +1,8 @@
 //! The features that a table's protocol may ask of its writers.
 
+use delta_kernel::table_configuration::TableConfiguration;
+use serde_json::{from_value, json};
+
 use super::{Header, Protocol};
 
 pub const WITHOUT_ZONE: &str = "timestampNtz";
@@ -28,6 +31,15 @@ const HARMLESS_FEATURES: [&str; 8] = [
 ];
 
 impl Header {
+    /// Makes the checks that a reader will make. A version that failed them would close the table to all.
+    pub fn check_readable(&self) -> Result<(), String> {
+        let check = || {
+            let (metadata, protocol) = (from_value(self.metadata.clone())?, from_value(json!(self.protocol))?);
+            TableConfiguration::try_new(metadata, protocol, "memory:///".parse()?, 0)
+        };
+        check().map(drop).map_err(|error| format!("it could not be read after this write: {error}"))
+    }
+
     /// Names a feature that may ask something of every commit, even of one that changes no row.
     pub fn unknown_feature(&self) -> Option<&str> {
         let is_known =
@@ -45,7 +57,8 @@ impl Protocol {
     pub fn require(&mut self, feature: &str) {
         let implied = LEGACY_FEATURES.iter().filter(|(since, _)| *since <= self.min_writer_version);
         let writers = self.writer_features.get_or_insert_with(|| implied.map(|(_, name)| name.to_string()).collect());
-        let maps_columns = (self.min_reader_version == 2).then(|| "columnMapping".to_owned());
+        // Readers may list only what writers do, even if the old reader version stood for more.
+        let maps_columns = writers.iter().find(|name| *name == "columnMapping").cloned();
         let readers = self.reader_features.get_or_insert_with(|| maps_columns.into_iter().collect());
         for features in [writers, readers] {
             if !features.iter().any(|known| known == feature) {

@@ -1,52 +1,64 @@
-//! What a log tells of its table's past: who made each version, and which files those versions had.
+//! What a log tells of its table's past: which files its versions had.
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
 use delta_kernel::engine::arrow_data::EngineDataArrowExt;
 use delta_kernel::schema::{DataType, StructField, StructType};
 use futures::{StreamExt, TryStreamExt, stream};
-use itertools::Itertools;
 use object_store::ObjectMeta;
-use reweave_storage::get_if_present;
-use serde_json::Value;
 
-use super::{Log, Version};
+use super::{COMMITS_READ_AT_ONCE, Log, Version};
 use crate::{Error, Result};
 
-const COMMITS_READ_AT_ONCE: usize = 8;
+/// All files that a log still knows of, as it spells them. One that was brought back is in both lists.
+#[derive(Default)]
+pub(super) struct LoggedFiles {
+    /// Those of every version from some time on.
+    pub needed: Vec<String>,
+    /// Those that had left the table by then.
+    pub former: Vec<String>,
+}
 
 impl Log {
-    /// The newest commits that are still there, from the last one back: the version, its time, and its `commitInfo`.
-    pub async fn history(&self, limit: usize) -> Result<Vec<(u64, i64, Value)>> {
-        let read = async |(version, file): (u64, ObjectMeta)| {
-            let Some(bytes) = get_if_present(&self.store, &file.location).await? else { return Ok(None) };
-            let mut actions = serde_json::Deserializer::from_slice(&bytes).into_iter::<Value>().map_while(Result::ok);
-            let info = actions.find_map(|mut action| action.get_mut("commitInfo").map(Value::take)).unwrap_or_default();
-            // This is the time by which an older version is chosen.
-            let time = info["inCommitTimestamp"].as_i64().unwrap_or(file.last_modified.timestamp_millis());
-            Ok::<_, object_store::Error>(Some((version, time, info)))
+    pub(super) async fn files_since(&self, newest: &Version, time_ms: i64) -> Result<LoggedFiles> {
+        let mut files = LoggedFiles::default();
+        for (path, time) in self.removals(newest).await? {
+            if time.is_none_or(|it| it > time_ms) { &mut files.needed } else { &mut files.former }.push(path);
+        }
+        files.needed.extend(self.replay_files(newest, false).await?.into_iter().map(|file| file.path));
+        // A checkpoint has forgotten what was removed before the table's own retention, and never had the change feed.
+        let read = |(version, file): (u64, ObjectMeta)| async move {
+            let (cache, is_recent) = (self.new_cache(), file.last_modified.timestamp_millis() > time_ms);
+            let commit = match is_recent {
+                true => self.commit_at(version, &cache).await?,
+                false => self.sound_commit_at(version, &cache).await?,
+            };
+            Ok::<_, Error>((commit.unwrap_or_default(), is_recent))
         };
-        let commits = self.commits().await?.into_iter().sorted_by_key(|(version, _)| *version).rev().take(limit);
-        let history =
-            stream::iter(commits.map(read).collect_vec()).buffered(COMMITS_READ_AT_ONCE).try_collect::<Vec<_>>();
-        Ok(history.await.map_err(|error| self.explain(error))?.into_iter().flatten().collect())
-    }
-
-    /// The files of every version from that time on, as the log spells them.
-    pub async fn paths_in_use_since(&self, newest: &Version, time_ms: i64) -> Result<Vec<String>> {
-        let recent = self.removals(newest).await?.into_iter().filter(|(_, time)| time.is_none_or(|it| it > time_ms));
-        let mut paths = recent.map(|(path, _)| path).collect_vec();
-        paths.extend(self.replay_files(newest, false).await?.into_iter().map(|file| file.path));
-        // A checkpoint has forgotten what was removed before the table's own retention.
-        for (version, file) in self.commits().await? {
-            if file.last_modified.timestamp_millis() > time_ms
-                && let Some(commit) = self.commit_at(version, &self.new_cache()).await?
-            {
-                paths.extend(commit.removed.into_iter().map(|(path, _)| path));
-                paths.extend(commit.added.into_iter().map(|(file, _)| file.path));
+        let mut commits = stream::iter(self.commits().await?).map(read).buffered(COMMITS_READ_AT_ONCE);
+        while let Some((commit, is_recent)) = commits.try_next().await? {
+            let paths = commit.removed.into_iter().map(|(path, _)| path).chain(commit.feed);
+            if is_recent {
+                files.needed.extend(paths.chain(commit.added.into_iter().map(|(file, _)| file.path)));
+            } else {
+                files.former.extend(paths);
             }
         }
-        Ok(paths)
+        Ok(files)
+    }
+
+    /// Whether a version that can still be read had this table id, and a later one replaced its metadata.
+    pub(crate) async fn has_had_id(&self, id: &str) -> Result<bool> {
+        for (version, _) in self.commits().await?.into_iter().rev().take_while(|(version, _)| *version > 0) {
+            if self.sound_commit_at(version, &self.new_cache()).await?.is_some_and(|it| it.metadata.is_some()) {
+                match self.load(Some(version - 1)).await {
+                    Ok(Some(before)) if before.snapshot.metadata().id() == id => return Ok(true),
+                    Ok(_) | Err(Error::Data(_)) => {}
+                    Err(error) => return Err(error),
+                }
+            }
+        }
+        Ok(false)
     }
 
     /// Each removal of a file that the log remembers, with its time if the writer gave one.

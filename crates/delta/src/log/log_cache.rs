@@ -4,7 +4,7 @@
 //! limit protects the coordinator, which replays the log of a table that it commits to. The library chooses which files
 //! it needs, so they are counted here and not in a listing.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
@@ -23,6 +23,7 @@ use super::{Decoding, LOG_FOLDER, Replay};
 use crate::{Error, Result};
 
 pub const MAX_BYTES: u64 = 1 << 30;
+const HINT: &str = "_last_checkpoint";
 
 type Listing = BoxStream<'static, object_store::Result<ObjectMeta>>;
 
@@ -35,12 +36,13 @@ pub struct LogCache {
     replay: Option<Arc<Replay>>,
     /// A listing that was begun before the library asked for it, and the name after which it starts.
     early_listing: Mutex<Option<(Path, RemoteHandle<Listing>)>>,
+    hides_hint: AtomicBool,
 }
 
 impl LogCache {
     pub fn new(location: Url, root: Path, store: Arc<dyn ObjectStore>, replay: Option<Arc<Replay>>) -> LogCache {
-        let (files, bytes, early_listing) = Default::default();
-        LogCache { location, root, store, files, bytes, replay, early_listing }
+        let (files, bytes, early_listing, hides_hint) = Default::default();
+        LogCache { location, root, store, files, bytes, replay, early_listing, hides_hint }
     }
 
     /// A cache with a limit of its own, which need not download again what this one has.
@@ -57,6 +59,17 @@ impl LogCache {
         let (request, listing) = begun.map(|(first, rest)| stream::iter(first).chain(rest).boxed()).remote_handle();
         tokio::spawn(request);
         *self.early_listing.lock().expect("nobody panics with this lock") = Some((start, listing));
+    }
+
+    /// The version in `_last_checkpoint`, if the library has read that.
+    pub(super) async fn hinted_version(&self) -> Option<u64> {
+        let hint = self.files.get(&self.root.clone().join(LOG_FOLDER).join(HINT)).await.ok()?.bytes().await.ok()?;
+        serde_json::from_slice::<serde_json::Value>(&hint).ok()?["version"].as_u64()
+    }
+
+    /// Has the library list the whole log, as if there were no `_last_checkpoint`.
+    pub(super) fn hide_hint(&self) {
+        self.hides_hint.store(true, Ordering::Relaxed);
     }
 
     /// Counts memory that the replay takes, and may wait for its turn.
@@ -138,6 +151,9 @@ impl std::fmt::Display for LogCache {
 impl ObjectStore for LogCache {
     async fn get_opts(&self, path: &Path, options: GetOptions) -> object_store::Result<GetResult> {
         let path = &self.meant_by(path);
+        if path.filename() == Some(HINT) && self.hides_hint.load(Ordering::Relaxed) {
+            return Err(object_store::Error::NotFound { path: path.to_string(), source: "it is stale".into() });
+        }
         if options.head {
             return self.store.get_opts(path, options).await;
         }

@@ -2,11 +2,16 @@
 
 mod checkpoint;
 mod commit_file;
+mod deletion;
+mod expiry;
 mod features;
 mod history;
 mod log_cache;
 mod no_http;
+mod retention;
+mod times;
 mod turn;
+mod vacuum;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -19,6 +24,7 @@ use deltalake_core::DeltaTableError;
 use deltalake_core::kernel::Snapshot;
 use deltalake_core::logstore::{LogStoreRef, StorageConfig, default_logstore};
 use futures::TryStreamExt;
+use itertools::Itertools;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
@@ -36,7 +42,9 @@ pub use features::WITHOUT_ZONE;
 use log_cache::LogCache;
 pub use log_cache::MAX_BYTES as MAX_REPLAY_BYTES;
 use no_http::NoHttp;
+pub use retention::LOG_RETENTION;
 pub use turn::Replay;
+pub use vacuum::{FilesInUse, Vacuum, job_of, name_in};
 
 pub const LOG_FOLDER: &str = "_delta_log";
 /// About what a pinned table keeps for each file, besides the text of its entry.
@@ -51,6 +59,7 @@ const MAX_STATISTICS_BYTES: usize = 256 << 20;
 const ROWS_AT_ONCE: usize = 1000;
 /// How often the newest version of a table is sought while other writers keep changing its log.
 const LOAD_TRIES: u32 = 8;
+const COMMITS_READ_AT_ONCE: usize = 8;
 
 /// The `configuration` of each `domainMetadata` action, by its domain.
 pub type Entries = BTreeMap<String, String>;
@@ -180,14 +189,18 @@ impl Log {
         Error::about(&self.location, format!("its log is damaged: the file of version {version} is empty"))
     }
 
-    /// The commits that are still there, with their versions.
+    /// The commits that are still there, with their versions, in order.
     pub async fn commits(&self) -> Result<Vec<(u64, ObjectMeta)>> {
         let listing = self.store.list(Some(&self.root.clone().join(LOG_FOLDER)));
         let files: Vec<ObjectMeta> = listing.try_collect().await.map_err(|error| self.explain(error))?;
         let version_of = |path: &Path| {
             path.filename()?.strip_suffix(".json")?.parse().ok().filter(|&version| self.commit_path(version) == *path)
         };
-        Ok(files.into_iter().filter_map(|file| Some((version_of(&file.location)?, file))).collect())
+        Ok(files
+            .into_iter()
+            .filter_map(|file| Some((version_of(&file.location)?, file)))
+            .sorted_by_key(|it| it.0)
+            .collect())
     }
 
     /// Loads that version, or else the newest. Returns `None` if there is no table.
@@ -207,17 +220,27 @@ impl Log {
         {
             return Ok(None);
         }
-        let (mut wanted, mut tries) = (version, 0);
+        let (mut wanted, mut tries, mut takes_hint) = (version, 0, true);
         let (snapshot, cache) = loop {
             let cache = self.new_cache();
             if is_young && wanted.is_none() && self.folder().is_none() {
                 cache.list_early();
             }
+            if !takes_hint {
+                cache.hide_hint();
+            }
             let error = match Snapshot::try_new(&*self.log_store(cache.clone()), wanted).await {
                 Ok(snapshot) => break (snapshot, cache),
                 Err(DeltaTableError::NotATable(_)) if wanted.is_none() => return Ok(None),
+                Err(DeltaTableError::NotATable(_)) if let Some(version) = version => {
+                    Error::about(&self.location, format!("its log no longer has version {version}, as after a VACUUM"))
+                }
                 Err(error) => self.explain(error),
             };
+            if takes_hint && !error.is_transient() && self.is_hint_stale(&cache).await? {
+                takes_hint = false;
+                continue;
+            }
             tries += 1;
             if version.is_some() || error.is_transient() || tries == LOAD_TRIES {
                 return Err(error);
@@ -230,16 +253,32 @@ impl Log {
             }
             wanted = listed;
         };
-        if let Ok(scan) = snapshot.scan_builder().build()
-            && let Some(empty) =
-                scan.snapshot().log_segment().listed.ascending_commit_files.iter().find(|it| it.location.size == 0)
-        {
-            return Err(self.empty_commit(empty.version));
+        if let Ok(scan) = snapshot.scan_builder().build() {
+            let segment = scan.snapshot().log_segment();
+            let commits = &segment.listed.ascending_commit_files;
+            if let Some(empty) = commits.iter().find(|it| it.location.size == 0) {
+                return Err(self.empty_commit(empty.version));
+            }
+            // The library would replay the commits that are left, as if the table had begun with them.
+            if let Some(first) = commits.first().filter(|it| it.version > 0 && segment.checkpoint_version.is_none()) {
+                let (wanted, first) = (snapshot.version(), first.version);
+                let problem =
+                    format!("version {wanted} cannot be read: its log has nothing from before version {first}");
+                return Err(Error::about(&self.location, problem));
+            }
         }
         let protocol = serde_json::to_value(snapshot.protocol()).and_then(serde_json::from_value);
         let protocol = protocol.map_err(|error| self.explain(error))?;
         let metadata = serde_json::to_value(snapshot.metadata()).map_err(|error| self.explain(error))?;
         Ok(Some(Version { snapshot, header: Header { protocol, metadata }, cache }))
+    }
+
+    /// Whether `_last_checkpoint` names a checkpoint that is not there, though the commits reach that far. A log that ends
+    /// before it has lost its newest versions, and must not pass for whole.
+    async fn is_hint_stale(&self, cache: &LogCache) -> Result<bool> {
+        let Some(hinted) = cache.hinted_version().await else { return Ok(false) };
+        let (commits, checkpoints) = tokio::try_join!(self.commits(), self.checkpoints())?;
+        Ok(!checkpoints.contains_key(&hinted) && commits.last().is_some_and(|(newest, _)| *newest >= hinted))
     }
 
     pub async fn files(&self, version: &Version) -> Result<Vec<LiveFile>> {

@@ -5,13 +5,13 @@
 
 use std::collections::HashSet;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::ObjectMeta;
-use reweave_storage::{Access, DATA_DRAFT_PREFIX, Stores, url_of};
+use reweave_storage::{Access, Stores, url_of};
 
 use super::{Destination, WrittenFile};
 use crate::delta::{LOG_FOLDER, Log};
+pub(super) use crate::delta::{job_of, name_in};
 use crate::{Result, partitions};
 
 impl Destination {
@@ -23,10 +23,8 @@ impl Destination {
         }
         let committed: HashSet<String> = committed.iter().map(|file| name_in(&file.path)).collect();
         let is_spare = |path: &str| job_of(path) == Some(&job) && !committed.contains(&name_in(path));
-        let files = log.store.list(Some(&log.root)).try_filter(|file| {
-            std::future::ready(is_spare(file.location.as_ref()) && self.is_where_jobs_write(&log, file))
-        });
-        let files: Vec<ObjectMeta> = files.try_collect().await.map_err(|error| log.explain(error))?;
+        let mut files = log.own_files(stores).await?;
+        files.retain(|file| is_spare(file.location.as_ref()) && self.is_where_jobs_write(&log, file));
         if files.is_empty() {
             return Ok(0);
         }
@@ -37,7 +35,7 @@ impl Destination {
             return Ok(0);
         }
         let count = files.len();
-        delete(&log, files).await.map(|()| count)
+        log.delete_all(files.into_iter().map(|file| file.location).collect()).await.map(|()| count)
     }
 
     /// Deletes the half-written commits that killed coordinators left beside the log, which a VACUUM would never look at.
@@ -58,31 +56,8 @@ impl Destination {
     }
 }
 
-pub(super) async fn delete(log: &Log, files: Vec<ObjectMeta>) -> Result<()> {
-    let mut deletions = log.store.delete_stream(stream::iter(files).map(|file| Ok(file.location)).boxed());
-    while let Some(deletion) = deletions.next().await {
-        match deletion {
-            Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
-            Err(error) => return Err(log.explain(error)),
-        }
-    }
-    Ok(())
-}
-
-/// Files are told apart by their names alone, and in any case, since links and mounts can spell a path in many ways.
-pub(super) fn name_in(path: &str) -> String {
-    path.rsplit('/').next().unwrap_or_default().to_lowercase()
-}
-
 pub(super) fn file_name(job_tag: &str, attempt_tag: &str, number: usize) -> String {
     format!("reweave.{}.{}.{number}.parquet", escape(job_tag), escape(attempt_tag))
-}
-
-/// The escaped tag of the job that wrote a file, or the temporary file of an unfinished write.
-pub(super) fn job_of(path: &str) -> Option<&str> {
-    let name = path.rsplit('/').next()?.trim_start_matches(DATA_DRAFT_PREFIX).trim_start_matches('.');
-    let (job, rest) = name.strip_prefix("reweave.")?.split_once('.')?;
-    (rest.ends_with(".parquet") || rest.contains(".parquet.") && rest.ends_with(".tmp")).then_some(job)
 }
 
 /// A tag without dots, so that no job's files can be taken for another's.

@@ -46,7 +46,8 @@ pub(super) fn after_write(
     };
     match unsupported_feature(&header, options.mode) {
         Some(feature) => Err(format!("this Delta table uses {feature}, so Reweave cannot write it in this way")),
-        None => Ok(header),
+        None if table.is_some_and(|it| it.protocol == header.protocol && it.metadata == header.metadata) => Ok(header),
+        None => header.check_readable().map(|()| header),
     }
 }
 

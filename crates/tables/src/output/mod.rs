@@ -37,7 +37,6 @@ pub use named::{CATALOG_COLUMN, Columns};
 pub use options::WriteOptions;
 pub use schema::cast_exactly;
 pub use statement::{Clause, Verb, Work, check_assignment};
-pub use upkeep::FilesInUse;
 pub use write::{full_file_bytes, write};
 
 use crate::delta::{LOG_FOLDER, Log, PinnedVersion};

@@ -8,8 +8,8 @@ use serde_json::json;
 
 use super::options::Mode;
 use super::schema::is_same_kind;
-use super::{Destination, WriteOptions};
-use crate::delta::{Header, LiveFile};
+use super::{Destination, Run, WriteOptions};
+use crate::delta::{Header, LiveFile, Vacuum};
 use crate::types::plain;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,10 +29,7 @@ pub enum Work {
     /// clauses, and the values that the clauses assign.
     Edit(Vec<Clause>),
     Compact,
-    /// Deletes the files that no version has needed since this time.
-    Vacuum {
-        before_ms: i64,
-    },
+    Vacuum(Vacuum),
     Restore(Box<Restoration>),
 }
 
@@ -69,8 +66,18 @@ pub fn check_assignment(column: &Field, from: &DataType) -> Result<(), String> {
 }
 
 impl Destination {
-    pub fn is_vacuum(&self) -> bool {
-        matches!(self.work(), Some(Work::Vacuum { .. }))
+    pub fn vacuum(&self) -> Option<&Vacuum> {
+        if let Some(Work::Vacuum(vacuum)) = self.work() { Some(vacuum) } else { None }
+    }
+
+    /// The same run, with this as its work.
+    pub fn with_vacuum(&self, vacuum: Vacuum) -> Destination {
+        let mut table = self.clone();
+        table.set_work(Work::Vacuum(vacuum));
+        if let Run::Named(number, _) = &mut table.run {
+            *number = self.site().run;
+        }
+        table
     }
 
     pub fn restoration(&self) -> Option<&Restoration> {
@@ -93,6 +100,7 @@ impl Destination {
             Change { operation, parameters: json!({}), replaces_partitions: false, rewritten, effect, ..append };
         match self.work() {
             Some(Work::Restore(restoration)) => restoration.as_change(change),
+            Some(Work::Vacuum(vacuum)) => Change { parameters: vacuum.parameters(), ..change },
             _ => change,
         }
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, RecordBatch, new_null_array};
 use arrow::compute::interleave_record_batch;
-use arrow::datatypes::{Schema, SchemaRef};
+use arrow::datatypes::{DataType, Schema, SchemaRef};
 use arrow::error::ArrowError;
 use arrow::row::{RowConverter, SortField};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
@@ -33,6 +33,7 @@ use super::header::DECLARED_TYPE;
 use super::schema::{cast_exactly, check_lengths};
 use super::statistics::Statistics;
 use super::{Destination, WrittenFile};
+use crate::delta::LiveFile;
 use crate::scan::BATCH_ROWS;
 use crate::types::{bytes_of, find};
 use crate::{Error, partitions};
@@ -102,6 +103,33 @@ pub async fn write(
     writer.close()?;
     writer.await_uploads(0).await?;
     Ok(writer.files)
+}
+
+impl Destination {
+    /// Spells the instants among the partition values of new files as those files did that they were made of. To Spark, one
+    /// without a zone is in its own zone, so our `Z` would move the rows. `rewritten` has those files' entries in the log.
+    pub fn keep_spellings(&self, written: &mut [WrittenFile], rewritten: &[String]) -> Result<()> {
+        let sources = rewritten.iter().filter_map(|entry| serde_json::from_str::<LiveFile>(entry).ok()).collect_vec();
+        for (column, name) in self.partition_by.iter().enumerate() {
+            let data_type @ DataType::Timestamp(_, Some(_)) = self.schema.field_with_name(name)?.data_type() else {
+                continue;
+            };
+            let texts = sources.iter().filter_map(|file| file.partition_value(name)).unique().map(Some).collect_vec();
+            let instants = RecordBatch::try_from_iter([(name, partitions::parse(&texts, data_type)?)])?;
+            let mut spellings = HashMap::new();
+            for (row, text) in texts.into_iter().enumerate() {
+                let ours = partition_value(&instants, 0, row)?;
+                let has_zone = |text: &str| text.contains(['Z', '+']) || text.matches('-').count() > 2;
+                spellings.entry(ours).or_insert_with(Vec::new).push(text.filter(|text| !has_zone(text)));
+            }
+            for value in written.iter_mut().map(|file| &mut file.partition_values[column]) {
+                if let Some(theirs) = spellings.get(value).filter(|theirs| theirs.iter().all(Option::is_some)) {
+                    value.clone_from(&theirs[0]);
+                }
+            }
+        }
+        Ok(())
+    }
 }
 
 /// The rows in the table's columns and types, if they keep its rules.

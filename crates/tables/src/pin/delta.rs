@@ -5,12 +5,10 @@ use std::collections::{BTreeMap, HashMap};
 use arrow::compute::kernels::cast_utils::string_to_datetime;
 use arrow::datatypes::{DataType, Field};
 use chrono::Utc;
-use delta_kernel::history_manager::{HistoryCommitType, latest_version_as_of};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use reweave_functions::lookalikes::stored::noted_in;
 use reweave_storage::{Access, Stores, is_transient, list_folder, url_of};
-use tokio::task::spawn_blocking;
 use url::Url;
 
 use super::moment::{Moment, pinned};
@@ -179,16 +177,11 @@ pub(crate) async fn chosen_version(
         Some((_, value)) => {
             let time = string_to_datetime(&Utc, value)
                 .map_err(|_| bad_option("'timestamp' must be a time such as '2027-01-04T06:00:00Z'"))?;
-            // deltalake's own search answers a time before the first commit with that commit.
-            let snapshot =
-                newest.snapshot.scan_builder().build().map_err(|error| log.explain(error))?.snapshot().clone();
-            let (engine, time) = (log.engine(), time.timestamp_millis());
-            let search = move || latest_version_as_of(&snapshot, &*engine, time, HistoryCommitType::Recreatable);
-            let found = spawn_blocking(search).await.map_err(|error| log.explain(error))?;
-            found.map(|commit| Some(commit.version)).map_err(|error| match log.explain(error) {
-                Error::Data(problem) => Error::Data(format!("{problem}; so there is no version as of {value}")),
-                other => other,
-            })
+            let too_early = format!("its log begins later, so there is no version as of {value}");
+            log.version_at(time.timestamp_millis())
+                .await?
+                .map(Some)
+                .ok_or_else(|| Error::about(&log.location, too_early))
         }
     }
 }

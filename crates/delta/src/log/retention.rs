@@ -1,0 +1,52 @@
+//! How long a table keeps what it no longer needs. The library misreads most of Spark's ways to spell that, so it is read only here.
+
+use chrono::TimeDelta;
+use itertools::Itertools;
+
+use super::Header;
+
+pub(super) const FILE_RETENTION: &str = "delta.deletedFileRetentionDuration";
+pub const LOG_RETENTION: &str = "delta.logRetentionDuration";
+pub(super) const USUAL_FILE_RETENTION: TimeDelta = TimeDelta::days(7);
+const USUAL_LOG_RETENTION: TimeDelta = TimeDelta::days(30);
+/// A time of a thousand years stands for one without end.
+pub(super) const ENDLESS: TimeDelta = TimeDelta::days(365_000);
+const UNIT_SECONDS: [(&str, f64); 8] = [
+    ("nanosecond", 1e-9),
+    ("microsecond", 1e-6),
+    ("millisecond", 1e-3),
+    ("second", 1.0),
+    ("minute", 60.0),
+    ("hour", 3600.0),
+    ("day", 86_400.0),
+    ("week", 604_800.0),
+];
+
+impl Header {
+    /// How long a file stays once a commit has removed it.
+    pub fn file_retention(&self) -> Result<TimeDelta, String> {
+        let Some(text) = self.property(FILE_RETENTION) else { return Ok(USUAL_FILE_RETENTION) };
+        duration_in(text).ok_or_else(|| format!("its {FILE_RETENTION}, {text}, is no duration"))
+    }
+
+    /// How long a version stays in the log once another has followed it. In any doubt that is for ever.
+    pub(super) fn log_retention(&self) -> TimeDelta {
+        let is_kept = self.property("delta.enableExpiredLogCleanup").is_some_and(|it| !it.eq_ignore_ascii_case("true"));
+        if is_kept || self.protocol.writer_features.iter().flatten().any(|it| it == "checkpointProtection") {
+            return ENDLESS;
+        }
+        self.property(LOG_RETENTION).map_or(Some(USUAL_LOG_RETENTION), duration_in).unwrap_or(ENDLESS)
+    }
+}
+
+/// Reads a time such as `30 days` or `INTERVAL 1 WEEK 2 HOURS`.
+fn duration_in(text: &str) -> Option<TimeDelta> {
+    let text = text.trim().to_lowercase();
+    let words = text.strip_prefix("interval").unwrap_or(&text).split_whitespace().collect_vec();
+    let (pairs @ [_, ..], []) = words.as_chunks::<2>() else { return None };
+    let seconds = pairs.iter().try_fold(0.0, |total, [number, unit]| {
+        let (_, seconds) = UNIT_SECONDS.into_iter().find(|(name, _)| *name == unit.trim_end_matches('s'))?;
+        Some(total + number.parse::<f64>().ok()? * seconds)
+    })?;
+    (seconds >= 0.0).then(|| TimeDelta::milliseconds((seconds * 1000.0).ceil() as i64).min(ENDLESS))
+}

@@ -1,0 +1,241 @@
+//! VACUUM: it commits first, and deletes afterwards. So one that fails has deleted nothing, and its commit says all that anybody
+//! needs in order to finish it, at any time and any number of times.
+//!
+//! Invariant: it deletes only a file that was written before its time, that no version since then has, and that no job of
+//! Reweave's can still commit. Such a job has either committed, or the VACUUM's commit has *abandoned* it. Every commit is
+//! built on all earlier ones, so a job that comes after that finds itself abandoned, and fails. A RESTORE brings back files that
+//! are not its own, and so the two exchange [notices].
+
+use std::collections::{HashMap, HashSet};
+
+use chrono::TimeDelta;
+use itertools::Itertools;
+use object_store::ObjectMeta;
+use object_store::path::Path;
+use percent_encoding::percent_decode_str;
+use reweave_storage::{DATA_DRAFT_PREFIX, Stores, delete_if_present, is_hidden, url_of};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use url::Url;
+
+use super::history::LoggedFiles;
+use super::retention::{ENDLESS, USUAL_FILE_RETENTION};
+use super::{LOG_FOLDER, Log, Version};
+use crate::commit::{SITE_FOLDER, notices};
+use crate::{Error, Result};
+
+/// A job that is not known to be live or to have ended is abandoned only once it has written no file for this long.
+const SILENCE: TimeDelta = TimeDelta::hours(1);
+const CHANGE_FEED_FOLDER: &str = "_change_data";
+/// The one of a commit's `operationParameters` that holds a [`Vacuum`].
+const PARAMETER: &str = "reweaveVacuum";
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Vacuum {
+    /// It deletes the files that no version has needed since this time.
+    pub before_ms: i64,
+    /// When it was prepared.
+    #[serde(default)]
+    planned_ms: Option<i64>,
+    /// The tags of the jobs that it abandons.
+    #[serde(default)]
+    abandoned: Vec<String>,
+}
+
+/// What a coordinator knows of its own jobs.
+#[derive(Default)]
+pub struct FilesInUse {
+    /// What live jobs read, as URLs or as a log spells it.
+    pub inputs: Vec<String>,
+    pub live_tags: HashSet<String>,
+    pub ended_tags: HashSet<String>,
+}
+
+impl Vacuum {
+    /// Where nothing may be deleted this fails, while the statement still can.
+    pub async fn plan(log: &Log, retention: TimeDelta) -> Result<Vacuum> {
+        let now_ms = log.now_ms().await?;
+        let probe = log.root.clone().join(format!(".probe-{}", uuid::Uuid::new_v4()));
+        delete_if_present(&log.store, &probe).await.map_err(|error| log.explain(error))?;
+        let before_ms = now_ms.saturating_sub(retention.num_milliseconds());
+        Ok(Vacuum { before_ms, planned_ms: Some(now_ms), abandoned: Vec::new() })
+    }
+
+    pub fn parameters(&self) -> Value {
+        json!({PARAMETER: json!(self).to_string()})
+    }
+
+    pub fn in_parameters(parameters: &Value) -> Option<Vacuum> {
+        serde_json::from_str(parameters[PARAMETER].as_str()?).ok()
+    }
+
+    /// The ids of the `txn` actions that its commit must have.
+    pub(crate) fn abandonments(&self) -> impl Iterator<Item = String> {
+        self.abandoned.iter().map(|tag| abandonment(tag))
+    }
+
+    /// So long before it was prepared, but no later than its own time.
+    fn time_before(&self, span: TimeDelta) -> i64 {
+        self.planned_ms.unwrap_or(self.before_ms).saturating_sub(span.num_milliseconds()).min(self.before_ms)
+    }
+
+    /// Chooses the jobs to abandon. A wrong choice costs a job or some space, and never a row.
+    pub async fn survey(&self, log: &Log, jobs: &FilesInUse, stores: &Stores) -> Result<Vacuum> {
+        let listing = Listing::new(log, log.own_files(stores).await?);
+        let logged = log.files_since(&newest(log).await?, self.before_ms).await?;
+        let committed = logged.tags();
+        let ours = listing.of_table().filter_map(|file| Some((job_of(file.location.as_ref())?, written_ms(file))));
+        let last_writes: HashMap<&str, i64> = ours.into_grouping_map().max();
+        let is_dead = |(tag, written_ms): &(&str, i64)| {
+            let is_silent = !jobs.live_tags.contains(*tag) && *written_ms <= self.time_before(SILENCE);
+            !committed.contains(tag) && (is_silent || jobs.ended_tags.contains(*tag))
+        };
+        let abandoned = last_writes.into_iter().filter(is_dead).map(|(tag, _)| tag.to_owned()).sorted().collect();
+        Ok(Vacuum { abandoned, ..self.clone() })
+    }
+
+    /// Does the work of a VACUUM that has committed. `jobs` is asked as late as can be.
+    pub async fn finish(
+        &self,
+        log: &Log,
+        jobs: impl Future<Output = Result<FilesInUse>>,
+        stores: &Stores,
+    ) -> Result<()> {
+        let header = newest(log).await?.header;
+        let listing = Listing::new(log, log.own_files(stores).await?);
+        let delete = async {
+            let retention = header.file_retention().unwrap_or(ENDLESS).max(USUAL_FILE_RETENTION);
+            let expired_ms = self.before_ms.saturating_sub(retention.num_milliseconds());
+            let mut wanted = jobs.await?.inputs;
+            wanted.extend(notices::files_being_restored(log, expired_ms).await?);
+            // This comes last, so that a RESTORE which commits meanwhile is seen in the one or the other.
+            let logged = log.files_since(&newest(log).await?, self.before_ms).await?;
+            let spared = listing.place(wanted.iter().chain(&logged.needed).collect()).await;
+            log.delete_all(self.choose(&listing, &logged, &spared)).await?;
+            log.expire_versions(&listing.files, self.time_before(header.log_retention())).await
+        };
+        notices::while_deleting(log, self.before_ms, self.time_before(SILENCE), delete).await
+    }
+
+    fn choose(&self, listing: &Listing, logged: &LoggedFiles, spared: &Spared) -> Vec<Path> {
+        let removed: HashSet<Url> = logged.former.iter().filter_map(|uri| listing.log.resolve(uri).ok()).collect();
+        let mut ended = logged.tags();
+        ended.extend(self.abandoned.iter().map(String::as_str));
+        let is_spare = |file: &&ObjectMeta| {
+            let (url, path) = (listing.url(file), file.location.as_ref());
+            written_ms(file) <= self.before_ms
+                && !spared.files.contains(&url)
+                && !spared.names.contains(&name_in(path))
+                && (removed.contains(&url) || listing.is_data(file) && job_of(path).is_none_or(|it| ended.contains(it)))
+        };
+        listing.of_table().filter(is_spare).map(|file| file.location.clone()).collect()
+    }
+}
+
+impl Log {
+    /// Whether a VACUUM has abandoned the job that wrote this file.
+    pub(crate) async fn has_abandoned(&self, newest: &Version, file: &str) -> Result<bool> {
+        let Some(tag) = job_of(file) else { return Ok(false) };
+        Ok(self.transaction(newest, abandonment(tag)).await?.is_some())
+    }
+}
+
+impl LoggedFiles {
+    /// Those of the jobs that have committed, and so never will again.
+    fn tags(&self) -> HashSet<&str> {
+        self.needed.iter().chain(&self.former).filter_map(|path| job_of(path)).collect()
+    }
+}
+
+/// What is in a table's folder.
+struct Listing<'a> {
+    log: &'a Log,
+    files: Vec<ObjectMeta>,
+    /// The log's folder, ours, and those of other tables within this one.
+    other_folders: Vec<Path>,
+}
+
+#[derive(Default)]
+struct Spared {
+    files: HashSet<Url>,
+    /// Any file with one of these names may be meant.
+    names: HashSet<String>,
+}
+
+impl<'a> Listing<'a> {
+    fn new(log: &'a Log, files: Vec<ObjectMeta>) -> Self {
+        let tables = files.iter().filter_map(|file| file.location.as_ref().split_once(&format!("/{LOG_FOLDER}/")));
+        let inner = tables.map(|(table, _)| table).unique().filter(|table| *table != log.root.as_ref());
+        let own = [LOG_FOLDER, SITE_FOLDER].map(|name| log.root.clone().join(name));
+        let other_folders = inner.filter_map(|table| Path::parse(table).ok()).chain(own).collect();
+        Listing { log, files, other_folders }
+    }
+
+    fn of_table(&self) -> impl Iterator<Item = &ObjectMeta> {
+        self.files.iter().filter(|file| !self.other_folders.iter().any(|it| file.location.prefix_matches(it)))
+    }
+
+    fn url(&self, file: &ObjectMeta) -> Url {
+        url_of(&self.log.location, &file.location)
+    }
+
+    /// Whether a file that the log does not know looks like one that was written for the table.
+    fn is_data(&self, file: &ObjectMeta) -> bool {
+        let names = file.location.prefix_match(&self.log.root).into_iter().flatten().collect_vec();
+        let Some((name, folders)) = names.split_last() else { return false };
+        let (name, is_link) = (name.as_ref(), self.is_link(file));
+        let mut folders = folders.iter().map(AsRef::as_ref).skip_while(|folder| *folder == CHANGE_FEED_FOLDER);
+        (name.ends_with(".parquet") && !is_hidden(name) || job_of(name).is_some())
+            && !folders.any(is_hidden)
+            && !is_link
+    }
+
+    fn is_link(&self, file: &ObjectMeta) -> bool {
+        file.e_tag.is_none() && !self.log.location.has_host()
+    }
+
+    /// Finds the files that these paths mean. One that is not listed just so may lead here by a link, a mount or another spelling.
+    async fn place(&self, uris: Vec<&String>) -> Spared {
+        let listed: HashMap<Url, bool> = self.files.iter().map(|file| (self.url(file), self.is_link(file))).collect();
+        let mut spared = Spared::default();
+        for uri in uris {
+            match self.log.resolve(uri) {
+                Ok(url) if listed.get(&url) == Some(&false) => drop(spared.files.insert(url)),
+                url => {
+                    spared.names.extend([name_in(uri), name_in(&percent_decode_str(uri).decode_utf8_lossy())]);
+                    if let Some(link) =
+                        url.ok().filter(|it| listed.contains_key(it)).and_then(|it| it.to_file_path().ok())
+                        && let Ok(target) = tokio::fs::canonicalize(link).await
+                    {
+                        spared.names.insert(name_in(&target.to_string_lossy()));
+                    }
+                }
+            }
+        }
+        spared
+    }
+}
+
+async fn newest(log: &Log) -> Result<Version> {
+    log.load(None).await?.ok_or_else(|| Error::about(&log.location, "the table is deleted or not mounted"))
+}
+
+fn written_ms(file: &ObjectMeta) -> i64 {
+    file.last_modified.timestamp_millis()
+}
+
+fn abandonment(job_tag: &str) -> String {
+    format!("reweave-abandoned/{job_tag}")
+}
+
+/// A file's name in lower case, which is all that stays the same however links and mounts spell its path.
+pub fn name_in(path: &str) -> String {
+    path.rsplit('/').next().unwrap_or_default().to_lowercase()
+}
+
+/// The escaped tag of the job that wrote a file, or the temporary file of an unfinished write.
+pub fn job_of(path: &str) -> Option<&str> {
+    let name = path.rsplit('/').next()?.trim_start_matches(DATA_DRAFT_PREFIX).trim_start_matches('.');
+    let (job, rest) = name.strip_prefix("reweave.")?.split_once('.')?;
+    (rest.ends_with(".parquet") || rest.contains(".parquet.") && rest.ends_with(".tmp")).then_some(job)
+}
