@@ -204,9 +204,9 @@ class Judge:
             return True
         if not verb and any(by["verb"].endswith("view") and not folder for by, folder in self.definitions(job)):
             return True
-        if verb == "replace" and None in self.folders(job) and any(self.folders(job)):
-            if re.search(f"was made while|{verdicts.FOUND_ABORTED}", said):
-                return True
+        meets_new_table = verb == "replace" and None in self.folders(job) and any(self.folders(job))
+        if meets_new_table and re.search(f"was made while|{verdicts.FOUND_ABORTED}", said):
+            return True
         if verb == "replace" or (verb and verb not in NEEDS):
             if any(catalog_after(job, entries) is None for entries in self.catalogs(job)):
                 return True

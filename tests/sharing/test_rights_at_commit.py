@@ -1,5 +1,8 @@
 """Rights hold at the moment of a commit, and on whichever cluster makes it."""
 
+import signal
+
+import pytest
 from harness.command_line import in_warehouse, rows
 from harness.open_bugs import open_bug
 from harness.samples import TWO_ROWS, write_to
@@ -42,3 +45,26 @@ def test_a_cluster_without_the_warehouse_respects_the_owner_of_a_registered_tabl
         cluster.do("root", write_to("SELECT 1 AS n", "'files/t'"), "CREATE TABLE t LOCATION 'files/t'")
         other.by("bo", write_to("SELECT 2 AS n", "'../files/t'", "overwrite"))
         assert cluster.do("root", "FROM t") == ["1"], "overwritten"
+
+
+@pytest.mark.parametrize(
+    ("hers", "his"),
+    [
+        ("CREATE TABLE report AS SELECT 1 AS n", "CREATE VIEW mine AS SELECT 1"),
+        ("REVOKE INSERT ON t FROM bo", "DROP VIEW IF EXISTS v"),
+        ("DELETE FROM t", "INSERT INTO t VALUES (3, 30)"),
+    ],
+)
+def test_a_user_cannot_cancel_anothers_job_from_a_second_cluster(tmp_path, hers, his):
+    with Shared(tmp_path) as one, Shared(tmp_path / "two") as two:
+        one.up().do("ada", TWO_ROWS, "GRANT INSERT ON t TO bo")
+        one.stop_workers()
+        two.up(warehouse=tmp_path / "warehouse", workers=0)
+        ada = one.submit("nightly", hers, "--token", TOKENS["ada"])
+        one.wait_for("nightly", "queued", "running")
+        bo = two.submit("nightly", his, "--token", TOKENS["bo"])
+        two.wait_for("nightly", "queued", "failed")
+        bo.send_signal(signal.SIGINT)
+        bo.wait(100)
+        one.add_workers(1)
+        assert ada.wait(100) == 0

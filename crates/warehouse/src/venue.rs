@@ -12,7 +12,7 @@ use reweave_storage::{Access, Stores, create_if_absent};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::{Key, Warehouse};
+use crate::{Key, User, Warehouse};
 
 #[derive(Serialize, Deserialize)]
 struct Venue {
@@ -25,7 +25,7 @@ struct Venue {
 pub struct Run<'a> {
     pub name: &'a Key,
     pub job_id: &'a str,
-    pub user: &'a str,
+    pub user: &'a User,
     pub number: u32,
 }
 
@@ -37,7 +37,7 @@ impl Warehouse {
         let venues = Log::open(&self.root.venues(), Access::Write, stores).await?;
         let is_own = *log == catalog || log.as_str().starts_with(&format!("{}/", self.root.tables()));
         let relative = catalog.make_relative(log).filter(|_| is_own);
-        let wished = Venue { log: relative.unwrap_or_else(|| log.to_string()), user: user.into() };
+        let wished = Venue { log: relative.unwrap_or_else(|| log.to_string()), user: user.name.clone() };
         let wished = serde_json::to_string(&wished).expect("plain data always encodes");
         for number in number..=u32::MAX {
             let file = path_in(&venues, name, job_id, number);
@@ -47,15 +47,25 @@ impl Warehouse {
             let deleted = || Error::Transient(format!("/{file} has just been deleted"));
             let (venue, owner) = self.read_venue(&venues, &file).await?.ok_or_else(deleted)?;
             if venue == *log {
-                return Ok((number, None));
+                return may_join(user, &owner, job_id).map(|()| (number, None));
             }
             // The venue may be a newer table than the caller has seen.
             if venue == catalog || self.read(stores).await?.ever_named(name)?.contains(&venue) {
-                let refusal = || Error::Script(format!("job {job_id} belongs to {owner}; use a new --job-id"));
-                return (owner == user).then_some((number, Some(venue))).ok_or_else(refusal);
+                return (owner == user.name).then_some((number, Some(venue))).ok_or_else(|| taken(job_id, &owner));
             }
         }
         Err(Error::Script(format!("job {job_id} has had too many runs")))
+    }
+
+    /// Keeps other users from a run that has its verdict in the catalog. Their statements need not have its name, or any.
+    pub async fn hold_in_catalog(&self, job_id: &str, run: u32, user: &User, stores: &Stores) -> Result<()> {
+        let venues = Log::open(&self.root.venues(), Access::Write, stores).await?;
+        let file = venues.root.clone().join(format!("_{}", run_name(job_id, run)));
+        let own = serde_json::to_string(&Venue { log: String::new(), user: user.name.clone() });
+        if create_if_absent(&*venues.store, &file, own.expect("plain data always encodes").into()).await? {
+            return Ok(());
+        }
+        self.read_venue(&venues, &file).await?.map_or(Ok(()), |(_, owner)| may_join(user, &owner, job_id))
     }
 
     /// The venues of all runs of the id.
@@ -77,6 +87,15 @@ impl Warehouse {
         let Venue { log, user } = serde_json::from_slice(&text).map_err(|error| venues.explain(error))?;
         Ok(Some((self.root.catalog().join(&log).map_err(|error| venues.explain(error))?, user)))
     }
+}
+
+/// Whoever shares a run can abort it, and only an admin may cancel another's job.
+fn may_join(user: &User, owner: &str, job_id: &str) -> Result<()> {
+    if user.is_admin || user.name == owner { Ok(()) } else { Err(taken(job_id, owner)) }
+}
+
+fn taken(job_id: &str, owner: &str) -> Error {
+    Error::Script(format!("job {job_id} belongs to {owner}; use a new --job-id"))
 }
 
 /// It is hidden, since a catalog is made only in a folder that shows no files.

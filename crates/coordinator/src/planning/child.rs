@@ -172,13 +172,20 @@ impl Server {
                 }
                 let (run, elsewhere) = match (&self.warehouse, &prepared.written_name, prepared.destination()) {
                     (Some(warehouse), Some(name), Some(table)) => {
-                        let run = Run { name, job_id: &submission.id, user: &user.name, number: run };
+                        let run = Run { name, job_id: &submission.id, user: &user, number: run };
                         let choosing = warehouse.choose_venue(run, table.site().location, stores);
                         let chosen = stores.watch_mount(&warehouse.root.catalog(), choosing).await;
                         chosen.map_err(|error| rejected_for_now(error.into()))?
                     }
                     _ => (run, None),
                 };
+                if let Some(warehouse) = self.warehouse.as_ref().filter(|_| elsewhere.is_none())
+                    && prepared.destination().is_some_and(|it| it.edits_catalog())
+                {
+                    let holding = warehouse.hold_in_catalog(&submission.id, run, &user, stores);
+                    let held = stores.watch_mount(&warehouse.root.catalog(), holding).await;
+                    held.map_err(|error| rejected_for_now(error.into()))?;
+                }
                 let elsewhere = elsewhere.map(|venue| (show_location(&venue), run));
                 prepared.begin_run(&submission.id, run, may_have_successor);
                 let (text, destination) = (prepared.text(), prepared.destination().cloned());
