@@ -14,6 +14,7 @@ Only the last option was built.
 
 So a retry passes over a prefix of each phase: the pre-hooks, the header, a project's strategy, the post-hooks. The post-hooks' chain begins with the id of the model's statement,
 so they all run after a table is built anew. One mix is left, an unchanged `DELETE` before an edited `INSERT` that had committed. The table's history shows it, and the retry fails.
+It also fails after a `RESTORE`, and if an edit that was built is taken back. The first version missed both, and passed over work that no longer stood.
 
 Every id but an incremental model's own holds a mark of the first command. So one listing finds the jobs to cancel, without knowing their texts. That one id stays as 31fb1c37 made it,
 so a retry across the upgrade does not append twice.

@@ -109,3 +109,36 @@ def test_an_edited_hook_neither_loses_nor_doubles_the_row_of_its_neighbour(clust
     project.model("m", "select 1 as n", materialized="incremental", post_hook=hooks)
     assert project.dbt("retry").returncode == edited
     assert sql(cluster, "from marks") == ["1"]
+
+
+@pytest.mark.parametrize("failing", ["pre_hook", "post_hook"])
+def test_a_retry_passes_over_nothing_that_a_restore_took_back(cluster, failing):
+    sql(cluster, "create schema shop", "create table shop.m as select 1 as n")
+    project, hooks = Project(cluster), {"pre_hook": ["delete from {{ this }}"], "post_hook": []}
+    hooks[failing].append("from late")
+    project.model("m", "select 2 as n", materialized="incremental", **hooks)
+    assert project.dbt("run").returncode == 1
+    sql(cluster, "restore shop.m to version as of 0", "create table late (n int)")
+    assert "has been restored since" in project.dbt("retry").stdout
+    assert sql(cluster, "from shop.m") == ["1"]
+
+
+def test_a_table_is_not_called_built_after_its_edit_is_taken_back(cluster):
+    project = Project(cluster)
+    for n, command, hook in (1, "run", "from absent"), (2, "retry", "from absent"), (1, "retry", "select 1"):
+        project.model("m", "select {{ env_var('N') }} as n", materialized="table", post_hook="{{ env_var('HOOK') }}")
+        assert project.dbt(command, env={"N": str(n), "HOOK": hook}).returncode == 1
+
+
+def test_a_retry_passes_over_hooks_that_make_and_drop_things(cluster):
+    project = Project(cluster)
+    project.write("in.csv", "n\n1\n")
+    hook = f"""create schema work; create table work.files using csv location '{project.folder}/in.csv';
+        create view work.v as from work.files; create table work.t as from work.v; alter table work.t rename to u;
+        copy (select n, '{{{{ invocation_id }}}}' as try from work.u) to '{project.folder}/out' stored as delta
+        options (mode 'append'); drop view work.v; drop table work.u"""
+    project.model("m", "select 1 as n", materialized="table", post_hook=[hook, "from late"])
+    assert "no table named late" in project.dbt("run").stdout
+    sql(cluster, "create table late (n int)")
+    project.ok("retry")
+    assert sql(cluster, f"select n from '{project.folder}/out'") == ["1"]

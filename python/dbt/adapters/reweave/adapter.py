@@ -79,7 +79,7 @@ class ReweaveAdapter(SQLAdapter):
         job_id = self._id_of_batch(batch)
         if version is not None:
             digest = session.command.digest(f"{session.relation} {retries.as_in_any_try(version)}")
-            job_id = f"{session.id_prefix}{session.command.mark}{digest[:20]}"
+            job_id = session.prefix_of_versions + digest[:16]
         session.node.main_ids.add(job_id)
         return job_id
 

@@ -22,6 +22,8 @@ from .statements import Statement, split
 _LOG = AdapterLogger("Reweave")
 # `DESCRIBE HISTORY` lists no more.
 _MOST_VERSIONS = 2000
+# Stands in a history for a commit that may have taken earlier ones back, though not their ids.
+_RESTORE = "a RESTORE"
 _COMMITTED_OTHERWISE = re.compile(r"job \S+ (has already committed to|was already submitted .* Its state is succeeded)")
 
 
@@ -40,6 +42,8 @@ class Session:
         self.cluster, self._options, self.command = cluster, options, command
         self.node = command.nodes[name] if name.startswith("model.") else Node()
         self.id_prefix = "dbt-" + re.sub(r"[^A-Za-z0-9._]", "_", name)[:80]
+        # Of the jobs that build a table, a seed or a snapshot, one for each version of its text.
+        self.prefix_of_versions = f"{self.id_prefix}{command.mark}v"
         self._is_running = self._is_cancelled = False
         self._rows = pyarrow.table({})
         self._phase: _Phase | None = None
@@ -110,6 +114,8 @@ class Session:
         history = self.history(table) if table and self.command.is_retry else []
         earlier = {it for it in history if it.startswith(phase.id_prefix)} - self.node.other_ids
         if job_id in earlier:
+            if _RESTORE in history[: history.index(job_id)]:
+                raise reweave.Error(f"{table} has been restored since an earlier try changed it: use `dbt run`")
             phase.passed_over.add(job_id)
             _LOG.info("Passing over a change to {} that an earlier try has made, as job {}", table, job_id)
             return
@@ -148,7 +154,8 @@ class Session:
             if str(error).startswith("there is no table named") or "has no HISTORY" in str(error):
                 return []
             raise
-        return [job or "" for *_, operation, _, _, job in self.fetchall() if operation != "ABORT"]
+        commits = [(operation, job) for *_, operation, _, _, job in self.fetchall() if operation != "ABORT"]
+        return [_RESTORE if operation == "RESTORE" else job or "" for operation, job in commits]
 
     def settle(self, job_id: str) -> bool:
         """Ends the earlier run of the job that writes the node's rows, and returns whether that has committed."""
@@ -158,11 +165,14 @@ class Session:
         """Asks the table, since the cluster may have forgotten the job. It fails if the rows may be gone again."""
         history = self.history(self.relation or "")
         place = next((place for place, job in enumerate(history) if job.startswith(job_id)), None)
+        later = history[: place or 0]
         if place is None and is_expected:
             doubt = f"{self.relation} has no record of that"
+        elif _RESTORE in later:
+            doubt = f"{self.relation} has been restored since"
         # As by a `run_query` in the model's text, which may have deleted the rows in order to write them anew.
-        elif place is not None and self.node.other_ids.intersection(history[:place]):
-            doubt = f"this retry has changed {self.relation} since"
+        elif any(job in self.node.other_ids or job.startswith(self.prefix_of_versions) for job in later):
+            doubt = f"this retry has changed {self.relation} since, or an earlier one has"
         else:
             return place is not None
         advice = "If they are gone, write them again with `dbt run`"
