@@ -191,5 +191,5 @@ pub(super) async fn delete_drafts(site: &Log, job_tag: &str) -> Result<usize> {
     let drafts = site.store.list(Some(&site.root)).try_filter(|file| std::future::ready(is_own(&file.location)));
     let drafts: Vec<_> = drafts.try_collect().await.map_err(|error| site.explain(error))?;
     let count = drafts.len();
-    super::cleanup::delete(site, drafts).await.map(|()| count)
+    site.delete_all(drafts.into_iter().map(|file| file.location).collect()).await.map(|()| count)
 }
