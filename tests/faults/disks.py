@@ -31,6 +31,15 @@ def free(folder):
     (folder / "filler").unlink()
 
 
+def swap_two_blocks(file):
+    """Each keeps its checksum, so only their places are wrong."""
+    data = file.read_bytes()
+    middle = 8 + int.from_bytes(data[:4], "little")
+    end = middle + 8 + int.from_bytes(data[middle : middle + 4], "little")
+    assert end < len(data), "the file has only one block"
+    file.write_bytes(data[middle:end] + data[:middle] + data[end:])
+
+
 def flip_a_bit(file, random):
     with open(file, "r+b") as opened:
         place = random.randrange(file.stat().st_size // 2)

@@ -1,7 +1,6 @@
 """A block counts only in its own output and place."""
 
 import deltalake
-from harness.open_bugs import open_bug
 from harness.site import Site, events, output_of, pause, resume, wait_until
 
 
@@ -45,13 +44,8 @@ def committed_total(cluster):
     return deltalake.DeltaTable(cluster.folder / "out").to_pyarrow_table()["total"].to_pylist()
 
 
-@open_bug("wrong")
 def test_a_shuffle_file_that_holds_another_outputs_bytes_is_noticed(tmp_path):
-    """If a worker's disk gives the bytes of another shuffle file, one task's rows count twice and another's not at all.
-    The job commits 2006 for 2005, and exits with 0. A misdirected or a lost write does this. A block's checksum
-    (`block::encode` in crates/shuffle/src/block.rs) says nothing of its file or its place. `read_segment` in
-    crates/worker/src/block_store.rs sends the digest that it remembers, and nobody compares that with the blocks.
-    """
+    """A misdirected or a lost write does this."""
     for damage in ["zeros", "another output"]:
         (folder := tmp_path / damage.split()[0]).mkdir()
         with Site(folder) as cluster:

@@ -164,6 +164,7 @@ DAMAGES = {
     "cut short": lambda file, _: file.write_bytes(file.read_bytes()[:-9]),
     "cut in half": lambda file, _: os.truncate(file, file.stat().st_size // 2),
     "another's bytes": overwrite_with_another,
+    "blocks in other places": lambda file, _: disks.swap_two_blocks(file),
     "deleted": lambda file, _: file.unlink(),
 }
 

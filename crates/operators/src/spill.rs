@@ -18,7 +18,9 @@ use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use datafusion::common::{DataFusionError, Result};
 use itertools::Itertools;
-use reweave_shuffle::{Cut, MAX_SAMPLED_ORDER_BYTES, Output, OutputStatistics, Point, Reader, Routing, Spread, Writer};
+use reweave_shuffle::{
+    Cut, MAX_SAMPLED_ORDER_BYTES, Output, OutputStatistics, Point, Reader, Routing, Span, Spread, Writer,
+};
 
 use crate::batches::{Batches, bytes_of, later};
 use crate::disk::{OnDisk, on_disk};
@@ -108,9 +110,10 @@ impl Spillable {
         for batch in input {
             writer.write(batch?)?;
         }
-        let (statistics, _, bytes) = writer.finish()?;
+        let (statistics, digest, bytes) = writer.finish()?;
         self.profiler.count_spill(bytes);
-        Ok((Arc::new(Spilled { index: on_disk(|| Output::open(&path))?, file, schema: schema.clone() }), statistics))
+        let index = on_disk(|| Output::open_expecting(&path, digest))?;
+        Ok((Arc::new(Spilled { index, file, schema: schema.clone() }), statistics))
     }
 }
 
@@ -204,10 +207,10 @@ struct Spilled {
 impl Spilled {
     fn read(self: &Arc<Self>, bucket: u32) -> Batches {
         let spilled = self.clone();
-        let load = move |span: std::ops::Range<u64>| {
-            let mut blocks = vec![0; (span.end - span.start) as usize];
-            on_disk(|| spilled.file.read_exact_at(&mut blocks, span.start))?;
-            reweave_shuffle::verify(&blocks).map_err(io::Error::other)?;
+        let load = move |mut span: Span| {
+            let mut blocks = vec![0; (span.bytes.end - span.bytes.start) as usize];
+            on_disk(|| spilled.file.read_exact_at(&mut blocks, span.bytes.start))?;
+            reweave_shuffle::verify(&blocks).and_then(|()| span.advance(&blocks)).map_err(io::Error::other)?;
             Ok(blocks.into())
         };
         let staged = Box::new(self.index.spans(bucket..bucket + 1).collect_vec().into_iter().map(load));

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut, BytesMut};
 use reweave_scheduler::{Digest, JobId, StageId};
+use reweave_shuffle::Span;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -76,8 +77,7 @@ pub struct Place {
     /// A path inside the neighbours' folder.
     pub file: String,
     pub digest: Digest,
-    /// Each is whole blocks.
-    pub spans: Vec<Range<u64>>,
+    pub spans: Vec<Span>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

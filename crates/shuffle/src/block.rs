@@ -2,6 +2,8 @@
 //!
 //! It is `length: u32, checksum: u32`, and then its bucket, its number of rows, and each column. So a worker can verify
 //! blocks, and sort them by bucket, without knowing their schema.
+//!
+//! A checksum does not say whose block it is. The [`Chain`] does, and is kept apart from the blocks.
 
 use std::ops::Range;
 
@@ -11,6 +13,7 @@ use twox_hash::XxHash3_64;
 use crate::buffer::RunBuffer;
 use crate::column::{self, Scratch};
 use crate::integers::{Cursor, put};
+use crate::routing::mix;
 
 const HEADER_BYTES: usize = 8;
 pub const MAX_ROWS: usize = 8192;
@@ -74,6 +77,23 @@ pub fn split_by_bucket(blocks: &[u8]) -> Result<Vec<(u32, Range<usize>)>, Corrup
 fn split_verified<'a>(blocks: &mut &'a [u8]) -> Result<&'a [u8], Corrupt> {
     let (checksum, body) = split_first(blocks).ok_or(Corrupt)?;
     if XxHash3_64::oneshot(body) as u32 == checksum { Ok(body) } else { Err(Corrupt) }
+}
+
+/// A hash of the checksums of some blocks, in their order. It tells them from other sound blocks that a disk gives in their
+/// place, as it does after a lost or a misdirected write.
+pub type Chain = u32;
+
+/// Continues the chain over `blocks`, which must be whole. It reads only their headers.
+pub fn extend_chain(mut chain: Chain, mut blocks: &[u8]) -> Result<Chain, Corrupt> {
+    while !blocks.is_empty() {
+        let (checksum, _) = split_first(&mut blocks).ok_or(Corrupt)?;
+        chain = link(chain, checksum);
+    }
+    Ok(chain)
+}
+
+pub fn link(chain: Chain, checksum: u32) -> Chain {
+    mix(u64::from(chain) << 32 | u64::from(checksum)) as Chain
 }
 
 /// The length of the longest prefix that is whole blocks.

@@ -14,7 +14,7 @@
 //! Invariant: the same batches give the same bytes. So two outputs can be compared by a hash, their *digest*, and a
 //! row's position in a [`Read`] identifies that row even after a rerun.
 //!
-//! Moving the bytes is the worker's business. It needs only [`Output`], [`verify`], [`split_by_bucket`] and
+//! Moving the bytes is the worker's business. It needs only [`Output`], [`Span`], [`verify`], [`split_by_bucket`] and
 //! [`whole_blocks`].
 
 mod block;
@@ -36,8 +36,8 @@ mod writer;
 
 use std::ops::Range;
 
-pub use block::{Corrupt, split_by_bucket, verify, whole_blocks};
-pub use output::Output;
+pub use block::{Chain, Corrupt, extend_chain, split_by_bucket, verify, whole_blocks};
+pub use output::{Output, Span};
 pub use processor::{prefetch, with_wide_vectors};
 pub use reader::{Reader, Staged};
 pub use routing::{Cut, MAX_BUCKETS, NullKeys, Point, Routing, SortKey, Spread, encode_order};

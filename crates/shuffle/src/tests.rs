@@ -31,7 +31,7 @@ impl Written {
     fn blocks(&self, buckets: Range<u32>) -> Vec<u8> {
         self.output
             .spans(buckets)
-            .flat_map(|span| &self.file[span.start as usize..span.end as usize])
+            .flat_map(|span| &self.file[span.bytes.start as usize..span.bytes.end as usize])
             .copied()
             .collect()
     }
@@ -326,6 +326,17 @@ fn damage_is_always_noticed_and_never_panics() {
         // A peer could forge the checksum, so the decoder too must stand anything.
         let _ = read(damaged, &batch, 0..u64::MAX);
     }
+}
+
+#[test]
+fn a_span_takes_only_its_own_blocks_in_their_order() {
+    let batch = batch_of(vec![Arc::new(Int64Array::from_iter_values(0..100))]);
+    let written = write(&batch, &by(&[0], &[], Spread::Even(3)), 1 << 20);
+    let reads = |buckets: [u32; 3]| {
+        let mut span = written.output.spans(0..3).next().unwrap();
+        buckets.iter().try_for_each(|&bucket| span.advance(&written.blocks(bucket..bucket + 1)))
+    };
+    assert_eq!([[0, 1, 2], [1, 0, 2], [0, 2, 1]].map(reads), [Ok(()), Err(Corrupt), Err(Corrupt)]);
 }
 
 #[test]

@@ -145,7 +145,7 @@ impl<'a, W: Write> Writer<'a, W> {
 
     fn write_run(&mut self) -> Result<(), ArrowError> {
         let Some(mut buffer) = self.buffer.take() else { return Ok(()) };
-        let (run_start, mut bucket_ends) = (self.written, Vec::new());
+        let (run_start, mut bucket_ends, mut chain) = (self.written, Vec::new(), 0);
         let (mut encoded, mut scratch) = (Vec::new(), Scratch::default());
         let (first_sample, mut sampled_blocks) = (self.statistics.samples.len(), Vec::new());
         let max_rows = (crate::MAX_BLOCK_BYTES / buffer.row_bytes).min(block::MAX_ROWS);
@@ -156,6 +156,7 @@ impl<'a, W: Write> Writer<'a, W> {
                 let row_at = |row: usize| row * buffer.row_bytes;
                 let hash = block::encode(bucket, buffer, &rows[row_at(start)..row_at(end)], &mut scratch, &mut encoded);
                 self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
+                chain = block::link(chain, hash as u32);
                 let sampled = self.sample(bucket, &sizes, start..end).into_iter();
                 let sampled = sampled.map(|row| &rows[row_at(row)..row_at(row + 1)]).collect::<Vec<_>>().concat();
                 if !sampled.is_empty() {
@@ -168,8 +169,8 @@ impl<'a, W: Write> Writer<'a, W> {
             }
             let end = u32::try_from(self.written + encoded.len() as u64 - run_start);
             let end = end.map_err(|_| ArrowError::MemoryError("a batch of rows is over 4 GiB".into()))?;
-            bucket_ends.pop_if(|(last, _)| *last == usize::from(bucket));
-            bucket_ends.push((usize::from(bucket), end));
+            bucket_ends.pop_if(|(last, _, _)| *last == usize::from(bucket));
+            bucket_ends.push((usize::from(bucket), end, chain));
             Ok::<_, ArrowError>(())
         })?;
         self.append(&mut encoded)?;

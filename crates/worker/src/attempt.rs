@@ -79,7 +79,7 @@ pub async fn run(
         outcome.map_err(|failure| naming_files(failure, files.iter().map(|part| show_location(&part.file.url))))?;
 
     let held = match computed.has_shuffle_output {
-        true => Some(worker.block_store.open(output).await.map_err(disk_failure)?),
+        true => Some(worker.block_store.open(output, computed.digest).await.map_err(disk_failure)?),
         false => None,
     };
     let (bytes, compute_ms) = (held.as_ref().map_or(0, |held| held.bytes), elapsed.as_millis() as u64);

@@ -4,7 +4,8 @@
 //! so a large request holds little memory.
 //!
 //! Invariant: an output in the block store never changes. A reader that has begun one keeps its file alive, even if the
-//! output is dropped meanwhile. Checksums are not verified here, but by the worker that receives the blocks.
+//! output is dropped meanwhile. A segment is whole only if its blocks had the checksums that the index names. Whether
+//! their bytes fit those is for the worker that receives them to verify.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::fs::File;
@@ -18,7 +19,7 @@ use bytes::Bytes;
 use parking_lot::RwLock;
 use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Place, Section, Want};
 use reweave_scheduler::{Digest, JobId, Product, StageId, TaskId};
-use reweave_shuffle::{Corrupt, Output, whole_blocks};
+use reweave_shuffle::{Output, Span, whole_blocks};
 use reweave_storage::{Reach, read_onto};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
@@ -64,25 +65,23 @@ pub struct StoredOutput {
 
 impl StoredOutput {
     /// Reads the file's index, so it blocks.
-    pub fn open(temp: TempPath) -> io::Result<Self> {
-        let index = Output::open(&temp.path)?;
-        let (digest, bytes) = (index.digest, index.bytes);
+    pub fn open(temp: TempPath, digest: Digest) -> io::Result<Self> {
+        let index = Output::open_expecting(&temp.path, digest)?;
+        let bytes = index.bytes;
         Ok(Self { digest, bytes, made: None, index: Some(index), room: None, kept: OnceLock::new(), temp })
     }
 
-    fn spans(&self, part: &Part, reach: Reach, spans: &mut VecDeque<Range<u64>>) -> io::Result<()> {
+    fn spans(&self, part: &Part, reach: Reach, spans: &mut VecDeque<Span>) -> io::Result<()> {
         match (part, &self.index) {
-            (Part::File, _) => spans.push_back(0..self.bytes),
+            (Part::File, _) => spans.push_back(Span::of_file(self.bytes)),
             (Part::Buckets(buckets), Some(index)) => {
                 spans.extend(buckets.iter().flat_map(|buckets| index.spans(buckets.clone())))
             }
             (Part::Buckets(_), None) if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
-            (Part::Buckets(buckets), None) => match Output::open(&self.temp.path)? {
-                index if index.digest == self.digest => {
-                    spans.extend(buckets.iter().flat_map(|buckets| index.spans(buckets.clone())))
-                }
-                _ => return Err(io::Error::other(Corrupt)),
-            },
+            (Part::Buckets(buckets), None) => {
+                let index = Output::open_expecting(&self.temp.path, self.digest)?;
+                spans.extend(buckets.iter().flat_map(|buckets| index.spans(buckets.clone())))
+            }
         }
         Ok(())
     }
@@ -107,8 +106,8 @@ impl BlockStore {
     }
 
     /// Opens the file that an attempt has just written.
-    pub async fn open(&self, temp: TempPath) -> io::Result<StoredOutput> {
-        self.readers.run(|| StoredOutput::open(temp)).await
+    pub async fn open(&self, temp: TempPath, digest: Digest) -> io::Result<StoredOutput> {
+        self.readers.run(move || StoredOutput::open(temp, digest)).await
     }
 
     /// Stores `held` unless the task has an output here already. Returns the one that stays.
@@ -214,7 +213,7 @@ impl Reading {
         let segments = Some(&self.cursor.as_ref()?.segments).filter(|segments| segments.len() <= MOST_PLACES)?;
         let places: Vec<_> = segments.iter().map(place).collect::<Option<_>>()?;
         let spans = || places.iter().flatten().flat_map(|place| &place.spans);
-        let bytes: u64 = spans().map(|span| span.end - span.start).sum();
+        let bytes: u64 = spans().map(|span| span.bytes.end - span.bytes.start).sum();
         (bytes >= LEAST_PLACED_BYTES * places.len() as u64 && spans().count() <= MOST_PLACED_SPANS).then_some(places)
     }
 
@@ -241,8 +240,8 @@ enum Segment {
 
 struct Cursor {
     segments: VecDeque<Segment>,
-    /// The byte ranges of the first segment that are still to be read. It is empty until that segment is begun.
-    spans: VecDeque<Range<u64>>,
+    /// The spans of the first segment that are still to be read. It is empty until that segment is begun.
+    spans: VecDeque<Span>,
     descriptors: Arc<Semaphore>,
 }
 
@@ -296,7 +295,7 @@ impl Cursor {
         let is_blocks = !matches!(segment, Segment::Held(_, Part::File));
         if data.is_empty() {
             // Growing would copy the chunk. The other segments are probably about as large as this one.
-            let bytes = self.spans.iter().map(|span| span.end - span.start).fold(0, u64::saturating_add);
+            let bytes = self.spans.iter().map(|span| span.bytes.end - span.bytes.start).fold(0, u64::saturating_add);
             let bytes = bytes.min(CHUNK_BYTES as u64) as usize;
             data.reserve_exact(CHUNK_BYTES.min(bytes + (bytes + bytes / 8) * self.segments.len()));
         }
@@ -314,8 +313,8 @@ impl Cursor {
                     }
                 }
             };
-            span.start += read_span(file, span, is_blocks, reach, data)?;
-            if !span.is_empty() {
+            read_span(file, span, is_blocks, reach, data)?;
+            if !span.bytes.is_empty() {
                 return Ok(None);
             }
             self.spans.pop_front();
@@ -337,19 +336,24 @@ fn open(path: &Path, reach: Reach) -> io::Result<File> {
     }
 }
 
-/// Appends the first whole blocks of `span` and returns their length, or fails and appends nothing. An empty chunk
+/// Appends the first whole blocks of `span` and moves it past them, or fails and appends nothing. An empty chunk
 /// takes at least one block, however large that is.
-fn read_span(file: &File, span: &Range<u64>, is_blocks: bool, reach: Reach, data: &mut Vec<u8>) -> io::Result<u64> {
-    let (start, left) = (data.len(), (span.end - span.start) as usize);
+fn read_span(file: &File, span: &mut Span, is_blocks: bool, reach: Reach, data: &mut Vec<u8>) -> io::Result<()> {
+    let (start, left) = (data.len(), (span.bytes.end - span.bytes.start) as usize);
     let mut room = CHUNK_BYTES.saturating_sub(start);
     loop {
-        read_onto(data, file, span.start, room.min(left), reach)?;
+        read_onto(data, file, span.bytes.start, room.min(left), reach)?;
         if room < left && is_blocks {
             data.truncate(start + whole_blocks(&data[start..]));
         }
         if !data.is_empty() {
-            return Ok((data.len() - start) as u64);
+            break;
         }
         room *= 2;
     }
+    if !is_blocks {
+        span.bytes.start += (data.len() - start) as u64;
+        return Ok(());
+    }
+    span.advance(&data[start..]).inspect_err(|_| data.truncate(start)).map_err(io::Error::other)
 }

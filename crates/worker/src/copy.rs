@@ -41,8 +41,9 @@ pub async fn copy(worker: &Worker, log: u64, task: TaskId, source: Arc<Source>) 
     let Some(End::Whole(digest)) = download.end else { return Err(io::Error::other("its holder cannot read it")) };
 
     let (file, length) = (download.file, download.length);
-    let held =
-        Arc::new(worker.writers.run(move || file.set_len(length).and_then(|()| StoredOutput::open(temp))).await?);
+    let held = Arc::new(
+        worker.writers.run(move || file.set_len(length).and_then(|()| StoredOutput::open(temp, digest))).await?,
+    );
     let mut reading = worker.block_store.read_all(held.clone());
     while let Some(chunk) = reading.next().await? {
         verify(&chunk.data).map_err(io::Error::other)?;

@@ -31,7 +31,7 @@ impl Neighbourhood {
     /// The file that a holder has named, unless the place makes no sense or leads out of the folder.
     pub fn resolve(&self, Place { file, spans, .. }: &Place) -> Option<PathBuf> {
         let is_inside = Path::new(file).components().all(|part| matches!(part, Component::Normal(_)));
-        (is_inside && spans.iter().all(|span| !span.is_empty())).then(|| self.0.join(file))
+        (is_inside && spans.iter().all(|span| !span.bytes.is_empty())).then(|| self.0.join(file))
     }
 }
 

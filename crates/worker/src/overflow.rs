@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use reweave_protocol::control::Incarnation;
 use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Section, Want, within};
 use reweave_scheduler::{Digest, JobId, Saved, TaskId};
-use reweave_shuffle::{Output, whole_blocks};
+use reweave_shuffle::{Output, Span, whole_blocks};
 use reweave_storage::{OVERFLOW_PART_BYTES, Overflow, Stores};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
@@ -96,11 +96,9 @@ pub async fn save(worker: &Worker, log: u64, task: TaskId) -> io::Result<Option<
 
 /// One request's worth of a segment.
 enum Piece<Bytes> {
-    /// A span is whole blocks, and a piece of one need not be.
-    Blocks {
-        bytes: Bytes,
-        ends_span: bool,
-    },
+    /// The pieces up to the next of these, or to the end, are this span's. They may be cut inside a block.
+    Start(Span),
+    Blocks(Bytes),
     End(End),
 }
 
@@ -149,10 +147,10 @@ impl File<'_> {
         let Part::Buckets(buckets) = part else { return Err(io::Error::other("no copy is made from the store")) };
         let (index, mut pieces) = (self.index().await?, Vec::new());
         for span in buckets.iter().flat_map(|buckets| index.spans(buckets.clone())) {
-            for start in span.clone().step_by(CHUNK_BYTES) {
-                let end = span.end.min(start + CHUNK_BYTES as u64);
-                pieces.push(Piece::Blocks { bytes: (self.clone(), start..end), ends_span: end == span.end });
-            }
+            let Range { start, end } = span.bytes;
+            pieces.push(Piece::Start(span));
+            let cut = |start: u64| Piece::Blocks((self.clone(), start..end.min(start + CHUNK_BYTES as u64)));
+            pieces.extend((start..end).step_by(CHUNK_BYTES).map(cut));
         }
         pieces.push(Piece::End(End::Whole(index.digest)));
         Ok(pieces)
@@ -161,7 +159,8 @@ impl File<'_> {
 
 async fn download(piece: io::Result<Piece<(File<'_>, Range<u64>)>>) -> io::Result<Piece<Vec<u8>>> {
     Ok(match piece? {
-        Piece::Blocks { bytes: (file, range), ends_span } => Piece::Blocks { bytes: file.get(range).await?, ends_span },
+        Piece::Start(span) => Piece::Start(span),
+        Piece::Blocks((file, range)) => Piece::Blocks(file.get(range).await?),
         Piece::End(end) => Piece::End(end),
     })
 }
@@ -222,7 +221,7 @@ async fn read(
     };
     let pieces = stream::iter(segments).map(pieces_of).buffered(at_once).flat_map(stream::iter).boxed();
     let mut pieces = pieces.map(download).buffered(at_once).boxed();
-    let (mut unfinished, mut is_damaged) = (Vec::new(), false);
+    let (mut unfinished, mut is_damaged, mut span) = (Vec::new(), false, None);
     while let Some(piece) = pieces.next().await {
         let (data, end) = match piece {
             Err(error) if error.kind() == io::ErrorKind::InvalidData => {
@@ -236,11 +235,17 @@ async fn read(
                 (Vec::new(), Some(End::Bad))
             }
             Ok(Piece::End(end)) => (Vec::new(), Some(end)),
-            Ok(Piece::Blocks { .. }) if is_damaged => continue,
-            Ok(Piece::Blocks { bytes, ends_span }) => {
+            Ok(Piece::Start(next)) => {
+                span = Some(next);
+                continue;
+            }
+            Ok(Piece::Blocks(_)) if is_damaged => continue,
+            Ok(Piece::Blocks(bytes)) => {
                 unfinished.extend(bytes);
                 let rest = unfinished.split_off(whole_blocks(&unfinished));
-                is_damaged = ends_span && !rest.is_empty();
+                let span = span.as_mut().expect("a span starts before its pieces");
+                is_damaged = span.advance(&unfinished).is_err();
+                is_damaged |= !rest.is_empty() && span.bytes.start + rest.len() as u64 == span.bytes.end;
                 (std::mem::replace(&mut unfinished, rest), None)
             }
         };

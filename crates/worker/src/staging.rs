@@ -19,7 +19,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use reweave_scheduler::{Dependency, Digest, input_term};
-use reweave_shuffle::{Corrupt, Staged, verify};
+use reweave_shuffle::{Chain, Corrupt, Staged, extend_chain, verify};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 use tokio_util::sync::CancellationToken;
 
@@ -34,8 +34,8 @@ const OVERSIZED: u64 = 8;
 /// A spill bypasses the page cache only if it is at least this large. Smaller ones make extents too small to read
 /// without it.
 const MIN_UNCACHED_SPILL_BYTES: usize = 16 << 20;
-/// An extent begins with an index that gives each entry's transfer and length, as two `u32`s.
-const INDEX_ENTRY_BYTES: usize = 8;
+/// An extent begins with an index that gives each entry's transfer, length and [`Chain`], as three `u32`s.
+const INDEX_ENTRY_BYTES: usize = 12;
 
 /// The number of one try at fetching a segment. If a try breaks off, its blocks stay where they are, and readers skip
 /// them.
@@ -245,8 +245,11 @@ impl Staging {
         let scratch = scratch.expect("the first spill creates the file");
         let ((mut start, mut file), mut extents) = (scratch.append()?, Vec::new());
         for (_, entries) in &spilled {
-            let numbers = entries.iter().flat_map(|(transfer, blocks)| [*transfer, blocks.len() as u32]);
-            let index: Vec<u8> = numbers.flat_map(u32::to_le_bytes).collect();
+            let mut index = Vec::new();
+            for (transfer, blocks) in entries {
+                let chain = extend_chain(0, blocks).map_err(io::Error::other)?;
+                index.extend([*transfer, blocks.len() as u32, chain].into_iter().flat_map(u32::to_le_bytes));
+            }
             file.write_all(&index)?;
             entries.iter().try_for_each(|(_, blocks)| file.write_all(blocks))?;
             let bytes = index.len() + entries.iter().map(|(_, blocks)| blocks.len()).sum::<usize>();
@@ -284,7 +287,7 @@ pub struct StagedRange {
 /// Blocks that are in memory, or where in the scratch file they are.
 enum Stored {
     Memory(Bytes),
-    Disk(Arc<Scratch>, u64, usize),
+    Disk(Arc<Scratch>, u64, usize, Chain),
 }
 
 impl StagedRange {
@@ -369,11 +372,11 @@ impl StagedRange {
             if hash_of(&bytes[..offset]) != extent.index_hash {
                 return Err(io::Error::other(Corrupt));
             }
-            for entry in bytes[..offset].as_chunks::<4>().0.as_chunks::<2>().0 {
-                let [transfer, length] = entry.map(u32::from_le_bytes);
+            for entry in bytes[..offset].as_chunks::<4>().0.as_chunks::<3>().0 {
+                let [transfer, length, chain] = entry.map(u32::from_le_bytes);
                 let stored = match reads_whole_extents {
-                    true => Stored::Memory(verified(bytes.slice(offset..offset + length as usize))?),
-                    false => Stored::Disk(scratch.clone(), extent.start + offset as u64, length as usize),
+                    true => Stored::Memory(verified(bytes.slice(offset..offset + length as usize), chain)?),
+                    false => Stored::Disk(scratch.clone(), extent.start + offset as u64, length as usize, chain),
                 };
                 entries.push((transfer, stored));
                 offset += length as usize;
@@ -396,13 +399,13 @@ impl Stored {
     fn load(self) -> io::Result<Bytes> {
         match self {
             Self::Memory(blocks) => Ok(blocks),
-            Self::Disk(scratch, start, length) => verified(scratch.read(start, length)?),
+            Self::Disk(scratch, start, length, chain) => verified(scratch.read(start, length)?, chain),
         }
     }
 }
 
 /// The blocks were sound when they were written, but our own disk can damage them as well as the source's can.
-fn verified(blocks: Bytes) -> io::Result<Bytes> {
-    verify(&blocks).map_err(io::Error::other)?;
-    Ok(blocks)
+fn verified(blocks: Bytes, chain: Chain) -> io::Result<Bytes> {
+    let is_sound = verify(&blocks).and_then(|()| extend_chain(0, &blocks)) == Ok(chain);
+    if is_sound { Ok(blocks) } else { Err(io::Error::other(Corrupt)) }
 }

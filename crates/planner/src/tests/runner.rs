@@ -145,7 +145,9 @@ impl InProcess {
                 (Output::open(&path).unwrap(), std::fs::read(&path).unwrap().into())
             });
             chunks.extend(
-                output.spans(bucket..bucket + 1).map(|span| Ok(file.slice(span.start as usize..span.end as usize))),
+                output
+                    .spans(bucket..bucket + 1)
+                    .map(|span| Ok(file.slice(span.bytes.start as usize..span.bytes.end as usize))),
             );
         }
         Box::new(chunks.into_iter())

@@ -45,7 +45,7 @@ async fn a_block_store_without_room_reads_indexes_from_the_files_and_checks_them
         let mut writer = Writer::new(fs::File::create(path).unwrap(), &routing, 1 << 20, 1 << 20, 0);
         let column: ArrayRef = Arc::new(Int64Array::from_iter_values(0..rows));
         writer.write(RecordBatch::try_from_iter([("n", column)]).unwrap()).unwrap();
-        writer.finish().unwrap();
+        writer.finish().unwrap().1
     };
     let segment = async |store: &BlockStore| {
         let want = Want { stage: 0, part: Part::Buckets(std::iter::once(10..20).collect()), producers: vec![0] };
@@ -55,8 +55,8 @@ async fn a_block_store_without_room_reads_indexes_from_the_files_and_checks_them
     let [(roomy, _), (full, path)] = [1 << 20, 0].map(|room| {
         let (store, place) = (BlockStore::new(room, 10, &Default::default()), folder.temp_path("output"));
         let path = place.path.clone();
-        write(&path, 1000);
-        store.keep(TaskId { job: 0, stage: 0, index: 0 }, StoredOutput::open(place).unwrap());
+        let digest = write(&path, 1000);
+        store.keep(TaskId { job: 0, stage: 0, index: 0 }, StoredOutput::open(place, digest).unwrap());
         (store, path)
     });
 

@@ -158,6 +158,32 @@ async fn prefetched_input_that_the_disk_has_damaged_fails_one_attempt_and_is_fet
 }
 
 #[tokio::test]
+async fn prefetched_blocks_that_have_changed_places_are_fetched_again() {
+    let coordinator = Coordinator::start().await;
+    let (_a, mut source, peer) = coordinator.hire(0, &[]).await;
+    let (node, mut reader, _) = coordinator.hire(1, &["--memory", "64MiB"]).await;
+    source.run(first(map(0)), Work::Make(0..MANY)).await;
+    reader.locate(0..1, Some(&peer));
+    reader.order(prefetch(0..1, 0..BUCKETS, None));
+    reader.run(first(reduce(0)), Work::read_all(0..1)).await;
+
+    let file = node.files("staged").remove(0);
+    let mut bytes = std::fs::read(&file).unwrap();
+    let end_of_block = |start: usize| {
+        let end = start + 8 + u32::from_le_bytes(*bytes[start..].first_chunk()?) as usize;
+        reweave_shuffle::verify(bytes.get(start..end)?).ok().map(|()| end)
+    };
+    let two_blocks = |start| end_of_block(start).and_then(|middle| Some((start, middle, end_of_block(middle)?)));
+    let (start, middle, end) = (0..bytes.len()).find_map(two_blocks).unwrap();
+    bytes[start..end].rotate_left(middle - start);
+    std::fs::write(&file, bytes).unwrap();
+    reader.launch(first(reduce(1)), 0, Work::read_all(0..1));
+    assert!(matches!(reader.news().await, News::Failed(..)));
+    reader.run(first(reduce(2)), Work::read_all(0..1)).await;
+    reader.expect_numbers(0..MANY);
+}
+
+#[tokio::test]
 async fn a_released_bucket_leaves_the_disk_and_is_fetched_again_if_it_is_wanted() {
     let coordinator = Coordinator::start().await;
     let (_a, mut source, peer) = coordinator.hire(0, &[]).await;
