@@ -5,7 +5,6 @@ import time
 
 from faults.gateway import Bucket
 from harness.command_line import SMALL, both, rows
-from harness.open_bugs import open_bug
 from harness.samples import write_to
 from harness.site import kill, sql, wait_until
 
@@ -40,13 +39,7 @@ def jobs_after_a_restore(folder, lands_late, before_backup):
         return [it["id"] for it in cluster.ask("status", "load")]
 
 
-@open_bug("loss")
 def test_a_late_write_does_not_make_a_restored_state_forget_its_jobs(tmp_path):
-    """A job has succeeded, and a backup of `--state` has that in its log. After the restore, one late write of the
-    killed coordinator lands. The job and its events are then unknown, though all its entries are there. Its commit
-    stays. Cause: `Log::acquire` in coordinator/src/log/mod.rs takes the floor from the highest entry, whether or
-    not that follows on from the others.
-    """
 
     def succeed(cluster):
         cluster.workers(1, *SMALL)

@@ -7,13 +7,14 @@
 //! time, and must still hit its fence.
 //!
 //! Every entry is [stored twice](crate::log::mirror). One that has no intact copy left is a *gap*, which does not stop the
-//! entries after it from being read.
+//! entries after it from being read. A [stray](crate::log::strays) entry counts for nothing.
 
 pub(crate) mod holder;
 pub(crate) mod mirror;
 pub(crate) mod record;
 pub(crate) mod replay;
 pub(crate) mod snapshot;
+mod strays;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -64,6 +65,8 @@ struct Entry {
     content: Content,
     /// Whether the holder has heard from no working worker for a while.
     is_alone: bool,
+    /// The [`Entry::claim`] of the entry before it, or 0 if that is not known. Earlier releases neither wrote nor read it.
+    follows: u64,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -123,7 +126,7 @@ impl Log {
             }
             let (Some(last), Some(entry)) = (last.as_mut(), newest.as_mut()) else {
                 let first = last.map_or(0, |last| last + 1);
-                match Self::claim(&entries, first, &me, rand::random(), first, None).await? {
+                match Self::claim(&entries, first, &me, rand::random(), first, None, 0).await? {
                     Some(log) => return Ok(log),
                     None => continue,
                 }
@@ -146,9 +149,11 @@ impl Log {
                         }
                     }
                     // An entry that never got its second copy was not acted on, so damage to its first leaves no gap.
-                    let void = || encode(&Entry { content: Content::Claim(0), ..entry.clone() });
+                    let void =
+                        || encode(&Entry { content: Content::Claim(0), follows: entry.claim(), ..entry.clone() });
                     entries.complete(*last, if is_intact(&bytes) { bytes } else { void()? }).await;
-                    match Self::claim(&entries, *last + 1, &me, entry.log, entry.floor, entry.snapshot).await? {
+                    let end = strays::true_end(&entries, *last, entry.clone()).await?;
+                    match Self::claim(&entries, *last + 1, &me, end.log, end.floor, end.snapshot, end.claim()).await? {
                         Some(log) => return Ok(log),
                         None => break,
                     }
@@ -169,8 +174,9 @@ impl Log {
         log: u64,
         floor: u64,
         snapshot: Option<Snapshot>,
+        follows: u64,
     ) -> Result<Option<Log>> {
-        let header = Entry {
+        let mut header = Entry {
             format: FORMAT,
             log,
             holder: me.clone(),
@@ -178,11 +184,13 @@ impl Log {
             snapshot,
             content: Content::Claim(rand::random()),
             is_alone: false,
+            follows,
         };
         let last_write = Instant::now();
         if !entries.create(number, encode(&header)?).await? {
             return Ok(None);
         }
+        header.follows = header.claim();
         let listed = entries.clone();
         let inherited =
             async move { listed.list().await.into_iter().flatten().take_while(|&it| it < number).collect() };
@@ -262,6 +270,7 @@ impl Log {
     pub fn history(&self) -> impl Stream<Item = Result<StoredBatch>> + use<> {
         let entries = self.entries.clone();
         let mut batch: Option<(u64, Vec<u8>)> = None;
+        let mut last_claim = 0;
         stream::iter(self.span())
             .map(move |number| {
                 let entries = entries.clone();
@@ -269,9 +278,12 @@ impl Log {
             })
             .buffered(PARALLEL_REQUESTS)
             .try_filter_map(move |(number, entry)| {
+                let is_stray =
+                    entry.as_ref().is_some_and(|it| !it.joins_on(std::mem::replace(&mut last_claim, it.claim())));
                 let whole = match entry.map(|entry| entry.content) {
                     None => Some((batch.take().map_or(number, |(first, _)| first), None)),
                     Some(Content::Claim(_)) => batch.take().and(None),
+                    Some(Content::Part { .. }) if is_stray => batch.take().and(None),
                     Some(Content::Part { bytes, last }) => {
                         batch.get_or_insert((number, Vec::new())).1.extend_from_slice(&bytes);
                         batch.take_if(|_| last).map(|(first, bytes)| (first, Some(bytes)))
@@ -385,8 +397,8 @@ fn is_intact(bytes: &[u8]) -> bool {
 fn decode(number: u64, bytes: &[u8]) -> Result<Option<Entry>> {
     // Format 2 had no checksum, and this layout.
     let is_format_2 = || matches!(postcard::from_bytes::<(u32, u64, Holder, u64, Content)>(bytes), Ok((2, ..)));
-    // The earliest formats with a checksum end before `is_alone`. They take the zero for it, and later ones ignore that.
-    let padded = || [&bytes[..bytes.len() - size_of::<u64>()], &[0]].concat();
+    // Older entries end before `is_alone` or `follows`. They take these zeros for them, and newer ones ignore those.
+    let padded = || [&bytes[..bytes.len() - size_of::<u64>()], &[0, 0]].concat();
     match is_intact(bytes).then(|| postcard::from_bytes::<Entry>(&padded())) {
         Some(Ok(entry)) if (OLDEST_READABLE_FORMAT..=FORMAT).contains(&entry.format) => Ok(Some(entry)),
         Some(Ok(entry @ Entry { content: Content::Claim(_), snapshot: None, .. })) => Ok(Some(entry)),

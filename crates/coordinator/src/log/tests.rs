@@ -111,7 +111,7 @@ async fn a_claim_on_a_entry_that_was_written_and_deleted_is_void() {
     let mut active = acquire(&entries, "a").await;
     write_and_forget(&mut active, 100).await;
     assert!(entries.get(1, is_intact).await.unwrap().is_none());
-    assert!(Log::claim(&entries, 1, &holder("b"), active.term().log, 0, None).await.unwrap().is_none());
+    assert!(Log::claim(&entries, 1, &holder("b"), active.term().log, 0, None, 0).await.unwrap().is_none());
     active.append("still active".into(), None).await.unwrap();
 }
 
@@ -156,6 +156,22 @@ async fn another_versions_log_is_taken_over_only_if_it_was_idle() {
             Ok(new) => assert!(is_idle && batches(&new).await.concat().is_empty()),
             Err(error) => assert!(!is_idle && error.is::<Unreadable>() && !entries.is_taken(old.next).await.unwrap()),
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stray_entry_neither_counts_nor_moves_the_floor() {
+    for missing in [0, 1, 40] {
+        let entries = store();
+        let discarded = acquire(&entries, "a").await.header;
+        let mut holder = acquire(&entries, "b").await;
+        let start = holder.append("job".into(), None).await.unwrap();
+        let (number, content) = (holder.next + missing, Content::Part { bytes: "stray".into(), last: true });
+        entries.create(number, encode(&Entry { floor: number, content, ..discarded }).unwrap()).await.unwrap();
+
+        acquire(&entries, "c").await.append("next".into(), Some(start)).await.unwrap();
+        let history = acquire(&entries, "d").await.history().try_filter_map(async |(_, batch)| Ok(batch));
+        assert_eq!(history.try_concat().await.unwrap(), b"jobnext", "{missing}");
     }
 }
 

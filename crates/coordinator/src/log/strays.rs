@@ -1,0 +1,40 @@
+//! Tells the job log's own entries from a *stray*: the last write of a coordinator whose `--state` has since been replaced by
+//! a backup. It lands beyond the restored log's end, with a floor that would discard all of that log.
+//!
+//! An entry counts only if it joins on to the one before it. A stray is never deleted early, since its number may be a fence.
+
+use anyhow::Result;
+
+use super::mirror::Mirrored;
+use super::{Content, Entry, read};
+
+impl Entry {
+    /// The number in the claim of the holder who wrote it, or 0 if that is not known.
+    pub(super) fn claim(&self) -> u64 {
+        match self.content {
+            Content::Claim(number) if number != 0 => number,
+            _ => self.follows,
+        }
+    }
+
+    pub(super) fn joins_on(&self, earlier_claim: u64) -> bool {
+        self.follows == earlier_claim || self.follows == 0 || earlier_claim == 0
+    }
+}
+
+/// The entry whose floor a successor inherits. That is `last`, which has the highest number, unless it is a stray.
+pub(super) async fn true_end(entries: &Mirrored, number: u64, last: Entry) -> Result<Entry> {
+    let Some(previous) = number.checked_sub(1) else { return Ok(last) };
+    if let Some(before) = read(entries, previous).await? {
+        return Ok(if last.joins_on(before.claim()) { last } else { before });
+    }
+    // Either it lies beyond the end, or damage has taken the entries before it. Their floor is the safer one in both cases,
+    // as long as nothing above that has been discarded.
+    let earlier: Vec<u64> = entries.list().await?.into_iter().filter(|&it| it < previous).collect();
+    let Some(&end) = earlier.last() else { return Ok(last) };
+    let is_whole = |before: &Entry| {
+        let is_only_a_fence = before.floor == end && matches!(before.content, Content::Claim(_));
+        !is_only_a_fence && (before.floor..end).all(|it| earlier.binary_search(&it).is_ok())
+    };
+    Ok(read(entries, end).await?.filter(is_whole).unwrap_or(last))
+}
