@@ -117,12 +117,7 @@ def test_a_job_ends_while_one_worker_of_twelve_vanishes_every_second(tmp_path):
         assert found == answer or is_only_slow, report
 
 
-@open_bug("promise")
 def test_a_short_pause_does_not_cost_a_worker_its_address(tmp_path):
-    """A worker pauses for 5 s while another process advertises its address. It is declared lost, and 20 s later is
-    still kept out. Cause: `is_alive` in `connect`, in coordinator/src/state/mod.rs, takes any hindrance for death.
-    The second worker logs no warning, which `test_two_workers_with_one_address_do_not_fail_jobs` waits for.
-    """
     for folder, pauses in both(tmp_path):
         with Site(folder) as cluster:
             cluster.coordinator()
@@ -250,14 +245,8 @@ class SlowLink:
         source.close()
 
 
-@open_bug("hang")
 def test_a_job_ends_if_its_plan_takes_five_seconds_to_reach_a_worker(tmp_path):
-    """A job never ends if one stage's plan needs over about 4 s to reach a worker, on a link that loses nothing. The
-    plan holds a subquery's value of 10 MB, where 32 MiB are allowed. The coordinator's link carries 2 MB/s.
-    `Session::handle_tick` in crates/worker/src/session.rs measures silence from the last whole message. After 3 s
-    it dials the same coordinator, and `greet` drops the connection with most of the plan. The plan is then sent
-    from its start, for ever.
-    """
+    """The plan holds a subquery's value of 10 MB, and the coordinator's link carries 2 MB/s."""
     duckdb.sql(f"COPY (SELECT md5(i::TEXT) AS s FROM range(300000) r(i)) TO '{tmp_path}/many.parquet'")
     duckdb.sql(f"COPY (SELECT md5((i * 100000)::TEXT) AS s FROM range(10) r(i)) TO '{tmp_path}/few.parquet'")
     query = "SELECT count(*) FROM 'few.parquet' WHERE strpos((SELECT string_agg(s, ',') FROM 'many.parquet'), s) > 0"

@@ -10,14 +10,8 @@ from harness.samples import write_hashes
 from harness.site import Site, events, exit_code, output_of, pause, resume, wait_for_worker, wait_until
 
 
-@open_bug("promise")
 def test_a_worker_without_the_input_fails_no_job_after_a_restart_of_the_coordinator(tmp_path):
-    """If the one worker that cannot read the input is the first to find a new coordinator, a job fails within 0.1 s.
-    Two sound workers were in use a moment before, and come back 3 s later. They are paused only to fix the order.
-    Without that it happens by chance. `Scheduler::restore` in crates/scheduler/src/lib.rs forgets the workers that
-    hold nothing, and leaves `last_loss` empty. So for `attempts::end` one refusal is "every worker", and no
-    replacement is expected.
-    """
+    """The sound workers are paused only so that the broken one is the first to come back."""
     (tmp_path / "input").mkdir()
     (tmp_path / "input/t.csv").write_text("x\n1\n2\n")
     query = "SELECT sum(x) FROM 'input/t.csv'"
@@ -51,13 +45,7 @@ def write_wide_rows(path, key, rows):
     )
 
 
-@open_bug("promise")
 def test_a_short_pause_of_the_large_worker_fails_no_job(tmp_path):
-    """A job fails for lack of memory if the large worker pauses for 5 s while a small one is there. The large worker is
-    only `stalled`, and is back long before the 25 s that a pause is given. `least_memory` in
-    crates/scheduler/src/retries.rs looks only at the workers that can take work this instant. So the task that the
-    small worker handed back is given to it again, and its error there fails the job.
-    """
     write_wide_rows(tmp_path / "t.parquet", "i % 3 = 0", 80_000)
     query = "SELECT length(string_agg(s, '')) AS n FROM 't.parquet' GROUP BY k ORDER BY n"
     expected = ["27307008", "54612992"]
@@ -80,14 +68,7 @@ def test_a_short_pause_of_the_large_worker_fails_no_job(tmp_path):
         )
 
 
-@open_bug("hang")
 def test_an_urgent_job_goes_on_after_a_small_worker_has_handed_a_task_back(tmp_path):
-    """A task that a small worker has handed back gets no slot for as long as any other job has tasks queued. No node is
-    harmed. A job of priority 1 that takes 8 s stands still behind one of priority -1, until that ends.
-    `may_queue_ahead` in crates/scheduler/src/dispatch.rs lets such a task take only a free slot. The other job
-    queues ahead, so none comes free. `Shares::next_task` looks only at the head of each job's queue, so the tasks
-    behind it wait too.
-    """
     # The hashes make the last stage outlast a task of the other job, so that every worker gets a share of it.
     query = """SELECT length(whole) AS n FROM (SELECT string_agg(s, '') AS whole FROM 's3://wide/t.parquet' GROUP BY k)
                WHERE md5(whole) <> encode(sha512(whole), 'hex') || encode(sha384(whole), 'hex')"""
@@ -117,14 +98,7 @@ def test_an_urgent_job_goes_on_after_a_small_worker_has_handed_a_task_back(tmp_p
                     break
 
 
-@open_bug("promise")
 def test_small_workers_that_join_do_not_fail_a_job_that_an_idle_large_one_can_run(tmp_path):
-    """A job fails for lack of memory on three small workers, while the large one that it was planned for stays idle. No
-    node is harmed. The large worker has over two thirds of the slots. Only operators that count their memory hand a
-    task back. Any other task is killed, and `count_ending` in crates/scheduler/src/ledger.rs notes no need of
-    memory for that. So `retries::suits` sends it to the next small worker, and `attempts::end` fails the job after
-    the third.
-    """
     (tmp_path / "t.csv").write_text("n\n200000000\n")
     query, expected = "SELECT md5(repeat('x', n)) FROM 't.csv'", ["4f2a97196a0065beeb3ddb86beb4cb40"]
     with Site(tmp_path) as cluster:
@@ -170,13 +144,7 @@ def test_one_worker_that_cannot_use_the_overflow_fails_no_job_that_the_others_ca
         assert not events(cluster, "broken-too", "saved_output_lost")
 
 
-@open_bug("promise")
 def test_a_smaller_worker_that_is_the_last_finds_the_top_rows_of_each_key(tmp_path):
-    """A query for each key's first row fails for lack of memory once a small worker has replaced the large one. No key
-    is hot, and each has 100 kB. The small worker runs the query if it is there from the start. `rank_limit` in
-    crates/operators/src/window/rank_limit.rs gathers the `chunk_bytes` of the plan, whatever the worker has. It
-    cannot spill, and its error counts as the query's.
-    """
     query = """CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION 's3://wide/';
                SELECT count(*), sum(length(s)) FROM (SELECT *, row_number() OVER (PARTITION BY k ORDER BY s) AS n
                    FROM t) WHERE n = 1"""

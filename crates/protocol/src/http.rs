@@ -28,6 +28,7 @@ const NOT_HTTP: &str = "it does not answer in plain HTTP; if it uses TLS, give -
 
 /// The worker's end of the control connection.
 pub type WorkerEnd = Frames<TokioIo<Upgraded>, ToWorker, FromWorker>;
+pub type WorkerReader = crate::frames::Reader<TokioIo<Upgraded>, ToWorker, FromWorker>;
 /// The coordinator's end of the control connection.
 pub type CoordinatorEnd = Frames<TokioIo<Upgraded>, FromWorker, ToWorker>;
 

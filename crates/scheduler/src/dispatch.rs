@@ -126,7 +126,7 @@ impl Dispatcher {
             let fits = |it: QueuedTask| {
                 !passed_over.contains(&it.task.job) && (slot_is_free || self.may_queue_ahead(state, it))
             };
-            let preferred = self.shares.next_task(state, |it| fits(it) && !self.lane.gives_way(state, it.task.job));
+            let preferred = self.shares.next_task(state, |it| fits(it) && !self.lane.gives_way(state, it.task));
             match preferred.or_else(|| self.shares.next_task(state, fits)) {
                 Some(next) if !self.serve(state, next) => passed_over.push(next.task.job),
                 Some(_) => {}
@@ -217,15 +217,13 @@ impl Dispatcher {
 
     /// A small job does better to wait for a slot in the lane.
     fn may_queue_ahead(&self, state: &State, QueuedTask { urgency, task, .. }: QueuedTask) -> bool {
-        // An idle worker would take back a task that it is too small for, again and again.
-        let is_choosy = state.task(task).failures.needed_memory > 0;
         // Other jobs may never leave a slot free, and a task that is getting nowhere must not wait for that.
         let can_wait = match urgency {
             Urgency::Replacement => state.jobs.len() == 1 && !state.attempts_of(task).iter().any(|it| it.is_held_up),
             Urgency::Backup => !state.has_waiting_attempt(task),
             _ => false,
         };
-        !can_wait && !is_choosy && !self.lane.admits(state, task)
+        !can_wait && !self.lane.admits(state, task)
     }
 
     /// Those of the offers that a task like this one may take, from the best.

@@ -62,12 +62,13 @@ impl Lane {
             >= self.cluster_slots / GUARANTEED_ONE_IN
     }
 
-    /// Whether the job gets a slot outside the lane only if a more urgent job cannot use it. An eighth is already more
+    /// Whether the task gets a slot outside the lane only if a more urgent job cannot use it. An eighth is already more
     /// than the share of a lower priority.
-    pub fn gives_way(&self, state: &State, id: JobId) -> bool {
-        let is_more_urgent = |other: &Job| other.priority > state.jobs[&id].priority && other.queue.first().is_some();
+    pub fn gives_way(&self, state: &State, task: TaskId) -> bool {
+        let is_more_urgent =
+            |other: &Job| other.priority > state.jobs[&task.job].priority && other.queue.first().is_some();
         !self.reservations.is_empty()
-            && self.is_small(state, id)
+            && self.admits(state, task)
             && self.is_full()
             && state.jobs.values().any(is_more_urgent)
     }

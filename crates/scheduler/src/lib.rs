@@ -361,6 +361,17 @@ impl Scheduler {
         self.state.first_ids.insert(worker, first);
     }
 
+    /// Says that a worker has come over from a predecessor. The others are then given the grace to do so too, before a
+    /// task counts as having failed on all.
+    pub fn note_inherited_worker(&mut self) {
+        self.state.last_loss.get_or_insert(0);
+    }
+
+    /// Whether the worker's process is known to be there, even if it is paused. A host that answers after a silence may be another.
+    pub fn is_present(&self, worker: WorkerId) -> bool {
+        self.state.is_connected(worker) && !self.state.workers[&worker].liveness.fell_silent
+    }
+
     /// Whether every task of the stage has a result that stems from the current version of its inputs.
     pub fn is_finished(&self, job: JobId, stage: StageId) -> bool {
         self.state.is_finished(job, stage)

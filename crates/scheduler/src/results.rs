@@ -95,6 +95,12 @@ pub(crate) fn handle_failure(
     failure: Failure,
 ) {
     let Some(attempt) = state.find_attempt(worker, id) else { return };
+    let failure = match failure {
+        Failure::Overrun(_) if let Some(bytes) = retries::larger_slot(state, id.task, worker) => {
+            Failure::NeedsMemory(bytes)
+        }
+        failure => failure,
+    };
     attempts::end(state, attempt, Ending::Failed(failure.clone()));
     state.worker_mut(worker).last_attempt_succeeded = false;
     let task = state.task(id.task);

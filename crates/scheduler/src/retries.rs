@@ -105,11 +105,19 @@ pub(crate) fn was_refused_widely(state: &State, task: TaskId) -> bool {
 fn is_any_left(state: &State, task: TaskId, failed: &[WorkerId]) -> bool {
     let (failed, least_memory) = (distinct(state, failed), least_memory(state, task));
     state.workers.iter().any(|(&id, worker)| {
-        let is_in_use = worker.is_schedulable() || state.now < worker.last_schedulable + state.config.grace_ms;
-        (is_in_use || fallback::is_eligible(state, worker))
+        (is_in_use(state, worker) || fallback::is_eligible(state, worker))
             && worker.memory >= least_memory
             && !failed.contains(&state.first_id(id))
     })
+}
+
+fn is_in_use(state: &State, worker: &Worker) -> bool {
+    worker.is_schedulable() || state.now < worker.last_schedulable + state.config.grace_ms
+}
+
+/// The workers that take work, or may soon do so again.
+fn staying_workers(state: &State) -> impl Iterator<Item = &Worker> {
+    state.workers.values().filter(|worker| is_in_use(state, worker) && !worker.is_leaving())
 }
 
 /// Whether the task has failed on `enough` different workers, or so often on fewer that no other is waited for.
@@ -139,6 +147,13 @@ pub(crate) fn distinct<'a>(state: &State, workers: impl IntoIterator<Item = &'a 
 pub(crate) fn least_memory(state: &State, task: TaskId) -> u64 {
     match state.task(task).failures.needed_memory {
         0 => 0,
-        needed => state.schedulable_workers().map(|(_, worker)| worker.memory).max().unwrap_or(0).min(needed),
+        needed => staying_workers(state).map(|worker| worker.memory).max().unwrap_or(0).min(needed),
     }
+}
+
+/// The memory of the largest slots, if that is clearly more than the task has had on this worker.
+pub(crate) fn larger_slot(state: &State, task: TaskId, id: WorkerId) -> Option<u64> {
+    let of_slot = |worker: &Worker| worker.memory / u64::from(worker.slots.count.max(1));
+    let had = of_slot(&state.workers[&id]).max(state.task(task).failures.needed_memory);
+    staying_workers(state).map(of_slot).max().filter(|&largest| largest > had.saturating_add(had / 4))
 }

@@ -7,12 +7,13 @@
 use std::time::Duration;
 
 use anyhow::bail;
-use futures::stream::{FuturesUnordered, SplitStream};
+use futures::stream::FuturesUnordered;
 use futures::{SinkExt, StreamExt};
 use reweave_protocol::Gate;
 use reweave_protocol::api::{Problem, ProblemKind};
 use reweave_protocol::control::{FromWorker, ToWorker};
-use reweave_protocol::http::{self, WorkerEnd};
+use reweave_protocol::frames;
+use reweave_protocol::http::{self, WorkerEnd, WorkerReader};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -26,24 +27,32 @@ const MAX_RETRIES: u32 = 3;
 /// A connection to a coordinator. Dropping it closes the connection.
 pub struct Link {
     pub address: String,
-    incoming: SplitStream<WorkerEnd>,
+    incoming: WorkerReader,
+    /// How much of the next message had come at the last look.
+    seen_bytes: usize,
     outgoing: mpsc::UnboundedSender<FromWorker>,
     _writer: AbortOnDropHandle<std::io::Result<()>>,
 }
 
 impl Link {
     fn new(address: String, connection: WorkerEnd) -> Self {
-        let (mut sink, incoming) = connection.split();
+        let (mut sink, incoming) = frames::split(connection);
         let (outgoing, mut queue) = mpsc::unbounded_channel();
         let writer = tokio::spawn(async move {
             sink.send_all(&mut futures::stream::poll_fn(|context| queue.poll_recv(context)).map(Ok)).await
         });
-        Self { address, incoming, outgoing, _writer: AbortOnDropHandle::new(writer) }
+        Self { address, incoming, seen_bytes: 0, outgoing, _writer: AbortOnDropHandle::new(writer) }
     }
 
     /// Queues the message, and never waits. If the connection is broken, [`Link::receive`] says so.
     pub fn send(&self, message: FromWorker) {
         let _ = self.outgoing.send(message);
+    }
+
+    /// Whether more of an unfinished message has come since the last call. A large plan may take many seconds.
+    pub fn is_receiving(&mut self) -> bool {
+        let bytes = self.incoming.read_buffer().len();
+        std::mem::replace(&mut self.seen_bytes, bytes) < bytes
     }
 
     /// Returns the next message, or `None` once the connection is broken. It is safe to cancel.

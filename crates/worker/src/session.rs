@@ -166,6 +166,11 @@ impl Session {
     }
 
     fn handle_tick(&mut self) {
+        if let Some(connection) = &mut self.connection
+            && connection.link.is_receiving()
+        {
+            (connection.last_heard, self.dialling) = (Instant::now(), None);
+        }
         let heartbeat = self.measure();
         self.tell(News::Heartbeat(heartbeat));
         let Some(connection) = &self.connection else { return };

@@ -550,7 +550,8 @@ impl CoordinatorState {
         let is_alive = |id| {
             let workers = self.scheduler.workers();
             let can_hand_over = workers.iter().any(|it| it.hindrance.is_none());
-            workers.iter().any(|it| it.id == id && it.hindrance.is_none_or(|it| it == "draining" && can_hand_over))
+            let is_draining = workers.iter().any(|it| it.id == id && it.hindrance == Some("draining"));
+            self.scheduler.is_present(id) && (can_hand_over || !is_draining)
         };
         if let Some(live) = replaced.iter().find(|&&id| is_alive(id)) {
             let WorkerIdentity { name, address, .. } = &*self.workers[live].identity;
@@ -563,6 +564,9 @@ impl CoordinatorState {
         let namesakes = self.workers.iter().filter(|(_, worker)| *worker.identity.name == hello.name);
         if let Some(&first) = namesakes.map(|(id, _)| id).min() {
             self.scheduler.note_restart(id, first);
+        }
+        if same_log.is_some_and(|term| term.epoch < self.term.epoch) {
+            self.scheduler.note_inherited_worker();
         }
         let Hello { name, incarnation, address, zone, slots, slot_memory, inventory, .. } = hello;
         self.welcomed.insert(incarnation);

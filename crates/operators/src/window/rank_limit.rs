@@ -26,6 +26,8 @@ impl Window {
         chunk_bytes: u64,
         memory: Memory,
     ) -> Batches {
+        // A smaller worker than was planned for may be the last.
+        let chunk_bytes = chunk_bytes.min(memory.planned / 16).max(1);
         let chunks = input.fuse().batching(move |input| {
             let (mut chunk, mut bytes) = (Vec::new(), 0);
             while bytes < chunk_bytes

@@ -1,0 +1,137 @@
+"""One job does not starve, fail or set back another."""
+
+import os
+import threading
+import time
+
+import duckdb
+import pytest
+from faults import disks
+from harness import Cluster, wait_for
+from harness.clients import as_user, guarded_cluster
+from harness.open_bugs import open_bug
+from harness.warehouse import Session
+
+
+def work(folder, tasks, rows, query="SELECT s FROM t WHERE md5(repeat(s, 3000)) = 'x'"):
+    """With `task_bytes=1`, so many tasks, which take about a second for each 3,000 rows."""
+    folder.mkdir(parents=True)
+    duckdb.sql(f"COPY (SELECT 'x' || md5(i::text) s FROM range({rows}) r(i)) TO '{folder}/0.csv.gz'")
+    for task in range(1, tasks):
+        (folder / f"{task}.csv.gz").write_bytes((folder / "0.csv.gz").read_bytes())
+    return f"CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{folder}'; {query}"
+
+
+def at(priority):
+    return {"priority": priority, "task_bytes": 1}
+
+
+@open_bug("promise", shows="the newcomer took every slot")
+def test_a_newcomer_of_a_far_lower_priority_does_not_take_every_slot(tmp_path):
+    """Until one of its tasks has finished, `estimates::expected_ms` takes a job's tasks to cost nothing."""
+    urgent, idle = work(tmp_path / "urgent", 2000, 300), work(tmp_path / "idle", 12, 100_000)
+    with Cluster(tmp_path, 1, slots=4, memory="2GiB") as cluster:
+        job = cluster.submit(urgent, options=at(1))
+        wait_for(lambda: len(cluster.events(job).of("task_finished")) > 30, "the urgent job to run")
+        cluster.workers["w1"].process.pause()
+        other = cluster.submit(idle, options=at(-3))
+        wait_for(lambda: cluster.events(other).of("stage_planned"), "the other job")
+        cluster.add_worker()
+
+        def starts(job):
+            return len(cluster.events(job).of("task_started", worker="w2"))
+
+        wait_for(lambda: starts(other) >= 4 or starts(job) >= 8, "the new worker's first tasks")
+        assert starts(other) < 4, "the newcomer took every slot"
+
+
+def test_a_small_query_that_has_lost_its_worker_is_not_passed_over_for_ever(tmp_path):
+    def overtakers(folder, kills):
+        """How many later queries of bob's ran before alice's task was started, up to 300."""
+        urgent, hers = work(folder / "public/urgent", 6000, 600), work(folder / "public/hers", 1, 6000)
+        cores = sorted(os.sched_getaffinity(0))
+        with guarded_cluster(folder, workers=0) as cluster:
+            for _ in range(9):
+                node = cluster.add_worker(start=False)
+                node.prefix = ["taskset", "-c", ",".join(map(str, cores[-4:]))]
+                node.start()
+            cluster.wait_for_workers()
+
+            def events(job, kind):
+                return [it for it in cluster.records("events", job.id) if it["event"] == kind]
+
+            nightly, done, stop = cluster.submit(urgent, options=at(1)), [], threading.Event()
+
+            def dashboard():
+                with Session(cluster, "bob") as sql:
+                    while not stop.is_set():
+                        done.append(sql(f"SELECT max(s) FROM '{folder}/public/urgent/0.csv.gz'"))
+
+            threads = [threading.Thread(target=dashboard) for _ in range(3)]
+            try:
+                time.sleep(3)
+                for thread in threads:
+                    thread.start()
+                wait_for(lambda: len(done) > 20, "bob's queries")
+                job = cluster.submit(hers, options=at(0), env=as_user("alice"))
+                wait_for(lambda: cluster.command("status", job.id, check=False).returncode == 0, "alice's query")
+                if kills:
+                    first = wait_for(lambda: events(job, "task_started"), "alice's task")[0]
+                    cluster.workers[first["worker"]].process.kill()
+                before = len(done)
+                wait_for(lambda: len(events(job, "task_started")) > kills or len(done) > before + 300, "a start")
+                assert nightly.client.running
+                return len(done) - before
+            finally:
+                stop.set()
+                for thread in threads:
+                    thread.join()
+
+    assert overtakers(tmp_path / "control", False) < 300
+    assert overtakers(tmp_path / "trigger", True) < 300
+
+
+@open_bug("promise", shows="saved outputs were lost")
+def test_a_neighbour_does_not_delete_the_saved_outputs_of_a_live_job(tmp_path):
+    def lost_outputs(folder, retention):
+        script = work(folder / "t", 40, 300, "SELECT s, max(md5(repeat(s, 3000))) FROM t GROUP BY s")
+        overflow = ["--overflow", folder / "overflow"]
+        with Cluster(folder / "ours", 1, coordinator_arguments=overflow) as ours:
+            job = ours.submit(script, options={"task_bytes": 10_000})
+            wait_for(lambda: len(ours.events(job).of("task_finished")) > 5, "some outputs")
+            ours.workers["w1"].process.signal(15)
+            ours.workers["w1"].process.wait()
+            assert ours.events(job).of("output_saved")
+            with Cluster(folder / "theirs", 0, coordinator_arguments=[*overflow, "--retention", retention]):
+                time.sleep(5)
+            ours.add_worker()
+            return len(job.wait().events.of("saved_output_lost"))
+
+    assert lost_outputs(tmp_path / "control", "1h") == 0
+    assert lost_outputs(tmp_path / "trigger", "2s") == 0, "saved outputs were lost"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="small disks need root")
+@open_bug("promise", shows="higher priority needs room")
+def test_an_urgent_task_that_no_disk_can_hold_fails_alone(tmp_path):
+    def codes(folder, priority):
+        sound = work(
+            folder / "sound", 80, 900, "SELECT s, rank() OVER (PARTITION BY md5(repeat(s, 3000)) ORDER BY s) FROM t"
+        )
+        huge = work(folder / "huge", 1, 400_000, "SELECT s, rank() OVER (PARTITION BY s ORDER BY s) FROM t")
+        with Cluster(folder, 0) as cluster:
+            for _ in range(2):
+                node = cluster.add_worker(start=False)
+                node.prefix = disks.for_one_process(node.folder, "8m")
+                node.start()
+            cluster.wait_for_workers()
+            job = cluster.submit(sound, options={"task_bytes": 30_000})
+            wait_for(lambda: len(cluster.events(job).of("task_finished")) > 10, "some outputs")
+            doomed = cluster.run(huge, options={"priority": priority}, code=1)
+            assert "fills every disk" in doomed.stderr
+            result = job.wait(None)
+            return result.code, result.stderr.partition("error: ")[2]
+
+    assert codes(tmp_path / "control", 0) == (0, "")
+    code, error = codes(tmp_path / "trigger", 1)
+    assert code == 0, error
