@@ -13,6 +13,15 @@ def write_to(query, table=TABLE, mode="append"):
     return f"COPY ({query}) TO {table} STORED AS DELTA OPTIONS (mode '{mode}')"
 
 
+def work(folder, tasks, rows, query="SELECT s FROM t WHERE md5(repeat(s, 3000)) = 'x'"):
+    """With `task_bytes=1`, so many tasks, which take about a second for each 3,000 rows."""
+    folder.mkdir(parents=True)
+    duckdb.sql(f"COPY (SELECT 'x' || md5(i::text) s FROM range({rows}) r(i)) TO '{folder}/0.csv.gz'")
+    for task in range(1, tasks):
+        (folder / f"{task}.csv.gz").write_bytes((folder / "0.csv.gz").read_bytes())
+    return f"CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{folder}'; {query}"
+
+
 def write_hashes(folder, columns):
     """Each column takes 9 MiB in a shuffle."""
     folder.mkdir()

@@ -14,13 +14,15 @@ from contextlib import suppress
 from pathlib import Path
 
 import duckdb
+import pytest
+from faults import Network
 from faults.gateway import Bucket
 from faults.mounts import mounted, start_with_disk, worker_with_disk
 from faults.own_network import in_own_network
-from harness import REWEAVE, free_address
+from harness import REWEAVE, S3, Cluster, free_address, wait_for
 from harness.command_line import SMALL, both, rows
 from harness.open_bugs import open_bug
-from harness.samples import TABLE, write_hashes, write_to
+from harness.samples import TABLE, work, write_hashes, write_to
 from harness.site import Site, ends, events, exit_code, kill, output_of, pause, resume, sql, wait_for_worker, wait_until
 
 
@@ -383,3 +385,30 @@ def test_a_loss_does_not_rerun_a_trial_that_nothing_reads(tmp_path):
             assert len(events(cluster, job, "task_finished", stage=0)) == len(before), job
             second.kill()
             wait_for_worker(cluster, "second", None)
+
+
+@pytest.mark.skipif(bool(Network.why_unavailable()), reason=str(Network.why_unavailable()))
+def test_a_pause_of_20_seconds_loses_no_saved_output(tmp_path):
+    def reruns(folder, pause_s):
+        script = work(folder / "t", 60, 30_000, "SELECT count(DISTINCT md5(repeat(s, 30))) FROM t")
+        with Network() as network, S3(folder / "s3", network.own_host) as s3:
+            s3.bucket("lake")
+            how = {"env": s3.env, "network": network, "coordinator_arguments": ["--overflow", "s3://lake/overflow"]}
+            with Cluster(folder, 1, **how) as cluster:
+                job = cluster.submit(script, options={"task_bytes": 8_000_000})
+                wait_for(lambda: len(cluster.events(job).of("task_finished")) > 4, "some outputs")
+                cluster.workers["w1"].process.signal(15)
+                cluster.workers["w1"].process.wait()
+                reader, before = cluster.add_worker(start=False), s3.requests()["downloads"]
+                network.throttle(reader, "10mbit")
+                reader.start()
+                wait_for(lambda: s3.requests()["downloads"] > before + 3, "reads of saved outputs", 30)
+                time.sleep(0.5)
+                reader.process.pause()
+                time.sleep(pause_s)
+                reader.process.resume()
+                events = job.wait().events
+                return len(events.of("saved_output_lost")), len(events.reruns())
+
+    assert reruns(tmp_path / "control", 2) == (0, 0)
+    assert reruns(tmp_path / "trigger", 20) == (0, 0)

@@ -4,22 +4,13 @@ import os
 import threading
 import time
 
-import duckdb
 import pytest
 from faults import disks
 from harness import Cluster, wait_for
 from harness.clients import as_user, guarded_cluster
 from harness.open_bugs import open_bug
+from harness.samples import work
 from harness.warehouse import Session
-
-
-def work(folder, tasks, rows, query="SELECT s FROM t WHERE md5(repeat(s, 3000)) = 'x'"):
-    """With `task_bytes=1`, so many tasks, which take about a second for each 3,000 rows."""
-    folder.mkdir(parents=True)
-    duckdb.sql(f"COPY (SELECT 'x' || md5(i::text) s FROM range({rows}) r(i)) TO '{folder}/0.csv.gz'")
-    for task in range(1, tasks):
-        (folder / f"{task}.csv.gz").write_bytes((folder / "0.csv.gz").read_bytes())
-    return f"CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{folder}'; {query}"
 
 
 def at(priority):
@@ -88,7 +79,9 @@ def test_a_small_query_that_has_lost_its_worker_is_not_passed_over_for_ever(tmp_
                     thread.join()
 
     assert overtakers(tmp_path / "control", False) < 300
-    assert overtakers(tmp_path / "trigger", True) < 300
+    # A gap in bob's stream now and then lets her task through.
+    for turn in range(3):
+        assert overtakers(tmp_path / f"trigger{turn}", True) < 300
 
 
 @open_bug("promise", shows="saved outputs were lost")

@@ -7,19 +7,11 @@ from pathlib import Path
 
 from faults.own_network import in_own_network
 from harness.command_line import both
-from harness.open_bugs import open_bug
 from harness.site import Site
 
 
-@open_bug("hang")
 def test_a_copy_of_many_files_commits_to_a_store_that_is_not_on_loopback(tmp_path):
-    """The coordinator opens a new connection for most requests to a bucket, and so runs out of ports. A COPY of 60,000
-    files never commits: its check of the files fails after some 40,000, and starts over. The job log is cut off
-    each time, so the whole cluster is down half of the time. No fault is needed. Linux reuses ports only on
-    loopback, which hides it. This test has a fifth of those files, and a tenth of the usual 28,232 ports. Cause:
-    `SharedClient::send` in storage/src/client.rs keeps 4 idle connections, while `look_for` makes 64 requests at
-    once.
-    """
+    """Linux reuses ports at once only on loopback. This network has a tenth of the usual 28,232 ports."""
 
     def commit(folder, host):
         subprocess.run(["ip", "address", "add", "10.9.9.9/32", "dev", "lo"], check=True)

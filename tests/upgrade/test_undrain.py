@@ -1,13 +1,15 @@
 """A drain that was ended does not come back."""
 
 import signal
+import time
 
-from harness.command_line import made, rows
+from harness import REWEAVE
+from harness.command_line import both, command, made, rows
 from harness.open_bugs import open_bug
-from harness.site import Site, role, wait_until
+from harness.site import Site, kill, output_of, role, wait_until, wait_until_prepared
 
 
-@open_bug("promise")
+@open_bug("promise", shows="is draining")
 def test_undrain_opens_the_cluster_whichever_coordinator_is_active_later(tmp_path):
     """A drained coordinator pauses, and becomes the standby. `undrain` opens the cluster. At the next takeover every
     job is refused again. `set_draining` in crates/coordinator/src/api/drain.rs keeps the flag in the process, where
@@ -29,3 +31,21 @@ def test_undrain_opens_the_cluster_whichever_coordinator_is_active_later(tmp_pat
             second.terminate()
             wait_until(lambda: role(cluster.addresses[0]) == "active", "the second takeover")
             assert rows(cluster.run("SELECT 1")) == ["1"]
+
+
+@open_bug("promise", shows="is draining")
+def test_undrain_calls_off_a_drain_whose_command_still_waits(tmp_path):
+    """`drain` in crates/cli/src/inspect.rs polls by asking for the drain again."""
+    for folder, still_waits in both(tmp_path):
+        with Site(folder) as cluster:
+            cluster.coordinator()
+            cluster.submit("queued", "SELECT 1")
+            wait_until_prepared(cluster, "queued")
+            drain = cluster.start("drain", REWEAVE, "drain", *cluster.target)
+            wait_until(lambda: "waiting for 1 job" in output_of(cluster, "drain"), "the drain")
+            if not still_waits:
+                kill(drain)
+            assert command("undrain", *cluster.target).returncode == 0
+            time.sleep(5)
+            cluster.workers(1, "--memory", "1GiB")
+            assert rows(cluster.run("SELECT 2")) == ["2"]

@@ -15,9 +15,13 @@ from upgrade.make_fixtures import ID, QUERIES, ROWS, SCRIPT, TABLES, date_the_in
 
 JOB = SimpleNamespace(id=ID)
 ENDED = {"committed": "succeeded", "failed": "failed", "cancelled": "cancelled"}
-ENDED_SCENES = [(release, *scene) for release in ("63ed452", "31a55ce") for scene in ENDED.items()]
+ENDED_SCENES = [(release, *scene) for release in ("63ed452", "31a55ce", "31fb1c37") for scene in ENDED.items()]
 ENDED_SCENES += [("31a55ce", "aborted", "failed"), ("31a55ce", "undone", "failed")]
-LIVE_SCENES = ["before_intent", "after_intent", "commit_sent", "after_commit", "after_log"]
+RESUMED = ["31a55ce", "31fb1c37"]
+LIVE_SCENES = [(release, scene) for release in RESUMED for scene in ("before_intent", "commit_sent", "after_commit")]
+LIVE_SCENES += [("31a55ce", "after_intent"), ("31a55ce", "after_log")]
+STOPPED_SCENES = [(release, scene) for release in RESUMED for scene in ("cancelling", "backup_before_cancel")]
+STOPPED_SCENES += [("31a55ce", "after_abort"), ("31a55ce", "after_undo")]
 
 pytestmark = pytest.mark.parametrize("table", TABLES)
 
@@ -68,19 +72,22 @@ def test_an_idle_state_opens_with_its_history(tmp_path, s3, unpack, new_rows, re
     assert new_rows() == ROWS * has_committed + ["later"]
 
 
-@pytest.mark.parametrize("scene", LIVE_SCENES)
-def test_a_live_job_goes_on_and_commits_once(tmp_path, s3, unpack, new_rows, scene):
-    unpack(scene)
+@pytest.mark.parametrize("release, scene", LIVE_SCENES)
+def test_a_live_job_goes_on_and_commits_once(tmp_path, s3, unpack, new_rows, release, scene):
+    unpack(scene, release)
     with Cluster(tmp_path, 1, env=s3.env) as cluster:
         wait_for_state(cluster, JOB, "succeeded", "failed", "unknown")
         assert cluster.run(SCRIPT, id=ID).events.of("job_committed")
     assert new_rows() == ROWS
 
 
+@pytest.mark.parametrize("release", RESUMED)
 @pytest.mark.parametrize("scene", ["queued", "running"])
 @pytest.mark.parametrize("crashes", [False, True], ids=["calm", "takeover"])
-def test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed(tmp_path, s3, unpack, new_rows, scene, crashes):
-    unpack(scene)
+def test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed(
+    tmp_path, s3, unpack, new_rows, release, scene, crashes
+):
+    unpack(scene, release)
     (s3.root / "data/in/later.csv").write_text("who\nlater\n")
     with Cluster(tmp_path, 1, env=s3.env, coordinator_env=crash_at("before_intent") if crashes else {}) as cluster:
         if crashes:
@@ -91,9 +98,9 @@ def test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed(tmp_path, s
     assert new_rows() == ROWS
 
 
-@pytest.mark.parametrize("scene", ["cancelling", "backup_before_cancel", "after_abort", "after_undo"])
-def test_a_live_job_that_was_stopped_does_not_commit(tmp_path, s3, unpack, new_rows, scene):
-    unpack(scene)
+@pytest.mark.parametrize("release, scene", STOPPED_SCENES)
+def test_a_live_job_that_was_stopped_does_not_commit(tmp_path, s3, unpack, new_rows, release, scene):
+    unpack(scene, release)
     with Cluster(tmp_path, 1, env=s3.env) as cluster:
         wait_for_state(cluster, JOB, "succeeded", "failed", "cancelled")
         cluster.run(SCRIPT, id=ID, code=1)

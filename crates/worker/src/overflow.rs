@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use reweave_protocol::control::Incarnation;
-use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Section, Want, within};
+use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Section, Want};
 use reweave_scheduler::{Digest, JobId, Saved, TaskId};
 use reweave_shuffle::{Output, Span, whole_blocks};
 use reweave_storage::{OVERFLOW_PART_BYTES, Overflow, Stores};
@@ -76,7 +76,14 @@ fn name_of(task: TaskId, digest: Digest) -> String {
 }
 
 async fn ask<T>(request: impl Future<Output = reweave_storage::Result<T>>) -> io::Result<T> {
-    within(PATIENCE, async { request.await.map_err(|error| io::Error::other(reweave_storage::describe(&error))) }).await
+    // The time is counted second by second, so that a pause of this process is not held against the store.
+    let mut request = std::pin::pin!(request);
+    for _ in 0..PATIENCE.as_secs() {
+        if let Ok(answer) = tokio::time::timeout(Duration::from_secs(1), &mut request).await {
+            return answer.map_err(|error| io::Error::other(reweave_storage::describe(&error)));
+        }
+    }
+    Err(io::ErrorKind::TimedOut.into())
 }
 
 /// Returns the digest of what was saved, or `None` if the output has been dropped before its turn.
