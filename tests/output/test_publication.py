@@ -8,7 +8,7 @@ import threading
 import pytest
 from faults.imitation import Imitation, refusal
 from harness import Cluster, run_local, wait_for
-from harness.commits import crash_at
+from harness.commits import crash_at, status
 from harness.servers import send
 
 
@@ -75,7 +75,7 @@ def test_a_verdict_of_the_last_release_is_finished_and_counts(tmp_path, place, h
         cluster.coordinator.process.wait()
         [verdict], [draft] = site.glob("verdict-*"), site.glob("draft-*")
         record = json.loads(verdict.read_text())
-        verdict.write_text(json.dumps({it: record[it] for it in "job user fingerprint run rows files".split()}))
+        verdict.write_text(json.dumps({it: record[it] for it in ["job", "user", "fingerprint", "run", "rows", "files"]}))
         shutil.rmtree(site / "turns", ignore_errors=True)
         if has_moved:
             draft.rename(folder / "a.csv")
@@ -147,3 +147,33 @@ def test_an_export_without_bytes_empties_its_file(tmp_path, place):
     for rows in (1, 0):
         run_local(tmp_path, f"COPY (FROM range({rows})) TO '{location}/a.json' STORED AS JSON", env=env)
         assert len((folder / "a.json").read_text().splitlines()) == rows
+
+
+def test_a_file_that_is_replaced_keeps_its_mode(tmp_path):
+    (tmp_path / "a.csv").touch(0o600)
+    run_local(tmp_path, export(tmp_path / "a.csv", "monday"))
+    assert ((tmp_path / "a.csv").stat().st_mode & 0o777, edition_in(tmp_path / "a.csv")) == (0o600, "monday")
+
+
+def half_moved(cluster, location, folder):
+    """Leaves an export's folder as a coordinator does that dies after the first of its moves."""
+    script = f"COPY (FROM range(100000)) TO '{location}' STORED AS CSV"
+    job = cluster.submit(script, options={"task_bytes": 100_000})
+    cluster.coordinator.process.wait()
+    (draft, name), _, *_ = json.loads((folder / ".reweave-export/verdict-0").read_text())["files"]
+    (folder / ".reweave-export" / draft).rename(folder / name)
+    return job
+
+
+def test_a_query_waits_for_the_rest_of_an_exported_folder(tmp_path, place):
+    location, folder, env = place
+    with (
+        Cluster(tmp_path / "writer", workers=1, env=env, coordinator_env=crash_at("after_commit")) as writer,
+        Cluster(tmp_path / "reader", workers=1, env=env) as reader,
+    ):
+        job = half_moved(writer, f"{location}/out", folder / "out")
+        query = reader.submit(f"SELECT count(*) FROM '{location}/out/*.csv'")
+        wait_for(lambda: "only some parts" in str(status(reader, query)) or not query.client.running, "the query")
+        writer.coordinator.start()
+        job.wait()
+        assert query.wait().rows[0].to_pylist() == [100000]

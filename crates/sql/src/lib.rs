@@ -243,10 +243,10 @@ pub async fn find_verdict(outputs: &[String], job: &JobIdentity, stores: &Stores
     }))
 }
 
-/// See [`reweave_delta::commit::abort_run`].
+/// See [`reweave_tables::abort_run`].
 pub async fn abort_run(table: &str, job: &JobIdentity, run: u32, stores: &Stores) -> Result<Verdict> {
     let table = parse_location(table)?;
-    let aborting = reweave_delta::commit::abort_run(&table, job, run, stores);
+    let aborting = reweave_tables::abort_run(&table, job, run, stores);
     Ok(limits::lifted_for(stores.watch_mount(&table, aborting)).await?)
 }
 
@@ -271,6 +271,19 @@ pub fn relative_output(
     let locate = |folder| Scope::new(&catalog.script, &script, &state).output_location(folder).ok().flatten();
     let located = locate(Some(folder)).filter(|it| Some(it) != locate(None).as_ref());
     Ok(located.as_deref().map(parse_location).transpose()?.as_ref().map(reweave_storage::show_location))
+}
+
+/// An input that the script names by a relative path which leads elsewhere from the second folder than from the first.
+pub fn moved_input(
+    script: &str,
+    parameters: &BTreeMap<String, String>,
+    folders: [Option<&Path>; 2],
+    catalog: &Catalog,
+) -> Result<Option<String>> {
+    let (script, state) = (Script::parse(Source::fill(script, parameters)?)?, reweave_functions::session_state());
+    let [then, now] = folders.map(|folder| Scope::new(&catalog.script, &script, &state).input_locations(folder));
+    let real = |location: &String| reweave_storage::resolve_links(&parse_location(location).ok()?.to_file_path().ok()?);
+    Ok(then?.into_iter().zip(now?).find(|(then, now)| then != now && real(then) != real(now)).map(|(_, now)| now))
 }
 
 /// The tables that the script commits to, or may have.

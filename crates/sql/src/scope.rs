@@ -167,6 +167,19 @@ impl<'a> Scope<'a> {
         Ok(Some((key.into(), Arc::new(table))))
     }
 
+    /// The locations that the script's query reads by the script's own paths and declarations. None is touched.
+    pub fn input_locations(&self, folder: Option<&Path>) -> Result<Vec<String>> {
+        let (QueryKind::Rows(query) | QueryKind::Columns(query)) = &self.script.query()?.kind;
+        let mut reached = BTreeSet::new();
+        self.reach(query, self.declarations.len(), &mut reached);
+        let locations = |meaning| match meaning {
+            Resolved::Table(index) => self.definition(index, folder).map(|table| table.locations),
+            Resolved::Path(location) => Ok(vec![locate(&location, folder)]),
+            _ => Ok(Vec::new()),
+        };
+        reached.into_iter().map(locations).flatten_ok().collect()
+    }
+
     fn calls_for_file_names(&self) -> bool {
         let calls = |text: &str| text.to_lowercase().contains(file_names::FUNCTION);
         [self.catalog, self.script].iter().any(|script| calls(&script.source.text))

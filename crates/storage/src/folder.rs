@@ -218,10 +218,23 @@ impl ObjectStore for Folders {
         let (this, from, to) = (self.clone(), from.clone(), to.clone());
         let rename = move || {
             let ((_held, old), (folder, new)) = (this.hold_name(&from)?, this.hold_name(&to)?);
-            let renamed = fs::rename(old, new).and_then(|()| File::open(&folder.name)?.sync_all());
+            let renamed = pass_mode_on(&new, &old)
+                .and_then(|()| fs::rename(old, new))
+                .and_then(|()| File::open(&folder.name)?.sync_all());
             renamed.map_err(|error| disk::failure(on_disk(&to), error))
         };
         tokio::task::spawn_blocking(rename).await?
+    }
+}
+
+/// A file that only its owner may read stays so when it is replaced. No link is followed.
+fn pass_mode_on(replaced: &std::path::Path, successor: &std::path::Path) -> io::Result<()> {
+    let Some(replaced) = fs::symlink_metadata(replaced).ok().filter(fs::Metadata::is_file) else { return Ok(()) };
+    let successor = rustix::fs::open(successor, OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty())?;
+    match rustix::fs::fchmod(successor, Mode::from_raw_mode(replaced.mode() & 0o777)) {
+        // The file system has no modes, or a process of another user wrote the file.
+        Err(Errno::PERM | Errno::NOTSUP | Errno::NOSYS) => Ok(()),
+        changed => Ok(changed?),
     }
 }
 

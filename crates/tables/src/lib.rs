@@ -47,7 +47,7 @@ mod text_options;
 mod types;
 
 pub use file::{File, FilePart, Format};
-pub use output::export::{Export, MUST_BE_NEW, Pending, find_commit, may_have_committed, shown_output};
+pub use output::export::{Export, MUST_BE_NEW, Pending, abort_run, find_commit, may_have_committed, shown_output};
 pub use output::{
     CATALOG_COLUMN, Clause, Columns, ConditionKind, Destination, Verb, Work, WriteOptions, cast_exactly,
     check_assignment, full_file_bytes, with_notes, write,

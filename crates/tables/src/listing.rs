@@ -16,6 +16,7 @@ use reweave_storage::{
 use url::Url;
 
 use crate::delta::LOG_FOLDER;
+use crate::output::export::UnfinishedFolders;
 use crate::stream_log::drop_uncommitted;
 use crate::text_options::Compression;
 use crate::types::is_same_name;
@@ -176,6 +177,7 @@ async fn list_one(
         is_below.then(|| file.location.parts().take_while(|name| name.as_ref() != LOG_FOLDER).collect::<Path>())
     };
     let tables: Vec<Path> = found.iter().filter_map(table_of).dedup().collect();
+    let unfinished = UnfinishedFolders::among(&found);
     let mut matching = Vec::new();
     for (at, object) in found.iter().enumerate() {
         let path = &object.location;
@@ -195,6 +197,7 @@ async fn list_one(
             continue;
         }
         other_tables.iter().try_for_each(|table| table.check(location, path))?;
+        unfinished.check(location, path)?;
         let url = url_of(location, path);
         if !is_file {
             return Err(Error::about(&url, NOT_A_FILE));

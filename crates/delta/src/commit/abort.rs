@@ -1,4 +1,4 @@
-//! Ends a run that another coordinator has prepared, of which only the table and the number are known.
+//! Ends a run that this coordinator has not prepared, of which only the table and the number are known.
 
 use std::time::{Duration, Instant};
 
@@ -7,8 +7,9 @@ use async_trait::async_trait;
 use reweave_storage::{Access, Stores, show_location};
 use url::Url;
 
+use super::site::Gates;
 use super::{
-    Change, Command, Decision, Effect, End, Event, JobIdentity, PendingCommit, Role, Rules, Site, Verdict, Wish,
+    Change, Command, Decision, Effect, End, Event, JobIdentity, PendingCommit, Role, Rules, Side, Site, Verdict, Wish,
     WrittenFile, stake_name,
 };
 use crate::log::{Header, LiveFile, Log};
@@ -16,7 +17,15 @@ use crate::{Error, Result};
 
 /// Races the run's commit with its abort, and returns the verdict. After an error the abort may yet land.
 pub async fn abort_run(location: &Url, job: &JobIdentity, run: u32, stores: &Stores) -> Result<Verdict> {
-    let newest = Log::open(location, Access::Write, stores).await?.load(None).await?;
+    let log = Log::open(location, Access::Write, stores).await?;
+    let mut newest = log.load(None).await?;
+    if newest.is_none() && !job.had_table && Gates::create(&*log.store, &log, job, run, Side::Abort).await? {
+        // A table may have been made meanwhile, and a commit to a table passes no gate.
+        newest = log.load(None).await?;
+        if newest.is_none() {
+            return Ok(Verdict::Aborted(run));
+        }
+    }
     let missing = || Error::InDoubt(format!("{} is deleted or not mounted", show_location(location)));
     let table_id = newest.ok_or_else(missing)?.snapshot.metadata().id().to_owned();
     let site = Site { location, table_id: Some(&table_id), stake: None, run };

@@ -121,7 +121,10 @@ impl<'a> PendingCommit<'a> {
         let table_id = newest.as_ref().map(|newest| newest.snapshot.metadata().id());
         // A job of format 9 has a marker in place of a stake, whose removal was its abort. Only an absent mount imitates that.
         let has_lost_marker = !has_stake && self.site.stake.is_some_and(|name| !name.starts_with(SITE_FOLDER));
-        let is_mounted = has_stake || (has_lost_marker && (table_id.is_some() || log.folder().is_none()));
+        // Whoever has aborted the run in a table that was made meanwhile has taken its stake away.
+        let is_mounted = has_stake
+            || aborted_runs >= Some(self.site.run)
+            || (has_lost_marker && (table_id.is_some() || log.folder().is_none()));
         // Other programs give a table a new id when they replace it, though its log goes on, and so can give the verdict.
         let is_replaced = match self.site.table_id.filter(|ours| Some(*ours) != table_id) {
             Some(ours) if has_stake || aborted_runs >= Some(self.site.run) => log.has_had_id(ours).await?,

@@ -16,13 +16,13 @@ use futures::future::join;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
-use reweave_storage::{Access, Stores, show_location};
+use reweave_storage::{Stores, show_location};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use url::Url;
 
-use super::site::Gates;
+use super::site::{Gates, open_to_ask};
 use super::{Reading, Restoration, Side, Standing, WrittenFile};
 use crate::log::{Commit, LOG_FOLDER, Log, Version, job_of};
 use crate::{Error, Result};
@@ -80,7 +80,7 @@ pub struct FoundCommit {
 
 /// What the newest version of the table says of the job. A table that has never existed says nothing.
 pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<Option<Verdict>> {
-    let log = open(table, stores).await?;
+    let log = open_to_ask(table, stores).await?;
     let read = async || job.read(&log, log.load(None).await?.as_ref(), &[]).await;
     let judge = async |(reading, gates): (Result<Reading>, Result<Gates>)| match reading? {
         Reading::Committed(found) => Ok(Some(Verdict::Committed(found))),
@@ -117,15 +117,7 @@ pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Res
 
 /// For when [`find_commit`] has not lived to answer. It replays nothing, and so takes little memory.
 pub async fn may_have_committed(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<bool> {
-    job.may_be_named_in(&open(table, stores).await?).await
-}
-
-/// A table that this cluster may only read may still have the commit of an earlier run.
-async fn open(table: &Url, stores: &Stores) -> Result<Log> {
-    match Log::open(table, Access::Write, stores).await {
-        Ok(log) => Ok(log),
-        Err(refusal) => Log::open(table, Access::Read, stores).await.map_err(|_| refusal),
-    }
+    job.may_be_named_in(&open_to_ask(table, stores).await?).await
 }
 
 /// The files that are no longer as they were written, and the store's time for the newest of the rest.
@@ -238,12 +230,13 @@ impl JobIdentity {
         Ok(Reading::Committed(FoundCommit { has_own_files, ..found }))
     }
 
-    /// Searches a log that cannot be replayed. The answer is no only if it cannot be listed, or if each of its versions is shown
+    /// Searches a log that cannot be replayed. The answer is no only if its store has no such place, or if each of its versions is shown
     /// to be another's, by its commit or by a checkpoint. There is no answer if a link leads out of the prefixes.
     async fn may_be_named_in(&self, log: &Log) -> Result<bool> {
         let (commits, checkpoints) = match tokio::try_join!(log.commits(), log.checkpoints()) {
             Err(error) if error.is_transient() || error.is_outside_prefixes() => return Err(error),
-            listed => listed.unwrap_or_default(),
+            Err(error) => return Ok(!error.is_absent()),
+            Ok(listed) => listed,
         };
         let commits = BTreeMap::from_iter(commits);
         let Some(&newest) = commits.keys().chain(checkpoints.keys()).max() else { return Ok(false) };

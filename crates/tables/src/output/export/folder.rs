@@ -3,18 +3,49 @@
 //! A folder has one commit ever, so a move that is repeated or comes late can only write the same bytes again. But a store may
 //! confirm a copy that it has not made. So `_SUCCESS` is written, and a draft deleted, only once every part has been seen in place.
 
+use std::collections::HashSet;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use reweave_delta::commit::discard;
+use url::Url;
 
-use super::beside;
 use super::record::Record;
+use super::{DRAFT, SITE, beside};
 use crate::delta::Log;
 use crate::{Error, Result};
 
 const SUCCESS: &str = "_SUCCESS";
 const MOVES_AT_ONCE: usize = 32;
+
+/// The exported folders that may have only some of their parts, as one listing shows them. No query may read those.
+pub(crate) struct UnfinishedFolders(HashSet<Path>);
+
+impl UnfinishedFolders {
+    pub fn among(found: &[object_store::ObjectMeta]) -> Self {
+        let folders_of = |start| {
+            let named =
+                found.iter().filter(move |it| it.location.filename().is_some_and(|name| name.starts_with(start)));
+            named.filter_map(|file| file.location.parent())
+        };
+        let sites = folders_of(DRAFT).filter(|site| site.filename() == Some(SITE));
+        let mut folders: HashSet<Path> = sites.filter_map(|site| site.parent()).collect();
+        folders_of(SUCCESS).for_each(|finished| _ = folders.remove(&finished));
+        UnfinishedFolders(folders)
+    }
+
+    pub fn check(&self, location: &Url, file: &Path) -> Result<()> {
+        let is_part = !self.0.is_empty() && file.filename().is_some_and(|name| name.starts_with("part-"));
+        let Some(folder) = is_part.then(|| file.parent()).flatten().filter(|it| self.0.contains(it)) else {
+            return Ok(());
+        };
+        let folder = reweave_storage::show_location(&reweave_storage::url_of(location, &folder));
+        Err(Error::Transient(format!(
+            "{folder} has only some parts of its export; if that job has died, send its id again"
+        )))
+    }
+}
 
 /// Returns a part that is neither a draft nor in its place, if there is one.
 pub(super) async fn publish(site: &Log, commit: &Record) -> Result<Option<Path>> {

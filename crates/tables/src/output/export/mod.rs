@@ -22,7 +22,8 @@ use reweave_storage::{Access, Stores, resolve_links, show_location, url_of};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-pub use verdict::{Pending, find_commit, may_have_committed};
+pub(crate) use folder::UnfinishedFolders;
+pub use verdict::{Pending, abort_run, find_commit, may_have_committed};
 pub(super) use write::write;
 
 use super::{Destination, Run, WriteOptions, schema};

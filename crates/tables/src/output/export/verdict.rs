@@ -121,6 +121,22 @@ pub async fn may_have_committed(table: &Url, job: &JobIdentity, stores: &Stores)
     }
 }
 
+/// Races a run's commit with its abort, on a table or on the site of an export, and returns the verdict.
+pub async fn abort_run(table: &Url, job: &JobIdentity, run: u32, stores: &Stores) -> Result<Verdict> {
+    if !is_site(table) {
+        return commit::abort_run(table, job, run, stores).await;
+    }
+    loop {
+        let records = Records::read(table, job, stores).await?;
+        match find_commit(table, job, stores).await? {
+            Some(Verdict::Aborted(runs)) if runs < run => {}
+            Some(verdict) => return Ok(verdict),
+            None => {}
+        }
+        create_if_absent(&*records.site.store, &records.next_path(), as_json(&records.abort_of(run))).await?;
+    }
+}
+
 /// Carries out the commands of a run's decision, on its table or on the site of its export.
 pub struct Pending<'a> {
     table: Option<PendingCommit<'a>>,
