@@ -89,7 +89,9 @@ def test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed(
 ):
     unpack(scene, release)
     (s3.root / "data/in/later.csv").write_text("who\nlater\n")
-    with Cluster(tmp_path, 1, env=s3.env, coordinator_env=crash_at("before_intent") if crashes else {}) as cluster:
+    with Cluster(tmp_path, 0, env=s3.env, coordinator_env=crash_at("before_intent") if crashes else {}) as cluster:
+        # The crash may come before anybody has seen the worker join.
+        cluster.add_worker()
         if crashes:
             cluster.coordinator.process.wait()
             cluster.coordinator.start()
