@@ -39,8 +39,8 @@ A wrong guess: the check looked like a pass of its own. Before coercion a `CASE`
 ## The attempt to break it
 
 About 160 probes of this and its neighbours found that an implied cast hid a quotient, so that `round(coalesce(x / nullif(y, 0), 0.0), 2)` was 3.0 for 7 / 2,
-and that `power(8, 1 / 3)` was 1. Both are refused now. What remains is the dialect: a quotient beside `0.0` in a `coalesce` that is only
-selected, under a `median` or a `lag`, or compared with a fraction that is no plain constant, is whole. The sound `3600 / 60 * 1.5` was refused too, until quotients that constants make exact were let through.
+and that `power(8, 1 / 3)` was 1. Both are refused now. A quotient beside `0.0` in a `coalesce`, under a `median` or a `lag`, or compared with a fraction that is no plain
+constant, stayed whole until [the check went by types](bugs/quotients-passed-as-fractions.md). The sound `3600 / 60 * 1.5` was refused too, until quotients that constants make exact were let through.
 
 ## Spark's hints
 

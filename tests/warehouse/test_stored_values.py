@@ -8,7 +8,6 @@ import pytest
 from adbc_driver_manager import Error as DriverError
 from harness.command_line import alone, both, rows, sorted_answer
 from harness.drivers import adbc
-from harness.open_bugs import open_bug
 from harness.package import package
 from harness.samples import WAREHOUSE
 from harness.site import query, warehouse
@@ -66,11 +65,7 @@ def test_a_quotient_of_integers_is_not_stored_as_a_fraction(tmp_path):
         assert sorted_answer(tmp_path, f"SELECT rate FROM './{name}'") == ["-1.0" if done.returncode else "0.25"], name
 
 
-@open_bug("wrong")
 def test_the_length_of_a_varchar_is_enforced_or_refused(tmp_path):
-    """CREATE TABLE accepts VARCHAR(3), and the column then stores eight letters. Cause: `column` in
-    sql/src/warehouse/ddl.rs takes the type as CAST does, without its length.
-    """
     for folder, is_too_long in both(tmp_path):
         if alone(folder, "CREATE TABLE t (code VARCHAR(3))", *WAREHOUSE).returncode != 2:
             done = alone(folder, f"INSERT INTO t VALUES ('{'Heathrow' if is_too_long else 'LHR'}')", *WAREHOUSE)
@@ -107,3 +102,15 @@ def test_no_statement_stores_a_quotient_of_integers_in_a_column_of_fractions(sql
         with pytest.raises(DriverError, match="quotient of integers"):
             sql(statement)
         sql(statement.replace(" / ", " // "))
+
+
+def test_a_column_keeps_its_length_through_later_statements(sql):
+    sql("CREATE TABLE t (code CHAR(3) NOT NULL)", "ALTER TABLE t ADD COLUMN gate VARCHAR(2)")
+    sql("INSERT INTO t VALUES ('LHR', 'é1')", "ALTER TABLE t ADD COLUMN IF NOT EXISTS gate VARCHAR(1)")
+    for statement in ["UPDATE t SET gate = 'A12'", "INSERT OVERWRITE t VALUES ('Heathrow', NULL)"]:
+        with pytest.raises(DriverError, match="varchar"):
+            sql(statement)
+    assert sql("INSERT INTO t FROM t", "FROM t") == [("LHR", "é1")] * 2
+    sql("CREATE OR REPLACE TABLE t (code VARCHAR(8))", "INSERT INTO t VALUES ('Heathrow')")
+    with pytest.raises(DriverError, match="takes no length"):
+        sql("CREATE TABLE u (codes VARCHAR(3)[])")

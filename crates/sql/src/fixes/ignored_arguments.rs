@@ -14,12 +14,23 @@ use datafusion::sql::sqlparser::ast::{
 use crate::dialect::spellings::{definition, synonym};
 use crate::syntax::{name_of_call, plain_arguments, position, text_of};
 
+/// These mean here what JDBC and ODBC say that they do in `{fn ...}`. Others do not, such as `log`, `dayofweek` and `length`.
+const AS_IN_JDBC: &str = "abs acos ascii asin atan atan2 ceiling char_length character_length coalesce concat cos cot \
+    current_date current_timestamp dayname dayofmonth dayofyear degrees exp floor hour ifnull lcase left log10 lower \
+    ltrim minute mod month monthname now octet_length pi power quarter radians repeat replace right round rtrim second \
+    sign sin sqrt substring tan ucase upper year";
+
 /// This must see the call as it was written, before it is respelled.
 pub fn check(call: &mut Function) -> Result<()> {
     static SCALAR_FUNCTIONS: LazyLock<HashSet<String>> =
         LazyLock::new(|| reweave_functions::session_state().scalar_functions().keys().cloned().collect());
     let written = name_of_call(call);
     let name = synonym(&written).unwrap_or(&written);
+    if call.uses_odbc_syntax && !AS_IN_JDBC.split(' ').any(|it| it == written) {
+        return plan_err!(
+            "{{fn {written}(...)}} is not supported; call one of Reweave's functions, without the braces"
+        );
+    }
     // Spark's separator is a regular expression, and ours is not.
     if written == "split"
         && let [_, separator] = &mut plain_arguments(&mut call.args)[..]

@@ -16,7 +16,7 @@ use reweave_tables::{CATALOG_COLUMN, Columns, Destination, WriteOptions};
 use reweave_warehouse::{Action, Edit, Entry, IfExists, Key, Kind, Root, Snapshot, Write};
 use url::Url;
 
-use super::ddl::{Column, Ddl};
+use super::ddl::{Column, Ddl, Lengths};
 use super::excerpt::{Mentions, Reader, declaration, declared_in, is_built_in};
 use super::{key_of, literal, quoted, spelled};
 use crate::limits::lifted_for;
@@ -36,12 +36,13 @@ pub struct Definition {
     /// How that query is written.
     pub options: Option<WriteOptions>,
     columns: Option<Columns>,
+    lengths: Lengths,
     edit: Option<(Snapshot, Edit)>,
 }
 
 impl Definition {
     fn at(location: Url) -> Self {
-        Definition { location, query: None, options: None, columns: None, edit: None }
+        Definition { location, query: None, options: None, columns: None, lengths: Lengths::new(), edit: None }
     }
 
     fn without_rows(catalog: &Snapshot, edit: Edit) -> Self {
@@ -56,6 +57,7 @@ impl Definition {
     pub fn complete(self, destination: &mut Destination) {
         let (catalog, edit) = self.edit.unzip();
         destination.for_named_table(self.columns, catalog.as_ref().zip(edit));
+        destination.limit_lengths(self.lengths);
     }
 }
 
@@ -152,7 +154,7 @@ impl Reader<'_> {
         }
         match self.define_in(&snapshot, key, ddl, script, folder).await {
             Err(Error::BadScript(problem)) if !problem.contains('\n') => refuse(problem),
-            defined => defined.map(Some),
+            defined => defined.map(|it| Some(Definition { lengths: ddl.lengths(), ..it })),
         }
     }
 

@@ -1,7 +1,9 @@
 //! Parses the statements that define things in the warehouse. They are spelled as in Spark with Delta.
 
+use std::collections::BTreeMap;
+
 use datafusion::common::{Result, plan_err};
-use datafusion::sql::sqlparser::ast::Ident;
+use datafusion::sql::sqlparser::ast::{ArrayElemTypeDef, CharacterLength, DataType, Ident};
 use itertools::Itertools;
 use reweave_tables::{Format, WriteOptions};
 use reweave_warehouse::{Action, DEFAULT_SCHEMA, Entry, IfExists, Key, Kind, Privilege};
@@ -18,6 +20,7 @@ pub enum Ddl {
     CreateTable {
         if_exists: IfExists,
         not_null: Vec<String>,
+        lengths: Lengths,
         /// If there is a Delta table of that name, the rows are added to it.
         or_appends: bool,
     },
@@ -40,6 +43,25 @@ pub struct Column {
     pub name: String,
     data_type: String,
     is_nullable: bool,
+    /// The `n` of a VARCHAR(n) or a CHAR(n).
+    length: Option<u64>,
+}
+
+/// The most characters that each column with a limit takes.
+pub type Lengths = BTreeMap<String, u64>;
+
+fn lengths_of(columns: &[Column]) -> Lengths {
+    columns.iter().filter_map(|column| Some((column.name.clone(), column.length?))).collect()
+}
+
+impl Ddl {
+    pub fn lengths(&self) -> Lengths {
+        match self {
+            Ddl::CreateTable { lengths, .. } => lengths.clone(),
+            Ddl::AddColumns { columns, .. } => lengths_of(columns),
+            Ddl::Register { .. } | Ddl::Edit(_) => Lengths::new(),
+        }
+    }
 }
 
 impl Column {
@@ -147,9 +169,37 @@ fn key_in(default_schema: &str, words: &mut Words, kind: Kind) -> Result<Key> {
 
 fn column(words: &mut Words) -> Result<Column> {
     let (name, start) = (name(words)?, *words);
-    words.parse(|it| it.parse_data_type())?;
+    let length = length_of(&words.parse(|it| it.parse_data_type())?)?;
     let data_type = start.text_before(*words).into();
-    Ok(Column { name, data_type, is_nullable: words.eat("NULL") || !words.eat("NOT NULL") })
+    Ok(Column { name, data_type, length, is_nullable: words.eat("NULL") || !words.eat("NOT NULL") })
+}
+
+fn length_of(written: &DataType) -> Result<Option<u64>> {
+    use DataType::{Array, Char, CharVarying, Character, CharacterVarying, Nvarchar, Struct, Varchar};
+    let inner: Vec<&DataType> = match written {
+        Char(length)
+        | Character(length)
+        | Varchar(length)
+        | Nvarchar(length)
+        | CharVarying(length)
+        | CharacterVarying(length) => {
+            return Ok(if let Some(CharacterLength::IntegerLength { length, .. }) = length {
+                Some(*length)
+            } else {
+                None
+            });
+        }
+        DataType::String(length) => return Ok(*length),
+        Array(ArrayElemTypeDef::AngleBracket(item) | ArrayElemTypeDef::SquareBracket(item, _)) => vec![item],
+        Struct(fields, _) => fields.iter().map(|field| &field.field_type).collect(),
+        _ => Vec::new(),
+    };
+    for part in inner {
+        if length_of(part)?.is_some() {
+            return plan_err!("text inside a list or a struct takes no length: write TEXT for {part}");
+        }
+    }
+    Ok(None)
 }
 
 fn create_table(words: &mut Words, replaces: bool, or_appends: bool) -> Result<Query> {
@@ -210,12 +260,13 @@ fn create_table(words: &mut Words, replaces: bool, or_appends: bool) -> Result<Q
     if let Some(twice) = columns.iter().map(|column| column.name.to_lowercase()).duplicates().next() {
         return plan_err!("the table has two columns named {twice}");
     }
+    let lengths = lengths_of(&columns);
     let not_null = columns.into_iter().filter(|column| !column.is_nullable).map(|column| column.name).collect();
     let needs = if or_appends { &[Privilege::Insert] } else { Privilege::ALL };
     let output = Output {
         partition_by,
         options: WriteOptions::parse([("overwrite_schema", "true".into())]).expect("it is a valid option"),
-        ..Output::new(Target::Catalog(key, Ddl::CreateTable { if_exists, not_null, or_appends }.into()), needs)
+        ..Output::new(Target::Catalog(key, Ddl::CreateTable { if_exists, not_null, lengths, or_appends }.into()), needs)
     };
     Ok(Query::new(QueryKind::Rows(rows), Some(output)))
 }

@@ -106,7 +106,7 @@ impl Rules for Destination {
         } else if let Some(Work::Restore(restoration)) = self.work() {
             restoration.header_after(header)
         } else {
-            Ok(header)
+            self.with_lengths(table, header)
         }
     }
 

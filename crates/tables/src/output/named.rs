@@ -2,6 +2,7 @@
 //!
 //! One that edits the catalog has its verdict there, whether it writes the files of a new table or none at all.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
@@ -26,6 +27,9 @@ pub(super) struct Named {
     work: Option<Work>,
     /// What the clauses of a MERGE need. The jobs of 31fb1c37 lack it.
     needs: Option<Vec<Privilege>>,
+    /// The most characters that each new column with a limit takes.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    lengths: BTreeMap<String, u64>,
 }
 
 /// What the statement does to its table's columns.
@@ -87,6 +91,32 @@ impl Destination {
             CatalogCommit { root: catalog.root.clone(), table, edit }
         });
         self.run = Run::Named(1, Box::new(Named { columns, catalog, ..Named::default() }));
+    }
+
+    /// Call it after [`Destination::for_named_table`]. It does nothing unless the statement makes columns.
+    pub fn limit_lengths(&mut self, lengths: BTreeMap<String, u64>) {
+        if let Run::Named(_, named) = &mut self.run
+            && named.columns.is_some()
+        {
+            named.lengths = lengths;
+        }
+    }
+
+    /// Notes the limits of the new columns as Spark does. Those have no values yet, so the job need not have enforced them.
+    pub(super) fn with_lengths(&self, before: Option<&Header>, mut after: Header) -> Result<Header, String> {
+        let Some(Named { lengths, columns, .. }) = self.named().filter(|it| !it.lengths.is_empty()) else {
+            return Ok(after);
+        };
+        let kept = before.filter(|_| matches!(columns, Some(Columns::Add(_)))).map(header::schema).transpose()?;
+        let is_new = |name: &&str| kept.as_ref().is_none_or(|kept| kept.fields().find(name).is_none());
+        let mut schema: Value = after.schema_text().parse().map_err(|_| "its schema is not JSON")?;
+        for column in schema["fields"].as_array_mut().into_iter().flatten() {
+            if let Some(length) = column["name"].as_str().filter(is_new).and_then(|name| lengths.get(name)) {
+                column["metadata"][header::DECLARED_TYPE] = format!("varchar({length})").into();
+            }
+        }
+        after.metadata["schemaString"] = schema.to_string().into();
+        Ok(after)
     }
 
     pub fn work(&self) -> Option<&Work> {

@@ -199,6 +199,18 @@ fn cast_values(column: ArrayRef, to: &DataType) -> Result<ArrayRef> {
     if is_same { Ok(result) } else { Err(changed()) }
 }
 
+/// Arrow lets a NULL struct hide a field that is NOT NULL. Spark does not, unless the struct is in a list or a map, and could no
+/// longer rewrite a file with such a row.
+pub(super) fn check_required_fields(column: &ArrayRef) -> Result<()> {
+    let Some(structs) = column.as_struct_opt() else { return Ok(()) };
+    structs.fields().iter().zip(structs.columns()).try_for_each(|(field, values)| {
+        if !field.is_nullable() && values.null_count() > 0 {
+            return exec_err!("its field {} is NOT NULL, so the struct must not be NULL either", field.name());
+        }
+        check_required_fields(values)
+    })
+}
+
 /// Checks the texts within a column that [`cast_exactly`] gave against its type as Spark spells it, such as
 /// `struct<id:int,codes:array<varchar(3)>>`.
 pub(super) fn check_lengths(column: &ArrayRef, declared: &str) -> Result<()> {

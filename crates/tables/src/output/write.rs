@@ -30,9 +30,10 @@ use tokio::task::JoinSet;
 
 use super::cleanup::file_name;
 use super::header::DECLARED_TYPE;
-use super::schema::{cast_exactly, check_lengths};
+use super::options::Mode;
+use super::schema::{cast_exactly, check_lengths, check_required_fields};
 use super::statistics::Statistics;
-use super::{Destination, WrittenFile};
+use super::{Destination, Verb, WrittenFile};
 use crate::delta::LiveFile;
 use crate::scan::BATCH_ROWS;
 use crate::types::{bytes_of, find};
@@ -143,6 +144,11 @@ pub(super) fn conform(batch: &RecordBatch, to: &Destination) -> Result<RecordBat
         let column = column.and_then(|column| match field.metadata().get(DECLARED_TYPE) {
             Some(declared) => check_lengths(&column, declared).map(|()| column),
             None => Ok(column),
+        });
+        let column = column.and_then(|column| match to.options.mode {
+            // These only keep rows, which another writer may have allowed.
+            Mode::Statement(Verb::Delete | Verb::Optimize) => Ok(column),
+            _ => check_required_fields(&column).map(|()| column),
         });
         match column {
             Err(error) => Err(format!("{name} does not fit in the Delta table: {}", error.message())),

@@ -1,0 +1,50 @@
+"""A table that Spark has made takes no row that Spark would refuse."""
+
+import json
+import uuid
+
+from harness.open_bugs import open_bug
+
+
+def column(name, kind, nullable=True, **metadata):
+    return {"name": name, "type": kind, "nullable": nullable, "metadata": metadata}
+
+
+def sparks_table(folder, columns, configuration):
+    """The log of an empty table, as delta-spark 4.4.1 writes it."""
+    metadata = {
+        "id": str(uuid.uuid4()),
+        "format": {"provider": "parquet", "options": {}},
+        "schemaString": json.dumps({"type": "struct", "fields": columns}),
+        "partitionColumns": [],
+        "configuration": configuration,
+    }
+    actions = [{"protocol": {"minReaderVersion": 1, "minWriterVersion": 3}}, {"metaData": metadata}]
+    (folder / "_delta_log").mkdir(parents=True)
+    (folder / "_delta_log" / f"{0:020}.json").write_text("".join(json.dumps(it) + "\n" for it in actions))
+    return f"'{folder}/'"
+
+
+def is_taken(cluster, statement):
+    return cluster.command("sql", "-c", statement, check=False).returncode == 0
+
+
+def test_a_null_struct_does_not_get_past_the_not_null_of_its_field(cluster, tmp_path):
+    address = {"type": "struct", "fields": [column("zip", "integer", nullable=False)]}
+    table = sparks_table(tmp_path / "t", [column("id", "integer"), column("address", address)], {})
+    assert is_taken(cluster, f"INSERT INTO {table} VALUES (1, {{zip: 5}})")
+    assert not is_taken(cluster, f"INSERT INTO {table} VALUES (2, {{zip: NULL::INT}})")
+
+    assert not is_taken(cluster, f"INSERT INTO {table} (id) VALUES (3)")
+    assert not is_taken(cluster, f"INSERT INTO {table} VALUES (4, {{zip: 5}}), (5, NULL)")
+    assert not is_taken(cluster, f"UPDATE {table} SET address = NULL")
+
+
+@open_bug("promise", shows="took the padded code")
+def test_a_constraint_on_a_char_column_ignores_padding_as_in_spark(cluster, tmp_path):
+    """Spark pads both sides of a comparison with a CHAR(n). `plan` in sql/src/conditions.rs takes it for plain text."""
+    code = column("code", "string", **{"__CHAR_VARCHAR_TYPE_STRING": "char(3)"})
+    table = sparks_table(tmp_path / "t", [code], {"delta.constraints.k": "code <> 'ab'"})
+    assert not is_taken(cluster, f"INSERT INTO {table} VALUES ('ab')")
+
+    assert not is_taken(cluster, f"INSERT INTO {table} VALUES ('ab ')"), "it took the padded code"
