@@ -7,7 +7,7 @@ import deltalake
 import pyarrow.parquet as pq
 from harness.command_line import alone, answer, folder_of, is_refused, right_or_refused, rows, run
 from harness.open_bugs import open_bug
-from harness.samples import GROUPED_AMOUNTS, PLAIN_AMOUNTS
+from harness.samples import GROUPED_AMOUNTS, PLAIN_AMOUNTS, WAREHOUSE
 
 CHAIN = """
 WITH RECURSIVE chain(id, amount) AS (
@@ -17,19 +17,31 @@ WITH RECURSIVE chain(id, amount) AS (
 SELECT max(id) FROM chain"""
 
 
-@open_bug("wrong")
 def test_an_outer_join_keeps_its_unmatched_rows_under_a_test_of_text_that_looks_like_numbers(tmp_path):
-    """`LEFT JOIN payments ... WHERE amount IS NULL` gives no row, with exit 0, if that column of a CSV file has an `NA`
-    among its numbers. The check of such text wraps the test in `agreed`. `Simple::is_strict` in
-    functions/src/simple.rs calls that function strict, so `without_useless_padding` in sql/src/rules/filters.rs
-    makes an inner join of the outer one.
-    """
     (tmp_path / "orders.csv").write_text("id\n1\n2\n3\n4\n")
     script = "SELECT id FROM 'orders.csv' LEFT JOIN 'payments.csv' USING (id) WHERE amount IS NULL ORDER BY id"
     for other in ["8", "NA"]:
         (tmp_path / "payments.csv").write_text(f"id,amount\n1,5\n2,7\n8,6\n9,{other}\n")
         done = run(tmp_path, script)
         assert is_refused(done, "inferred as text") or rows(done) == ["3", "4"]
+
+
+def test_an_edit_finds_the_rows_that_an_outer_join_leaves_unmatched(tmp_path):
+    (tmp_path / "payments.csv").write_text("id,amount\n1,5\n2,7\n8,6\n9,NA\n")
+    unpaid = "(SELECT id FROM t LEFT JOIN 'payments.csv' USING (id) WHERE amount IS NULL)"
+    for edit in [
+        f"DELETE FROM t WHERE id IN {unpaid}",
+        f"MERGE INTO t USING {unpaid} AS u ON t.id = u.id WHEN MATCHED THEN DELETE",
+    ]:
+        answer(tmp_path, "CREATE OR REPLACE TABLE t AS FROM (VALUES (1), (2), (3)) AS v (id)", *WAREHOUSE)
+        answer(tmp_path, edit, *WAREHOUSE)
+        assert answer(tmp_path, "SELECT id FROM t ORDER BY id", *WAREHOUSE) == ["1", "2"]
+
+
+def test_the_functions_that_count_as_strict_give_null_for_any_null(tmp_path):
+    results = "a + b, b + a, a - b, b - a, a * b, b * a, a / b, b / a, a % b, b % a, -b"
+    pairs = "(VALUES (0, NULL), (1, NULL), (1, 1)) AS v (a, b)"
+    assert answer(tmp_path, f"SELECT count(coalesce({results})) FROM {pairs}") == ["1"]
 
 
 def write_days(folder, last):
@@ -82,14 +94,7 @@ def column_of_delta(path, name):
     return sorted(value for file in files for value in pq.ParquetFile(path / unquote(file)).read()[name].to_pylist())
 
 
-@open_bug("loss")
 def test_replace_where_does_not_delete_an_earlier_day_by_the_alphabet(tmp_path):
-    """`replace_where` of `day >= '13/02/2027'` also deletes the partition of 25/01/2027, and exits with 0. After WHERE,
-    the same condition on the same table is an error, and docs/tables.md says that `replace_where` means what it
-    would there. Cause: crates/sql/src/conditions.rs, `plan`, adds no check of lookalikes, and
-    tables/src/output/condition.rs, `evaluate_partitions`, compares plain text.
-    """
-
     def replace_february(name, january, thirteenth, fourteenth):
         where = folder_of(
             tmp_path,
@@ -111,6 +116,15 @@ def test_replace_where_does_not_delete_an_earlier_day_by_the_alphabet(tmp_path):
 
     done, left = replace_february("local", "25/01/2027", "13/02/2027", "14/02/2027")
     assert left == ([1, 20, 30] if done.returncode == 0 else [1, 2])
+
+
+def test_replace_where_does_not_cast_a_partition_that_its_guard_excludes(tmp_path):
+    condition = "day <> ''unknown'' AND CAST(day AS DATE) >= DATE ''2027-01-04''"
+    old = "FROM (VALUES ('unknown', 1), ('2027-01-04', 2)) AS v (day, n)"
+    answer(tmp_path, f"COPY ({old}) TO 'daily' STORED AS DELTA PARTITIONED BY (day)")
+    new = "SELECT '2027-01-04' AS day, 3 AS n"
+    answer(tmp_path, f"COPY ({new}) TO 'daily' STORED AS DELTA OPTIONS ('replace_where' '{condition}')")
+    assert column_of_delta(tmp_path / "daily", "n") == [1, 3]
 
 
 def follow_the_advice(tmp_path, name, values):

@@ -104,8 +104,10 @@ impl ScalarUDFImpl for Simple {
         Ok(Arc::new(Field::new(self.name, self.return_type(&types)?, is_nullable)))
     }
 
+    /// A condition on a strict function makes an inner join of an outer one. So only those say so for which a test shows
+    /// that a NULL in any argument gives NULL.
     fn is_strict(&self) -> bool {
-        self.naming != Naming::Call
+        crate::arithmetic::ALL.contains(self)
     }
 
     fn invoke_with_args(&self, call: ScalarFunctionArgs) -> Result<ColumnarValue> {

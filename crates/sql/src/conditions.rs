@@ -19,6 +19,7 @@ use datafusion::sql::sqlparser::dialect::GenericDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 use regex::Regex;
+use reweave_functions::lookalikes::stored::noted_in;
 use reweave_tables::{ConditionKind, Table};
 
 use crate::fixes::comments::PlainComments;
@@ -39,11 +40,14 @@ const LONGEST_TEXT: usize = 16 << 10;
 /// The name that the condition's rows have while it is planned.
 const ROWS: &str = "./rows";
 
-/// The condition as an expression over `schema`, whose columns it names in lower case.
+/// The condition as an expression over `schema`, whose columns it names in lower case. Those with a lookalike's note are checked.
 pub fn plan(text: &str, kind: ConditionKind, schema: &Schema, state: &SessionState) -> Result<Expr> {
     let (catalog, script) = (Script::default(), as_query(text, kind)?);
-    let fields = schema.fields().iter().map(|it| Field::new(it.name().to_lowercase(), it.data_type().clone(), true));
-    let tables = Pinned::from([(ROWS.to_owned(), Arc::new(Table::without_rows(fields.collect())))]);
+    let columns = || schema.fields().iter().map(|it| (**it).clone().with_name(it.name().to_lowercase()));
+    let mut rows =
+        Table::without_rows(columns().map(|it| Field::new(it.name(), it.data_type().clone(), true)).collect());
+    rows.lookalikes = columns().flat_map(|it| noted_in(&it)).collect();
+    let tables = Pinned::from([(ROWS.to_owned(), Arc::new(rows))]);
     let mut plan = Scope::new(&catalog, &script, state).plan_query(&tables).map_err(without_position)?;
     if kind == ConditionKind::Constraint {
         plan = plan.transform_up(|node| edit_expressions(node, complete_dates)).data()?;

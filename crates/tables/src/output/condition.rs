@@ -108,7 +108,7 @@ impl Condition {
             let (evaluate, rows) = (self.compile(partitions.schema_ref())?, partitions.num_rows());
             let mut verdicts = BooleanBufferBuilder::new(rows);
             for start in (0..rows).step_by(step) {
-                verdicts.append_buffer(&evaluate(&partitions.slice(start, step.min(rows - start)))?);
+                append_verdicts(&evaluate, &partitions.slice(start, step.min(rows - start)), &mut verdicts)?;
             }
             Ok(verdicts.finish())
         };
@@ -120,7 +120,9 @@ impl Condition {
 
     /// Fails with the first row for which it is not true.
     pub fn enforce(&self, rows: &RecordBatch) -> Result<()> {
-        let Some(row) = first_breach(&self.compile(rows.schema_ref())?, rows)? else { return Ok(()) };
+        let mut verdicts = BooleanBufferBuilder::new(rows.num_rows());
+        let outcome = append_verdicts(&self.compile(rows.schema_ref())?, rows, &mut verdicts);
+        let Some(row) = (!&verdicts.finish()).set_indices().next() else { return outcome };
         let expression = Expr::from_bytes_with_ctx(&self.expression, &FUNCTIONS)?;
         let values = expression.column_refs().into_iter().sorted().filter_map(|column| {
             let values = rows.column(find(rows.schema_ref().fields(), &column.name)?);
@@ -133,17 +135,18 @@ impl Condition {
 
 /// The right side of an OR or an AND is computed for a whole batch if any row needs it, and may overflow for a row that does
 /// not. So a batch that fails is halved, until the error is that of a row by itself.
-fn first_breach(
+fn append_verdicts(
     evaluate: &impl Fn(&RecordBatch) -> Result<BooleanBuffer>,
     rows: &RecordBatch,
-) -> Result<Option<usize>> {
+    verdicts: &mut BooleanBufferBuilder,
+) -> Result<()> {
     let half = rows.num_rows() / 2;
     match evaluate(rows) {
-        Err(_) if half > 0 => match first_breach(evaluate, &rows.slice(0, half))? {
-            None => Ok(first_breach(evaluate, &rows.slice(half, rows.num_rows() - half))?.map(|row| half + row)),
-            found => Ok(found),
-        },
-        verdicts => Ok((!&verdicts?).set_indices().next()),
+        Err(_) if half > 0 => {
+            append_verdicts(evaluate, &rows.slice(0, half), verdicts)?;
+            append_verdicts(evaluate, &rows.slice(half, rows.num_rows() - half), verdicts)
+        }
+        found => found.map(|found| verdicts.append_buffer(&found)),
     }
 }
 

@@ -94,6 +94,16 @@ pub(super) fn schema(table: &Header) -> Result<Schema, String> {
     Ok(Schema::new(fields.collect::<Result<Vec<_>, _>>()?))
 }
 
+/// The table's [`schema`], with the [`stored`] note of each column that has one.
+pub(super) fn as_noted(schema: &Schema, table: &Header) -> Schema {
+    let columns: Value = serde_json::from_str(table.schema_text()).unwrap_or_default();
+    let fields = schema.fields().iter().enumerate().map(|(at, field)| {
+        let note = columns["fields"][at]["metadata"][stored::KEY].as_str();
+        (**field).clone().with_metadata(HashMap::from_iter(note.map(|it| (stored::KEY.to_owned(), it.to_owned()))))
+    });
+    Schema::new(fields.collect_vec())
+}
+
 /// The name and the condition of each CHECK constraint, and of those that Spark's CHAR(n) and VARCHAR(n) stand for.
 pub(super) fn constraints(table: &Header) -> impl Iterator<Item = (String, String)> {
     let properties = table.metadata["configuration"].as_object().into_iter().flatten();

@@ -142,7 +142,8 @@ impl Destination {
         let constraints = constraints.collect::<Result<_, _>>().map_err(refuse)?;
         let replace_where = options.replace_where.as_ref();
         let replace_where = replace_where.map(|text| {
-            Condition::of_replace_where(text, plan(text, ConditionKind::ReplaceWhere, &schema), &partition_by)
+            let planned = plan(text, ConditionKind::ReplaceWhere, &header::as_noted(&schema, &header));
+            Condition::of_replace_where(text, planned, &partition_by)
         });
         let notice = header::notice_of_names(table.as_ref(), &schema);
         Ok(Destination {
