@@ -2,7 +2,6 @@
 //!
 //! Invariant: a table's folder is never used for another, and nothing but such a folder is ever deleted.
 
-use futures::{StreamExt, TryStreamExt};
 use reweave_delta::log::Log;
 use reweave_delta::{Error, Result};
 use reweave_storage::{Access, Stores};
@@ -61,8 +60,8 @@ impl Root {
         let (named, expiry_ms) = (catalog.folders()?, catalog.expiry_ms());
         for folder in listed.common_prefixes {
             let Some(name) = folder.filename().filter(|name| !named.contains(*name)) else { continue };
-            let files = tables.store.list(Some(&folder)).try_collect::<Vec<_>>();
-            let files = files.await.map_err(|it| tables.explain(it))?;
+            let Ok(table) = self.table(name) else { continue };
+            let files = Log::open(&table, Access::Write, stores).await?.own_files(stores).await?;
             let newest_ms = files.iter().map(|file| file.last_modified.timestamp_millis()).max();
             if newest_ms.is_some_and(|ms| ms < expiry_ms) && files.iter().all(|it| is_data(it.location.as_ref())) {
                 self.delete_table(name, stores).await?;
@@ -73,14 +72,13 @@ impl Root {
 
     pub async fn delete_table(&self, folder: &str, stores: &Stores) -> Result<()> {
         let table = Log::open(&self.table(folder)?, Access::Write, stores).await?;
-        // Unlike a listing, this follows no link out of the folder.
+        // This takes the empty folders too.
         if let Some(folder) = table.folder() {
             return match tokio::fs::remove_dir_all(folder).await {
                 Err(error) if error.kind() != std::io::ErrorKind::NotFound => Err(table.explain(error)),
                 _ => Ok(()),
             };
         }
-        let files = table.store.list(Some(&table.root)).map_ok(|file| file.location);
-        table.store.delete_stream(files.boxed()).map_ok(drop).try_collect().await.map_err(|error| table.explain(error))
+        table.delete_all(table.own_files(stores).await?.into_iter().map(|file| file.location).collect()).await
     }
 }

@@ -207,12 +207,13 @@ impl Destination {
     pub async fn tidy_warehouse(&self, committed: Option<&str>, stores: &Stores) -> Result<()> {
         let Some(CatalogCommit { root, edit, .. }) = self.catalog() else { return Ok(()) };
         let unnamed = edit.new_folder().filter(|_| committed != Some(&show_location(&self.location)));
+        let mut outcome = Ok(());
         for folder in edit.expired_folders().filter(|_| committed.is_some()).chain(unnamed).collect_vec() {
-            root.delete_table(folder, stores).await?;
+            outcome = outcome.and(root.delete_table(folder, stores).await);
         }
         if committed.is_some() && edit.expired_folders().next().is_some() {
             root.delete_abandoned_tables(|file| super::cleanup::job_of(file).is_some(), stores).await?;
         }
-        Ok(())
+        outcome
     }
 }
