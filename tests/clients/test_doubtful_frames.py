@@ -82,3 +82,10 @@ def test_a_stream_that_was_read_elsewhere_is_not_taken_for_an_empty_table(client
     with pytest.raises(reweave.Error, match="give an empty table"):
         back(client, stream)
     assert back(client, stream.schema.empty_table()) == []
+
+
+def test_an_upload_does_not_cut_the_nanoseconds_of_times_with_mixed_offsets(client):
+    for second, why in ("+01:00", "would change"), ("+02:00", "nanoseconds"):
+        times = [pd.Timestamp(f"2027-01-04 10:00:00.123456789{offset}") for offset in ("+01:00", second)]
+        with pytest.raises(reweave.Error, match=why):
+            client.upload("scans", pd.DataFrame({"seen": times}))

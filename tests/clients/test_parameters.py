@@ -1,6 +1,7 @@
-"""A parameter of the Python package stays one value or one name."""
+"""A parameter of the Python package stays one value or one name, and none hides a part of its script."""
 
 import pytest
+from harness.command_line import command
 from harness.package import package
 from harness.warehouse import with_warehouse
 
@@ -51,3 +52,9 @@ def test_a_parameter_cannot_add_sql(client, tmp_path, script, value):
 )
 def test_a_value_or_a_name_is_filled_in(client, script, value, expected):
     assert client.sql(script, parameters={"v": value})[0].to_pylist() == [expected]
+
+
+def test_a_comment_in_a_value_of_set_ends_with_that_value():
+    script = "SELECT count(*) + ${a} AS n FROM range(5) WHERE value < ${a} AND value > 0"
+    done = command("sql", "--workers", 1, "--format", "csv", "--set", "a=2 -- c", "-c", script)
+    assert done.stdout.split() == ["n", "3"], done.stderr

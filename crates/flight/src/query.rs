@@ -100,6 +100,20 @@ fn as_bound(parameter: &Field, is_from_java: bool) -> Field {
     })
 }
 
+/// Only the last view or function of a script is stored. Whoever sends several as an update means them all to be.
+fn refuse_unstored_definitions(script: &str) -> Result<()> {
+    let defines = |statement: &&str| {
+        let words = statement.split_whitespace().filter(|word| !["OR", "REPLACE"].contains(word));
+        matches!(words.take(2).collect::<Vec<_>>()[..], ["CREATE", "VIEW" | "FUNCTION"])
+    };
+    match reweave_sql::split(&format!("{}\n;", script.to_uppercase())).0.split_last() {
+        Some((last, earlier)) if defines(last) && earlier.iter().any(defines) => {
+            Err(invalid("nothing was run, since only the last view or function would be stored: send each by itself"))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// One call, and who makes it.
 pub struct Call {
     pub coordinator: Coordinator,
@@ -199,6 +213,7 @@ impl Call {
     /// Returns how many rows it wrote or changed. It is never -1, the protocol's "unknown": JDBC takes that for a statement
     /// with rows, and runs it again to get them.
     pub async fn update(&self, statement: Handle) -> Result<i64> {
+        refuse_unstored_definitions(&statement.script)?;
         let job = self.wait_for_success(&self.submit(statement).await?).await?;
         let edits = job.stages.iter().rfind(|stage| stage.title.contains(READS_EDITS)).map(|stage| stage.rows_in);
         Ok(job.commit.map_or(0, |commit| edits.unwrap_or(commit.rows) as i64))

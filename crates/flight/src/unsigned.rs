@@ -1,5 +1,6 @@
 //! Java has no unsigned integers, and the JDBC driver gives their bits as signed ones: 200 becomes -56. So a client in Java
-//! is sent the next wider signed type. Other clients get the types that the query has.
+//! is sent the next wider signed type. It is also sent instants in UTC, since the driver shifts those of any other zone.
+//! Other clients get the types that the query has.
 
 use std::sync::Arc;
 
@@ -42,6 +43,7 @@ fn signed(field: &FieldRef) -> FieldRef {
         UInt16 => Int32,
         UInt32 => Int64,
         UInt64 => Decimal128(20, 0),
+        Timestamp(unit, Some(_)) => Timestamp(unit, Some("UTC".into())),
         List(item) => List(signed(&item)),
         LargeList(item) => LargeList(signed(&item)),
         FixedSizeList(item, length) => FixedSizeList(signed(&item), length),

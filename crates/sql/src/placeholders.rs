@@ -45,7 +45,8 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
     if let (Some(Output { target: Target::Catalog(..), .. }), None) =
         (&script.query()?.output, undescribed(&script.source))
     {
-        return Ok(Description { parameters: Schema::empty().into(), rows: Schema::empty().into() });
+        let rows = script.query()?.explain.as_ref().map_or_else(|| Schema::empty().into(), |how| how.schema());
+        return Ok(Description { parameters: Schema::empty().into(), rows });
     }
     let state = reweave_functions::session_state();
     let (_, declared) = crate::look_up(&mut script, None, None, &mut Reader::new(catalog, stores)).await?;

@@ -383,6 +383,11 @@ fn fill_token(
         done = whole.end();
     }
     filled.push_str(&text[done..]);
+    // A comment at the end of a value must not take the rest of the script's line.
+    if quote.is_none() && filled.rsplit('\n').next().is_some_and(|line| line.contains("--")) {
+        let last = Tokenizer::new(&PlainComments, &filled).tokenize().unwrap_or_default().pop();
+        filled.extend(matches!(last, Some(Token::Whitespace(Whitespace::SingleLineComment { .. }))).then_some('\n'));
+    }
     let is_one_token = || Tokenizer::new(&PlainComments, &filled).tokenize().is_ok_and(|tokens| tokens.len() == 1);
     match quote.is_none() || is_one_token() {
         true => Ok(filled),
