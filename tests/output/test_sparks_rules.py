@@ -3,7 +3,7 @@
 import json
 import uuid
 
-from harness.open_bugs import open_bug
+import pytest
 
 
 def column(name, kind, nullable=True, **metadata):
@@ -40,11 +40,19 @@ def test_a_null_struct_does_not_get_past_the_not_null_of_its_field(cluster, tmp_
     assert not is_taken(cluster, f"UPDATE {table} SET address = NULL")
 
 
-@open_bug("promise", shows="took the padded code")
 def test_a_constraint_on_a_char_column_ignores_padding_as_in_spark(cluster, tmp_path):
-    """Spark pads both sides of a comparison with a CHAR(n). `plan` in sql/src/conditions.rs takes it for plain text."""
     code = column("code", "string", **{"__CHAR_VARCHAR_TYPE_STRING": "char(3)"})
     table = sparks_table(tmp_path / "t", [code], {"delta.constraints.k": "code <> 'ab'"})
     assert not is_taken(cluster, f"INSERT INTO {table} VALUES ('ab')")
 
-    assert not is_taken(cluster, f"INSERT INTO {table} VALUES ('ab ')"), "it took the padded code"
+    assert not is_taken(cluster, f"INSERT INTO {table} VALUES ('ab ')")
+    assert is_taken(cluster, f"INSERT INTO {table} VALUES ('a'), ('abc')")
+    assert not is_taken(cluster, f"INSERT INTO {table} VALUES ('abcd')")
+
+
+@pytest.mark.parametrize("condition", ["code IN ('ab ', 'c')", "length(code) = 3"])
+@pytest.mark.parametrize("declared", ["char(3)", "varchar(3)"])
+def test_a_constraint_sees_only_a_char_padded(cluster, tmp_path, condition, declared):
+    code = column("Code", "string", **{"__CHAR_VARCHAR_TYPE_STRING": declared})
+    table = sparks_table(tmp_path / "t", [code], {"delta.constraints.k": condition})
+    assert is_taken(cluster, f"INSERT INTO {table} VALUES ('ab')") == (declared == "char(3)")

@@ -29,7 +29,7 @@ use crate::scan::Pinned;
 use crate::scope::Scope;
 use crate::script::{QueryKind, Script};
 use crate::source::Source;
-use crate::syntax::{each_expression, fill, name_of_call, plain_arguments, text_of};
+use crate::syntax::{each_expression, fill, is_call_of, name_of_call, plain_arguments, text_of, unbracketed};
 
 const FUNCTIONS: [&str; 8] =
     ["abs", "btrim", "char_length", "character_length", "date_part", "length", "lower", "upper"];
@@ -42,7 +42,7 @@ const ROWS: &str = "./rows";
 
 /// The condition as an expression over `schema`, whose columns it names in lower case. Those with a lookalike's note are checked.
 pub fn plan(text: &str, kind: ConditionKind, schema: &Schema, state: &SessionState) -> Result<Expr> {
-    let (catalog, script) = (Script::default(), as_query(text, kind)?);
+    let (catalog, script) = (Script::default(), as_query(text, kind, schema)?);
     let columns = || schema.fields().iter().map(|it| (**it).clone().with_name(it.name().to_lowercase()));
     let mut rows =
         Table::without_rows(columns().map(|it| Field::new(it.name(), it.data_type().clone(), true)).collect());
@@ -91,7 +91,7 @@ fn check_constants(condition: &Expr, state: &SessionState) -> Result<()> {
     condition.apply(check).map(drop)
 }
 
-fn as_query(text: &str, kind: ConditionKind) -> Result<Script> {
+fn as_query(text: &str, kind: ConditionKind, schema: &Schema) -> Result<Script> {
     if text.len() > LONGEST_TEXT {
         return plan_err!("it is longer than {LONGEST_TEXT} bytes");
     }
@@ -115,9 +115,33 @@ fn as_query(text: &str, kind: ConditionKind) -> Result<Script> {
     each_expression(query, |part| {
         if let ast::Expr::Identifier(name) = part {
             name.value = name.value.to_lowercase();
+            let column = schema.fields().iter().find(|it| it.name().to_lowercase() == name.value);
+            if let Some(width) = column.and_then(|it| kind.width_of(it)) {
+                *part = fill(&format!("rpad($1, greatest({width}, length($2)))"), [&mut part.clone(), &mut *part]);
+            }
         }
+        compare_without_padding(part);
     });
     Ok(script)
+}
+
+/// Where Spark compares a CHAR(n) with another or with constants, it pads them all to one width.
+fn compare_without_padding(part: &mut ast::Expr) {
+    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Spaceship};
+    use ast::Expr::{Between, BinaryOp, InList, IsDistinctFrom, IsNotDistinctFrom};
+    let operands: Vec<&mut ast::Expr> = match part {
+        BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship, right }
+        | IsDistinctFrom(left, right)
+        | IsNotDistinctFrom(left, right) => vec![left, right],
+        Between { expr, low, high, .. } => vec![expr, low, high],
+        InList { expr, list, .. } => list.iter_mut().chain([&mut **expr]).collect(),
+        _ => return,
+    };
+    let mut columns =
+        operands.iter().map(|it| unbracketed(it)).filter(|it| !matches!(it, ast::Expr::Value(_))).peekable();
+    if columns.peek().is_some() && columns.all(|it| is_call_of(it, &["rpad"])) {
+        operands.into_iter().for_each(|operand| *operand = fill("rtrim($1, ' ')", [&mut *operand]));
+    }
 }
 
 /// The rest of a message points into a query that the user never wrote.

@@ -11,6 +11,7 @@ mod header;
 mod named;
 mod nesting;
 mod options;
+mod padding;
 mod rights;
 mod schema;
 mod statement;
@@ -136,8 +137,9 @@ impl Destination {
             return Err(Error::Script("overwrite_partitions needs a table that is PARTITIONED BY some column".into()));
         }
 
+        let declared = padding::with_declared_types(&schema, &header);
         let constraints = header::constraints(&header).map(|(name, text)| {
-            Condition::of_constraint(&name, &text, plan(&text, ConditionKind::Constraint, &schema))
+            Condition::of_constraint(&name, &text, plan(&text, ConditionKind::Constraint, &declared))
         });
         let constraints = constraints.collect::<Result<_, _>>().map_err(refuse)?;
         let replace_where = options.replace_where.as_ref();
