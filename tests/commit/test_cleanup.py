@@ -52,7 +52,9 @@ def test_a_folder_of_earlier_output_without_its_log_is_not_emptied(cluster, tmp_
     shutil.rmtree(tmp_path / "_delta_log")
     make_older(tmp_path, days=8)
     assert cluster.query(f"SELECT n FROM '{tmp_path}/'").rows["n"].to_pylist() == [10]
-    run_and_tidy(cluster, copy("SELECT 2 AS day, 20 AS n", tmp_path, "day", mode="append"))
+    append = copy("SELECT 2 AS day, 20 AS n", tmp_path, "day", mode="append")
+    assert "not empty" in cluster.run(append, code=1).stderr
+    assert cluster.query(f"SELECT n FROM '{tmp_path}/'").rows["n"].to_pylist() == [10]
     assert list((tmp_path / "day=1").glob("*.parquet"))
 
 

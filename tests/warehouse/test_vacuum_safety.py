@@ -148,7 +148,7 @@ def test_a_forced_restore_brings_back_no_file_that_a_running_vacuum_deletes(tmp_
             ]
 
 
-@open_bug("promise")
+@open_bug("promise", shows="No space left")
 def test_a_vacuum_by_name_frees_a_full_warehouse(tmp_path):
     for name in ["by-path", "by-name"]:
         folder = made(tmp_path / name)

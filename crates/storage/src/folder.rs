@@ -24,7 +24,7 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
     PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, RenameOptions, RenameTargetMode, Result,
 };
-use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat};
+use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat, renameat};
 use rustix::io::Errno;
 use url::Url;
 
@@ -55,6 +55,13 @@ pub(crate) struct Folders {
 struct Opened {
     path: PathBuf,
     folder: File,
+}
+
+impl Opened {
+    fn check_in_place(&self) -> io::Result<()> {
+        let [then, now] = [self.folder.metadata()?, fs::metadata(&self.path)?].map(|it| (it.dev(), it.ino()));
+        if then == now { Ok(()) } else { Err(io::Error::other("another folder has taken its place")) }
+    }
 }
 
 impl Folders {
@@ -111,6 +118,9 @@ impl Folders {
 
     fn delete_confined(&self, path: Path) -> Result<Path> {
         self.check(&path)?;
+        if let Some(opened) = &self.opened {
+            opened.check_in_place().map_err(|error| disk::failure(&opened.path, error))?;
+        }
         let (folder, name) = (on_disk(&path.parent().unwrap_or_default()), path.filename().unwrap_or_default());
         match self.allowed.hold(&folder, name, &path).and_then(|held| fs::remove_file(held.name.join(name))) {
             Ok(()) => Ok(path),
@@ -259,12 +269,17 @@ fn put_durably(
     let made = create_folder_durably(folder, may_make && opened.is_none(), &hold);
     let held = made.and_then(|()| hold(folder)).map_err(failure)?;
     let give_name = |temporary: &str| match opened {
-        _ if overwrite => fs::rename(held.name.join(temporary), held.name.join(name)),
+        None if overwrite => fs::rename(held.name.join(temporary), held.name.join(name)),
         None => fs::hard_link(held.name.join(temporary), held.name.join(name)),
         // The temporary file is made by its path. So if that leads elsewhere by now, the opened folder lacks it.
         Some(opened) => {
             let below = folder.strip_prefix(&opened.path).map_err(io::Error::other)?;
-            Ok(linkat(&opened.folder, below.join(temporary), &opened.folder, below.join(name), AtFlags::empty())?)
+            let (folder, from, to) = (&opened.folder, below.join(temporary), below.join(name));
+            Ok(if overwrite {
+                renameat(folder, from, folder, to)
+            } else {
+                linkat(folder, from, folder, to, AtFlags::empty())
+            }?)
         }
     };
     put_in(&held.name, name, payload, give_name).map_err(failure)

@@ -81,6 +81,8 @@ async fn delete(active: &Active, job: &Job, commit: &Commit) -> Result<(), Error
         Err(error) if error.is_outside_prefixes() => return Ok(()),
         log => log?,
     };
+    // Another folder may take the table's place, in which the same names are live.
+    let log = Log { store: process.stores.open_folder(table).await?, ..log };
     let commit = match log.commit_at(commit.version, &log.new_cache()).await {
         // A damaged commit counts as cleaned away.
         Err(Error::Data(_)) => None,

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use futures::future::OptionFuture;
 use object_store::{ObjectMeta, ObjectStore};
 use reweave_storage::{Access, Stores, create_if_absent, show_location, url_of};
+use serde::Deserialize;
 use serde_json::Value;
 
 use super::change::{ABORT, TableState};
@@ -15,7 +16,7 @@ use super::site::{Gates, check_log_folder, store_time_ms};
 use super::witness::{look_for, transaction};
 use super::{Change, JobIdentity, Race, Reading, SITE_FOLDER, Side, Site, Standing, Wish};
 pub use crate::log::LOG_RETENTION;
-use crate::log::{Header, LOG_FOLDER, Log, MAX_REPLAY_BYTES, Vacuum, Version, check_decoding};
+use crate::log::{Header, LOG_FOLDER, LiveFile, Log, MAX_REPLAY_BYTES, Vacuum, Version, check_decoding};
 use crate::{Error, Result};
 
 const VERSIONS_BETWEEN_CHECKPOINTS: u64 = 32;
@@ -23,6 +24,8 @@ const VERSIONS_BETWEEN_CHECKPOINTS: u64 = 32;
 const LARGE_COMMIT_BYTES: usize = 8 << 20;
 /// A commit of ours that is smaller than this is never too heavy to decode.
 const SAFE_COMMIT_BYTES: usize = 32 << 20;
+/// A log of this size has far too few files to come near the limit of a replay.
+const SMALL_LOG_BYTES: u64 = 1 << 20;
 const COMMITS_READ_AT_ONCE: u64 = 32;
 /// How many times others' new commits are read before a try, which is then made even if it is likely to lose.
 const CATCH_UP_ROUNDS: u32 = 12;
@@ -105,7 +108,8 @@ impl<'a> PendingCommit<'a> {
         }
         if std::mem::take(&mut self.is_checkpoint_due) {
             // A version is valid whether or not its checkpoint is written.
-            let _ = log.write_checkpoint().await;
+            let in_place = Log::open(self.site.location, Access::Write, self.stores).await?;
+            let _ = Log { store: versions.clone(), ..in_place }.write_checkpoint().await;
         }
         let newest = log.load_newest(self.site.table_id.is_none()).await?;
         let restored = self.change.restored_files();
@@ -190,6 +194,11 @@ impl<'a> PendingCommit<'a> {
             Ok(lines) => lines,
             Err(unsuitable) => return Ok(Some(unsuitable)),
         };
+        if let Some(newest) = newest
+            && let Some(refusal) = self.check_room_for_files(&base.log, newest, &base.table, &lines).await?
+        {
+            return Ok(Some(refusal));
+        }
         if lines.len() >= SAFE_COMMIT_BYTES && !self.is_known_to_decode {
             match check_decoding("the job's own commit, which was not made", lines.into()).await {
                 Err(Error::Data(problem)) => return Ok(Some(problem)),
@@ -234,11 +243,14 @@ impl<'a> PendingCommit<'a> {
                 return Ok(Some("the table was deleted and made again after the job read it".into()));
             }
             Some(read) if read.number + 1 != end => read.number,
-            _ => return base.start_at(newest, !self.change.is_blind_append()).await.map(|()| None),
+            _ => return base.start_at(newest, !self.change.is_blind_append()).await.map(|()| self.other_past(base)),
         };
         match base.log.load(Some(read)).await {
             Err(Error::Data(_)) => {}
             loaded => base.start_at(loaded?.as_ref(), true).await?,
+        }
+        if let Some(conflict) = self.other_past(base) {
+            return Ok(Some(conflict));
         }
         let now = newest.map(|newest| &newest.header);
         if now.is_some_and(|now| self.undoes_columns(base.table.header.as_ref(), now)) {
@@ -271,6 +283,42 @@ impl<'a> PendingCommit<'a> {
         let doubt =
             format!("its log no longer has version {read} and all since, which may have changed what the job read");
         Ok((!self.change.has_same_files(&base.table)).then_some(doubt))
+    }
+
+    /// `base` has the number of the version that the job read. In a table that was restored from a backup, that may be another.
+    fn other_past(&self, base: &Base) -> Option<String> {
+        let is_known = self.change.read_files.is_some() && self.change.entries.is_none() && base.table.header.is_some();
+        (is_known && !self.change.has_same_files(&base.table)).then(|| {
+            "the table was changed while the job ran: the version that the job read has other files now; run it again".into()
+        })
+    }
+
+    /// Whether readers, who also count each live file, could still replay the log after a commit of these `lines`.
+    async fn check_room_for_files(
+        &self,
+        log: &Log,
+        newest: &Version,
+        table: &TableState,
+        lines: &str,
+    ) -> Result<Option<String>> {
+        if MAX_REPLAY_BYTES - newest.room() + (lines.len() as u64) < SMALL_LOG_BYTES {
+            return Ok(None);
+        }
+        let actions = self.change.commit_actions(table, self.job, 0).unwrap_or_default();
+        let [added, removed] = ["add", "remove"].map(|kind| {
+            actions
+                .iter()
+                .filter_map(|action| LiveFile::deserialize(action.get(kind)?).ok())
+                .map(|file| file.weight())
+                .sum::<u64>()
+        });
+        if added <= removed {
+            return Ok(None);
+        }
+        // Only a replay of its own counts each thing once.
+        let Some(replayed) = log.load(Some(newest.snapshot.version())).await? else { return Ok(None) };
+        log.replay_files(&replayed, false).await?;
+        Ok(within(replayed.room().saturating_sub(added - removed), lines.into()).err())
     }
 
     /// Whether the commit would define the table anew from what the job has `read`, though its columns may have changed since.

@@ -142,6 +142,12 @@ pub struct LiveFile {
 }
 
 impl LiveFile {
+    /// What a replay counts for it, with a little to spare.
+    pub(crate) fn weight(&self) -> u64 {
+        let more_values = self.partition_values.as_ref().map_or(0, BTreeMap::len).saturating_sub(USUAL_PARTITIONS);
+        (FILE_BYTES + serde_json::json!(self).to_string().len() + (1 + more_values) * VALUE_BYTES) as u64
+    }
+
     /// Delta reads an empty text as NULL.
     pub fn partition_value(&self, column: &str) -> Option<String> {
         let values = self.partition_values.as_ref()?;
