@@ -29,6 +29,21 @@ plan until a cast. Types never change, so nothing that worked on the spelling is
 
 A time with one reading, such as `9:30`, takes its value's answer where that needs no other plan. A number never does, since `1.10` may be a version.
 
+## Failing closed
+
+Two rounds added a check for each use that a tester had found, and the next testers found more. So `calls.rs` now lists the uses that are safe.
+
+| For a use that is not listed | Why not, or why |
+|---|---|
+| Pass it | What 31fb1c37 did: windows' keys, structs, maps, `mode` and most functions of lists went by the alphabet |
+| Refuse it when planning | Every function that the list forgets would break sound queries, also over columns that were only empty in the sample |
+| **Take it to order its texts, and check that order** | Chosen: within the row for a scalar function, and within the group for an aggregate. It fails only if the alphabet and the values disagree |
+
+An operator or a kind of expression that is not listed is refused, and so is a comparison of text within a map or a list of structs. We first refused a sort by those too,
+which broke `ORDER BY ALL`, so that fails only where they decide the order. Their groups are not checked, since a refusal would
+break `SELECT DISTINCT *` over ordinary JSON. `tests/input/test_lookalike_property.py` compares queries over text with the same over typed columns.
+The 997 files below were not read again after this change.
+
 ## Lenient casts
 
 `TRY_CAST('25/01/2027' AS DATE)` is NULL. We first refused that where it was compared on the spot, and a view went round the refusal. Refusing every such
@@ -57,7 +72,7 @@ have only the calendar's words, are read in the same way. That found `25 Jan` an
 | Sample the text of every Parquet file | It questions what others did declare, and slows every query's start |
 | **Note the mark in the column's metadata** | Chosen. Other programs pass over the key |
 
-The note is written only when the column is made, so a nightly job changes no metadata, and conflicts with nobody. Its examples have every digit masked, since a schema outlives
+The note is written once, when the column is made or first gets such text, so later nights change no metadata, and conflict with nobody. Its examples have every digit masked, since a schema outlives
 the rows. It is found in the query as written, because the optimizer drops `CAST(v AS VARCHAR)`.
 
 ## Wrong guesses
@@ -119,8 +134,7 @@ all rows where the query needs three. It has since been [halved](analysts-slow-p
 
 - Nothing tells `Week 9` from `Hub 9`, or the range `5-9` from a score. Those are text, as they are in every other engine.
   Inference has not fallen back there: no option or cast reads `Week 9` as a number, so the alphabet is the answer that SQL defines.
-- Text that is added to a column which exists takes that column's type, and gets no note. The table's schema has declared it, for Spark and DuckDB too. A note
-  would change the metadata, which fails other programs' concurrent writes, and one night's file would then put years of sound rows in doubt.
+- Ids, and text without a value in the sample, add no note to a column that exists. That would change the metadata of most tables that load JSON.
 - Versions that all have one point cannot be told from fractions, so sorting them takes `CAST(v AS VARCHAR)`.
 
 `tests/input/test_lookalikes.py` asks 61 kinds of query of values that mislead and of values that do not, and follows the advice of each error to the right answer.

@@ -5,6 +5,7 @@
 **Cause.** The condition was planned over the table's columns without their notes of inferred text.
 
 **Fix.** It is planned with them, and so gets the checks of any query. One that fails for a live partition refuses the commit.
+`overwrite_partitions` is refused too if it would leave a value in two spellings.
 
 **Cost.** That refusal comes only once the job has run.
 

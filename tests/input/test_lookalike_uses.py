@@ -6,7 +6,6 @@ from urllib.parse import unquote
 import deltalake
 import pyarrow.parquet as pq
 from harness.command_line import alone, answer, folder_of, is_refused, right_or_refused, rows, run
-from harness.open_bugs import open_bug
 from harness.samples import GROUPED_AMOUNTS, PLAIN_AMOUNTS, WAREHOUSE
 
 CHAIN = """
@@ -48,12 +47,7 @@ def write_days(folder, last):
     (folder / "loads.csv").write_text(f"id,day\n1,25/01/2027\n2,26/01/2027\n3,{last}\n")
 
 
-@open_bug("wrong")
 def test_a_window_does_not_part_two_spellings_of_one_day(tmp_path):
-    """`PARTITION BY day` takes the inferred texts 25/01/2027 and 2027-01-25 for two days, so the usual `row_number`
-    keeps a repeated row, with exit 0. A GROUP BY gives an error for them. `keys_of` in sql/src/lookalikes/groups.rs
-    knows only aggregates and a plain DISTINCT.
-    """
     script = "SELECT id FROM 'loads.csv' QUALIFY row_number() OVER (PARTITION BY day ORDER BY id DESC) = 1 ORDER BY id"
     for last in ["25/01/2027", "2027-01-25"]:
         write_days(tmp_path, last)
@@ -65,11 +59,7 @@ def write_amounts(folder, *amounts):
     (folder / "bills.csv").write_text("id,amount\n" + "".join(f'{n},"{it}"\n' for n, it in enumerate(amounts, 1)))
 
 
-@open_bug("wrong")
 def test_the_greatest_struct_does_not_go_by_the_alphabet(tmp_path):
-    """`max({'amount': amount, 'id': id})` takes the inferred text 9,50 for more than 100,00, with exit 0.
-    `check_totals` in sql/src/lookalikes/orders.rs checks only an argument that is itself text.
-    """
     script = "SELECT most.id FROM (SELECT max({'amount': amount, 'id': id}) AS most FROM 'bills.csv')"
     for greatest in ["9,75", "100,00"]:
         write_amounts(tmp_path, "9,50", greatest, "8,25")
@@ -77,11 +67,7 @@ def test_the_greatest_struct_does_not_go_by_the_alphabet(tmp_path):
         assert is_refused(done, "inferred as text") or rows(done) == ["2"]
 
 
-@open_bug("wrong")
 def test_a_round_of_a_recursion_does_not_go_by_the_alphabet(tmp_path):
-    """A recursion that starts from a constant takes 9,50 for more than 50,00, and ends early with exit 0. `Walk::visit`
-    in sql/src/lookalikes/mod.rs gives the last round's rows only the marks of the first rows.
-    """
     script = CHAIN.format(test="WHERE chain.amount < '50,00'")
     for first in ["1,50", "9,50"]:
         write_amounts(tmp_path, first, "10,25", "20,00")
@@ -145,24 +131,14 @@ def follow_the_advice(tmp_path, name, values):
     return answers
 
 
-@open_bug("wrong")
 def test_the_cast_that_an_error_advises_keeps_an_exponent(tmp_path):
-    """For `9,5` and `1,5E+06`, the error says to write `CAST(translate(v, ',E+.', '.') AS DOUBLE)`. That reads
-    1,500,000 as 1.506. Cause: crates/functions/src/lookalikes/advice.rs, `for_numbers`, drops every other mark, and
-    never compares what its cast gives with the values.
-    """
     assert follow_the_advice(tmp_path, "plain", {"9,5": 9.5, "120,25": 120.25, "1500000": 1.5e6})
 
     follow_the_advice(tmp_path, "exponent", {"9,5": 9.5, "120,25": 120.25, "1,5E+06": 1.5e6})
+    follow_the_advice(tmp_path, "stray", {"9.50": 9.5, "1,250.50": 1250.5, "100,25": 100.25})
 
 
-@open_bug("wrong")
 def test_count_does_not_take_a_late_na_for_a_value(tmp_path):
-    """`count(amount)` counts `NA` as a value if 1,100 different amounts come before it, although it is within the
-    sample. With fewer it is an error. Cause: crates/sql/src/lookalikes/comparisons.rs, `without_missing_words`,
-    looks only for the words that tables/src/text/sampled_texts.rs, `add`, had room for.
-    """
-
     def count(amounts):
         lines = "".join(f'{number},"{1000 + number:,}.50"\n' for number in range(amounts))
         return alone(
@@ -175,12 +151,7 @@ def test_count_does_not_take_a_late_na_for_a_value(tmp_path):
     right_or_refused(count(1500), ["1500"], "amount")
 
 
-@open_bug("wrong")
 def test_a_window_does_not_split_a_day_that_has_two_spellings(tmp_path):
-    """One file has 2027-01-25 and another 25/01/2027. GROUP BY refuses that. PARTITION BY makes two groups, so keeping
-    the latest row of each day keeps two. Cause: crates/sql/src/lookalikes/groups.rs, `keys_of`, knows only an
-    aggregate and a plain DISTINCT.
-    """
     query = "SELECT id FROM '*.csv' QUALIFY row_number() OVER (PARTITION BY day ORDER BY id DESC) = 1"
     files = {"a.csv": "id,day\n1,2027-01-25\n", "b.csv": "id,day\n2,2027-01-25\n"}
     assert answer(folder_of(tmp_path, "same", files), query) == ["2"]
@@ -190,12 +161,7 @@ def test_a_window_does_not_split_a_day_that_has_two_spellings(tmp_path):
     right_or_refused(alone(mixed, query), ["2"], "inferred as text")
 
 
-@open_bug("wrong")
 def test_the_greatest_struct_of_grouped_amounts_does_not_go_by_the_alphabet(tmp_path):
-    """`max({'amount': amount, 'id': id})` takes 9.50 for more than 1,250.50. `max(amount)` and `max_by` are refused.
-    Cause: crates/sql/src/lookalikes/orders.rs, `check_totals`, asks `Lineage::lookalike`, which leaves out a
-    struct's fields.
-    """
     query = "SELECT max({'amount': amount, 'id': id})['id'] FROM 'a.csv'"
     assert answer(folder_of(tmp_path, "plain", {"a.csv": PLAIN_AMOUNTS}), query) == ["2"]
 
@@ -208,13 +174,7 @@ def in_order(tmp_path, name, *values):
     return alone(folder_of(tmp_path, name, {"a.csv": text}), "SELECT id FROM 'a.csv' ORDER BY v")
 
 
-@open_bug("wrong")
 def test_times_with_a_zone_outside_the_list_do_not_go_by_the_alphabet(tmp_path):
-    """`13/02/2027 09:30 IST` is sorted before `25/01/2027 09:30 IST`. With CET that is an error. AEST, EET, ET, `a.m.`,
-    `09h30` and `09.30` after the date do the same. Cause: crates/functions/src/lookalikes/reading.rs,
-    `date_format`, gives up at anything that it does not know, and mod.rs, `with_sample`, then takes the column for
-    codes.
-    """
     right_or_refused(
         in_order(tmp_path, "cet", "25/01/2027 09:30 CET", "13/02/2027 09:30 CET"), ["0", "1"], "inferred as text"
     )
@@ -224,12 +184,7 @@ def test_times_with_a_zone_outside_the_list_do_not_go_by_the_alphabet(tmp_path):
     )
 
 
-@open_bug("wrong")
 def test_times_in_different_named_zones_are_not_ordered_by_their_clocks(tmp_path):
-    """`10:00:00 PST` is sorted before `11:00:00 EST`, which is two hours earlier. With offsets the order is right.
-    Cause: crates/functions/src/lookalikes/reading.rs, `date_format`, passes over the name of a zone, so the value
-    agrees with the text.
-    """
     right_or_refused(
         in_order(tmp_path, "offsets", "2027-01-25 11:00:00 -0500", "2027-01-25 10:00:00 -0800"),
         ["0", "1"],
@@ -241,3 +196,18 @@ def test_times_in_different_named_zones_are_not_ordered_by_their_clocks(tmp_path
         ["0", "1"],
         "inferred as text",
     )
+
+
+def test_text_in_a_list_of_structs_is_refused_only_where_it_decides_an_order(tmp_path):
+    (tmp_path / "a.json").write_text('{"n": 1, "items": [{"p": "9.50"}]}\n{"n": 2, "items": [{"p": "19.50"}]}\n')
+    assert answer(tmp_path, "SELECT n FROM (SELECT DISTINCT * FROM 'a.json') ORDER BY n, items") == ["1", "2"]
+    for query in ["FROM 'a.json' ORDER BY items", "SELECT array_sort(items) FROM 'a.json'"]:
+        assert is_refused(alone(tmp_path, query), "inferred as text"), query
+
+
+def test_overwriting_partitions_does_not_leave_a_day_in_two_spellings(tmp_path):
+    load = "COPY (FROM 'a.csv') TO 't' STORED AS DELTA PARTITIONED BY (day) OPTIONS ('mode' 'overwrite_partitions')"
+    for n, day in enumerate(["25/01/2027", "25/01/2027", "25.01.2027"]):
+        (tmp_path / "a.csv").write_text(f"day,n\n{day},{n}\n")
+        assert is_refused(alone(tmp_path, load), "inferred as text") == ("." in day)
+    assert column_of_delta(tmp_path / "t", "n") == [1]

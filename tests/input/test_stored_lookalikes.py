@@ -18,21 +18,12 @@ def after_a_copy(folder, text, place, form, question):
 
 @open_bug("wrong")
 def test_text_that_looks_like_dates_is_still_checked_after_an_export_to_parquet(tmp_path):
-    """After a CSV file is exported to Parquet, the latest of 25/01/2027, 03/02/2027 and 14/03/2027 is 25/01/2027, with
-    exit 0. The CSV file refuses that query, as do its copies in Delta, CSV and JSON. `prepare` in
-    crates/sql/src/lib.rs gives `prepare_export` the plain schema, and not `lookalikes::offered_columns`, so the
-    file lacks the key `reweave.inferred_text`.
-    """
     text = "id,day\n1,25/01/2027\n2,03/02/2027\n3,14/03/2027\n"
     for place, form in ("table/", "DELTA"), ("out.parquet", "PARQUET"):
         assert after_a_copy(tmp_path, text, place, form, "SELECT max(day) FROM '{}'") in (["14/03/2027"], None), form
 
 
-@open_bug("wrong")
 def test_dates_in_text_are_still_checked_in_an_existing_column(tmp_path):
-    """Inferred dates such as 25/01/2027 are inserted into an existing text column. `max` then gives January, and not
-    February. Cause: `note` in functions/src/lookalikes/stored.rs reaches only a column that the job makes.
-    """
     for folder, exists in both(tmp_path):
         (folder / "in.csv").write_text("id,day\n1,25/01/2027\n2,03/02/2027\n")
         load = (
@@ -47,10 +38,6 @@ def test_dates_in_text_are_still_checked_in_an_existing_column(tmp_path):
 
 @open_bug("wrong")
 def test_text_that_a_copy_stored_as_parquet_is_still_checked(tmp_path):
-    """After `COPY (FROM 'a.csv') TO 'a.parquet'`, 9.50 is greater than 1,250.50. After a COPY to a Delta table that
-    query is refused. Cause: crates/tables/src/output/export writes no `reweave.inferred_text`, and columnar/mod.rs,
-    `infer`, reads none.
-    """
     where = folder_of(tmp_path, "in", {"a.csv": GROUPED_AMOUNTS})
 
     def greatest(location, form):
@@ -62,13 +49,7 @@ def test_text_that_a_copy_stored_as_parquet_is_still_checked(tmp_path):
     right_or_refused(greatest("a.parquet", "PARQUET"), ["2"], "amount")
 
 
-@open_bug("wrong")
 def test_a_table_that_is_made_with_limit_0_still_checks_its_text(tmp_path):
-    """`CREATE TABLE t AS FROM 'a.csv' LIMIT 0` makes a column without its note, so after an INSERT 9.50 is greater than
-    1,250.50. With a filter that passes no row the note is kept. Cause: crates/sql/src/lib.rs asks `has_lookalikes`
-    of the optimized plan, which has no scan left.
-    """
-
     def greatest(name, ending):
         where = folder_of(tmp_path, name, {"a.csv": GROUPED_AMOUNTS})
         warehouse = ["--warehouse", where / "warehouse"]
@@ -79,3 +60,14 @@ def test_a_table_that_is_made_with_limit_0_still_checks_its_text(tmp_path):
     right_or_refused(greatest("filter", "WHERE id < 0"), ["2"], "amount")
 
     right_or_refused(greatest("limit", "LIMIT 0"), ["2"], "amount")
+
+
+def test_text_that_a_merge_stores_is_still_checked(tmp_path):
+    (tmp_path / "in.csv").write_text("id,day\n1,25/01/2027\n2,03/02/2027\n")
+    answer(tmp_path, "CREATE TABLE t (id BIGINT, day TEXT, plain TEXT)", *WAREHOUSE)
+    insert = "INSERT VALUES (s.id, s.day, CAST(s.day AS VARCHAR))"
+    answer(tmp_path, f"MERGE INTO t USING 'in.csv' AS s ON t.id = s.id WHEN NOT MATCHED THEN {insert}", *WAREHOUSE)
+    assert answer(tmp_path, "SELECT max(plain) FROM t", *WAREHOUSE) == ["25/01/2027"]
+    for statement in ["SELECT max(day) FROM t", "DELETE FROM t WHERE day >= '03/02/2027'"]:
+        assert "inferred as text" in alone(tmp_path, statement, *WAREHOUSE).stderr
+    assert answer(tmp_path, "SELECT count(*) FROM t", *WAREHOUSE) == ["2"]

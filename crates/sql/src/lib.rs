@@ -152,17 +152,17 @@ pub async fn prepare(
         Some((output, location)) if let Some(export) = output.export => {
             warehouse.check_write(output, &location, None).await?;
             let destination = Destination::prepare_export(&location, plan.schema().as_arrow(), export, stores);
-            Some(limits::lifted_for(stores.watch_mount(&location, destination)).await?)
+            let mut destination = limits::lifted_for(stores.watch_mount(&location, destination)).await?;
+            destination.schema = lookalikes::with_notes((*destination.schema).clone(), &scope, &tables)?.into();
+            Some(destination)
         }
         Some((output, location)) => {
             warehouse.check_write(output, &location, definition.as_ref()).await?;
-            let written = lookalikes::has_lookalikes(&plan).then(|| scope.plan_query(&tables)).transpose()?;
-            let rows = &match tables.get(edits::TARGET) {
+            let rows = match tables.get(edits::TARGET) {
                 Some(table) => datafusion::arrow::datatypes::Schema::new(upkeep::own_columns(table)),
-                None => {
-                    lookalikes::offered_columns(&plan, written.as_ref(), &state).map_err(|it| scope.diagnose(&it))?
-                }
+                None => lookalikes::offered_columns(&plan, &state).map_err(|it| scope.diagnose(&it))?,
             };
+            let rows = &lookalikes::with_notes(rows, &scope, &tables)?;
             let (partition_by, options) = match definition.as_ref().and_then(|it| it.options.as_ref()) {
                 Some(options) => (&[][..], options),
                 None => (&output.partition_by[..], &output.options),

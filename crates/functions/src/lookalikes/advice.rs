@@ -4,6 +4,7 @@
 use itertools::Itertools;
 
 use super::reading::{Value, is_foreign_date};
+use super::rests::{Started, tail_of};
 use super::{Kind, Lookalike, Origin, Reading};
 
 /// One way to read a column.
@@ -25,23 +26,47 @@ pub(super) fn for_disagreement(lookalike: &Lookalike, compared: &[&str]) -> Stri
     };
     let texts = sampled.chain(compared.iter().copied().filter(is_news).take(4)).unique().collect_vec();
     let fitting = |reading: &Reading| texts.iter().filter(|text| reading.read(text).is_some()).count();
-    let readings = lookalike.readings.iter().copied().filter(|it| !matches!(it, Reading::Measure { .. }));
+    let readings =
+        lookalike.readings.iter().copied().filter(|it| !matches!(it, Reading::Measure { .. } | Reading::Tail { .. }));
     let readings = readings.max_set_by_key(fitting);
+    let numbers = texts.iter().filter(|it| matches!(Value::of(it), Some(Value::Number { .. }))).collect_vec();
+    let strays = readings.iter().map(|reading| numbers.iter().find(|it| reading.read(it).is_none()));
+    let stray = strays.collect::<Option<Vec<_>>>().and_then(|it| it.first().copied());
     let remedies = readings.into_iter().map(|reading| remedy(lookalike, reading, &texts)).collect_vec();
 
     let culprits =
         if compared.is_empty() { lookalike.missing_words().map(String::as_str).collect() } else { compared.to_vec() };
     let culprits = culprits.iter().unique().take(3).map(|it| quoted(&it[..it.floor_char_boundary(64)])).join(" and ");
-    let culprits = if culprits.is_empty() { "two spellings of one value".into() } else { culprits };
+    let culprits = match &*culprits {
+        "" if lookalike.path.is_empty() => "two spellings of one value, or a word for NULL,",
+        "" => "an order by the list or the map that holds it",
+        known => known,
+    };
+    let problem = format!("{name} was inferred as text, which for {culprits} gives another answer than its values may");
+    if let Some(stray) = stray {
+        return format!(
+            "{problem}. No one cast reads it, since {} has another decimal mark than other values have: mend the \
+            input, or convert each spelling in a CASE.\n{as_text}",
+            quoted(stray)
+        );
+    }
+    if !compared.iter().filter_map(|it| tail_of(it)).all_equal() && lookalike.kind == Kind::Dates
+        || compared.iter().any(|it| Value::of(it).is_none() && Started::of(it).is_some())
+    {
+        return format!(
+            "{problem}. No format reads what follows its date or time. Put an offset such as +0530 in place of a zone's \
+            name with replace(), or cut off what does not count, and call to_timestamp with the format.\n{as_text}"
+        );
+    }
     if remedies.is_empty() || lookalike.lacks_dates() && lookalike.kind != Kind::Numbers {
         return format!(
-            "{name} was inferred as text, which for {culprits} gives another answer than its values may. Convert it: a number \
-            with one unit as in CAST(regexp_extract({name}, '[-0-9.]+', 0) AS DOUBLE), and a time by its format, with any \
+            "{problem}. Convert it: a number \
+            with one unit as in CAST(regexp_extract({name}, '[-0-9.,]+', 0) AS DOUBLE), and a time by its format, with any \
             year that it lacks, as in to_timestamp('2027 ' || {name}, '%Y %b %d %H:%M').\n{as_text}"
         );
     }
     let mut message = format!(
-        "{name} was inferred as text, which for {culprits} gives another answer than its values may. In its place, write{}\n  {}",
+        "{problem}. In its place, write{}\n  {}",
         if remedies.iter().map(|it| &it.cast).all_equal() { "" } else { " the one that you mean of" },
         remedies.iter().map(|it| &it.cast).unique().join("\n  "),
     );
@@ -135,7 +160,11 @@ fn for_dates(column: &str, formats: &[&String]) -> Remedy {
 }
 
 fn for_numbers(column: &str, reading: Reading, texts: &[&str]) -> Remedy {
-    let marks = texts.iter().flat_map(|text| text.trim().chars()).filter(|it| !matches!(it, '0'..='9' | '-'));
+    let marks = texts
+        .iter()
+        .flat_map(|text| around_exponent(text.trim()))
+        .flat_map(str::chars)
+        .filter(|it| !matches!(it, '0'..='9' | '-'));
     let (decimal, others): (Vec<_>, Vec<_>) = marks.unique().partition(|mark| *mark == reading.decimal_mark());
     if reading != Reading::European && texts.iter().all(|text| text.trim().parse::<f64>().is_ok()) || decimal == others
     {
@@ -166,6 +195,12 @@ fn for_numbers(column: &str, reading: Reading, texts: &[&str]) -> Remedy {
         cast: format!("CAST(translate({column}, {}, '{to}') AS DOUBLE)", quoted(&from)),
         options: thousands.map(|mark| decimal.into_iter().chain([("thousands_separator", mark.into())]).collect()),
     }
+}
+
+/// What a number has before and after the `E` or `E+` of its exponent, which a cast must keep.
+fn around_exponent(text: &str) -> [&str; 2] {
+    let mut parts = text.match_indices(['e', 'E']).map(|(at, _)| [&text[..at], text[at + 1..].trim_start_matches('+')]);
+    parts.find(|[_, after]| after.starts_with(|it: char| it.is_ascii_digit() || it == '-')).unwrap_or([text, ""])
 }
 
 fn quoted(text: &str) -> String {

@@ -1,6 +1,6 @@
 //! The functions by which a plan asks its question of a lookalike's values, and compares the answers.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 
 use datafusion::arrow::array::{
@@ -17,10 +17,12 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::reading::{Value, has_digit, is_foreign_date, is_plain_integer, write_key_of_integer};
+use super::rests::{self, Started};
 use super::{Kind, Lookalike, Reading, advice, is_lost, is_missing, measures, starts_with_year};
 use crate::simple::{Body, Naming, Simple, are_constants, as_first, cast};
 
-pub(crate) const ALL: [Simple; 5] = [VALUE_KEY, LOOSE_KEY, AGREED, READ_IN_FULL, SPELLED_AS_SQL];
+pub(crate) const ALL: [Simple; 7] =
+    [VALUE_KEY, LOOSE_KEY, AGREED, READ_IN_FULL, SPELLED_AS_SQL, UNLESS_MISSING, ALIKE_AS_VALUES];
 
 /// A text that stands for a value. The alphabet orders keys as their values are ordered.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -97,6 +99,78 @@ pub fn spelled_as_sql(text: Expr, lookalike: &Lookalike) -> Expr {
     SPELLED_AS_SQL.call([text, setting(lookalike)])
 }
 
+/// The text, or NULL for a word that probably stands for that and is not `expected`.
+pub fn unless_missing(text: Expr, expected: &[&String]) -> Expr {
+    UNLESS_MISSING.call([text, setting(&expected)])
+}
+
+const UNLESS_MISSING: Simple = Simple {
+    name: "unless_missing",
+    naming: Naming::Call,
+    result: as_first,
+    body: Body::Call(|call| {
+        with_setting(call, |values, expected: Vec<String>| {
+            map_texts(&values[0], &|text, same| {
+                same.push_str(text);
+                Ok(text.is_empty() || !is_missing(text) || expected.iter().any(|it| it == text))
+            })
+        })
+    }),
+};
+
+/// Fails if one of the `new` texts spells the value of an `old` one in another way, and so would not replace it.
+pub fn refuse_respelled(new: &ArrayRef, old: &ArrayRef, lookalike: &Lookalike) -> Result<()> {
+    let [new, old] = [new, old].map(|it| texts_in(it, 0..it.len()).into_iter().collect::<BTreeSet<_>>());
+    for reading in lookalike.readings.iter().filter(|it| !lookalike.has_ids && Reading::ALL.contains(it)) {
+        let key_of = |text: &str| {
+            let mut key = String::new();
+            reading.prefer(text)?.write_key(&mut key);
+            Some(key)
+        };
+        let spellings: HashMap<_, _> = new.iter().filter_map(|&text| Some((key_of(text)?, text))).collect();
+        if let Some(pair) = old.difference(&new).find_map(|&text| Some([text, *spellings.get(&key_of(text)?)?])) {
+            return exec_err!("{}", advice::for_disagreement(lookalike, &pair));
+        }
+    }
+    Ok(())
+}
+
+/// What a function may ask of the texts that it is given.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Question {
+    Equality,
+    Order,
+}
+
+/// The `value`, if in each row the question has one answer for any two of the `texts`, which may be lists, and for their values.
+pub fn alike_as_values(value: Expr, texts: &[Expr], question: Question, lookalike: &Lookalike) -> Expr {
+    let keys = lookalike.readings.iter().cartesian_product(texts);
+    let keys = keys.map(|(&reading, text)| Key::WordsAsText.of(text.clone(), reading, lookalike)).collect();
+    ALIKE_AS_VALUES.call([vec![value], texts.to_vec(), keys, vec![setting(&(question, lookalike))]].concat())
+}
+
+const ALIKE_AS_VALUES: Simple = Simple {
+    name: "alike_as_values",
+    naming: Naming::Argument,
+    result: as_first,
+    body: Body::Call(|call| with_setting(call, compare_pairs)),
+};
+
+fn compare_pairs(values: &[ArrayRef], (question, lookalike): (Question, Lookalike)) -> Result<ArrayRef> {
+    let mut parts = values[1..].chunks(((values.len() - 1) / (lookalike.readings.len() + 1)).max(1));
+    let texts = parts.next().unwrap_or_default();
+    for (keys, row) in parts.cartesian_product(0..values[0].len()) {
+        let [texts, keys] = [texts, keys].map(|it| it.iter().flat_map(move |values| texts_in(values, row..row + 1)));
+        let pairs = keys.zip(texts).filter(|(key, _)| !key.starts_with(' ')).sorted().dedup();
+        for (less, more) in pairs.tuple_windows() {
+            if less.0 == more.0 || question == Question::Order && less.1 > more.1 {
+                return exec_err!("{}", advice::for_disagreement(&lookalike, &[less.1, more.1]));
+            }
+        }
+    }
+    Ok(values[0].clone())
+}
+
 const READ_IN_FULL: Simple = Simple {
     name: "read_in_full",
     naming: Naming::Argument,
@@ -125,6 +199,7 @@ fn refuse_unread(results: &ArrayRef, texts: &ArrayRef, lookalike: &Lookalike) ->
         Some(Value::Number { .. }) => to.is_numeric() && text.trim().parse::<f64>().is_err(),
         Some(Value::Clock { seconds, .. }) => to.is_temporal() && !is_day && seconds < advice::SECONDS_IN_A_DAY,
         Some(Value::Date { format, .. }) => is_day || to.is_temporal() && format.contains("%M"),
+        None if to.is_temporal() && Started::of(text).is_some() => true,
         None => is_day && is_foreign_date(text) || lookalike.kind == Kind::Measures && has_digit(text),
     };
     let unread = (0..results.len()).filter(|&row| results.is_null(row)).flat_map(|row| texts_in(texts, row..row + 1));
@@ -144,7 +219,8 @@ const SPELLED_AS_SQL: Simple = Simple {
             let (reader, misread) = if lookalike.kind == Kind::Numbers {
                 ("a cast", texts.filter(|it| it.contains('.')).find(|it| Reading::European.read(it).is_some()))
             } else {
-                let is_date = |it: &&str| matches!(Value::of(it), Some(Value::Date { .. })) || is_foreign_date(it);
+                let value_of = |text: &str| Value::of(text).or_else(|| Some(Started::of(text)?.value));
+                let is_date = |it: &&str| matches!(value_of(it), Some(Value::Date { .. })) || is_foreign_date(it);
                 ("a pattern like '2027-01%'", texts.filter(|it| !starts_with_year(it)).unique().find(is_date))
             };
             match misread {
@@ -170,6 +246,7 @@ const VALUE_KEY: Simple = Simple {
                     Reading::Measure { has_comma, is_reversed } => {
                         measures::key_of(text, has_comma, is_reversed).map(|it| *key = it)
                     }
+                    Reading::Tail { is_reversed } => rests::key_of(text, is_reversed).map(|it| *key = it),
                     _ if is_plain_integer(text) && text != "0" => {
                         write_key_of_integer(text, key);
                         Some(())
@@ -179,6 +256,12 @@ const VALUE_KEY: Simple = Simple {
                         // `25 Jan` may be a month of 2025. One reading takes it so, and the other two as a day.
                         let may_be_day = |it: &Value| it.is_partial_date() && reading != Reading::American;
                         match is_unseen && value.as_ref().is_none_or(may_be_day) && measures::is_measure(text) {
+                            _ if let Some(started) = value.is_none().then(|| Started::of(text)).flatten() => {
+                                reading.prefer(started.start).map(|value| {
+                                    value.write_key(key);
+                                    started.write_rest(key)
+                                })
+                            }
                             true => measures::key_of(text, is_european, is_european).map(|it| *key = it),
                             false => value.map(|value| value.write_key(key)),
                         }
@@ -211,6 +294,10 @@ const LOOSE_KEY: Simple = Simple {
         map_texts(&values[0], &|text, key| {
             match Value::of(text) {
                 Some(value) => value.write_loose_key(key),
+                None if let Some(started) = Started::of(text) => {
+                    started.value.write_loose_key(key);
+                    started.write_rest(key);
+                }
                 None => key.push_str(text),
             }
             Ok(true)
@@ -240,12 +327,12 @@ fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use
     let comparators: Vec<_> = comparators.try_collect()?;
     let may_take_values = used_as != Use::Proof && !lookalike.readings.contains(&Reading::Stopwatch);
     let mut takes_values = vec![false; of_text.len()];
+    let is_plain = |text| Value::of(text).map(|it| it.is_plain()).or_else(|| Started::of(text).map(|_| false));
     let mut plainness = HashMap::new();
     for row in (0..of_text.len()).filter(|&row| comparators.iter().any(|compare| compare(row, row).is_ne())) {
         let texts = compared.iter().flat_map(|values| texts_in(values, row..row + 1)).collect_vec();
         // `None` is for a text that has no value.
-        let are_plain =
-            texts.iter().map(|&it| *plainness.entry(it).or_insert_with(|| Value::of(it).map(|it| it.is_plain())));
+        let are_plain = texts.iter().map(|&it| *plainness.entry(it).or_insert_with(|| is_plain(it)));
         let are_plain = are_plain.collect_vec();
         let is_ordinary_text = || {
             let words = texts.iter().zip(&are_plain).filter(|(_, is_plain)| is_plain.is_none());

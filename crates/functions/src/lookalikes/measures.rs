@@ -134,11 +134,8 @@ pub(super) fn readings_of(texts: &[&str]) -> Option<[Reading; 2]> {
 /// order that the numbers may have: a year or the second of a pair counts first, and 12 o'clock is the earliest.
 pub(super) fn key_of(text: &str, has_comma: bool, is_reversed: bool) -> Option<String> {
     let mut measure = Measure::of(text)?;
-    let mut key = String::from("=");
-    for byte in measure.words.join(" ").bytes().chain([0]) {
-        let byte = if is_reversed { !byte } else { byte };
-        key.extend([byte >> 4, byte & 15].map(|half| char::from(b'a' + half)));
-    }
+    let mut key = String::new();
+    write_words(&measure.words.join(" "), is_reversed, &mut key);
     if measure.is_pair() {
         measure.numbers = text.split(|it: char| !it.is_ascii_digit()).filter(|it| !it.is_empty()).collect();
     }
@@ -161,4 +158,13 @@ pub(super) fn key_of(text: &str, has_comma: bool, is_reversed: bool) -> Option<S
     key.push(if text.contains(['<', '≤']) { '<' } else { '=' });
     key.extend(text.matches(['≤', '=', '~', '≥', '>', '+']));
     Some(key)
+}
+
+/// Starts a key with the words, in the alphabet's order or its opposite.
+pub(super) fn write_words(words: &str, is_reversed: bool, key: &mut String) {
+    key.push('=');
+    for byte in words.bytes().chain([0]) {
+        let byte = if is_reversed { !byte } else { byte };
+        key.extend([byte >> 4, byte & 15].map(|half| char::from(b'a' + half)));
+    }
 }

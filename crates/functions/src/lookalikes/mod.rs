@@ -4,7 +4,7 @@
 //! But whatever orders or compares it is asked once of the text, and once for each [`Reading`] of its values. If the
 //! answers differ the job fails, unless the values can mean only one thing. See journal/text-that-looks-like-values.md.
 //!
-//! This file judges a sample. [`reading`] says what a text means, and [`measures`] orders those that it does not know.
+//! This file judges a sample. [`reading`] says what a text means, and [`measures`] and [`rests`] order those that it does not know.
 //! [`checks`] has the functions that compare the answers, and [`advice`] words their error. `reweave-sql` puts those
 //! functions into a plan. [`stored`] carries the mark into a table.
 
@@ -12,6 +12,7 @@ mod advice;
 pub mod checks;
 mod measures;
 mod reading;
+mod rests;
 pub mod stored;
 
 use chrono::NaiveDate;
@@ -19,6 +20,8 @@ use itertools::Itertools;
 pub use measures::is_measure;
 pub use reading::{Reading, is_plain_integer, is_whole_number};
 use reading::{Value, has_digit, is_foreign_date};
+use rests::Started;
+pub use rests::tail_of;
 use serde::{Deserialize, Serialize};
 
 /// How other programs write a missing value. Each may also be meant as text, as `NA` is for Namibia.
@@ -107,6 +110,7 @@ impl Lookalike {
         for &text in texts {
             match Value::of(text) {
                 Some(value) => values.push((text, value)),
+                None if let Some(it) = Started::of(text) => values.push((it.start, it.value)),
                 None if is_foreign_date(text) => foreign += 1,
                 None if words.len() >= MAX_EXAMPLES.max(texts.len() / 2) => return None,
                 None => words.push(text),
@@ -133,12 +137,15 @@ impl Lookalike {
         let are_values =
             prevail(kinds.map(<[_]>::len)) || prevail(kinds.map(|it| it.iter().map(|text| rows_of(text)).sum()));
         let numbers = values.iter().filter(|(_, value)| matches!(value, Value::Number { .. })).count();
-        let plain = values.iter().filter(|(_, value)| value.is_plain()).count();
+        let plain = texts.iter().take_while(|text| Value::of(text).is_some_and(|it| it.is_plain())).count();
         if are_values && !values.is_empty() {
             self.readings = readings_of(&values.iter().map(|(text, _)| *text).collect_vec());
         }
         if are_values && values.iter().any(|(_, value)| value.is_partial_date()) {
             self.readings.extend(measures::readings_of(texts).into_iter().flatten());
+        }
+        if numbers < count {
+            self.readings.extend(rests::readings_of(texts).into_iter().flatten());
         }
         self.kind = match are_values {
             _ if texts.is_empty() => Kind::Unseen,
@@ -223,6 +230,7 @@ impl Constant {
             Some(Value::Number { .. }) => Constant::Number,
             Some(_) if starts_as_iso_date(text) => Constant::IsoDate,
             Some(_) => Constant::OtherTime,
+            None if Started::of(text).is_some() => Constant::OtherTime,
             None if has_digit(text) => Constant::Fragment,
             None => Constant::Word,
         }
@@ -259,7 +267,8 @@ fn is_lost(text: &str) -> bool {
     text.starts_with('#') && text.ends_with(['!', '?', '#'])
 }
 
-fn is_missing(text: &str) -> bool {
+/// Whether it is a word that probably stands for NULL.
+pub fn is_missing(text: &str) -> bool {
     let text = text.trim();
     let is_spreadsheets_error = is_lost(text) || text.starts_with("#N");
     text.is_empty() || is_spreadsheets_error || MISSING.split(' ').any(|word| word.eq_ignore_ascii_case(text))

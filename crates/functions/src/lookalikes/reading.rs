@@ -26,6 +26,8 @@ pub enum Reading {
     Stopwatch,
     /// One of the two that [measures](super::measures) have. `has_comma` is for the decimal mark.
     Measure { has_comma: bool, is_reversed: bool },
+    /// One of the two that times with a [tail](super::rests) have.
+    Tail { is_reversed: bool },
 }
 
 #[derive(Debug, PartialEq)]

@@ -1,13 +1,15 @@
-//! A COPY notes a lookalike in the metadata of the column that it makes, so that later queries of the table check it too.
+//! A write notes a lookalike in the metadata of its column or its Parquet file, so that later queries check it too.
 //!
 //! Tables outlive builds, so a note that cannot be read is passed over. It holds no value, which would outlive its row.
+
+use std::collections::BTreeMap;
 
 use datafusion::arrow::datatypes::Field;
 use datafusion::common::utils::quote_identifier;
 use itertools::Itertools;
 
 use super::reading::{Value, has_digit};
-use super::{Lookalike, Origin, is_missing};
+use super::{Kind, Lookalike, Origin, is_missing};
 
 /// The key in a column's metadata. Its value is a JSON list, whose paths start below the column.
 pub const KEY: &str = "reweave.inferred_text";
@@ -31,9 +33,32 @@ pub fn note(lookalikes: Vec<Lookalike>) -> Option<String> {
 
 /// The lookalikes that are noted for this column of a table.
 pub fn noted_in(column: &Field) -> Vec<Lookalike> {
-    let noted = column.metadata().get(KEY).and_then(|note| serde_json::from_str::<Vec<Lookalike>>(note).ok());
+    column.metadata().get(KEY).map(|note| read(note, column.name())).unwrap_or_default()
+}
+
+/// The lookalikes of a Parquet file or of the rows for one, whose [`KEY`] has a JSON object with the note of each column.
+pub fn noted_in_file(notes: &str) -> Vec<Lookalike> {
+    let notes: BTreeMap<String, String> = serde_json::from_str(notes).unwrap_or_default();
+    notes.iter().flat_map(|(column, note)| read(note, column)).collect()
+}
+
+/// The note of a column that gets more rows, if theirs adds to it. That changes the table's metadata, so it is not done
+/// for ids, for text that no sample has shown, or for a part that is checked already.
+pub fn extended(kept: Option<&str>, added: &str) -> Option<String> {
+    let [mut kept, mut added] =
+        [kept.unwrap_or_default(), added].map(|it| serde_json::from_str::<Vec<Lookalike>>(it).unwrap_or_default());
+    let are_values = |it: &Lookalike| it.kind > Kind::Unseen && (!it.has_ids || it.kind == Kind::Measures);
+    added.retain(|new| are_values(new) && kept.iter().all(|old| old.path != new.path));
+    (!added.is_empty()).then(|| {
+        kept.extend(added);
+        serde_json::to_string(&kept).expect("a lookalike is plain data")
+    })
+}
+
+fn read(note: &str, column: &str) -> Vec<Lookalike> {
+    let noted = serde_json::from_str::<Vec<Lookalike>>(note).ok();
     let named = noted.into_iter().flatten().update(|it| {
-        it.path.insert(0, column.name().clone());
+        it.path.insert(0, column.into());
         it.name = it.path.iter().map(|part| quote_identifier(part)).join(".");
     });
     named.collect()

@@ -7,21 +7,23 @@ use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{DFSchema, NullEquality, Result, plan_err};
 use datafusion::execution::SessionState;
-use datafusion::functions::core::expr_fn::{get_field, named_struct, nullif};
+use datafusion::functions::core::expr_fn::{get_field, named_struct};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::utils::conjunction;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, LogicalPlan, Operator, binary_expr, lit, when};
 use itertools::Itertools;
-use reweave_functions::lookalikes::checks::{Key, Use, agreed, agreed_together, loose_key};
-use reweave_functions::lookalikes::{Constant, Kind, Lookalike, Reading, is_measure, is_plain_integer};
+use reweave_functions::lookalikes::checks::{Key, Use, agreed, agreed_together, loose_key, unless_missing};
+use reweave_functions::lookalikes::{
+    Constant, Kind, Lookalike, Origin, Reading, is_measure, is_missing, is_plain_integer, tail_of,
+};
 
 use super::lineage::{Lineage, Marks, text_of};
 use crate::plans::compared_parts;
 use crate::rules::simplify::Simplifier;
 
 /// These give some of the texts that they compare.
-const CHOOSERS: [&str; 5] = ["greatest", "least", "array_max", "array_min", "array_sort"];
-const SEARCHES: [&str; 4] = ["array_has", "array_has_any", "array_has_all", "array_position"];
+pub const CHOOSERS: [&str; 5] = ["greatest", "least", "array_max", "array_min", "array_sort"];
+pub const SEARCHES: [&str; 4] = ["array_has", "array_has_any", "array_has_all", "array_position"];
 
 pub struct Checker<'a> {
     pub lineage: Lineage,
@@ -117,6 +119,7 @@ impl Checker<'_> {
     fn checked(&self, mut expr: Expr, used_as: Use) -> Result<Expr> {
         self.refuse_local_reading(&expr)?;
         self.check_start(&mut expr)?;
+        self.check_call(&mut expr)?;
         if let Expr::IsNull(text) | Expr::IsNotNull(text) = &expr
             && let Some((lookalike, known)) = self.without_missing_words(text)
         {
@@ -147,7 +150,13 @@ impl Checker<'_> {
                 _ => {}
             }
         }
-        marks.retain(Lookalike::is_readable);
+        texts.iter().flat_map(|it| self.lineage.leaves(it)).try_for_each(|it| self.lineage.refuse_hidden(&it))?;
+        let leads_into = |path: &[String], value: &Expr| {
+            path.iter().fold(value.clone(), get_field).get_type(&self.lineage.schema).is_ok()
+        };
+        marks.retain(|it| {
+            it.is_readable() && (it.path.is_empty() || texts.iter().all(|text| leads_into(&it.path, text)))
+        });
         let Some(lookalike) = marks.iter().cloned().reduce(Lookalike::merged) else { return Ok(expr) };
         if lookalike.has_ids && is_equality(&expr) && constants.iter().flatten().all(|it| is_plain_integer(&it.0)) {
             return Ok(expr);
@@ -155,7 +164,9 @@ impl Checker<'_> {
 
         let chooses = matches!(&expr, Expr::ScalarFunction(call) if CHOOSERS.contains(&call.name()));
         let mut answers = vec![expr.clone()];
-        for &reading in &lookalike.readings {
+        // A constant without a zone means what each row's own clock shows.
+        let tails_count = !is_equality(&expr) && constants.iter().flatten().all(|it| tail_of(&it.0).is_some());
+        for &reading in lookalike.readings.iter().filter(|it| tails_count || !matches!(it, Reading::Tail { .. })) {
             let mut answer = expr.clone();
             for (operand, constant) in operands(&mut answer).into_iter().zip(&constants) {
                 let is_of_times = matches!(lookalike.kind, Kind::Dates | Kind::PlainTimes);
@@ -209,13 +220,14 @@ impl Checker<'_> {
         })
     }
 
-    /// The text with NULL for the words that its sample has for that, unless the query shows that it knows of them.
+    /// The text with NULL for the words that may stand for that, unless the query shows that it knows of them.
     pub fn without_missing_words(&self, text: &Expr) -> Option<(Lookalike, Expr)> {
         let lookalike = self.lineage.lookalike(text)?;
         text.get_type(&self.lineage.schema).ok().filter(DataType::is_string)?;
-        let words = lookalike.missing_words().filter(|word| !self.mentioned.contains(*word));
-        let known = words.fold(text.clone(), |text, word| nullif(text, lit(word)));
-        (known != *text).then_some((lookalike, known))
+        // A sample has the names of all folders, but not all the rows of files.
+        let may_have_words = lookalike.origin != Origin::Folder || lookalike.missing_words().next().is_some();
+        let expected = self.mentioned.iter().filter(|word| is_missing(word)).sorted().collect_vec();
+        (lookalike.kind != Kind::Unseen && may_have_words).then(|| (lookalike, unless_missing(text.clone(), &expected)))
     }
 
     /// `AT TIME ZONE` takes a time without a zone for what the clocks there show.

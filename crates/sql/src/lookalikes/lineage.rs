@@ -5,22 +5,26 @@
 use std::collections::HashMap;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{Column, DFSchema, Result};
+use datafusion::common::{Column, DFSchema, Result, plan_err};
+use datafusion::functions::core;
+use datafusion::functions::core::expr_fn::get_field;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_binary};
 use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery};
 use itertools::Itertools;
-use reweave_functions::lookalikes::{Kind, Lookalike};
+use reweave_functions::lookalikes::{Kind, Lookalike, Origin};
 
 use crate::scanned_table;
 
 /// The lookalikes in one value. Each has the path that leads to it from there.
 pub type Marks = Vec<Lookalike>;
 
-/// These give their first argument, or some of its items, and so do the functions of lists.
-const GIVE_FIRST: &str = "nullif btrim ltrim rtrim upper lower min max first_value last_value nth_value any_value mode lag \
-    lead percentile_disc flatten of_one_row sealed spelled_out nullable or_else agreed unchanged_by_cast \
-    spelled_as_sql";
-const GIVE_ANY: &str = "coalesce nvl greatest least make_array array_append array_prepend array_concat array_union";
+/// These give their first argument, or some of its items.
+const GIVE_FIRST: &str = "nullif btrim ltrim rtrim upper lower flatten of_one_row sealed spelled_out nullable agreed \
+    unchanged_by_cast spelled_as_sql alike_as_values map_entries";
+/// These may give any argument. So may the functions of lists, and all aggregates and window functions.
+const GIVE_ANY: &str = "coalesce nvl greatest least make_array concat_lists first_known or_else";
+/// The paths into a map are those into the list of its entries.
+const ENTRY: [&str; 2] = ["key", "value"];
 
 /// What the expressions of one operator can see.
 pub struct Lineage {
@@ -41,6 +45,31 @@ impl Lineage {
             .into_iter()
             .filter(|it| it.path.is_empty() && it.kind != Kind::InUtc)
             .reduce(Lookalike::merged)
+    }
+
+    /// The value, or if it is a struct that holds a lookalike, its fields in their order.
+    pub fn leaves(&self, value: &Expr) -> Vec<Expr> {
+        match value.get_type(&self.schema) {
+            Ok(DataType::Struct(fields)) if self.marks(value).iter().any(Lookalike::is_readable) => {
+                fields.iter().flat_map(|it| self.leaves(&get_field(value.clone(), it.name()))).collect()
+            }
+            _ => vec![value.clone()],
+        }
+    }
+
+    /// A lookalike in this leaf that no check can reach, as in a list of structs.
+    pub fn hidden(&self, leaf: &Expr) -> Option<Lookalike> {
+        self.marks(leaf).into_iter().find(|it| !it.path.is_empty() && it.kind > Kind::Unseen)
+    }
+
+    pub fn refuse_hidden(&self, leaf: &Expr) -> Result<()> {
+        match self.hidden(leaf) {
+            Some(Lookalike { name, .. }) => plan_err!(
+                "{name} was inferred as text, and here it would go by the alphabet, within a struct or a map. Convert it \
+                first. If it is meant as text, write CAST({name} AS VARCHAR), or declare the columns"
+            ),
+            None => Ok(()),
+        }
     }
 
     pub fn marks(&self, value: &Expr) -> Marks {
@@ -89,22 +118,33 @@ impl Lineage {
         let is_among = |names: &str| names.split(' ').contains(&name);
         let marks = match (name, arguments) {
             ("get_field", [value, fields @ ..]) => {
-                fields.iter().filter_map(text_of).fold(self.marks(value), |it, field| inside(&it, field))
+                let (mut marks, mut part) = (self.marks(value), value.clone());
+                for field in fields {
+                    let is_map = matches!(part.get_type(&self.schema), Ok(DataType::Map(..)));
+                    marks = inside(&marks, text_of(field).filter(|_| !is_map).unwrap_or(ENTRY[1]));
+                    part = core::get_field().call(vec![part, field.clone()]);
+                }
+                marks
             }
+            ("map", _) => arguments.iter().zip(ENTRY).flat_map(|(it, name)| within(self.marks(it), name)).collect(),
+            ("map_keys", [map]) => inside(&self.marks(map), ENTRY[0]),
+            ("map_values" | "map_extract", [map, ..]) => inside(&self.marks(map), ENTRY[1]),
             ("struct" | "named_struct", _) if let Ok(DataType::Struct(fields)) = call.get_type(&self.schema) => {
                 let values = arguments.chunks(if name == "struct" { 1 } else { 2 }).filter_map(<[_]>::last);
                 fields.iter().zip(values).flat_map(|(field, value)| within(self.marks(value), field.name())).collect()
             }
             ("nvl2", [_, results @ ..]) => self.marks_of_any(results),
-            ("array_to_string" | "md5" | "encode" | "arrow_typeof", _) => Marks::new(),
-            _ if is_among(GIVE_ANY) => self.marks_of_any(arguments),
-            (_, [first, ..]) if is_among(GIVE_FIRST) || name.starts_with("array_") => self.marks(first),
-            _ if matches!(call, Expr::ScalarFunction(_)) => {
-                let mut marks = self.edited(name, &arguments.iter().collect_vec());
-                marks.retain(|_| call.get_type(&self.schema).is_ok_and(|it| has_text_at(&[], &it)));
-                marks
+            ("array_to_string" | "string_agg" | "md5" | "encode" | "arrow_typeof", _) => Marks::new(),
+            (_, [first, ..]) if is_among(GIVE_FIRST) => self.marks(first),
+            _ if is_among(GIVE_ANY) || name.starts_with("array_") || !matches!(call, Expr::ScalarFunction(_)) => {
+                self.marks_of_any(arguments)
             }
-            _ => Marks::new(),
+            // Any text in the result of any other function may have been made of the lookalike.
+            _ => {
+                let edited = self.edited(name, &arguments.iter().collect_vec());
+                let result = edited.first().and_then(|_| call.get_type(&self.schema).ok());
+                result.map(|result| in_each_text(&edited, &result)).unwrap_or_default()
+            }
         };
         let is_other_value = |it: DataType| it.is_numeric() || it == DataType::Boolean || name == "array_positions";
         if marks.is_empty() || call.get_type(&self.schema).is_ok_and(is_other_value) { Marks::new() } else { marks }
@@ -140,7 +180,15 @@ impl Lineage {
         let each = |values: &[Expr]| values.iter().map(|value| self.marks(value)).collect_vec();
         Ok(match node {
             LogicalPlan::TableScan(scan) if let Some(table) = scanned_table(scan) => {
-                fields.iter().map(|field| inside(&table.lookalikes, field.name())).collect()
+                // Another program may have converted a column, and kept its note.
+                let marks = fields.iter().map(|field| {
+                    let fits = |it: &Lookalike| it.origin != Origin::Table || has_text_at(&it.path, field.data_type());
+                    inside(&table.lookalikes, field.name()).into_iter().filter(fits).collect()
+                });
+                marks.collect()
+            }
+            LogicalPlan::Values(step) => {
+                (0..fields.len()).map(|at| self.marks_of_any(step.values.iter().map(|row| &row[at]))).collect()
             }
             LogicalPlan::Projection(step) => each(&step.expr),
             LogicalPlan::Distinct(Distinct::On(step)) => each(&step.select_expr),
@@ -177,9 +225,21 @@ pub fn within(marks: Marks, field: &str) -> Marks {
     marks.into_iter().update(|it| it.path.insert(0, field.into())).collect()
 }
 
+/// The marks of a text, for each text in a value of this type.
+fn in_each_text(marks: &Marks, data_type: &DataType) -> Marks {
+    match data_type {
+        DataType::List(item) | DataType::Map(item, _) => in_each_text(marks, item.data_type()),
+        DataType::Struct(fields) => {
+            fields.iter().flat_map(|it| within(in_each_text(marks, it.data_type()), it.name())).collect()
+        }
+        _ if data_type.is_string() => marks.clone(),
+        _ => Marks::new(),
+    }
+}
+
 pub fn has_text_at(path: &[String], data_type: &DataType) -> bool {
     match (data_type, path) {
-        (DataType::List(item), _) => has_text_at(path, item.data_type()),
+        (DataType::List(item) | DataType::Map(item, _), _) => has_text_at(path, item.data_type()),
         (DataType::Struct(fields), [name, rest @ ..]) => {
             fields.find(name).is_some_and(|(_, it)| has_text_at(rest, it.data_type()))
         }

@@ -3,8 +3,9 @@
 //!
 //! [`lineage`] finds where they are used. [`comparisons`] then checks what compares them within a row, [`orders`]
 //! what orders rows by them, [`groups`] what groups rows by them, and [`spellings`] what expects them in SQL's spelling.
-//! A plan whose tables have no lookalike is left as it is.
+//! [`calls`] lists the uses that are safe, and checks or refuses every other. A plan whose tables have no lookalike is left as it is.
 
+mod calls;
 mod comparisons;
 mod groups;
 mod lineage;
@@ -19,13 +20,15 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{find_out_reference_exprs, merge_schema};
-use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, SkipType};
+use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, RecursiveQuery, SkipType};
 use itertools::Itertools;
 use lineage::{Lineage, Marks, has_text_at, text_of, within};
 use reweave_functions::lookalikes::stored;
-use reweave_tables::Table;
+use reweave_tables::{Clause, Table};
 
-use crate::scan::{for_each_scan, scanned_table};
+use crate::edits;
+use crate::scan::{Pinned, for_each_scan, scanned_table};
+use crate::scope::Scope;
 
 /// Adds the checks. Types must have been coerced, and subqueries turned into joins.
 pub fn check(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
@@ -54,34 +57,53 @@ pub fn stand_in(fields: Vec<Field>, rows: &LogicalPlan, state: &SessionState) ->
 
 /// The columns that a COPY offers to its table. One that is text only for want of any value fits every type, as NULL
 /// does. Should it have a value after all, that is stored exactly or fails the job.
-///
-/// The schema's metadata has the notes for [`stored`] lookalikes. They are found in the query as it was `written`, since
-/// the optimizer drops the cast by which a script says that it means text.
-pub fn offered_columns(plan: &LogicalPlan, written: Option<&LogicalPlan>, state: &SessionState) -> Result<Schema> {
+pub fn offered_columns(plan: &LogicalPlan, state: &SessionState) -> Result<Schema> {
     let columns = plan.schema().fields().iter().zip(in_columns(plan, state)?).map(|(field, marks)| match &marks[..] {
         [only] if only.is_empty && field.data_type().is_string() => Field::new(field.name(), DataType::Null, true),
         _ => (**field).clone(),
     });
-    let marks = written.map_or(Ok(Vec::new()), |it| in_columns(it, state))?;
-    let notes = plan.schema().fields().iter().zip(marks).filter_map(|(field, mut marks)| {
-        marks.retain(|it| has_text_at(&it.path, field.data_type()));
-        Some((field.name().clone(), stored::note(marks)?))
-    });
-    Ok(reweave_tables::with_notes(Schema::new(columns.collect_vec()), &notes.collect()))
+    Ok(Schema::new(columns.collect_vec()))
 }
 
-pub fn has_lookalikes(plan: &LogicalPlan) -> bool {
+/// The columns that a statement writes, with the notes for [`stored`] lookalikes in their schema's metadata. Those are found
+/// in the query as it was written, since the optimizer drops the cast by which a script says that it means text, and the
+/// scan under a `LIMIT 0`.
+pub fn with_notes(columns: Schema, scope: &Scope, tables: &Pinned) -> crate::Result<Schema> {
+    if tables.values().all(|table| table.lookalikes.is_empty()) {
+        return Ok(columns);
+    }
+    let marks = in_columns(&scope.plan_query(tables)?, scope.state).map_err(|it| scope.diagnose(&it))?;
+    // Each column, with the query's that fill it.
+    let sources = match scope.clauses.get() {
+        Some(clauses) => {
+            let pairs = clauses.iter().flat_map(|it| if let Clause::Assign(pairs) = it { &pairs[..] } else { &[] });
+            pairs.copied().into_group_map()
+        }
+        None if tables.contains_key(edits::TARGET) => HashMap::new(),
+        None => (0..marks.len()).map(|at| (at, vec![at])).collect(),
+    };
+    let notes = sources.into_iter().filter_map(|(column, values)| {
+        let field = columns.fields().get(column)?;
+        let marks = values.iter().flat_map(|&at| &marks[at]).filter(|it| has_text_at(&it.path, field.data_type()));
+        Some((field.name().clone(), stored::note(marks.cloned().collect())?))
+    });
+    let notes = notes.collect();
+    Ok(reweave_tables::with_notes(columns, &notes))
+}
+
+fn has_lookalikes(plan: &LogicalPlan) -> bool {
     let mut is_found = false;
     for_each_scan(plan, |table, _| is_found |= !table.lookalikes.is_empty());
     is_found
 }
 
+#[derive(Clone)]
 struct Walk<'a> {
     state: &'a SessionState,
     adds_checks: bool,
     /// The texts that the query has as constants.
     mentioned: HashSet<String>,
-    /// The marks of the first rows of each recursive query that is being visited.
+    /// The marks of the rows of each recursive query that is being visited.
     work_tables: HashMap<String, Vec<Marks>>,
     /// The latest marks of each column, for a subquery that has not yet become a join.
     outer: HashMap<Column, Marks>,
@@ -111,7 +133,11 @@ impl<'a> Walk<'a> {
     }
 
     fn visit(&mut self, node: LogicalPlan) -> Result<(LogicalPlan, Vec<Marks>)> {
-        let recursion = if let LogicalPlan::RecursiveQuery(query) = &node { Some(query.name.clone()) } else { None };
+        let enclosing = self.work_tables.clone();
+        if let LogicalPlan::RecursiveQuery(query) = &node {
+            let marks = self.marks_of_rounds(query)?;
+            self.work_tables.insert(query.name.clone(), marks);
+        }
         let (mut inputs, mut columns, mut subqueries) = (Vec::new(), HashMap::new(), HashMap::new());
         let wanted = self.wanted.take();
         let wanted_below = match &node {
@@ -126,12 +152,12 @@ impl<'a> Walk<'a> {
             self.wanted = wanted_below;
             let names = input.schema().columns();
             let (input, marks) = self.visit(input)?;
-            self.work_tables.extend(recursion.clone().map(|name| (name, marks.clone())));
             self.outer.extend(names.iter().cloned().zip(marks.clone()).filter(|_| !self.adds_checks));
             columns.extend(names.into_iter().zip(marks.clone()).filter(|(_, marks)| !marks.is_empty()));
             inputs.push(marks);
             Ok(Transformed::yes(input))
         })?;
+        self.work_tables = enclosing;
         let node = node.data.map_subqueries(|subquery| {
             let (subquery, marks) = self.visit(subquery)?;
             if let (LogicalPlan::Subquery(subquery), Some(marks @ [_, ..])) =
@@ -163,8 +189,28 @@ impl<'a> Walk<'a> {
             return Ok((node, marks));
         }
         let checker = Checker { lineage, state: self.state, mentioned: &self.mentioned };
-        let keys = groups::keys_of(&node);
-        let node = orders::check(checker.in_operator(node)?, wanted, &checker)?;
-        Ok((groups::check(node, &marks[..keys])?, marks))
+        let keys = groups::keys_of(&node)?;
+        let node = orders::check(groups::check_input(checker.in_operator(node)?, &checker)?, wanted, &checker)?;
+        Ok((groups::check_output(node, &marks[..keys])?, marks))
+    }
+
+    /// The marks that the rows of any round may have. Each round may hand one on to another column.
+    fn marks_of_rounds(&self, query: &RecursiveQuery) -> Result<Vec<Marks>> {
+        let mut walk = Walk { adds_checks: false, ..self.clone() };
+        let mut marks = walk.visit((*query.static_term).clone())?.1;
+        loop {
+            let before = marks.clone();
+            walk.work_tables.insert(query.name.clone(), marks.clone());
+            for (known, mut found) in marks.iter_mut().zip(walk.visit((*query.recursive_term).clone())?.1) {
+                // An edited text has a longer name in each round.
+                found.retain(|new| {
+                    !known.iter().any(|it| (&it.path, it.kind, &it.readings) == (&new.path, new.kind, &new.readings))
+                });
+                known.extend(found);
+            }
+            if marks == before {
+                return Ok(marks);
+            }
+        }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result};
-use datafusion::functions::core::expr_fn::{coalesce, get_field};
+use datafusion::functions::core::expr_fn::coalesce;
 use datafusion::functions_aggregate::count::count as count_of;
 use datafusion::functions_window::lead_lag::lag_udwf;
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
@@ -17,9 +17,10 @@ use datafusion::logical_expr::{
     SortExpr, Window, lit, scalar_subquery, when,
 };
 use itertools::Itertools;
-use reweave_functions::lookalikes::checks::{Key, Use, agreed};
+use reweave_functions::lookalikes::checks::{Key, Question, Use, agreed};
 use reweave_functions::lookalikes::{Constant, Kind, Lookalike, Reading};
 
+use super::calls::across_rows;
 use super::comparisons::Checker;
 use crate::plans::{columns_of, find_node, may_vary, named_as};
 
@@ -54,9 +55,6 @@ pub fn check(mut node: LogicalPlan, wanted: Option<usize>, checker: &Checker) ->
             for column in &step.aggr_expr {
                 let Expr::AggregateFunction(call) = column.clone().unalias_nested().data else { continue };
                 let mut keys = call.params.order_by;
-                if call.func.name() == "percentile_disc" {
-                    keys = vec![call.params.args[0].clone().sort(true, true)];
-                }
                 for (key, filter) in keys.iter_mut().zip(call.params.filter.iter().cycle()) {
                     key.expr = when((**filter).clone(), key.expr.clone()).end()?;
                 }
@@ -65,19 +63,21 @@ pub fn check(mut node: LogicalPlan, wanted: Option<usize>, checker: &Checker) ->
         }
         _ => {}
     }
+    for asked in across_rows(&node, checker)?.into_iter().filter(|it| it.question == Question::Order) {
+        orders.extend(asked.values.into_iter().map(|it| (asked.groups.clone(), vec![it.sort(true, true)])));
+    }
     for (mut groups, keys) in orders.into_iter().unique() {
         for key in keys {
-            for path in checker.lineage.marks(&key.expr).into_iter().map(|it| it.path).unique() {
-                let text = path.into_iter().fold(key.expr.clone(), get_field);
-                if !groups.contains(&key.expr)
-                    && text.get_type(&checker.lineage.schema).is_ok()
-                    && let Some(lookalike) = checker.lineage.lookalike(&text)
-                {
-                    let checked = |rows| check_neighbours(rows, &groups, &key.with_expr(text.clone()), &lookalike);
+            for leaf in checker.lineage.leaves(&key.expr) {
+                if groups.contains(&key.expr) || groups.contains(&leaf) {
+                    continue;
+                }
+                if let Some(lookalike) = checker.lineage.lookalike(&leaf).or_else(|| checker.lineage.hidden(&leaf)) {
+                    let checked = |rows| check_neighbours(rows, &groups, &key.with_expr(leaf.clone()), &lookalike);
                     node = node.map_children(|rows| checked(rows).map(Transformed::yes)).data()?;
                 }
+                groups.push(leaf);
             }
-            groups.push(key.expr);
         }
     }
     check_totals(node, checker)
@@ -145,10 +145,15 @@ fn check_neighbours(rows: LogicalPlan, groups: &[Expr], key: &SortExpr, lookalik
     let neighbour =
         lag_udwf().call(vec![text.clone()]).partition_by(groups).order_by(vec![text.clone().sort(true, false)]);
     let rises = |&reading: &Reading| {
+        // A hidden lookalike has no keys, so it must not decide any order.
+        if !lookalike.path.is_empty() {
+            return lit(false);
+        }
         let [less, more] = [&before, text].map(|it| form_for(key).of(it.clone(), reading, lookalike));
         less.lt(more)
     };
-    let answers = [before.clone().lt(text.clone())].into_iter().chain(lookalike.readings.iter().map(rises)).collect();
+    let answers =
+        [before.clone().not_eq(text.clone())].into_iter().chain(lookalike.readings.iter().map(rises)).collect();
     let proof = agreed(answers, vec![before.clone(), text.clone()], lookalike, Use::Proof);
     let keeps_all = when(before.not_eq(text.clone()), proof).end()?.is_not_false();
     let checked = LogicalPlanBuilder::new(rows).window([neighbour.build()?.alias(BEFORE)])?.filter(keeps_all)?;

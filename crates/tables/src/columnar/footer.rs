@@ -170,12 +170,15 @@ impl Footer {
         Ok(Footer { decoded_as: Arc::new(SchemaDescriptor::new(root)), ..self })
     }
 
+    /// What the file's writer has noted under this key.
+    pub fn note(&self, key: &str) -> Option<&str> {
+        self.metadata.file_metadata().key_value_metadata()?.iter().find(|note| note.key == key)?.value.as_deref()
+    }
+
     /// Each column that holds durations, with their path and their unit. Parquet has no such type, so they are integers, and
     /// only the schema that Arrow's writers add says what those count.
     pub fn duration_units(&self) -> Option<Vec<(String, (String, String))>> {
-        let notes = self.metadata.file_metadata().key_value_metadata()?;
-        let encoded = notes.iter().find(|note| note.key == ARROW_SCHEMA_META_KEY)?.value.as_ref()?;
-        let bytes = BASE64_STANDARD.decode(encoded).ok()?;
+        let bytes = BASE64_STANDARD.decode(self.note(ARROW_SCHEMA_META_KEY)?).ok()?;
         // A marker and the length may come before the message.
         let message = if bytes.starts_with(&[255; 4]) { bytes.get(8..)? } else { &bytes };
         let fields = arrow::ipc::root_as_message(message).ok()?.header_as_schema()?.fields()?;

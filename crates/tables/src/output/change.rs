@@ -11,6 +11,7 @@ use async_trait::async_trait;
 use futures::future::OptionFuture;
 use itertools::Itertools;
 use reweave_delta::commit::{Change, Effect, Rules, digests};
+use reweave_functions::lookalikes::{checks, stored};
 use reweave_storage::{Access, Stores, describe};
 use serde_json::json;
 
@@ -119,6 +120,13 @@ impl Rules for Destination {
                 // Writers spell one timestamp or number in several ways, so the values are compared, not their texts.
                 let theirs = self.partitions_of_live(live)?;
                 let ours = self.partitions(written, |file, column| file.partition_values[column].clone())?;
+                for noted in self.schema.metadata().get(stored::KEY).iter().flat_map(|it| stored::noted_in_file(it)) {
+                    if let [Some(new), Some(old)] =
+                        [&ours, &theirs].map(|it| Some(it.column(find(it.schema_ref().fields(), &noted.path[0])?)))
+                    {
+                        checks::refuse_respelled(new, old, &noted)?;
+                    }
+                }
                 let types = ours.columns().iter().map(|column| SortField::new(column.data_type().clone()));
                 let converter = RowConverter::new(types.collect())?;
                 let keys = |rows: &RecordBatch| {

@@ -139,7 +139,7 @@ fn extended_for(table: &Header, rows: &Schema, partition_by: &[String], may_add:
         }
     }
     check_partitioning(&schema, &table.partition_columns())?;
-    let mut header = table.clone();
+    let mut header = with_extended_notes(table, rows);
     if !added.is_empty() {
         if !may_add {
             let names = added.iter().map(|field| field.name()).join(", ");
@@ -147,14 +147,14 @@ fn extended_for(table: &Header, rows: &Schema, partition_by: &[String], may_add:
                 "the table has no column {names}; to add columns, give OPTIONS ('merge_schema' 'true'); {REDEFINE}"
             ));
         }
-        let kept = serde_json::from_str::<Value>(table.schema_text()).map_err(|error| error.to_string())?;
+        let kept = serde_json::from_str::<Value>(header.schema_text()).map_err(|error| error.to_string())?;
         let kept = kept["fields"].as_array().cloned().unwrap_or_default();
         set_columns(&mut header, kept, &for_delta(&Schema::new(added), &[])?.0, rows)?;
     }
     Ok(header)
 }
 
-/// Gives the rows' schema a [`stored`] note for some of its columns, which a column keeps if the write makes it. They are
+/// Gives the rows' schema a [`stored`] note for some of its columns, which the table's columns keep. They are
 /// one entry, since a stage must be encoded in the same way each time.
 pub fn with_notes(rows: Schema, notes: &BTreeMap<String, String>) -> Schema {
     rows.with_metadata(
@@ -162,14 +162,35 @@ pub fn with_notes(rows: Schema, notes: &BTreeMap<String, String>) -> Schema {
     )
 }
 
+fn notes_of(rows: &Schema) -> BTreeMap<String, String> {
+    rows.metadata().get(stored::KEY).and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default()
+}
+
+/// The header once its columns have what the notes of the rows add to theirs.
+fn with_extended_notes(table: &Header, rows: &Schema) -> Header {
+    let (mut header, notes) = (table.clone(), notes_of(rows));
+    let mut schema: Value = serde_json::from_str(table.schema_text()).unwrap_or_default();
+    let before = schema.clone();
+    for column in schema["fields"].as_array_mut().into_iter().flatten() {
+        let added = notes.iter().find(|(name, _)| column["name"].as_str().is_some_and(|it| is_same_name(it, name)));
+        if let Some(note) = added.and_then(|(_, it)| stored::extended(column["metadata"][stored::KEY].as_str(), it)) {
+            column["metadata"][stored::KEY] = note.into();
+        }
+    }
+    if schema != before {
+        header.metadata["schemaString"] = schema.to_string().into();
+    }
+    header
+}
+
 /// The `kept` columns stay JSON, so that they lose nothing of what other programs have noted in them.
 fn set_columns(table: &mut Header, mut kept: Vec<Value>, added: &Schema, rows: &Schema) -> Result<(), String> {
     let columns: StructType =
         added.try_into_kernel().map_err(|error| format!("a Delta table cannot hold this: {error}"))?;
-    let notes: Value = rows.metadata().get(stored::KEY).and_then(|it| it.parse().ok()).unwrap_or_default();
+    let notes = notes_of(rows);
     kept.extend(columns.fields().map(|column| json!(column)).update(|column| {
         if let Some(note) = column["name"].as_str().and_then(|name| notes.get(name)) {
-            column["metadata"][stored::KEY] = note.clone();
+            column["metadata"][stored::KEY] = json!(note);
         }
     }));
     table.metadata["schemaString"] = json!({"type": "struct", "fields": kept}).to_string().into();

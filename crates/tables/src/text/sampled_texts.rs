@@ -4,13 +4,15 @@
 use datafusion::common::HashMap;
 use datafusion::common::utils::quote_identifier;
 use itertools::Itertools;
-use reweave_functions::lookalikes::{Kind, Lookalike, Origin};
+use reweave_functions::lookalikes::{Kind, Lookalike, Origin, is_missing};
 
 use super::inferred_type::{InferredType, MAX_NESTED_FIELDS};
 
 /// There is room for some more of those that make text of a column, which may come late.
 const MAX_VALUES: usize = 1000;
 const MAX_WITH_TEXTS: usize = 1100;
+/// And for words such as `NA`, which an error's advice must name.
+const MAX_WITH_MISSING: usize = 1112;
 /// No number or date is as long as this.
 const LONGEST_BYTES: usize = 80;
 
@@ -27,7 +29,7 @@ impl SampledTexts {
         let room = if *guess == InferredType::Text { MAX_WITH_TEXTS } else { MAX_VALUES };
         if let Some(count) = self.own.get_mut(text) {
             *count += 1;
-        } else if self.own.len() < room {
+        } else if self.own.len() < room || self.own.len() < MAX_WITH_MISSING && is_missing(text) {
             self.own.insert(text.into(), 1);
         }
     }

@@ -11,6 +11,8 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use object_store::buffered::BufWriter;
 use parquet::arrow::ArrowWriter;
+use parquet::file::metadata::KeyValue;
+use reweave_functions::lookalikes::stored;
 use reweave_storage::{Access, Stores};
 use tokio::io::AsyncWriteExt;
 
@@ -72,10 +74,15 @@ struct Draft<'a> {
 impl Draft<'_> {
     async fn fill(&mut self, export: Export, mut rows: SendableRecordBatchStream, memory: usize) -> Result<()> {
         let schema = &self.to.schema;
+        let notes = schema.metadata().get(stored::KEY).map(|it| vec![KeyValue::new(stored::KEY.into(), it.clone())]);
         let mut parquet = match export.format {
             Format::Parquet => Some(
-                ArrowWriter::try_new(Vec::new(), schema.clone(), Some(properties(schema)?))
-                    .map_err(ArrowError::from)?,
+                ArrowWriter::try_new(
+                    Vec::new(),
+                    schema.clone(),
+                    Some(properties(schema)?.into_builder().set_key_value_metadata(notes).build()),
+                )
+                .map_err(ArrowError::from)?,
             ),
             _ => None,
         };
