@@ -5,7 +5,9 @@ from urllib.parse import unquote
 
 import deltalake
 import pyarrow.parquet as pq
+import pytest
 from harness.command_line import alone, answer, folder_of, is_refused, right_or_refused, rows, run
+from harness.open_bugs import open_bug
 from harness.samples import GROUPED_AMOUNTS, PLAIN_AMOUNTS, WAREHOUSE
 
 CHAIN = """
@@ -211,3 +213,26 @@ def test_overwriting_partitions_does_not_leave_a_day_in_two_spellings(tmp_path):
         (tmp_path / "a.csv").write_text(f"day,n\n{day},{n}\n")
         assert is_refused(alone(tmp_path, load), "inferred as text") == ("." in day)
     assert column_of_delta(tmp_path / "t", "n") == [1]
+
+
+@open_bug("wrong")
+@pytest.mark.parametrize("values", [["Rs. 9", "Rs. 10"], ["\uff19", "\uff11\uff10"], ["-0:15", "-0:05", "0:10"]])
+def test_more_numbers_do_not_go_by_the_alphabet(tmp_path, values):
+    """No reading knows these spellings, so the column counts as ordinary text or as codes."""
+    right_or_refused(in_order(tmp_path, "in", *values), list(map(str, range(len(values)))), "inferred as text")
+
+
+@open_bug("wrong")
+def test_a_list_of_structs_does_not_part_two_spellings(tmp_path):
+    """The check of groups reaches no text within a list of structs or a map."""
+    (tmp_path / "a.json").write_text('{"v": [{"day": "25/01/2027"}]}\n{"v": [{"day": "2027-01-25"}]}\n')
+    right_or_refused(alone(tmp_path, "SELECT 1 FROM 'a.json' GROUP BY v"), ["1"], "inferred as text")
+
+
+@open_bug("wrong")
+def test_quoted_integers_are_still_checked_in_an_existing_column(tmp_path):
+    """They may be ids, for which `stored::extended` changes no table's metadata."""
+    (tmp_path / "a.json").write_text('{"v": "9"}\n{"v": "10"}\n')
+    for statement in ["CREATE TABLE t (v TEXT)", "INSERT INTO t FROM 'a.json'"]:
+        answer(tmp_path, statement, *WAREHOUSE)
+    right_or_refused(alone(tmp_path, "SELECT max(v) FROM t", *WAREHOUSE), ["10"], "inferred as text")
