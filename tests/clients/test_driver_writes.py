@@ -51,13 +51,7 @@ def test_an_ingest_keeps_a_named_index_of_consecutive_ids(tmp_path):
         assert query(cluster, "SELECT id, hub FROM even ORDER BY 1") == ["101,Leeds", "102,York", "103,Hull"]
 
 
-@open_bug("wrong")
 def test_a_bound_uuid_finds_the_uuid_that_was_ingested(tmp_path):
-    """A bound UUID matches no row of a column of ingested UUIDs, so `DELETE ... WHERE id <> ?` deletes the row that it
-    should keep. It takes a UUID whose bytes are valid UTF-8, such as the nil one. Others are an error. A frame's
-    UUID becomes text, but `read_values` in crates/coordinator/src/planning/child.rs ignores the extension type, and
-    binds the 16 bytes.
-    """
     with warehouse(tmp_path) as cluster, adbc(cluster) as connection:
         kept = uuid.UUID(int=1)
         for value in str(kept), kept:

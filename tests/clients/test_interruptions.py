@@ -8,18 +8,11 @@ import time
 from faults.imitation import Imitation, refusal
 from harness import REWEAVE
 from harness.command_line import SMALL
-from harness.open_bugs import open_bug
 from harness.processes import environment
 from harness.site import Site, ends, query, wait_until, warehouse
 
 
-@open_bug("promise")
 def test_ctrl_c_does_not_start_the_job_that_it_is_to_cancel(tmp_path):
-    """Ctrl-C comes while no request of `run` has reached the coordinator. Seconds later the client sends the job
-    itself, and it commits. So a TRUNCATE that was stopped in time empties its table. It takes a short outage, and a
-    link that is slower than the job: 0.5 s here. `follow` in crates/cli/src/run.rs cancels by submitting the job
-    first, and a second request then races it.
-    """
     with warehouse(tmp_path) as cluster:
         worker = cluster.processes[1]
         query(cluster, "CREATE TABLE loads AS SELECT 1 AS n")

@@ -10,7 +10,6 @@ from faults.clocks import backdate_files, days_ago
 from faults.gateway import Bucket
 from harness import REWEAVE
 from harness.command_line import SMALL, alone, both, command, rows, run, shell
-from harness.open_bugs import open_bug
 from harness.samples import TWO_ROWS, WAREHOUSE, write_to
 from harness.site import Site, cancel, query, sql, states, wait_until, warehouse
 from harness.users import Shared
@@ -18,13 +17,7 @@ from harness.users import Shared
 APPEND = "COPY (SELECT 1 AS n) TO 's3://bucket/ledger' STORED AS DELTA OPTIONS ('mode' 'append')"
 
 
-@open_bug("promise")
 def test_an_id_with_a_relative_input_from_another_folder_is_refused(tmp_path):
-    """An id that is sent from another folder, where its relative input is another table, exits with 0 and loads
-    nothing. A SELECT gives the first folder's rows. With a relative output it is exit 2, as the guide says of any
-    relative path. `other_table` in crates/coordinator/src/api/handle.rs compares only the output, and `script_hash`
-    leaves the folder out.
-    """
     with warehouse(tmp_path) as cluster:
         query(cluster, "CREATE TABLE loads (depot TEXT)")
         for job, script in (
@@ -52,11 +45,7 @@ def send_again_after_a_drop(folder, days, first, statement, anew):
     return rows(alone(folder, "FROM t ORDER BY n", *WAREHOUSE))
 
 
-@open_bug("wrong")
 def test_an_id_does_not_commit_again_once_its_dropped_table_is_deleted(tmp_path):
-    """An INSERT's id commits a second time, to a new table of the same name, once the dropped one is deleted after 7
-    days. Cause: `tidy_warehouse` in tables/src/output/named.rs deletes the only record of the id.
-    """
     for folder, is_deleted in both(tmp_path):
         table = "CREATE TABLE t (n INT)"
         assert send_again_after_a_drop(folder, 8 if is_deleted else 6, table, "INSERT INTO t VALUES (1)", table) == []
@@ -120,13 +109,7 @@ def load_again_after_restore(folder, statement, query, state):
         return cluster.by("ada", statement, "--job-id", "monday", "--retry").returncode, cluster.do("ada", query)
 
 
-@open_bug("loss")
 def test_a_load_that_is_sent_again_after_a_restore_is_not_confirmed_without_its_rows(tmp_path):
-    """The tables are restored from last night's backup, and the day's load is sent again. It prints "committed", exits
-    with 0, and writes nothing. The guide calls a `--state` of any age safe. With an empty one the same command
-    writes the rows. `start_or_attach` in crates/coordinator/src/api/handle.rs repeats a success from the history.
-    It asks the table only about failures.
-    """
     for state in ["empty-state", "state"]:
         code, ids = load_again_after_restore(
             tmp_path / state, "INSERT INTO t VALUES (3, 30)", "SELECT id FROM t ORDER BY id", state
@@ -134,13 +117,7 @@ def test_a_load_that_is_sent_again_after_a_restore_is_not_confirmed_without_its_
         assert code != 0 or ids == ["1", "2", "3"], state
 
 
-@open_bug("promise")
 def test_a_dropped_tables_old_location_does_not_stop_jobs_on_its_successor(tmp_path):
-    """A registered table is copied into the warehouse under its old name, and its old prefix is retired. Every job with
-    an id then gives 75. `--retry` does not help, and the same statement without an id works. By the code, it lasts
-    until some DROP comes 7 days later. `Snapshot::ever_named` in crates/warehouse/src/snapshot.rs has each id
-    looked up in every table that has had the name.
-    """
     with Shared(tmp_path) as cluster:
         cluster.up(write="output,legacy").do(
             "root",
@@ -159,13 +136,7 @@ def test_a_dropped_tables_old_location_does_not_stop_jobs_on_its_successor(tmp_p
             )
 
 
-@open_bug("wrong")
 def test_cancel_does_not_call_a_committed_id_cancelled_while_its_store_pauses(tmp_path):
-    """An id has committed, and its cluster has forgotten it. It is sent again while the store pauses for over 3 s.
-    `reweave cancel` then exits with 0 and says that the job is cancelled, though its rows are in the table. Cause:
-    `Coordinator::cancel` in coordinator/src/api/handle.rs gives up on the table after 3 s, and calls
-    `as_its_table_shows` only for a job that had ended before the request.
-    """
     for folder, is_long in both(tmp_path):
         with Site(folder) as cluster:
             cluster.s3("bucket")
@@ -184,13 +155,7 @@ def test_cancel_does_not_call_a_committed_id_cancelled_while_its_store_pauses(tm
             assert done.returncode != 0, f"long pause: {is_long}: {done.stdout}"
 
 
-@open_bug("promise")
 def test_a_table_does_not_need_the_bucket_of_a_dropped_one_that_had_its_name(tmp_path):
-    """A registered table is copied into the warehouse under its name, and its bucket is deleted. No job with an id can
-    write the copy. That includes each of dbt's statements. If the old store is switched off, such a job stays
-    `unknown`. Snapshot::ever_named (crates/warehouse/src/snapshot.rs) gives the old location, and find_verdict
-    (crates/sql/src/lib.rs) needs an answer from it. No statement removes the entry in under 7 days.
-    """
     with Site(tmp_path) as cluster:
         cluster.s3("old")
         cluster.coordinator("--warehouse", tmp_path / "warehouse")

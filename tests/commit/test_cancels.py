@@ -4,16 +4,11 @@ import signal
 
 from faults.gateway import Bucket
 from harness.command_line import SMALL, alone, both, rows
-from harness.open_bugs import open_bug
 from harness.samples import TABLE, write_to
 from harness.site import cancel, kill, sql, wait_until, wait_until_prepared
 
 
-@open_bug("wrong")
 def test_an_id_that_was_cancelled_while_preparing_does_not_commit_elsewhere(tmp_path):
-    """A COPY is cancelled while it is `preparing`. Its id, sent without --retry after `--state` was lost, commits.
-    Cause: `run` in coordinator/src/jobs/driver.rs writes an abort only for a job that was prepared.
-    """
     script = write_to("FROM 's3://lake/in.csv'")
     for folder, is_preparing in both(tmp_path):
         with Bucket(folder) as cluster:
@@ -43,12 +38,7 @@ def cancel_first_run(cluster, script):
     wait_until((cluster.folder / "state/jobs/load").exists, "the job to be put away")
 
 
-@open_bug("wrong")
 def test_a_retry_does_not_commit_after_a_later_cancel_was_confirmed(tmp_path):
-    """`run --retry` has asked the coordinator about its id, and is slow to send its job. A `cancel` that begins only
-    then meets the earlier run, and exits with 0. The retry commits. Cause: `cancel` in
-    coordinator/src/api/handle.rs records nothing if the run that it finds has ended.
-    """
     script = write_to("SELECT 2 AS n")
     for folder, is_on_its_way in both(tmp_path):
         with Bucket(folder) as cluster:

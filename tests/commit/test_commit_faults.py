@@ -845,5 +845,7 @@ def test_a_copy_to_a_store_that_stays_down_lets_its_client_go(tmp_path, s3):
         with Process(command, tmp_path / "sql.log") as without_id:
             job = cluster.submit(script)
             job.wait(75, patience_s=300)
-            cluster.command("cancel", job.id)
+            assert cluster.command("cancel", job.id, check=False).returncode == 75
             assert without_id.wait(400) == 1
+        s3.misbehave()
+        wait_for(lambda: cluster.command("cancel", job.id, check=False).returncode == 0, "the cancel to be final")

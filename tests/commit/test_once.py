@@ -415,7 +415,10 @@ def test_a_cancel_does_not_give_exit_1_until_the_table_has_answered(tmp_path, s3
     with proxy_before(s3, lambda *_: None if is_up.is_set() else 503) as env, Cluster(tmp_path, 1, env=env) as cluster:
         job = cluster.submit(script, id="monday")
         wait_for_state(cluster, job, "preparing")
-        job.client.signal(signal.SIGTERM) if by == "signal" else cluster.command("cancel", job.id)
+        if by == "signal":
+            job.client.signal(signal.SIGTERM)
+        else:
+            assert cluster.command("cancel", job.id, check=False).returncode == 75
         job.wait(75)
         is_up.set()
         codes = []
@@ -446,7 +449,7 @@ def test_a_job_that_may_not_read_its_table_keeps_asking_until_it_is_cancelled(tm
         job = cluster.submit(append("s3://out/t"))
         job.wait(75)
         if is_cancelled:
-            cluster.command("cancel", job.id)
+            assert cluster.command("cancel", job.id, check=False).returncode == 75
         is_allowed.set()
         wait_for_state(cluster, job, "cancelled" if is_cancelled else "succeeded")
     assert who_is_in(table).count("job") == (not is_cancelled)
@@ -570,7 +573,7 @@ def test_no_answer_denies_the_commit_of_an_id_that_was_cancelled_before_its_tabl
     file.symlink_to(file.rename(tmp_path / "outside.parquet"))
     with Cluster(tmp_path / "a", workers=0, coordinator_arguments=["--allow-write", table.parent]) as cluster:
         cluster.run(append(table), id=id, code=75)
-        assert not denies_a_commit(answers_about_monday(cluster, table.with_name("other"), id))
+        assert not denies_a_commit(answers_about_monday(cluster, table.with_name("other"), id, cancel_code=75))
 
 
 def test_no_answer_denies_a_commit_that_another_cluster_made_after_the_cancel(tmp_path, table):

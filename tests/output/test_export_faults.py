@@ -12,7 +12,6 @@ from faults.imitation import WRITTEN, Imitation, refusal
 from harness import REWEAVE
 from harness.command_line import both, command, rows, run, shell
 from harness.foreign_stores import AzureContainer, SeaweedBucket
-from harness.open_bugs import open_bug
 from harness.servers import AZURE_ACCOUNT
 from harness.site import Site, cancel, wait_until
 from harness.users import Shared
@@ -31,13 +30,7 @@ def export_twice(folder, job_id):
     return (folder / "report.csv").read_text().split()[1:]
 
 
-@open_bug("loss")
 def test_an_id_that_is_a_short_hash_exports_once(tmp_path):
-    """An export whose `--job-id` is 20 hex digits and starts with a letter runs again when it is sent again, and
-    replaces a newer file. A hash that is cut to 20 digits is such an id three times in eight. `clean_up` in
-    crates/coordinator/src/jobs/commit.rs guesses from the id's looks, by `is_generated_id`, that nobody chose it,
-    and deletes the verdict.
-    """
     assert export_twice(tmp_path, "0a39a3ee5e6b4b0d3255") == ["new"]
     assert export_twice(tmp_path, "da39a3ee5e6b4b0d3255") == ["new"]
 
@@ -121,12 +114,7 @@ def test_a_failed_export_says_so_if_its_rows_could_not_be_deleted(tmp_path):
             assert not drafts() or "WARN" in (folder / "coordinator.log").read_text(), drafts()
 
 
-@open_bug("promise")
 def test_an_export_that_has_since_committed_succeeds_on_a_restored_state(tmp_path):
-    """`--state` is backed up while an export without `--job-id` is queued, and restored after it has succeeded. The job
-    then waits for its table to be restored. `tidy_export` in crates/tables/src/output/export/verdict.rs has deleted
-    the verdict and the stake. A resumed run that finds neither only waits.
-    """
     for name, flags in [("chosen", ["--job-id", "report"]), ("generated", [])]:
         with Shared(tmp_path / name) as cluster:
             (cluster.up(workers=0).folder / "export.sql").write_text(
@@ -183,13 +171,7 @@ def test_an_export_whose_copy_lost_its_answer_does_not_replace_a_later_export(tm
                 assert edition(cluster) == "new", f"lost answer: {is_lost}"
 
 
-@open_bug("wrong")
 def test_an_export_whose_id_is_a_short_hash_is_made_once(tmp_path):
-    """An export to one file runs again if the user's id is 20 hex digits that start with a letter, as a cut hash may
-    be. A job that adds a row to its own input adds it twice. Cause: `clean_up` in coordinator/src/jobs/commit.rs
-    judges by the id's spelling (`is_generated_id`) that nobody will ask again, and `tidy_export` then deletes the
-    verdict.
-    """
     script = "COPY (SELECT n FROM 'log.csv' UNION ALL SELECT 2 ORDER BY n) TO 'log.csv' STORED AS CSV"
     for folder, starts_with_a_letter in both(tmp_path):
         job = ("d" if starts_with_a_letter else "1") + "a39a3ee5e6b4b0d3255"

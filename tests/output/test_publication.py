@@ -9,6 +9,7 @@ import pytest
 from faults.imitation import Imitation, refusal
 from harness import Cluster, run_local, wait_for
 from harness.commits import crash_at, status
+from harness.open_bugs import open_bug
 from harness.servers import send
 
 
@@ -75,7 +76,8 @@ def test_a_verdict_of_the_last_release_is_finished_and_counts(tmp_path, place, h
         cluster.coordinator.process.wait()
         [verdict], [draft] = site.glob("verdict-*"), site.glob("draft-*")
         record = json.loads(verdict.read_text())
-        verdict.write_text(json.dumps({it: record[it] for it in ["job", "user", "fingerprint", "run", "rows", "files"]}))
+        old_fields = ["job", "user", "fingerprint", "run", "rows", "files"]
+        verdict.write_text(json.dumps({field: record[field] for field in old_fields}))
         shutil.rmtree(site / "turns", ignore_errors=True)
         if has_moved:
             draft.rename(folder / "a.csv")
@@ -157,7 +159,7 @@ def test_a_file_that_is_replaced_keeps_its_mode(tmp_path):
 
 def half_moved(cluster, location, folder):
     """Leaves an export's folder as a coordinator does that dies after the first of its moves."""
-    script = f"COPY (FROM range(100000)) TO '{location}' STORED AS CSV"
+    script = f"COPY (FROM range(100000) ORDER BY value DESC) TO '{location}' STORED AS CSV"
     job = cluster.submit(script, options={"task_bytes": 100_000})
     cluster.coordinator.process.wait()
     (draft, name), _, *_ = json.loads((folder / ".reweave-export/verdict-0").read_text())["files"]
@@ -177,3 +179,17 @@ def test_a_query_waits_for_the_rest_of_an_exported_folder(tmp_path, place):
         writer.coordinator.start()
         job.wait()
         assert query.wait().rows[0].to_pylist() == [100000]
+
+
+@open_bug("promise", shows="only some parts")
+def test_an_exported_folder_on_a_disk_appears_at_once(tmp_path):
+    """Its parts are renamed one by one, so a lost draft leaves the others for any program that ignores `_SUCCESS`."""
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
+        script = f"COPY (FROM range(100000) ORDER BY value DESC) TO '{tmp_path}/out' STORED AS CSV"
+        job = cluster.submit(script, options={"task_bytes": 100_000})
+        cluster.coordinator.process.wait()
+        draft, _ = json.loads((tmp_path / "out/.reweave-export/verdict-0").read_text())["files"][0]
+        (tmp_path / "out/.reweave-export" / draft).unlink()
+        cluster.coordinator.start()
+        job.wait(75)
+    assert not list(tmp_path.glob("out/*.csv")), "the folder shows only some parts"

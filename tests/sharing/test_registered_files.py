@@ -43,7 +43,7 @@ def test_a_pattern_guards_only_what_it_would_read(cluster):
 
 
 def test_a_user_does_not_register_what_is_anothers_or_everybodys(cluster):
-    cluster.by("ada", export("reports/a.csv"), "--job-id", "nightly")
+    cluster.do("ada", export("reports/a.csv"))
     for folder in ("input", "output"):
         (cluster.folder / folder / "rates.csv").write_text("n\n1\n")
         cluster.do("ada", f"CREATE TABLE {folder}_rates USING CSV LOCATION '{folder}/rates.csv'")

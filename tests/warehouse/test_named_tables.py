@@ -344,12 +344,12 @@ def test_tools_see_schemas_tables_and_columns(sql):
     assert seen == {"empty": [], "public": [], "s": [("t", "TABLE", 2), ("v", "VIEW", 1)]}
 
 
-def test_an_id_runs_anew_once_its_dropped_table_is_deleted(sql, tmp_path):
+def test_an_id_is_refused_once_its_dropped_table_is_deleted(sql, tmp_path):
     warehouse = tmp_path / "warehouse"
-    for _ in range(2):
+    for code, rows in [(0, [(1,)]), (2, [])]:
         sql("CREATE TABLE t (n INT)")
-        run_local(tmp_path, "INSERT INTO t VALUES (1)", id="x", workers=1, arguments=["--warehouse", warehouse])
-        assert sql("FROM t") == [(1,)]
+        run_local(tmp_path, "INSERT INTO t VALUES (1)", id="x", code=code, arguments=["--warehouse", warehouse])
+        assert sql("FROM t") == rows
         sql("DROP TABLE t")
         age_dropped_tables(warehouse, 8)
         sql("DROP VIEW IF EXISTS v")

@@ -33,6 +33,9 @@ pub struct Arguments {
     /// If this id has failed or been cancelled, run it anew. An id still commits at most once
     #[arg(long, env = "REWEAVE_RETRY", value_parser = clap::builder::FalseyValueParser::new())]
     retry: bool,
+    /// As --retry, but only if the cluster has the id on record as failed, so that no cancel is undone
+    #[arg(long)]
+    retry_failed: bool,
     /// Save the job's events here, one JSON object a line
     #[arg(long, value_name = "FILE")]
     events: Option<PathBuf>,
@@ -67,7 +70,8 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn run_script(arguments: Arguments) -> Result<()> {
-    let Arguments { script, job_id, retry, events, format, patience, embedded, frames, target } = arguments;
+    let Arguments { script, job_id, retry, retry_failed, events, format, patience, embedded, frames, target } =
+        arguments;
     let (mut submission, note) = script.read()?;
     if let Some(id) = job_id {
         (submission.id, submission.has_new_id, submission.retry) = (id, false, retry.then_some(0));
@@ -99,7 +103,13 @@ async fn run_script(arguments: Arguments) -> Result<()> {
             true => Problem::new(ProblemKind::Unavailable, format!("nothing new was run: {error:#}")).into(),
             false => error,
         })?;
-        let submission = Submission { frames, ..submission.clone() };
+        let mut submission = Submission { frames, ..submission.clone() };
+        if retry_failed && !submission.has_new_id {
+            submission.retry = tokio::select! {
+                failed_ms = failure_on_record(client, &submission.id) => failed_ms?,
+                () = interrupts.next() => return Err(Problem::new(ProblemKind::Unavailable, "interrupted").into()),
+            };
+        }
         let progress = if embedded.is_some() { Progress::embedded() } else { Progress::new() };
         let mut status = follow(client, &submission, &mut interrupts, progress, &advice).await?;
         if let (true, Some(error), Some(note)) = (status.bad_script, &mut status.error, note) {
@@ -225,12 +235,21 @@ pub async fn follow(
     })
 }
 
+/// When the id's last run was submitted, if that has failed by itself. An abort that it only found may have been a cancel.
+async fn failure_on_record(client: &Client, id: &str) -> Result<Option<u64>, Problem> {
+    match client.status(id, Duration::ZERO).await {
+        Ok(run) => Ok((run.state == JobState::Failed && !run.has_found_abort()).then_some(run.submitted_ms)),
+        Err(Problem { kind: ProblemKind::NotFound, .. }) => Ok(None),
+        Err(problem) => Err(problem),
+    }
+}
+
 /// Has a retry name the job that it is to replace, as the cluster and as the table know it. One that fails only later is not run anew.
 async fn name_failed_job(client: &Client, submission: &Submission) -> Result<Submission, Problem> {
     let mut named = submission.clone();
     if let Some(failed_ms) = &mut named.retry {
         match client.status(&submission.id, Duration::ZERO).await {
-            Ok(known) if known.state.is_failed_or_cancelled() => *failed_ms = known.submitted_ms,
+            Ok(known) if known.state.has_ended() && *failed_ms == 0 => *failed_ms = known.submitted_ms,
             Ok(_) | Err(Problem { kind: ProblemKind::NotFound, .. }) => {}
             Err(problem) => return Err(problem),
         }

@@ -25,6 +25,7 @@ use crate::api::metrics::Counters;
 use crate::jobs::history::Folder;
 use crate::jobs::lookups::Lookups;
 use crate::jobs::refusals::Refusals;
+use crate::jobs::retries::Retries;
 use crate::log::TAKEOVER_AFTER;
 use crate::log::mirror::Mirrored;
 use crate::options::Options;
@@ -73,6 +74,7 @@ pub struct Process {
     pub previews: Turns,
     pub refusals: Refusals,
     pub lookups: Lookups,
+    pub retries: Retries,
     pub preparing: Turns,
     pub file_lists: FileLists,
     /// A lock for each table that ended jobs are being cleaned out of.
@@ -149,6 +151,7 @@ impl Process {
             intake: Intake::new(),
             previews: Turns::for_previews(),
             refusals: Refusals::default(),
+            retries: Retries::default(),
             lookups: Lookups::default(),
             preparing: Turns::for_jobs(),
             clean_ups: Mutex::default(),

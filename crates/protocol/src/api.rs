@@ -28,6 +28,8 @@ const LISTED_SCRIPT_BYTES: usize = 16 << 10;
 pub const LARGEST_FRAME_PART: usize = 21 << 20;
 /// How the error of a job begins if its cluster may not ask its table about the id.
 pub const TABLE_NOT_ASKED: &str = "its table could not be asked";
+/// What the error of a job says after its id, if its table already had an abort of that.
+pub const FOUND_ABORT: &str = "has failed or been cancelled";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -48,8 +50,8 @@ pub struct Submission {
     pub has_new_id: bool,
     /// A random number, which tells a client's repeats of this request from other clients' requests.
     pub nonce: u64,
-    /// Run the id anew if it has failed or been cancelled. This is the `submitted_ms` of that job, or any number if the
-    /// cluster has none on record, so that a request which is repeated does not start yet another run.
+    /// Run the id anew if it has failed or been cancelled, or if its table has lost its commit. This is the `submitted_ms` of
+    /// that job, or any number if the cluster has none on record, so that a request which is repeated does not start yet another run.
     pub retry: Option<u64>,
     /// How many aborted runs the id's table showed before a retry was first sent. It starts no run after any later one, so its
     /// repeats are harmless even on a cluster that has forgotten it.
@@ -167,6 +169,8 @@ pub struct JobStatus {
     pub script: String,
     /// A hash of the script and the parameters that were submitted.
     pub script_hash: String,
+    /// See [`Submission::folder`].
+    pub folder: Option<PathBuf>,
     pub submitted_ms: u64,
     pub started_ms: Option<u64>,
     pub ended_ms: Option<u64>,
@@ -238,6 +242,11 @@ impl JobStatus {
     /// Whether the job has failed without learning if another run of its id has committed, so that nobody may deny that.
     pub fn could_not_ask_table(&self) -> bool {
         self.error.as_ref().is_some_and(|error| error.starts_with(TABLE_NOT_ASKED))
+    }
+
+    /// Whether the job has failed only because its table had the abort of another run.
+    pub fn has_found_abort(&self) -> bool {
+        self.error.as_ref().is_some_and(|error| error.contains(&format!(" of job {} {FOUND_ABORT}", self.id)))
     }
 
     /// Fails if waiting for the job would not tell its outcome.

@@ -8,7 +8,7 @@ use object_store::path::Path;
 use reweave_delta::commit::run_name;
 use reweave_delta::log::Log;
 use reweave_delta::{Error, Result};
-use reweave_storage::{Access, Stores, create_if_absent};
+use reweave_storage::{Access, Stores, create_if_absent, show_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -30,31 +30,51 @@ pub struct Run<'a> {
 }
 
 impl Warehouse {
-    /// Makes `log` the run's venue, unless it has another, which is then returned. So is its number, which passes over any run
-    /// whose table has been dropped and forgotten.
-    pub async fn choose_venue(&self, run: Run<'_>, log: &Url, stores: &Stores) -> Result<(u32, Option<Url>)> {
+    /// Makes `log` the run's venue, unless it has another, which is then returned.
+    pub async fn choose_venue(&self, run: Run<'_>, log: &Url, stores: &Stores) -> Result<Option<Url>> {
         let (Run { name, job_id, user, number }, catalog) = (run, self.root.catalog());
         let venues = Log::open(&self.root.venues(), Access::Write, stores).await?;
         let is_own = *log == catalog || log.as_str().starts_with(&format!("{}/", self.root.tables()));
         let relative = catalog.make_relative(log).filter(|_| is_own);
         let wished = Venue { log: relative.unwrap_or_else(|| log.to_string()), user: user.name.clone() };
         let wished = serde_json::to_string(&wished).expect("plain data always encodes");
-        for number in number..=u32::MAX {
-            let file = path_in(&venues, name, job_id, number);
-            if create_if_absent(&*venues.store, &file, wished.clone().into()).await? {
-                return Ok((number, None));
-            }
-            let deleted = || Error::Transient(format!("/{file} has just been deleted"));
-            let (venue, owner) = self.read_venue(&venues, &file).await?.ok_or_else(deleted)?;
-            if venue == *log {
-                return may_join(user, &owner, job_id).map(|()| (number, None));
-            }
-            // The venue may be a newer table than the caller has seen.
-            if venue == catalog || self.read(stores).await?.ever_named(name)?.contains(&venue) {
-                return (owner == user.name).then_some((number, Some(venue))).ok_or_else(|| taken(job_id, &owner));
-            }
+        // An earlier run may have named the table by its path. It has its abort, and must leave no gap among the venues.
+        for earlier in 1..number {
+            create_if_absent(&*venues.store, &path_in(&venues, name, job_id, earlier), wished.clone().into()).await?;
         }
-        Err(Error::Script(format!("job {job_id} has had too many runs")))
+        let file = path_in(&venues, name, job_id, number);
+        if create_if_absent(&*venues.store, &file, wished.into()).await? {
+            return Ok(None);
+        }
+        let deleted = || Error::Transient(format!("/{file} has just been deleted"));
+        let (venue, owner) = self.read_venue(&venues, &file).await?.ok_or_else(deleted)?;
+        if venue == *log {
+            return may_join(user, &owner, job_id).map(|()| None);
+        }
+        // The venue may be a newer table than the caller has seen.
+        if venue == catalog || self.read(stores).await?.ever_named(name)?.contains(&venue) {
+            return (owner == user.name).then_some(Some(venue)).ok_or_else(|| taken(job_id, &owner));
+        }
+        let gone = "which was dropped and deleted with its outcome";
+        Err(Error::Script(format!("job {job_id} has run on an earlier table {name}, {gone}; use a new --job-id")))
+    }
+
+    /// Takes from `logs` the registered tables that once had the name, unless the id has run there. Their stores may be long gone.
+    pub async fn leave_out_strangers(
+        &self,
+        logs: &mut Vec<String>,
+        present: Option<&String>,
+        name: &Key,
+        job_id: &str,
+        stores: &Stores,
+    ) -> Result<()> {
+        let (catalog, tables) = (show_location(&self.root.catalog()), show_location(&self.root.tables()) + "/");
+        let is_kept = |log: &String| Some(log) == present || *log == catalog || log.starts_with(&tables);
+        if !logs.iter().all(is_kept) {
+            let venues = self.venues(name, job_id, stores).await?;
+            logs.retain(|log| is_kept(log) || venues.iter().any(|venue| show_location(venue) == *log));
+        }
+        Ok(())
     }
 
     /// Keeps other users from a run that has its verdict in the catalog. Their statements need not have its name, or any.

@@ -12,28 +12,25 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::FutureExt;
 use reweave_protocol::User;
-use reweave_protocol::api::{
-    self, Commit, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus,
-};
+use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
 use reweave_scheduler::JobId;
 use reweave_sql::{Description, Listing, Wanted};
 use reweave_storage::{Stores, probe_create_if_absent};
-use reweave_tables::{JobIdentity, Verdict};
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::ids::{TABLE_PATIENCE, other_work};
 use crate::active::Active;
 use crate::jobs::driver;
 use crate::jobs::event::Event;
 use crate::jobs::history::{DamagedRows, Forgotten, History};
-use crate::jobs::ledger::{End, Job, JobProgress, Waiters, wait_for};
+use crate::jobs::ledger::{Job, Waiters, wait_for};
 use crate::jobs::submission::{read_options, script_hash};
-use crate::jobs::{commit, lookups};
 use crate::log::holder::Holder;
-use crate::log::record::{JobRequest, Outcome};
+use crate::log::record::JobRequest;
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
-use crate::planning::{Asker, Output, Question, Table};
+use crate::planning::{Asker, Output, Question};
 use crate::process::Process;
 
 /// How many ended jobs a listing shows of those that were given an id, and how many of the others.
@@ -42,12 +39,8 @@ const LISTED_JOBS: usize = 200;
 const NOTICEABLE_WAIT_MS: u64 = 900;
 /// How long a request for events waits for those that are on their way into the log.
 const EVENTS_PATIENCE: Duration = Duration::from_secs(1);
-/// A cancel waits this long for the table to tell of earlier runs, and as long for its verdict. Its client then asks again.
-const CANCEL_WAITS_FOR_TABLE: Duration = Duration::from_secs(3);
 /// How long a submission waits for the job that has its id to read its table again, or to leave for the history.
 const REPEAT_WAITS_FOR_DRIVER: Duration = Duration::from_millis(500);
-/// A client takes a coordinator for stalled if its submission is not answered within a little more than this.
-const REPEAT_WAITS_FOR_TABLE: Duration = Duration::from_secs(4);
 
 /// A handle to a coordinator, which is cheap to clone. While the coordinator is a standby, every request fails as
 /// [`ProblemKind::Unavailable`].
@@ -67,7 +60,7 @@ enum Role {
     Failed(String),
 }
 
-enum Found {
+pub(super) enum Found {
     Live(JobId, Job),
     Past,
 }
@@ -249,6 +242,7 @@ impl Coordinator {
         let replaced_ms = match self.status(&name).await {
             Ok(known) => (is_impostor(&known)
                 || self.has_committed_despite(&known, &submission, &request, user).await?
+                || self.retries_lost_commit(&known, &submission, &request, user).await?
                 || is_retried(&known))
             .then_some(known.submitted_ms),
             Err(Problem { kind: ProblemKind::NotFound, .. }) => None,
@@ -280,9 +274,10 @@ impl Coordinator {
             Err(_) => room
                 .and_then(|()| self.check_takes_jobs())
                 .and_then(|()| state.submit(&request, user))
-                .map(|id| Some((id, active.ledger.lock().open(id, &request).clone()))),
-        });
-        let repeated = match opened? {
+                .map(|id| Some((id, active.ledger.lock().accept(id, &request, &submission)))),
+        })?;
+        self.process.retries.has_come(&submission);
+        let repeated = match opened {
             Some((id, job)) => {
                 tracing::info!(job = name, user = user.name, "job submitted");
                 driver::spawn(&active, id, job, Some((submission, user)));
@@ -299,22 +294,20 @@ impl Coordinator {
         } else if status.script_hash != request.script_hash {
             let rows = if repeated.is_some_and(|it| !it.frames.is_empty()) { ", or other data frames" } else { "" };
             format!("job {name} was already submitted with another script or other --set values{rows}")
-        } else if let Some((commit, repeated)) = status.commit.as_ref().zip(repeated)
-            && let Some(table) = self.other_table(commit, repeated, &request, user).await?
-        {
-            format!("job {name} has committed to {}, and from this folder its script writes {table}", commit.location)
         } else {
             return Ok(JobStatus { is_repeat, ..status });
         };
         let advice = match status.state {
             JobState::Failed if status.could_not_ask_table() => {
-                "Its table could not be asked whether that id has committed, so a job under another id may be a second one".into()
+                "Its table could not be asked whether that id has committed, so a job under another id may be a second one"
             }
             JobState::Failed | JobState::Cancelled if status.user != request.user => {
-                "Its last run here made no commit: use a new --job-id".into()
+                "Its last run here made no commit: use a new --job-id"
             }
-            JobState::Failed | JobState::Cancelled => "Its last run here made no commit: add --retry, or use a new --job-id for other work".into(),
-            state => format!("Its state is {}, and a job under another id would be a second one", state.name()),
+            JobState::Failed | JobState::Cancelled => {
+                "Its last run here made no commit: add --retry, or use a new --job-id for other work"
+            }
+            _ => return Err(other_work(&status, conflict)),
         };
         Err(Problem::new(ProblemKind::BadRequest, format!("{conflict}, so nothing new was run. {advice}")))
     }
@@ -325,145 +318,11 @@ impl Coordinator {
         // The client of a `COPY` keeps trying, as it does while the log cannot be written, since a disk may be full for
         // only a moment.
         let for_now = |reason| Problem::new(ProblemKind::Unavailable, reason);
-        match timeout(REPEAT_WAITS_FOR_TABLE, self.preview::<Output>(Question::Output(submission.clone()), user)).await
-        {
+        match timeout(TABLE_PATIENCE, self.preview::<Output>(Question::Output(submission.clone()), user)).await {
             Ok(Ok(Output { table: Some(_), .. })) => self.process.room.admit(true).await.map_err(for_now),
             Err(_) | Ok(Err(Problem { kind: ProblemKind::Unavailable, .. })) => Err(for_now(reason)),
             Ok(_) => Err(Problem::new(ProblemKind::Busy, reason)),
         }
-    }
-
-    /// The table that a repeated script would write, if its relative path does not lead to that of the commit.
-    async fn other_table(
-        &self,
-        commit: &Commit,
-        repeated: Submission,
-        request: &JobRequest,
-        user: &User,
-    ) -> Result<Option<String>, Problem> {
-        if repeated.folder.is_none() || commit.location.contains("://") {
-            return Ok(None);
-        }
-        let asked =
-            timeout(REPEAT_WAITS_FOR_TABLE, self.preview(Question::RelativeOutput(repeated.clone()), user)).await;
-        let unread = || Problem::new(ProblemKind::Unavailable, "the script has not been read yet");
-        let table: Option<String> = asked.ok().and_then(Result::ok).ok_or_else(unread)?;
-        let Some(table) = table.filter(|table| *table != commit.location) else { return Ok(None) };
-        // Links give a table several paths, and the first may be gone by now. So the table says whether it has the commit.
-        let (coordinator, user, job) = (self.clone(), user.clone(), request.identity());
-        let key = (format!("{}/{table}", job.id), job.fingerprint, repeated.nonce);
-        let lookup = self.process.lookups.share(key, async move {
-            lookups::find_commit(&Table::Of(repeated), &job, |question| coordinator.ask(question, &user, |_| ())).await
-        });
-        match timeout(REPEAT_WAITS_FOR_TABLE, lookup).await {
-            Ok(Ok(Some((_, Verdict::Committed(_))))) => Ok(None),
-            Ok(Ok(_) | Err(Problem { kind: ProblemKind::BadRequest | ProblemKind::Failed, .. })) => Ok(Some(table)),
-            _ => Err(Problem::new(ProblemKind::Unavailable, format!("{table} has not said whether it has the commit"))),
-        }
-    }
-
-    /// Whether the table has the commit of an id that is on record here as failed or cancelled. Another run may have made
-    /// it, on another cluster or on a state that is lost, and repeating the record would invite a second commit.
-    async fn has_committed_despite(
-        &self,
-        known: &JobStatus,
-        submission: &Submission,
-        request: &JobRequest,
-        user: &User,
-    ) -> Result<bool, Problem> {
-        if !known.state.is_failed_or_cancelled() || known.user != request.user || !submission.may_have_committed() {
-            return Ok(false);
-        }
-        let had_table = known.had_table && known.script_hash == request.script_hash;
-        let job = JobIdentity { had_table, ..request.identity() };
-        let lookup = self.look_up(Table::Of(submission.clone()), job, submission.nonce, user);
-        let in_doubt = |kind, why: &str| {
-            let (id, state) = (&known.id, known.state.name());
-            let (error, doubt) = (
-                known.error.as_deref().unwrap_or_default(),
-                "its table has not said whether another run of that id has committed",
-            );
-            Err(Problem::new(kind, format!("job {id} is on record as {state} ({error}), but {doubt}: {why}")))
-        };
-        match timeout(REPEAT_WAITS_FOR_TABLE, lookup).await {
-            Ok(Ok(Some((_, Verdict::IdTaken)))) => Ok(!known.id_was_taken),
-            Ok(Ok(found)) => Ok(matches!(found, Some((_, Verdict::Committed(_))))),
-            Ok(Err(Problem { kind: ProblemKind::BadRequest | ProblemKind::Failed, .. })) => Ok(false),
-            Ok(Err(problem)) => in_doubt(ProblemKind::Busy, &problem.message),
-            // The client asks again, and finds the lookup further on.
-            Err(_) => in_doubt(ProblemKind::Unavailable, "it is slow to answer"),
-        }
-    }
-
-    /// The status of an id, given that of its latest run here. A failure speaks only of that run, so the table is asked.
-    pub async fn as_its_table_shows(&self, mut run: JobStatus, user: &User) -> JobStatus {
-        let is_in_doubt = run.state.is_failed_or_cancelled() && !run.id_was_taken;
-        if !is_in_doubt || (run.table.is_none() && run.table_name.is_none()) {
-            return run;
-        }
-        let table =
-            Table::Recorded(Output { table: run.table.clone(), name: run.table_name.clone(), makes_or_appends: false });
-        let job = JobIdentity {
-            id: run.id.clone(),
-            fingerprint: JobIdentity::ANY_SCRIPT,
-            had_table: run.had_table,
-            ..Default::default()
-        };
-        let why = match timeout(REPEAT_WAITS_FOR_TABLE, self.look_up(table, job, run.submitted_ms, user)).await {
-            Ok(Ok(Some((table, Verdict::Committed(found))))) => {
-                let state = run.state.name();
-                run.notices.push(format!(
-                    "another run of job {} has committed, and the one on record here is {state}",
-                    run.id
-                ));
-                (run.state, run.commit) = (JobState::Succeeded, Some(commit::shown(found, table)));
-                // That run may have had another script.
-                return JobStatus {
-                    script: String::new(),
-                    script_hash: String::new(),
-                    error: None,
-                    bad_script: false,
-                    ..run
-                };
-            }
-            // A table outside this cluster's prefixes has no run of this cluster's.
-            Ok(
-                Ok(_) | Err(Problem { kind: ProblemKind::BadRequest | ProblemKind::Failed | ProblemKind::Busy, .. }),
-            ) => return run,
-            Ok(Err(problem)) => problem.message,
-            Err(_) => "it is slow to answer".into(),
-        };
-        let waiting_for = Some(format!("its table to say whether another run of that id has committed: {why}"));
-        JobStatus { state: JobState::Unknown, waiting_for, ..run }
-    }
-
-    /// See [`Submission::aborted_runs`]. Whatever keeps the table from telling is left for the submission itself to meet.
-    pub async fn aborted_runs(&self, submission: Submission, user: &User) -> Result<Option<u32>, Problem> {
-        self.active()?;
-        api::check_job_id(&submission.id)?;
-        let job = JobIdentity { id: submission.id.clone(), fingerprint: JobIdentity::ANY_SCRIPT, ..Default::default() };
-        let (nonce, table) = (submission.nonce, Table::Of(submission));
-        Ok(match timeout(REPEAT_WAITS_FOR_TABLE, self.look_up(table, job, nonce, user)).await {
-            Ok(Ok(Some((_, Verdict::Aborted(runs) | Verdict::Barred(runs))))) => Some(runs),
-            Ok(Ok(_)) => Some(0),
-            _ => None,
-        })
-    }
-
-    /// Asks a table about a job. Those who give the same `nonce` may share an answer.
-    async fn look_up(&self, table: Table, job: JobIdentity, nonce: u64, user: &User) -> lookups::Answer {
-        let (coordinator, user, key) = (self.clone(), user.clone(), (job.id.clone(), job.fingerprint, nonce));
-        let lookup = async move {
-            // An outage is told at once, and is not waited out while the client is kept.
-            let (outages, mut outage) = tokio::sync::mpsc::unbounded_channel();
-            let waiting_for = |server: Option<String>| drop(server.map(|server| outages.send(server)));
-            let ask = |question| coordinator.ask(question, &user, waiting_for);
-            tokio::select! {
-                answer = lookups::find_commit(&table, &job, ask) => answer,
-                Some(server) = outage.recv() => Err(Problem::new(ProblemKind::Unavailable, format!("waiting for {server}"))),
-            }
-        };
-        self.process.lookups.share(key, lookup).await
     }
 
     /// The status with what only this user may be told. Every status that goes to a user should pass here.
@@ -490,36 +349,6 @@ impl Coordinator {
             let _ = active.term_ended.run_until_cancelled(timeout(limit, ended)).await.ok_or_else(standby)?;
         }
         self.status(name).await
-    }
-
-    /// Returns once the job is cancelled for good. Cancelling twice, or cancelling a failed job, is no error.
-    pub async fn cancel(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
-        let active = self.active()?;
-        let known = self.own_status(name, user).await?;
-        let has_ended = known.state.has_ended();
-        if !has_ended && let Found::Live(id, job) = find(&active, name)? {
-            // A job that the log has forgotten may have committed, which its table is about to show.
-            let is_checked = |it: &JobProgress| it.has_asked_table || it.status.state != JobState::Preparing;
-            let _ = timeout(CANCEL_WAITS_FOR_TABLE, wait_for(&job, |it| is_checked(it).then_some(()))).await;
-            let is_open = |it: &JobProgress| matches!(it.end, End::Open);
-            if is_open(&job.borrow()) {
-                active.decide(|state| state.stop(id, Outcome::Cancelled { by: user.name.clone() }));
-            }
-            let ended = wait_for(&job, |it| it.status.state.has_ended().then_some(()));
-            if timeout(CANCEL_WAITS_FOR_TABLE, ended).await.is_err() && is_open(&job.borrow()) {
-                return Err(Problem::new(ProblemKind::Busy, "--state is slow to log the cancel"));
-            }
-        }
-        match if has_ended { self.as_its_table_shows(known, user).await } else { self.status(name).await? } {
-            JobStatus { state: JobState::Succeeded, .. } => {
-                Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} has succeeded")))
-            }
-            status if status.state.has_ended() => Ok(status),
-            status => {
-                status.check_outcome_is_knowable()?;
-                Err(Problem::new(ProblemKind::Busy, "the output's storage is slow to confirm the cancel"))
-            }
-        }
     }
 
     /// Returns once the new priority is in the log, or the job has ended.
@@ -623,11 +452,15 @@ impl Coordinator {
         self.preview(Question::ListTables(wanted), user).await
     }
 
-    async fn preview<T: DeserializeOwned + Send>(&self, question: Question, user: &User) -> Result<T, Problem> {
+    pub(super) async fn preview<T: DeserializeOwned + Send>(
+        &self,
+        question: Question,
+        user: &User,
+    ) -> Result<T, Problem> {
         self.ask(question, user, drop).await
     }
 
-    async fn ask<T: DeserializeOwned + Send>(
+    pub(super) async fn ask<T: DeserializeOwned + Send>(
         &self,
         question: Question,
         user: &User,
@@ -664,7 +497,7 @@ async fn status_in(active: &Active, name: &str) -> Result<JobStatus, Problem> {
 }
 
 /// A job enters the history before it leaves the ledger, so looking in this order never misses one.
-fn find(active: &Active, name: &str) -> Result<Found, Problem> {
+pub(super) fn find(active: &Active, name: &str) -> Result<Found, Problem> {
     if let Some((id, job)) = active.ledger.lock().jobs.iter().find(|(_, job)| job.borrow().status.id == name) {
         return Ok(Found::Live(*id, job.clone()));
     }

@@ -1,8 +1,10 @@
 //! What clients and operators reach: the one port, its routes, and the calls behind them.
 
+mod cancel;
 mod drain;
 pub(crate) mod grpc;
 pub(crate) mod handle;
+mod ids;
 pub(crate) mod metrics;
 pub(crate) mod routes;
 pub(crate) mod server;

@@ -13,7 +13,7 @@ use reweave_delta::commit::{
     Command, Decision, End, Event, FoundCommit, Race, Role, SITE_FOLDER, Trouble, Wish, WrittenFile,
 };
 use reweave_delta::log::LiveFile;
-use reweave_protocol::api::{Commit, JobState, is_generated_id, unix_ms};
+use reweave_protocol::api::{Commit, FOUND_ABORT, JobState, unix_ms};
 use reweave_scheduler::JobId;
 use reweave_storage::{Access, Stores, show_location};
 use reweave_tables::{self as tables, Destination, Pending, shown_output};
@@ -256,9 +256,7 @@ pub fn shown(FoundCommit { version, files, rows, .. }: FoundCommit, location: St
 }
 
 pub fn found_aborted(job: &str, run: u32, table: &str) -> Outcome {
-    Outcome::failure(format!(
-        "run {run} of job {job} has failed or been cancelled, as {table} records; --retry runs it anew"
-    ))
+    Outcome::failure(format!("run {run} of job {job} {FOUND_ABORT}, as {table} records; --retry runs it anew"))
 }
 
 /// Deletes what an ended job wrote and did not commit. Anything that this misses is invisible to readers, and is left to
@@ -296,7 +294,9 @@ pub async fn clean_up(active: &Active, job: &Job) {
             delete_spare_files().await?;
         }
         let identity = job.borrow().request().identity();
-        destination.tidy_export(&identity, !is_generated_id(&identity.id), &process.stores).await?;
+        // A cluster's `--state` may be restored, and its clients may be left with an id whose outcome they do not know.
+        let may_ask_again = !(process.options.throwaway && job.borrow().has_new_id);
+        destination.tidy_export(&identity, may_ask_again, &process.stores).await?;
         destination.tidy_warehouse(committed.as_deref(), &process.stores).await
     };
     if let Err(error) = clean_up.await {

@@ -26,7 +26,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::active::Active;
 use crate::jobs::commit::{self, Ending};
-use crate::jobs::ledger::{self, Job, JobProgress, wait_for};
+use crate::jobs::ledger::{self, Job, JobProgress, Naming, wait_for};
 use crate::jobs::lookups;
 use crate::jobs::submission::{failed, read_options};
 use crate::jobs::{makers, rights, time_left, vacuum};
@@ -210,6 +210,9 @@ impl Driver {
     /// Starts the id's next run, unless its table has the outcome that is to be given.
     async fn begin(&self, mut submission: Submission) -> Result<Option<Outcome>, Problem> {
         let mut absent_table = None;
+        if let Some(folder) = submission.folder.clone() {
+            self.decide(|state| state.record(Record::Folder(self.id, folder)));
+        }
         // Whatever is wrong with the script is found again below.
         if submission.may_commit()
             && let Ok((Output { table, name, makes_or_appends }, _)) =
@@ -218,6 +221,7 @@ impl Driver {
             absent_table = name.clone().filter(|_| makes_or_appends);
             let records = [table.map(|it| Record::Output(self.id, it)), name.map(|it| Record::TableName(self.id, it))];
             self.decide(|state| records.into_iter().flatten().for_each(|record| state.record(record)));
+            self.end_naming().await;
         }
         // A retry waits for no run elsewhere, since it is how a user says that one is dead.
         let table = if submission.retry.is_some() { Table::Of } else { Table::Awaited };
@@ -243,6 +247,11 @@ impl Driver {
                 }
                 None => (1, None),
             };
+            self.end_naming().await;
+            let withdrawn = submission.is_withdrawn.then(|| Outcome::Cancelled { by: self.asker().user });
+            if let Some(cancel) = withdrawn.or_else(|| self.active.process.retries.outcome_of(&submission)) {
+                return Ok(Some(cancel));
+            }
             self.job.send_modify(|progress| progress.has_asked_table = true);
             if let Some(name) = absent_table.take() {
                 makers::take_turn(&self.active, &self.job, name).await;
@@ -272,6 +281,15 @@ impl Driver {
             return Ok(Some(Outcome::FoundCommitted(commit::shown(found, table))));
         }
         Err(problem)
+    }
+
+    /// Never returns if the job has been cancelled meanwhile, since this future is then about to be dropped.
+    async fn end_naming(&self) {
+        let mut naming = Naming::Done;
+        self.job.send_modify(|progress| std::mem::swap(&mut progress.naming, &mut naming));
+        if let Naming::ThenStop(cancel) = naming {
+            commit::stop(&self.active, self.id, &self.job, cancel).await;
+        }
     }
 
     fn is_catalog(&self, table: &str) -> bool {

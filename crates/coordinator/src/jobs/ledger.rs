@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use reweave_operators::{Report, Rows};
 use reweave_planner::{CostModel, Settings, Split};
-use reweave_protocol::api::{JobState, JobStatus, StageStatus};
+use reweave_protocol::api::{JobState, JobStatus, StageStatus, Submission};
 use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, WorkerId};
 use reweave_storage::show_location;
 use reweave_tables::Destination;
@@ -63,6 +63,16 @@ pub enum End {
     Final(Outcome),
 }
 
+/// Whether a job whose id may have committed earlier has found out which table would know. It is not logged.
+#[derive(Default)]
+pub enum Naming {
+    #[default]
+    Done,
+    Awaited,
+    /// It has been cancelled meanwhile.
+    ThenStop(Outcome),
+}
+
 /// All that the durable records say about one job.
 #[derive(Default)]
 pub struct JobProgress {
@@ -80,8 +90,11 @@ pub struct JobProgress {
     /// The stage that holds the result, and the result's schema.
     pub computed: Option<(StageId, Bytes)>,
     pub end: End,
+    pub naming: Naming,
     /// Whether the table has answered about earlier runs of the id, which is asked before a job is prepared.
     pub has_asked_table: bool,
+    /// See [`Submission::has_new_id`]. It is not logged, since a job that outlives its coordinator may be asked for again.
+    pub has_new_id: bool,
     /// The named table that it has [set out to make](super::makers). It is not logged, and counts only while the job is preparing.
     pub makes_table: Option<(String, String)>,
     /// Ends its driver's pause, since the id has been sent again.
@@ -161,6 +174,16 @@ impl Ledger {
         })
     }
 
+    /// As [`Self::open`], for a job that a client has just sent.
+    pub fn accept(&mut self, id: JobId, request: &JobRequest, submission: &Submission) -> Job {
+        let job = self.open(id, request).clone();
+        job.send_modify(|progress| {
+            progress.naming = if submission.may_have_committed() { Naming::Awaited } else { Naming::Done };
+            (progress.has_new_id, progress.status.folder) = (submission.has_new_id, submission.folder.clone());
+        });
+        job
+    }
+
     /// Drops the jobs that were still preparing. Their scripts were never logged, so their clients must submit them
     /// again.
     pub fn forget_unprepared(&mut self) {
@@ -222,6 +245,7 @@ impl Ledger {
             }),
             Record::Submitted(job, request) => self.open(job, &request).send_modify(|it| it.first_entry = Some(entry)),
             Record::Output(job, table) => self.change(job, |progress| progress.status.table = Some(table)),
+            Record::Folder(job, folder) => self.change(job, |progress| progress.status.folder = Some(folder)),
             Record::TableName(job, name) => self.change(job, |progress| progress.status.table_name = Some(name)),
             Record::Prepared(job, script) => self.change(job, |progress| {
                 progress.status.state = JobState::Queued;

@@ -9,6 +9,7 @@ pub(crate) mod lookups;
 mod makers;
 pub(crate) mod overflow;
 pub(crate) mod refusals;
+pub(crate) mod retries;
 mod rights;
 pub(crate) mod submission;
 pub(crate) mod time_left;

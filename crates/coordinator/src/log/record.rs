@@ -78,6 +78,8 @@ pub enum Record {
     Adopted(JobId),
     /// The schema and the name by which the job finds its table in the warehouse. It comes with `Output`, or in its place.
     TableName(JobId, (String, String)),
+    /// What the relative paths of its script are relative to.
+    Folder(JobId, std::path::PathBuf),
 }
 
 impl Record {
@@ -91,7 +93,7 @@ impl Record {
             Computed(job, ..) | Intent(job) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
             Stopped(job, _) | Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
             Marking(job, _) | Ending(job, ..) | Cancelling(job, _) | Barred(job) | Stopping(job, _) => Some(*job),
-            Output(job, _) | Adopted(job) | TableName(job, _) => Some(*job),
+            Output(job, _) | Adopted(job) | TableName(job, _) | Folder(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | Resumed | ResumedIn(_) => None,
         }
@@ -102,7 +104,7 @@ impl Record {
         match self {
             Decision(scheduler::Record::SourceReported { .. }, _) | Worker(..) => Urgency::None,
             Submitted(..) | Stage(..) | Decision(..) | StageFinished(..) | Archived(_) | TimeLeft(..) => Urgency::Soon,
-            Output(..) | TableName(..) => Urgency::Soon,
+            Output(..) | TableName(..) | Folder(..) => Urgency::Soon,
             _ => Urgency::Awaited,
         }
     }

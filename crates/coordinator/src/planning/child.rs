@@ -13,6 +13,7 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use datafusion::common::ScalarValue;
 use futures::{FutureExt, StreamExt};
+use itertools::Itertools;
 use postcard::experimental::serialized_size;
 use reweave_child::{Receiver, Sender};
 use reweave_operators::{Report, Sink};
@@ -25,6 +26,7 @@ use reweave_warehouse::{Key, Run, User, Warehouse};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
+use super::aborts::Cancelling;
 use super::messages::{CatalogText, Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::jobs::submission::{failed, read_options};
 use crate::log::record::{PlannedStage, SCRIPT_TAG, decode_prepared};
@@ -143,21 +145,31 @@ impl Server {
             }
         }
         let catalog = &catalog;
-        let outputs_of = async |it: Submission| {
-            reweave_sql::outputs_of(&it.script, &it.parameters, it.folder.as_deref(), catalog, stores).await
-        };
         let warehouse = self.warehouse.clone();
-        let locate = async |table, job_id: &str| match table {
-            Table::Of(it) | Table::Awaited(it) => outputs_of(it).await.map(|outputs| outputs.all),
-            Table::Aborting(table, _) => Ok(vec![table]),
-            Table::Recorded(Output { table, name, .. }) => {
-                let mut all = Vec::from_iter(table);
-                if let Some((warehouse, (schema, name))) = warehouse.as_ref().zip(name) {
-                    let venues = warehouse.venues(&Key::Relation(schema, name), job_id, stores).await?;
-                    all.extend(venues.iter().map(show_location));
+        let outputs_of = async |it: Submission| {
+            let mut outputs =
+                reweave_sql::outputs_of(&it.script, &it.parameters, it.folder.as_deref(), catalog, stores).await?;
+            if let (Some(warehouse), Outputs { name: Some(name), all, present, .. }) = (&warehouse, &mut outputs) {
+                warehouse.leave_out_strangers(all, present.as_ref(), name, &it.id, stores).await?;
+            }
+            reweave_sql::Result::Ok(outputs)
+        };
+        let locate = async |table, job_id: &str| -> reweave_sql::Result<Vec<String>> {
+            match table {
+                Table::Of(it) | Table::Awaited(it) => outputs_of(it).await.map(|outputs| outputs.all),
+                Table::Aborting(table, _) => Ok(vec![table]),
+                Table::Recorded(Output { table, name, .. }) | Table::Cancelling(Output { table, name, .. }, _) => {
+                    let mut all = Vec::from_iter(table.clone());
+                    if let Some((warehouse, (schema, name))) = warehouse.as_ref().zip(name) {
+                        let name = &Key::Relation(schema, name);
+                        let (venues, now) =
+                            tokio::try_join!(warehouse.venues(name, job_id, stores), warehouse.read(stores))?;
+                        let others = [venues, now.ever_named(name)?, vec![warehouse.root.catalog()]].concat();
+                        all = all.into_iter().chain(others.iter().map(show_location)).unique().collect();
+                        warehouse.leave_out_strangers(&mut all, table.as_ref(), name, job_id, stores).await?;
+                    }
+                    Ok(all)
                 }
-                all.dedup();
-                Ok(all)
             }
         };
         let prepare = async |Submission { script, parameters, folder, .. }: &Submission| {
@@ -170,14 +182,14 @@ impl Server {
                 if let Some(destination) = prepared.destination() {
                     destination.check_names().await.map_err(|error| rejected(error.into()))?;
                 }
-                let (run, elsewhere) = match (&self.warehouse, &prepared.written_name, prepared.destination()) {
+                let elsewhere = match (&self.warehouse, &prepared.written_name, prepared.destination()) {
                     (Some(warehouse), Some(name), Some(table)) => {
                         let run = Run { name, job_id: &submission.id, user: &user, number: run };
                         let choosing = warehouse.choose_venue(run, table.site().location, stores);
                         let chosen = stores.watch_mount(&warehouse.root.catalog(), choosing).await;
                         chosen.map_err(|error| rejected_for_now(error.into()))?
                     }
-                    _ => (run, None),
+                    _ => None,
                 };
                 if let Some(warehouse) = self.warehouse.as_ref().filter(|_| elsewhere.is_none())
                     && prepared.destination().is_some_and(|it| it.edits_catalog())
@@ -206,6 +218,11 @@ impl Server {
                     match table {
                         Table::Aborting(table, run) => {
                             reweave_sql::abort_run(&table, &job, run, stores).await.map(|it| Some((table, it)))
+                        }
+                        Table::Cancelling(ref output, ref cancel) => {
+                            let (output, cancel, warehouse) = (output.clone(), cancel.clone(), warehouse.as_deref());
+                            let tables = locate(table, &job.id).await?;
+                            Cancelling { output, cancel, job: &job, warehouse, stores }.verdict_among(&tables).await
                         }
                         Table::Awaited(it) => reweave_sql::await_verdict(&outputs_of(it).await?, &job, stores).await,
                         _ => reweave_sql::find_verdict(&locate(table, &job.id).await?, &job, stores).await,
@@ -236,6 +253,10 @@ impl Server {
             Question::RelativeOutput(Submission { script, parameters, folder, .. }) => {
                 let output = folder.map(|folder| reweave_sql::relative_output(&script, &parameters, &folder, catalog));
                 json(output.transpose().map_err(rejected)?.flatten())
+            }
+            Question::MovedInput(Submission { script, parameters, folder, .. }, first) => {
+                let folders = [Some(&*first), folder.as_deref()];
+                json(reweave_sql::moved_input(&script, &parameters, folders, catalog).map_err(rejected)?)
             }
             Question::Output(submission) => {
                 let Outputs { present, name, makes_or_appends, .. } = outputs_of(submission).await.map_err(rejected)?;
@@ -330,7 +351,14 @@ fn read_values(stream: &[u8]) -> anyhow::Result<Vec<reweave_sql::Bound>> {
     };
     ensure!(row.columns().iter().all(|it| !it.data_type().is_nested()), "a parameter cannot be a list or a struct");
     let columns = row.schema_ref().fields().iter().zip(row.columns());
-    columns.map(|(field, column)| Ok(reweave_sql::Bound::new(field, ScalarValue::try_from_array(column, 0)?))).collect()
+    columns
+        .map(|(field, column)| {
+            Ok(reweave_sql::Bound::new(
+                field,
+                ScalarValue::try_from_array(&reweave_tables::frames::without_extension(field, column)?, 0)?,
+            ))
+        })
+        .collect()
 }
 
 fn json(answer: impl Serialize) -> String {

@@ -49,6 +49,8 @@ pub enum Question {
     SearchLog(Table, JobIdentity),
     /// The answer is the table that the script commits to, if that depends on the submission's folder.
     RelativeOutput(Submission),
+    /// The answer is an input that the script names by a relative path, if that led elsewhere from this other folder.
+    MovedInput(Submission, std::path::PathBuf),
     Explain(Submission, Settings),
     Describe(String),
     /// A script, and its values as an Arrow IPC stream.
@@ -69,6 +71,17 @@ pub enum Table {
     Aborting(String, u32),
     /// That of an earlier run, and the venues of the id's other runs.
     Recorded(Output),
+    /// The same, once it has been told of the id's cancel.
+    Cancelling(Output, Cancel),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Cancel {
+    pub by: reweave_warehouse::User,
+    /// Whether the run on record was cancelled, and had not failed before that.
+    pub is_cancelled: bool,
+    /// Whether a retry of the id is on its way.
+    pub has_retry: bool,
 }
 
 /// See the same fields of [`reweave_protocol::api::JobStatus`].

@@ -14,6 +14,7 @@
 //!
 //! Invariant: the coordinator's own process never parses a user's SQL, and never decodes a plan.
 
+mod aborts;
 pub(crate) mod catalog;
 mod checkpoints;
 mod child;
@@ -22,5 +23,5 @@ mod pool;
 
 pub use checkpoints::guard_logs;
 pub use child::serve_as_planner;
-pub use messages::{Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
+pub use messages::{Cancel, Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
 pub use pool::{Asker, Planner, PlannerError, Planners, explain_alone};

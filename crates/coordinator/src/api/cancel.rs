@@ -1,0 +1,88 @@
+//! Cancels an id: its run here, a retry that is on its way, and a run that another cluster has queued.
+//!
+//! Invariant: a cancel is confirmed only once the id's table has shown that it has no commit, and has an abort. So the cancel
+//! binds a cluster that has never heard of it.
+
+use std::time::Duration;
+
+use reweave_protocol::User;
+use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind};
+use reweave_scheduler::JobId;
+use tokio::time::{Instant, timeout};
+
+use super::handle::{Coordinator, Found, find};
+use crate::active::Active;
+use crate::jobs::ledger::{End, Job, JobProgress, Naming, wait_for};
+use crate::log::record::Outcome;
+use crate::planning::{Cancel, Table};
+
+/// A cancel waits this long for the job to name its table, and as long for its verdict. Its client then asks again.
+const WAIT_FOR_JOB: Duration = Duration::from_secs(3);
+
+impl Coordinator {
+    /// Returns once the job is cancelled for good. Cancelling twice, or cancelling a failed job, is no error.
+    pub async fn cancel(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
+        let (active, began) = (self.active()?, Instant::now());
+        self.own_status(name, user).await?;
+        // A retry is accepted either before this, and is then found below, or after it, and is then cancelled as it comes.
+        let has_retry = self.process.retries.cancel(name, user);
+        let mut is_settled = false;
+        if let Found::Live(id, job) = find(&active, name)?
+            && !job.borrow().status.state.has_ended()
+        {
+            stop(&active, id, &job, user).await?;
+            let progress = job.borrow();
+            is_settled = progress.target().is_some() || progress.has_new_id;
+        }
+        let mut status = self.status(name).await?;
+        let is_late = !is_settled && began.elapsed() > WAIT_FOR_JOB;
+        if !is_settled && !is_late {
+            let by = reweave_warehouse::User { name: user.name.clone(), is_admin: user.admin };
+            let (is_cancelled, is_alone) = (status.state == JobState::Cancelled, self.process.options.throwaway);
+            let table = |output| match is_alone {
+                true => Table::Recorded(output),
+                false => Table::Cancelling(output, Cancel { by, is_cancelled, has_retry }),
+            };
+            status = self.as_shown_by(table, &format!("cancel/{has_retry}"), status, user).await;
+        }
+        match status.state {
+            JobState::Succeeded => {
+                Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} has succeeded")))
+            }
+            state if state.has_ended() && !is_late => {
+                self.process.retries.confirm(name);
+                Ok(status)
+            }
+            _ => {
+                status.check_outcome_is_knowable()?;
+                Err(Problem::new(ProblemKind::Busy, "the output's storage is slow to confirm the cancel"))
+            }
+        }
+    }
+}
+
+async fn stop(active: &Active, id: JobId, job: &Job, user: &User) -> Result<(), Problem> {
+    let cancelled = Outcome::Cancelled { by: user.name.clone() };
+    // A job that ended before it had named its table would leave nobody able to ask that about its id.
+    let is_deferred = job.send_if_modified(|progress| match &mut progress.naming {
+        Naming::Done => false,
+        naming => {
+            *naming = Naming::ThenStop(cancelled.clone());
+            true
+        }
+    });
+    let is_open = |it: &JobProgress| matches!(it.end, End::Open);
+    if is_deferred {
+        let named =
+            wait_for(job, |it| (matches!(it.naming, Naming::Done) || it.status.state.has_ended()).then_some(()));
+        let unnamed = "the job will not run, but has yet to find its table, which may have a commit of its id";
+        timeout(WAIT_FOR_JOB, named).await.map_err(|_| Problem::new(ProblemKind::Unavailable, unnamed))?;
+    } else if is_open(&job.borrow()) {
+        active.decide(|state| state.stop(id, cancelled));
+    }
+    let ended = wait_for(job, |it| it.status.state.has_ended().then_some(()));
+    if timeout(WAIT_FOR_JOB, ended).await.is_err() && is_open(&job.borrow()) {
+        return Err(Problem::new(ProblemKind::Busy, "--state is slow to log the cancel"));
+    }
+    Ok(())
+}

@@ -1,0 +1,81 @@
+//! Writes a cancel to the id's table, where no prepared run of this cluster's is there to do so.
+
+use reweave_delta::commit::{open_to_ask, stake_name};
+use reweave_sql::{Result, find_verdict};
+use reweave_storage::{Stores, parse_location, show_location};
+use reweave_tables::{Error, JobIdentity, Verdict};
+use reweave_warehouse::{Key, Privilege, Run, User, Warehouse, Write};
+
+use super::messages::{Cancel, Output};
+
+pub struct Cancelling<'a> {
+    pub output: Output,
+    pub cancel: Cancel,
+    pub job: &'a JobIdentity,
+    pub warehouse: Option<&'a Warehouse>,
+    pub stores: &'a Stores,
+}
+
+impl Cancelling<'_> {
+    /// Aborts the id's next run if some cluster has queued it, if it is on its way, or if it would need no `--retry`. So a second
+    /// cancel writes nothing. `tables` are all that may know of the id.
+    pub async fn verdict_among(self, tables: &[String]) -> Result<Option<(String, Verdict)>> {
+        let mut found = find_verdict(tables, self.job, self.stores).await?;
+        if let Some((table, Verdict::Barred(run))) = &found {
+            found = self.abort(table, *run).await?.or(found);
+        }
+        let run = match found {
+            Some((_, Verdict::Committed(_) | Verdict::IdTaken)) => return Ok(found),
+            Some((_, Verdict::Aborted(runs) | Verdict::Barred(runs))) => runs.saturating_add(1),
+            None => 1,
+        };
+        let is_due = self.cancel.has_retry || self.cancel.is_cancelled && run == 1;
+        let mut venue = self.output.table.as_ref().filter(|_| is_due);
+        for table in tables {
+            let log = open_to_ask(&parse_location(table)?, self.stores).await?;
+            if log.head(&log.root.clone().join(stake_name(&self.job.id, run))).await?.is_some() {
+                venue = Some(table);
+            }
+        }
+        match venue {
+            Some(table) => Ok(self.abort(table, run).await?.or(found)),
+            // A stake goes only after its verdict.
+            None => find_verdict(tables, self.job, self.stores).await,
+        }
+    }
+
+    /// One who may not write the table gets nothing written there, and could have had no commit either.
+    async fn abort(&self, table: &str, run: u32) -> Result<Option<(String, Verdict)>> {
+        let (job, mut log) = (self.job, parse_location(table)?);
+        if !may_write(&self.cancel.by, table, self.warehouse, self.stores).await? {
+            return Ok(None);
+        }
+        let user = &User { name: job.user.clone(), is_admin: self.cancel.by.is_admin };
+        if let Some((warehouse, (schema, name))) = self.warehouse.zip(self.output.name.clone()) {
+            let run = Run { name: &Key::Relation(schema, name), job_id: &job.id, user, number: run };
+            log = warehouse.choose_venue(run, &log, self.stores).await?.unwrap_or(log);
+        }
+        if let Some(warehouse) = self.warehouse.filter(|it| it.root.catalog() == log) {
+            warehouse.hold_in_catalog(&job.id, run, user, self.stores).await?;
+        }
+        let table = show_location(&log);
+        Ok(Some((table.clone(), reweave_sql::abort_run(&table, job, run, self.stores).await?)))
+    }
+}
+
+async fn may_write(user: &User, table: &str, warehouse: Option<&Warehouse>, stores: &Stores) -> Result<bool> {
+    let location = &parse_location(&reweave_tables::shown_output(table))?;
+    let catalog = match warehouse {
+        Some(warehouse) if warehouse.root.catalog() == *location => return Ok(true),
+        Some(warehouse) => Some(warehouse.read(stores).await?),
+        None => None,
+    };
+    for privilege in [Privilege::Insert, Privilege::Update, Privilege::Delete] {
+        let write = Write { user, needs: &[privilege], location, endings: Write::ANY_ENDING };
+        match write.check(catalog.as_ref(), stores).await {
+            Err(Error::Script(_)) => {}
+            checked => return Ok(checked.map(|_| true)?),
+        }
+    }
+    Ok(false)
+}
