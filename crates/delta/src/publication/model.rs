@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use futures::FutureExt;
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::*;
 
@@ -285,20 +285,20 @@ impl Model for Scene {
     }
 }
 
-fn broken_by(twist: Option<Twist>) -> BTreeSet<&'static str> {
+fn broken_by(twist: Option<Twist>, enough: HasDiscoveries) -> BTreeSet<&'static str> {
     let scene = Scene { work: &[Work::Export(0), Work::Export(1), Work::Ask(0), Work::Ask(1)], twist };
-    scene.checker().spawn_bfs().join().discoveries().into_keys().collect()
+    scene.checker().finish_when(enough).spawn_bfs().join().discoveries().into_keys().collect()
 }
 
 #[test]
 fn two_exports_to_one_file_keep_every_promise_despite_late_writes_and_lost_answers() {
-    assert_eq!(broken_by(None), BTreeSet::new());
+    assert_eq!(broken_by(None, HasDiscoveries::Any), BTreeSet::new());
 }
 
 #[test]
 fn each_weakening_of_a_publication_breaks_a_promise() {
     use Twist::*;
     for (twist, promise) in [(PlainCopy, ONCE), (AnyFileCounts, TRUE), (NobodyHelps, ONCE), (OwnTickets, ONCE)] {
-        assert!(broken_by(Some(twist)).contains(promise), "{twist:?}");
+        assert!(broken_by(Some(twist), HasDiscoveries::AnyOf([promise].into())).contains(promise), "{twist:?}");
     }
 }
