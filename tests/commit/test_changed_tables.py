@@ -94,7 +94,6 @@ def test_a_job_that_resumes_on_a_restored_table_keeps_the_rows_confirmed_since(t
             assert 11 in values(cluster, f"SELECT n FROM '{table}'"), f"restored: {is_restored}"
 
 
-@open_bug("wrong", shows="meanwhile: True")
 def test_an_append_with_merge_schema_does_not_bring_back_a_column_that_it_never_had(tmp_path):
     with Cluster(tmp_path, workers=1) as cluster:
         for is_meanwhile in (False, True):

@@ -25,6 +25,8 @@ const COLUMN_FEATURES: [(&str, &str); 3] = [
 ];
 /// The key in a column's metadata under which Spark notes its type, if that has a CHAR(n) or a VARCHAR(n) in it.
 pub(super) const DECLARED_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
+/// The note under this name, which no column can have, lists the columns that the table had and the query lacked.
+const ABSENT_NOTE: &str = "";
 const REDEFINE: &str = "to redefine the table, overwrite all of it with OPTIONS ('overwrite_schema' 'true')";
 
 /// The header that the table has once these rows are written to it, or why they cannot be.
@@ -135,6 +137,9 @@ fn extended_for(table: &Header, rows: &Schema, partition_by: &[String], may_add:
                 let remedy = "cast it, or declare the columns of the input";
                 return Err(format!("{name} is {to} in the table, but {from} in the query: {remedy}; {REDEFINE}"));
             }
+            None if notes_of(rows).get(ABSENT_NOTE).is_some_and(|it| it.split('\0').contains(name.as_str())) => {
+                return Err(format!("it no longer has the column {name}"));
+            }
             None => added.push(field.clone()),
         }
     }
@@ -181,6 +186,18 @@ fn with_extended_notes(table: &Header, rows: &Schema) -> Header {
         header.metadata["schemaString"] = schema.to_string().into();
     }
     header
+}
+
+/// The table's `columns` with the notes of the `rows`. Those that are only filled with NULL are noted, so that the commit never adds one.
+pub(super) fn as_written(columns: Schema, rows: &Schema) -> Schema {
+    let (mut metadata, mut notes) = (rows.metadata().clone(), notes_of(rows));
+    let names = columns.fields().iter().map(|field| field.name());
+    let absent = names.filter(|name| find(rows.fields(), name).is_none()).join("\0");
+    if !absent.is_empty() {
+        notes.insert(ABSENT_NOTE.into(), absent);
+        metadata.insert(stored::KEY.into(), json!(notes).to_string());
+    }
+    columns.with_metadata(metadata)
 }
 
 /// The `kept` columns stay JSON, so that they lose nothing of what other programs have noted in them.

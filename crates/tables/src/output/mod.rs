@@ -151,7 +151,7 @@ impl Destination {
         Ok(Destination {
             location: location.clone(),
             replace_where: replace_where.transpose().map_err(Error::Script)?,
-            schema: Arc::new(schema.with_metadata(rows.metadata().clone())),
+            schema: Arc::new(header::as_written(schema, rows)),
             partition_by,
             options: options.clone(),
             has_own_log_retention: header.property(LOG_RETENTION).is_some(),
