@@ -3,9 +3,9 @@
 import threading
 from contextlib import contextmanager, suppress
 
+import pytest
 from faults.imitation import WRITTEN, Imitation
 from harness.command_line import SMALL, folder_of, right_or_refused, rows, run
-from harness.open_bugs import open_bug
 from harness.servers import send
 from harness.site import Site
 
@@ -52,20 +52,21 @@ def one_later_page_is(replacement):
     return lambda path, body: left.pop() if left and "continuation-token=" in path else body
 
 
-@open_bug("wrong")
-def test_a_page_that_is_no_listing_does_not_end_the_listing(tmp_path):
-    """Once, the store answers a listing's second page with status 200 and an `<Error>`. That passes for the last page,
-    so the job reads 1,000 of 1,200 files and exits with 0. Cause: crates/storage/src/client.rs, `send`, hands on
-    any body, and the library parses any XML as an empty page without a token.
-    """
+FALSE_PAGES = {
+    "error": b"<Error><Code>InternalError</Code><Message>Try again.</Message></Error>",
+    "web page": b"<html><body>Back soon</body></html>",
+    "no token": b"<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>",
+}
+
+
+@pytest.mark.parametrize("page", FALSE_PAGES.values(), ids=FALSE_PAGES)
+def test_a_page_that_is_no_listing_does_not_end_the_listing(tmp_path, page):
     folder_of(tmp_path, "s3/input/scans", {f"part-{number:04}.json": '{"n":1}\n' for number in range(1200)})
     query = "CREATE EXTERNAL TABLE t (n INT) STORED AS JSON LOCATION 's3://input/scans/'; SELECT count(*) FROM t"
     with bucket_behind_a_gateway(tmp_path) as run_with:
         assert rows(run_with(query)) == ["1200"]
 
-        done = run_with(
-            query, one_later_page_is(b"<Error><Code>InternalError</Code><Message>Try again.</Message></Error>")
-        )
+        done = run_with(query, one_later_page_is(page))
     right_or_refused(done, ["1200"], "s3://input/scans")
 
 
@@ -96,12 +97,7 @@ def one_cut_and_then_a_whole_answer(step):
     return on_download
 
 
-@open_bug("wrong")
 def test_a_resumed_download_does_not_take_the_files_start_for_its_middle(tmp_path):
-    """A download breaks off, and the store answers the resuming request with the whole object and status 200. The
-    file's start is joined on at the break, so some rows are read twice and others never. Cause: the library resumes
-    without checking for 206, and crates/tables/src/fetch.rs, `Download::receive`, takes what it gives.
-    """
     folder_of(tmp_path, "s3/input", {"a.json": "".join(f'{{"id":{100_000 + number}}}\n' for number in range(400_000))})
     query = (
         "CREATE EXTERNAL TABLE t (id INT) STORED AS JSON LOCATION 's3://input/a.json'; "
@@ -128,13 +124,7 @@ def replaced_while_read(old, new, passes_if_match):
     return on_download
 
 
-@open_bug("wrong")
 def test_a_replaced_object_is_noticed_by_its_etag(tmp_path):
-    """Behind a gateway that drops `If-Match`, an object is replaced by one of its size during a job. The job reads from
-    the new version, and exits with 0, although the answers have the new ETag. Cause: crates/tables/src/fetch.rs,
-    `Source::request`, compares only the size.
-    """
-
     def total(passes_if_match):
         where = folder_of(
             tmp_path,

@@ -98,6 +98,7 @@ impl SharedClient {
             }
         };
         let is_read = request.method().is_safe();
+        let range = request.headers().get("range").and_then(numbers_in).filter(|_| request.method() == "GET");
         let is_listing =
             request.uri().query().is_some_and(|query| query.contains("list-type=") || query.contains("comp=list"));
         // The connection belongs to the runtime that opens it. The body is left to the caller, so the server sends no
@@ -111,8 +112,11 @@ impl SharedClient {
         let is_error = status.is_client_error() || status.is_server_error();
         // Azure shows a blob without bytes while it copies to that.
         if is_read && response.headers().get("x-ms-copy-status").is_some_and(|status| status == "pending") {
-            let pending = std::io::Error::other("a file is still being copied");
-            return Err(failed(HttpError::new(HttpErrorKind::Interrupted, pending)));
+            return Err(failed(with_retry("a file is still being copied")));
+        }
+        // The library checks the range of a first answer, but not of one with which it resumes a download.
+        if status.is_success() && range.is_some_and(|range| !has_range(&response, range)) {
+            return Err(failed(with_retry("the answer is not the range that was asked for")));
         }
         if !is_listing && !is_error && !is_assembly {
             return Ok(response);
@@ -123,6 +127,9 @@ impl SharedClient {
         let text = String::from_utf8_lossy(&body);
         let body = match () {
             () if is_error => gist_of(&text).into(),
+            () if is_listing && !is_page(&text) => {
+                return Err(failed(with_retry("the answer is no sound page of a listing")));
+            }
             () if is_listing => body.into(),
             () if text.contains("<Error>") => {
                 head.status = 500.try_into().expect("it is a status");
@@ -142,6 +149,34 @@ fn is_assembly(request: &HttpRequest) -> bool {
     completes || ["x-amz-copy-source", "x-goog-copy-source"].iter().any(|name| request.headers().contains_key(*name))
 }
 
+/// Those of a header such as `bytes=0-9` or `bytes 0-9/100`, if it has so many.
+fn numbers_in<const COUNT: usize>(header: &HeaderValue) -> Option<[u64; COUNT]> {
+    let numbers = header.to_str().ok()?.split(['=', ' ', '-', '/']).filter_map(|text| text.parse().ok());
+    numbers.collect::<Vec<u64>>().try_into().ok()
+}
+
+fn has_range(response: &HttpResponse, [first, last]: [u64; 2]) -> bool {
+    let found = response.headers().get("content-range").and_then(numbers_in).filter(|_| response.status() == 206);
+    found.is_some_and(|[start, end, size]| start == first && end == last.min(size.saturating_sub(1)))
+}
+
+/// The library takes any XML without a token for the last page of a listing. A key cannot pass for a tag, since it is escaped.
+fn is_page(body: &str) -> bool {
+    let lacks_token =
+        text_after("<IsTruncated>", body) == "true" && text_after("<NextContinuationToken>", body).is_empty();
+    (body.contains("<ListBucketResult") || body.contains("<EnumerationResults"))
+        && !body.contains("<Error>")
+        && !lacks_token
+}
+
+fn text_after<'a>(tag: &str, body: &'a str) -> &'a str {
+    body.split_once(tag).and_then(|(_, rest)| rest.split_once('<')).map_or("", |(text, _)| text.trim())
+}
+
+fn with_retry(message: &str) -> HttpError {
+    HttpError::new(HttpErrorKind::Interrupted, std::io::Error::other(message))
+}
+
 fn without_retry(message: String) -> HttpError {
     HttpError::new(HttpErrorKind::Unknown, std::io::Error::other(message))
 }
@@ -149,7 +184,7 @@ fn without_retry(message: String) -> HttpError {
 /// An error's body may quote the request, with its key, token or signature, and would be logged. So only its code is kept,
 /// and the message of the one code that says nothing by itself.
 fn gist_of(body: &str) -> String {
-    let field = |tag| body.split_once(tag).and_then(|(_, rest)| rest.split_once('<')).map_or("", |(text, _)| text);
+    let field = |tag| text_after(tag, body);
     match field("<Code>") {
         code @ "InvalidRequest" => format!("{code} ({})", field("<Message>")),
         code => code.to_owned(),

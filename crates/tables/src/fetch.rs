@@ -162,7 +162,12 @@ impl Source {
             false => GetOptions::new(),
         };
         let found = self.store.get_opts(&self.path, options).await.map_err(|error| self.explain(error))?;
-        if found.meta.size == *size { Ok(found) } else { Err(Error::inaccessible(url, CHANGED)) }
+        // A gateway may drop the condition. Listings and answers differ in how they quote a tag.
+        let tags = version.as_deref().zip(found.meta.e_tag.as_deref()).filter(|_| url.has_host());
+        let is_same = tags.is_none_or(|(pinned, found)| {
+            [pinned, found].iter().map(|tag| tag.trim_start_matches("W/").trim_matches('"')).all_equal()
+        });
+        if is_same && found.meta.size == *size { Ok(found) } else { Err(Error::inaccessible(url, CHANGED)) }
     }
 
     fn explain(&self, error: object_store::Error) -> Error {
