@@ -2,8 +2,8 @@
 
 import json
 
+import pytest
 from harness.command_line import alone, answer, both, folder_of, right_or_refused, rows
-from harness.open_bugs import open_bug
 
 
 def write_stream(folder):
@@ -28,24 +28,14 @@ def write_stream(folder):
     (folder / "_spark_metadata/0").write_text(f"v1\n{json.dumps(entry)}")
 
 
-@open_bug("wrong")
 def test_one_partition_of_a_stream_leaves_out_a_failed_batch(tmp_path):
-    """A query of one partition's folder reads the files of a stream's failed batch too, so each row comes twice, with
-    no note. Cause: `drop_uncommitted` in tables/src/stream_log.rs looks for `_spark_metadata` only below the
-    location.
-    """
     for folder, names_partition in both(tmp_path):
         write_stream(folder / "stream")
         done = alone(folder, f"SELECT id FROM 'stream/{'day=1/' * names_partition}' ORDER BY id")
-        assert names_partition and done.returncode in (1, 2) or rows(done) == ["1", "2"], done.stderr
+        assert rows(done) == ["1", "2"], done.stderr
 
 
-@open_bug("wrong")
 def test_a_link_below_the_location_does_not_read_a_delta_tables_replaced_rows(tmp_path):
-    """A folder holds a link to a partition of a Delta table. Naming the link is refused. Naming the folder reads the
-    replaced rows beside the live ones. Cause: crates/tables/src/listing.rs, `refuse_link_into_table`, resolves only
-    the location itself, and no link that the listing follows.
-    """
     for parcels in (5, 7):
         answer(
             tmp_path,
@@ -60,12 +50,7 @@ def test_a_link_below_the_location_does_not_read_a_delta_tables_replaced_rows(tm
     right_or_refused(alone(tmp_path, "SELECT sum(parcels) FROM 'north/'"), ["7"], "Delta table")
 
 
-@open_bug("wrong")
 def test_a_wildcard_with_a_last_slash_matches_only_folders(tmp_path):
-    """`LOCATION 'in/*/'` also reads the file `in/all.csv`, which that pattern does not match, and so doubles the sum.
-    Cause: crates/storage/src/location.rs, `parse_location`, drops the last slash before tables/src/listing.rs
-    matches the names.
-    """
     query = (
         "CREATE EXTERNAL TABLE t (hub VARCHAR, parcels INT) STORED AS CSV LOCATION 'in/*/'; SELECT sum(parcels) FROM t"
     )
@@ -77,3 +62,25 @@ def test_a_wildcard_with_a_last_slash_matches_only_folders(tmp_path):
         ["7"],
         "in/",
     )
+
+
+@pytest.mark.parametrize("location", ["north/", "north/day/", "north/*/*.parquet", "files/"])
+def test_a_link_does_not_lead_past_the_log_of_a_stream(cluster, tmp_path, location):
+    write_stream(tmp_path / "stream")
+    (folder_of(tmp_path, "north") / "day").symlink_to("../stream/day=1")
+    for file in (tmp_path / "stream/day=1").iterdir():
+        (folder_of(tmp_path, "files") / file.name).symlink_to(file)
+    assert "leads into the stream" in cluster.run(f"FROM '{location}'", cwd=tmp_path, code=1).stderr
+
+
+@pytest.mark.parametrize("location", ["link/", "link/day=1/*.parquet", "stream/day=1/part-00000-failed.parquet"])
+def test_a_link_to_a_whole_stream_and_a_file_that_is_named_are_read(cluster, tmp_path, location):
+    write_stream(tmp_path / "stream")
+    (tmp_path / "link").symlink_to("stream")
+    assert cluster.query(f"FROM '{location}'", cwd=tmp_path).rows["id"].to_pylist() == [1, 2]
+
+
+def test_other_files_in_the_folder_of_a_stream_do_not_pass_for_none(cluster, tmp_path):
+    write_stream(tmp_path / "stream")
+    folder_of(tmp_path, "stream/notes", {"a.csv": "n\n1\n"})
+    assert "names none of its files" in cluster.run("FROM 'stream/notes/'", cwd=tmp_path, code=1).stderr

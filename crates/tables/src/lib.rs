@@ -26,6 +26,7 @@ mod fetch;
 mod file;
 pub mod format_9;
 pub mod frames;
+mod links;
 mod listing;
 mod other_tables;
 mod output;

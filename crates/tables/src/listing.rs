@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures::future::{try_join, try_join_all};
+use futures::future::{try_join, try_join_all, try_join3};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
@@ -17,10 +17,10 @@ use url::Url;
 
 use crate::delta::LOG_FOLDER;
 use crate::output::export::UnfinishedFolders;
-use crate::stream_log::drop_uncommitted;
+use crate::stream_log::{self, drop_uncommitted};
 use crate::text_options::Compression;
 use crate::types::is_same_name;
-use crate::{Error, File, Format, Result, other_tables, partitions};
+use crate::{Error, File, Format, Result, links, other_tables, partitions};
 
 const LISTINGS_AT_ONCE: usize = 64;
 /// What a job or a stream leaves in its folder even if it has no rows.
@@ -57,7 +57,11 @@ impl Listed {
 pub(crate) fn expand(locations: &[String]) -> Result<Vec<Url>> {
     let (mut urls, mut bytes) = (Vec::new(), 0);
     for pattern in locations {
-        for location in expand_braces(pattern)? {
+        for mut location in expand_braces(pattern)? {
+            // A last slash asks for folders, and a URL does not keep it.
+            if location.strip_suffix('/').and_then(|it| it.rsplit('/').next()).is_some_and(|name| name.contains('*')) {
+                location.push('*');
+            }
             bytes += location.len() + size_of::<Url>();
             if bytes > MAX_LOCATIONS_BYTES {
                 return Err(Error::Script("a table has too many locations".into()));
@@ -127,7 +131,7 @@ fn each_once(mut files: Vec<Listed>) -> Result<Vec<Listed>> {
 }
 
 /// Resolves each folder only once, since that takes a system call for every name on its path.
-fn real_path(file: &Url, folders: &mut HashMap<PathBuf, PathBuf>) -> std::io::Result<PathBuf> {
+pub(crate) fn real_path(file: &Url, folders: &mut HashMap<PathBuf, PathBuf>) -> std::io::Result<PathBuf> {
     let path = file.to_file_path().unwrap_or_default();
     let Some((folder, name)) = path.parent().zip(path.file_name()).filter(|_| !path.is_symlink()) else {
         return path.canonicalize();
@@ -160,16 +164,22 @@ async fn list_one(
             _ => Ok((None, Vec::new())),
         }
     };
-    let (found, tables_above) = try_join(objects_at(&store, location, &folder), tables_above).await?;
-    let Some(found) = found else { return Ok(None) };
+    let (found, tables_above, stream) =
+        try_join3(objects_at(&store, location, &folder), tables_above, enclosing_stream(&folder_url, stores)).await?;
+    let Some(mut found) = found else { return Ok(None) };
     // A single file that is asked for by name means just its own rows.
     let is_named_file = found.iter().any(|file| file.location == whole && file.size > 0);
     let (enclosing, mut other_tables) = if is_named_file { Default::default() } else { tables_above };
     if let Some(table) = enclosing {
         return Err(in_delta_table(location, &table));
     }
-    if format == Format::Parquet && !is_named_file {
-        refuse_link_into_table(location, &folder_url, stores).await?;
+    // A part of a stream has the files that it would have in a listing of the whole.
+    let mut whole_stream = None;
+    if let Some(stream) = stream.filter(|_| !is_named_file) {
+        let (store, root) = stores.open_async(&stream, Access::Read).await?;
+        let all = objects_at(&store, &stream, &root).await?.unwrap_or_default();
+        found = all.iter().filter(|file| file.location.prefix_matches(&folder)).cloned().collect();
+        whole_stream = Some((store, root, all));
     }
     other_tables.extend(other_tables::among(&found).filter(|_| format == Format::Parquet));
     let table_of = |file: &ObjectMeta| {
@@ -230,7 +240,18 @@ async fn list_one(
         let remedy = "if it is meant to be empty, put an empty file named _SUCCESS in it";
         return Err(Error::about(location, format!("there are no files in this folder; {remedy}")));
     }
-    let notices = drop_uncommitted(&mut chosen, &found, &folder, &store, location).await?;
+    if !is_named_file && !location.has_host() {
+        let files = chosen.iter().map(|file| url_of(location, &file.location)).collect();
+        links::refuse_those_into_tables(location, &folder_url, files, format, stores).await?;
+    }
+    let notices = match &whole_stream {
+        Some((store, root, all)) => drop_uncommitted(&mut chosen, all, root, store, location).await?,
+        None => drop_uncommitted(&mut chosen, &found, &folder, &store, location).await?,
+    };
+    if whole_stream.is_some() && chosen.is_empty() && !notices.is_empty() {
+        let remedy = "if the stream is running, try again; if they are not its files, move them out of its folder";
+        return Err(Error::about(location, format!("the log of a stream above it names none of its files: {remedy}")));
+    }
     chosen.retain(|object| object.size > 0 || !is_compressed || is_compressed_data(&object.location));
     let listed = |ObjectMeta { location: path, size, e_tag, .. }: &ObjectMeta| {
         Listed::new(File::new(url_of(location, path), *size, e_tag.clone()), path, location_depth)
@@ -292,20 +313,8 @@ async fn is_marker(
     }
 }
 
-/// A link has other folders above it than its name shows.
-async fn refuse_link_into_table(location: &Url, folder: &Url, stores: &Stores) -> Result<()> {
-    let Some(spelled) = folder.to_file_path().ok().filter(|_| !folder.has_host()) else { return Ok(()) };
-    let real = tokio::fs::canonicalize(&spelled).await.ok().filter(|real| *real != spelled);
-    let Some(real) = real.and_then(|real| Url::from_file_path(real).ok()) else { return Ok(()) };
-    if let Some(table) = enclosing_table(&real, stores).await? {
-        return Err(in_delta_table(location, &table));
-    }
-    let (_, path) = stores.open(&real, Access::Internal)?;
-    other_tables::above(&real, stores).await?.iter().try_for_each(|table| table.check(location, &path))
-}
-
 /// The error for reading a Delta table as plain files. Its folder also holds the rows of replaced versions and of unfinished jobs.
-fn in_delta_table(location: &Url, table: &Url) -> Error {
+pub(crate) fn in_delta_table(location: &Url, table: &Url) -> Error {
     let table = show_location(table);
     let remedy = "read it whole, by that path or with STORED AS DELTA, and choose partitions with WHERE";
     Error::about(
@@ -317,6 +326,11 @@ fn in_delta_table(location: &Url, table: &Url) -> Error {
 /// The Delta table in a folder above this location, if there is one. A folder that may not be listed is taken for none.
 pub(crate) async fn enclosing_table(location: &Url, stores: &Stores) -> Result<Option<Url>> {
     enclosing_folder(location, LOG_FOLDER, |_| true, stores).await
+}
+
+/// The same for the folder of a stream.
+pub(crate) async fn enclosing_stream(location: &Url, stores: &Stores) -> Result<Option<Url>> {
+    enclosing_folder(location, stream_log::LOG_FOLDER, |_| true, stores).await
 }
 
 /// The nearest folder above this location whose `subfolder` has a file that `is_sign`.

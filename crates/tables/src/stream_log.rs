@@ -19,7 +19,7 @@ use url::Url;
 
 use crate::{Error, Result};
 
-const LOG_FOLDER: &str = "_spark_metadata";
+pub(crate) const LOG_FOLDER: &str = "_spark_metadata";
 /// A line of the log tells of one file.
 const MAX_LINE_BYTES: usize = 1 << 20;
 
