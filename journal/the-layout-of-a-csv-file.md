@@ -43,6 +43,24 @@ The rule on years had erred the other way too: one row with two amounts between 
 A first line of text is also doubted if one of its values comes again in its column, since a name seldom does.
 Trying relatives of these found `Leeds;1.500`, which was read as 1.5 although semicolons suggest decimal commas. It is refused unless some value in its column can only be a fraction.
 
+## No line is dropped on a guess
+
+Four guesses still dropped lines at 31fb1c37: [a first line with one declared name](bugs/one-name-made-a-row-a-header.md),
+[two kinds of title that may be rows of one column](bugs/rows-of-one-column-passed-for-a-title.md), and [a repeated header among text](bugs/a-row-like-the-header-was-dropped.md).
+Each is now an error that names its option. Finer signs, such as digits in the supposed header, were passed over: `pending` over `940011` would still have lost its line.
+A mark on every export, such as quotes round all names, was passed over too, since other writers quote a first row so.
+
+The cost was measured by reading 1,050 files by their paths, before and after: the [997 public ones](text-that-looks-like-values.md), and 53 that came with other packages.
+
+| Before | After | Files |
+|---|---|---|
+| Read | The same rows | 973 |
+| Read | Refused, or other rows | 0 |
+| Refused | Read, since their lines end in returns | 2 |
+| Refused | Refused | 75 |
+
+None of them had declared columns, so this says nothing of the first rule.
+
 ## What no rule can tell
 
 `Ann,Leeds` over `Bo,York` has the form of `name,city` over `Bo,York`, and a last line `Total,109` that of a row. Refusing those would refuse every sound file of that form.

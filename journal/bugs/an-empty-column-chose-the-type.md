@@ -9,8 +9,8 @@ found no row, and `'R-' || ref` gave `R-70012.0`. If the column was text or a ti
 their types are widened, or if the files cannot be merged, the first decides. Values of another type outside the sample fail the job.
 
 Where no statistics count a column's NULLs and the sampled files give it several types, inference reads its pages, up to the first value. It does not read
-a column that takes over 1 MiB in one row group, which is taken to have values. A million NULLs take a few KiB, and a million lists that are by turns NULL
-and empty about 260. **Still open:** a row group of some millions of those has a say. Without a limit, planning would download whole columns that have values.
+a column that takes 1 MiB more in one row group than its levels alone can, which is taken to have values. A million NULLs take a few KiB, and a million lists that are by turns NULL
+and empty about 260. A fixed limit of 1 MiB gave some millions of those a say. Without a limit, planning would download whole columns that have values.
 
 An inferred CSV or JSON column without values is still text, and a table of numbers refuses it. The error now advises a cast or a declaration first,
 since `overwrite_schema` would drop the other days.

@@ -113,7 +113,6 @@ def test_every_part_of_a_large_file_has_the_layout_of_its_start(rows, tmp_path, 
         "city;amount\nLeeds;9\nPorto;100\n",
         "city,amount\nLeeds,9\n  \nPorto,100\n",
         "Sales by city,,\n,,\n" + CLEAN,
-        "Sales by city\n\namount\n9\n100\n",
         "# Exported: 2027-01-08\n# By: the till\namount\n9\n100\n",
         "amount\n9\namount\n100\n",
     ],
@@ -215,6 +214,13 @@ TWO_READINGS = {
     "a short title over text": ("Staff\nname,city\nAnn,Leeds\n", "", {"'skip_rows' '1'": 1}),
     "a title like a header": ("Shop,North\n\ncity,n\nLeeds,9\n", "", {"'skip_rows' '2'": 1, "'skip_rows' '0'": 2}),
     "rows above the header": ("1,2\n3,4\na,b\n5,6\n", "a INT, b INT", {"'skip_rows' '2'": 1}),
+    "a row of text like its header": ("a,b\nx,y\na,b\n", "", {REPEATS: 1, NO_REPEATS: 2}),
+    "a title over one column": ("Sales by city\n\namount\n9\n100\n", "", {"'skip_rows' '2'": 2, "'skip_rows' '0'": 4}),
+    "one column with bars": (
+        "packing\nloose\nbox|pallet\nbox|12\nbag|3\n",
+        "",
+        {"'skip_rows' '2'": 2, "'skip_rows' '0'": 4},
+    ),
     "a word like its header": ("word\napple\nword\n", "", {REPEATS: 1, NO_REPEATS: 2}),
     "a header in another order": ("from,to\nx,y\nto,from\n", "", {NO_REPEATS: 2}),
     "padded titles again": ("In May,\na,n\nx,1\nIn June,\na,n\ny,2\n", "", {REPEATS: 3}),
@@ -273,7 +279,7 @@ def test_a_delimiter_that_the_script_gives_is_not_doubted(rows, tmp_path):
 def test_a_gap_or_a_known_header_shows_the_title_of_a_table_of_text(rows, tmp_path, title, columns):
     write(tmp_path / "t/a.csv", title + "name,city\nAnn,Leeds\n")
     write(tmp_path / "t/b.csv", "Staff\nname;city\nBo;York\nname;city\n")
-    assert rows(columns) == [("Ann", "Leeds"), ("Bo", "York")]
+    assert rows(columns, REPEATS) == [("Ann", "Leeds"), ("Bo", "York")]
 
 
 @pytest.mark.parametrize("columns", COLUMNS.values(), ids=COLUMNS)

@@ -129,7 +129,7 @@ def test_a_declared_timestamp_reaches_the_year_9999(cluster, tmp_path):
 
 def test_lines_that_end_in_carriage_returns_do_not_pass_for_a_header(cluster, tmp_path):
     (tmp_path / "t.csv").write_bytes(b"a,b\r1,2\r3,4\r")
-    assert "carriage return" in cluster.run(f"SELECT * FROM '{tmp_path}/t.csv'", code=1).stderr
+    assert cluster.query(f"FROM '{tmp_path}/t.csv' ORDER BY a").rows.to_pydict() == {"a": [1, 3], "b": [2, 4]}
 
 
 def test_a_list_is_printed_as_csv(cluster):

@@ -6,7 +6,9 @@ use anyhow::Result;
 use arrow::array::RecordBatch;
 use arrow::datatypes::SchemaRef;
 use arrow::util::pretty::pretty_format_batches_with_options;
-use reweave_tables::printing::{AS_TEXT, check_can_be_written, check_zones, csv_header, csv_lines, json_lines};
+use reweave_tables::printing::{
+    AS_TEXT, check_can_be_written, check_zones, json_lines, plain_csv_header, plain_csv_lines,
+};
 
 /// A table's columns are sized from its rows, so a long result is printed as several tables.
 const ROWS_PER_TABLE: usize = 10_000;
@@ -32,7 +34,7 @@ impl Format {
     /// Does all that needs no other batch, so that many threads can share the work.
     pub fn render(self, batch: RecordBatch) -> Result<Rendered> {
         Ok(match self {
-            Self::Csv => Rendered::Text(csv_lines(&batch)?),
+            Self::Csv => Rendered::Text(plain_csv_lines(&batch)?),
             Self::Json => Rendered::Text(json_lines(&batch)?),
             Self::Table | Self::Arrow => check_zones(&batch).map(|()| Rendered::Batch(batch))?,
         })
@@ -50,7 +52,7 @@ impl Printer {
             // An empty batch brings out the header, even if no rows follow.
             Format::Table => Self::Table { waiting: vec![RecordBatch::new_empty(schema)], rows: 0 },
             Format::Csv => {
-                std::io::stdout().write_all(&csv_header(&schema))?;
+                std::io::stdout().write_all(&plain_csv_header(&schema))?;
                 Self::Text
             }
             Format::Json => Self::Text,

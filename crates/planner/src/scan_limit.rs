@@ -15,6 +15,7 @@ use itertools::Itertools;
 use reweave_functions::numbers::CANONICAL_FLOAT;
 use reweave_operators::{Operator, Sink};
 use reweave_sql::{predicate_of, scanned_table, scans_text};
+use reweave_tables::Format;
 
 use crate::Planner;
 use crate::fragment::{Fragment, TaskGroup, unshrunk};
@@ -41,10 +42,18 @@ impl Planner<'_> {
         // task.
         let is_filtered = !matches!(leaf.operator, Operator::Scan { predicate: None, .. });
         let mut count = if is_filtered { self.settings.slots.max(1) as usize } else { 1 };
+        let mut tasks = tasks.iter().collect_vec();
+        // Only the pieces before it can tell that a piece of CSV starts inside a quoted value, so it is not tried without them.
+        if matches!(&leaf.operator, Operator::Scan { layout, .. } if layout.format == Format::Csv) {
+            tasks.sort_by_key(|task| task.files.iter().map(|part| part.range_of(part.file.size).start).max());
+        }
         while count * TRIAL_ONE_IN <= tasks.len() {
             let limited = extend(node.clone(), Operator::Limit { skip: 0, fetch: Some(wanted) }, &[]);
             let bytes = rows.bytes / tasks.len() as u64 * count as u64;
-            let trial = Fragment::new(vec![TaskGroup::new(limited, tasks[..count].to_vec(), unshrunk)], bytes);
+            let trial = Fragment::new(
+                vec![TaskGroup::new(limited, tasks[..count].iter().copied().cloned().collect(), unshrunk)],
+                bytes,
+            );
             let (first, found) = self.materialize(trial.step("scan the first files")).await?;
             if found >= wanted && self.has_rows(&first, wanted).await? {
                 return Ok(first);

@@ -102,7 +102,7 @@ impl FilePart {
     }
 
     /// Where this piece starts and ends, if the whole is `length` long.
-    pub(crate) fn range_of(&self, length: u64) -> std::ops::Range<u64> {
+    pub fn range_of(&self, length: u64) -> std::ops::Range<u64> {
         let at = |piece: u64| (u128::from(length) * u128::from(piece) / u128::from(self.pieces)) as u64;
         at(self.piece)..at(self.piece + 1)
     }

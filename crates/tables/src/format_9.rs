@@ -72,7 +72,7 @@ impl From<Table> for crate::Table {
     fn from(old: Table) -> Self {
         let Table { location, format, not_null, partition_columns, repeated_columns, column_mapping, .. } = old;
         let (schema, options) = (old.stored_schema, old.options.upgrade(format));
-        let layout = crate::Layout {
+        let mut layout = crate::Layout {
             location,
             format,
             schema,
@@ -82,6 +82,12 @@ impl From<Table> for crate::Table {
             options,
             column_mapping,
         };
+        let stored: Vec<_> = layout.stored_columns().map(|column| layout.schema.field(column).clone()).collect();
+        // That release pinned any first line, and left the check to its tasks. Ours check only a line that is not pinned.
+        let header = std::mem::take(&mut layout.options.header);
+        if crate::text::is_header(&header, &layout.options, &stored) {
+            layout.options.header = header;
+        }
         let Table {
             schema,
             column_weights,
@@ -146,6 +152,41 @@ impl File {
             is_splittable,
             deletion_vector,
             is_truncated: false,
+        }
+    }
+}
+
+#[tokio::test]
+async fn test_a_job_that_was_queued_before_the_upgrade_drops_no_row() {
+    use arrow::datatypes::{DataType, Field, Schema};
+    use futures::TryStreamExt;
+
+    let stores = reweave_storage::Stores::new(&Default::default()).unwrap();
+    let schema = SchemaRef::new(Schema::new(["id", "n"].map(|name| Field::new(name, DataType::Int32, true)).to_vec()));
+    for (first_line, rows) in [("id,n", Some(1)), ("key,count", Some(1)), ("1,5", None)] {
+        let (file, text) = (tempfile::NamedTempFile::new().unwrap(), format!("{first_line}\n2,7\n"));
+        std::fs::write(&file, &text).unwrap();
+        let old = serde_json::json!({
+            "schema": schema, "stored_schema": schema, "location": "t", "format": Format::Csv,
+            "not_null": [], "partition_columns": [], "repeated_columns": [], "column_weights": [1, 1], "row_group_bytes": 0,
+            "value_ranges": {}, "bounds": {}, "skipped_files": 0, "notices": [],
+            "options": {
+                "header": first_line.split(',').collect::<Vec<_>>(), "has_header": true, "is_header_certain": false,
+                "is_inferred": false, "duration_units": {}, "delimiter": b',', "quote": b'"', "inference_records": 1,
+                "newlines_in_values": false, "forbids_newlines": false, "truncated_rows": false,
+            },
+            "files": [{
+                "url": Url::from_file_path(file.path()).unwrap(), "size": text.len(),
+                "partition_values": [], "scan_bytes": 1, "is_splittable": true,
+            }],
+        });
+        let table = crate::Table::from(serde_json::from_value::<Table>(old).unwrap());
+        let (scan, parts) =
+            (crate::tests::How::default().scan_of(&table), vec![crate::FilePart::whole(&table.files[0])]);
+        let batches = crate::read(scan, parts, stores.clone(), Default::default()).try_collect::<Vec<_>>().await;
+        match rows {
+            Some(rows) => assert_eq!(batches.unwrap()[0].num_rows(), rows),
+            None => assert!(batches.unwrap_err().to_string().contains("looks like a row")),
         }
     }
 }

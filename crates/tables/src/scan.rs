@@ -39,6 +39,9 @@ pub struct Layout {
 }
 
 impl Layout {
+    /// It stands for the unit of a duration that need not be checked.
+    pub(crate) const ANY_UNIT: &str = "any";
+
     /// A schema in which every column may be NULL, and the columns that are declared otherwise. The readers check those.
     /// The optimizer is not told of them, since it would answer `IS NULL` without reading the files.
     pub(crate) fn schema_of(fields: Vec<Field>) -> (SchemaRef, Vec<usize>) {
@@ -62,7 +65,9 @@ impl Layout {
             let leaves = leaves.collect_vec();
             // A declared type may be flatter or deeper than the stored one.
             let is_seen = |path: &String| leaves.iter().any(|leaf| is_within(path, leaf) || is_within(leaf, path));
-            layout.options.duration_units.retain(|path, _| is_column(path) || is_seen(path));
+            let unseen =
+                layout.options.duration_units.iter_mut().filter(|(path, _)| !is_column(path) && !is_seen(path));
+            unseen.for_each(|(_, unit)| *unit = Self::ANY_UNIT.into());
         }
         Ok(layout)
     }

@@ -28,6 +28,7 @@ pub(crate) struct TextOptions {
     #[serde(default)]
     pub duration_units: BTreeMap<String, String>,
     /// The columns of which the sampled Parquet files have no value, or none of some part. Those have the type `Null` here.
+    /// In text, the parts whose sample leaves open what a zone or a point would mean, each named by its path.
     #[serde(default)]
     pub untyped: Vec<Field>,
     pub quote: u8,
@@ -93,6 +94,10 @@ impl TextOptions {
         Ok(options)
     }
 
+    fn add_nulls(&mut self, pattern: String) {
+        self.null_regex = Some(self.null_regex.take().map(|earlier| format!("{earlier}|{pattern}")).unwrap_or(pattern));
+    }
+
     fn set(&mut self, format: Format, name: &str, value: &str) -> Result<(), &'static str> {
         use Format::*;
         let flag = || value.to_ascii_lowercase().parse::<bool>().map_err(|_| "must be true or false");
@@ -118,12 +123,12 @@ impl TextOptions {
             (Csv, "comment") => self.comment = Some(character()?),
             (Csv, "newlines_in_values") => (self.newlines_in_values, self.forbids_newlines) = (flag()?, !flag()?),
             (Csv, "truncated_rows") => self.truncated_rows = flag()?,
-            (Csv, "null_value") => self.null_regex = Some(format!("^{}$", regex::escape(value))),
+            (Csv, "null_value") => self.add_nulls(format!("^{}$", regex::escape(value))),
             (Csv, "null_regex") => {
                 // `NA|NULL` is not meant for CANADA.
                 let whole = format!("^(?:{value})$");
                 regex::Regex::new(&whole).map_err(|_| "must be a regular expression")?;
-                self.null_regex = Some(whole);
+                self.add_nulls(whole);
             }
             (Csv, "decimal_separator") => {
                 let mark =

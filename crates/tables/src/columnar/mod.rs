@@ -94,18 +94,33 @@ pub(crate) fn read(
 /// A duration is read as a count of its unit, so all files must have the same one.
 fn check_duration_units(scan: &Scan, footer: &Footer) -> Result<(), String> {
     let (layout, sampled) = (&scan.layout, &scan.layout.options.duration_units);
-    if sampled.is_empty() {
-        return Ok(());
-    }
     for (name, (path, unit)) in footer.duration_units().into_iter().flatten() {
-        if let Some(other) = sampled.get(&path).filter(|other| **other != unit)
-            && find(layout.schema.fields(), &name).is_some_and(|column| scan.projection.contains(&column))
-        {
-            let remedy = "read each kind as a table of its own, and scale them in a UNION ALL";
-            return Err(format!("column {path} counts {unit}s here, but {other}s in other files: {remedy}"));
-        }
+        let column = find(layout.schema.fields(), &name).filter(|column| scan.projection.contains(column));
+        let Some(column) = column.map(|column| layout.schema.field(column)) else { continue };
+        let others = match sampled.get(&path) {
+            Some(other) if *other != unit && other != crate::Layout::ANY_UNIT => format!("{other}s in other files"),
+            // No task knows what the others find.
+            None if layout.format != Format::Delta && has_part(column.data_type(), &path[name.len()..]) => {
+                "the sampled files have no unit to compare that with".into()
+            }
+            _ => continue,
+        };
+        let remedy = "read each kind as a table of its own, and scale them in a UNION ALL";
+        return Err(format!("column {path} counts {unit}s here, but {others}: {remedy}"));
     }
     Ok(())
+}
+
+/// Whether a type has the fields of a path such as `.last.took`.
+fn has_part(data_type: &DataType, path: &str) -> bool {
+    match data_type {
+        DataType::Struct(fields) => fields.iter().any(|field| {
+            let rest = path.strip_prefix(&format!(".{}", field.name().to_lowercase()));
+            rest.is_some_and(|rest| has_part(field.data_type(), rest))
+        }),
+        DataType::List(item) => has_part(item.data_type(), path),
+        other => path.is_empty() || other.is_nested(),
+    }
 }
 
 /// A declared column that the file lacks is NULL, unless the file seems to have it under another spelling.

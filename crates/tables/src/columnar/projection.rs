@@ -3,16 +3,17 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{ArrayData, ArrayRef, FixedSizeBinaryArray, RecordBatch};
+use arrow::datatypes::{DataType, FieldRef};
 
-use super::footer::Footer;
+use super::footer::{Footer, with_leaf_types};
 use super::row_group::RowGroup;
 use super::{explain, null_bytes};
 use crate::column_mapping::with_names_of;
 use crate::encoded::is_encoded;
 use crate::partitions::stand_in;
 use crate::scan::Decoded;
-use crate::types::{adapt, belies_guess, find_stored, has_infinite_time, plain};
+use crate::types::{UUID, adapt, belies_guess, find_stored, has_infinite_time, plain};
 use crate::{Error, File, Result, Scan};
 
 pub(super) struct Projection {
@@ -71,6 +72,13 @@ impl Projection {
                     return Err(Error::about(&self.file.url, format!("column {name} {problem}: declare the columns")));
                 }
                 Some(at) if is_encoded(batch.column(at), field.data_type()) => batch.column(at).clone(),
+                Some(at)
+                    if self.makes_uuid_of_text(batch.column(at), self.roots[at], &layout.schema.fields()[column]) =>
+                {
+                    let problem =
+                        "has 16 fixed bytes, which may be text or a UUID: declare it BYTEA, and cast or encode that";
+                    return Err(Error::about(&self.file.url, format!("column {} {problem}", field.name())));
+                }
                 Some(at) if has_infinite_time(batch.column(at)) => {
                     let problem = "holds infinity, which Reweave's dates and times lack: write NULL or a far date";
                     return Err(Error::about(&self.file.url, format!("column {} {problem}", field.name())));
@@ -87,5 +95,25 @@ impl Projection {
             });
         }
         Ok(Decoded { rows: batch.num_rows(), columns })
+    }
+
+    /// Not every writer marks its UUIDs, so any 16 bytes are read as one. But no standard UUID is all ASCII.
+    fn makes_uuid_of_text(&self, values: &ArrayRef, root: usize, wanted: &FieldRef) -> bool {
+        has_leaf(&self.footer.fields[root], &[UUID])
+            && !has_leaf(wanted, &[UUID, DataType::Binary])
+            && has_fixed_text(&values.to_data())
+            && has_leaf(&self.footer.inferred_fields()[root], &[UUID])
+    }
+}
+
+fn has_leaf(field: &FieldRef, types: &[DataType]) -> bool {
+    with_leaf_types(field, &mut |leaf| types.contains(leaf).then_some(DataType::Null)) != *field
+}
+
+fn has_fixed_text(values: &ArrayData) -> bool {
+    let is_text = |bytes: &[u8]| bytes[0] != 0 && bytes.iter().all(|byte| matches!(byte, 0 | b' '..=b'~'));
+    match *values.data_type() == UUID {
+        true => FixedSizeBinaryArray::from(values.clone()).iter().flatten().any(is_text),
+        false => values.child_data().iter().any(has_fixed_text),
     }
 }

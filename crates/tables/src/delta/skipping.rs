@@ -8,7 +8,8 @@ use std::io::Cursor;
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray, UInt64Array};
-use arrow::compute::cast;
+use arrow::compute::kernels::cmp::gt;
+use arrow::compute::{cast, nullif};
 use arrow::datatypes::{DataType, Field, Int64Type, Schema, TimestampMicrosecondType, UInt64Type};
 use arrow::json::ReaderBuilder;
 use itertools::Itertools;
@@ -57,7 +58,16 @@ impl FileStatistics {
         use DataType::*;
         let is_exact = |it: &DataType| it.is_integer() || matches!(it, Utf8 | Date32 | Timestamp(..));
         let field = self.columns.get(column).filter(|field| is_exact(field.data_type()))?;
-        self.parse_within(group, field.clone()).filter(|bounds| !has_infinite_time(bounds))
+        let bounds = self.parse_within(group, field.clone()).filter(|bounds| !has_infinite_time(bounds))?;
+        if !field.data_type().is_integer() {
+            return Some(bounds);
+        }
+        // In a table that `deltalake` has converted, the bound of a large unsigned number has wrapped round.
+        let is_reversed = match group {
+            "minValues" => gt(&bounds, &self.parse_within("maxValues", field.clone())?),
+            _ => gt(&self.parse_within("minValues", field.clone())?, &bounds),
+        };
+        nullif(&bounds, &is_reversed.ok()?).ok()
     }
 
     pub fn min(&self, column: &str) -> Option<ArrayRef> {

@@ -131,7 +131,11 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
     let (format, found) = (listing.definition.format, &listing.found);
     let (mut fields, mut partition_names) = (listing.fields.clone(), listing.partition_names.clone());
     let is_stored = |field: &Field| !partition_names.contains(field.name());
-    let stored: Vec<Field> = fields.iter().filter(|field| is_stored(field)).cloned().collect();
+    // Columns that are declared only for `PARTITIONED BY` leave the others to be inferred. Without it they are all that is
+    // wanted, and the files are sampled only for their sizes.
+    let has_only_folders =
+        !fields.is_empty() && !fields.iter().any(is_stored) && listing.definition.partition_columns.is_empty();
+    let stored: Vec<Field> = fields.iter().filter(|field| has_only_folders || is_stored(field)).cloned().collect();
     options.is_inferred = stored.is_empty();
 
     let mut files: Vec<File> = found.iter().map(|found| found.file.clone()).collect();
@@ -162,6 +166,9 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
             (repeated_names, partition_names) =
                 partition_names.into_iter().partition(|name| find(&inferred.fields, name).is_some());
         }
+    } else if has_only_folders {
+        inferred.absent.clear();
+        inferred.value_ranges.clear();
     } else if format != Format::Csv || options.truncated_rows {
         // A location such as `day=2027-01-{04,05}/` gives a declared column its value where the files have none.
         let in_location = found.iter().flat_map(|file| &file.labels).map(|(name, _)| name).unique();

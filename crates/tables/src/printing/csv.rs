@@ -14,8 +14,17 @@ use super::{AS_TEXT, per_second};
 /// Appends the value of a row that is not NULL.
 type Column<'a> = Box<dyn FnMut(usize, &mut Vec<u8>) -> Result<()> + 'a>;
 
-pub fn lines(batch: &RecordBatch) -> Result<Vec<u8>> {
-    let mut columns = batch.columns().iter().map(column).collect::<Result<Vec<_>>>()?;
+/// Which texts get quotes.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Quoting {
+    /// Those that RFC 4180 says.
+    Needed,
+    /// Also those that could suggest another layout to a reader: other delimiters, a space after a comma, a comment or a mark.
+    Cautious,
+}
+
+pub fn lines(batch: &RecordBatch, quoting: Quoting) -> Result<Vec<u8>> {
+    let mut columns = batch.columns().iter().map(|values| column(values, quoting)).collect::<Result<Vec<_>>>()?;
     let nulls: Vec<_> = batch.columns().iter().map(|column| column.logical_nulls()).collect();
     let mut lines = Vec::with_capacity(batch.num_rows() * columns.len() * 12);
     for row in 0..batch.num_rows() {
@@ -30,15 +39,22 @@ pub fn lines(batch: &RecordBatch) -> Result<Vec<u8>> {
     Ok(lines)
 }
 
-pub fn write_text(text: &str, line: &mut Vec<u8>) {
+fn may_mislead(text: &str) -> bool {
+    text.bytes().fold(false, |found, byte| found | matches!(byte, b';' | b'|' | b'\t'))
+        || text.starts_with([' ', '\u{feff}'])
+        || text.starts_with("# ")
+}
+
+pub fn write_text(text: &str, quoting: Quoting, line: &mut Vec<u8>) {
+    let is_doubtful = text.is_empty() || quoting == Quoting::Cautious && may_mislead(text);
     // Without an early end, many bytes are tested at once.
-    match text.bytes().fold(text.is_empty(), |found, byte| found | matches!(byte, b',' | b'"' | b'\n' | b'\r')) {
+    match text.bytes().fold(is_doubtful, |found, byte| found | matches!(byte, b',' | b'"' | b'\n' | b'\r')) {
         true => line.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes()),
         false => line.extend_from_slice(text.as_bytes()),
     }
 }
 
-fn column(values: &ArrayRef) -> Result<Column<'_>> {
+fn column(values: &ArrayRef, quoting: Quoting) -> Result<Column<'_>> {
     let data_type = values.data_type();
     // Without quotes, the list of `a, b` would be that of `a` and `b`.
     let formatter = ArrayFormatter::try_new(values, &AS_TEXT.with_quoted_strings(data_type.is_nested()))?;
@@ -48,15 +64,15 @@ fn column(values: &ArrayRef) -> Result<Column<'_>> {
         formatter.value(row).write(&mut text)?;
         match is_number {
             true => line.extend_from_slice(text.as_bytes()),
-            false => write_text(&text, line),
+            false => write_text(&text, quoting, line),
         }
         Ok(())
     };
     Ok(match data_type {
         DataType::Utf8 => {
             let texts = values.as_string::<i32>();
-            Box::new(|row, line| {
-                write_text(texts.value(row), line);
+            Box::new(move |row, line| {
+                write_text(texts.value(row), quoting, line);
                 Ok(())
             })
         }
@@ -117,7 +133,8 @@ fn dates_and_times_are_written_as_arrow_writes_them() {
         [Second, Millisecond, Microsecond, Nanosecond].into_iter().flat_map(times).chain([DataType::Date32])
     {
         let values = arrow::compute::cast(&numbers, &data_type).unwrap();
-        let (mut write, arrows) = (column(&values).unwrap(), ArrayFormatter::try_new(&values, &AS_TEXT).unwrap());
+        let (mut write, arrows) =
+            (column(&values, Quoting::Needed).unwrap(), ArrayFormatter::try_new(&values, &AS_TEXT).unwrap());
         for row in (0..values.len()).filter(|&row| values.is_valid(row)) {
             let mut line = Vec::new();
             let written = write(row, &mut line).ok().map(|()| String::from_utf8(line).unwrap());

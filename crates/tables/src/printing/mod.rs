@@ -12,18 +12,32 @@ use arrow::error::ArrowError;
 use arrow::temporal_conversions::as_datetime_with_timezone;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 
-pub fn csv_header(schema: &Schema) -> Vec<u8> {
+use self::csv::Quoting;
+
+pub fn plain_csv_header(schema: &Schema) -> Vec<u8> {
+    header(schema, Quoting::Needed)
+}
+
+pub(crate) fn csv_header(schema: &Schema) -> Vec<u8> {
+    header(schema, Quoting::Cautious)
+}
+
+fn header(schema: &Schema, quoting: Quoting) -> Vec<u8> {
     let mut header = Vec::new();
     for field in schema.fields() {
         header.extend((!header.is_empty()).then_some(b','));
-        csv::write_text(field.name(), &mut header);
+        csv::write_text(field.name(), quoting, &mut header);
     }
     header.push(b'\n');
     header
 }
 
-pub fn csv_lines(batch: &RecordBatch) -> Result<Vec<u8>> {
-    check_zones(batch).and_then(|()| csv::lines(batch))
+pub fn plain_csv_lines(batch: &RecordBatch) -> Result<Vec<u8>> {
+    check_zones(batch).and_then(|()| csv::lines(batch, Quoting::Needed))
+}
+
+pub(crate) fn csv_lines(batch: &RecordBatch) -> Result<Vec<u8>> {
+    check_zones(batch).and_then(|()| csv::lines(batch, Quoting::Cautious))
 }
 
 pub fn json_lines(batch: &RecordBatch) -> Result<Vec<u8>> {

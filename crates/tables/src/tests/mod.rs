@@ -29,7 +29,7 @@ struct Place {
 
 /// How to read a table. By default: every column, in one task, stopping at a malformed line.
 #[derive(Clone, Default)]
-struct How {
+pub(crate) struct How {
     task_bytes: Option<u64>,
     memory: Option<usize>,
     ahead_bytes: Option<u32>,
@@ -41,7 +41,7 @@ struct How {
 }
 
 impl How {
-    fn scan_of(&self, table: &Table) -> Scan {
+    pub fn scan_of(&self, table: &Table) -> Scan {
         Scan {
             layout: table.layout.clone(),
             projection: self.projection.clone().unwrap_or_else(|| (0..table.schema.fields().len()).collect()),

@@ -3,6 +3,7 @@
 //! Every value takes one 64-bit word: the value itself, or where its bytes or its items end. So taking back the
 //! values of a line that turns out to be malformed is a truncation, whatever their types.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use arrow::array::timezone::Tz;
@@ -65,6 +66,10 @@ pub(super) struct Column {
     pub is_guessed_non_text: bool,
     /// Its times lack a zone only because those of a sample did. So it takes none that would have given it one.
     pub is_guessed_zoneless: bool,
+    /// Its sampled times were not even marked as UTC. A query may take them for local ones, so it takes none that is marked.
+    pub is_guessed_local: bool,
+    /// No sampled number shows what a point means among semicolons.
+    pub is_guessed_without_points: bool,
     /// Whether the file's folder has a value for a row that lacks it.
     pub has_stand_in: bool,
     pub words: Vec<i64>,
@@ -126,6 +131,8 @@ impl Column {
             is_inferred,
             is_guessed_non_text: is_inferred && (field.data_type().is_numeric() || kind == Kind::Boolean),
             is_guessed_zoneless: false,
+            is_guessed_local: false,
+            is_guessed_without_points: false,
             has_stand_in: false,
             words: Vec::new(),
             bytes: Vec::new(),
@@ -141,6 +148,29 @@ impl Column {
         self.children.iter_mut().for_each(|child| child.read_as(spelling));
         let is_time = matches!(self.kind, Kind::Date { .. } | Kind::Timestamp { .. });
         self.spelling = (is_time || self.field.data_type().is_numeric()).then(|| spelling.clone().into());
+    }
+
+    /// Holds the parts that are [`untyped`](super::TextOptions::untyped) to what their sample had.
+    pub fn hold_to_sample(&mut self, path: &str, untyped: &HashSet<&str>) {
+        let is_untyped = untyped.contains(path);
+        self.is_guessed_local = is_untyped && matches!(self.kind, Kind::Timestamp { .. });
+        self.is_guessed_without_points = is_untyped && self.field.data_type().is_numeric();
+        for child in &mut self.children {
+            match self.kind {
+                Kind::Struct => child.hold_to_sample(&format!("{path}.{}", child.field.name()), untyped),
+                _ => child.hold_to_sample(path, untyped),
+            }
+        }
+    }
+
+    /// Whether this time has a zone that those of the sample lacked.
+    fn has_new_zone(&self, time: &str) -> bool {
+        (self.is_guessed_local || self.is_guessed_zoneless)
+            && match clock_and_zone(time).1 {
+                "" => false,
+                "UTC" => self.is_guessed_local,
+                _ => true,
+            }
     }
 
     /// How many values it holds, with those of its children.
@@ -244,7 +274,7 @@ impl Column {
             Kind::Time(unit) => {
                 in_unit(0, time_of_day(trimmed).or_else(|| time_of_day(&plain_clock(trimmed)?))?, unit)?
             }
-            Kind::Timestamp { .. } if self.is_guessed_zoneless && !matches!(clock_and_zone(trimmed).1, "" | "UTC") => {
+            Kind::Timestamp { .. } if self.has_new_zone(trimmed) => {
                 return None;
             }
             Kind::Timestamp { unit, .. } => {
@@ -274,6 +304,10 @@ impl Column {
     pub fn complain(&self, found: &str) -> String {
         let (name, data_type) = (self.field.name(), self.field.data_type());
         let shown = &found[..found.floor_char_boundary(40)];
+        let time = found.trim_matches('"');
+        if self.has_new_zone(time) && timestamp(&Utc, time).is_some() {
+            return format!("{name} should be a time without a zone, as in the sample, but is {shown}");
+        }
         format!("{name} should be {data_type}, but is {shown}{}", if shown.len() < found.len() { "..." } else { "" })
     }
 

@@ -177,7 +177,8 @@ impl LineGroup {
             }),
             Kind::Float => self.read_each(field, |window, _, _| Some((0, quick::number_length(window)?))),
             Kind::Timestamp { unit, is_utc } => self.read_each(field, |window, _, dates| {
-                let (seconds, nanoseconds, length) = quick::timestamp(window, is_utc, |text| dates.days(text))?;
+                let (seconds, nanoseconds, length) =
+                    quick::timestamp(window, is_utc, column.is_guessed_local, |text| dates.days(text))?;
                 Some((in_unit(seconds, nanoseconds, unit)?, length))
             }),
             Kind::Boolean => self.read_each(field, |window, _, _| quick::boolean(window)),

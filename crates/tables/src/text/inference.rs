@@ -8,12 +8,13 @@ use arrow::datatypes::{DataType, Field};
 use futures::future::join_all;
 use itertools::{Itertools, izip};
 use memchr::memchr_iter;
-use reweave_functions::lookalikes::is_whole_number;
+use reweave_functions::lookalikes::{Kind, Lookalike};
 use reweave_storage::{Stores, show_location};
 
 use super::column::Column;
 use super::csv::{Csv, CsvLayout, length_of_start};
 use super::lines::{Lines, compression_if_empty, expected_compression};
+use super::points::Points;
 use super::{NO_BYTES, Rows, TextOptions, error_in_line, guess};
 use crate::fetch::Source;
 use crate::sample::{Inferred, sample, too_many_columns};
@@ -140,12 +141,13 @@ pub(crate) async fn infer(
             show_location(&first.url)
         )
     }));
-    let mut lookalikes = Vec::new();
+    let (mut lookalikes, mut untyped) = (Vec::new(), Vec::new());
     if fields.is_empty() {
         let sample = Sample { heads: &heads, csv_names };
         fields = guess::columns(format, &sample, options, &mut lookalikes)
             .ok_or_else(|| Error::about(&files[0].url, too_many_columns()))?;
-        sample.check_points(&fields, options)?;
+        untyped = sample.check_points(&fields, options)?;
+        untyped.extend(fields.iter().flat_map(|it| local_times(vec![it.name().clone()], it.data_type(), &lookalikes)));
     }
 
     let (stored, text) = heads.iter().filter_map(|head| head.expansion).fold((0, 0), |a, b| (a.0 + b.0, a.1 + b.1));
@@ -162,11 +164,26 @@ pub(crate) async fn infer(
         row_group_bytes: 0,
         value_ranges: Default::default(),
         duration_units: Default::default(),
-        untyped: Vec::new(),
+        untyped,
         absent: Vec::new(),
         notices,
         lookalikes,
     })
+}
+
+/// The parts of a column whose sampled times all lack a zone, named by their paths.
+fn local_times(path: Vec<String>, data_type: &DataType, lookalikes: &[Lookalike]) -> Vec<Field> {
+    match data_type {
+        DataType::Timestamp(_, None) if !lookalikes.iter().any(|it| it.kind == Kind::InUtc && it.path == path) => {
+            vec![Field::new(path.join("."), data_type.clone(), true)]
+        }
+        DataType::List(item) => local_times(path, item.data_type(), lookalikes),
+        DataType::Struct(fields) => {
+            let path_of = |field: &Field| path.iter().chain([field.name()]).cloned().collect();
+            fields.iter().flat_map(|it| local_times(path_of(it), it.data_type(), lookalikes)).collect()
+        }
+        _ => Vec::new(),
+    }
 }
 
 fn weights(format: Format, options: &TextOptions, fields: &[Field], heads: &[Head]) -> Result<Vec<f64>> {
@@ -262,7 +279,11 @@ fn each_csv_record(
 /// Whether some value spans lines, and the text is flawless if that is allowed.
 fn has_values_that_span_lines(head: &Head, options: &TextOptions, declared: &[Field]) -> bool {
     let options = &TextOptions { newlines_in_values: true, ..options.clone() };
-    let layout = head.text.contains(&options.quote).then(|| CsvLayout::decide(&head.text, options, declared));
+    // A doubt about the header is no flaw of the values. If it counted as one, the error would blame a quote.
+    let as_rows =
+        |_| CsvLayout::decide(&head.text, &TextOptions { has_header: Some(false), ..options.clone() }, declared);
+    let layout =
+        head.text.contains(&options.quote).then(|| CsvLayout::decide(&head.text, options, declared).or_else(as_rows));
     let Some(Ok(layout)) = layout else { return false };
     let (mut width, mut is_flawless) = (None, true);
     let mut spans_lines = layout.header.iter().any(|name| name.contains('\n'));
@@ -287,28 +308,22 @@ impl Sample<'_> {
         self.heads.iter().flat_map(|head| head.text.split(|&byte| byte == b'\n').take(options.inference_records))
     }
 
-    /// Spreadsheets write semicolons where the comma is the decimal mark, and there `1.500` is fifteen hundred.
-    fn check_points(&self, fields: &[Field], options: &TextOptions) -> Result<()> {
-        let has_semicolons = |head: &&Head| head.csv_layout.as_ref().is_some_and(|it| it.delimiter == b';');
+    /// Refuses [`Points`] that may mark thousands, and returns the columns of numbers in which a later one would.
+    fn check_points(&self, fields: &[Field], options: &TextOptions) -> Result<Vec<Field>> {
         let is_settled =
             options.spelling.as_ref().is_some_and(|it| it.decimal_separator.or(it.thousands_separator).is_some());
-        let (mut examples, mut has_fraction) = (vec![None; fields.len()], vec![false; fields.len()]);
-        for head in self.heads.iter().filter(has_semicolons).filter(|_| !is_settled) {
-            let one_file = Sample { heads: std::slice::from_ref(head), csv_names: self.csv_names.clone() };
-            one_file.each_csv_value(options, |column, value| {
-                let digits = value.trim_ascii().trim_start_matches('-');
-                if *fields[column].data_type() == DataType::Float64 && digits.contains('.') {
-                    has_fraction[column] |= !is_whole_number(digits, |it| it == '.');
-                    examples[column].get_or_insert_with(|| (&head.file.url, value.to_owned()));
-                }
-            });
+        if is_settled || self.csv_names.is_empty() {
+            return Ok(Vec::new());
         }
-        let mut doubtful = izip!(fields, examples, has_fraction).filter(|(_, _, has_fraction)| !has_fraction);
-        let Some((field, (url, value))) = doubtful.find_map(|(field, example, _)| Some((field, example?))) else {
-            return Ok(());
-        };
-        let remedy = "set 'thousands_separator' '.' and 'decimal_separator' ',' if so, or else 'decimal_separator' '.'";
-        Err(Error::about(url, format!("the point of {value} in column {} may mark thousands: {remedy}", field.name())))
+        let mut columns = vec![Points::default(); fields.len()];
+        for head in self.heads.iter().filter(|head| head.csv_layout.as_ref().is_some_and(|it| it.delimiter == b';')) {
+            let one_file = Sample { heads: std::slice::from_ref(head), csv_names: self.csv_names.clone() };
+            one_file.each_csv_value(options, |column, value| columns[column].add(value, &head.file.url));
+        }
+        izip!(fields, &columns).try_for_each(|(field, points)| points.check(field.name()))?;
+        let open =
+            izip!(fields, columns).filter(|(field, points)| field.data_type().is_numeric() && !points.has_fraction);
+        Ok(open.map(|(field, _)| field.clone()).collect())
     }
 
     /// Gives `visit` each value that is neither empty nor null, with its column's index.

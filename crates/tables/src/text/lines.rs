@@ -7,6 +7,7 @@ use bytes::{Buf, Bytes};
 use memchr::{memchr, memchr_iter, memrchr};
 
 use super::decompress::Decompressor;
+use super::line_end::{DECIDING_BYTES, LineEnd};
 use crate::fetch::{Chunks, Fetch, ReadAhead, Source};
 use crate::text_options::Compression;
 use crate::{Error, File, FilePart, Result};
@@ -15,7 +16,8 @@ const BLOCK_BYTES: usize = 128 << 10;
 pub(super) const LONGEST_RECORD_BYTES: usize = 64 << 20;
 /// How far past its range a piece fetches ahead, to finish its last line.
 const OVERHANG_BYTES: u64 = 16 << 10;
-const MAGIC_BYTES: u64 = 8;
+/// So much of a file's start shows its compression, and nearly always its line end.
+const MAGIC_BYTES: u64 = 8 << 10;
 pub(super) const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 
 /// What the option or the file's ending says.
@@ -48,6 +50,7 @@ pub(super) struct Lines {
     is_inside_line: bool,
     is_exhausted: bool,
     pub compression: Compression,
+    pub line_end: LineEnd,
     pub stored_bytes_read: u64,
 }
 
@@ -78,6 +81,7 @@ impl Lines {
             is_inside_line: range.start > 0,
             is_exhausted: range.is_empty(),
             compression: Compression::Plain,
+            line_end: LineEnd::Feed,
             stored_bytes_read: 0,
         }
     }
@@ -171,7 +175,8 @@ impl Lines {
     }
 
     async fn fill(&mut self) -> Result<()> {
-        if self.decompressor.is_none() && !self.is_exhausted {
+        let is_first = self.decompressor.is_none() && !self.is_exhausted;
+        if is_first {
             self.begin().await?;
         }
         self.buffer.copy_within(self.start..self.end, 0);
@@ -187,6 +192,7 @@ impl Lines {
             let (read, written) = decompressor.run(&self.input, &mut self.buffer[self.end..full]).map_err(corrupt)?;
             self.input.advance(read);
             self.stored_bytes_read += read as u64;
+            self.line_end.exchange(&mut self.buffer[self.end..self.end + written]);
             self.end += written;
             if read + written > 0 {
                 continue;
@@ -201,6 +207,10 @@ impl Lines {
                 None if !decompressor.is_inside_frame() => self.is_exhausted = true,
                 _ => return Err(Error::about(&self.source.file.url, "the file is truncated")),
             }
+        }
+        if is_first && self.compression != Compression::Plain {
+            self.line_end = LineEnd::of(&self.buffer[..self.end]).unwrap_or_default();
+            self.line_end.exchange(&mut self.buffer[..self.end]);
         }
         if self.is_exhausted && self.buffer[..self.end].last().is_some_and(|&byte| byte != b'\n') {
             self.buffer[self.end] = b'\n';
@@ -220,6 +230,10 @@ impl Lines {
         self.compression = announced.or(self.expected).unwrap_or(Compression::Plain);
         if self.compression != Compression::Plain {
             self.is_exhausted = self.is_inside_line;
+        } else if LineEnd::of(&magic) != Some(LineEnd::Feed) {
+            let length = self.source.file.size.min(DECIDING_BYTES as u64);
+            let start = if (magic.len() as u64) < length { self.source.fetch(0..length).await? } else { magic };
+            self.line_end = LineEnd::of(&start).unwrap_or_default();
         }
         if self.compression != Compression::Plain || self.limit == self.source.file.size {
             self.limit = u64::MAX;

@@ -11,8 +11,10 @@ mod guess;
 mod inference;
 mod inferred_type;
 mod json;
+mod line_end;
 mod lines;
 mod pattern;
+mod points;
 mod quick;
 mod sampled_texts;
 mod shape;
@@ -30,6 +32,7 @@ use itertools::Itertools;
 use memchr::{memchr, memchr_iter};
 use reweave_storage::show_location;
 
+pub(crate) use csv::is_header;
 pub(crate) use inference::infer;
 pub(crate) use inferred_type::InferredType;
 pub(crate) use sampled_texts::SampledTexts;
@@ -228,6 +231,7 @@ pub(crate) fn read(
         return Err(Error::about(&part.file.url, NO_BYTES));
     }
     let (mut columns, mut places) = (Vec::new(), vec![None; layout.schema.fields().len()]);
+    let untyped = layout.options.untyped.iter().map(|part| part.name().as_str()).collect();
     for column in layout.stored_columns() {
         places[column] = Some(columns.len());
         let has_stand_in = layout.repeated_columns.contains(&column)
@@ -237,6 +241,7 @@ pub(crate) fn read(
         let field = layout.schema.field(column).clone().with_nullable(is_nullable);
         let mut column = Column::new(&field, scan.projection.contains(&column), layout.options.is_inferred)?;
         column.has_stand_in = has_stand_in;
+        column.hold_to_sample(field.name(), &untyped);
         columns.push(column);
     }
     if layout.format == Format::Json && layout.options.is_inferred {
@@ -294,7 +299,9 @@ async fn read_csv_layout(
     let start = whole.read_until(|text| csv::length_of_start(text, options).is_some()).await?;
     let offset = start.offset;
     match CsvLayout::decide(start.text, options, fields) {
-        Ok(layout @ CsvLayout { rows_start, .. }) => Ok((layout, offset + rows_start as u64)),
+        Ok(layout @ CsvLayout { rows_start, .. }) => {
+            Ok((layout.with_line_end(whole.line_end), offset + rows_start as u64))
+        }
         Err((at, problem)) => {
             Err(error_in_line(&part.file, whole.number_of_line_at(offset + at as u64).await?, &problem))
         }

@@ -182,11 +182,12 @@ fn long_string(text: &[u8]) -> Option<usize> {
 }
 
 /// `"2027-01-04T11:06:50.335Z"`, with or without the fraction, as seconds and nanoseconds since 1970. It may have a
-/// space for the `T`, and may lack the `Z` if the column `is_utc`.
+/// space for the `T`, and may lack the `Z` if the column `is_utc`. It must if that `is_local`.
 #[inline(always)]
 pub(super) fn timestamp(
     window: &Window,
     is_utc: bool,
+    is_local: bool,
     days: impl FnOnce(&[u8; 30]) -> Option<i32>,
 ) -> Option<(i64, i64, usize)> {
     // Where the pattern has a zero the text must have a digit, and elsewhere the same byte.
@@ -204,7 +205,7 @@ pub(super) fn timestamp(
     let (seconds, nanoseconds) = known_timestamp(text, days(text)?, places)?;
     let end = 20 + usize::from(places > 0) + places;
     match window.get(end..)? {
-        [b'Z', b'"', ..] => Some((seconds, nanoseconds, end + 2)),
+        [b'Z', b'"', ..] if !is_local => Some((seconds, nanoseconds, end + 2)),
         [b'"', ..] if is_utc => Some((seconds, nanoseconds, end + 1)),
         _ => None,
     }

@@ -112,7 +112,8 @@ fn read_quickly(window: &Window, text: &[u8], column: &mut Column) -> Option<usi
         Kind::Float if !column.is_wanted => (0, quick::number_length(window)?),
         Kind::Float => quick::float(window).map(|(value, length)| (value.to_bits() as i64, length))?,
         Kind::Timestamp { unit, is_utc } => {
-            let (seconds, nanoseconds, length) = quick::timestamp(window, is_utc, quick::days_of_timestamp)?;
+            let (seconds, nanoseconds, length) =
+                quick::timestamp(window, is_utc, column.is_guessed_local, quick::days_of_timestamp)?;
             (in_unit(seconds, nanoseconds, unit)?, length)
         }
         Kind::Boolean => quick::boolean(window)?,

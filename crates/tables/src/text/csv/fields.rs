@@ -9,6 +9,7 @@ use std::ops::Range;
 use memchr::{memchr, memchr_iter, memchr2};
 
 use crate::sample::MAX_COLUMNS;
+use crate::text::line_end::LineEnd;
 use crate::text::lines::BYTE_ORDER_MARK;
 use crate::text::{NOT_UTF8, Record, TextOptions};
 
@@ -84,6 +85,12 @@ impl Fields {
     pub fn texts(&self) -> impl Iterator<Item = (&str, bool)> {
         let text = std::str::from_utf8(&self.unquoted).expect("it is a valid record with ASCII taken out");
         self.fields.iter().map(move |(range, is_quoted)| (&text[range.clone()], *is_quoted))
+    }
+
+    /// Gives the values the line ends that their file has. Returns false if one is outside quotes, where it may end a row.
+    pub fn restore_line_ends(&mut self, line_end: LineEnd) -> bool {
+        line_end.exchange(&mut self.unquoted);
+        line_end == LineEnd::Feed || self.texts().all(|(text, is_quoted)| is_quoted || !text.contains('\n'))
     }
 
     pub fn is_blank(&self) -> bool {

@@ -131,8 +131,12 @@ impl<'a> Expected<'a> {
         }
         let is_phrase = lines[0].filled() == 1 && lines[0].fields[0].contains(' ') || is_prose_over(&lines[at]);
         let is_like_title = is_phrase && gap.is_some();
+        // In a table of one column any line is a row, and a blank one is a NULL.
+        let may_be_rows = lines[at].fields.len() == 1 && !lines[..at].iter().all(|line| line.is_comment);
         match verdicts[at - 1] {
-            Verdict::Header if is_like_title && !self.may_start_earlier(lines, at) => Some(Place::At(at)),
+            Verdict::Header if is_like_title && !may_be_rows && !self.may_start_earlier(lines, at) => {
+                Some(Place::At(at))
+            }
             Verdict::Header => Some(Place::Perhaps(at)),
             _ => is_like_title.then_some(Place::Perhaps(at)),
         }
@@ -180,26 +184,27 @@ impl<'a> Expected<'a> {
     /// Since the names may be new, a first row or a server's error message could pass for a header. `text` is its line.
     pub fn check(&self, header: &Line, text: &[u8], rows: &[Line]) -> Result<(), String> {
         let is_declared = !self.options.is_inferred;
-        let is_known = self.is_known(header) || is_declared && self.known_names(header) > 0;
+        let is_known = self.is_known(header);
+        // That alone makes no header, since a value may be its column's name.
+        let has_name = is_known || is_declared && self.known_names(header) > 0;
         let (found, wanted) = (header.fields.len(), self.columns.len());
-        if is_declared && !(header.fits(wanted) || found < wanted && self.options.truncated_rows && is_known) {
+        if is_declared && !(header.fits(wanted) || found < wanted && self.options.truncated_rows && has_name) {
             return Err(format!("in the header {}", wrong_width(found, wanted)));
         }
         if !is_known {
             let line = text.trim_ascii().to_ascii_lowercase();
-            if ["{\"", "<html", "<!doctype", "<?xml"].iter().any(|it| line.starts_with(it.as_bytes()))
-                || line.contains(&0)
-            {
+            let is_document = ["{\"", "<html", "<!doctype", "<?xml"].iter().any(|it| line.starts_with(it.as_bytes()));
+            if !has_name && (is_document || line.contains(&0)) {
                 return Err("this is not a CSV header, but JSON, a web page or binary data".into());
             }
             let by_option = "set 'has_header' 'false', or 'true' if it is the header";
             let by_skipping = "if it is the header, set 'has_header' 'false' and 'skip_rows' '1'";
             let is_promised = self.options.has_header == Some(true);
             match self.judge(header, rows) {
-                _ if is_declared && rows.is_empty() && is_sentence(text) => {
+                _ if is_declared && !has_name && rows.is_empty() && is_sentence(text) => {
                     return Err(format!("this looks like a message, not a header: {by_skipping}"));
                 }
-                Verdict::Row if is_declared => {
+                Verdict::Row if is_declared && !has_name => {
                     return Err(format!(
                         "this looks like a row, not a header: set 'has_header' 'false', or {by_skipping}"
                     ));
@@ -213,7 +218,7 @@ impl<'a> Expected<'a> {
                 Verdict::Unknown if !is_promised && rows.iter().any(|row| header.shares_value(row)) => {
                     return Err(format!("this may be a row, since a later line has one of its values: {by_option}"));
                 }
-                Verdict::Unknown if is_declared && !is_promised => {
+                Verdict::Unknown if is_declared && !has_name && !is_promised => {
                     return Err(format!("this names no declared column, so it may be a row: {by_option}"));
                 }
                 _ => {}
@@ -257,6 +262,12 @@ impl<'a> Expected<'a> {
             _ => differs(&self.options.header),
         }
     }
+}
+
+/// Whether these fields would pass for the header of the `declared` columns, with no rows beneath them.
+pub(crate) fn is_header(fields: &[String], options: &TextOptions, declared: &[Field]) -> bool {
+    let line = Line { fields: fields.to_vec(), ..Line::default() };
+    Expected::new(options, declared).check(&line, (fields.join(",") + "\n").as_bytes(), &[]).is_ok()
 }
 
 /// Gives every field of a header a name of its own.

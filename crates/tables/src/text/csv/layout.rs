@@ -6,12 +6,13 @@
 
 use arrow::datatypes::Field;
 use itertools::Itertools;
-use memchr::{memchr, memchr_iter, memmem};
+use memchr::{memchr, memchr_iter};
 use regex::bytes::Regex;
 
 use super::fields::Fields;
 use super::header::{Expected, MAX_TITLE_LINES, Place, column_names};
 use super::line::{Line, Verdict, is_name};
+use crate::text::line_end::LineEnd;
 use crate::text::lines::BYTE_ORDER_MARK;
 use crate::text::{Spelling, TextOptions, check_encoding};
 
@@ -19,7 +20,7 @@ const DELIMITERS: [u8; 4] = *b",;\t|";
 const START_BYTES: usize = 64 << 10;
 const START_ROWS: usize = 100;
 const ROWS_TO_COMPARE: usize = 10;
-const ONLY_CARRIAGE_RETURNS: &str = "its lines end in a carriage return alone; convert them to line feeds";
+pub(super) const MIXED_LINE_ENDS: &str = "some of its lines end in a carriage return alone; convert them to line feeds";
 
 /// Where in the text something is wrong, and what.
 type Fault = (usize, String);
@@ -27,6 +28,8 @@ type Fault = (usize, String);
 #[derive(Clone, Default)]
 pub(in crate::text) struct CsvLayout {
     pub delimiter: u8,
+    /// Its reader sets this, since the text does not show it.
+    pub line_end: LineEnd,
     /// Whether the header has a space after each delimiter, as in `city, amount`.
     pub is_spaced: bool,
     /// The lines above the header, without the spaces round them.
@@ -34,8 +37,6 @@ pub(in crate::text) struct CsvLayout {
     pub has_title_like_row: bool,
     /// Its fields, if there is one.
     pub header: Vec<String>,
-    /// Whether some row has a column's name for its value, as the ticked boxes of a survey do.
-    pub has_names_as_values: bool,
     /// What a later line is compared with, if it has only some of the header's names.
     pub(super) first_rows: Vec<Line>,
     /// Where the rows begin in the text.
@@ -79,7 +80,7 @@ impl CsvLayout {
             let line = text[first.place.clone()].trim_ascii_end();
             let is_suspect = options.has_header != Some(false) || first.place.end == text.len();
             if is_suspect && line.split(|&byte| byte == options.quote).step_by(2).any(|text| text.contains(&b'\r')) {
-                return Err((first.place.start, ONLY_CARRIAGE_RETURNS.into()));
+                return Err((first.place.start, MIXED_LINE_ENDS.into()));
             }
         }
         if columns.is_empty() && reading.may_split_numbers(text, options) {
@@ -117,9 +118,12 @@ impl CsvLayout {
         layout.title = above.map(|line| line.trim_ascii().to_vec()).filter(|line| !line.is_empty()).collect();
         // A short row may have the text of a title.
         layout.title.retain(|_| !options.truncated_rows || options.repeats_header == Some(true));
-        layout.has_names_as_values = layout.find_names_as_values(text, options);
         layout.has_trailing_delimiters = layout.find_trailing_delimiters(text, options, columns.len());
         Ok(layout)
+    }
+
+    pub fn with_line_end(self, line_end: LineEnd) -> CsvLayout {
+        CsvLayout { line_end, ..self }
     }
 
     /// The names that this file gives to an inferred table.
@@ -135,14 +139,6 @@ impl CsvLayout {
     pub fn is_blank_or_title(&self, line: &[u8]) -> bool {
         let line = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).trim_ascii();
         line.is_empty() || self.title.iter().any(|title| title == line)
-    }
-
-    fn find_names_as_values(&self, text: &[u8], options: &TextOptions) -> bool {
-        let comes_again = |name: &String| memmem::find(&text[self.rows_start..], name.as_bytes()).is_some();
-        let has_name =
-            |row: &Line| row.fields.iter().zip(&self.header).any(|(text, name)| text == name && !name.is_empty());
-        let mut rows = Line::all(text, self.rows_start, self.delimiter, options).take(START_ROWS);
-        self.header.iter().any(comes_again) && rows.any(|row| row.fields != self.header && has_name(&row))
     }
 
     /// Whether the lines end in a delimiter, as those of TPC's generators do. In any other file, such a line has a delimiter
@@ -255,8 +251,12 @@ impl Reading {
         let is_table = width > 1 && has_rows || expected.is_known(first);
         // What seems a title may be the header of one column, whose values have this character in them.
         let may_be_one_column = at > 0 && self.lines[0].fields.len() == 1 && expected.columns.is_empty();
-        if may_be_one_column && self.delimiter != usual && expected.judge(first, rows) != Verdict::Header {
-            self.header = first.follows_gap.then_some(Place::Perhaps(at))?;
+        if may_be_one_column && self.delimiter != usual {
+            match (expected.judge(first, rows) == Verdict::Header, first.follows_gap) {
+                (true, true) => {}
+                (false, false) => return None,
+                _ => self.header = Place::Perhaps(at),
+            }
         }
         is_table.then_some(self)
     }

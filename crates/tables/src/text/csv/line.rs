@@ -26,6 +26,7 @@ pub(super) struct Line {
     pub fault: Option<String>,
     /// Whether the line above is blank, has only delimiters, or ends a comment such as `# Exported today`.
     pub follows_gap: bool,
+    pub is_comment: bool,
     /// Whether a space follows each delimiter, as it does a comma in prose.
     pub is_spaced: bool,
     /// Quotes inside a field suggest that the line was cut at the wrong character.
@@ -65,7 +66,9 @@ impl Line {
             let line = Line {
                 fields: texts.iter().map(|(text, _)| text.trim().to_owned()).collect(),
                 follows_gap: place.start > last_filled_end && !is_comment,
-                is_spaced: texts.len() > 1 && texts[1..].iter().all(|(text, _)| text.starts_with(' ')),
+                is_spaced: texts.len() > 1
+                    && texts[1..].iter().all(|(text, is_quoted)| !is_quoted && text.starts_with(' ')),
+                is_comment,
                 stray_quotes: texts.iter().filter(is_stray).count(),
                 place,
                 fault,

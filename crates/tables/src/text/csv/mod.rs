@@ -12,10 +12,11 @@ use memchr::memchr;
 use regex::Regex;
 
 use self::fields::Fields;
+pub(crate) use self::header::is_header;
 pub(super) use self::layout::{CsvLayout, length_of_start};
 use self::line::{Line, Verdict, is_missing, is_name};
 use super::column::{Column, Kind};
-use super::{Record, TextOptions};
+use super::{Record, TextOptions, points};
 
 pub(super) const SPANS_LINES: &str = "a quoted value spans lines, or lines are cut inside quotes: set 'newlines_in_values' 'true', or 'false' if they are cut";
 
@@ -56,6 +57,9 @@ impl Csv {
             Record::Row(length) => length,
             other => return other,
         };
+        if !self.fields.restore_line_ends(self.layout.line_end) {
+            return Record::Fatal(layout::MIXED_LINE_ENDS.into());
+        }
         let (found, wanted) = (self.fields.count(), columns.len());
         // In a table of one column a blank line has the right width, and is how a NULL is written.
         if found != wanted && (self.fields.is_blank() || self.layout.is_blank_or_title(&text[..length])) {
@@ -67,6 +71,11 @@ impl Csv {
         if !self.has_width(wanted) {
             return Record::Malformed(length, wrong_width(found, wanted));
         }
+        if self.layout.delimiter == b';'
+            && let Some(problem) = self.doubtful_point(columns)
+        {
+            return Record::Fatal(problem);
+        }
         match self.push(columns) {
             Ok(()) => {
                 self.widths.extend(self.options.truncated_rows.then_some(self.fields.count()));
@@ -74,6 +83,13 @@ impl Csv {
             }
             Err(problem) => Record::Malformed(length, problem),
         }
+    }
+
+    fn doubtful_point(&self, columns: &[Column]) -> Option<String> {
+        columns.iter().zip(self.values()).find_map(|(column, value)| {
+            let value = value.filter(|it| column.is_guessed_without_points && points::may_mark_thousands(it))?;
+            Some(points::doubt(value, column.field.name()))
+        })
     }
 
     /// Whether the latest record may be a header. Two quick tests spare nearly all rows the comparisons.
@@ -125,10 +141,8 @@ impl Csv {
     /// Files that were joined repeat their header, but a row may happen to be like it.
     fn check_repeated_header(&self, columns: &[Column]) -> Result<(), String> {
         let header = &self.layout.header;
-        let is_exact = self.fields.texts().zip(header).all(|((text, _), name)| text.trim() == name);
         let is_all_text = columns.iter().all(|column| column.kind == Kind::Text);
-        let may_be_row = is_all_text && (columns.len() == 1 || !is_exact || self.layout.has_names_as_values)
-            || !header.iter().any(|it| is_name(it));
+        let may_be_row = is_all_text || !header.iter().any(|it| is_name(it));
         let problem = if !self.has_all_names() {
             "this may be the header of a joined file, with other names: give the lines from here a table of their own"
         } else if self.spelling().ne(self.names.iter().cloned()) {
