@@ -9,7 +9,7 @@ checked for a table or a stream above its target. `*/` means `*/*`.
 
 **Still open.** A log above the location is not noticed while it is still an empty folder.
 
-**Cost.** Each location takes one more listing request for each folder above it. A part of a stream needs the right to read the whole, and the time to list it.
+**Cost.** A folder takes one more listing request for each folder above it. A part of a stream needs the right to read the whole, and the time to list it.
 On a disk each file takes one more system call. None of that was timed.
 
 **Tests.** All of `tests/input/test_chosen_files.py`.

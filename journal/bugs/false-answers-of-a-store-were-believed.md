@@ -8,6 +8,8 @@ on. Behind a gateway that drops `If-Match`, two versions of a file were mixed.
 **Fix.** The one HTTP client checks that a page is a listing and has a token if it is cut short, and that an answer has the range that was asked for. Otherwise
 the request is repeated. A reader compares each answer's ETag with the pinned one.
 
+The first version checked redirects too, and so took a wrong region for an outage.
+
 **Cost.** A store that never honours ranges is retried before the job fails.
 
 **Tests.** All of `tests/stores/test_false_answers.py`.

@@ -127,7 +127,7 @@ impl SharedClient {
         let text = String::from_utf8_lossy(&body);
         let body = match () {
             () if is_error => gist_of(&text).into(),
-            () if is_listing && !is_page(&text) => {
+            () if is_listing && status.is_success() && !is_page(&text) => {
                 return Err(failed(with_retry("the answer is no sound page of a listing")));
             }
             () if is_listing => body.into(),

@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use futures::future::{try_join, try_join_all, try_join3};
+use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
@@ -164,8 +164,7 @@ async fn list_one(
             _ => Ok((None, Vec::new())),
         }
     };
-    let (found, tables_above, stream) =
-        try_join3(objects_at(&store, location, &folder), tables_above, enclosing_stream(&folder_url, stores)).await?;
+    let (found, tables_above) = try_join(objects_at(&store, location, &folder), tables_above).await?;
     let Some(mut found) = found else { return Ok(None) };
     // A single file that is asked for by name means just its own rows.
     let is_named_file = found.iter().any(|file| file.location == whole && file.size > 0);
@@ -175,7 +174,7 @@ async fn list_one(
     }
     // A part of a stream has the files that it would have in a listing of the whole.
     let mut whole_stream = None;
-    if let Some(stream) = stream.filter(|_| !is_named_file) {
+    if !is_named_file && let Some(stream) = enclosing_stream(&folder_url, stores).await? {
         let (store, root) = stores.open_async(&stream, Access::Read).await?;
         let all = objects_at(&store, &stream, &root).await?.unwrap_or_default();
         found = all.iter().filter(|file| file.location.prefix_matches(&folder)).cloned().collect();
