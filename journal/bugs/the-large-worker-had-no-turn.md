@@ -6,7 +6,7 @@ large one stayed idle.
 **Cause.** The largest worker was sought only among those that could take work that instant. And only operators that count their memory
 handed a task back: a task that was killed went to the next small worker.
 
-**Fix.** A worker counts for as long as the grace, as it does for other failures. A task that is killed for its size needs memory, and
+**Fix.** A worker counts for as long as the grace, as it does for other failures. A task that is killed even with its smallest batches needs memory, and
 has not overrun, if some worker's slots are over a quarter larger than what it had.
 
 **Cost.** After a silent loss of the last large worker, such a task waits for the grace.

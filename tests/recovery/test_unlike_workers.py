@@ -4,10 +4,10 @@ import time
 
 import duckdb
 from faults.mounts import worker_with_disk
-from harness.command_line import rows
+from harness.command_line import made, rows
 from harness.open_bugs import open_bug
 from harness.samples import write_hashes
-from harness.site import Site, events, exit_code, output_of, pause, resume, wait_for_worker, wait_until
+from harness.site import Site, events, exit_code, kill, output_of, pause, resume, wait_for_worker, wait_until
 
 
 def test_a_worker_without_the_input_fails_no_job_after_a_restart_of_the_coordinator(tmp_path):
@@ -191,3 +191,43 @@ def test_one_worker_without_its_file_of_certificates_fails_no_job(tmp_path):
         # To refuse to start would be fair.
         wait_until(lambda: broken.poll() is not None or len(cluster.ask("workers")) == 2, "the broken worker")
         assert rows(cluster.run(query, task_bytes=4)) == ["8"]
+
+
+def wide_query(folder):
+    """A whole batch outgrows a worker of 256 MiB, and a smaller batch does not."""
+    (made(folder / "input") / "t.csv").write_text("n\n" + "".join(f"{50_000 + it}\n" for it in range(8192)))
+    return "SELECT count(DISTINCT md5(repeat('x', n))) FROM 'input/t.csv'"
+
+
+def test_a_large_worker_without_the_input_fails_no_job_that_a_small_one_can_finish(tmp_path):
+    query = wide_query(tmp_path)
+    with Site(tmp_path) as site:
+        site.coordinator()
+        site.workers(2, "--memory", "256MiB")
+        assert rows(site.run(query, "--job-id", "control")) == ["8192"]
+        assert any("overran" in it["cause"] for it in events(site, "control", "task_stopped"))
+
+        site.worker("large", "--memory", "2GiB", "--allow-read", tmp_path / "elsewhere")
+        wait_for_worker(site, "large", "ready")
+        assert rows(site.run(query)) == ["8192"]
+
+
+def test_a_task_that_idle_small_workers_can_finish_does_not_wait_for_a_busy_large_one(tmp_path):
+    query = wide_query(tmp_path)
+    (tmp_path / "long.csv").write_text("n\n1000000\n")
+    with Site(tmp_path) as site:
+        site.coordinator()
+        small = site.workers(2, "--memory", "256MiB")
+        assert rows(site.run(query)) == ["8192"]
+        kill(*small)
+        wait_until(lambda: not site.ask("workers"), "the small workers to go")
+
+        site.worker("large", "--memory", "2GiB")
+        endless = "SELECT levenshtein(repeat('a', n), repeat('b', n)) FROM 'long.csv'"
+        other = site.submit("long", endless, "--option=priority=-1")
+        wait_until(lambda: events(site, "long", "task_started"), "the long job to start")
+        site.workers(2, "--memory", "256MiB")
+        wait_for_worker(site, "w1", "ready")
+        code = exit_code(site.submit("urgent", query, "--option=priority=1"), 20)
+        assert other.poll() is None
+        assert code == 0, output_of(site, "urgent")

@@ -96,7 +96,10 @@ def test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed(
             cluster.coordinator.process.wait()
             cluster.coordinator.start()
         wait_for_state(cluster, JOB, "succeeded", "failed", "unknown")
-        assert cluster.run(SCRIPT, id=ID).events.of("job_committed")
+        result = cluster.run(SCRIPT, id=ID)
+        assert result.events.of("job_committed")
+        # The other release's stages and saved outputs would be misread.
+        assert scene == "queued" or "began again" in result.stderr
     assert new_rows() == ROWS
 
 

@@ -13,7 +13,6 @@ from faults.gateway import Bucket
 from faults.mounts import mounted
 from harness import REWEAVE
 from harness.command_line import alone, both, in_warehouse, made, rows, run, shell, sorted_answer
-from harness.open_bugs import open_bug
 from harness.samples import TABLE, write_to
 from harness.site import Site, ends, sql, start_alone, states, wait_until
 
@@ -148,7 +147,6 @@ def test_a_forced_restore_brings_back_no_file_that_a_running_vacuum_deletes(tmp_
             ]
 
 
-@open_bug("promise", shows="No space left")
 def test_a_vacuum_by_name_frees_a_full_warehouse(tmp_path):
     for name in ["by-path", "by-name"]:
         folder = made(tmp_path / name)

@@ -295,7 +295,7 @@ impl Stage {
 }
 
 /// After this many steps, a task's batches have one row.
-const MOST_SHRINKS: u8 = 2;
+pub(crate) const MOST_SHRINKS: u8 = 2;
 
 impl Task {
     pub fn output_bytes(&self) -> u64 {

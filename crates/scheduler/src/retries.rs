@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::attempts::WITNESSES;
 use crate::fallback;
+use crate::graph::MOST_SHRINKS;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Worker};
@@ -151,8 +152,12 @@ pub(crate) fn least_memory(state: &State, task: TaskId) -> u64 {
     }
 }
 
-/// The memory of the largest slots, if that is clearly more than the task has had on this worker.
+/// The memory of the largest slots, if that is clearly more than the task has had on this worker. Smaller batches
+/// are tried first, since the large workers may be busy or broken.
 pub(crate) fn larger_slot(state: &State, task: TaskId, id: WorkerId) -> Option<u64> {
+    if state.task(task).allowance().shrinks < MOST_SHRINKS {
+        return None;
+    }
     let of_slot = |worker: &Worker| worker.memory / u64::from(worker.slots.count.max(1));
     let had = of_slot(&state.workers[&id]).max(state.task(task).failures.needed_memory);
     staying_workers(state).map(of_slot).max().filter(|&largest| largest > had.saturating_add(had / 4))

@@ -17,6 +17,8 @@ use twox_hash::XxHash3_64;
 use crate::{Chain, Corrupt, extend_chain};
 
 const TRAILER_BYTES: u64 = 16;
+/// It seeds the index's hash, so that a file of another layout is corrupt and not misread. Raise it with any change.
+const LAYOUT: u64 = 1;
 
 /// Some neighbouring blocks of a file: where they lie, and how to know them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -91,7 +93,7 @@ impl Index {
     /// Ends the file, and returns the digest and the number of bytes written.
     pub fn append_to(&self, file: &mut impl Write) -> io::Result<(u64, u64)> {
         let mut bytes = postcard::to_stdvec(self).map_err(io::Error::other)?;
-        let digest = XxHash3_64::oneshot(&bytes);
+        let digest = XxHash3_64::oneshot_with_seed(LAYOUT, &bytes);
         bytes.extend((bytes.len() as u64).to_le_bytes());
         bytes.extend(digest.to_le_bytes());
         file.write_all(&bytes)?;
@@ -135,7 +137,7 @@ impl Output {
     pub fn from_tail(tail: &[u8], bytes: u64) -> io::Result<Self> {
         let (before, length, digest) = split_trailer(tail)?;
         let encoded = &before[before.len().checked_sub(length as usize).ok_or_else(corrupt)?..];
-        if XxHash3_64::oneshot(encoded) != digest {
+        if XxHash3_64::oneshot_with_seed(LAYOUT, encoded) != digest {
             return Err(corrupt());
         }
         let index: Index = postcard::from_bytes(encoded).map_err(|_| corrupt())?;

@@ -50,8 +50,9 @@ const ENTRY_TIME: Duration = Duration::from_secs(3);
 /// The newest entries outlive the floor, so that a listing made during deletions still finds some.
 const ENTRIES_SPARED: u64 = 32;
 const PARALLEL_REQUESTS: usize = 64;
-/// This must be raised whenever an older coordinator could not read our records, and the next whenever we cannot read its.
-pub(crate) const FORMAT: u32 = 10;
+/// This must be raised whenever an older coordinator could not read our records, or we could not go on with its stages and
+/// saved outputs. The next is raised whenever we cannot read its records.
+pub(crate) const FORMAT: u32 = 11;
 const OLDEST_READABLE_FORMAT: u32 = 9;
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -16,9 +16,11 @@ use crate::jobs::event::{PlannedRead, PlannedTask};
 /// A prepared script begins with this, unless it is of format 9. Its encoding names no field, so one release's could be read as
 /// a different query by another.
 pub const SCRIPT_TAG: [u8; 8] = [0, 0, 0, b'p', b'l', b'a', b'n', crate::log::FORMAT as u8];
+/// Its scripts are encoded as ours are.
+const FORMAT_10_TAG: &[u8] = b"\0\0\0plan\x0a";
 
 pub fn decode_prepared(encoded: &[u8]) -> postcard::Result<reweave_sql::Prepared> {
-    match encoded.strip_prefix(&SCRIPT_TAG) {
+    match encoded.strip_prefix(&SCRIPT_TAG).or(encoded.strip_prefix(FORMAT_10_TAG)) {
         Some(script) => postcard::from_bytes(script),
         None => postcard::from_bytes::<reweave_sql::format_9::Prepared>(encoded).map(Into::into),
     }

@@ -26,7 +26,8 @@ impl Entry {
 pub(super) async fn true_end(entries: &Mirrored, number: u64, last: Entry) -> Result<Entry> {
     let Some(previous) = number.checked_sub(1) else { return Ok(last) };
     if let Some(before) = read(entries, previous).await? {
-        return Ok(if last.joins_on(before.claim()) { last } else { before });
+        // If they do not join, either may be the stray. It is the one with the higher floor.
+        return Ok(if last.joins_on(before.claim()) || last.floor <= before.floor { last } else { before });
     }
     // Either it lies beyond the end, or damage has taken the entries before it. Their floor is the safer one in both cases,
     // as long as nothing above that has been discarded.

@@ -169,6 +169,8 @@ async fn a_stray_entry_neither_counts_nor_moves_the_floor() {
         let (number, content) = (holder.next + missing, Content::Part { bytes: "stray".into(), last: true });
         entries.create(number, encode(&Entry { floor: number, content, ..discarded }).unwrap()).await.unwrap();
 
+        // This one dies with nothing written but its claim.
+        acquire(&entries, "c").await;
         acquire(&entries, "c").await.append("next".into(), Some(start)).await.unwrap();
         let history = acquire(&entries, "d").await.history().try_filter_map(async |(_, batch)| Ok(batch));
         assert_eq!(history.try_concat().await.unwrap(), b"jobnext", "{missing}");

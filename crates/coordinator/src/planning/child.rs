@@ -183,7 +183,7 @@ impl Server {
                     destination.check_names().await.map_err(|error| rejected(error.into()))?;
                 }
                 let elsewhere = match (&self.warehouse, &prepared.written_name, prepared.destination()) {
-                    (Some(warehouse), Some(name), Some(table)) => {
+                    (Some(warehouse), Some(name), Some(table)) if !table.must_make_room(stores).await => {
                         let run = Run { name, job_id: &submission.id, user: &user, number: run };
                         let choosing = warehouse.choose_venue(run, table.site().location, stores);
                         let chosen = stores.watch_mount(&warehouse.root.catalog(), choosing).await;

@@ -37,6 +37,15 @@ impl Destination {
         Ok(Work::Vacuum(Vacuum::plan(&log, retention).await?))
     }
 
+    /// Whether this is a VACUUM on a full disk, which can write nothing until it has deleted something.
+    pub async fn must_make_room(&self, stores: &Stores) -> bool {
+        if self.vacuum().is_none() {
+            return false;
+        }
+        let Ok(log) = Log::open(&self.location, Access::Write, stores).await else { return false };
+        log.is_full().await
+    }
+
     pub fn gives_notice(&self) -> bool {
         matches!(self.work(), Some(Work::Vacuum(_) | Work::Restore(_)))
     }
