@@ -4,10 +4,8 @@
 
 **Cause.** Only a Delta column that the job made got a note, and only if the optimized plan still had a scan.
 
-**Fix.** Every write finds its notes in the query as written. An export puts them into the Parquet footer. A column that exists gains one, also by `MERGE` or `UPDATE`.
+**Fix.** Every write finds its notes in the query as written. An export puts them into the Parquet footer, where inference reads them. A column that exists gains one, also by `MERGE` or `UPDATE`.
 We did not refuse such a write, since loading raw files into columns of text is everyday use.
-
-**Still open.** Inference does not yet read a Parquet file's notes, so the two tests of exports are expected to fail.
 
 **Cost.** The first such write changes the table's metadata, which fails other programs' concurrent commits that once. Ids, and columns without a value in the sample, add no note to a column that exists.
 

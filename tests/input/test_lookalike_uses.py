@@ -215,21 +215,21 @@ def test_overwriting_partitions_does_not_leave_a_day_in_two_spellings(tmp_path):
     assert column_of_delta(tmp_path / "t", "n") == [1]
 
 
-@open_bug("wrong")
+@open_bug("wrong", shows="in place of")
 @pytest.mark.parametrize("values", [["Rs. 9", "Rs. 10"], ["\uff19", "\uff11\uff10"], ["-0:15", "-0:05", "0:10"]])
 def test_more_numbers_do_not_go_by_the_alphabet(tmp_path, values):
     """No reading knows these spellings, so the column counts as ordinary text or as codes."""
     right_or_refused(in_order(tmp_path, "in", *values), list(map(str, range(len(values)))), "inferred as text")
 
 
-@open_bug("wrong")
+@open_bug("wrong", shows="in place of")
 def test_a_list_of_structs_does_not_part_two_spellings(tmp_path):
     """The check of groups reaches no text within a list of structs or a map."""
     (tmp_path / "a.json").write_text('{"v": [{"day": "25/01/2027"}]}\n{"v": [{"day": "2027-01-25"}]}\n')
     right_or_refused(alone(tmp_path, "SELECT 1 FROM 'a.json' GROUP BY v"), ["1"], "inferred as text")
 
 
-@open_bug("wrong")
+@open_bug("wrong", shows="in place of")
 def test_quoted_integers_are_still_checked_in_an_existing_column(tmp_path):
     """They may be ids, for which `stored::extended` changes no table's metadata."""
     (tmp_path / "a.json").write_text('{"v": "9"}\n{"v": "10"}\n')

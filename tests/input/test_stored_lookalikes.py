@@ -1,7 +1,6 @@
 """Inferred text is still checked once it has been stored."""
 
 from harness.command_line import alone, answer, both, folder_of, right_or_refused, rows, run
-from harness.open_bugs import open_bug
 from harness.samples import GROUPED_AMOUNTS, WAREHOUSE
 
 
@@ -16,7 +15,6 @@ def after_a_copy(folder, text, place, form, question):
     return rows(done) if done.returncode == 0 else None
 
 
-@open_bug("wrong")
 def test_text_that_looks_like_dates_is_still_checked_after_an_export_to_parquet(tmp_path):
     text = "id,day\n1,25/01/2027\n2,03/02/2027\n3,14/03/2027\n"
     for place, form in ("table/", "DELTA"), ("out.parquet", "PARQUET"):
@@ -36,7 +34,6 @@ def test_dates_in_text_are_still_checked_in_an_existing_column(tmp_path):
             assert done.returncode in (1, 2) or rows(done) == ["03/02/2027"]
 
 
-@open_bug("wrong")
 def test_text_that_a_copy_stored_as_parquet_is_still_checked(tmp_path):
     where = folder_of(tmp_path, "in", {"a.csv": GROUPED_AMOUNTS})
 

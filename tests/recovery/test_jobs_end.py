@@ -100,12 +100,12 @@ def amid_losses(folder, query, every_s, limit_s, *flags):
         return time.monotonic() - began, lost, answer, cluster.ask("events", "chain")
 
 
-@open_bug("promise")
+@pytest.mark.long
+@open_bug("promise", shows="amid losses, the job gave None")
 def test_a_job_ends_while_one_worker_of_twelve_vanishes_every_second(tmp_path):
     """One worker of 12 falls silent every second, and is replaced. With default settings, a chain of joins that takes
     10 s when calm has not ended after 90 s, and has had over a thousand reruns. With --overflow it has a few
-    hundred. Cause: scheduler/src/checkpoints.rs copies outputs only to other workers, which are lost as fast. A
-    busy machine alone does not fail this test.
+    hundred. Cause: scheduler/src/checkpoints.rs copies outputs only to other workers, which are lost as fast.
     """
     query, answer = chain_of(16, tmp_path, 4_000_000)
     for folder, loses_workers in both(tmp_path):
@@ -115,8 +115,7 @@ def test_a_job_ends_while_one_worker_of_twelve_vanishes_every_second(tmp_path):
         reasons = Counter(it["reason"] for it in events if it["event"] == "task_started")
         stages = sum(it["event"] == "stage_planned" for it in events)
         print(report := f"{seconds:.0f} s, {lost} workers lost, {stages} stages planned, {dict(reasons)}")
-        is_only_slow = loses_workers and found is None and reasons["output_lost"] < reasons["first"] / 4
-        assert found == answer or is_only_slow, report
+        assert found == answer, f"{'amid losses' if loses_workers else 'calm'}, the job gave {found}: {report}"
 
 
 def test_a_short_pause_does_not_cost_a_worker_its_address(tmp_path):
@@ -136,7 +135,7 @@ def test_a_short_pause_does_not_cost_a_worker_its_address(tmp_path):
             ).read_text()
 
 
-@open_bug("promise")
+@open_bug("promise", shows="output_lost")
 def test_a_takeover_redoes_no_logged_task_whose_worker_is_well(tmp_path):
     """A scan is logged. Its readers finish while the log is held up for a moment, and a filling disk evicts its output.
     The coordinator is then killed. To its successor an unread output is gone, so the scan is redone. Cause:
@@ -188,7 +187,7 @@ def test_a_takeover_redoes_no_logged_task_whose_worker_is_well(tmp_path):
             assert redone == []
 
 
-@open_bug("promise")
+@open_bug("promise", shows="disks? .*full|fills every disk")
 def test_a_job_with_many_branches_ends_on_disks_that_hold_five_times_its_largest_stage(tmp_path):
     """A UNION ALL of ten aggregates fails for full disks, although those hold five times its largest stage. No node is
     harmed. The planner starts all branches at once. The order of `QueuedTask` in crates/scheduler/src/queue.rs puts
@@ -280,7 +279,7 @@ def test_a_job_ends_if_its_plan_takes_five_seconds_to_reach_a_worker(tmp_path):
             assert code == 0 and output_of(cluster, "slow").split()[-1] == "3"
 
 
-@open_bug("promise")
+@open_bug("promise", shows="square root")
 def test_a_stage_with_a_subquerys_old_value_does_not_fail_a_job_that_was_planned_again(tmp_path):
     """After a rerun that differs, a job fails with an error that no run without faults can have. The query takes the
     root of `max(id) - id`. A smaller worker redoes a `LIMIT`, and gets other rows. The stage that holds the old
@@ -317,7 +316,7 @@ def test_a_stage_with_a_subquerys_old_value_does_not_fail_a_job_that_was_planned
             wait_for_worker(cluster, "second", None)
 
 
-@open_bug("promise")
+@open_bug("promise", shows="^lost: ")
 def test_a_large_result_still_fits_after_its_worker_was_lost(tmp_path):
     """The loss of one worker fails a query whose 130 MiB of rows fit in `--state`, where 175 MiB are allowed. The error
     says that the rows have reached 178 MiB. `store_rows` in crates/coordinator/src/api/routes.rs keeps the parts of
@@ -345,7 +344,7 @@ def test_a_large_result_still_fits_after_its_worker_was_lost(tmp_path):
             assert sum(len(line) > 2000 for line in output.splitlines()) == 100_000
 
 
-@open_bug("promise")
+@open_bug("promise", shows="^trial")
 def test_a_loss_does_not_rerun_a_trial_that_nothing_reads(tmp_path):
     """After a worker's loss, the trial scan of a `LIMIT` is run again, although it found too little and was passed
     over. The answer is right. `enough_rows` in crates/planner/src/scan_limit.rs drops the trial without telling the

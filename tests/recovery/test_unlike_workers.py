@@ -113,7 +113,7 @@ def test_small_workers_that_join_do_not_fail_a_job_that_an_idle_large_one_can_ru
         assert rows(cluster.run(query)) == expected
 
 
-@open_bug("promise")
+@open_bug("promise", shows="sound saved outputs were given up")
 def test_one_worker_that_cannot_use_the_overflow_fails_no_job_that_the_others_can_finish(tmp_path):
     """One worker that is refused by the store of `--overflow` has sound saved outputs redone, and can fail the job. The
     three other workers finish the same job in 5 s by themselves. With it the job takes about a minute.
@@ -138,10 +138,10 @@ def test_one_worker_that_cannot_use_the_overflow_fails_no_job_that_the_others_ca
         worker_with_disk(cluster, "broken", "4m", "--slots", 1, "--memory", "512MiB")
         wait_for_worker(cluster, "broken", "ready")
         code = exit_code(cluster.submit("broken-too", query, "--option=task_bytes=1000000"), 100)
+        assert not events(cluster, "broken-too", "saved_output_lost"), "sound saved outputs were given up"
         assert code == 0 and output_of(cluster, "broken-too").split()[-1] == "299999,64", output_of(
             cluster, "broken-too"
         )[-300:]
-        assert not events(cluster, "broken-too", "saved_output_lost")
 
 
 def test_a_smaller_worker_that_is_the_last_finds_the_top_rows_of_each_key(tmp_path):
@@ -171,7 +171,7 @@ def test_a_smaller_worker_that_is_the_last_finds_the_top_rows_of_each_key(tmp_pa
         )
 
 
-@open_bug("promise")
+@open_bug("promise", shows="AWS_CA_BUNDLE")
 def test_one_worker_without_its_file_of_certificates_fails_no_job(tmp_path):
     """One worker whose `AWS_CA_BUNDLE` is not mounted fails every job that gives it a file in a bucket, at the first
     try. It stays `ready`, and the error does not name it. The other worker could finish the job. A store that

@@ -11,7 +11,6 @@ import psutil
 import pytest
 from harness import REWEAVE, free_address
 from harness.command_line import rows
-from harness.open_bugs import open_bug
 from harness.processes import accepts_connections
 from harness.site import Site, wait_until
 
@@ -84,16 +83,8 @@ def send_in_a_crowd(cluster, script, seconds, patience):
     return outcomes
 
 
-@open_bug("hang")
 @needs_root
 def test_forty_analysts_queries_end_under_the_documented_limit_on_threads():
-    """With the limit on threads that the guide advises, some of 40 analysts' small queries stay `preparing` until
-    cancelled. They give no reason, and do not go on once threads are free. A planner that reads a Delta log of 80
-    commits takes about 60 threads, where the guide counts 10: `blocking_threads` in crates/cli/src/main.rs allows
-    65,536. If a thread is then refused, Tokio leaves the call for a busy one. But the only busy one is the Delta
-    library's, under `Log::try_load` in crates/delta/src/log/mod.rs, and it waits for such a call. Nothing times
-    that out.
-    """
     for threads, bursts in [(AMPLE_THREADS, 2), (DOCUMENTED_THREADS, 10)]:
         with cluster_with(threads) as cluster:
             for statement in ["CREATE TABLE t (k BIGINT)"] + ["INSERT INTO t VALUES (1)"] * 80:

@@ -161,6 +161,9 @@ fn main() -> ExitCode {
         .enable_all()
         .build()
         .expect("cannot start threads");
+    if matches!(command, Command::Planner(_) | Command::Coordinator(_) | Command::Up(_)) {
+        runtime.spawn(ask_for_threads_again());
+    }
     let outcome = runtime.block_on(command.execute());
     runtime.shutdown_background();
     match outcome {
@@ -177,6 +180,16 @@ fn main() -> ExitCode {
             }
             ExitCode::from(exit_code(&error))
         }
+    }
+}
+
+/// If a thread is refused, Tokio leaves its call to a busy one, which may be waiting for that very call. It tries to start
+/// another only for the next call, so this makes one now and then.
+async fn ask_for_threads_again() {
+    loop {
+        tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+        // With no thread at all it panics, which must not end this loop.
+        tokio::spawn(async { drop(tokio::task::spawn_blocking(|| {})) });
     }
 }
 

@@ -17,12 +17,15 @@ use object_store::{
     CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt,
     PutMultipartOptions, PutOptions, PutPayload, PutResult, UploadPart,
 };
+use tokio::sync::Semaphore;
 use url::Url;
 
 use super::{Decoding, LOG_FOLDER, Replay};
 use crate::{Error, Result};
 
 pub const MAX_BYTES: u64 = 1 << 30;
+/// The library asks for all commits at once, and in a folder each read takes a thread.
+const READS_OF_A_FOLDER: usize = 2;
 const HINT: &str = "_last_checkpoint";
 
 type Listing = BoxStream<'static, object_store::Result<ObjectMeta>>;
@@ -33,6 +36,7 @@ pub struct LogCache {
     store: Arc<dyn ObjectStore>,
     files: InMemory,
     bytes: AtomicU64,
+    reads: Semaphore,
     replay: Option<Arc<Replay>>,
     /// A listing that was begun before the library asked for it, and the name after which it starts.
     early_listing: Mutex<Option<(Path, RemoteHandle<Listing>)>>,
@@ -42,7 +46,8 @@ pub struct LogCache {
 impl LogCache {
     pub fn new(location: Url, root: Path, store: Arc<dyn ObjectStore>, replay: Option<Arc<Replay>>) -> LogCache {
         let (files, bytes, early_listing, hides_hint) = Default::default();
-        LogCache { location, root, store, files, bytes, replay, early_listing, hides_hint }
+        let reads = Semaphore::new(if location.has_host() { Semaphore::MAX_PERMITS } else { READS_OF_A_FOLDER });
+        LogCache { location, root, store, files, bytes, reads, replay, early_listing, hides_hint }
     }
 
     /// A cache with a limit of its own, which need not download again what this one has.
@@ -110,6 +115,7 @@ impl LogCache {
     /// Downloads a file and keeps it, if it is within the limit.
     async fn download(&self, path: &Path) -> object_store::Result<()> {
         let refusal = |error: Error| object_store::Error::Generic { store: "Storage", source: error.into() };
+        let _turn = self.reads.acquire().await;
         let mut found = self.store.get(path).await?;
         // A server does not keep its answer open for as long as the turn may take to come.
         if self.add_to_turn(found.meta.size).await.map_err(refusal)? {

@@ -24,6 +24,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{PageIndexPolicy, RowGroupMetaData};
+use reweave_functions::lookalikes::{Lookalike, stored};
 use reweave_storage::Stores;
 use tokio::sync::Semaphore;
 
@@ -291,6 +292,7 @@ struct Summary {
     largest_group: i64,
     ranges: Vec<Vec<[f64; 2]>>,
     duration_units: Vec<(String, String)>,
+    lookalikes: Vec<Lookalike>,
 }
 
 /// It reads the pages of the sorted columns `to_read` too, as far as is needed to tell whether they have values.
@@ -324,6 +326,7 @@ async fn summarize(
         largest_group: groups.map(RowGroupMetaData::compressed_size).max().unwrap_or(0),
         ranges: footer.integer_ranges(),
         duration_units: footer.duration_units().into_iter().flatten().map(|(_, unit)| unit).collect(),
+        lookalikes: footer.note(stored::KEY).map(stored::noted_in_file).unwrap_or_default(),
         fields_by_values: footer.fields_by_values(&empty_leaves),
         fields: footer.inferred_fields(),
     })
@@ -376,7 +379,7 @@ pub(crate) async fn infer(
     let mut found = vec![None; fields.len()];
     let (mut rows, mut largest_group, mut ranges) = (0.0, 0, BTreeMap::<String, Vec<_>>::new());
     let (mut duration_units, mut with_empty_columns) = (BTreeMap::new(), Vec::new());
-    let mut beyond_nanoseconds = HashSet::new();
+    let (mut beyond_nanoseconds, mut lookalikes) = (HashSet::new(), Vec::new());
     for file in &sampled {
         let summary = summaries.next().await.expect("each file has one")?;
         if is_inferred {
@@ -397,6 +400,7 @@ pub(crate) async fn infer(
             }
         }
         (rows, largest_group) = (rows + summary.rows as f64, largest_group.max(summary.largest_group));
+        lookalikes.extend(summary.lookalikes.into_iter().filter(|_| is_inferred));
         duration_units.extend(summary.duration_units);
         beyond_nanoseconds.extend(summary.beyond_nanoseconds.into_iter().filter(|name| disputed.contains(name)));
     }
@@ -438,7 +442,7 @@ pub(crate) async fn infer(
     let row_group_bytes = (largest_group as f64 * expansion) as u64;
     let value_ranges = ranges.into_iter().filter_map(|(name, groups)| Some((name, ValueRange::of(&groups)?))).collect();
     Ok(Inferred {
-        lookalikes: Vec::new(),
+        lookalikes: lookalikes.into_iter().unique().collect(),
         notices: Vec::new(),
         untyped,
         absent,
