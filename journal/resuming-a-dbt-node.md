@@ -16,6 +16,20 @@ So a retry passes over a prefix of each phase: the pre-hooks, the header, a proj
 so they all run after a table is built anew. One mix is left, an unchanged `DELETE` before an edited `INSERT` that had committed. The table's history shows it, and the retry fails.
 It also fails after a `RESTORE`, and if an edit that was built is taken back. The first version missed both, and passed over work that no longer stood.
 
+**Having committed is not enough: the effect must still stand.** Independent testing at 634d028c found three ways in which a model ran without what its pre-hook had prepared.
+
+| If the effect may be gone | Against |
+|---|---|
+| Run the pre-hooks again whenever the model has yet to run, as 31fb1c37 did | Doubles their rows |
+| Run them again if their table has been emptied or replaced | Their source may be spent, as the inbox below is |
+| Fail after any later commit to the table | No project whose models share an audit log could retry |
+| Fail only if the model's text names the table | It may read it through a view |
+| **Fail after any later commit, unless both only append, or one keeps the rows** | Also refuses harmless cases, such as hooks that each update their own row of one table |
+
+A later commit that the retry passes over in its turn does not count, nor do the node's changes to its own table. The failure comes only when a statement has to run.
+A view, a dropped table and a `DELETE` of nothing leave no history, so for those the cluster's list of jobs is asked. That does not show other clusters' jobs.
+A statement with an earlier try's id or time is passed over too, but then nothing that may read its table may run with this try's.
+
 Every id but an incremental model's own holds a mark of the first command. So one listing finds the jobs to cancel, without knowing their texts. That one id stays as 31fb1c37 made it,
 so a retry across the upgrade does not append twice.
 

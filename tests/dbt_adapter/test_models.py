@@ -1,9 +1,11 @@
 """A run of dbt stores what its models say."""
 
 import json
+import shutil
 
 import pytest
 from harness.dbt import DAYS, EVENTS, MICROBATCH, SLOW, Project
+from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 
@@ -218,3 +220,75 @@ def test_a_grant_moves_to_a_user_whose_name_differs_in_case(cluster):
 
     assert grantees("other", "cy") == ["cy,DELETE"]
     assert grantees("alike", "bob") == ["bob,DELETE"]
+
+
+def test_a_microbatch_keeps_the_rows_of_a_source_in_another_zone(cluster):
+    sql(cluster, "create table raw as select value as id, 1798848000 + 3600 * value as seconds from range(48)")
+    project = Project(cluster, threads=2)
+    for name, zone in ("utc", "UTC"), ("york", "America/New_York"):
+        source = f"select id, from_unixtime(seconds, '{zone}') as seen from raw"
+        project.model(f"from_{name}", source, event_time="seen")
+        project.model(name, f"select * from {{{{ ref('from_{name}') }}}}", event_time="seen", **MICROBATCH)
+    project.ok("run", "--event-time-start=2027-01-01", "--event-time-end=2027-01-05")
+    assert sql(cluster, "select count(*) from shop.utc") == ["48"]
+    assert sql(cluster, "select count(*) from shop.york") == ["48"]
+
+
+def test_sync_all_columns_lets_a_struct_gain_a_field(cluster):
+    project = Project(cluster)
+    for value in "{a: 1::int}", "{a: 2::bigint}", "{a: 3::bigint, b: 4}":
+        project.model("m", f"select {value} as v", materialized="incremental", on_schema_change="sync_all_columns")
+        project.ok("run")
+    assert sql(cluster, "select sum(v.a), sum(v.b) from shop.m") == ["6,4"]
+
+
+def test_a_projects_own_materialization_runs_twice(cluster):
+    project = Project(cluster)
+    project.write(
+        "macros/own.sql",
+        """{% materialization own, default %}
+        {% call statement('main') %}{{ create_table_as(false, this, sql) }}{% endcall %}
+        {{ return({'relations': [this.incorporate(type='table')]}) }}{% endmaterialization %}""",
+    )
+    project.model("m", "select 1 as n", materialized="own")
+    project.ok("run")
+    project.ok("run")
+
+
+@pytest.mark.parametrize(("kind", "large"), [("int", "5000000000"), ("decimal(4, 1)", "12345.5")])
+def test_a_seeds_column_is_widened_for_a_value_that_is_too_large(cluster, kind, large):
+    sql(cluster, "create schema shop", f"create table shop.sizes (n {kind})")
+    project = Project(cluster)
+    for value in "1", large:
+        project.write("seeds/sizes.csv", f"n\n{value}\n")
+        project.ok("seed")
+    assert sql(cluster, "from shop.sizes") == [large]
+
+
+def test_a_seed_is_read_from_the_project_that_runs(cluster):
+    def seed(project, code, price):
+        project.write("seeds/prices.csv", "code,price,note\n" + f"{code},{price},{'x' * 1100}\n" * 1000)
+
+    seed(monday := Project(cluster, "monday", schema="shop"), "a1", 10)
+    monday.ok("seed")
+    shutil.copytree(monday.folder, cluster.folder / "tuesday")
+    seed(tuesday := Project(cluster, "tuesday", schema="shop"), 2, 20)
+    tuesday.ok("seed")
+    assert sql(cluster, "select distinct price from shop.prices") == sql(cluster, "select 20 as price")
+
+
+def test_sync_all_columns_takes_a_struct_with_fewer_fields_and_text_for_a_list(cluster):
+    sql(cluster, "create schema shop", "create table shop.m as select [{a: 1::int, b: 2}] v, [1, 2] tags")
+    project = Project(cluster)
+    project.model("m", "select [{a: 3}] v, 'x' tags", materialized="incremental", on_schema_change="sync_all_columns")
+    project.ok("run")
+    assert sql(cluster, "from shop.m order by tags") == ['[{a: 1}],"[1, 2]"', "[{a: 3}],x"]
+
+
+@open_bug("loss", shows="the day is gone")
+def test_a_model_that_fails_keeps_the_day_that_its_pre_hook_deletes(cluster):
+    sql(cluster, "create schema shop", "create table shop.m as select 1 as day")
+    project = Project(cluster)
+    project.model("m", "from absent", materialized="incremental", pre_hook="delete from {{ this }} where day = 1")
+    assert "no table named absent" in project.dbt("run").stdout
+    assert sql(cluster, "from shop.m") == ["1"], "the day is gone"

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 from datetime import datetime, timezone
 from multiprocessing.context import SpawnContext
-from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 import pyarrow
@@ -16,7 +15,7 @@ from dbt_common.contracts.metadata import CatalogTable, ColumnMetadata, TableMet
 from dbt_common.exceptions import DbtDatabaseError
 
 from . import grants, retries, seeds
-from .columns import ReweaveColumn, sql_type
+from .columns import ReweaveColumn, sql_type, without_other_fields
 from .connections import ReweaveConnectionManager
 from .session import Session
 from .statements import split
@@ -109,6 +108,17 @@ class ReweaveAdapter(SQLAdapter):
             return self._session.settle(job_id)
 
     @available
+    def reach_model(self, sql: str, is_done: bool) -> None:
+        """Fails if the model has yet to run, and may not find what an earlier try's pre-hooks had prepared."""
+        node, relation = self._session.node, self._session.relation
+        with self.connections.exception_handler(sql):
+            if is_done:
+                node.note_mark(sql, relation)
+            else:
+                # Through views it may read any table.
+                node.check_may_run(sql, node.marked)
+
+    @available
     def confirm_rows(self, job_id: str) -> None:
         """A retry's job also succeeds if an earlier run of it has committed, as on another cluster."""
         with self.connections.exception_handler(job_id):
@@ -155,6 +165,16 @@ class ReweaveAdapter(SQLAdapter):
 
     def expand_column_types(self, goal: BaseRelation, current: BaseRelation) -> None:
         """Text has no length to widen."""
+
+    @available
+    def cast_changes(self, column: str, old: str, new: str) -> str:
+        """The condition that a value would not come back from the new type. Fields come and go, as columns do."""
+        # No cast leads back from text to a list.
+        if old.startswith("array<") and new == "text":
+            return "false"
+        old, new = without_other_fields(old, new), without_other_fields(new, old)
+        value = f"cast({column} as {old})"
+        return f"(try_cast(try_cast({value} as {new}) as {old}) is distinct from {value})"
 
     @available
     def with_sql_types(self, catalog: "agate.Table") -> "agate.Table":
@@ -204,15 +224,15 @@ class ReweaveAdapter(SQLAdapter):
             texts += [name] if types[-1] == "text" != inferred else []
         # dbt has read 007 as a number.
         if texts:
-            path = Path(model["root_path"], model["original_file_path"])
+            path = seed.original_abspath
             seed = agate_helper.from_csv(path, [*given, *texts], model["config"].get("delimiter", ","))
         return seeds.frame_of_text(seed), types
 
 
 def _between(time: str, start: datetime | None, end: datetime | None) -> str:
-    """The bounds are typed, or a column of text would be compared with them by the alphabet."""
+    """The bounds are instants, or text would be compared by the alphabet, and a zoned column by its own clock."""
     bounds = {sign: it for sign, it in {">=": start, "<": end}.items() if it}
     in_utc = {
         sign: it.astimezone(timezone.utc).replace(tzinfo=None) if it.tzinfo else it for sign, it in bounds.items()
     }
-    return " and ".join(f"{time} {sign} timestamp '{bound}'" for sign, bound in in_utc.items())
+    return " and ".join(f"{time} {sign} timestamptz '{bound}+00:00'" for sign, bound in in_utc.items())

@@ -64,11 +64,25 @@ def sql_type(arrow: str) -> str:
     return _SQL_NAMES.get(name, name.lower())
 
 
+def without_other_fields(sql: str, other: str) -> str:
+    """The type, with only those fields of its structs that the `other` type has too."""
+    (kind, _, inside), (other_kind, _, other_inside) = sql.partition("<"), other.partition("<")
+    parts, others = _parts(inside[:-1]), _parts(other_inside[:-1])
+    if kind != other_kind:
+        return sql
+    if kind == "struct":
+        ours, theirs = (dict(re.findall(r'^((?:"[^"]*")+) (.*)', it)[0] for it in each) for each in (parts, others))
+        kept = [f"{name} {without_other_fields(it, theirs[name])}" for name, it in ours.items() if name in theirs]
+    else:
+        kept = list(map(without_other_fields, parts, others))
+    return f"{kind}<{', '.join(kept)}>" if kept else sql
+
+
 def _parts(text: str) -> list[str]:
     """Divides it at the commas outside brackets and quotes."""
     parts, depth = [""], 0
     for token in re.findall(f"{_QUOTED}|.", text):
-        depth += (token == "(") - (token == ")")
+        depth += (token in ("(", "<")) - (token in (")", ">"))
         if token == "," and depth == 0:
             parts.append("")
         else:

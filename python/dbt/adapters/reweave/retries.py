@@ -9,6 +9,7 @@ import json
 import re
 import threading
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
 from pathlib import Path
@@ -34,6 +35,22 @@ class Node:
     main_ids: set[str] = field(default_factory=set)
     # Those of its other jobs, unless an earlier try had committed them.
     other_ids: set[str] = field(default_factory=set)
+    # The jobs that may have undone a statement that it has passed over, and their tables.
+    undoers: dict[str, str] = field(default_factory=dict)
+    # The tables into which such a statement has written the id or the time of an earlier try.
+    marked: set[str] = field(default_factory=set)
+
+    def note_mark(self, passed_over: str, table: str | None) -> None:
+        if table and as_in_any_try(passed_over) != passed_over:
+            self.marked.add(table)
+
+    def check_may_run(self, sql: str, marked_sources: Iterable[str]) -> None:
+        """A statement may need the effects of those before it. To run them again might double or lose rows."""
+        advice = "Use `dbt run`, which runs all of the hooks again"
+        if table := min(self.undoers.values(), default=None):
+            raise reweave.Error(f"{table} has been changed since an earlier try prepared it. {advice}")
+        if (table := min(marked_sources, default=None)) and as_in_any_try(sql) != sql:
+            raise reweave.Error(f"{table} holds the invocation_id or time of an earlier try, not of this one. {advice}")
 
 
 class Command:

@@ -10,6 +10,8 @@ from .columns import ReweaveColumn
 if TYPE_CHECKING:
     import agate
 
+_INTEGER_LIMITS = {"tinyint": 2**7, "smallint": 2**15, "integer": 2**31, "bigint": 2**63}
+
 
 def frame_of_text(seed: "agate.Table") -> pyarrow.Table:
     """Its columns are `column1` and so on."""
@@ -33,5 +35,8 @@ def fits(values: "agate.Column", inferred: str, stored: ReweaveColumn) -> bool:
     if stored.dtype == "double":
         return inferred == "double" or all(abs(it) <= 2**53 for it in present)
     if stored.dtype == "decimal":
-        return all(10 ** (stored.numeric_scale or 0) % it.as_integer_ratio()[1] == 0 for it in present)
-    return inferred == "bigint" and stored.is_integer()
+        scale = stored.numeric_scale or 0
+        limit = 10 ** ((stored.numeric_precision or 0) - scale)
+        return all(-limit < it < limit and 10**scale % it.as_integer_ratio()[1] == 0 for it in present)
+    limit = _INTEGER_LIMITS.get(stored.dtype, 0)
+    return inferred == "bigint" and all(-limit <= it < limit for it in present)

@@ -9,7 +9,7 @@ import re
 import secrets
 import time
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NamedTuple
 
 import pyarrow
 from dbt.adapters.events.logging import AdapterLogger
@@ -17,7 +17,7 @@ from dbt.adapters.events.logging import AdapterLogger
 import reweave
 
 from .retries import Command, Node, as_in_any_try, end_job
-from .statements import Statement, split
+from .statements import Effect, Statement, split
 
 _LOG = AdapterLogger("Reweave")
 # `DESCRIBE HISTORY` lists no more.
@@ -25,6 +25,11 @@ _MOST_VERSIONS = 2000
 # Stands in a history for a commit that may have taken earlier ones back, though not their ids.
 _RESTORE = "a RESTORE"
 _COMMITTED_OTHERWISE = re.compile(r"job \S+ (has already committed to|was already submitted .* Its state is succeeded)")
+
+
+class _Change(NamedTuple):
+    job: str
+    effect: Effect
 
 
 @dataclass
@@ -44,6 +49,8 @@ class Session:
         self.id_prefix = "dbt-" + re.sub(r"[^A-Za-z0-9._]", "_", name)[:80]
         # Of the jobs that build a table, a seed or a snapshot, one for each version of its text.
         self.prefix_of_versions = f"{self.id_prefix}{command.mark}v"
+        # Of the changes of columns and the batches that belong after its pre-hooks. A batch's id has no mark.
+        self._prefix_of_build = self.id_prefix + ("-" if name in command.partly_built else command.mark)
         self._is_running = self._is_cancelled = False
         self._rows = pyarrow.table({})
         self._phase: _Phase | None = None
@@ -71,7 +78,11 @@ class Session:
             raise reweave.Error("values cannot be bound: write them into the statement", 2)
         self._rows, self.job_id = pyarrow.table({}), None
         # dbt sends a COMMIT before some hooks. Every statement has committed already.
-        statements = [it for it in split(sql) if it.words.upper() != "COMMIT" and not (self.skips_writes and it.writes)]
+        statements = [it for it in split(sql) if it.words.upper() != "COMMIT"]
+        if self.skips_writes:
+            for statement in statements:
+                self.node.note_mark(statement.words, statement.target if statement.writes else None)
+            statements = [it for it in statements if not it.writes]
         writes = [it for it in statements if it.writes]
         if self._phase and writes:
             self._phase.chain += as_in_any_try(";".join([*self.node.declarations, *(it.words for it in writes)]))
@@ -85,7 +96,7 @@ class Session:
                 job_id, self.next_job_id = self.next_job_id, None
                 self._run(script, bindings, job_id)
             elif self._phase and statement.writes:
-                self._run_once(self._phase, script, bindings, statement.target)
+                self._run_once(self._phase, script, bindings, statement)
             else:
                 self._run(script, bindings)
 
@@ -108,20 +119,27 @@ class Session:
             if statement.count_of(self.relation) > is_made:
                 raise reweave.Error(f"a hook or a header hides {self.relation}: declare its table by another name", 2)
 
-    def _run_once(self, phase: _Phase, script: str, frames: object, table: str | None) -> None:
+    def _run_once(self, phase: _Phase, script: str, frames: object, statement: Statement) -> None:
         phase.chain = self.command.digest(phase.chain)
         job_id = phase.id_prefix + phase.chain[:20]
-        history = self.history(table) if table and self.command.is_retry else []
+        table = statement.target
+        changes = self._commits(table) if table and self.command.is_retry else []
+        history = [it.job for it in changes]
         earlier = {it for it in history if it.startswith(phase.id_prefix)} - self.node.other_ids
         if job_id in earlier:
             if _RESTORE in history[: history.index(job_id)]:
                 raise reweave.Error(f"{table} has been restored since an earlier try changed it: use `dbt run`")
             phase.passed_over.add(job_id)
+            self._pass_over(statement, job_id, changes[: history.index(job_id)])
             _LOG.info("Passing over a change to {} that an earlier try has made, as job {}", table, job_id)
             return
         # Such as a DELETE that is as it was, and an INSERT that is not.
         if earlier & phase.passed_over and earlier - phase.passed_over:
             raise reweave.Error(f"an earlier try has changed {table} by another statement than this: use `dbt run`")
+        if self.command.is_retry and end_job(self.cluster, job_id):
+            self._pass_over(statement, job_id, self._jobs_after(job_id, statement) if table else [])
+        else:
+            self.node.check_may_run(statement.words, filter(statement.may_read, self.node.marked))
         try:
             self._run(script, frames, job_id)
         except reweave.Error as error:
@@ -129,6 +147,26 @@ class Session:
             if not _COMMITTED_OTHERWISE.match(str(error)):
                 raise
         self.node.other_ids.add(job_id)
+
+    def _pass_over(self, statement: Statement, job_id: str, later: list[_Change]) -> None:
+        """Notes why the statements that have yet to run might not find its effect."""
+        self.node.undoers.pop(job_id, None)
+        self.node.note_mark(statement.words, table := statement.target)
+        for job, effect in later:
+            is_own_build = table == self.relation and job.startswith(self._prefix_of_build)
+            if table and effect.may_undo(statement.effect) and not is_own_build:
+                self.node.undoers[job] = table
+
+    def _jobs_after(self, job_id: str, statement: Statement) -> list[_Change]:
+        """For a statement that is in no history: it changed no row, or made a view, or its table has been dropped."""
+        jobs = {it["id"]: it for it in self.cluster._jobs() if it["state"] == "succeeded"}
+        return [
+            _Change(job["id"], it.effect)
+            for job in jobs.values()
+            if job_id not in jobs or job["ended_ms"] > jobs[job_id]["ended_ms"]
+            for it in split(job["script"])
+            if it.writes and it.target == statement.target and it.words != statement.words
+        ]
 
     def _run(self, script: str, frames: object = None, given_id: str | None = None) -> None:
         self.command.end_earlier_jobs(self.cluster)
@@ -146,16 +184,19 @@ class Session:
         finally:
             self._is_running = False
 
-    def history(self, table: str) -> list[str]:
-        """The ids of the jobs that have changed the table, the latest first. Other programs' are empty."""
+    def _commits(self, table: str) -> list[_Change]:
+        """The latest first. Other programs' have an empty id."""
         try:
             self._run(f"describe history {table} limit {_MOST_VERSIONS}")
         except reweave.Error as error:
             if str(error).startswith("there is no table named") or "has no HISTORY" in str(error):
                 return []
             raise
-        commits = [(operation, job) for *_, operation, _, _, job in self.fetchall() if operation != "ABORT"]
-        return [_RESTORE if operation == "RESTORE" else job or "" for operation, job in commits]
+        return [
+            _Change(_RESTORE if operation == "RESTORE" else job or "", _effect(operation or "", parameters or ""))
+            for *_, operation, parameters, _, job in self.fetchall()
+            if operation != "ABORT"
+        ]
 
     def settle(self, job_id: str) -> bool:
         """Ends the earlier run of the job that writes the node's rows, and returns whether that has committed."""
@@ -163,7 +204,7 @@ class Session:
 
     def has_rows_of(self, job_id: str, is_expected: bool) -> bool:
         """Asks the table, since the cluster may have forgotten the job. It fails if the rows may be gone again."""
-        history = self.history(self.relation or "")
+        history = [it.job for it in self._commits(self.relation or "")]
         place = next((place for place, job in enumerate(history) if job.startswith(job_id)), None)
         later = history[: place or 0]
         if place is None and is_expected:
@@ -199,6 +240,12 @@ class Session:
 
     def fetchone(self) -> tuple[Any, ...] | None:
         return next(iter(self.fetchmany(1)), None)
+
+
+def _effect(operation: str, parameters: str) -> Effect:
+    if operation.startswith(("OPTIMIZE", "VACUUM", "ADD COLUMNS", "SET TBLPROPERTIES")):
+        return Effect.KEEPS
+    return Effect.ADDS if '"Append"' in parameters else Effect.CHANGES
 
 
 def _log(notice: str) -> None:

@@ -2,6 +2,7 @@
 
 import re
 from collections.abc import Iterator
+from enum import Enum, auto
 from typing import NamedTuple
 
 _TOKEN = re.compile(
@@ -25,6 +26,17 @@ _TARGET = re.compile(
 )
 
 
+class Effect(Enum):
+    """What a write does to the rows of its table."""
+
+    KEEPS = auto()
+    ADDS = auto()
+    CHANGES = auto()
+
+    def may_undo(self, earlier: "Effect") -> bool:
+        return Effect.KEEPS not in (self, earlier) and Effect.CHANGES in (self, earlier)
+
+
 class Statement(NamedTuple):
     text: str
     # Its tokens, without comments and with one space between them.
@@ -44,6 +56,20 @@ class Statement(NamedTuple):
         if self.words.upper().startswith("WITH "):
             return self.target is not None
         return not (self.is_declaration or _READS.match(self.words))
+
+    @property
+    def effect(self) -> Effect:
+        words = self.words.upper()
+        if words.startswith(("OPTIMIZE ", "VACUUM ")):
+            return Effect.KEEPS
+        adds = words.startswith(("INSERT INTO ", "CREATE TABLE IF NOT EXISTS ")) and " REPLACE WHERE " not in words
+        return Effect.ADDS if adds else Effect.CHANGES
+
+    def may_read(self, table: str) -> bool:
+        """Whether it has the last part of a `target`, other than to add rows to it."""
+        name = re.escape(table.rpartition('"."')[2].rstrip('"'))
+        count = len(re.findall(rf"(?<!\w){name}(?!\w)", self.words, re.IGNORECASE))
+        return count > (self.target == table and self.effect is Effect.ADDS)
 
     @property
     def target(self) -> str | None:

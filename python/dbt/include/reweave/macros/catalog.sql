@@ -52,7 +52,7 @@
 {% macro reweave__alter_column_type(relation, column_name, new_column_type) %}
   {% set column = adapter.quote(column_name) %}
   {% set old_type = (adapter.get_columns_in_relation(relation) | selectattr('name', 'eq', column_name) | first).data_type %}
-  {% set changes = '(try_cast(try_cast(%s as %s) as %s) is distinct from %s)' % (column, new_column_type, old_type, column) %}
+  {% set changes = adapter.cast_changes(column, old_type, new_column_type) %}
   {% if run_query('select 1 from ' ~ relation.render() ~ ' where ' ~ changes ~ ' limit 1').rows %}
     {% do log('%s of %s stays %s, since %s cannot hold its values' % (column, relation, old_type, new_column_type), info=true) %}
   {% else %}

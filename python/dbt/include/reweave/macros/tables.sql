@@ -35,6 +35,7 @@
   {% do adapter.begin_phase('header ' ~ (model.batch.id if model.batch else ''), is_done) %}
   {% do adapter.run_header(config.get('sql_header')) %}
   {% do adapter.begin_phase(none) %}
+  {% do adapter.reach_model(model.compiled_code or '', is_done) %}
   {% if is_done %}
     {% call noop_statement('main', 'OK, by an earlier try', 'OK') %}{{ sql }}{% endcall %}
   {% endif %}
@@ -79,7 +80,8 @@
   {%- do adapter.run_header(config.get('sql_header')) -%}
   {%- if not temporary %}{% set sql = reweave_under_contract(sql) %}{% endif -%}
   {%- set kind = config.get('materialized') -%}
-  {%- set replaces = temporary or kind in ['table', 'seed'] or kind == 'incremental' and should_full_refresh() -%}
+  {%- set keeps_rows = kind == 'snapshot' or kind == 'incremental' and not should_full_refresh() -%}
+  {%- set replaces = temporary or not (keeps_rows and relation.render() == this.render()) -%}
   create {{ 'or replace ' if replaces }}table {{ relation.render() }}
   {%- if not temporary and config.get('partition_by') %} partitioned by ({{ reweave_list(config.get('partition_by')) | join(', ') }}){% endif %} as
 {{ sql }}

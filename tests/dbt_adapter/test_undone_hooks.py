@@ -1,0 +1,64 @@
+"""A retry fails rather than run a statement without the effect of one that it has passed over."""
+
+import pytest
+from harness.dbt import Project
+from harness.site import sql, warehouse
+
+CHANGED, MARKED = "has been changed since an earlier try", "holds the invocation_id or time of an earlier try"
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create table shop.m as select 1 as n")
+        sql(cluster, "create table stage (n bigint, run text)")
+        yield cluster
+
+
+def retried(project):
+    """Its run fails for want of the table `gate`."""
+    assert "no table named gate" in project.dbt("run").stdout
+    sql(project.cluster, "create table gate as select 1 as one")
+    return project.dbt("retry").stdout
+
+
+@pytest.mark.parametrize("start", ["delete from stage", "drop table stage; create table stage (n bigint)"])
+def test_a_retry_builds_nothing_from_a_stage_that_on_run_start_has_emptied(cluster, start):
+    project = Project(cluster, settings={"on-run-start": start})
+    project.model("m", "select n from stage, gate", materialized="table", pre_hook="insert into stage (n) values (2)")
+    assert CHANGED in retried(project)
+    assert sql(cluster, "from shop.m") == ["1"]
+
+
+@pytest.mark.parametrize("kind", ["table", "view"])
+def test_a_retry_does_not_build_a_model_from_the_stage_of_another(cluster, kind):
+    project = Project(cluster, threads=1)
+    for name, n, query in ("m", 2, "select n from work, gate"), ("west", 3, "from work"):
+        project.model(name, query, materialized="table", pre_hook=f"create or replace {kind} work as select {n} as n")
+    assert CHANGED in retried(project)
+    assert sql(cluster, "from shop.m") == ["1"]
+
+
+def test_a_retry_does_not_look_for_staged_rows_by_its_own_invocation(cluster):
+    project, run = Project(cluster), "'{{ invocation_id }}'"
+    hook = f"insert into stage select 2, {run}"
+    project.model("m", f"select n from stage, gate where run = {run}", materialized="table", pre_hook=hook)
+    assert MARKED in retried(project)
+    assert sql(cluster, "from shop.m") == ["1"]
+
+
+def test_a_retrys_post_hook_does_not_take_the_models_rows_for_an_older_runs(cluster):
+    project, run = Project(cluster), "'{{ invocation_id }}'"
+    hooks = ["from gate", f"delete from shop.m where run <> {run}"]
+    project.model("m", f"select 2 as n, {run} as run", materialized="table", post_hook=hooks)
+    assert MARKED in retried(project)
+    assert sql(cluster, "select n from shop.m") == ["2"]
+
+
+def test_a_retry_goes_on_where_all_models_add_to_one_log(cluster):
+    hook = "create table if not exists log (run text); insert into log values ('{{ invocation_id }}')"
+    project = Project(cluster, settings={"models": {"+pre-hook": hook, "+post-hook": hook}}, threads=1)
+    project.model("m", "from gate", materialized="table")
+    project.model("west", "select 1 as n")
+    assert "Completed successfully" in retried(project)
+    assert sql(cluster, "select count(*) from log") == ["4"]
