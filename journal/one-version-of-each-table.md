@@ -16,4 +16,4 @@ and needs no right to write. Tables of plain files share their listing if their 
 
 The target is pinned before the other tables. An edit counts as made before the appends that it has not seen, so it must not see a new row of its own table
 and miss what was written before that. `DELETE FROM lines WHERE bill NOT IN (SELECT id FROM bills)` would take a line whose bill was committed first.
-There is still no snapshot across tables.
+The catalog has to be read before the target, so [it is read again afterwards](bugs/a-delete-went-by-a-name-of-before.md). There is still no snapshot across tables.

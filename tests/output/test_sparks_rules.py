@@ -56,3 +56,20 @@ def test_a_constraint_sees_only_a_char_padded(cluster, tmp_path, condition, decl
     code = column("Code", "string", **{"__CHAR_VARCHAR_TYPE_STRING": declared})
     table = sparks_table(tmp_path / "t", [code], {"delta.constraints.k": condition})
     assert is_taken(cluster, f"INSERT INTO {table} VALUES ('ab')") == (declared == "char(3)")
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "CASE WHEN code = 'UK' THEN n > 0 ELSE true END",
+        "CASE code WHEN 'UK' THEN n > 0 ELSE true END",
+        "CASE 'UK' WHEN code THEN n > 0 ELSE true END",
+        "code <> upper('uk')",
+        "code NOT IN ('U' || 'K', CAST('FR' AS STRING))",
+    ],
+)
+def test_a_constraint_on_a_char_holds_however_its_comparison_is_spelled(cluster, tmp_path, condition):
+    code = column("code", "string", **{"__CHAR_VARCHAR_TYPE_STRING": "char(3)"})
+    table = sparks_table(tmp_path / "t", [code, column("n", "integer")], {"delta.constraints.k": condition})
+    assert is_taken(cluster, f"INSERT INTO {table} VALUES ('USA', -1)")
+    assert not is_taken(cluster, f"INSERT INTO {table} VALUES ('UK', -1)")

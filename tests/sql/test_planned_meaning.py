@@ -5,7 +5,8 @@ from subprocess import TimeoutExpired
 
 import duckdb
 import pytest
-from harness.command_line import is_refused, rows, run
+from harness.command_line import answer, in_warehouse, is_refused, rows, run
+from harness.open_bugs import open_bug
 from harness.site import Site
 
 WALK = """
@@ -138,3 +139,21 @@ def test_a_join_does_not_try_every_pair(tmp_path, quick, slow):
         cluster.workers(1, "--memory", "1GiB")
         assert count_pairs(cluster, "quick", quick) == 500000
         assert count_pairs(cluster, "slow", slow) == 500000
+
+
+def test_a_null_safe_join_casts_no_text_if_its_other_side_has_no_rows(tmp_path):
+    rows(in_warehouse(tmp_path, "CREATE TABLE a AS FROM (VALUES (1), (NULL)) v (id)"))
+    rows(in_warehouse(tmp_path, "CREATE TABLE k AS FROM (VALUES ('1'), ('abc'), (NULL)) v (code)"))
+    query = "SELECT count(*) FROM (FROM a WHERE id > 9) a JOIN k ON id = code OR (id IS NULL {})"
+    assert rows(in_warehouse(tmp_path, query.format(""))) == ["0"]
+    assert rows(in_warehouse(tmp_path, query.format("AND code IS NULL"))) == ["0"], "triggered"
+    for kind in ["JOIN", "LEFT JOIN", "FULL JOIN"]:
+        with_rows = query.format("AND code IS NULL").replace("id > 9", "true").replace("JOIN", kind)
+        assert is_refused(in_warehouse(tmp_path, with_rows), "'abc'"), kind
+
+
+@open_bug("wrong", shows="is a double")
+def test_a_rate_in_a_with_query_keeps_an_amount_exact(tmp_path):
+    for rate in ["0.15", "rate"]:
+        query = f"WITH r AS (SELECT 0.15 AS rate) SELECT '1234567890123456.78'::DECIMAL(18, 2) * {rate} FROM r"
+        assert answer(tmp_path, query) == ["185185183518518.5170"], "the rate is a double" if rate == "rate" else rate

@@ -2,7 +2,7 @@
 
 import duckdb
 import pytest
-from harness.command_line import command, rows, run
+from harness.command_line import alone, command, in_warehouse, is_refused, rows, run
 
 
 def test_an_interval_of_two_quarters_is_not_two_seconds(tmp_path):
@@ -54,3 +54,35 @@ def test_a_long_unit_may_be_in_the_plural(cluster, span):
 def test_a_plain_alias_needs_no_as(cluster):
     query = f"SELECT n / 60 minutes, d + 2 days, d + INTERVAL '1 day' due, n + 1 next, n 'count', 1 one FROM {ROWS}"
     assert cluster.query(query).rows.column_names == ["minutes", "days", "due", "next", "count", "one"]
+
+
+@pytest.mark.parametrize("span", ["n MONTH", "n YEAR", "2 hrs"])
+def test_a_unit_after_a_sum_does_not_count_days(tmp_path, span):
+    for text in ["n MONTHS", span]:
+        done = alone(tmp_path, f"SELECT d + {text} FROM (VALUES (DATE '2027-01-04', 2)) AS t (d, n)")
+        assert is_refused(done, "alias") or rows(done) != ["2027-01-06"], text
+
+
+@pytest.mark.parametrize(
+    "items, expected",
+    [
+        ("'EU' @ 'region'", "EU"),
+        ("'EU' @ desc", "EU"),
+        ("1 + 2 @ hrs", "3"),
+        ("count(*) FROM range(3) @ exception", "3"),
+        ("now() + INTERVAL 30 @ mins", None),
+        ("count(*) FROM range(3) @ exception JOIN range(4) b USING (value)", None),
+    ],
+)
+def test_a_view_that_was_stored_without_as_is_read_unless_its_answer_was_wrong(tmp_path, items, expected):
+    """31fb1c37 stored each of these as it was written, so the word is taken out of the catalog's log."""
+    rows(in_warehouse(tmp_path, f"create view v as select {items.replace('@', 'aS')}"))
+    [commit] = [it for it in (tmp_path / "warehouse/_catalog/_delta_log").glob("*.json") if " aS " in it.read_text()]
+    commit.write_text(commit.read_text().replace(" aS ", " "))
+    done = in_warehouse(tmp_path, "FROM v")
+    assert rows(done) == [expected] if expected else is_refused(done, "alias")
+
+
+@pytest.mark.parametrize("item", ["d + n MONTH", "'a' 'b'"])
+def test_a_new_view_needs_as_where_a_query_does(tmp_path, item):
+    assert is_refused(in_warehouse(tmp_path, f"CREATE VIEW v AS SELECT {item} FROM {ROWS}"), "alias", "a comma")

@@ -8,7 +8,8 @@ import pyarrow as pa
 import pytest
 from adbc_driver_manager import Error as DriverError
 from faults.imitation import Imitation
-from harness.command_line import alone, run, sorted_answer
+from harness.command_line import alone, in_warehouse, made, rows, run, sorted_answer
+from harness.open_bugs import open_bug
 from harness.site import Site
 
 
@@ -202,3 +203,57 @@ def test_optimize_compacts_the_partitions_that_a_subquery_gives(sql, tmp_path):
     sql(f"OPTIMIZE '{tmp_path}/t' WHERE day IN (SELECT n FROM '{tmp_path}/t' WHERE n > 1)")
     files = deltalake.DeltaTable(tmp_path / "t").file_uris()
     assert [sum(f"/day={day}/" in file for file in files) for day in [1, 2, 3]] == [2, 1, 1]
+
+
+@pytest.mark.parametrize(
+    "definition, swap",
+    [
+        ("CREATE TABLE bills AS FROM first", ["ALTER TABLE bills RENAME TO old", "ALTER TABLE next RENAME TO bills"]),
+        ("CREATE VIEW bills AS FROM first", ["CREATE OR REPLACE VIEW bills AS FROM next"]),
+    ],
+    ids=["renamed_table", "replaced_view"],
+)
+def test_a_delete_of_orphans_keeps_a_line_whose_bill_was_published_first(tmp_path, definition, swap):
+    """The gateway only delays one listing, while another client adds bill 2 and then its line."""
+    in_place = [f"INSERT INTO {'bills' if 'TABLE' in definition else 'first'} VALUES (2)"]
+    with Site(tmp_path) as site:
+        site.s3("lake")
+        for name, publication in [("control", in_place), ("triggered", swap)]:
+            depot, once = f"s3://lake/{name}", threading.Lock()
+
+            def sql(*statements):
+                return [rows(in_warehouse(tmp_path, it, warehouse=depot, env=site.env)) for it in statements][-1]
+
+            def before(request):
+                if all(map(request.names, ["list-type", "lines-", "_delta_log"])) and once.acquire(blocking=False):
+                    seen.extend(sql(*publication, "INSERT INTO lines VALUES (2)", "FROM lines ORDER BY bill"))
+
+            seen = []
+            sql("CREATE TABLE first AS SELECT 1 AS id", "CREATE TABLE next AS FROM (VALUES (1), (2)) v (id)")
+            sql(definition, "CREATE TABLE lines AS SELECT 1 AS bill")
+            with Imitation(site.store.address, before) as gateway:
+                delete = "DELETE FROM lines WHERE bill NOT IN (SELECT id FROM bills)"
+                done = in_warehouse(tmp_path, delete, warehouse=depot, env=site.env | {"AWS_ENDPOINT_URL": gateway.url})
+            assert done.returncode == 0, done.stderr
+            assert seen == sql("FROM bills ORDER BY id") == ["1", "2"]
+            assert sql("FROM lines ORDER BY bill") == ["1", "2"], (name, done.returncode)
+
+
+@open_bug("wrong", shows=r"other files as \*\.json")
+def test_a_query_sees_the_same_files_by_a_folder_and_by_a_pattern(tmp_path):
+    """Before each listing, a file arrives."""
+    with Site(tmp_path) as site:
+        site.s3("lake")
+        folder, lock = made(tmp_path / "s3/lake/moves"), threading.Lock()
+
+        def arrive(request):
+            with lock:
+                if request.names("list-type"):
+                    (folder / f"{len(list(folder.iterdir()))}.json").write_text('{"n": 1}\n')
+                return request.forward()
+
+        with Imitation(site.store.address, arrive) as gateway:
+            for pattern in ["", "*.json"]:
+                counts = [f"(SELECT count(*) FROM 's3://lake/moves/{it}')" for it in ["", pattern]]
+                done = alone(tmp_path, f"SELECT {' - '.join(counts)}", env=site.env | {"AWS_ENDPOINT_URL": gateway.url})
+                assert rows(done) == ["0"], f"it sees other files as {pattern}"

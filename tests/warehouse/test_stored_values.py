@@ -6,8 +6,9 @@ from datetime import date
 import pandas
 import pytest
 from adbc_driver_manager import Error as DriverError
-from harness.command_line import alone, both, rows, sorted_answer
+from harness.command_line import alone, both, in_warehouse, rows, sorted_answer
 from harness.drivers import adbc
+from harness.open_bugs import open_bug
 from harness.package import package
 from harness.samples import WAREHOUSE
 from harness.site import query, warehouse
@@ -114,3 +115,18 @@ def test_a_column_keeps_its_length_through_later_statements(sql):
     sql("CREATE OR REPLACE TABLE t (code VARCHAR(8))", "INSERT INTO t VALUES ('Heathrow')")
     with pytest.raises(DriverError, match="takes no length"):
         sql("CREATE TABLE u (codes VARCHAR(3)[])")
+
+
+def test_a_partition_clause_takes_a_date_without_dashes(tmp_path):
+    rows(in_warehouse(tmp_path, "CREATE TABLE t (n INT, day DATE) PARTITIONED BY (day)"))
+    for day in ["2027-01-04", "20270104"]:
+        rows(in_warehouse(tmp_path, f"INSERT INTO t PARTITION (day = '{day}') VALUES (1)"))
+        assert rows(in_warehouse(tmp_path, "SELECT DISTINCT day FROM t")) == ["2027-01-04"]
+
+
+@open_bug("wrong", shows="is called nullable")
+def test_describe_shows_that_a_column_takes_no_null(tmp_path):
+    rows(in_warehouse(tmp_path, "CREATE TABLE t (note INT, id INT NOT NULL)"))
+    note, key = rows(in_warehouse(tmp_path, "DESCRIBE t"))
+    assert note.endswith(",YES")
+    assert key.endswith(",NO"), "id is called nullable"

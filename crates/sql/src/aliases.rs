@@ -22,6 +22,7 @@ const AFTER_VALUES: &str = "null not asc desc distinct array unsigned";
 const AFTER_TABLES: &str = "all distinct exception exclude asc desc";
 const UNITS: &str = "millennium century decade year quarter month week day hour minute second millisecond \
     microsecond nanosecond";
+const SHORT_UNITS: &str = "yr qtr mon mo mth wk hr min sec msec usec milli micro";
 
 /// The singular, if the word is a unit of time.
 pub fn unit_named(word: &str) -> Option<&'static str> {
@@ -29,10 +30,15 @@ pub fn unit_named(word: &str) -> Option<&'static str> {
     UNITS.split(' ').find(|unit| *unit == word.trim_end_matches('s'))
 }
 
+/// In full or shortened, and in the singular or the plural.
+fn is_unit(word: &str) -> bool {
+    unit_named(word).is_some() || SHORT_UNITS.split(' ').any(|unit| unit == word.to_lowercase().trim_end_matches('s'))
+}
+
 pub struct Aliases<'a> {
     source: &'a Source,
-    /// Whether `a - b months` is refused. That may be sound, so a view that is already stored may have it.
-    doubts_sums: bool,
+    /// Whether an alias that may well be meant, as in `a - b months` or `x desc`, is refused. A stored view may have one.
+    is_strict: bool,
     /// The token before each one of the script, by where that starts.
     before: BTreeMap<Location, &'a TokenWithSpan>,
     /// Two texts in a row, by the second. The parser gives no position to an alias in single quotes.
@@ -40,18 +46,28 @@ pub struct Aliases<'a> {
 }
 
 impl<'a> Aliases<'a> {
-    pub fn new(tokens: &'a [TokenWithSpan], source: &'a Source, doubts_sums: bool) -> Self {
+    pub fn new(tokens: &'a [TokenWithSpan], source: &'a Source, is_strict: bool) -> Self {
         let pairs = tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_))).tuple_windows::<(_, _)>();
         let before = pairs.clone().map(|(one, next)| (next.span.start, one)).collect();
         let continued_texts = pairs.filter_map(|(one, next)| match &next.token {
-            Token::SingleQuotedString(text) if one.to_string().ends_with('\'') => Some((text.as_str(), (one, next))),
+            Token::SingleQuotedString(text)
+                if one.to_string().ends_with('\'') && (is_strict || one.span.end.line < next.span.start.line) =>
+            {
+                Some((text.as_str(), (one, next)))
+            }
             _ => None,
         });
-        Aliases { source, doubts_sums, before, continued_texts: continued_texts.collect() }
+        Aliases { source, is_strict, before, continued_texts: continued_texts.collect() }
     }
 
     pub fn check(&mut self, tree: &impl Visit) -> Result<()> {
         tree.visit(self).break_value().map_or(Ok(()), Err)
+    }
+
+    /// Whether a join or a bracket comes next, to which the word could belong.
+    fn leads_on(&self, alias: &Ident) -> bool {
+        let next = self.before.range(alias.span.end..).nth(1).map(|(_, it)| &it.token);
+        matches!(next, Some(Token::LParen)) || matches!(next, Some(Token::Word(word)) if word.keyword == Keyword::JOIN)
     }
 
     /// `value` is what a column's alias names.
@@ -64,17 +80,26 @@ impl<'a> Aliases<'a> {
         }
         let Some(before) = self.before.get(&alias.span.start) else { return ControlFlow::Continue(()) };
         let reserved = if value.is_some() { AFTER_VALUES } else { AFTER_TABLES };
+        let (word, is_short) = (&alias.value, alias.value.len() <= 2);
         let problem = match (&before.token, alias.quote_style) {
             (Token::Word(word), _) if word.keyword == Keyword::AS => None,
             (_, Some(_)) => None,
-            (Token::Number(..), _) if before.span.end == alias.span.start => {
+            (Token::Number(..), _)
+                if before.span.end == alias.span.start
+                    && (self.is_strict || is_short || is_unit(word) || word.starts_with('_')) =>
+            {
                 Some(format!("a number takes no suffix: write a cast such as {before}::DOUBLE"))
             }
-            _ if reserved.split(' ').any(|word| alias.value.eq_ignore_ascii_case(word)) => {
+            _ if reserved.split(' ').any(|it| word.eq_ignore_ascii_case(it))
+                && (self.is_strict || value.is_none() && self.leads_on(alias)) =>
+            {
                 Some(format!("{alias} is not understood here: write it in another way"))
             }
             _ => value
-                .filter(|it| lacks_unit(it, &alias.value) || self.doubts_sums && may_add_units(it, &alias.value))
+                .filter(|it| match self.is_strict {
+                    true => lacks_unit(it, word) || may_add_units(it, word),
+                    false => lacks_unit(it, word) && (is_short || is_unit(word)),
+                })
                 .map(|_| "write an interval as in INTERVAL '30 minutes' or n * INTERVAL '1 month'".into()),
         };
         let Some(problem) = problem else { return ControlFlow::Continue(()) };
@@ -87,7 +112,8 @@ impl<'a> Aliases<'a> {
 /// In `day + n months` the number would count days.
 fn may_add_units(value: &Expr, word: &str) -> bool {
     matches!(value, Expr::BinaryOp { op: BinaryOperator::Plus | BinaryOperator::Minus, .. })
-        && unit_named(word).is_some_and(|unit| unit != "day" && !unit.eq_ignore_ascii_case(word))
+        && is_unit(word)
+        && unit_named(word) != Some("day")
 }
 
 /// Whether `word` could be the unit of what the value ends with.
@@ -103,8 +129,10 @@ fn lacks_unit(value: &Expr, word: &str) -> bool {
             }
             _ => true,
         },
-        Expr::Cast { data_type: DataType::Interval { .. }, kind: CastKind::DoubleColon, .. } => {
-            unit_named(word).is_some()
+        Expr::Cast { data_type: DataType::Interval { .. }, kind: CastKind::DoubleColon, expr, .. } => {
+            // Text that spells its unit, as in `(n || ' days')`, lacks none.
+            let has_unit = expr.to_string().split('\'').skip(1).step_by(2).any(|it| it.contains(char::is_alphabetic));
+            unit_named(word).is_some() && !has_unit
         }
         _ => false,
     }

@@ -29,7 +29,7 @@ use crate::scan::Pinned;
 use crate::scope::Scope;
 use crate::script::{QueryKind, Script};
 use crate::source::Source;
-use crate::syntax::{each_expression, fill, is_call_of, name_of_call, plain_arguments, text_of, unbracketed};
+use crate::syntax::{each_expression, fill, has_part, is_call_of, name_of_call, plain_arguments, text_of, unbracketed};
 
 const FUNCTIONS: [&str; 8] =
     ["abs", "btrim", "char_length", "character_length", "date_part", "length", "lower", "upper"];
@@ -128,20 +128,44 @@ fn as_query(text: &str, kind: ConditionKind, schema: &Schema) -> Result<Script> 
 /// Where Spark compares a CHAR(n) with another or with constants, it pads them all to one width.
 fn compare_without_padding(part: &mut ast::Expr) {
     use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq, Spaceship};
-    use ast::Expr::{Between, BinaryOp, InList, IsDistinctFrom, IsNotDistinctFrom};
+    use ast::Expr::{Between, BinaryOp, Case, InList, IsDistinctFrom, IsNotDistinctFrom};
+    let is_padded = |it: &ast::Expr| is_call_of(unbracketed(it), &["rpad"]);
+    let takes_padding = |it: &ast::Expr| is_padded(it) || is_constant_text(it);
     let operands: Vec<&mut ast::Expr> = match part {
         BinaryOp { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq | Spaceship, right }
         | IsDistinctFrom(left, right)
         | IsNotDistinctFrom(left, right) => vec![left, right],
         Between { expr, low, high, .. } => vec![expr, low, high],
         InList { expr, list, .. } => list.iter_mut().chain([&mut **expr]).collect(),
+        // Each WHEN is a comparison of its own.
+        Case { operand, conditions, .. } => {
+            let has_char =
+                operand.as_deref().is_some_and(is_padded) || conditions.iter().any(|it| is_padded(&it.condition));
+            let Some(value) = operand.take_if(|it| has_char && takes_padding(it)) else { return };
+            for branch in conditions {
+                branch.condition = fill("($1) = ($2)", [&mut *value.clone(), &mut branch.condition]);
+                compare_without_padding(&mut branch.condition);
+            }
+            return;
+        }
         _ => return,
     };
-    let mut columns =
-        operands.iter().map(|it| unbracketed(it)).filter(|it| !matches!(it, ast::Expr::Value(_))).peekable();
-    if columns.peek().is_some() && columns.all(|it| is_call_of(it, &["rpad"])) {
+    if operands.iter().any(|it| is_padded(it)) && operands.iter().all(|it| takes_padding(it)) {
         operands.into_iter().for_each(|operand| *operand = fill("rtrim($1, ' ')", [&mut *operand]));
     }
+}
+
+fn is_constant_text(value: &ast::Expr) -> bool {
+    use ast::DataType::{Char, String, Text, Varchar};
+    use ast::Expr::{BinaryOp, Case, Cast, CompoundIdentifier, Identifier, Trim};
+    let is_text = match unbracketed(value) {
+        ast::Expr::Value(constant) => !matches!(constant.value, Value::Number(..) | Value::Boolean(_)),
+        BinaryOp { op: BinaryOperator::StringConcat, .. } | Trim { .. } => true,
+        Cast { data_type, .. } => matches!(data_type, Char(_) | String(_) | Text | Varchar(_)),
+        Case { conditions, .. } => conditions.iter().all(|it| is_constant_text(&it.result)),
+        other => is_call_of(other, &["btrim", "lower", "upper"]),
+    };
+    is_text && !has_part(&mut value.clone(), |it| matches!(it, Identifier(_) | CompoundIdentifier(_)))
 }
 
 /// The rest of a message points into a query that the user never wrote.

@@ -143,6 +143,10 @@ pub async fn prepare(
     scope.refuse_foreign_settings(folder)?;
     scope.refuse_copy_to_name(folder)?;
     let mut tables = scope.pin(folder, stores).await?;
+    // An edit must see nothing older than its own table, and that includes what its names mean. It is prepared again.
+    if tables.contains_key(edits::TARGET) && warehouse.is_outdated_for(&script).await? {
+        return Err(reweave_tables::Error::Transient("a name that the statement uses has just changed".into()).into());
+    }
     let plan = optimized_plan(&scope, &tables)?;
     let plan = scan::narrow(plan, &mut tables, &state, stores).await?;
     let location = scope.output_location(folder)?.as_deref().map(parse_unambiguous).transpose()?;

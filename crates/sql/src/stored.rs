@@ -3,11 +3,13 @@
 //! Invariant: a value is stored exactly, or fails the job. The writer checks the casts that it makes, and each made here is
 //! checked as well.
 
-use datafusion::arrow::datatypes::DataType;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, Result};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast, lit};
-use reweave_functions::casts::{NEAREST_FLOAT, WHOLE_MICROSECONDS, checked};
+use reweave_functions::casts::{NEAREST_FLOAT, WHOLE_MICROSECONDS, checked, items_of};
 use reweave_functions::times::TIMESTAMP;
 use reweave_tables::{Clause, Destination};
 
@@ -30,6 +32,8 @@ pub fn spelled_as(text: String, to: &DataType) -> Result<Expr> {
     Ok(match to {
         DataType::Timestamp(..) => time_in(lit(text), to),
         DataType::Date32 if text.contains(':') => time_in(lit(text), &TIMESTAMP),
+        // It has no room for a time of day.
+        DataType::Date32 if text.trim().len() <= "2027-01-04".len() => cast(lit(text), DataType::Date32),
         _ if to.is_floating()
             && let Ok(whole) = text.parse::<i64>() =>
         {
@@ -87,16 +91,34 @@ pub fn refuse_cut_quotients(plan: &LogicalPlan, to: &Destination, scope: &Scope,
             (0..values.len()).filter_map(|value| Some((namesake(value)?, value))).collect()
         }
     };
-    pairs
-        .retain(|&(column, value)| has_fraction(columns[column].data_type()) && values[value].data_type().is_integer());
+    let stored =
+        |(column, value): (usize, usize)| with_fractions_of(columns[column].data_type(), values[value].data_type());
+    pairs.retain(|&pair| stored(pair) != *values[pair.1].data_type());
     if pairs.is_empty() {
         return Ok(());
     }
     let rows = scope.plan_query(tables)?;
     let given = rows.schema().columns();
-    let casts = pairs.iter().zip(0..).map(|(&(_, value), number)| {
-        cast(Expr::Column(given[value].clone()), DataType::Float64).alias(format!("fraction_{number}"))
+    let casts = pairs.iter().zip(0..).map(|(&pair, number)| {
+        cast(Expr::Column(given[pair.1].clone()), stored(pair)).alias(format!("fraction_{number}"))
     });
     let as_fractions = LogicalPlanBuilder::from(rows).project(casts).and_then(LogicalPlanBuilder::build);
     as_fractions.and_then(|it| scope.schema_of(it)).map(drop).map_err(|error| scope.diagnose(&error))
+}
+
+/// The `given` type, with a double for each integer, nested or not, in whose place the `column` has fractions.
+fn with_fractions_of(column: &DataType, given: &DataType) -> DataType {
+    let widen = |field: &FieldRef, to: &FieldRef| {
+        Arc::new((**field).clone().with_data_type(with_fractions_of(to.data_type(), field.data_type())))
+    };
+    let mut result = given.clone();
+    if let (DataType::Struct(wanted), DataType::Struct(fields)) = (column, given) {
+        let namesake = |field: &FieldRef| wanted.iter().find(|it| differ_only_in_case(it.name(), field.name()));
+        result = DataType::Struct(fields.iter().map(|it| widen(it, namesake(it).unwrap_or(it))).collect());
+    } else if let Some((items, to)) = items_of(&mut result).zip(items_of(&mut column.clone())) {
+        *items = widen(items, to);
+    } else if given.is_integer() && has_fraction(column) {
+        result = DataType::Float64;
+    }
+    result
 }

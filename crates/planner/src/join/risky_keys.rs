@@ -64,8 +64,11 @@ impl RiskyKeys {
         let sides = [&**join.left.schema(), &**join.right.schema()];
         let is_risky = |(left, right): &(Expr, Expr)| may_fail(left, sides[0]) || may_fail(right, sides[1]);
         let (mut risky, mut sure): (Vec<_>, Vec<_>) = join.on.iter().cloned().partition(is_risky);
-        // Without any other key, each failing row would be paired with all rows.
-        if sure.is_empty() && !risky.is_empty() {
+        // Without any other key, each failing row would be paired with all rows. A null-safe equality that stands alone may
+        // have been written as a condition, which needs a pair to fail. Its first pair ends the job.
+        let is_lone_condition =
+            join.null_equality == NullEquality::NullEqualsNull && join.on.len() == 1 && join.filter.is_none();
+        if sure.is_empty() && !risky.is_empty() && !is_lone_condition {
             sure.push(risky.remove(0));
         }
         let (equality, takes_equalities) = match join.null_equality {

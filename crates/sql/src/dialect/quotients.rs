@@ -15,31 +15,36 @@ use std::collections::HashSet;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
-use datafusion::logical_expr::Operator::{Divide, Eq, Gt, GtEq, Lt, LtEq, Minus, Multiply, NotEq, Plus};
+use datafusion::logical_expr::Operator::{Divide, Minus, Multiply, Plus};
+use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
-use datafusion::logical_expr::{Between, BinaryExpr, Cast, Distinct, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
-use reweave_functions::casts::{UNCHANGED_BY_CAST, scale};
+use datafusion::logical_expr::{BinaryExpr, Cast, Distinct, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
+use itertools::Itertools;
+use reweave_functions::casts::{UNCHANGED_BY_CAST, items_of, scale};
 use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
 use reweave_functions::quotients::FLOOR_DIVIDE;
 
 use super::error_context::names_in;
-use crate::plans::columns_of;
+use crate::plans::{columns_of, compared_parts};
 
 /// These give the same for a quotient whether or not it has kept its fraction, or ask for a whole number. Any other function
 /// that gives a number, or holds some, is taken to pass the fraction on.
 const DROP_FRACTIONS: &str = "approx_distinct array_length array_position array_positions bit_and bit_or bit_xor \
-    cardinality count factorial floor floor_divide gcd generate_series grouping lcm ntile range whole";
+    cardinality count date_diff factorial floor floor_divide gcd generate_series grouping lcm ntile range round trunc whole";
 /// The second argument of these is a position, a count or an exponent.
-const COUNT_BY_SECOND: &str =
-    "array_element array_repeat array_resize lag lead map_extract nth_value power round trunc";
+const COUNT_BY_SECOND: &str = "array_element array_repeat array_resize lag lead map_extract nth_value power";
 
 /// Looks at what `part` does with a quotient. Its operands must have been coerced, and it must not.
 pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> Result<()> {
     let becomes_fraction = |call: &Expr| has_fractions(call, schema) && is_any_cut(terms(call, schema), schema, inputs);
-    let is_fraction = |value: &Expr| may_be_fraction(value, schema);
+    let is_test = !matches!(part, Expr::AggregateFunction(_) | Expr::WindowFunction(_));
+    let is_compared = is_test
+        && compared_parts(part).split_first().is_some_and(|(value, others)| {
+            meets_fraction(value, others.iter().map(|it| &**it).collect(), schema, inputs)
+        });
     let is_lost = match part {
         Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
-            has_fraction(field.data_type()) && is_cut(expr, schema, inputs)
+            is_cut_for(field.data_type(), expr, schema, inputs)
         }
         Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
             ("floor", [value]) => {
@@ -57,12 +62,11 @@ pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) ->
             let results = terms(part, schema);
             results.iter().any(|it| has_fractions(it, schema)) && is_any_cut(results, schema, inputs)
         }
-        Expr::InList(test) => test.list.iter().any(is_fraction) && is_cut(&test.expr, schema, inputs),
-        Expr::Between(Between { expr, low, high, .. }) => {
-            (is_fraction(low) || is_fraction(high)) && is_cut(expr, schema, inputs)
-        }
-        Expr::BinaryExpr(BinaryExpr { left, op: Eq | NotEq | Lt | LtEq | Gt | GtEq, right }) => {
-            is_fraction(right) && is_cut(left, schema, inputs) || is_fraction(left) && is_cut(right, schema, inputs)
+        Expr::InSubquery(InSubquery { expr, subquery, .. })
+        | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
+            let rows = &subquery.subquery;
+            may_be_fraction(expr, schema, inputs) && has_cut_column(rows, &[0])
+                || any_origin(rows, 0, &may_be_fraction) && is_cut(expr, schema, inputs)
         }
         // Whole hours may well be multiplied by a rate, once they are a column. So the inputs are not searched.
         Expr::BinaryExpr(BinaryExpr { left, op: Multiply | Divide, right }) => {
@@ -75,9 +79,40 @@ pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) ->
         }
         _ => false,
     };
-    if !is_lost {
-        return Ok(());
+    if is_lost || is_compared { refuse(part) } else { Ok(()) }
+}
+
+/// The same for the values that an operator is about to give one type.
+pub fn check_operator(node: &LogicalPlan) -> Result<()> {
+    let (inputs, mut positions) = (node.inputs(), 0..node.schema().fields().len());
+    match node {
+        LogicalPlan::Union(_) => positions.try_for_each(|at| {
+            let mut types = inputs.iter().map(|rows| rows.schema().field(at).data_type()).unique();
+            types.try_for_each(|to| inputs.iter().try_for_each(|rows| check_column(rows, at, to)))
+        }),
+        LogicalPlan::Values(rows) => positions.try_for_each(|at| {
+            let (nothing, mut values) = (DFSchema::empty(), rows.values.iter().map(|row| &row[at]));
+            let types = values.clone().filter_map(|it| it.get_type(&nothing).ok()).unique().collect_vec();
+            values.find(|it| types.iter().any(|to| is_cut_for(to, it, &nothing, &[]))).map_or(Ok(()), refuse)
+        }),
+        LogicalPlan::Join(join) => join.on.iter().try_for_each(|(left, right)| {
+            let meets = |(value, own): (&Expr, &LogicalPlan), (other, rows): (&Expr, &LogicalPlan)| {
+                may_be_fraction(other, rows.schema(), &[rows]) && is_cut(value, own.schema(), &[own])
+            };
+            let (one, other) = ((left, inputs[0]), (right, inputs[1]));
+            if meets(one, other) || meets(other, one) { refuse(left) } else { Ok(()) }
+        }),
+        _ => Ok(()),
     }
+}
+
+/// The same for a column that is about to be cast.
+fn check_column(rows: &LogicalPlan, position: usize, to: &DataType) -> Result<()> {
+    let column = Expr::Column(rows.schema().qualified_field(position).into());
+    if is_cut_for(to, &column, rows.schema(), &[rows]) { refuse(&column) } else { Ok(()) }
+}
+
+fn refuse(part: &Expr) -> Result<()> {
     let place = names_in(part).map_or_else(String::new, |names| format!(" (in a use of {names})"));
     plan_err!(
         "a quotient of integers is used as a fraction, but 7 / 2 is 3; write x * 1.0 / y for a fraction, or \
@@ -111,18 +146,83 @@ fn has_fractions(value: &Expr, schema: &DFSchema) -> bool {
     value.get_type(schema).is_ok_and(|it| has_fraction(&it))
 }
 
+/// Whether a comparison of `value` with any of the `others` has a quotient on one side, and a fraction on the other.
+fn meets_fraction(value: &Expr, others: Vec<&Expr>, schema: &DFSchema, inputs: &[&LogicalPlan]) -> bool {
+    others.iter().any(|it| may_be_fraction(it, schema, inputs)) && is_cut(value, schema, inputs)
+        || may_be_fraction(value, schema, inputs) && is_any_cut(others, schema, inputs)
+}
+
 /// Whether it may lie between two integers, as 0.5 and a rate do, but not 1.0 or `floor(x)`.
-fn may_be_fraction(number: &Expr, schema: &DFSchema) -> bool {
-    let is_whole = match number {
+fn may_be_fraction(number: &Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> bool {
+    match number {
+        _ if !has_fractions(number, schema) => false,
         Expr::Literal(constant, _) => {
-            !constant.cast_to(&DataType::Float64).and_then(f64::try_from).is_ok_and(|it| it.fract() != 0.0)
+            constant.cast_to(&DataType::Float64).and_then(f64::try_from).is_ok_and(|it| it.fract() != 0.0)
         }
         Expr::ScalarFunction(call) => {
-            matches!((call.name(), call.args.len()), ("floor" | "ceil" | "round" | "trunc", 1))
+            !matches!((call.name(), call.args.len()), ("floor" | "ceil" | "round" | "trunc", 1))
         }
-        _ => false,
+        Expr::AggregateFunction(call) if matches!(call.func.name(), "min" | "max" | "sum") => {
+            may_be_fraction(&call.params.args[0], schema, inputs)
+        }
+        Expr::Alias(named) => may_be_fraction(&named.expr, schema, inputs),
+        _ => place_of(number, inputs).is_none_or(|(rows, at)| any_origin(rows, at, &may_be_fraction)),
+    }
+}
+
+/// Whether a cast of `value` would make a fraction of a quotient, which may be an item of a list or a field of a struct.
+fn is_cut_for(to: &DataType, value: &Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> bool {
+    if !to.is_nested() {
+        return has_fraction(to) && is_cut(value, schema, inputs);
+    }
+    if let Some((rows, at)) = place_of(value, inputs) {
+        return any_origin(rows, at, &|value, schema, inputs| is_cut_for(to, value, schema, inputs));
+    }
+    if let (DataType::Struct(fields), Expr::ScalarFunction(call)) = (to, value)
+        && call.name() == "named_struct"
+    {
+        let field = |name: &Expr| fields.find(name.as_literal()?.try_as_str()??);
+        return call.args.iter().tuples().any(|(name, part)| {
+            field(name).is_some_and(|(_, field)| is_cut_for(field.data_type(), part, schema, inputs))
+        });
+    }
+    let items = |mut list: DataType| items_of(&mut list).map(|it| it.data_type().clone());
+    let own = value.get_type(schema).ok();
+    terms(value, schema).into_iter().unique().any(|part| match part.get_type(schema).ok() {
+        given if given == own => is_cut_for(to, part, schema, inputs),
+        _ => items(to.clone()).is_some_and(|to| is_cut_for(&to, part, schema, inputs)),
+    })
+}
+
+/// The input that has the value as a column, and its position there.
+fn place_of<'a>(value: &Expr, inputs: &[&'a LogicalPlan]) -> Option<(&'a LogicalPlan, usize)> {
+    inputs.iter().find_map(|&rows| Some((rows, rows.schema().maybe_index_of_column(value.try_as_col()?)?)))
+}
+
+/// A question about a value, which is given with the columns and the inputs that it sees.
+type Test<'a> = &'a dyn Fn(&Expr, &DFSchema, &[&LogicalPlan]) -> bool;
+
+/// Whether the test holds for any of the values from which this one operator makes a column.
+fn any_origin(rows: &LogicalPlan, at: usize, test: Test) -> bool {
+    let (inputs, column) = (rows.inputs(), Expr::Column(rows.schema().qualified_field(at).into()));
+    let value = match rows {
+        LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {
+            return inputs.iter().any(|input| any_origin(input, at, test));
+        }
+        LogicalPlan::Values(step) => return step.values.iter().any(|row| test(&row[at], &DFSchema::empty(), &[])),
+        LogicalPlan::Projection(step) => &step.expr[at],
+        LogicalPlan::Distinct(Distinct::On(step)) => &step.select_expr[at],
+        LogicalPlan::Aggregate(step)
+            if let Some(call) = (at + step.aggr_expr.len()).checked_sub(step.schema.fields().len()) =>
+        {
+            &step.aggr_expr[call]
+        }
+        LogicalPlan::Aggregate(step) if !matches!(step.group_expr[..], [Expr::GroupingSet(_)]) => {
+            step.group_expr.get(at).unwrap_or(&column)
+        }
+        _ => return test(&column, rows.schema(), if let LogicalPlan::Unnest(_) = rows { &[] } else { &inputs }),
     };
-    has_fractions(number, schema) && !is_whole
+    test(value, inputs[0].schema(), &inputs)
 }
 
 /// The dividend and the divisor, if integers are divided with `/` and that may leave a remainder.
@@ -247,6 +347,8 @@ fn terms<'a>(value: &'a Expr, schema: &DFSchema) -> Vec<&'a Expr> {
         operands(quotient, schema).is_some_and(|[_, divisor]| plain(divisor) == plain(factor))
     };
     match value {
+        // A date moves by whole days.
+        Expr::BinaryExpr(_) if matches!(value.get_type(schema), Ok(DataType::Date32)) => Vec::new(),
         // `x / 10 * 10` is the start of a bucket.
         Expr::BinaryExpr(BinaryExpr { left, op: Multiply, right }) if undoes(left, right) || undoes(right, left) => {
             Vec::new()

@@ -16,6 +16,16 @@ use datafusion::common::TableReference;
 use reweave_warehouse::Key;
 
 use crate::information_schema::{CATALOG, in_full};
+use crate::script::Script;
+
+impl excerpt::Reader<'_> {
+    /// Whether a name that the script reaches has got another meaning since the catalog was read.
+    pub async fn is_outdated_for(&mut self, script: &Script) -> crate::Result<bool> {
+        let then = self.declarations_for(script).await?.excerpt;
+        let now = Self::new(self.catalog, self.stores).declarations_for(script).await?.excerpt;
+        Ok(then.declarations != now.declarations)
+    }
+}
 
 /// A name in another catalog has none.
 fn key_of(name: &TableReference) -> Option<Key> {

@@ -77,6 +77,7 @@ fn coerce_within(mut node: LogicalPlan, outer: &[DFSchemaRef]) -> Result<Transfo
         in_expression(&mut part, schema)?;
         Ok(Transformed::yes(with_usual_type(stock.f_up(part)?.data, schema)?))
     })?;
+    quotients::check_operator(&node.data)?;
     stock.coerce_plan(in_operator(node.data)?)?.recompute_schema().map(Transformed::yes)
 }
 

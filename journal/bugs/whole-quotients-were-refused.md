@@ -1,0 +1,13 @@
+# Quotients that had been made whole were refused
+
+**Showed.** `trunc(x / y) * rate`, `avg(datediff('day', d, d + c / 10))` and a join of `c / 10` with a subquery's `floor(c / 10)` were refused.
+31fb1c37 answered them.
+
+**Cause.** [The wider check](quotients-passed-as-fractions.md) let `trunc` and dates pass a fraction on, and took any column of doubles for fractions.
+
+**Fix.** A fraction ends at `trunc`, `round` and a date. A compared column is traced to its values, to see if they are whole.
+
+**Tests.** `test_a_quotient_that_trunc_has_made_whole_may_be_used_in_any_way` and `test_a_quotient_may_meet_whole_numbers_of_any_type`, in
+`tests/sql/test_quotients.py`.
+
+**Found by** independent testing of the fixes to SQL, at 81c1925e.
