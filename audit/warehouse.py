@@ -74,6 +74,11 @@ class Judge:
     def folders(self, job: Job) -> set[str | None]:
         return {folder_for(job, entries) for entries in self.catalogs(job)}
 
+    def meets_new_table(self, job: Job) -> bool:
+        """Whether its name was free while it ran, and a table's after that."""
+        folders = [folder_for(job, entries) for entries in self.catalogs(job)]
+        return None in folders and any(folders[folders.index(None) :])
+
     def definitions(self, job: Job) -> Iterator[tuple[Job, str | None]]:
         """Who had made the view or function that the job calls, each with the table that such a view then read."""
         for entries in self.catalogs(job):
@@ -204,8 +209,8 @@ class Judge:
             return True
         if not verb and any(by["verb"].endswith("view") and not folder for by, folder in self.definitions(job)):
             return True
-        meets_new_table = verb == "replace" and None in self.folders(job) and any(self.folders(job))
-        if meets_new_table and re.search(f"was made while|{verdicts.FOUND_ABORTED}", said):
+        is_overtaken = verb == "replace" and self.meets_new_table(job)
+        if is_overtaken and re.search(f"was made while|{verdicts.FOUND_ABORTED}", said):
             return True
         if verb == "replace" or (verb and verb not in NEEDS):
             if any(catalog_after(job, entries) is None for entries in self.catalogs(job)):

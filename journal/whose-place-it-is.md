@@ -16,6 +16,9 @@ Only the last was built. The others fell on paper.
 A place is another's if their table has it, or if the verdict of an export there names them. It is everybody's if the pattern would match any file
 of a kind in a prefix of `--allow-write`, or one folder below. Where scripts cannot write, nothing is taken, so nothing is refused.
 
+Two exceptions came of testing it: [a Delta table that exists](bugs/a-registered-pattern-closed-others-delta-tables.md), and
+[what a plain user registered in 31fb1c37](bugs/an-old-registration-stopped-others-exports.md).
+
 One function, `Write::check`, judges each write: as its job is prepared, and [again before its commit](bugs/rights-were-judged-only-at-the-start.md).
 It compares locations both as they are spelled and with their links resolved.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The parser makes calls of these words in some places. A new name was tried only in a `SELECT` list, where they mean nothing.
 
-**Fix.** They count as built in. So they cannot be stored, and one that 31fb1c37 has stored is never looked up, and can still be dropped.
+**Fix.** They cannot be stored. At first one that 31fb1c37 had stored was never looked up, which [broke its callers](an-old-function-named-cube-was-lost.md).
 
 **Cost.** None.
 

@@ -5,7 +5,7 @@
 **Cause.** The parser compared the format with the word `delta`, and the reader knew two spellings. So the entry was stored as one of plain
 files.
 
-**Fix.** Both ask `Format::from_str`. Entries that were stored the old way are guarded as registered files now are.
+**Fix.** Both ask `Format::from_str`. Entries that were stored the old way are guarded [if they are an admin's](an-old-registration-stopped-others-exports.md).
 
 **Cost.** None.
 

@@ -3,6 +3,9 @@
 import pytest
 from harness import Cluster, reweave, wait_for
 from harness.clients import TOKENS, as_user, guarded_cluster
+from harness.command_line import shell
+from harness.open_bugs import open_bug
+from harness.users import SharedFiles
 
 OWN = "a server's own secrets"
 
@@ -72,3 +75,15 @@ def test_beyond_loopback_a_server_takes_no_tokens_in_the_clear(tmp_path, server)
     (tmp_path / "users").write_text("ada secret admin")
     done = reweave(*server.split(), "--listen=0.0.0.0:0", "--worker-token=t", check=False, cwd=tmp_path, timeout=20)
     assert done.returncode == 2 and "in the clear: give --tls-cert and --tls-key, or --insecure" in done.stderr
+
+
+@pytest.mark.parametrize("make", ["ln -s", pytest.param("cp", marks=open_bug("security", shows="was not refused"))])
+def test_a_users_file_stays_secret_when_its_link_is_pointed_at_a_new_one(tmp_path, make):
+    with SharedFiles(tmp_path) as cluster:
+        cluster.write_users("files/users1.csv", "root", "bo")
+        shell(tmp_path, f"{make} files/users1.csv live && echo plain > files/plain.csv")
+        assert cluster.up(users="live")
+        shell(tmp_path, "cp files/users1.csv files/users2.csv && ln -sfn files/users2.csv live")
+        for script in (lines_of("files/users2.csv"), export_to("files/users2.csv")):
+            assert OWN in cluster.by("bo", script).stderr, "it was not refused"
+        assert cluster.do("bo", lines_of("files/*.csv")) == ["plain"]

@@ -60,3 +60,16 @@ def test_no_output_passes_for_a_log_or_for_a_jobs_own_files(cluster):
     places = ["_delta_log/0.csv", "_reweave/gate-1.csv", ".hoodie/a.csv", "link/0.csv", ".a.csv.reweave-export/b.csv"]
     assert_refused(cluster, "bo", "is kept for", *map(export, places), export("a/_spark_metadata", format="DELTA"))
     assert cluster.do("ada", export("table", format="DELTA"), "FROM 'output/parts/'") == ["1"]
+
+
+@pytest.mark.parametrize("pattern", ["d*/part-*.parquet", "d*/*.0.0.parquet"])
+def test_registered_files_do_not_close_a_delta_table_that_is_there(cluster, pattern):
+    cluster.do("ada", export("daily", format="DELTA"))
+    cluster.do("bo", export("drafts/part-1.0.0.parquet", format="PARQUET"), register("t", pattern, "PARQUET"))
+    assert cluster.do("ada", export("daily", 2, "DELTA"), "FROM 'output/daily'") == ["2"]
+
+
+def test_a_pattern_of_exported_parts_takes_no_new_delta_table_and_not_every_folder(cluster):
+    cluster.do("bo", export("drafts/", format="PARQUET"), register("t", "d*/part-*.parquet", "PARQUET"))
+    assert_refused(cluster, "bo", "only an admin may register", register("u", "*/part-*.parquet", "PARQUET"))
+    assert cluster.do("ada", export("daily", 2, "DELTA"), "FROM t") == ["1"]

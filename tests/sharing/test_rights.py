@@ -101,3 +101,23 @@ def test_a_table_that_is_registered_using_deltatable_has_its_owner(tmp_path):
             cluster.run(f"create table by_{spelling} using {spelling} location 'data/{spelling}'")
             as_bob(cluster, f"delete from by_{spelling}")
             assert sql(cluster, f"from 'data/{spelling}'") == ["1"], spelling
+
+
+def test_a_former_admins_queued_statements_commit_only_if_they_take_no_admin(tmp_path):
+    refused = ["DROP TABLE t", "GRANT ALL ON t TO bo", "ALTER TABLE t OWNER TO bo", "ALTER TABLE t RENAME TO u"]
+    refused += ["CREATE TABLE d LOCATION 'output/d'"]
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("ada", "CREATE TABLE t AS SELECT 1 AS n", "COPY (FROM t) TO 'output/d' STORED AS DELTA")
+        cluster.stop_workers()
+        clients = []
+        for number, statement in enumerate([*refused, "CREATE TABLE own AS SELECT 2 AS n"]):
+            clients.append(cluster.submit(f"job{number}", statement))
+            cluster.wait_for(f"job{number}", "queued", "running")
+        users = tmp_path / "users"
+        (tmp_path / "next").write_text(users.read_text().replace(" admin", "") + "cy token-of-cy admin\n")
+        (tmp_path / "next").replace(users)
+        cluster.env["REWEAVE_TOKEN"] = "token-of-cy"
+        cluster.wait_for("job0", "queued", "running")
+        cluster.add_workers(1)
+        assert [client.wait(100) for client in clients] == [1] * len(refused) + [0]
+        assert cluster.do("ada", "FROM t, own") == ["1,2"]

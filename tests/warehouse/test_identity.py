@@ -142,3 +142,28 @@ def test_tables_that_are_registered_inside_a_warehouse_move_with_it(tmp_path):
     shell(tmp_path, "mv warehouse moved")
     rows(in_warehouse(tmp_path, "INSERT INTO d FROM c", warehouse="moved"))
     assert rows(in_warehouse(tmp_path, "FROM d", warehouse="moved")) == ["1", "1"]
+
+
+@pytest.mark.parametrize("format, link", [("CSV", "current"), ("DELTA", "current"), ("DELTA", "warehouse/current")])
+def test_a_table_that_is_registered_by_a_link_follows_it(tmp_path, format, link):
+    for day in 1, 2:
+        rows(in_warehouse(tmp_path, f"COPY (SELECT {day} AS day) TO 'warehouse/day{day}/' STORED AS {format}"))
+    shell(tmp_path, f"ln -s $PWD/warehouse/day1 {link}")
+    rows(in_warehouse(tmp_path, f"CREATE TABLE t USING {format} LOCATION '{link}'"))
+    shell(tmp_path, f"ln -sfn $PWD/warehouse/day2 {link}")
+    assert rows(in_warehouse(tmp_path, "FROM t")) == ["2"]
+
+
+def test_a_queued_insert_into_a_table_registered_inside_a_moved_warehouse_ends(tmp_path):
+    with Shared(tmp_path) as cluster:
+        cluster.up(warehouse="output/old").do("root", "COPY (SELECT 1 AS n) TO 'output/old/t' STORED AS DELTA")
+        cluster.do("root", "CREATE TABLE t LOCATION 'output/old/t'")
+        cluster.stop_workers()
+        client = cluster.submit("load", "INSERT INTO t VALUES (2)")
+        cluster.wait_for("load", "queued", "running")
+        cluster.down()
+        shell(tmp_path, "mv output/old output/new")
+        cluster.up(warehouse="output/new")
+        assert client.wait(60) == 1
+        rows(cluster.by("root", "INSERT INTO t VALUES (2)", "--job-id", "load", "--retry"))
+        assert cluster.do("root", "FROM t ORDER BY n") == ["1", "2"]

@@ -13,6 +13,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use crate::desugar::gather_name;
+use crate::fixes::group_by_keys::sets_of;
 use crate::syntax::{
     each_expression, has_subquery, is_draw, last_name, name_of_call, normalized, parser, plain_arguments, take,
 };
@@ -91,6 +92,14 @@ impl<'a> Macros<'a> {
 
     pub fn expand(&self, statement: &mut Statement) -> Result<()> {
         let (Statement::Statement(sql), [_, ..]) = (statement, &self.all[..]) else { return Ok(()) };
+        // Nobody else's function may take the place of a ROLLUP or a CUBE, which the parser has made a call of.
+        if self.all[..self.in_catalog].iter().any(|it| matches!(&*it.name, "cube" | "rollup")) {
+            each_expression(sql, |part| {
+                if let Expr::GroupingSets(sets) = part {
+                    *sets = sets.drain(..).flat_map(sets_of).collect();
+                }
+            });
+        }
         self.expand_in(sql, &[])
     }
 
@@ -100,6 +109,7 @@ impl<'a> Macros<'a> {
         each_expression(tree, |part| {
             if let (Ok(()), Expr::Function(call)) = (&outcome, &mut *part)
                 && call.name.0.len() == 1
+                && call.args != FunctionArguments::None
                 && let Some(index) = self.find(&name_of_call(call), callers.last().copied())
             {
                 let body = self.body_of(index, callers);

@@ -3,6 +3,8 @@
 //! Every script's locations pass its coordinator, which knows its own files. It does not know its workers' folders, so those
 //! go by their names, as [saved outputs](crate::overflow) do.
 
+use std::path::PathBuf;
+
 use object_store::path::Path;
 
 use crate::location::{bucket_of, may_hang, on_disk, path_of};
@@ -20,26 +22,31 @@ pub(crate) const CREDENTIAL_FILES: [&str; 6] = [
     "GOOGLE_SERVICE_ACCOUNT_PATH",
 ];
 
-/// Files and folders, each with its bucket.
 #[derive(Clone, Debug)]
-pub(crate) struct Private(Vec<(Option<String>, Path)>);
+pub(crate) struct Private {
+    /// Files and folders, each with its bucket.
+    places: Vec<(Option<String>, Path)>,
+    /// What these lead to may have any name, and another tomorrow.
+    links: Vec<PathBuf>,
+}
 
 impl Private {
-    pub fn new(locations: &[String]) -> Result<Private> {
+    pub fn new(locations: &[String], links: &[String]) -> Result<Private> {
         let place = |location: &String| {
             let url = parse_location(location)?;
             Ok((bucket_of(&url).map(String::from), path_of(&url)?))
         };
-        locations.iter().map(place).collect::<Result<_>>().map(Private)
+        let places = locations.iter().map(place).collect::<Result<_>>()?;
+        Ok(Private { places, links: links.iter().map(PathBuf::from).collect() })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.places.is_empty()
     }
 
     /// A link that leads there under another name is found out only when it is [held](crate::location::Allowed::hold).
     pub fn has(&self, bucket: Option<&str>, path: &str) -> bool {
-        let mut places = self.0.iter().filter(|(own, _)| own.as_deref() == bucket).map(|(_, place)| place);
+        let mut places = self.places.iter().filter(|(own, _)| own.as_deref() == bucket).map(|(_, place)| place);
         let whole = || std::path::Path::new("/").join(path);
         if bucket.is_some() {
             return places.any(|place| whole().starts_with(on_disk(place)));
@@ -47,11 +54,13 @@ impl Private {
         // Links are resolved each time, since that is how Kubernetes replaces a secret. Few paths have a name that calls for it.
         let is_named =
             |place: &&Path| place.filename().is_some_and(|own| path.split('/').any(|it| it.eq_ignore_ascii_case(own)));
-        let leads_there = |place| {
+        let leads_there = |place: &Path| {
             let real = may_hang(|| resolve_links(&whole()).zip(resolve_links(&on_disk(place))));
             real.is_some_and(|(path, place)| path.starts_with(place))
         };
-        path.split('/').any(is_worker_folder) || places.filter(is_named).any(leads_there)
+        let target_of = |link: &PathBuf| Path::from_absolute_path(may_hang(|| resolve_links(link))?).ok();
+        let targets = Vec::from_iter(self.links.iter().filter_map(target_of));
+        path.split('/').any(is_worker_folder) || places.chain(&targets).filter(is_named).any(leads_there)
     }
 }
 

@@ -19,7 +19,7 @@ type Changes = BTreeMap<String, Option<Entry>>;
 pub struct Edit {
     pub(crate) key: Key,
     pub(crate) action: Action,
-    pub(crate) user: User,
+    pub user: User,
     pub(crate) time_ms: i64,
     /// The dropped tables that it forgets, by key. Their folders are deleted once it has committed.
     pub(crate) expired: BTreeMap<String, Option<String>>,

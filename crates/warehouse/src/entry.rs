@@ -58,6 +58,9 @@ pub struct Entry {
     /// with a warehouse that is moved or copied.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inside: Option<String>,
+    /// Whether its files were found to be nobody else's as they were registered. 31fb1c37 did not ask.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub claimed: bool,
     /// What follows the name in the CREATE of a view, a function or any other external table.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sql: Option<String>,
@@ -79,6 +82,11 @@ pub struct Entry {
 impl Entry {
     pub fn is_delta(&self) -> bool {
         self.folder.is_some() || self.location.is_some()
+    }
+
+    /// 31fb1c37 stored a table that was registered `USING DELTATABLE` as it did one of plain files.
+    pub(crate) fn reads_delta(&self) -> bool {
+        self.is_delta() || self.files().is_some_and(|(clauses, _)| clauses.ends_with("STORED AS deltatable"))
     }
 
     /// The clauses and the location of a table of plain files. Its SQL ends in the latter, where every quote is doubled.

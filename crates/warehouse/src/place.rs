@@ -54,9 +54,9 @@ impl Place {
         Place { spelled: format!("{}/{below}", self.spelled), real: format!("{}/{below}", self.real) }
     }
 
-    /// The place, and a file of each kind in it.
-    pub fn with_files(&self, endings: &[&str]) -> impl Iterator<Item = Place> {
-        endings.iter().map(|ending| self.join(&format!("part-000000.{ending}"))).chain([self.clone()])
+    /// The place, and these files in it.
+    pub fn with_files(&self, names: &[&str]) -> impl Iterator<Item = Place> {
+        names.iter().map(|name| self.join(name)).chain([self.clone()])
     }
 
     pub fn names(&self) -> impl Iterator<Item = &str> {
@@ -70,6 +70,11 @@ impl Place {
     /// The path from this folder to a place inside it.
     pub(crate) fn path_to<'a>(&self, inner: &'a Place) -> Option<&'a str> {
         inner.real.strip_prefix(&self.real)?.strip_prefix('/')
+    }
+
+    /// The same for a location that is spelled as one inside it. None of that one's links is followed, since they may change.
+    pub(crate) fn spelled_path_to<'a>(&self, inner: &'a str) -> Option<&'a str> {
+        [&self.spelled, &self.real].into_iter().find_map(|own| inner.strip_prefix(own)?.strip_prefix('/'))
     }
 
     pub(crate) fn holds(&self, other: &Place) -> bool {

@@ -1,8 +1,9 @@
 //! Who may change what. Rows are guarded by their location, so it does not matter by which name or path a script reaches them.
 
 use futures::future::join_all;
+use reweave_delta::log::Log;
 use reweave_delta::{Error, Result};
-use reweave_storage::{Stores, parse_location};
+use reweave_storage::{Access, Stores, parse_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -36,8 +37,10 @@ pub struct Write<'a> {
     pub user: &'a User,
     pub needs: &'a [Privilege],
     pub location: &'a Url,
-    /// Those that the new files may have, if the location is a folder.
-    pub endings: &'a [&'a str],
+    /// Names that stand for those of the new files, if the location is a folder.
+    pub files: &'a [&'a str],
+    /// Whether another user is known to be an admin. Only the check before a commit knows any.
+    pub is_admin: &'a (dyn Fn(&str) -> bool + Sync),
 }
 
 /// A place that the catalog gives to a table.
@@ -48,14 +51,15 @@ struct Holding {
 }
 
 impl Write<'_> {
-    pub const ANY_ENDING: &'static [&'static str] = &["csv", "json", "parquet"];
+    pub const EXPORTED_FILES: &'static [&'static str] = &["part-000000.csv", "part-000000.json", "part-000000.parquet"];
+    pub const DELTA_FILES: &'static [&'static str] = &["reweave.0.0.0.parquet"];
 
     /// Refuses a write to a table that the user may not change, and one to any other place in a warehouse's own folders. That
     /// need not be the cluster's `own` warehouse. Returns whether the location is that of a Delta table which the latter names.
     pub async fn check(&self, own: Option<&Snapshot>, stores: &Stores) -> Result<bool> {
         let place = Place::at(self.location).await;
         let (is_named, own_root) = match own {
-            Some(own) => (self.check_in(own, &place).await?, Some(Place::at(&own.root.0).await)),
+            Some(own) => (self.check_in(own, &place, stores).await?, Some(Place::at(&own.root.0).await)),
             None => (false, None),
         };
         // An entry of 31fb1c37 does not say if its table lay inside the warehouse, of which this one may be a copy.
@@ -71,7 +75,7 @@ impl Write<'_> {
                     let problem = "it lies in another copy of this warehouse; register this copy's own table anew";
                     return Err(refusal(self.location, problem));
                 }
-                Ok(other) if other.table_id().is_some() => drop(self.check_in(&other, &place).await?),
+                Ok(other) if other.table_id().is_some() => drop(self.check_in(&other, &place, stores).await?),
                 // Many folders are named `tables`, and a cluster need not be allowed to look beside those.
                 Err(error) if error.is_transient() || is_of_our_making(rest) => return Err(error),
                 _ => {}
@@ -80,7 +84,7 @@ impl Write<'_> {
         Ok(is_named)
     }
 
-    async fn check_in(&self, catalog: &Snapshot, place: &Place) -> Result<bool> {
+    async fn check_in(&self, catalog: &Snapshot, place: &Place, stores: &Stores) -> Result<bool> {
         if let Some(folder) = Place::at(&catalog.root.tables()).await.path_to(place) {
             let named = catalog.relations()?.into_iter().find(|(_, table)| table.folder.as_deref() == Some(folder));
             if let Some((key, table)) = named {
@@ -94,11 +98,30 @@ impl Write<'_> {
         }
         catalog.check_outside(self.location, place).await?;
         let (mut delta, mut files): (Vec<_>, Vec<_>) =
-            catalog.registered(self.user).await?.into_iter().partition(|it| it.table.is_delta());
+            catalog.registered(self.user).await?.into_iter().partition(|it| it.table.reads_delta());
         delta.retain(|it| it.place.holds(place) || it.place.spelled == place.spelled);
-        files.retain(|it| delta.is_empty() && place.with_files(self.endings).any(|file| it.place.matches(&file)));
-        delta.iter().chain(&files).try_for_each(|it| self.user.check_has(self.needs, &it.key, &it.table))?;
-        Ok(!delta.is_empty())
+        files.retain(|it| delta.is_empty() && place.with_files(self.files).any(|file| it.place.matches(&file)));
+        self.check_granted(&delta)?;
+        match self.check_granted(&files) {
+            // A Delta table is everybody's until an admin registers it as one.
+            Err(refusal) if !self.is_to_existing_table(stores).await? => Err(refusal),
+            _ => Ok(!delta.is_empty()),
+        }
+    }
+
+    /// 31fb1c37 let anybody register anybody's files. So of its entries, only an admin's has its place.
+    fn check_granted(&self, holdings: &[Holding]) -> Result<()> {
+        let has_place =
+            |it: &Entry| it.is_delta() || it.claimed || (it.given_by.is_none() && (self.is_admin)(&it.owner));
+        holdings
+            .iter()
+            .filter(|it| has_place(&it.table))
+            .try_for_each(|it| self.user.check_has(self.needs, &it.key, &it.table))
+    }
+
+    async fn is_to_existing_table(&self, stores: &Stores) -> Result<bool> {
+        Ok(self.files == Self::DELTA_FILES
+            && Log::open(self.location, Access::Read, stores).await?.load(None).await?.is_some())
     }
 }
 
@@ -146,8 +169,9 @@ impl Snapshot {
             return Ok(false);
         }
         let takes_all = |prefix: &Place| {
-            let mut any_file = Write::ANY_ENDING.iter().flat_map(|it| [format!("*.{it}"), format!("*/*.{it}")]);
-            any_file.any(|file| pattern.matches(&prefix.join(&file)))
+            let any_file = ["*.csv", "*.json", "*.parquet"];
+            let below = [&any_file, Write::EXPORTED_FILES, Write::DELTA_FILES].concat();
+            prefix.with_files(&any_file).chain(prefix.join("*").with_files(&below)).any(|file| pattern.matches(&file))
         };
         if shared.iter().any(takes_all) {
             return Err(refuse_claim("all of a place where everybody writes"));

@@ -173,14 +173,32 @@ impl Snapshot {
 
     /// See [`Entry::inside`].
     pub async fn path_to(&self, location: &str) -> Option<String> {
-        let place = Place::at(&parse_location(location).ok()?).await;
-        Place::at(&self.root.0).await.path_to(&place).map(String::from)
+        let location = show_location(&parse_location(location).ok()?);
+        Place::at(&self.root.0).await.spelled_path_to(&location).map(String::from)
     }
 
-    /// Where this warehouse has the table that another, of which it may be a copy, made at this location.
-    pub fn counterpart(&self, table: &Url) -> Result<Option<Url>> {
+    /// Where this warehouse has the table that another, of which it may be a copy, had at this location.
+    pub async fn counterpart(&self, table: &Url, id: Option<&str>, stores: &Stores) -> Result<Option<Url>> {
         let folder = table.path().rsplit_once("/tables/").map_or("", |(_, folder)| folder);
-        self.folders()?.contains(folder).then(|| self.root.table(folder)).transpose()
+        if self.folders()?.contains(folder) {
+            return self.root.table(folder).map(Some);
+        }
+        let (old, named) = (show_location(table), self.under(RELATIONS)?);
+        if named.iter().any(|(_, entry)| self.registered_location(entry).as_ref() == Some(&old)) {
+            return Ok(None);
+        }
+        for (_, entry) in named.into_iter().chain(self.under(DROPPED)?) {
+            if entry.inside.as_ref().is_some_and(|path| old.ends_with(&format!("/{path}")))
+                && let Some(new) = self.location_of(&entry)?
+            {
+                // The path of a table outside the warehouse may end alike.
+                let newest = Log::open(&new, Access::Read, stores).await?.load(None).await?;
+                if newest.is_some_and(|it| Some(it.snapshot.metadata().id()) == id) {
+                    return Ok(Some(new));
+                }
+            }
+        }
+        Ok(None)
     }
 
     /// The table that has this name, and then those that had it before they were renamed or dropped.
@@ -214,6 +232,18 @@ impl Snapshot {
         let (expired, doomed, premises) = Default::default();
         let edit = Edit { key, action, user: user.clone(), time_ms, expired, doomed, premises };
         self.changes(&edit).map(|_| edit)
+    }
+
+    /// Fails if the edit, which an admin has prepared, takes one.
+    pub fn check_without_admin(&self, edit: &Edit) -> Result<()> {
+        let user = User { is_admin: false, ..edit.user.clone() };
+        if matches!(&edit.action, Action::Create(entry, _) if self.registered_location(entry).is_some()) {
+            return Err(Error::Script(format!(
+                "{} is no longer an admin; --retry judges the statement anew",
+                user.name
+            )));
+        }
+        self.changes(&Edit { user, ..edit.clone() }).map(drop)
     }
 
     /// Has a DROP take along some of the tables that were dropped long ago. One that the store will not tell of is left for later.

@@ -41,11 +41,16 @@ async fn check(process: &Process, job: &Job, table: &Destination, needs: &[Privi
             show_location(table.site().location)
         ))
     };
-    // Whether the user may make an edit is judged with each version of the catalog that it tries for.
-    if table.edits_catalog() {
-        let own = warehouse.as_ref().ok_or_else(|| stray("the catalog"))?.root.catalog();
-        let is_own = Place::at(&own).await.is(&Place::at(table.site().location).await);
-        return is_own.then_some(()).ok_or_else(|| stray("the catalog"));
+    // Whether the user may make an edit is judged with each version of the catalog that it tries for, but as who they were then.
+    if let Some(edit) = table.catalog_edit() {
+        let own = warehouse.as_ref().ok_or_else(|| stray("the catalog"))?;
+        if !Place::at(&own.root.catalog()).await.is(&Place::at(table.site().location).await) {
+            return Err(stray("the catalog"));
+        }
+        if edit.user.is_admin && !gate.is_admin(&edit.user.name) {
+            own.read(stores).await?.check_without_admin(edit)?;
+        }
+        return Ok(());
     }
     let (name, is_by_name) = {
         let status = &job.borrow().status;
@@ -57,7 +62,8 @@ async fn check(process: &Process, job: &Job, table: &Destination, needs: &[Privi
         return Ok(());
     }
     let catalog = OptionFuture::from(warehouse.as_ref().map(|it| it.read(stores))).await.transpose()?;
-    let write = Write { user, needs, location, endings: Destination::endings(table.export()) };
+    let is_admin = &|other: &str| gate.is_admin(other);
+    let write = Write { user, needs, location, files: Destination::file_names(table.export()), is_admin };
     let is_named = write.check(catalog.as_ref(), stores).await?;
     if is_by_name && !is_named { Err(stray("a table")) } else { Ok(()) }
 }
@@ -69,7 +75,8 @@ pub async fn follow_warehouse(active: &Active, id: JobId, job: &Job) {
     if !is_by_name || warehouse.holds(table.site().location).await {
         return;
     }
-    let find = || async { table.in_warehouse(&warehouse.read(&active.process.stores).await?) };
+    let stores = &active.process.stores;
+    let find = || async { table.in_warehouse(&warehouse.read(stores).await?, stores).await };
     let tell = |error: &Error, _| job.send_modify(|it| it.status.waiting_for = Some(format!("the storage: {error}")));
     let Ok(Some(moved)) = find.retry(commit::PAUSES).when(Error::is_transient).notify(tell).await else { return };
     let error = "the warehouse has moved since the job was prepared; --retry runs it anew";

@@ -71,7 +71,7 @@ async fn may_write(user: &User, table: &str, warehouse: Option<&Warehouse>, stor
         None => None,
     };
     for privilege in [Privilege::Insert, Privilege::Update, Privilege::Delete] {
-        let write = Write { user, needs: &[privilege], location, endings: Write::ANY_ENDING };
+        let write = Write { user, needs: &[privilege], location, files: Write::EXPORTED_FILES, is_admin: &|_| false };
         match write.check(catalog.as_ref(), stores).await {
             Err(Error::Script(_)) => {}
             checked => return Ok(checked.map(|_| true)?),

@@ -36,7 +36,7 @@ pub fn unpack_rows(group_by: &mut GroupByExpr) {
 }
 
 /// Among GROUPING SETS, the parser takes a ROLLUP or a CUBE for a set of one call.
-fn sets_of(set: Vec<Expr>) -> Vec<Vec<Expr>> {
+pub fn sets_of(set: Vec<Expr>) -> Vec<Vec<Expr>> {
     let [Expr::Function(call)] = &set[..] else { return vec![set] };
     let part = |key: &mut Expr| if let Expr::Tuple(keys) = key { keys.clone() } else { vec![key.clone()] };
     let parts = plain_arguments(&mut call.args.clone()).into_iter().map(part).collect_vec();

@@ -17,7 +17,7 @@ use reweave_warehouse::{Action, Edit, Entry, IfExists, Key, Kind, Root, Snapshot
 use url::Url;
 
 use super::ddl::{Column, Ddl, Lengths};
-use super::excerpt::{Mentions, Reader, declaration, declared_in, is_built_in};
+use super::excerpt::{Mentions, Reader, declaration, declared_in, is_reserved};
 use super::{key_of, literal, quoted, spelled};
 use crate::limits::lifted_for;
 use crate::scope::{Scope, locate, locate_input};
@@ -124,8 +124,8 @@ impl Reader<'_> {
         definition: Option<&Definition>,
     ) -> Result<()> {
         if definition.is_none_or(|it| it.edit.is_none()) {
-            let (snapshot, endings) = (self.snapshot().await?, Destination::endings(output.export));
-            let write = Write { user: &self.catalog.user, needs: output.needs, location, endings };
+            let (snapshot, files) = (self.snapshot().await?, Destination::file_names(output.export));
+            let write = Write { user: &self.catalog.user, needs: output.needs, location, files, is_admin: &|_| false };
             lifted_for(self.stores.watch_mount(location, write.check(snapshot.as_ref(), self.stores))).await?;
         }
         Ok(())
@@ -224,7 +224,12 @@ impl Reader<'_> {
                 }
                 let sql = format!("{} LOCATION {}", clauses.trim(), literal(&location));
                 Action::Create(
-                    Entry { sql: Some(sql), inside: catalog.path_to(&location).await, ..Entry::default() },
+                    Entry {
+                        sql: Some(sql),
+                        claimed: true,
+                        inside: catalog.path_to(&location).await,
+                        ..Entry::default()
+                    },
                     *if_exists,
                 )
             }
@@ -280,7 +285,7 @@ impl Reader<'_> {
             None => format!("SELECT * FROM {}", spelled(key)),
             Some(function) => {
                 // Many built-in functions are only other spellings, which no registry lists.
-                let (bare, mut is_free) = (Default::default(), !is_built_in(&function.name));
+                let (bare, mut is_free) = (Default::default(), !is_reserved(&function.name));
                 for arguments in 0..4 {
                     let error = Reader::new(&bare, self.stores).columns_of(call(arguments)).await.err();
                     let unknown = ["Invalid function", "there is no function named"];

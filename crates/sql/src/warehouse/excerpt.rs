@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use datafusion::common::TableReference;
 use datafusion::sql::parser::Statement;
-use datafusion::sql::sqlparser::ast::{Expr, Statement as Sql, VisitMut};
+use datafusion::sql::sqlparser::ast::{Expr, FunctionArguments, Statement as Sql, VisitMut};
 use reweave_storage::{Stores, show_location};
 use reweave_warehouse::{Entry, Key, Kind, Snapshot};
 use serde::{Deserialize, Serialize};
@@ -157,9 +157,14 @@ pub(super) fn declaration(key: &Key, entry: &Entry, snapshot: &Snapshot) -> Resu
     Ok(format!("CREATE {kind} {} {rest}", spelled(key)))
 }
 
-pub(super) fn is_built_in(function: &str) -> bool {
+/// Whether no new function may have the name. One that 31fb1c37 has stored is called wherever the word is no part of SQL.
+pub(super) fn is_reserved(function: &str) -> bool {
+    is_built_in(function) || matches!(function, "cube" | "rollup" | "user")
+}
+
+fn is_built_in(function: &str) -> bool {
     /// These are no functions, but in some places the parser makes calls of them.
-    const WORDS: &str = "cube current_catalog current_user rollup session_user unnest unnest_outer user";
+    const WORDS: &str = "current_catalog current_user session_user unnest unnest_outer";
     static NAMES: std::sync::LazyLock<BTreeSet<String>> = std::sync::LazyLock::new(|| {
         let state = reweave_functions::session_state();
         let of_rows = state.scalar_functions().keys().chain(state.higher_order_functions().keys());
@@ -206,7 +211,9 @@ impl Mentions {
 
     fn add_calls(&mut self, tree: &mut impl VisitMut) {
         each_expression(tree, |part| {
-            if let Expr::Function(call) = part {
+            if let Expr::Function(call) = part
+                && call.args != FunctionArguments::None
+            {
                 self.functions.insert(name_of_call(call));
             }
         });

@@ -143,8 +143,12 @@ impl Destination {
         self.catalog().is_some()
     }
 
+    pub fn catalog_edit(&self) -> Option<&Edit> {
+        self.catalog().map(|commit| &commit.edit)
+    }
+
     /// The same run in this warehouse, if that is the one which it was prepared for, or a copy of it.
-    pub fn in_warehouse(&self, warehouse: &Snapshot) -> Result<Option<Destination>> {
+    pub async fn in_warehouse(&self, warehouse: &Snapshot, stores: &Stores) -> Result<Option<Destination>> {
         let (mut moved, root) = (self.clone(), &warehouse.root);
         let location = match &mut moved.run {
             Run::Named(_, named) if let Some(commit) = &named.catalog => {
@@ -155,7 +159,7 @@ impl Destination {
                 named.catalog = Some(CatalogCommit { root: root.clone(), table, edit: commit.edit.clone() });
                 is_same.then_some(location)
             }
-            _ => warehouse.counterpart(&self.location)?,
+            _ => warehouse.counterpart(&self.location, self.table_id.as_deref(), stores).await?,
         };
         Ok(location.map(|location| Destination { location, ..moved }))
     }

@@ -10,7 +10,7 @@ use reweave_warehouse::{Place, User, Write, refuse_claim};
 
 use super::export::{Export, is_site, shown_output};
 use super::options::Mode;
-use super::{Destination, Verb, WrittenFile};
+use super::{Clause, Destination, Verb, Work, WrittenFile};
 use crate::delta::{LOG_FOLDER, LiveFile};
 use crate::{Error, Format, Result};
 
@@ -21,12 +21,12 @@ const MOST_CLAIMED_NAMES: usize = 100;
 const VERDICTS_READ_AT_ONCE: usize = 32;
 
 impl Destination {
-    /// See [`Write::endings`].
-    pub fn endings(export: Option<Export>) -> &'static [&'static str] {
+    /// See [`Write::files`].
+    pub fn file_names(export: Option<Export>) -> &'static [&'static str] {
         match export {
-            None => &["parquet"],
+            None => Write::DELTA_FILES,
             Some(export) if export.is_one_file => &[],
-            Some(_) => Write::ANY_ENDING,
+            Some(_) => Write::EXPORTED_FILES,
         }
     }
 
@@ -55,6 +55,13 @@ impl Destination {
         let mut needs = Vec::from(match self.options.mode {
             Mode::Statement(_) if let Some(noted) = self.noted_needs() => noted,
             Mode::Statement(Verb::Merge { only_inserts: true }) => &[Insert],
+            // 31fb1c37 noted no needs, and its clauses do not tell an INSERT from an UPDATE. It judged them as it prepared the job.
+            Mode::Statement(Verb::Merge { .. }) => match self.work() {
+                Some(Work::Edit(clauses)) if clauses.contains(&Clause::Delete) => &[Delete][..],
+                _ if !rewritten.is_empty() => &[Update],
+                _ if added.iter().any(|file| file.rows > 0) => &[Insert],
+                _ => &[],
+            },
             Mode::Statement(Verb::Update) => &[Update],
             Mode::Statement(Verb::Delete) => &[Delete],
             Mode::Statement(_) => Privilege::ALL,
@@ -106,7 +113,7 @@ async fn exporters(location: &url::Url, stores: &Stores) -> Result<Vec<String>> 
             if is_site(&site) && file.size > 0 && file.location.filename().is_some_and(|it| it.starts_with("verdict-"))
             {
                 let output = Place::at(&parse_location(&shown_output(&show_location(&site)))?).await;
-                if output.with_files(Write::ANY_ENDING).any(|file| pattern.matches(&file)) {
+                if output.with_files(Write::EXPORTED_FILES).any(|file| pattern.matches(&file)) {
                     verdicts.push(file.location);
                 }
             }
