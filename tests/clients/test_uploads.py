@@ -13,7 +13,6 @@ import pyarrow
 import pyarrow as pa
 from faults.clocks import wrong_clock
 from harness.command_line import made
-from harness.open_bugs import open_bug
 from harness.package import package
 from harness.site import Site, query, role, wait_until, warehouse
 from harness.users import Shared
