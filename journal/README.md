@@ -95,6 +95,13 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Sharing a table: what a commit checks, and when](sharing-a-table.md)
 - [Reading tables that others wrote, and the size of our own](reading-others-tables.md)
 - [When the store's answer is lost](lost-answers-from-the-store.md)
+- [Publishing an export](publishing-an-export.md)
+- [A VACUUM commits first](a-vacuum-commits-first.md)
+- [One version of each table](one-version-of-each-table.md)
+- [Edits are built as plans, not as text](edits-as-plans.md)
+- [Whose place it is](whose-place-it-is.md)
+- [A warehouse's identity](a-warehouses-identity.md)
+- [Resuming a dbt node](resuming-a-dbt-node.md)
 
 **Speed**
 
