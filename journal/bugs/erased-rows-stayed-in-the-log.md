@@ -2,12 +2,14 @@
 
 **Showed** 400 days after a `DELETE` and a `VACUUM`: a row that had been inserted alone could be read whole from `_delta_log`.
 
-**Cause.** Nothing in Reweave cleaned a log.
+**Cause.** Nothing in Reweave cleans a log, which therefore also grows for ever.
 
-**Fix.** A `VACUUM` writes a checkpoint of the oldest version that it must keep, reads it back, and deletes all before it, oldest first. Ids keep their outcomes, which every checkpoint carries on. Leaving text out of the statistics would have cost the skipping of files, and left numbers and dates.
+**Still open.** One fix was tried and undone. A `VACUUM` wrote a checkpoint of the oldest version within `delta.logRetentionDuration`, read it back, and deleted all before it, oldest first. That erased the row, and ids kept their outcomes. But it also
+[failed queries of the newest version](cleaning-the-log-failed-a-query.md), [aborted a live `UPDATE`](cleaning-the-log-aborted-an-update.md), and let a `RESTORE` give [a state that never was](a-late-commit-filled-a-cleaned-version.md).
+Those are worse than the old bug. The wrong guesses were that nobody needs the commits before a checkpoint, and that a freed name is harmless as long as it confirms nothing.
 
-**Cost.** The history reaches back only `delta.logRetentionDuration`. The sidecars of other programs' V2 checkpoints are not deleted.
+**What a fix needs.** Every replay must start again when a commit goes, the versions that live jobs have read must stay, and a late version 0 must not be readable. Leaving text out of the statistics instead would cost the skipping of files, and leave numbers and dates.
 
-**Tests.** `test_a_delete_and_a_vacuum_erase_a_row_from_the_log_too`, `test_ids_keep_their_outcomes_when_a_vacuum_cleans_the_log`.
+**Tests.** `test_a_delete_and_a_vacuum_erase_a_row_from_the_log_too`, which is expected to fail.
 
 **Found by** independent testing of the edits, at 31fb1c37.

@@ -58,6 +58,15 @@ def test_a_folder_of_earlier_output_without_its_log_is_not_emptied(cluster, tmp_
     assert list((tmp_path / "day=1").glob("*.parquet"))
 
 
+def test_an_append_to_recent_output_without_its_log_deletes_none_of_it(cluster, tmp_path):
+    run_and_tidy(cluster, copy("SELECT 1 AS day, 10 AS n", tmp_path, "day"))
+    shutil.rmtree(tmp_path / "_delta_log")
+    make_older(tmp_path, days=7)
+    assert cluster.query(f"SELECT n FROM '{tmp_path}/'").rows["n"].to_pylist() == [10]
+    run_and_tidy(cluster, copy("SELECT 2 AS day, 20 AS n", tmp_path, "day", mode="append"))
+    assert list((tmp_path / "day=1").glob("*.parquet"))
+
+
 @pytest.mark.parametrize("kept_for", ["interval 1 week 23 days", "interval 30 days", "a while", None])
 def test_old_versions_stay_until_a_vacuum(cluster, tmp_path, kept_for):
     cluster.run(copy("SELECT 1 AS n", tmp_path))

@@ -7,11 +7,13 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+from faults.clocks import backdate_table
+from faults.gateway import Bucket
 from harness import REWEAVE
-from harness.command_line import in_warehouse, made, rows, shell
+from harness.command_line import both, in_warehouse, made, rows, shell
 from harness.documents import blocks
-from harness.samples import TWO_ROWS
-from harness.site import wait_until
+from harness.samples import TABLE, TWO_ROWS, write_to
+from harness.site import kill, sql, wait_until
 from harness.users import Shared
 
 
@@ -116,3 +118,24 @@ def test_a_backup_that_was_taken_during_a_checkpoint_can_be_read(tmp_path):
             assert rows(in_warehouse(tmp_path, "FROM t ORDER BY id", warehouse="restored")) == ["1,10", "2,20"]
             if is_in_time and version > 32:  # Before the first checkpoint there is no hint to list.
                 break
+
+
+def test_a_backup_can_be_taken_once_a_killed_vacuum_has_been_finished(tmp_path):
+    [script] = blocks("docs/deploying.md", "bash")
+    for folder, is_killed in both(tmp_path):
+        with Bucket(folder) as site:  # The bucket only serves to hold the deletion. Its folder is backed up.
+            site.up()
+            sql(site, write_to("SELECT 1 AS n"), write_to("SELECT 2 AS n", mode="overwrite"))
+            backdate_table(site.lake / "t", days=8)
+            deletion = site.hold(lambda it: it.deletes(".parquet"))
+            deletion.wait(vacuum := site.submit("vacuum", f"VACUUM {TABLE}"))
+            if is_killed:
+                kill(site.nodes[0])
+                site.up(workers=0)
+            deletion.release()
+            assert vacuum.wait(90) == 0
+            backdate_table(site.lake / "t", days=6)
+            sql(site, f"VACUUM {TABLE}")
+            command = ["bash", "-c", script, "backup.sh", site.lake / "t", folder / "copy"]
+            done = subprocess.run(command, capture_output=True, text=True, timeout=60)
+            assert done.returncode == 0, done.stderr

@@ -12,6 +12,7 @@ from faults.clocks import backdate_table, in_one_second
 from faults.gateway import Bucket
 from harness.command_line import both, rows, run, sorted_answer
 from harness.foreign_stores import AzureContainer
+from harness.open_bugs import open_bug
 from harness.samples import TABLE, write_to
 from harness.site import Site, sql
 
@@ -35,7 +36,9 @@ def files_with(folder, text):
     ]
 
 
+@open_bug("security", shows="alone")
 def test_a_delete_and_a_vacuum_erase_a_row_from_the_log_too(tmp_path):
+    """The log has each file's least and greatest values, and nothing in Reweave deletes an old commit."""
     ann = "(2, 'ann@example.org')"
     for name, values in [("between", f"(1, 'a'), {ann}, (3, 'z')"), ("alone", ann)]:
         sorted_answer(tmp_path, f"COPY (FROM (VALUES {values}) v (id, email)) TO '{name}' STORED AS DELTA")

@@ -14,7 +14,7 @@ from faults.mounts import mounted
 from harness import REWEAVE
 from harness.command_line import alone, both, in_warehouse, made, rows, run, shell, sorted_answer
 from harness.samples import TABLE, write_to
-from harness.site import Site, ends, sql, start_alone, states, wait_until
+from harness.site import Site, ends, output_of, sql, start_alone, states, wait_until
 
 
 def test_a_vacuum_keeps_a_retention_that_has_two_units(tmp_path):
@@ -221,18 +221,100 @@ def test_a_vacuum_spares_live_files_that_the_log_reaches_by_links(tmp_path):
     assert sorted_answer(tmp_path, "SELECT n FROM './t'") == ["1", "2"]
 
 
-@pytest.mark.parametrize(
-    ("properties", "first_kept"),
-    [({}, 2), ({"delta.logRetentionDuration": "5 weeks 6 days"}, 0), ({"delta.enableExpiredLogCleanup": "false"}, 0)],
-)
-def test_ids_keep_their_outcomes_when_a_vacuum_cleans_the_log(tmp_path, properties, first_kept):
+def test_ids_and_old_versions_outlast_a_vacuum(tmp_path):
     table, load = tmp_path / "t", ["INSERT INTO './t' VALUES (2)", "--job-id", "load"]
-    deltalake.write_deltalake(table, pa.table({"n": [1]}), configuration=properties)
+    deltalake.write_deltalake(table, pa.table({"n": [1]}))
     rows(alone(tmp_path, *load))
     rows(alone(tmp_path, "DELETE FROM './t' WHERE n = 1"))
     backdate_table(table, days=40)
     for step in [["INSERT INTO './t' VALUES (3)"], ["VACUUM './t'"], load, [*load, "--retry"]]:
         rows(alone(tmp_path, *step))
-    assert sorted(int(it.stem) for it in table.glob("_delta_log/*.json")) == list(range(first_kept, 5))
+    assert sorted(int(it.stem) for it in table.glob("_delta_log/*.json")) == list(range(5))
     assert sorted_answer(tmp_path, "FROM './t'") == ["2", "3"]
     assert deltalake.DeltaTable(table, version=2).to_pyarrow_table()["n"].to_pylist() == [2]
+
+
+def test_a_vacuum_leaves_an_inner_table_whose_log_is_a_link(tmp_path):
+    for folder, is_linked in both(tmp_path):
+        for name in ["t", "t/inner"]:
+            deltalake.write_deltalake(folder / name, pa.table({"n": [1]}))
+        backdate_table(folder / "t", days=8)
+        if is_linked:
+            (log := folder / "t/inner/_delta_log").symlink_to(log.rename(folder / "log"))
+        assert sorted_answer(folder, "FROM './t/inner'") == ["1"]
+        rows(alone(folder, "VACUUM './t'"))
+        assert sorted_answer(folder, "FROM './t/inner'") == ["1"]
+
+
+def append_three(table, properties=None):
+    keep = deltalake.PostCommitHookProperties(cleanup_expired_logs=False)
+    for n in range(3):
+        how = {"configuration": None if n else properties, "post_commithook_properties": keep}
+        deltalake.write_deltalake(table, pa.table({"n": [n]}), mode="append", **how)
+
+
+def test_a_plain_vacuum_fails_no_query_of_the_newest_version(tmp_path):
+    for folder, is_expired in both(tmp_path):
+        with Bucket(folder) as site:
+            site.up()
+            append_three(site.lake / "t")
+            wider = "SELECT 3::BIGINT AS n, TIMESTAMP '2020-01-01 00:00:00' AS ts"  # This changes the protocol.
+            sql(site, f"COPY ({wider}) TO {TABLE} STORED AS DELTA OPTIONS (mode 'append', 'merge_schema' 'true')")
+            backdate_table(site.lake / "t", days=40 if is_expired else 20)
+            checkpoint = site.hold(lambda it: it.puts(".checkpoint."))
+            checkpoint.wait(vacuum := site.submit("vacuum", f"VACUUM {TABLE}"))
+            read = site.hold(lambda it: it.command == "GET" and it.names(f"{1:020}.json"))
+            read.wait(query := site.submit("query", f"SELECT n FROM {TABLE}"))
+            checkpoint.release()
+            assert vacuum.wait(60) == 0
+            read.release()
+            assert query.wait(60) == 0, output_of(site, "query")
+
+
+def test_a_vacuum_aborts_no_update_of_its_own_cluster(tmp_path):
+    for folder, is_vacuumed in both(tmp_path):
+        with Bucket(folder) as site:
+            site.up()
+            append_three(site.lake / "t", {"delta.logRetentionDuration": "interval 0 seconds"})
+            commit = site.hold(lambda it: it.puts("_delta_log/") and b'"remove"' in it.body)
+            commit.wait(update := site.submit("update", f"UPDATE {TABLE} SET n = 9 WHERE n = 1"))
+            sql(site, f"INSERT INTO {TABLE} VALUES (7)")
+            if is_vacuumed:
+                sql(site, f"VACUUM {TABLE} RETAIN 0 HOURS FORCE")
+            commit.release()
+            assert update.wait(60) == 0, output_of(site, "update")
+
+
+def test_a_late_first_commit_does_not_become_a_version_that_never_was(tmp_path):
+    for folder, is_vacuumed in both(tmp_path):
+        with Bucket(folder) as site:
+            site.up()
+            commit = site.hold(lambda it: it.puts(f"{0:020}.json"))
+            commit.wait(late := site.submit("late", write_to("SELECT 99::BIGINT AS n")))
+            append_three(site.lake / "t", {"delta.logRetentionDuration": "interval 0 seconds"})
+            if is_vacuumed:
+                sql(site, f"VACUUM {TABLE} RETAIN 0 HOURS FORCE")
+            commit.release()
+            assert late.wait(60) == 0
+            assert sql(site, f"SELECT n FROM {TABLE} ORDER BY n") == ["0", "1", "2", "99"]
+            if site.run(f"RESTORE {TABLE} TO VERSION AS OF 0").returncode == 0:
+                assert sql(site, f"SELECT n FROM {TABLE}") == ["0"]
+
+
+def test_a_forced_restore_brings_back_no_file_that_one_vacuum_spared_and_another_deletes(tmp_path):
+    with Bucket(tmp_path) as site:
+        site.up()
+        sql(site, write_to("SELECT 1 AS n"))
+        [file] = site.lake.glob("t/*.parquet")
+        sql(site, write_to("SELECT 2 AS n", mode="overwrite"))
+        backdate_table(site.lake / "t", days=8)
+        deletion = site.hold(lambda it: it.deletes(".parquet"))
+        deletion.wait(slow := start_alone(site, "slow", f"VACUUM {TABLE}"))
+        (notice := site.lake / "t/_reweave/restore-killed").write_text(file.name)
+        sql(site, f"VACUUM {TABLE}")
+        notice.unlink()
+        done = site.run(f"RESTORE {TABLE} TO VERSION AS OF 0 FORCE")
+        assert done.returncode == 1 and "may be deleting" in done.stderr, done.stderr
+        deletion.release()
+        assert slow.wait(60) == 0
+        assert sql(site, f"SELECT n FROM {TABLE}") == ["2"]

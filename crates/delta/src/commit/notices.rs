@@ -4,7 +4,7 @@
 //! | File | Tells | Deleted |
 //! |---|---|---|
 //! | `vacuum-MS` | That a VACUUM has set out to take the files which were removed by this time. `FORCE` overrides it | When two have later times, or if it fails |
-//! | `deleting-MS.UUID` | That such files may go at any moment | When that try has ended, or by a later VACUUM once it is old |
+//! | `deleting-MS.UUID` | That such files may go at any moment | When that try has ended, or by one that has done its work for it |
 //! | `restore-UUID` | The files to spare, one on each line | When the job has ended, or by a VACUUM once it has expired |
 
 use futures::TryStreamExt;
@@ -35,13 +35,20 @@ pub async fn withdraw_for_vacuum(log: &Log, before_ms: i64) -> Result<()> {
     withdraw(log, VACUUM, &before_ms.to_string()).await
 }
 
-/// `delete` must look for the notices of RESTOREs first. If it does all its work, the notices of tries that began before `dead_ms`
-/// and had no more to do go as well.
+/// Which of the expired files a try has deleted.
+#[derive(PartialEq)]
+pub(crate) enum Deleted {
+    All,
+    AllButThoseInUse,
+}
+
+/// `delete` must look for the notices of RESTOREs first. If it succeeds, the notices of tries that had no more to do go as well,
+/// since nothing is left for them to delete. But they may yet take a file that it has spared, and then only those from before `dead_ms` go.
 pub(crate) async fn while_deleting(
     log: &Log,
     before_ms: i64,
     dead_ms: i64,
-    delete: impl Future<Output = Result<()>>,
+    delete: impl Future<Output = Result<Deleted>>,
 ) -> Result<()> {
     let own = path(log, DELETING, &format!("{before_ms}.{}", uuid::Uuid::new_v4()));
     log.store.put(&own, "".into()).await.map_err(|error| log.explain(error))?;
@@ -50,9 +57,9 @@ pub(crate) async fn while_deleting(
     if !deleted.as_ref().is_err_and(|error| error.is_transient()) {
         discard(log, Some(own)).await;
     }
-    deleted?;
+    let deleted = deleted?;
     for (time, notice) in timed(log, DELETING).await? {
-        if time <= before_ms && notice.last_modified.timestamp_millis() < dead_ms {
+        if time <= before_ms && (deleted == Deleted::All || notice.last_modified.timestamp_millis() < dead_ms) {
             discard(log, Some(notice.location)).await;
         }
     }

@@ -3,7 +3,6 @@
 mod checkpoint;
 mod commit_file;
 mod deletion;
-mod expiry;
 mod features;
 mod history;
 mod log_cache;

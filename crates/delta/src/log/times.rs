@@ -67,7 +67,7 @@ impl Log {
     }
 
     /// What one commit says by itself, unless it has just been cleaned away.
-    pub(super) async fn own_entry(&self, (version, file): &(u64, ObjectMeta)) -> Result<Option<Entry>> {
+    async fn own_entry(&self, (version, file): &(u64, ObjectMeta)) -> Result<Option<Entry>> {
         let bytes = get_if_present(&self.store, &file.location).await.map_err(|error| self.explain(error))?;
         let Some(bytes) = bytes else { return Ok(None) };
         let mut actions = serde_json::Deserializer::from_slice(&bytes).into_iter::<Value>().map_while(Result::ok);

@@ -21,7 +21,8 @@ use url::Url;
 use super::history::LoggedFiles;
 use super::retention::{ENDLESS, USUAL_FILE_RETENTION};
 use super::{LOG_FOLDER, Log, Version};
-use crate::commit::{SITE_FOLDER, notices};
+use crate::commit::SITE_FOLDER;
+use crate::commit::notices::{self, Deleted};
 use crate::{Error, Result};
 
 /// A job that is not known to be live or to have ended is abandoned only once it has written no file for this long.
@@ -111,8 +112,10 @@ impl Vacuum {
             // This comes last, so that a RESTORE which commits meanwhile is seen in the one or the other.
             let logged = log.files_since(&newest(log).await?, self.before_ms).await?;
             let spared = listing.place(wanted.iter().chain(&logged.needed).collect()).await;
-            log.delete_all(self.choose(&listing, &logged, &spared)).await?;
-            log.expire_versions(&listing.files, self.time_before(header.log_retention())).await
+            let chosen = self.choose(&listing, &logged, &spared);
+            let expired = self.choose(&listing, &logged, &listing.place(logged.needed.iter().collect()).await);
+            let deleted = if chosen == expired { Deleted::All } else { Deleted::AllButThoseInUse };
+            log.delete_all(chosen).await.map(|()| deleted)
         };
         notices::while_deleting(log, self.before_ms, self.time_before(SILENCE), delete).await
     }
@@ -164,8 +167,11 @@ struct Spared {
 
 impl<'a> Listing<'a> {
     fn new(log: &'a Log, files: Vec<ObjectMeta>) -> Self {
-        let tables = files.iter().filter_map(|file| file.location.as_ref().split_once(&format!("/{LOG_FOLDER}/")));
-        let inner = tables.map(|(table, _)| table).unique().filter(|table| *table != log.root.as_ref());
+        // A log that is a link is listed as itself, with nothing below it.
+        let (folder, link) = (format!("/{LOG_FOLDER}/"), format!("/{LOG_FOLDER}"));
+        let paths = files.iter().map(|file| file.location.as_ref());
+        let tables = paths.filter_map(|path| path.split_once(&folder).map(|it| it.0).or(path.strip_suffix(&link)));
+        let inner = tables.unique().filter(|table| *table != log.root.as_ref());
         let own = [LOG_FOLDER, SITE_FOLDER].map(|name| log.root.clone().join(name));
         let other_folders = inner.filter_map(|table| Path::parse(table).ok()).chain(own).collect();
         Listing { log, files, other_folders }
