@@ -4,7 +4,7 @@
 
 **Cause.** A repeat asked the table only about a failure.
 
-**Fix.** It asks about a success too. If the table lacks the commit, the call gives 2, and `--retry` runs the job anew. A table that is missing or
+**Fix.** It asks about a success too. If the table lacks the commit, the call gives 2, [with `--retry` too](a-retry-committed-a-committed-id.md). A table that is missing or
 does not answer gives 75.
 
 **Not chosen:** to run it anew unasked, as an empty `--state` does. A table that was dropped, or an exported folder that its reader has taken away,

@@ -6,7 +6,7 @@ from harness import Cluster
 from harness.commits import RETRY, append, append_as_another_program, who_is_in
 
 
-def test_a_commit_that_a_restore_took_away_is_refused_and_a_retry_makes_it_anew(tmp_path):
+def test_a_commit_that_a_restore_took_away_is_refused_and_a_new_id_makes_it_anew(tmp_path):
     table = tmp_path / "table"
     append_as_another_program(table)
     shutil.copytree(table, tmp_path / "backup")
@@ -16,9 +16,9 @@ def test_a_commit_that_a_restore_took_away_is_refused_and_a_retry_makes_it_anew(
         for flags in ([], RETRY):
             assert "deleted or not mounted" in cluster.run(append(table), id="load", arguments=flags, code=75).stderr
         (tmp_path / "backup").rename(table)
-        assert "--retry runs it anew" in cluster.run(append(table), id="load", code=2).stderr
-        for flags in (RETRY, RETRY, []):
-            cluster.run(append(table), id="load", arguments=flags)
+        for flags in ([], RETRY):
+            assert "use a new --job-id" in cluster.run(append(table), id="load", arguments=flags, code=2).stderr
+        cluster.run(append(table), id="load-again")
     assert who_is_in(table) == ["job", "other"]
 
 

@@ -299,6 +299,20 @@ def test_an_export_ends_if_s3_takes_35_seconds_to_copy_it(tmp_path):
             assert (code, (tmp_path / "s3/data/report.csv").read_text()) == (0, f"n\n{seconds}\n"), log
 
 
+def test_an_exported_folder_ends_if_s3_takes_35_seconds_to_copy_a_part(tmp_path):
+    def rule(request):
+        if request.headers.get("x-amz-copy-source"):
+            copies.append(request.path)
+            return answer_slowly(request, 35)
+
+    copies = []
+    with Site(tmp_path) as cluster:
+        cluster.s3("data")
+        with Imitation(cluster.store.address, rule) as gateway:
+            code, log = run_for(85, cluster, "copy", export(1, "s3://data/out/"), {"AWS_ENDPOINT_URL": gateway.url})
+        assert copies and (code, (tmp_path / "s3/data/out/part-000000.csv").read_text()) == (0, "n\n1\n"), log
+
+
 def test_a_large_export_may_have_slowdown_in_its_name(tmp_path):
     with Site(tmp_path) as cluster:
         store = SeaweedBucket(cluster)

@@ -105,8 +105,8 @@ async fn run_script(arguments: Arguments) -> Result<()> {
         })?;
         let mut submission = Submission { frames, ..submission.clone() };
         if retry_failed && !submission.has_new_id {
-            submission.retry = tokio::select! {
-                failed_ms = failure_on_record(client, &submission.id) => failed_ms?,
+            submission = tokio::select! {
+                named = retry_failure_on_record(client, &submission) => named?,
                 () = interrupts.next() => return Err(Problem::new(ProblemKind::Unavailable, "interrupted").into()),
             };
         }
@@ -235,19 +235,34 @@ pub async fn follow(
     })
 }
 
-/// When the id's last run was submitted, if that has failed by itself. An abort that it only found may have been a cancel.
-async fn failure_on_record(client: &Client, id: &str) -> Result<Option<u64>, Problem> {
-    match client.status(id, Duration::ZERO).await {
-        Ok(run) => Ok((run.state == JobState::Failed && !run.has_found_abort()).then_some(run.submitted_ms)),
-        Err(Problem { kind: ProblemKind::NotFound, .. }) => Ok(None),
-        Err(problem) => Err(problem),
+/// A retry's first request, from which on a cancel stops it. It has no script, so no table is asked.
+async fn announce_retry(client: &Client, submission: &Submission) -> Result<(), Problem> {
+    if submission.may_have_committed() {
+        let (id, nonce) = (submission.id.clone(), submission.nonce);
+        client.aborted_runs(&Submission { id, nonce, ..Submission::default() }).await?;
     }
+    Ok(())
+}
+
+/// Makes it a retry of the id's last run, and of no later one, if that has failed by itself. Any other abort may be a cancel.
+async fn retry_failure_on_record(client: &Client, submission: &Submission) -> Result<Submission, Problem> {
+    announce_retry(client, submission).await?;
+    let failed = match client.status(&submission.id, Duration::ZERO).await {
+        Ok(run) => Some(run).filter(|run| run.state == JobState::Failed && !run.has_found_abort()),
+        Err(Problem { kind: ProblemKind::NotFound, .. }) => None,
+        Err(problem) => return Err(problem),
+    };
+    let (retry, aborted_runs) = failed.map(|run| (run.submitted_ms, run.runs)).unzip();
+    Ok(Submission { retry, aborted_runs, ..submission.clone() })
 }
 
 /// Has a retry name the job that it is to replace, as the cluster and as the table know it. One that fails only later is not run anew.
 async fn name_failed_job(client: &Client, submission: &Submission) -> Result<Submission, Problem> {
     let mut named = submission.clone();
-    if let Some(failed_ms) = &mut named.retry {
+    if let Some(failed_ms) = &mut named.retry
+        && submission.aborted_runs.is_none()
+    {
+        announce_retry(client, submission).await?;
         match client.status(&submission.id, Duration::ZERO).await {
             Ok(known) if known.state.has_ended() && *failed_ms == 0 => *failed_ms = known.submitted_ms,
             Ok(_) | Err(Problem { kind: ProblemKind::NotFound, .. }) => {}

@@ -50,7 +50,7 @@ pub struct Submission {
     pub has_new_id: bool,
     /// A random number, which tells a client's repeats of this request from other clients' requests.
     pub nonce: u64,
-    /// Run the id anew if it has failed or been cancelled, or if its table has lost its commit. This is the `submitted_ms` of
+    /// Run the id anew if it has failed or been cancelled. This is the `submitted_ms` of
     /// that job, or any number if the cluster has none on record, so that a request which is repeated does not start yet another run.
     pub retry: Option<u64>,
     /// How many aborted runs the id's table showed before a retry was first sent. It starts no run after any later one, so its
@@ -193,6 +193,8 @@ pub struct JobStatus {
     pub table_name: Option<(String, String)>,
     /// Whether it is a `COPY` to a table that existed when it was prepared.
     pub had_table: bool,
+    /// How many runs its id is known to have had on its table, with this one once it is prepared. A later abort is another run's.
+    pub runs: u32,
     /// What a `COPY` committed.
     pub commit: Option<Commit>,
     /// How many parts the rows of a finished `SELECT` come in. The first has the schema, even if there are no rows.

@@ -186,7 +186,7 @@ async fn list_one(
         is_below.then(|| file.location.parts().take_while(|name| name.as_ref() != LOG_FOLDER).collect::<Path>())
     };
     let tables: Vec<Path> = found.iter().filter_map(table_of).dedup().collect();
-    let unfinished = UnfinishedFolders::among(&found);
+    let unfinished = UnfinishedFolders::among(&found, &store).await.map_err(|error| Error::caused(location, &error))?;
     let mut matching = Vec::new();
     for (at, object) in found.iter().enumerate() {
         let path = &object.location;

@@ -75,7 +75,7 @@ async fn stop(active: &Active, id: JobId, job: &Job, user: &User) -> Result<(), 
     if is_deferred {
         let named =
             wait_for(job, |it| (matches!(it.naming, Naming::Done) || it.status.state.has_ended()).then_some(()));
-        let unnamed = "the job will not run, but has yet to find its table, which may have a commit of its id";
+        let unnamed = "the cancel is not confirmed, since the job has yet to find its table: cancel it again";
         timeout(WAIT_FOR_JOB, named).await.map_err(|_| Problem::new(ProblemKind::Unavailable, unnamed))?;
     } else if is_open(&job.borrow()) {
         active.decide(|state| state.stop(id, cancelled));

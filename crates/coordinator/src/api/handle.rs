@@ -240,11 +240,13 @@ impl Coordinator {
                 && submission.retry == Some(known.submitted_ms)
         };
         let replaced_ms = match self.status(&name).await {
-            Ok(known) => (is_impostor(&known)
-                || self.has_committed_despite(&known, &submission, &request, user).await?
-                || self.retries_lost_commit(&known, &submission, &request, user).await?
-                || is_retried(&known))
-            .then_some(known.submitted_ms),
+            Ok(known) => {
+                self.check_repeat(&known, &submission, &request, user).await?;
+                (is_impostor(&known)
+                    || self.has_committed_despite(&known, &submission, &request, user).await?
+                    || is_retried(&known))
+                .then_some(known.submitted_ms)
+            }
             Err(Problem { kind: ProblemKind::NotFound, .. }) => None,
             Err(problem) => return Err(problem),
         };

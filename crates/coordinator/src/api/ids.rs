@@ -105,20 +105,20 @@ impl Coordinator {
     }
 
     /// Judges a repeat of a job that is live or has succeeded. It fails if a relative path makes it other work, or if its table has
-    /// lost the commit, as after a backup was restored. Only a retry that names that job gets true instead, and runs it anew.
-    pub(super) async fn retries_lost_commit(
+    /// lost the commit, even with `--retry`: a table that was rebuilt or moved lacks it too, and still has the job's rows.
+    pub(super) async fn check_repeat(
         &self,
         known: &JobStatus,
         submission: &Submission,
         request: &JobRequest,
         user: &User,
-    ) -> Result<bool, Problem> {
+    ) -> Result<(), Problem> {
         let is_same = (&known.user, &known.script_hash) == (&request.user, &request.script_hash);
         if !is_same || known.state.is_failed_or_cancelled() || submission.has_new_id {
-            return Ok(false);
+            return Ok(());
         }
         let Some(commit) = &known.commit else {
-            return self.check_inputs(known, submission, user).await.map(|()| false);
+            return self.check_inputs(known, submission, user).await;
         };
         let committed = format!("job {} has committed to {}", known.id, commit.location);
         let ask = |table, had_table, purpose| {
@@ -132,26 +132,25 @@ impl Coordinator {
         // Links give a table several paths, and the first may be gone by now. So the table says whether it has the commit.
         if let Some(table) = relative.filter(|table| *table != commit.location) {
             return match ask_present().await.or_doubt(format!("{table} has not said whether it has the commit"))? {
-                Told::Committed(_) => Ok(false),
+                Told::Committed(_) => Ok(()),
                 _ => Err(other_work(known, format!("{committed}, and from this folder its script writes {table}"))),
             };
         }
         self.check_inputs(known, submission, user).await?;
         // An early release recorded no table here, and no id in its table.
-        let Some(output) = output_of(known) else { return Ok(false) };
-        let is_retry = submission.retry == Some(known.submitted_ms);
+        let Some(output) = output_of(known) else { return Ok(()) };
         let recorded = ask(Table::Recorded(output), known.had_table, "record").await;
         // The table may have been moved since, with its warehouse or by the catalog.
         if matches!(recorded, Told::Committed(_))
             || !matches!(recorded, Told::NotYet)
                 && matches!(ask_present().await.or_doubt(&committed)?, Told::Committed(_))
         {
-            return Ok(false);
+            return Ok(());
         }
         recorded.or_doubt(format!("{committed}, which has not said whether it still has that commit"))?;
-        let lost = "that no longer has the commit, as after a restore from a backup, so nothing was run";
-        let refusal = Problem::new(ProblemKind::BadRequest, format!("{committed}, but {lost}. --retry runs it anew"));
-        if is_retry { Ok(true) } else { Err(refusal) }
+        let lost = "that no longer has the commit, and an id never commits twice, so nothing was run";
+        let advice = "If it is mounted and lacks the job's rows, as after a restore from a backup, use a new --job-id";
+        Err(Problem::new(ProblemKind::BadRequest, format!("{committed}, but {lost}. {advice}")))
     }
 
     async fn check_inputs(&self, known: &JobStatus, submission: &Submission, user: &User) -> Result<(), Problem> {
@@ -211,6 +210,9 @@ impl Coordinator {
         self.active()?;
         api::check_job_id(&submission.id)?;
         self.process.retries.expect(&submission, user);
+        if !submission.may_have_committed() {
+            return Ok(Some(0));
+        }
         let job = JobIdentity { id: submission.id.clone(), fingerprint: JobIdentity::ANY_SCRIPT, ..Default::default() };
         let purpose = ("retry", submission.nonce);
         Ok(match self.ask_table(Table::Of(submission), job, purpose, user).await {

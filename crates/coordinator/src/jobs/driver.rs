@@ -252,7 +252,7 @@ impl Driver {
             if let Some(cancel) = withdrawn.or_else(|| self.active.process.retries.outcome_of(&submission)) {
                 return Ok(Some(cancel));
             }
-            self.job.send_modify(|progress| progress.has_asked_table = true);
+            self.job.send_modify(|it| (it.has_asked_table, it.status.runs) = (true, run.saturating_sub(1)));
             if let Some(name) = absent_table.take() {
                 makers::take_turn(&self.active, &self.job, name).await;
             }

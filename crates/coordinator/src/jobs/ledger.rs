@@ -252,6 +252,7 @@ impl Ledger {
                 progress.add_first_event();
                 progress.status.script = script.text.clone();
                 progress.status.had_table = script.destination.as_ref().is_some_and(|it| it.had_table());
+                progress.status.runs = script.destination.as_ref().map_or(0, |it| it.site().run);
                 progress.status.notices.extend(script.notices.iter().cloned());
                 progress.status.waiting_for = None;
                 progress.script = Some(script);

@@ -1,9 +1,10 @@
 //! Writes a cancel to the id's table, where no prepared run of this cluster's is there to do so.
 
-use reweave_delta::commit::{open_to_ask, stake_name};
+use reweave_delta::commit::{check_writable, open_to_ask, stake_name};
+use reweave_delta::log::Log;
 use reweave_sql::{Result, find_verdict};
-use reweave_storage::{Stores, parse_location, show_location};
-use reweave_tables::{Error, JobIdentity, Verdict};
+use reweave_storage::{Access, Stores, parse_location, show_location};
+use reweave_tables::{Destination, Error, JobIdentity, Verdict};
 use reweave_warehouse::{Key, Privilege, Run, User, Warehouse, Write};
 
 use super::messages::{Cancel, Output};
@@ -30,17 +31,43 @@ impl Cancelling<'_> {
             None => 1,
         };
         let is_due = self.cancel.has_retry || self.cancel.is_cancelled && run == 1;
-        let mut venue = self.output.table.as_ref().filter(|_| is_due);
+        let mut venue = None;
         for table in tables {
             let log = open_to_ask(&parse_location(table)?, self.stores).await?;
             if log.head(&log.root.clone().join(stake_name(&self.job.id, run))).await?.is_some() {
                 venue = Some(table);
             }
         }
+        if let Some(table) = self.output.table.as_ref().filter(|_| is_due && venue.is_none())
+            && self.could_take_run(table).await?
+        {
+            venue = Some(table);
+        }
         match venue {
             Some(table) => Ok(self.abort(table, run).await?.or(found)),
             // A stake goes only after its verdict.
             None => find_verdict(tables, self.job, self.stores).await,
+        }
+    }
+
+    /// No run has been prepared for this table, so nobody has judged it yet. Where a run would be refused, so is its abort.
+    async fn could_take_run(&self, table: &str) -> Result<bool> {
+        let location = parse_location(table)?;
+        if self.warehouse.is_some_and(|it| it.root.catalog() == location) {
+            return Ok(true);
+        }
+        if !may_write(&self.cancel.by, table, self.warehouse, self.stores).await? {
+            return Ok(false);
+        }
+        let checked = async {
+            let log = Log::open(&location, Access::Write, self.stores).await?;
+            Destination::check_place(&log, self.stores).await?;
+            // A retry may come after a restart, when the store takes writes again.
+            if self.cancel.has_retry { Ok(()) } else { check_writable(&log).await }
+        };
+        match checked.await {
+            Err(error) if error.is_transient() => Err(error.into()),
+            checked => Ok(checked.is_ok()),
         }
     }
 

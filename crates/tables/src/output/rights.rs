@@ -8,10 +8,10 @@ use reweave_storage::{Access, Stores, expand_braces, list_folder, parse_location
 use reweave_warehouse::Privilege::{self, Delete, Insert, Update};
 use reweave_warehouse::{Place, User, Write, refuse_claim};
 
-use super::export::{Export, is_site, shown_output};
+use super::export::{Export, check_site, is_site, shown_output};
 use super::options::Mode;
 use super::{Clause, Destination, Verb, Work, WrittenFile};
-use crate::delta::{LOG_FOLDER, LiveFile};
+use crate::delta::{LOG_FOLDER, LiveFile, Log};
 use crate::{Error, Format, Result};
 
 /// A file under one of these names changes what the folder above it is, to everybody who reads or writes there.
@@ -37,15 +37,29 @@ impl Destination {
 
     /// Refuses an output that would pass for a table's log, or for what another job keeps beside its own output.
     pub async fn check_names(&self) -> Result<()> {
+        Self::check_names_of(&self.output()?).await
+    }
+
+    /// Refuses a table, or the site of an export, where no job may write, whatever its rows are.
+    pub async fn check_place(log: &Log, stores: &Stores) -> Result<()> {
+        let output = parse_location(&shown_output(&show_location(&log.location)))?;
+        Self::check_names_of(&output).await?;
+        if is_site(&log.location) {
+            return check_site(&output, log, stores).await;
+        }
+        match log.load(None).await? {
+            Some(_) => Ok(()),
+            None => super::nesting::find(log, stores).await?.map_or(Ok(()), |why| Err(Error::about(&output, why))),
+        }
+    }
+
+    async fn check_names_of(output: &url::Url) -> Result<()> {
         let is_kept = |name: &&str| {
             let name = name.to_lowercase();
             SIGNS.contains(&&*name) || name.starts_with("_reweave.") || name.ends_with(".reweave-export")
         };
-        let output = self.output()?;
-        match Place::at(&output).await.names().find(is_kept) {
-            Some(name) => {
-                Err(Error::about(&output, format!("the name {name} is kept for the logs of tables and jobs")))
-            }
+        match Place::at(output).await.names().find(is_kept) {
+            Some(name) => Err(Error::about(output, format!("the name {name} is kept for the logs of tables and jobs"))),
             None => Ok(()),
         }
     }

@@ -4,39 +4,40 @@
 //! confirm a copy that it has not made. So `_SUCCESS` is written, and a draft deleted, only once every part has been seen in place.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use reweave_delta::commit::discard;
+use reweave_storage::get_if_present;
 use url::Url;
 
-use super::record::Record;
+use super::record::{DONE, Record, VERDICT};
 use super::{DRAFT, SITE, beside};
 use crate::delta::Log;
 use crate::{Error, Result};
 
 const SUCCESS: &str = "_SUCCESS";
+const PART: &str = "part-";
 const MOVES_AT_ONCE: usize = 32;
 
 /// The exported folders that may have only some of their parts, as one listing shows them. No query may read those.
 pub(crate) struct UnfinishedFolders(HashSet<Path>);
 
 impl UnfinishedFolders {
-    pub fn among(found: &[object_store::ObjectMeta]) -> Self {
-        let folders_of = |start| {
-            let named =
-                found.iter().filter(move |it| it.location.filename().is_some_and(|name| name.starts_with(start)));
-            named.filter_map(|file| file.location.parent())
-        };
-        let sites = folders_of(DRAFT).filter(|site| site.filename() == Some(SITE));
-        let mut folders: HashSet<Path> = sites.filter_map(|site| site.parent()).collect();
-        folders_of(SUCCESS).for_each(|finished| _ = folders.remove(&finished));
-        UnfinishedFolders(folders)
+    pub async fn among(found: &[ObjectMeta], store: &Arc<dyn ObjectStore>) -> object_store::Result<Self> {
+        let mut folders = HashSet::new();
+        for folder in exports_without_success(found) {
+            if was_being_published(&folder, store).await? {
+                folders.insert(folder);
+            }
+        }
+        Ok(UnfinishedFolders(folders))
     }
 
     pub fn check(&self, location: &Url, file: &Path) -> Result<()> {
-        let is_part = !self.0.is_empty() && file.filename().is_some_and(|name| name.starts_with("part-"));
+        let is_part = !self.0.is_empty() && file.filename().is_some_and(|name| name.starts_with(PART));
         let Some(folder) = is_part.then(|| file.parent()).flatten().filter(|it| self.0.contains(it)) else {
             return Ok(());
         };
@@ -45,6 +46,35 @@ impl UnfinishedFolders {
             "{folder} has only some parts of its export; if that job has died, send its id again"
         )))
     }
+}
+
+fn exports_without_success(found: &[ObjectMeta]) -> HashSet<Path> {
+    let folders_of = |start| {
+        let named = found.iter().filter(move |it| it.location.filename().is_some_and(|name| name.starts_with(start)));
+        named.filter_map(|file| file.location.parent())
+    };
+    let sites = folders_of(DRAFT).chain(folders_of(VERDICT)).filter(|site| site.filename() == Some(SITE));
+    let mut folders: HashSet<Path> = sites.filter_map(|site| site.parent()).collect();
+    folders_of(SUCCESS).for_each(|finished| _ = folders.remove(&finished));
+    if folders.is_empty() { folders } else { folders_of(PART).filter(|it| folders.contains(it)).collect() }
+}
+
+/// For a folder that was listed without `_SUCCESS`. A listing is no snapshot, so the export may have ended during it.
+async fn was_being_published(folder: &Path, store: &Arc<dyn ObjectStore>) -> object_store::Result<bool> {
+    let verdict = |name: &str| folder.clone().join(SITE).join(format!("{VERDICT}{name}"));
+    // The mark comes after `_SUCCESS`. If that is still missing, somebody has deleted it.
+    if get_if_present(store, &verdict(DONE)).await?.is_some() {
+        return Ok(get_if_present(store, &folder.clone().join(SUCCESS)).await?.is_some());
+    }
+    let mut number = 0;
+    while let Some(text) = get_if_present(store, &verdict(&number.to_string())).await? {
+        let is_abort = serde_json::from_slice::<Record>(&text).is_ok_and(|record| record.files.is_none());
+        if !is_abort {
+            return Ok(true);
+        }
+        number += 1;
+    }
+    Ok(false)
 }
 
 /// Returns a part that is neither a draft nor in its place, if there is one.

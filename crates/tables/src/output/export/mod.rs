@@ -135,16 +135,18 @@ async fn refuse_site_in_table(output: &Url, site: &Log, stores: &Stores) -> Resu
     Ok(())
 }
 
+pub(super) async fn check_site(output: &Url, site: &Log, stores: &Stores) -> Result<()> {
+    refuse_site_in_table(output, site, stores).await?;
+    obstacle_at(site).await?.map_or(Ok(()), |obstacle| Err(Error::about(output, obstacle)))
+}
+
 impl Destination {
     /// Checks, before any work is done, that the export could succeed. It leaves nothing behind.
     pub async fn prepare_export(output: &Url, rows: &Schema, export: Export, stores: &Stores) -> Result<Self> {
         stores.open_async(output, Access::Write).await?;
         let site = Log::open(&export.site_of(output)?, Access::Write, stores).await?;
         check_writable(&site).await?;
-        refuse_site_in_table(output, &site, stores).await?;
-        if let Some(obstacle) = obstacle_at(&site).await? {
-            return Err(Error::about(output, obstacle));
-        }
+        check_site(output, &site, stores).await?;
         let schema = match export.format {
             Format::Parquet => {
                 let as_for_parquet = |why: String| Error::Script(why.replace("a Delta table", "a Parquet export"));

@@ -12,7 +12,8 @@ use super::one_file_of;
 use crate::Result;
 use crate::delta::Log;
 
-const DONE: &str = "done";
+pub(super) const VERDICT: &str = "verdict-";
+pub(super) const DONE: &str = "done";
 
 /// A run's commit or abort.
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,7 +60,7 @@ impl Tally {
 /// All who export to a folder share its records, so that only one can. Each id has its own for a file.
 pub(super) fn path_of(site: &Log, job: &str, name: impl std::fmt::Display) -> Path {
     let id = one_file_of(site).map(|_| format!("{:032x}-", XxHash3_128::oneshot(job.as_bytes())));
-    site.root.clone().join(format!("verdict-{}{name}", id.unwrap_or_default()))
+    site.root.clone().join(format!("{VERDICT}{}{name}", id.unwrap_or_default()))
 }
 
 pub(super) async fn read_json<T: DeserializeOwned>(site: &Log, file: &Path) -> Result<Option<T>> {
