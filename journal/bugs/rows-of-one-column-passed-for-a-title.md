@@ -15,7 +15,7 @@ named `sep=;` has the bytes of Excel's first line, quoted or not, and loses its 
 equals the header is dropped if some column has only numbers or dates besides.
 
 **Cost.** A real title over one column takes `skip_rows`. So does an unpadded title straight over a table of semicolons, tabs or bars whose columns are
-inferred. Exports look at each text once more, which was not timed.
+inferred, unless [the table is plainly one](a-title-over-tabs-was-refused.md). Exports look at each text once more, which was not timed.
 
 **Tests.** `test_one_column_that_starts_with_null_keeps_its_header_and_rows` and `test_an_exported_column_of_text_reads_back`, in `tests/input/test_guesses.py`.
 The property is in `tests/input/test_round_trips.py`.

@@ -2,13 +2,14 @@
 
 import json
 
+import pyarrow as pa
 import pytest
 from harness.command_line import alone, answer, both, folder_of, right_or_refused, rows
+from harness.open_bugs import open_bug
 
 
 def write_stream(folder):
     """A stream's folder, as Spark leaves it when a batch has failed and run again. Each id is committed once."""
-    import pyarrow as pa
     import pyarrow.parquet as pq
 
     for name in ["_spark_metadata", "day=1"]:
@@ -84,3 +85,16 @@ def test_other_files_in_the_folder_of_a_stream_do_not_pass_for_none(cluster, tmp
     write_stream(tmp_path / "stream")
     folder_of(tmp_path, "stream/notes", {"a.csv": "n\n1\n"})
     assert "names none of its files" in cluster.run("FROM 'stream/notes/'", cwd=tmp_path, code=1).stderr
+
+
+@open_bug("wrong", shows=r"\['4'\] in place of")
+def test_a_link_to_a_whole_stream_does_not_let_another_past_its_log(tmp_path):
+    for folder, has_whole in both(tmp_path):
+        files = {f"day=1/{name}.parquet": pa.table({"n": [1, 2]}) for name in ("good", "failed")}
+        entry = json.dumps({"path": (folder / "stream/day=1/good.parquet").as_uri()})
+        folder_of(folder, "stream", files | {"_spark_metadata/0": f"v1\n{entry}"})
+        (folder_of(folder, "all") / "latest").symlink_to("../stream/day=1")
+        if has_whole:
+            (folder / "all/events").symlink_to("../stream")
+        query = "CREATE EXTERNAL TABLE t (n INT) STORED AS PARQUET LOCATION 'all'; SELECT count(*) FROM t"
+        right_or_refused(alone(folder, query), ["2"], "leads into the stream")

@@ -7,6 +7,7 @@ import gzip
 from datetime import date
 
 import pytest
+from harness.command_line import answer, both, folder_of
 
 FAILED = 1
 SKIP = {"on_malformed": "skip"}
@@ -39,6 +40,7 @@ SAVED = {
     "title as wide as the table": "Sales, by city, by day\n\n" + CLEAN,
     "account details": "Account:,12345,\nPeriod:,January,\n,,\n" + CLEAN,
     "title over semicolons": "Sales, January\n\n" + CLEAN.replace(",", ";"),
+    "title straight over semicolons": "Sales by city\n" + CLEAN.replace(",", ";"),
     "padded title over tabs": ("Sales,,\n,,\n" + CLEAN).replace(",", "\t"),
     "comments": "# made by the till\n# do not edit\n" + CLEAN,
     "empty cells above": ",,\n,,\n" + CLEAN,
@@ -221,6 +223,8 @@ TWO_READINGS = {
         "",
         {"'skip_rows' '2'": 2, "'skip_rows' '0'": 4},
     ),
+    "one column with a pair": ("packing\nbox;pallet\nbox;12\nbag;3\n", "", {"'skip_rows' '0'": 3}),
+    "one column with triples": ("packing\nloose\nbox;bag;tin\nbox;12;3\n", "", {"'skip_rows' '0'": 3}),
     "a word like its header": ("word\napple\nword\n", "", {REPEATS: 1, NO_REPEATS: 2}),
     "a header in another order": ("from,to\nx,y\nto,from\n", "", {NO_REPEATS: 2}),
     "padded titles again": ("In May,\na,n\nx,1\nIn June,\na,n\ny,2\n", "", {REPEATS: 3}),
@@ -377,3 +381,10 @@ def test_one_column_of_numbers_is_not_cut_at_its_commas(rows, error, tmp_path, t
 def test_columns_of_integers_without_a_header_stay_apart(rows, tmp_path, text):
     write(tmp_path / "t/a.csv", text)
     assert rows("", NO_HEADER) == sorted(tuple(map(float, line.split(","))) for line in text.split())
+
+
+@pytest.mark.parametrize("title", ["Sales by city", "#version 2.4"])
+def test_a_title_over_a_table_of_tabs_needs_no_option(tmp_path, title):
+    for folder, has_tabs in both(tmp_path):
+        text = f"{title}\ncity,n,day\nLeeds,9,2027-01-01\nYork,10,2027-01-02\n".replace(",", "\t" if has_tabs else ",")
+        assert answer(folder_of(folder, "in", {"a.csv": text}), "SELECT sum(n) FROM 'a.csv'") == ["19"]

@@ -2,11 +2,13 @@
 
 import datetime
 import gzip
+import json
 
 import deltalake
 import pyarrow as pa
 import pytest
-from harness.command_line import alone, answer, folder_of, right_or_refused, rows, run
+from harness.command_line import alone, answer, both, folder_of, right_or_refused, rows, run
+from harness.open_bugs import open_bug
 from harness.samples import PLAIN_AMOUNTS
 from harness.site import Site
 
@@ -246,3 +248,70 @@ def test_a_bound_that_has_wrapped_round_hides_no_row(tmp_path):
         folder_of(tmp_path, "t", {"a.parquet": pa.table({"n": pa.array([5, 4_000_000_000], pa.uint32())})})
     )
     right_or_refused(alone(tmp_path, "SELECT count(*) FROM './t' WHERE n = 5"), ["1"], "column n")
+
+
+@open_bug("wrong", shows=r"\['1'\] in place of")
+@pytest.mark.parametrize("option", ["'skip_rows' '1'", "'comment' '#'"], ids=["skip_rows", "comment"])
+def test_a_last_line_feed_does_not_hide_a_file_of_returns(tmp_path, option):
+    for folder, has_feed in both(tmp_path):
+        mac = "# Sales\rid,n\r3,4\r5,6\r" + "\n" * has_feed
+        folder_of(folder, "in", {"a.csv": "# Sales\nid,n\n1,2\n", "b.csv": mac})
+        query = f"CREATE EXTERNAL TABLE t STORED AS CSV LOCATION 'in' OPTIONS ({option}); SELECT count(*) FROM t"
+        right_or_refused(alone(folder, query), ["3"], "carriage return")
+
+
+@open_bug("wrong", shows=r"\['0'\] in place of")
+def test_an_inch_mark_in_the_first_line_does_not_hide_a_file_of_returns(tmp_path):
+    for folder, has_returns in both(tmp_path):
+        text = 'id,pipes 5"\n1,iron\n2,lead\n'.replace("\n", "\r" if has_returns else "\n")
+        done = alone(folder_of(folder, "in", {"a.csv": text}), "SELECT count(*) FROM 'a.csv'")
+        right_or_refused(done, ["2"], "carriage return")
+
+
+@open_bug("wrong", shows=r"\['1'\] in place of")
+def test_lines_of_returns_under_a_line_feed_do_not_become_one_value(tmp_path):
+    for folder, has_returns in both(tmp_path):
+        text = "name\n" + "Ann\nBo\nCy\n".replace("\n", "\r" if has_returns else "\n")
+        done = alone(folder_of(folder, "in", {"a.csv": text}), "SELECT count(*) FROM 'a.csv'")
+        right_or_refused(done, ["3"], "carriage return")
+
+
+@open_bug("wrong", shows=r"\['25/01/2027'\] in place of")
+def test_the_note_of_an_export_holds_if_another_file_spells_the_column_in_another_case(tmp_path):
+    for folder, differs in both(tmp_path):
+        other = pa.table({"id": [0], "day" if differs else "Day": ["20/01/2027"]})
+        folder_of(folder, ".", {"a.csv": "id,Day\n1,25/01/2027\n2,03/02/2027\n", "out/a.parquet": other})
+        answer(folder, "COPY (FROM 'a.csv') TO 'out/b.parquet' STORED AS PARQUET")
+        right_or_refused(alone(folder, "SELECT max(day) FROM 'out/'"), ["03/02/2027"], "inferred as text")
+
+
+def test_a_key_with_a_dot_is_not_held_to_the_sample_of_a_field(tmp_path):
+    for folder, has_dot in both(tmp_path):
+        line = json.dumps({"a.b" if has_dot else "a_b": "2027-01-25T10:00:00Z", "a": {"b": "2027-01-25T10:00:00"}})
+        assert len(answer(folder_of(folder, "in", {"a.json": line}), "FROM 'a.json'")) == 1
+
+
+def test_a_quoted_name_keeps_its_own_line_end(tmp_path):
+    for folder, has_returns in both(tmp_path):
+        text = ("\r" if has_returns else "\n").join(['id,"net\namount"', "1,2", "3,4", ""])
+        query = "SELECT sum(\"net\namount\") AS n FROM 'a.csv'"
+        assert answer(folder_of(folder, "in", {"a.csv": text}), query) == ["6"]
+
+
+def test_one_number_among_a_thousand_words_does_not_close_a_file_of_semicolons(tmp_path):
+    for folder, has_point in both(tmp_path):
+        text = "id;note\n" + "1;ok\n2;late\n" * 500 + ("3;1.500\n" if has_point else "3;1500\n")
+        assert answer(folder_of(folder, "in", {"a.csv": text}), "SELECT count(id) FROM 'a.csv'") == ["1001"]
+
+
+@pytest.mark.parametrize("words", [["NA", "-"], ["k.A."], ["k.A.", "NULL"]])
+def test_many_words_for_null_do_not_turn_off_the_check_of_points(cluster, tmp_path, words):
+    (tmp_path / "a.csv").write_text("id;n\n1;1.500\n2;750\n" + "".join(f"3;{word}\n" for word in words) * 500)
+    assert "may mark thousands" in cluster.run("FROM 'a.csv'", cwd=tmp_path, code=1).stderr
+
+
+@pytest.mark.parametrize("name", ["a\nb", "a\rb", "a\r\nb"])
+def test_a_quoted_name_is_the_same_in_files_with_other_line_ends(cluster, tmp_path, name):
+    lines = [f'id,"{name}"', "1,2"] * 2 + [""]
+    folder_of(tmp_path, "in", {"a.csv": "\r".join(lines), "b.csv": "\n".join(lines)})
+    assert cluster.query("FROM 'in/'", cwd=tmp_path).rows.to_pylist() == [{"id": 1, name: 2}] * 4

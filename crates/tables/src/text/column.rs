@@ -24,6 +24,9 @@ use super::Spelling;
 use crate::types::strictly;
 use crate::{Error, Result};
 
+/// Joins the names of a column and its fields. A dot would not do, since keys have dots in them.
+pub(super) const PATH_SEPARATOR: &str = "\0";
+
 /// The most values that the lists of one line may hold, counting each field of a struct.
 pub(super) const MAX_VALUES: usize = 1 << 23;
 
@@ -157,7 +160,7 @@ impl Column {
         self.is_guessed_without_points = is_untyped && self.field.data_type().is_numeric();
         for child in &mut self.children {
             match self.kind {
-                Kind::Struct => child.hold_to_sample(&format!("{path}.{}", child.field.name()), untyped),
+                Kind::Struct => child.hold_to_sample(&format!("{path}{PATH_SEPARATOR}{}", child.field.name()), untyped),
                 _ => child.hold_to_sample(path, untyped),
             }
         }

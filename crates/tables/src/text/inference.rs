@@ -11,8 +11,9 @@ use memchr::memchr_iter;
 use reweave_functions::lookalikes::{Kind, Lookalike};
 use reweave_storage::{Stores, show_location};
 
-use super::column::Column;
+use super::column::{Column, PATH_SEPARATOR};
 use super::csv::{Csv, CsvLayout, length_of_start};
+use super::line_end::LineEnd;
 use super::lines::{Lines, compression_if_empty, expected_compression};
 use super::points::Points;
 use super::{NO_BYTES, Rows, TextOptions, error_in_line, guess};
@@ -36,6 +37,7 @@ const USUAL_EXPANSION: f64 = 5.0;
 struct Head {
     file: File,
     text: Vec<u8>,
+    line_end: LineEnd,
     /// A CSV file has none if its start is faulty.
     csv_layout: Option<CsvLayout>,
     is_whole: bool,
@@ -71,6 +73,7 @@ async fn head(file: &File, bytes: usize, longest: u64, options: &TextOptions, st
         is_cut_short: !is_whole && is_short(&text),
         file: file.clone(),
         text,
+        line_end: lines.line_end,
         csv_layout: None,
         is_whole,
         expansion: is_compressed.then(|| (lines.stored_bytes_read, lines.text_bytes_made())),
@@ -175,7 +178,7 @@ pub(crate) async fn infer(
 fn local_times(path: Vec<String>, data_type: &DataType, lookalikes: &[Lookalike]) -> Vec<Field> {
     match data_type {
         DataType::Timestamp(_, None) if !lookalikes.iter().any(|it| it.kind == Kind::InUtc && it.path == path) => {
-            vec![Field::new(path.join("."), data_type.clone(), true)]
+            vec![Field::new(path.join(PATH_SEPARATOR), data_type.clone(), true)]
         }
         DataType::List(item) => local_times(path, item.data_type(), lookalikes),
         DataType::Struct(fields) => {
@@ -209,7 +212,7 @@ fn lay_out(heads: &mut [Head], options: &mut TextOptions, declared: &[Field]) ->
     // A file with rows shows best which of its lines is the header. The others are then searched for that.
     let (mut names, mut first_error) = (Vec::new(), None);
     for head in &*heads {
-        match CsvLayout::decide(&head.text, options, declared) {
+        match CsvLayout::decide(&head.text, head.line_end, options, declared) {
             Ok(layout) if layout.rows_start < head.text.trim_ascii_end().len() => {
                 names = layout.column_names(&head.text, options);
                 break;
@@ -232,7 +235,7 @@ fn lay_out(heads: &mut [Head], options: &mut TextOptions, declared: &[Field]) ->
         let named = names.iter().map(|name| Field::new(name, DataType::Utf8, true)).collect::<Vec<_>>();
         for head in heads {
             let columns = if declared.is_empty() { &named } else { declared };
-            head.csv_layout = CsvLayout::decide(&head.text, options, columns).ok();
+            head.csv_layout = CsvLayout::decide(&head.text, head.line_end, options, columns).ok();
         }
     };
     // A delimiter at the end of the header begins a column only if some row has a value there.
@@ -268,6 +271,9 @@ fn each_csv_record(
     let (mut at, mut csv) = (layout.rows_start, Csv::new(options, layout));
     while let Some((place, fault)) = csv.fields.next_record(&head.text, &mut at, head.is_whole) {
         let text = &head.text[place];
+        if fault.is_none() {
+            csv.fields.restore_line_ends(csv.layout.line_end);
+        }
         match fault {
             Some(_) => visit(&csv, None),
             None if csv.is_like_header() || csv.layout.is_blank_or_title(text) => {}
@@ -279,11 +285,11 @@ fn each_csv_record(
 /// Whether some value spans lines, and the text is flawless if that is allowed.
 fn has_values_that_span_lines(head: &Head, options: &TextOptions, declared: &[Field]) -> bool {
     let options = &TextOptions { newlines_in_values: true, ..options.clone() };
+    // Only the file's own line end spans lines, and that is a line feed until it is restored.
+    let decide = |options: &TextOptions| CsvLayout::decide(&head.text, LineEnd::Feed, options, declared);
     // A doubt about the header is no flaw of the values. If it counted as one, the error would blame a quote.
-    let as_rows =
-        |_| CsvLayout::decide(&head.text, &TextOptions { has_header: Some(false), ..options.clone() }, declared);
-    let layout =
-        head.text.contains(&options.quote).then(|| CsvLayout::decide(&head.text, options, declared).or_else(as_rows));
+    let as_rows = |_| decide(&TextOptions { has_header: Some(false), ..options.clone() });
+    let layout = head.text.contains(&options.quote).then(|| decide(options).or_else(as_rows));
     let Some(Ok(layout)) = layout else { return false };
     let (mut width, mut is_flawless) = (None, true);
     let mut spans_lines = layout.header.iter().any(|name| name.contains('\n'));

@@ -58,6 +58,7 @@ pub(super) struct Block<'a> {
     /// Every line ends in a newline, the file's last included.
     pub text: &'a [u8],
     pub offset: u64,
+    pub line_end: LineEnd,
     pub is_last: bool,
 }
 
@@ -111,7 +112,12 @@ impl Lines {
         };
         self.start += foreign;
         self.offset += foreign as u64;
-        Block { text: &text[foreign..], offset: self.offset, is_last: piece_end.is_some() || self.is_exhausted }
+        Block {
+            text: &text[foreign..],
+            offset: self.offset,
+            line_end: self.line_end,
+            is_last: piece_end.is_some() || self.is_exhausted,
+        }
     }
 
     /// Lets [`Lines::next`] go on into the later pieces.

@@ -298,10 +298,8 @@ async fn read_csv_layout(
     let whole = if part.pieces == 1 { lines } else { &mut lines.again(&FilePart::whole(&part.file)) };
     let start = whole.read_until(|text| csv::length_of_start(text, options).is_some()).await?;
     let offset = start.offset;
-    match CsvLayout::decide(start.text, options, fields) {
-        Ok(layout @ CsvLayout { rows_start, .. }) => {
-            Ok((layout.with_line_end(whole.line_end), offset + rows_start as u64))
-        }
+    match CsvLayout::decide(start.text, start.line_end, options, fields) {
+        Ok(layout @ CsvLayout { rows_start, .. }) => Ok((layout, offset + rows_start as u64)),
         Err((at, problem)) => {
             Err(error_in_line(&part.file, whole.number_of_line_at(offset + at as u64).await?, &problem))
         }

@@ -1,10 +1,11 @@
 //! Spreadsheets write semicolons where the comma is the decimal mark, and there `1.500` is fifteen hundred.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use reweave_functions::lookalikes::is_whole_number;
 use url::Url;
 
+use super::csv::is_missing;
 use crate::{Error, Result};
 
 /// What the sampled files with semicolons have in one column.
@@ -14,8 +15,8 @@ pub(super) struct Points<'a> {
     /// Whether some point can only be a decimal one.
     pub has_fraction: bool,
     numbers: usize,
-    /// These may stand for NULL.
-    words: HashSet<String>,
+    /// How often each value without digits comes.
+    words: HashMap<String, usize>,
     /// Whether some value has digits and is no plain number. Such a column is not read as numbers without an option.
     has_other_digits: bool,
 }
@@ -23,7 +24,7 @@ pub(super) struct Points<'a> {
 impl<'a> Points<'a> {
     pub fn add(&mut self, value: &str, file: &'a Url) {
         if !value.contains(|it: char| it.is_ascii_digit()) {
-            self.words.insert(value.to_owned());
+            *self.words.entry(value.to_owned()).or_default() += 1;
         } else if value.trim_ascii().parse::<f64>().is_err() {
             self.has_other_digits = true;
         } else {
@@ -36,8 +37,14 @@ impl<'a> Points<'a> {
         }
     }
 
+    /// A word that may stand for NULL counts once: one such as `NA`, and the commonest of the others.
+    fn count_words(&self) -> usize {
+        let repeats = self.words.iter().filter(|(word, _)| !is_missing(word.trim_ascii())).map(|(_, count)| count - 1);
+        self.words.len() + repeats.clone().sum::<usize>() - repeats.max().unwrap_or(0)
+    }
+
     pub fn check(&self, column: &str) -> Result<()> {
-        let are_numbers = !self.has_other_digits && 2 * self.numbers >= self.words.len();
+        let are_numbers = !self.has_other_digits && 2 * self.numbers >= self.count_words();
         match &self.example {
             Some((file, value)) if are_numbers && !self.has_fraction => Err(Error::about(file, doubt(value, column))),
             _ => Ok(()),

@@ -28,7 +28,6 @@ type Fault = (usize, String);
 #[derive(Clone, Default)]
 pub(in crate::text) struct CsvLayout {
     pub delimiter: u8,
-    /// Its reader sets this, since the text does not show it.
     pub line_end: LineEnd,
     /// Whether the header has a space after each delimiter, as in `city, amount`.
     pub is_spaced: bool,
@@ -66,13 +65,19 @@ fn line_starts(text: &[u8]) -> impl Iterator<Item = usize> {
 
 impl CsvLayout {
     /// `text` is the file's first lines. There are no `columns` while their names are being inferred.
-    pub fn decide(text: &[u8], options: &TextOptions, columns: &[Field]) -> Result<CsvLayout, Fault> {
+    pub fn decide(
+        text: &[u8],
+        line_end: LineEnd,
+        options: &TextOptions,
+        columns: &[Field],
+    ) -> Result<CsvLayout, Fault> {
         check_encoding(text).map_err(|problem| (0, problem.to_owned()))?;
         let length = length_of_start(text, options);
         let text = &text[..length.unwrap_or(text.len())];
         let expected = Expected::new(options, columns);
-        let reading = Reading::choose(text, &expected)?;
-        let mut layout = CsvLayout { delimiter: reading.delimiter, rows_start: text.len(), ..CsvLayout::default() };
+        let reading = Reading::choose(text, line_end, &expected)?;
+        let mut layout =
+            CsvLayout { delimiter: reading.delimiter, line_end, rows_start: text.len(), ..CsvLayout::default() };
         let table = reading.table();
 
         if let Some(first) = table.first() {
@@ -120,10 +125,6 @@ impl CsvLayout {
         layout.title.retain(|_| !options.truncated_rows || options.repeats_header == Some(true));
         layout.has_trailing_delimiters = layout.find_trailing_delimiters(text, options, columns.len());
         Ok(layout)
-    }
-
-    pub fn with_line_end(self, line_end: LineEnd) -> CsvLayout {
-        CsvLayout { line_end, ..self }
     }
 
     /// The names that this file gives to an inferred table.
@@ -188,12 +189,13 @@ fn preface(text: &[u8], options: &TextOptions) -> (usize, Option<u8>) {
 }
 
 impl Reading {
-    fn choose(text: &[u8], expected: &Expected) -> Result<Reading, Fault> {
+    fn choose(text: &[u8], line_end: LineEnd, expected: &Expected) -> Result<Reading, Fault> {
         let options = expected.options;
         let (start, announced) = preface(text, options);
         let given = options.delimiter.or(announced);
         let read = |delimiter, most| {
-            let lines = Line::all(text, start, delimiter, options).take(most).collect_vec();
+            let lines = Line::all(text, start, delimiter, options).take(most);
+            let lines = lines.update(|line| line.restore_line_ends(line_end)).collect_vec();
             Reading { delimiter, header: expected.find(&lines), lines }
         };
         let usual = given.unwrap_or(b',');
@@ -254,11 +256,21 @@ impl Reading {
         if may_be_one_column && self.delimiter != usual {
             match (expected.judge(first, rows) == Verdict::Header, first.follows_gap) {
                 (true, true) => {}
+                (true, false) if self.has_plain_title(at) => {}
                 (false, false) => return None,
                 _ => self.header = Place::Perhaps(at),
             }
         }
         is_table.then_some(self)
+    }
+
+    /// Whether one line, or only comments, stand over a regular table with several columns of values. Bars often part a list.
+    fn has_plain_title(&self, at: usize) -> bool {
+        let (title, [header, rows @ ..]) = self.lines.split_at(at) else { return false };
+        self.delimiter != b'|'
+            && (at == 1 || title.iter().all(|line| line.fields[0].starts_with('#')))
+            && rows.iter().all(|row| row.fits(header.fields.len()))
+            && header.names_over_values(rows) > 1
     }
 
     /// Whether it makes two columns of lines like `9,50` or `1,250`, and neither the script nor a header says that there are two.

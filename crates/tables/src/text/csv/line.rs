@@ -9,6 +9,7 @@ use regex::Regex;
 use super::fields::Fields;
 use crate::text::TextOptions;
 use crate::text::column::{Column, Kind};
+use crate::text::line_end::LineEnd;
 
 /// These say nothing about their line, whatever the table makes of them.
 const MISSING: [&str; 11] = ["", "NA", "N/A", "#N/A", "NaN", "NULL", "None", r"\N", "-", "?", "."];
@@ -78,6 +79,24 @@ impl Line {
             }
             Some(line)
         })
+    }
+
+    /// Gives its fields the line ends that their file has.
+    pub fn restore_line_ends(&mut self, line_end: LineEnd) {
+        for field in &mut self.fields {
+            let mut bytes = std::mem::take(field).into_bytes();
+            line_end.exchange(&mut bytes);
+            *field = String::from_utf8(bytes).expect("only ASCII was exchanged");
+        }
+    }
+
+    /// How many of its fields are names with nothing but values beneath them, such as numbers and dates.
+    pub fn names_over_values(&self, rows: &[Line]) -> usize {
+        let has_only_values = |at: usize| {
+            let mut beneath = rows.iter().filter_map(|row| row.fields.get(at)).filter(|it| !is_missing(it)).peekable();
+            beneath.peek().is_some() && beneath.all(|text| !matches!(Look::of(text), Look::Word | Look::Numbered(_)))
+        };
+        self.fields.iter().enumerate().filter(|&(at, text)| is_name(text) && has_only_values(at)).count()
     }
 
     /// How many fields it has up to its last text. Spreadsheets pad every line to the table's width.
@@ -187,7 +206,7 @@ fn years_stand_out(years: &[f64], places: &[usize], rows: &[&Line], is_beside_na
     in_rows.next().is_none() && (is_beside_name || !are_far_apart && near.len() <= far.len())
 }
 
-pub(super) fn is_missing(text: &str) -> bool {
+pub(in crate::text) fn is_missing(text: &str) -> bool {
     MISSING.iter().any(|word| word.eq_ignore_ascii_case(text))
 }
 

@@ -14,7 +14,8 @@ use regex::Regex;
 use self::fields::Fields;
 pub(crate) use self::header::is_header;
 pub(super) use self::layout::{CsvLayout, length_of_start};
-use self::line::{Line, Verdict, is_missing, is_name};
+pub(super) use self::line::is_missing;
+use self::line::{Line, Verdict, is_name};
 use super::column::{Column, Kind};
 use super::{Record, TextOptions, points};
 
