@@ -72,7 +72,7 @@ have only the calendar's words, are read in the same way. That found `25 Jan` an
 | Sample the text of every Parquet file | It questions what others did declare, and slows every query's start |
 | **Note the mark in the column's metadata** | Chosen. Other programs pass over the key |
 
-The note is written once, when the column is made or first gets such text, so later nights change no metadata, and conflict with nobody. Its examples have every digit masked, since a schema outlives
+The note is written once, when the column is made, so later nights change no metadata, and conflict with nobody. Its examples have every digit masked, since a schema outlives
 the rows. It is found in the query as written, because the optimizer drops `CAST(v AS VARCHAR)`.
 
 ## Wrong guesses
@@ -134,7 +134,8 @@ all rows where the query needs three. It has since been [halved](analysts-slow-p
 
 - Nothing tells `Week 9` from `Hub 9`, or the range `5-9` from a score. Those are text, as they are in every other engine.
   Inference has not fallen back there: no option or cast reads `Week 9` as a number, so the alphabet is the answer that SQL defines.
-- Ids, and text without a value in the sample, add no note to a column that exists. That would change the metadata of most tables that load JSON.
+- Text that is added to a column which exists gets no note. We tried one and undid it: one night's file put years of sound rows
+  [in doubt](bugs/one-file-broke-a-declared-column.md), and [widened a `DELETE`](bugs/a-gained-note-widened-a-delete.md).
 - Versions that all have one point cannot be told from fractions, so sorting them takes `CAST(v AS VARCHAR)`.
 
 `tests/input/test_lookalikes.py` asks 61 kinds of query of values that mislead and of values that do not, and follows the advice of each error to the right answer.

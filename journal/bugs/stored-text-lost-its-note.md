@@ -4,11 +4,11 @@
 
 **Cause.** Only a Delta column that the job made got a note, and only if the optimized plan still had a scan.
 
-**Fix.** Every write finds its notes in the query as written. An export puts them into the Parquet footer, where inference reads them. A column that exists gains one, also by `MERGE` or `UPDATE`.
-We did not refuse such a write, since loading raw files into columns of text is everyday use.
+**Fix.** Every write finds its notes in the query as written. An export puts them into the Parquet footer, where inference reads them.
 
-**Cost.** The first such write changes the table's metadata, which fails other programs' concurrent commits that once. Ids, and columns without a value in the sample, add no note to a column that exists.
+**Still open** for a column that exists. We gave it a note too, and undid that, since it [widened a `DELETE`](a-gained-note-widened-a-delete.md) and
+[broke sound queries](one-file-broke-a-declared-column.md). We do not refuse such a write, since loading raw files into columns of text is everyday use.
 
-**Tests.** All those in `tests/input/test_stored_lookalikes.py`.
+**Tests.** In `tests/input/test_stored_lookalikes.py`, where `test_dates_in_text_are_still_checked_in_an_existing_column` and `test_text_that_a_merge_stores_is_still_checked` are expected failures.
 
 **Found by** independent testing of the readers, at 31fb1c37. The column that exists was a known issue.

@@ -6,7 +6,7 @@ from urllib.parse import unquote
 import deltalake
 import pyarrow.parquet as pq
 import pytest
-from harness.command_line import alone, answer, folder_of, is_refused, right_or_refused, rows, run
+from harness.command_line import alone, answer, both, folder_of, is_refused, right_or_refused, rows, run, sorted_answer
 from harness.open_bugs import open_bug
 from harness.samples import GROUPED_AMOUNTS, PLAIN_AMOUNTS, WAREHOUSE
 
@@ -231,8 +231,54 @@ def test_a_list_of_structs_does_not_part_two_spellings(tmp_path):
 
 @open_bug("wrong", shows="in place of")
 def test_quoted_integers_are_still_checked_in_an_existing_column(tmp_path):
-    """They may be ids, for which `stored::extended` changes no table's metadata."""
+    """A column that exists gains no note."""
     (tmp_path / "a.json").write_text('{"v": "9"}\n{"v": "10"}\n')
     for statement in ["CREATE TABLE t (v TEXT)", "INSERT INTO t FROM 'a.json'"]:
         answer(tmp_path, statement, *WAREHOUSE)
     right_or_refused(alone(tmp_path, "SELECT max(v) FROM t", *WAREHOUSE), ["10"], "inferred as text")
+
+
+LOAD = "COPY ({}) TO 't' STORED AS DELTA PARTITIONED BY ({}) OPTIONS ('mode' 'overwrite_partitions')"
+
+
+def test_overwriting_partitions_does_not_mind_the_spelling_in_another_shops_partition(tmp_path):
+    for folder, is_same_day in both(tmp_path):
+        (folder / "uk.csv").write_text("shop,day,n\nuk,25/01/2027,1\n")
+        (folder / "de.csv").write_text(f"shop,day,n\nde,{25 if is_same_day else 26}.01.2027,2\n")
+        for file in "uk.csv", "de.csv":
+            answer(folder, LOAD.format(f"FROM '{file}'", "shop, day"))
+        assert sorted_answer(folder, "SELECT n FROM './t'") == ["1", "2"]
+
+
+@open_bug("wrong", shows="in place of")
+def test_overwriting_partitions_heeds_the_note_of_the_table(tmp_path):
+    for folder, is_respelled in both(tmp_path):
+        (folder / "a.csv").write_text("day,n\n25/01/2027,1\n")
+        answer(folder, LOAD.format("FROM 'a.csv'", "day"))
+        day = "2027-01-25" if is_respelled else "25/01/2027"
+        done = alone(folder, LOAD.format(f"SELECT '{day}' AS day, 2 AS n", "day"))
+        right_or_refused(done if done.returncode else alone(folder, "SELECT sum(n) FROM './t'"), ["2"], "inferred")
+
+
+def test_times_with_different_offsets_from_gmt_are_not_ordered_by_their_clocks(tmp_path):
+    """They are 06:00, 08:00 and 13:00 in UTC."""
+    for folder, has_offsets in both(tmp_path):
+        zones = ["GMT+5", "GMT+1", "GMT-5"] if has_offsets else ["PKT", "CET", "EST"]
+        lines = [f"{n},25 Jan 2027 {time} {zones[n]}\n" for n, time in enumerate(["11:00", "09:00", "08:00"])]
+        (folder / "a.csv").write_text("n,v\n" + "".join(lines))
+        right_or_refused(alone(folder, "SELECT n FROM 'a.csv' ORDER BY v"), ["0", "1", "2"], "inferred as text")
+
+
+@pytest.mark.parametrize("day", ["25 Jan 2027", "25/01/2027", "2027-01-25"])
+@pytest.mark.parametrize("zone", ["GMT+{}", "(UTC+0{}:00)"])
+def test_an_offset_counts_only_where_it_differs(tmp_path, day, zone):
+    late, early, western = (f"{day} {hour}:00 {zone.format(offset)}" for hour, offset in [(11, 5), (10, 5), (10, 1)])
+    assert rows(in_order(tmp_path, "same", late, early)) == ["1", "0"]
+    right_or_refused(in_order(tmp_path, "mixed", late, western), ["0", "1"], "inferred as text")
+
+
+def test_overwriting_partitions_minds_the_spelling_in_the_same_shops_partition(tmp_path):
+    for day in "25/01/2027", "25.01.2027":
+        (tmp_path / "a.csv").write_text(f"shop,day,n\nuk,{day},1\n")
+        done = alone(tmp_path, LOAD.format("FROM 'a.csv'", "shop, day"))
+        assert is_refused(done, "inferred as text") == ("." in day)

@@ -50,6 +50,14 @@ pub fn tail_of(text: &str) -> Option<&str> {
         Regex::new(r"[0-9][:.h][0-9]{2}(?:[.,][0-9]+)?\s?(?:[AaPp][Mm]\s)?\(?(\pL(?:[\pL/_]|\.\s?)*)\)?(?: [0-9]{4})?$")
             .expect("a valid pattern")
     });
+    static OFFSET: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"[0-9][:.h][0-9]{2}(?:[.,][0-9]+)?\s?(?:[AaPp][Mm]\s)?\(?((?:GMT|UTC) ?[-+−][0-9:]+)\)?$")
+            .expect("a valid pattern")
+    });
+    // An offset is a tail only where no reading takes it into the value.
+    if let Some(offset) = OFFSET.captures(text.trim()).filter(|_| Value::of(text).is_none()) {
+        return Some(offset.get(1)?.as_str());
+    }
     let is_read = |tail: &str| ZONES[..4].contains(&tail) || matches!(tail, "AM" | "PM" | "am" | "pm");
     Some(TAIL.captures(text.trim())?.get(1)?.as_str()).filter(|tail| !is_read(tail))
 }

@@ -9,7 +9,7 @@ use datafusion::common::utils::quote_identifier;
 use itertools::Itertools;
 
 use super::reading::{Value, has_digit};
-use super::{Kind, Lookalike, Origin, is_missing};
+use super::{Lookalike, Origin, is_missing};
 
 /// The key in a column's metadata. Its value is a JSON list, whose paths start below the column.
 pub const KEY: &str = "reweave.inferred_text";
@@ -40,19 +40,6 @@ pub fn noted_in(column: &Field) -> Vec<Lookalike> {
 pub fn noted_in_file(notes: &str) -> Vec<Lookalike> {
     let notes: BTreeMap<String, String> = serde_json::from_str(notes).unwrap_or_default();
     notes.iter().flat_map(|(column, note)| read(note, column)).collect()
-}
-
-/// The note of a column that gets more rows, if theirs adds to it. That changes the table's metadata, so it is not done
-/// for ids, for text that no sample has shown, or for a part that is checked already.
-pub fn extended(kept: Option<&str>, added: &str) -> Option<String> {
-    let [mut kept, mut added] =
-        [kept.unwrap_or_default(), added].map(|it| serde_json::from_str::<Vec<Lookalike>>(it).unwrap_or_default());
-    let are_values = |it: &Lookalike| it.kind > Kind::Unseen && (!it.has_ids || it.kind == Kind::Measures);
-    added.retain(|new| are_values(new) && kept.iter().all(|old| old.path != new.path));
-    (!added.is_empty()).then(|| {
-        kept.extend(added);
-        serde_json::to_string(&kept).expect("a lookalike is plain data")
-    })
 }
 
 fn read(note: &str, column: &str) -> Vec<Lookalike> {

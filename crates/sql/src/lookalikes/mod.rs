@@ -24,7 +24,7 @@ use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, RecursiveQuery, Ski
 use itertools::Itertools;
 use lineage::{Lineage, Marks, has_text_at, text_of, within};
 use reweave_functions::lookalikes::stored;
-use reweave_tables::{Clause, Table};
+use reweave_tables::Table;
 
 use crate::edits;
 use crate::scan::{Pinned, for_each_scan, scanned_table};
@@ -69,23 +69,14 @@ pub fn offered_columns(plan: &LogicalPlan, state: &SessionState) -> Result<Schem
 /// in the query as it was written, since the optimizer drops the cast by which a script says that it means text, and the
 /// scan under a `LIMIT 0`.
 pub fn with_notes(columns: Schema, scope: &Scope, tables: &Pinned) -> crate::Result<Schema> {
-    if tables.values().all(|table| table.lookalikes.is_empty()) {
+    // An edit makes no column.
+    if tables.contains_key(edits::TARGET) || tables.values().all(|table| table.lookalikes.is_empty()) {
         return Ok(columns);
     }
     let marks = in_columns(&scope.plan_query(tables)?, scope.state).map_err(|it| scope.diagnose(&it))?;
-    // Each column, with the query's that fill it.
-    let sources = match scope.clauses.get() {
-        Some(clauses) => {
-            let pairs = clauses.iter().flat_map(|it| if let Clause::Assign(pairs) = it { &pairs[..] } else { &[] });
-            pairs.copied().into_group_map()
-        }
-        None if tables.contains_key(edits::TARGET) => HashMap::new(),
-        None => (0..marks.len()).map(|at| (at, vec![at])).collect(),
-    };
-    let notes = sources.into_iter().filter_map(|(column, values)| {
-        let field = columns.fields().get(column)?;
-        let marks = values.iter().flat_map(|&at| &marks[at]).filter(|it| has_text_at(&it.path, field.data_type()));
-        Some((field.name().clone(), stored::note(marks.cloned().collect())?))
+    let notes = columns.fields().iter().zip(marks).filter_map(|(field, mut marks)| {
+        marks.retain(|it| has_text_at(&it.path, field.data_type()));
+        Some((field.name().clone(), stored::note(marks)?))
     });
     let notes = notes.collect();
     Ok(reweave_tables::with_notes(columns, &notes))

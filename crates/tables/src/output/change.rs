@@ -3,15 +3,16 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt64Array, new_null_array};
 use arrow::buffer::BooleanBuffer;
+use arrow::compute::take;
 use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type, Schema};
 use arrow::row::{RowConverter, SortField};
 use async_trait::async_trait;
 use futures::future::OptionFuture;
 use itertools::Itertools;
 use reweave_delta::commit::{Change, Effect, Rules, digests};
-use reweave_functions::lookalikes::{checks, stored};
+use reweave_functions::lookalikes::{Lookalike, checks, stored};
 use reweave_storage::{Access, Stores, describe};
 use serde_json::json;
 
@@ -120,15 +121,11 @@ impl Rules for Destination {
                 // Writers spell one timestamp or number in several ways, so the values are compared, not their texts.
                 let theirs = self.partitions_of_live(live)?;
                 let ours = self.partitions(written, |file, column| file.partition_values[column].clone())?;
-                for noted in self.schema.metadata().get(stored::KEY).iter().flat_map(|it| stored::noted_in_file(it)) {
-                    if let [Some(new), Some(old)] =
-                        [&ours, &theirs].map(|it| Some(it.column(find(it.schema_ref().fields(), &noted.path[0])?)))
-                    {
-                        checks::refuse_respelled(new, old, &noted)?;
-                    }
-                }
                 let types = ours.columns().iter().map(|column| SortField::new(column.data_type().clone()));
                 let converter = RowConverter::new(types.collect())?;
+                for noted in self.schema.metadata().get(stored::KEY).iter().flat_map(|it| stored::noted_in_file(it)) {
+                    refuse_respelled(&ours, &theirs, &noted, &converter)?;
+                }
                 let keys = |rows: &RecordBatch| {
                     converter.convert_columns(&rows.columns().iter().map(with_plain_floats).collect_vec())
                 };
@@ -150,6 +147,29 @@ impl Rules for Destination {
     async fn obstacle_to_new_table(&self, log: &Log, stores: &Stores) -> Result<Option<String>> {
         nesting::find(log, stores).await
     }
+}
+
+/// Fails if a `new` partition differs from an `old` one only in how it spells the noted column.
+fn refuse_respelled(
+    new: &RecordBatch,
+    old: &RecordBatch,
+    noted: &Lookalike,
+    converter: &RowConverter,
+) -> datafusion::common::Result<()> {
+    let Some(at) = find(new.schema_ref().fields(), &noted.path[0]) else { return Ok(()) };
+    let by_other_columns = |rows: &RecordBatch| {
+        let mut columns = rows.columns().iter().map(with_plain_floats).collect_vec();
+        columns[at] = new_null_array(columns[at].data_type(), rows.num_rows());
+        converter.convert_columns(&columns).map(|keys| keys.iter().map(|key| key.owned()).zip(0u64..).into_group_map())
+    };
+    let texts = |rows: &RecordBatch, places: Vec<u64>| take(rows.column(at), &UInt64Array::from(places), None);
+    let mut old_groups = by_other_columns(old)?;
+    for (key, places) in by_other_columns(new)? {
+        if let Some(old_places) = old_groups.remove(&key) {
+            checks::refuse_respelled(&texts(new, places)?, &texts(old, old_places)?, noted)?;
+        }
+    }
+    Ok(())
 }
 
 /// SQL knows one zero and one NaN, whatever their signs.

@@ -144,7 +144,7 @@ fn extended_for(table: &Header, rows: &Schema, partition_by: &[String], may_add:
         }
     }
     check_partitioning(&schema, &table.partition_columns())?;
-    let mut header = with_extended_notes(table, rows);
+    let mut header = table.clone();
     if !added.is_empty() {
         if !may_add {
             let names = added.iter().map(|field| field.name()).join(", ");
@@ -159,7 +159,7 @@ fn extended_for(table: &Header, rows: &Schema, partition_by: &[String], may_add:
     Ok(header)
 }
 
-/// Gives the rows' schema a [`stored`] note for some of its columns, which the table's columns keep. They are
+/// Gives the rows' schema a [`stored`] note for some of its columns, which a column keeps if the write makes it. They are
 /// one entry, since a stage must be encoded in the same way each time.
 pub fn with_notes(rows: Schema, notes: &BTreeMap<String, String>) -> Schema {
     rows.with_metadata(
@@ -169,23 +169,6 @@ pub fn with_notes(rows: Schema, notes: &BTreeMap<String, String>) -> Schema {
 
 fn notes_of(rows: &Schema) -> BTreeMap<String, String> {
     rows.metadata().get(stored::KEY).and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default()
-}
-
-/// The header once its columns have what the notes of the rows add to theirs.
-fn with_extended_notes(table: &Header, rows: &Schema) -> Header {
-    let (mut header, notes) = (table.clone(), notes_of(rows));
-    let mut schema: Value = serde_json::from_str(table.schema_text()).unwrap_or_default();
-    let before = schema.clone();
-    for column in schema["fields"].as_array_mut().into_iter().flatten() {
-        let added = notes.iter().find(|(name, _)| column["name"].as_str().is_some_and(|it| is_same_name(it, name)));
-        if let Some(note) = added.and_then(|(_, it)| stored::extended(column["metadata"][stored::KEY].as_str(), it)) {
-            column["metadata"][stored::KEY] = note.into();
-        }
-    }
-    if schema != before {
-        header.metadata["schemaString"] = schema.to_string().into();
-    }
-    header
 }
 
 /// The table's `columns` with the notes of the `rows`. Those that are only filled with NULL are noted, so that the commit never adds one.
