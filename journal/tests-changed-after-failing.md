@@ -956,3 +956,21 @@ before its output is opened, so the order of finishes was never promised. The te
 
 Verdict: the old test was wrong, and the new one is as strict. With no edit it passed 200 times in a row. The last row is a gap in both: the worker tells nothing of an attempt
 that it has forgotten, so neither sees it take a slot. A waiter that hangs should show it, which we did not try.
+
+## Since 31fb1c37
+
+Most of these pinned a bug. Independent testing read the changes that are marked, and the others have had no second reading.
+
+| Test | Change | Second reading |
+|---|---|---|
+| The worker's unit tests | Two failed with "ran out of memory", in 2 runs of 17, before any damage was done. All their workers share one process, and each counted that whole process against its own ceiling. In those tests only the slots' processes now count | |
+| `every_function_has_a_case` | Two new internal functions joined its list | |
+| `test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed` | Its worker joins after the start, since the planned crash could come before the harness saw it join | |
+| The scenario of a task that outgrows a small worker | It now queues ahead on the large one | |
+| Four tests of a `cancel` while the table cannot be asked | They expect 75, where they pinned 0 | |
+| `test_an_id_runs_anew_once_its_dropped_table_is_deleted` | Now `test_an_id_is_refused_once_its_dropped_table_is_deleted` | |
+| `test_an_operator_is_warned_of_secrets_that_users_can_read` | Replaced by the refusals in `test_own_files.py` | |
+| `test_a_statement_is_judged_again_at_its_commit` | `CREATE OR REPLACE` over a table that was made meanwhile now fails. `audit/warehouse.py` excuses that, and has not been run since | |
+| `test_a_folder_of_earlier_output_without_its_log_is_not_emptied` | It expects a refusal | It had lost a case, which is back |
+| Two cases in `test_csv_layout.py` | A title over one column, and a repeated header of text, need an option | Weaker, as the guide now is |
+| Two tests of lines that end in CR | They expect the rows | Sound |
