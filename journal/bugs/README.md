@@ -4,7 +4,12 @@ Each page is one cause: how it showed, why, the fix, what that cost, and the tes
 in all has a page of its own. A page says what was open when it was written, and [the known issues](../../docs/known-issues.md) what is open today.
 Markers, the intent and the undo have since given way to [one verdict](../one-verdict.md), and their tests have new names.
 
+- [`--retry-failed` undid the cancel of another cluster's run](retry-failed-undid-a-cancel-elsewhere.md)
+- [`--retry` committed an id again after its table was rebuilt, moved or unmounted](a-retry-committed-a-committed-id.md)
 - [`cancel` gave 0 for a committed id while its store was paused](cancel-called-a-committed-id-cancelled.md)
+- [`cancel` kept giving 75 for a preparing job whose table could only be read](a-cancel-on-a-read-only-table.md)
+- [`cancel` said "the job will not run", and it ran after a restart](an-unconfirmed-cancel-made-a-promise.md)
+- [`cancel` wrote its abort inside another table, and even inside `_delta_log`](a-cancel-wrote-into-a-refused-place.md)
 - [`count` took a late `NA` for a value](count-took-a-late-na-for-a-value.md)
 - [`CREATE OR REPLACE TABLE` dropped a table that was made while it ran](a-replace-dropped-a-table-made-meanwhile.md)
 - [`FETCH FIRST ? ROWS` was refused](fetch-refused-a-parameter.md)
@@ -79,6 +84,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A clock that was behind let a `VACUUM` delete the version that had just been replaced](a-slow-clock-shortened-retention.md)
 - [A cluster began a second warehouse on a bare mount point](a-second-catalog-on-a-bare-mount-point.md)
 - [A cluster without the `--warehouse` ignored its owners](another-cluster-ignored-owners.md)
+- [A column keeps the readings of its first file](a-column-keeps-the-readings-of-its-first-file.md)
 - [A column was NULL although its value was there, or held another column's](columns-were-matched-wrongly.md)
 - [A comma too many moved a CSV line's values into an empty last column](a-comma-too-many.md)
 - [A comment in a value hid the rest of its line](a-values-comment-hid-its-line.md)
@@ -153,7 +159,12 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A job whose table was deleted for good was kept for ever](a-deleted-table-kept-its-job.md)
 - [A join that spelled out that NULLs are equal tried every pair](a-null-safe-join-tried-every-pair.md)
 - [A key that may fail either failed for excluded rows, or was no key](keys-that-may-fail.md)
+- [A key with a dot was held to the sample of a field](a-key-with-a-dot-was-held-to-a-field.md)
+- [A killed export's draft made queries wait on a folder that another program had filled](a-dead-draft-closed-a-folder.md)
+- [A killed VACUUM blocked backups for a week](a-killed-vacuum-blocked-backups.md)
 - [A large export never succeeded with `SlowDown` in its name](slowdown-in-the-name-of-an-export.md)
+- [A last line feed hides a file of returns](a-last-line-feed-hides-a-file-of-returns.md)
+- [A late first commit became a version that never was](a-late-commit-filled-a-cleaned-version.md)
 - [A late heartbeat cost an excluded worker its outputs](a-late-heartbeat-cost-a-worker-its-outputs.md)
 - [A late report of a bad output dropped its sound replacement](a-late-report-dropped-a-sound-output.md)
 - [A late write brought a marker back, and a cancelled job committed](a-late-write-brought-a-marker-back.md)
@@ -178,11 +189,13 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A model wrote into the source that its hook declared](a-model-wrote-into-its-declared-source.md)
 - [A model's text was taken for a parameter](dbt-took-text-for-a-parameter.md)
 - [A mount that hung kept a job `preparing`, and its client with it](a-hung-mount-kept-a-job-preparing.md)
+- [A name in another case hides the note of an export](another-case-hides-the-note-of-an-export.md)
 - [A name that a file repeats is numbered otherwise than in DuckDB](repeated-names-in-a-file.md)
 - [A name was read from the wrong table, or from the outer row](names-bound-to-the-wrong-table.md)
 - [A new `TIMESTAMP` column closed its table to every reader](a-new-column-made-an-invalid-protocol.md)
 - [A new certificate locked the workers out](a-new-certificate-locked-workers-out.md)
 - [A new coordinator withdrew a rerun, and then started it anew](a-new-coordinator-withdrew-a-rerun.md)
+- [A note that a column gained widened a DELETE](a-gained-note-widened-a-delete.md)
 - [A NULL struct hid a field that was NOT NULL](a-null-struct-hid-a-required-field.md)
 - [A null-safe join failed on a cast without having a pair](a-null-safe-join-failed-without-a-pair.md)
 - [A padded `CHAR(n)` got past its constraint](a-padded-char-got-past-its-constraint.md)
@@ -196,10 +209,12 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A project's own `dispatch` hid the adapter's `deduplicate`](a-projects-dispatch-hid-deduplicate.md)
 - [A project's own materialization ran only once](an-own-materialization-ran-only-once.md)
 - [A Python parameter could add any SQL](a-python-parameter-was-sql.md)
+- [A query counted half of an exported folder on a disk](a-slow-listing-saw-half-an-export.md)
 - [A query read some of the parts of an exported folder](a-query-read-half-of-an-exported-folder.md)
 - [A query's rows filled --state, and its tasks never ended](rows-that-filled-the-state.md)
 - [A queued `INSERT` waited for ever for a registered table that had moved with its warehouse](an-insert-waited-for-a-moved-registered-table.md)
 - [A queued job committed to the place that its warehouse was copied from](a-queued-job-wrote-to-the-old-warehouse.md)
+- [A quoted name changed its line end](a-quoted-name-changed-its-line-end.md)
 - [A RANGE frame took a negative offset, which its summaries did not cover](negative-range-offsets.md)
 - [A range join computed the ends of rows that its condition excludes](a-range-join-computed-the-ends-of-excluded-rows.md)
 - [A range of dates lost its last item](a-range-of-dates-lost-its-last-item.md)
@@ -220,12 +235,14 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A retry on another cluster deleted the day's rows](a-retry-elsewhere-deleted-the-days-rows.md)
 - [A retry read a stage that it had emptied](a-retry-read-an-emptied-stage.md)
 - [A retry read another model's stage](a-retry-read-another-models-stage.md)
+- [A retry that had had its first answer committed after a confirmed cancel](a-cancel-missed-a-retrys-first-request.md)
 - [A rewrite of a table undid a column that was added meanwhile](a-rewrite-undid-a-new-column.md)
 - [A row of text that equals the header was dropped](a-row-like-the-header-was-dropped.md)
 - [A run that was cancelled on another cluster stayed `unknown`](an-abort-elsewhere-left-a-run-unknown.md)
 - [A sampling stage met rows that a LIMIT had left out](a-sample-passed-a-limit.md)
 - [A scan skipped a row whose cast gave a negative zero](a-scan-skipped-a-negative-zero.md)
 - [A script could read or replace a server's secrets](a-script-read-the-users-file.md)
+- [A second link gets past a stream's log](a-second-link-gets-past-a-streams-log.md)
 - [A secret could be read once its link was pointed at another name](a-secrets-new-target-could-be-read.md)
 - [A secret given to SET was shown to other users](a-secret-given-to-set.md)
 - [A secret under a name that we did not know was stored, and shown to other users](a-secret-under-another-name.md)
@@ -272,11 +289,14 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A thinned cross join made up rows that failed](a-thinned-cross-join-made-up-rows.md)
 - [A time in text lost its last digits as it was stored](a-time-in-text-lost-its-last-digits.md)
 - [A time with a zone after the sample was shifted twice](a-late-zone-was-applied-twice.md)
+- [A title straight over a table of tabs was refused](a-title-over-tabs-was-refused.md)
 - [A token that was struck from the users file went on working](a-struck-token-went-on-working.md)
 - [A UNION that began with a bare NULL had no type](a-union-that-began-with-null-had-no-type.md)
 - [A unit in the singular, or a short one, counted days](a-singular-unit-counted-days.md)
 - [A unit of time became an alias](a-unit-became-an-alias.md)
 - [A user could abort another's statement from a second cluster](a-user-aborted-anothers-run.md)
+- [A VACUUM emptied an inner table whose log was a link](a-vacuum-emptied-an-inner-table.md)
+- [A VACUUM needs a free inode](a-vacuum-needs-a-free-inode.md)
 - [A version whose first commits were gone was read in part](a-log-without-its-start-was-read-in-part.md)
 - [A view kept a function that had been replaced](a-view-kept-what-was-replaced.md)
 - [A view's column failed for rows that a join excludes](a-views-column-failed-before-its-join.md)
@@ -320,6 +340,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An id that had expired gave its former job's rows](an-expired-id-gave-anothers-rows.md)
 - [An id that no cluster remembers is not refused for another table](an-id-for-another-table.md)
 - [An id that was cancelled while `preparing` committed elsewhere without `--retry`](a-cancel-while-preparing-had-no-abort.md)
+- [An inch mark hides a file of returns](an-inch-mark-hides-a-file-of-returns.md)
 - [An inequality across a cross join failed on rows that a later join excludes](an-inequality-of-a-cross-join-saw-excluded-rows.md)
 - [An ingest lost an index of evenly spaced ids](an-ingest-lost-an-even-index.md)
 - [An input that was rewritten with the same size and time was read as the pinned one](rewritten-input-went-unnoticed.md)
@@ -331,6 +352,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An unmount just before a new table's commit gave a false end, then and later](an-unmount-at-the-intent-gave-a-false-end.md)
 - [An upload began after its Python had died](an-orphan-submitted-its-upload.md)
 - [Another file passed for the one that a job had pinned](other-contents-passed-for-the-pinned-ones.md)
+- [Another shop's spelling refused a load](another-shops-spelling-refused-a-load.md)
 - [Any user could replace the files of another's registered table](an-export-replaced-a-registered-file.md)
 - [Beyond loopback, tokens went in the clear by default](tokens-went-in-the-clear.md)
 - [Bound values went to other places than were meant](parameters-went-to-other-places.md)
@@ -340,6 +362,8 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Casts that the script did not write lost a part of the value](implied-casts-lost-values.md)
 - [Checkpoints dropped tombstones early, and large ones were never written](checkpoints-dropped-tombstones.md)
 - [Clauses were parsed and then ignored](clauses-that-were-ignored.md)
+- [Cleaning the log aborted an UPDATE of the same cluster](cleaning-the-log-aborted-an-update.md)
+- [Cleaning the log failed a query of the newest version](cleaning-the-log-failed-a-query.md)
 - [Cleanup deleted every file that it could not prove to be needed](cleanup-deleted-needed-files.md)
 - [Columns that should have matched by name did not](names-that-missed-their-match.md)
 - [Connections without a token stopped the coordinator](strangers-stopped-the-coordinator.md)
@@ -389,6 +413,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [JDBC read unsigned integers as negative](jdbc-read-unsigned-integers-as-negative.md)
 - [JDBC shifted a time in a named zone](jdbc-shifted-a-time-in-a-named-zone.md)
 - [JSON output refused maps whose keys are not text](json-output-refused-maps.md)
+- [Lines of returns under a line feed become one value](returns-under-a-line-feed-become-one-value.md)
 - [Lines that end in a carriage return were refused](lines-that-end-in-returns-were-refused.md)
 - [Mixed Python objects were forced into one type](mixed-objects-were-forced-into-one-type.md)
 - [More everyday keys and clauses were refused](keys-and-clauses-that-were-refused.md)
@@ -405,10 +430,12 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [One broken worker got every retry, and failed a valid job](a-broken-worker-got-every-retry.md)
 - [One declared name made a row pass for the header](one-name-made-a-row-a-header.md)
 - [One export closed every table of a warehouse](an-export-closed-the-warehouse.md)
+- [One file broke a declared column](one-file-broke-a-declared-column.md)
 - [One heavy view failed everybody's listing of columns](a-heavy-view-failed-every-listing.md)
 - [One job's log took the last inodes of `--state`](one-jobs-log-took-the-last-inodes.md)
 - [One late write made a restored job log forget its jobs](a-stray-entry-discarded-the-job-log.md)
 - [One lost file of the job log undid a cancel, a result or a takeover](one-lost-file-of-the-job-log.md)
+- [One number among words closed a file of semicolons](one-number-among-words-closed-a-file.md)
 - [One odd folder in a location made a column NULL for all the others](one-odd-folder-cost-all-their-values.md)
 - [One passing error of a folder failed a job](folder-errors-were-final.md)
 - [One refused deletion kept a dropped table for good](one-refusal-kept-a-dropped-table.md)
@@ -423,6 +450,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Our fixes for NaN and nested NULLs missed comparisons that later passes made](comparisons-that-later-passes-made.md)
 - [Our own `VACUUM` elsewhere broke a confirmed commit](a-vacuum-elsewhere-took-a-confirmed-file.md)
 - [Outputs that 31fb1c37 had saved read as empty](saved-outputs-of-another-layout.md)
+- [Overwriting partitions ignores the table's note](overwriting-partitions-ignores-the-tables-note.md)
 - [Partition columns were NULL because of one other file](partition-values-were-lost.md)
 - [Plain windows were refused, and a sort of no rows could panic](windows-that-were-refused-or-panicked.md)
 - [Queries with small answers took the square of their rows, and in effect never ended](small-answers-that-took-the-square.md)
@@ -485,6 +513,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [The waits for several sick workers added up](waits-for-sick-workers-added-up.md)
 - [Times of day were united with text as times](times-of-day-were-united-with-text-as-times.md)
 - [Times with a zone's name went by the alphabet](times-with-a-zones-name-went-by-the-alphabet.md)
+- [Times with offsets from GMT went by their clocks](offsets-from-gmt-went-by-their-clocks.md)
 - [Two jobs that overlapped made one table inside the other](two-new-tables-were-nested.md)
 - [Two kinds of path led to another table than was meant](a-path-led-to-another-table.md)
 - [Two more joins tried every pair](two-more-joins-tried-every-pair.md)
