@@ -30,6 +30,21 @@ The nightly job is still within its noise. TPC-H is now a seventh slower than be
 Not timed: TPC-DS, small queries, and anything on S3. There the job log now makes two writes for one, a `COPY` reads its table's log
 three more times, and pinning a Delta table asks for its files' ETags.
 
+### Since 31fb1c37
+
+Release builds took turns on a quiet 32-core EPYC, three times each after a warm-up. A turn gave the median of three runs (nine for the `INSERT`) of
+`reweave run` or `reweave sql` with `--workers 16`, on local files, with the start of the processes. Rows and sums matched.
+
+| Milliseconds: median (range) | 31fb1c37 | c577e1ec | Ratio |
+|---|---|---|---|
+| The nightly job on 50M scans, without broadcasts | 2464 (2384 to 2664) | 2607 (2567 to 2682) | 1.06 |
+| A `MERGE` of 100,000 rows into 10M | 670 (669 to 690) | 690 (625 to 727) | 1.03 |
+| An `UPDATE` of 1% of 10M rows | 676 (643 to 711) | 684 (665 to 705) | 1.01 |
+| An `INSERT` of one row | 122 (119 to 125) | 128 (127 to 142) | 1.05 |
+| An export of 10M rows to one CSV file | 1103 (1085 to 1105) | 1253 (1197 to 1272) | 1.14 |
+
+Only the last two differ by more than their ranges.
+
 ## Formats and protocols
 
 | Change | What an upgrade needs |
