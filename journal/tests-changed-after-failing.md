@@ -963,7 +963,6 @@ Most of these pinned a bug. Independent testing read the changes that are marked
 
 | Test | Change | Second reading |
 |---|---|---|
-| The worker's unit tests | Two failed with "ran out of memory", in 2 runs of 17, before any damage was done. All their workers share one process, and each counted that whole process against its own ceiling. In those tests only the slots' processes now count | |
 | `every_function_has_a_case` | Two new internal functions joined its list | |
 | `test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed` | Its worker joins after the start, since the planned crash could come before the harness saw it join | |
 | The scenario of a task that outgrows a small worker | It now queues ahead on the large one | |

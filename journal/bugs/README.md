@@ -195,6 +195,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A new `TIMESTAMP` column closed its table to every reader](a-new-column-made-an-invalid-protocol.md)
 - [A new certificate locked the workers out](a-new-certificate-locked-workers-out.md)
 - [A new coordinator withdrew a rerun, and then started it anew](a-new-coordinator-withdrew-a-rerun.md)
+- [A new process was measured as its parent](a-new-process-was-measured-as-its-parent.md)
 - [A note that a column gained widened a DELETE](a-gained-note-widened-a-delete.md)
 - [A NULL struct hid a field that was NOT NULL](a-null-struct-hid-a-required-field.md)
 - [A null-safe join failed on a cast without having a pair](a-null-safe-join-failed-without-a-pair.md)

@@ -55,6 +55,16 @@ fn send_to_starter(start: Start) -> io::Result<()> {
     starter.as_ref().and_then(|sender| sender.send(start).ok()).ok_or_else(|| io::Error::other("the starter has ended"))
 }
 
+/// Returns once the child has memory of its own. Linux resumes the parent a moment before that, when the child's size
+/// still reads as its parent's. It closes the child's end of this pipe only afterwards.
+fn spawn(command: &mut Command) -> io::Result<tokio::process::Child> {
+    let (mut reader, writer) = io::pipe()?;
+    let process = command.spawn()?;
+    drop(writer);
+    io::copy(&mut reader, &mut io::sink())?;
+    Ok(process)
+}
+
 /// Why a child has ended.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Exit {
@@ -107,7 +117,7 @@ impl<In: DeserializeOwned + Send + 'static, Out: Serialize> Child<In, Out> {
                 Some(file) => command.env(BUFFERS_VARIABLE, file.as_raw_fd().to_string()),
                 None => command.env_remove(BUFFERS_VARIABLE),
             };
-            let _ = started.send(command.spawn().map(|process| (process, buffers)));
+            let _ = started.send(spawn(&mut command).map(|process| (process, buffers)));
         };
         send_to_starter(Box::new(start))?;
         let (process, buffers) = process.await.map_err(io::Error::other)??;

@@ -1,6 +1,7 @@
 //! The child in these tests is the test program itself, told to run only [`child`].
 
 use std::hint::black_box;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -47,6 +48,27 @@ async fn child() {
             },
         }
     }
+}
+
+#[tokio::test]
+async fn a_new_child_is_not_measured_as_its_parent() {
+    let ballast = black_box(vec![1u8; 2 * LIMIT as usize]);
+    // A child cannot leave its parent's memory while the parent's threads map and unmap some.
+    static IS_OVER: AtomicBool = AtomicBool::new(false);
+    for _ in 0..4 {
+        std::thread::spawn(|| {
+            while !IS_OVER.load(Ordering::Relaxed) {
+                black_box(Vec::<u8>::with_capacity(LIMIT as usize));
+            }
+        });
+    }
+    for _ in 0..300 {
+        let mut child = start().await;
+        assert!(private_bytes(child.id) < LIMIT);
+        child.kill().await;
+    }
+    IS_OVER.store(true, Ordering::Relaxed);
+    drop(ballast);
 }
 
 #[tokio::test]

@@ -368,9 +368,7 @@ impl Shared {
             };
             self.state.lock().slots.iter().filter_map(size).collect()
         };
-        // The unit tests' workers share one process, whose size says nothing about any one of them.
-        let own = || if cfg!(test) { 0 } else { own_private_bytes() };
-        let total = || own() + sizes().iter().map(|(_, bytes, _)| bytes).sum::<u64>();
+        let total = || own_private_bytes() + sizes().iter().map(|(_, bytes, _)| bytes).sum::<u64>();
         let mut changed = self.changed.subscribe();
         loop {
             let _ = changed.wait_for(|()| is_busy()).await;
