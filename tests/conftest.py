@@ -34,6 +34,14 @@ def pytest_collection_modifyitems(items):
     items[:] = [*dealt, *rest]
 
 
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_makereport():
+    report = yield
+    if report.skipped and not hasattr(report, "wasxfail") and os.environ.get("TESTS_MAY_NOT_SKIP"):
+        report.outcome, report.longrepr = "failed", f"no test may skip here. {report.longrepr[-1]}"
+    return report
+
+
 @pytest.fixture(scope="session")
 def data(tmp_path_factory):
     """A small, skewed input for the jobs in jobs/. Do not change its files."""

@@ -30,6 +30,7 @@ from harness.commits import (
     wait_for_state,
     who_is_in,
 )
+from harness.open_bugs import open_bug
 
 lost_copies = pytest.mark.parametrize("folders", [["log"], ["log", "log-copy"]], ids=["one-copy", "both-copies"])
 
@@ -455,7 +456,7 @@ def test_a_job_that_may_not_read_its_table_keeps_asking_until_it_is_cancelled(tm
     assert who_is_in(table).count("job") == (not is_cancelled)
 
 
-@pytest.mark.xfail(reason="only the table that an id has committed to knows of it", strict=True)
+@open_bug("wrong", shows="exit code 0, not 2")
 def test_an_id_that_no_cluster_remembers_is_refused_for_another_table(tmp_path, table):
     run_local(tmp_path, append(table), id="monday")
     run_local(tmp_path, append(tmp_path / "another"), id="monday", code=2)
@@ -1028,7 +1029,7 @@ def test_a_run_without_a_cluster_that_is_killed_as_it_commits_leaves_only_data_a
     assert who_is_in(table).count("job") == 1 and len(strays_in(table)) == is_new
 
 
-@pytest.mark.xfail(reason="its gate looks like that of a commit which may yet land", raises=AssertionError, strict=True)
+@open_bug("promise", shows="exit code 1, not 0")
 def test_a_run_that_is_killed_as_it_makes_its_table_does_not_keep_the_folder(tmp_path):
     calls = FailingCalls(tmp_path, hold=f"stat */t/_delta_log/{0:020}.json")
     with Job(tmp_path, append(tmp_path / "t"), env=calls.env).client as client:

@@ -48,7 +48,7 @@ def in_one_second(cluster, before, statements):
     """Runs statements on a new table `{t}` until all of `statements` fall in one second of the clock. Gives that
     table's name.
     """
-    for table in (f"quick{number}" for number in range(30)):
+    for table in (f"quick{number}" for number in range(300)):
         for statement in before:
             rows(cluster.run(statement.format(t=table)))
         time.sleep(1.01 - time.time() % 1)
@@ -57,4 +57,4 @@ def in_one_second(cluster, before, statements):
             rows(cluster.run(statement.format(t=table)))
         if int(time.time()) == start:
             return table
-    pytest.skip("the machine is too busy")
+    pytest.fail("the statements never fell in one second")

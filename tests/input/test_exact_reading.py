@@ -648,7 +648,7 @@ def test_durations_in_a_field_that_is_not_read_may_have_different_units(rows, tm
     assert rows(table + "SELECT * FROM t") == [({"hub": 2}, [{"hub": 2}])] * 2
 
 
-@pytest.mark.xfail(reason="the whole value counts as read", strict=True)
+@open_bug("promise", shows="counts nanoseconds here|counts microseconds here")
 @pytest.mark.parametrize(
     "hubs",
     [

@@ -22,6 +22,7 @@ import pyarrow.parquet as pq
 import pytest
 from faults import FailingCalls
 from harness import REWEAVE, Cluster, read_delta, reweave, run_local
+from harness.open_bugs import open_bug
 
 FAILED, BAD_SCRIPT = 1, 2
 
@@ -408,7 +409,7 @@ def write_lines(file, megabytes):
     write(file, "n\n" + ("x" * 1023 + "\n") * (megabytes << 10))
 
 
-@pytest.mark.xfail(reason="only a checksum tells a chmod from a rewrite, and large inputs get none", strict=True)
+@open_bug("promise", shows="if only in its permissions")
 def test_a_large_input_may_get_other_permissions(tmp_path):
     write_lines(file := tmp_path / "a.csv", 65)
     assert run_around(lambda: file.chmod(0o600), tmp_path, "SELECT count(n) FROM 'a.csv'").code == 0
@@ -441,7 +442,7 @@ def test_a_rewrite_is_noticed_in_a_file_that_ends_in_its_own_checksum(tmp_path):
 def test_a_folder_that_is_swapped_for_its_twin_is_noticed(tmp_path):
     """Moving a folder leaves its files' times alone, and files that are written at once have the same ones."""
     with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
-        for attempt in range(100):
+        for attempt in range(10_000):
             files = [Path(folder, f"{attempt}/{name}/a.csv") for name in ("current", "next")]
             for file in files:
                 write(file, "n\n")
@@ -454,7 +455,7 @@ def test_a_folder_that_is_swapped_for_its_twin_is_noticed(tmp_path):
             if len({(file.stat().st_mtime_ns, file.stat().st_ctime_ns) for file in files}) == 1:
                 break
         else:
-            pytest.skip("no two files got the same times")
+            pytest.fail("no two files got the same times")
         current, following = (file.parent for file in files)
 
         def swap():

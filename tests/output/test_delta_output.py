@@ -14,6 +14,7 @@ from faults import FailingCalls, make_older
 from harness import Cluster, run_local
 from harness.commits import wait_for_state
 from harness.delta import actions, commit, commit_file, copy, set_property
+from harness.open_bugs import open_bug
 from harness.parquet import INT64, column, group, parquet
 
 FAILED, BAD_SCRIPT = 1, 2
@@ -329,7 +330,7 @@ def test_a_constraint_overflows_and_reads_dates_as_in_spark(cluster, tmp_path, c
     cluster.run(copy("SELECT 2147483647 AS a, DATE '2027-01-04' AS day", tmp_path), code=code)
 
 
-@pytest.mark.xfail(reason="the parts of a constraint are not computed in Spark's order", strict=True)
+@open_bug("promise", shows="Arithmetic overflow")
 def test_a_constraint_overflows_in_the_same_unneeded_parts_as_in_spark(cluster, tmp_path):
     DeltaTable.create(tmp_path, pa.schema({"a": pa.int32(), "n": pa.int32()}))
     constrain(tmp_path, "n + (a + 1) IS NULL")

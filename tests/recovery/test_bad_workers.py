@@ -25,6 +25,7 @@ from faults.calls import FailingCalls
 from faults.sickness import SickFiles
 from harness import REWEAVE, Cluster, Process, read_delta, wait_for
 from harness.commits import crash_at
+from harness.open_bugs import open_bug
 
 # A stall is then waited out for 5 s, and not for 25.
 SHORT_GRACE = ["--grace", "9s"]
@@ -368,7 +369,7 @@ def test_a_copy_without_an_id_says_that_its_mount_hangs(tmp_path, is_confined):
 @pytest.mark.long
 @mounts
 @pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
-@pytest.mark.xfail(strict=True, reason="only the question about an id gives up on a mount that hangs")
+@open_bug("hang", shows="for the client to be let go")
 def test_a_copy_without_an_id_lets_its_client_go_while_its_mount_hangs(tmp_path):
     """One with an id does so after 90 s."""
     hung, script = tmp_path / "hung", tmp_path / "copy.sql"
@@ -427,7 +428,7 @@ def test_an_allowed_prefix_that_hangs_does_not_hold_a_job_that_reaches_another_b
         pytest.param(
             "hung/data/../../sound/a.csv",
             id="up",
-            marks=[pytest.mark.long, pytest.mark.xfail(strict=True, reason="the thread that would tell of it hangs")],
+            marks=[pytest.mark.long, open_bug("hang", shows="for a reason")],
         ),
     ],
 )
@@ -440,7 +441,7 @@ def test_a_job_names_the_hung_mount_that_its_path_is_compared_with(tmp_path, pat
 
 @mounts
 @pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
-@pytest.mark.xfail(strict=True, reason="the prefix may be a link to the path, which only its mount can tell")
+@open_bug("hang", shows="which does not answer")
 def test_an_allowed_prefix_that_hangs_does_not_hold_a_job_that_is_to_be_refused(tmp_path):
     hung = tmp_path / "hung"
     with cluster_with_a_hung_mount(tmp_path, hung, {"REWEAVE_ALLOW_READ": f"{hung}/data"}) as cluster:
@@ -605,7 +606,7 @@ def test_workers_whose_tasks_only_wait_for_a_core_are_not_stuck(tmp_path):
         assert not any(cluster.events(job).of("worker_suspected", evidence="stuck") for job in jobs)
 
 
-FROZEN_OR_RECLAIMED = pytest.mark.xfail(reason="a frozen machine looks like a reclaimed one", strict=True)
+FROZEN_OR_RECLAIMED = open_bug("promise", shows="its work was redone")
 
 
 @pytest.mark.parametrize(
@@ -628,7 +629,8 @@ def test_a_machine_that_freezes_for_20_seconds_reruns_nothing(tmp_path, waiting)
         frozen.process.resume()
         cluster.wait_for_workers()
         events = cluster.events(job)
-    assert events.of("worker_suspected", evidence="silent") and not events.reruns()
+    assert events.of("worker_suspected", evidence="silent")
+    assert not events.reruns(), "its work was redone"
 
 
 @pytest.mark.long

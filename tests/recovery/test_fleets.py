@@ -9,6 +9,7 @@ import psutil
 import pytest
 from faults import Lineage, Network, Trial, catalog, disks
 from harness import Cluster, assert_same_rows, chain, read_delta, wait_for
+from harness.open_bugs import open_bug
 
 namespaces = pytest.mark.skipif(bool(Network.why_unavailable()), reason=str(Network.why_unavailable()))
 ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) FROM generate_series(1, 1000000000000)"
@@ -56,15 +57,24 @@ def test_a_loss_that_reaches_back_to_evicted_stages_is_mended_within_the_same_di
 
 
 @namespaces
-@pytest.mark.parametrize("shares_a_scan", [False, pytest.param(True, marks=pytest.mark.xfail(strict=False))])
-def test_a_job_that_shuffles_more_than_the_disks_hold_reruns_nothing(tmp_path, shares_a_scan):
-    """The scheduler cannot know that the planner will come back to a stage, so it may have evicted some of that."""
+def test_a_job_that_shuffles_more_than_the_disks_hold_reruns_nothing(tmp_path):
     with Cluster(tmp_path, workers=0) as cluster:
-        job = submit_on_small_disks(cluster, chain.SCRIPT if shares_a_scan else CHAIN_OF_DISTINCT_SCANS)
-        events = job.wait().events
+        events = submit_on_small_disks(cluster, CHAIN_OF_DISTINCT_SCANS).wait().events
     assert_same_rows(chain.answer(tmp_path), read_delta(tmp_path / "out"))
     assert sum(event["bytes_out"] for event in events.of("task_finished")) > 2 * 4 * 5 << 20
     assert not events.of("task_started", reason="output_lost")
+
+
+@namespaces
+@open_bug("promise", shows="the shared scan was redone")
+def test_small_disks_keep_a_scan_that_the_job_comes_back_to(tmp_path):
+    """The scheduler cannot know that the planner will come back to a stage, so it may have evicted some of that."""
+    for trial in range(10):
+        with Cluster(folder := tmp_path / str(trial), workers=0) as cluster:
+            events = submit_on_small_disks(cluster, chain.SCRIPT).wait().events
+        assert_same_rows(chain.answer(folder), read_delta(folder / "out"))
+        assert sum(event["bytes_out"] for event in events.of("task_finished")) > 4 * 5 << 20
+        assert not events.of("task_started", reason="output_lost"), f"the shared scan was redone in trial {trial}"
 
 
 def test_deaths_that_strike_every_worker_alike_are_not_blamed_on_a_task_but_further_ones_are(tmp_path):

@@ -9,6 +9,7 @@ import psutil
 import pytest
 from harness import Cluster, wait_for
 from harness.clients import flight
+from harness.open_bugs import open_bug
 
 MIB = 2**20
 # Folding this constant takes many minutes, in one call that allocates nothing.
@@ -80,7 +81,7 @@ def test_deeply_nested_calls_of_coalesce_are_quick_to_plan(tmp_path):
         pytest.param(
             "(@ > ALL([1, 2]))::INT",
             id="all",
-            marks=pytest.mark.xfail(reason="DataFusion's planner writes the operand twice", strict=True),
+            marks=open_bug("promise", shows="takes too much (memory|time) to plan"),
         ),
     ],
 )
@@ -110,7 +111,7 @@ def chain(first, step, levels, views=False):
 
 NOT_IN = "FROM w# WHERE value NOT IN (SELECT value FROM w# WHERE value = #)"
 BY_INEQUALITY = "FROM w# a WHERE (SELECT count(*) FROM range(60) b WHERE b.value < a.value) > #"
-DOUBLES = pytest.mark.xfail(reason="each use of a step is a copy of its plan", strict=True)
+DOUBLES = open_bug("promise", shows="takes too much (memory|time) to plan", error=Exception)
 
 
 @DOUBLES

@@ -4,6 +4,7 @@ import pytest
 from answers.cases import each_case
 from answers.small import answer, rows_scanned
 from harness import connect
+from harness.open_bugs import open_bug
 
 SHOPS = "SELECT shop, sum(amount) AS total, count(DISTINCT customer) AS customers FROM sales GROUP BY shop"
 
@@ -132,7 +133,7 @@ def test_the_top_rows_for_an_outer_row_may_be_used_twice(cluster, query):
     assert answer(cluster, query.format(top, "range(3, 7) t(i)")) == [(3,)] * 4
 
 
-@pytest.mark.xfail(reason="the rows cannot be computed once for all their uses", strict=True)
+@open_bug("promise", shows="would be read twice|w uses the outer")
 @each_case("rows, use")
 def test_any_with_query_that_uses_the_outer_row_may_be_used_twice(cluster, rows, use):
     named = f"WITH w AS (SELECT j, sum(j::DOUBLE) AS total FROM range(9) s(j) WHERE {rows})"

@@ -203,7 +203,7 @@ def test_a_half_in_json_is_rounded_away_from_zero(answer):
     assert answer(f"SELECT (j -> 'w')::INT, w::INT, w::DOUBLE::INT FROM {rows}") == ["3,3,2"]
 
 
-@pytest.mark.xfail(reason="a difference in nanoseconds cannot hold more than 292 years", strict=True)
+@open_bug("promise", shows="exceeds the representable")
 def test_the_difference_of_nanoseconds_and_the_year_9999_can_be_a_column(answer):
     assert len(answer("SELECT until - (SELECT max(ns) FROM t) FROM t")) == 2
 

@@ -5,6 +5,7 @@ from answers import Tables
 from answers.cases import each_case
 from answers.small import answer, csv_table, rows_scanned
 from harness import connect
+from harness.open_bugs import open_bug
 
 cases = pytest.mark.parametrize
 RAW = ["id,amount,day", "1,12,2027-01-05", "2,n/a,unknown", "3,70,2027-01-06"]
@@ -138,7 +139,7 @@ def test_a_subquery_that_no_row_needs_does_not_fail_the_job(cluster, tmp_path):
     assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(0,)] * 3
 
 
-@pytest.mark.xfail(reason="the subquery is computed before it is known which rows need it", strict=True)
+@open_bug("promise", shows="in a cast of amount|Divide by zero")
 @each_case("query")
 def test_no_subquery_fails_the_job_for_rows_that_do_not_need_it(cluster, tmp_path, query):
     assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(3,)]
@@ -161,7 +162,7 @@ def test_a_range_join_does_not_fail_on_rows_that_its_condition_excludes(cluster,
     assert "n/a" in cluster.run(raw + query.format(bands=bands, test=test), code=1).stderr
 
 
-@pytest.mark.xfail(reason="a subquery's columns are computed before it is joined", strict=True)
+@open_bug("promise", shows="in a cast of amount")
 def test_a_column_of_a_view_does_not_fail_on_rows_that_a_join_excludes(cluster, tmp_path):
     query = "SELECT n FROM (SELECT id, amount::INT AS n FROM raw) typed JOIN (VALUES (1), (3)) good (id) USING (id)"
     assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(12,), (70,)]

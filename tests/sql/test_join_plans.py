@@ -255,7 +255,7 @@ def test_left_joins_over_a_cross_join_keep_their_rows(cluster, tables, on, where
     "pairs",
     pytest.param(
         "(SELECT b.id::TEXT::BIGINT AS b, s.id AS s FROM buyers b CROSS JOIN sellers s) pairs",
-        marks=pytest.mark.xfail(reason="a key that may fail is computed only for the pairs", strict=True),
+        marks=open_bug("hang", shows="< 20000"),
         id="fallible_key",
     ),
 )

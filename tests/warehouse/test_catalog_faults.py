@@ -10,6 +10,7 @@ import pytest
 from faults.proxy import proxy_before
 from harness import Job, run_local, wait_for
 from harness.commits import RETRY, crash_at, wait_for_state
+from harness.open_bugs import open_bug
 from harness.warehouse import Session, commits_of, with_warehouse
 
 
@@ -382,7 +383,7 @@ def test_an_id_that_was_cancelled_as_it_was_prepared_can_be_retried_once_its_nam
         assert [cluster.run(f"FROM {table}").rows[0].to_pylist() for table in "tu"] == [[1], []]
 
 
-@pytest.mark.xfail(reason="its dead run's venue is the catalog, so it is aborted", raises=AssertionError, strict=True)
+@open_bug("promise", shows=r"assert \(1, \[2\]\) ==")
 def test_a_create_or_append_outlasts_a_takeover_in_which_its_table_is_made(tmp_path, s3):
     store = Store(tmp_path, s3)
     with store.cluster() as cluster:
