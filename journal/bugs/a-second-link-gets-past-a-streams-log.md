@@ -4,8 +4,10 @@
 
 **Cause.** `linked_places` checks one file for each real folder, and that one is spelled below the log.
 
-**Still open.** No fix has been tried, for lack of time. The one to try is to check each spelling of a folder.
+**Fix.** It checks one for each spelling of a folder.
 
-**Tests.** `test_a_link_to_a_whole_stream_does_not_let_another_past_its_log`, in `tests/input/test_chosen_files.py`, is expected to fail.
+**Cost.** A few more looks at the disk for each folder that holds links.
+
+**Tests.** `test_a_link_to_a_whole_stream_does_not_let_another_past_its_log`, in `tests/input/test_chosen_files.py`.
 
 **Found by** independent testing of the readers, at 9e588818.

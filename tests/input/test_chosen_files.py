@@ -5,7 +5,6 @@ import json
 import pyarrow as pa
 import pytest
 from harness.command_line import alone, answer, both, folder_of, right_or_refused, rows
-from harness.open_bugs import open_bug
 
 
 def write_stream(folder):
@@ -87,7 +86,6 @@ def test_other_files_in_the_folder_of_a_stream_do_not_pass_for_none(cluster, tmp
     assert "names none of its files" in cluster.run("FROM 'stream/notes/'", cwd=tmp_path, code=1).stderr
 
 
-@open_bug("wrong", shows=r"\['4'\] in place of")
 def test_a_link_to_a_whole_stream_does_not_let_another_past_its_log(tmp_path):
     for folder, has_whole in both(tmp_path):
         files = {f"day=1/{name}.parquet": pa.table({"n": [1, 2]}) for name in ("good", "failed")}

@@ -42,7 +42,7 @@ pub(crate) async fn refuse_those_into_tables(
     Ok(())
 }
 
-/// The name and the real path of the folder, if they differ, and of one file in each other folder that links lead to.
+/// The name and the real path of the folder, if they differ, and of one file for each way by which links lead to another folder.
 /// A file that has vanished is the business of its reader.
 fn linked_places(folder: Url, files: Vec<Url>) -> Vec<(Url, PathBuf)> {
     let root = folder.to_file_path().unwrap_or_default();
@@ -51,6 +51,6 @@ fn linked_places(folder: Url, files: Vec<Url>) -> Vec<(Url, PathBuf)> {
         let real = real_path(&file, &mut folders).ok()?;
         (real != real_root.join(file.to_file_path().ok()?.strip_prefix(&root).ok()?)).then_some((file, real))
     });
-    let linked = linked.unique_by(|(_, real)| real.parent().map(Path::to_owned));
+    let linked = linked.unique_by(|(file, real)| (file.join(".").ok(), real.parent().map(Path::to_owned)));
     (root != real_root).then(|| (folder, real_root.clone())).into_iter().chain(linked).collect()
 }
