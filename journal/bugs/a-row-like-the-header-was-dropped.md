@@ -6,6 +6,12 @@
 
 **Fix.** Where all columns are text, such a line is refused until `repeats_header` is set. The search for names among the values is gone.
 
+Beside a column that is otherwise numeric the row was still dropped, also from our own exports. Those now quote a row's first value if it is its column's name, and an inferred table
+refuses a repeat that has just those quotes more than the header (`test_no_exported_line_passes_for_a_hint_or_a_repeated_header`). Doubting any repeat with more quotes was
+tried first, and refused joined files of two writers. A first name that needs quotes anyway cannot be marked.
+
+**Still open** for other writers. `hub,n` under rows of numbers is byte for byte what `cat` makes of two files, which the guide promises to read. Refusing one refuses the other.
+
 **Cost.** Joined files that are all text take `'repeats_header' 'true'`.
 
 **Tests.** `test_a_file_with_two_readings_is_refused_until_an_option_settles_it`, in `tests/input/test_csv_layout.py`.

@@ -4,8 +4,8 @@
 
 **Cause.** `LineEnd::of` and the check in `csv/layout.rs` take any quote for an opening one, although the parser does so only at the start of a field.
 
-**Still open.** No fix has been tried, for lack of time. The one to try is to give both the parser's rule.
+**Fix.** The [check](a-last-line-feed-hides-a-file-of-returns.md) uses the parser. The guess cannot, since the delimiter is not known yet, so there a quote after a letter or a digit opens nothing.
 
-**Tests.** `test_an_inch_mark_in_the_first_line_does_not_hide_a_file_of_returns`, in `tests/input/test_guesses.py`, is expected to fail.
+**Tests.** `test_an_inch_mark_in_the_first_line_does_not_hide_a_file_of_returns`, in `tests/input/test_guesses.py`.
 
 **Found by** independent testing of the readers, at 9e588818.

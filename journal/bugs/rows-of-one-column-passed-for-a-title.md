@@ -10,9 +10,10 @@ was a sound row.
 byte order mark, so that it suggests no other layout. The property test then showed that a doubt about the header was reported as an open quote, if a value
 spanned lines. It is now reported as itself.
 
-**Still open.** An export is plain CSV, so one with two readings, such as a header of numbers, is refused until an option settles it. A single column that is
-named `sep=;` has the bytes of Excel's first line, quoted or not, and loses its first row. The property test found that, and no longer uses the name. A row that
-equals the header is dropped if some column has only numbers or dates besides.
+The property test also found that a single column named `sep=;` has the bytes of Excel's first line, and lost its first row. Exports now quote any text that starts so. In quotes, such
+a line names the delimiter only if a later line uses it, which none does in an export. Otherwise it takes `skip_rows`. Ignoring every quoted one would have misread real hints.
+
+An export is plain CSV, so one with two readings, such as a header of numbers, is still refused until an option settles it.
 
 **Cost.** A real title over one column takes `skip_rows`. So does an unpadded title straight over a table of semicolons, tabs or bars whose columns are
 inferred, unless [the table is plainly one](a-title-over-tabs-was-refused.md). Exports look at each text once more, which was not timed.

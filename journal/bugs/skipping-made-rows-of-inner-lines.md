@@ -27,6 +27,10 @@ a cut one, or the end of a value whose last quotes were not doubled. So any answ
 `skip` leaves out bad lines, and for the far commoner file: any that has a cut line and a later quoted value, or the same fault twice.
 Only the script can know, and `newlines_in_values` is how it says so. And a quote after a space opens no value at all, as the guide says.
 
+Refusing was tried all the same. The first form is refused today, if its quotes are within 1 MiB. Refusing the second too failed four tests, among them
+`test_a_line_that_is_cut_inside_a_quote_is_still_skipped_alone`: one cut line then stops any file with a later quoted value. It was undone, and
+`test_the_lines_of_a_value_with_undoubled_quotes_are_no_rows` is expected to fail.
+
 **Cost.** With `newlines_in_values`, a quote that is never closed costs the rest of its file, and so usually fails the job by
 `max_malformed`. Without it, a cut line fails the job if the next quote in the file may be its end, as an inch mark may. So do
 two lines that are cut in different columns with no quote between, unless the script says `'newlines_in_values' 'false'`.

@@ -20,11 +20,14 @@ pub enum Quoting {
     /// Those that RFC 4180 says.
     Needed,
     /// Also those that could suggest another layout to a reader: other delimiters, a space after a comma, a comment or a mark.
+    /// And a row's first value if that is its column's name, which could suggest joined files.
     Cautious,
 }
 
 pub fn lines(batch: &RecordBatch, quoting: Quoting) -> Result<Vec<u8>> {
-    let mut columns = batch.columns().iter().map(|values| column(values, quoting)).collect::<Result<Vec<_>>>()?;
+    let name = |at: usize| (at == 0).then(|| batch.schema_ref().field(0).name().trim_ascii());
+    let columns = batch.columns().iter().enumerate().map(|(at, values)| column(values, name(at), quoting));
+    let mut columns = columns.collect::<Result<Vec<_>>>()?;
     let nulls: Vec<_> = batch.columns().iter().map(|column| column.logical_nulls()).collect();
     let mut lines = Vec::with_capacity(batch.num_rows() * columns.len() * 12);
     for row in 0..batch.num_rows() {
@@ -43,18 +46,29 @@ fn may_mislead(text: &str) -> bool {
     text.bytes().fold(false, |found, byte| found | matches!(byte, b';' | b'|' | b'\t'))
         || text.starts_with([' ', '\u{feff}'])
         || text.starts_with("# ")
+        || text.get(..4).is_some_and(|start| start.eq_ignore_ascii_case("sep="))
 }
 
 pub fn write_text(text: &str, quoting: Quoting, line: &mut Vec<u8>) {
     let is_doubtful = text.is_empty() || quoting == Quoting::Cautious && may_mislead(text);
     // Without an early end, many bytes are tested at once.
     match text.bytes().fold(is_doubtful, |found, byte| found | matches!(byte, b',' | b'"' | b'\n' | b'\r')) {
-        true => line.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes()),
+        true => write_quoted(text, line),
         false => line.extend_from_slice(text.as_bytes()),
     }
 }
 
-fn column(values: &ArrayRef, quoting: Quoting) -> Result<Column<'_>> {
+fn write_quoted(text: &str, line: &mut Vec<u8>) {
+    line.extend_from_slice(format!("\"{}\"", text.replace('"', "\"\"")).as_bytes());
+}
+
+fn column<'a>(values: &'a ArrayRef, name: Option<&'a str>, quoting: Quoting) -> Result<Column<'a>> {
+    let write_text = move |text: &str, line: &mut Vec<u8>| match quoting == Quoting::Cautious
+        && name.is_some_and(|it| text.trim_ascii().eq_ignore_ascii_case(it))
+    {
+        true => write_quoted(text, line),
+        false => write_text(text, quoting, line),
+    };
     let data_type = values.data_type();
     // Without quotes, the list of `a, b` would be that of `a` and `b`.
     let formatter = ArrayFormatter::try_new(values, &AS_TEXT.with_quoted_strings(data_type.is_nested()))?;
@@ -64,7 +78,7 @@ fn column(values: &ArrayRef, quoting: Quoting) -> Result<Column<'_>> {
         formatter.value(row).write(&mut text)?;
         match is_number {
             true => line.extend_from_slice(text.as_bytes()),
-            false => write_text(&text, quoting, line),
+            false => write_text(&text, line),
         }
         Ok(())
     };
@@ -72,7 +86,7 @@ fn column(values: &ArrayRef, quoting: Quoting) -> Result<Column<'_>> {
         DataType::Utf8 => {
             let texts = values.as_string::<i32>();
             Box::new(move |row, line| {
-                write_text(texts.value(row), quoting, line);
+                write_text(texts.value(row), line);
                 Ok(())
             })
         }
@@ -134,7 +148,7 @@ fn dates_and_times_are_written_as_arrow_writes_them() {
     {
         let values = arrow::compute::cast(&numbers, &data_type).unwrap();
         let (mut write, arrows) =
-            (column(&values, Quoting::Needed).unwrap(), ArrayFormatter::try_new(&values, &AS_TEXT).unwrap());
+            (column(&values, None, Quoting::Needed).unwrap(), ArrayFormatter::try_new(&values, &AS_TEXT).unwrap());
         for row in (0..values.len()).filter(|&row| values.is_valid(row)) {
             let mut line = Vec::new();
             let written = write(row, &mut line).ok().map(|()| String::from_utf8(line).unwrap());

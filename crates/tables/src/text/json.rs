@@ -8,6 +8,7 @@ use memchr::memchr;
 
 use super::column::{Column, MAX_VALUES};
 use super::columnwise::LineGroup;
+use super::line_end::MIXED_LINE_ENDS;
 use super::shape::Shape;
 use super::value::{Gap, Problem, read_line};
 use super::{Record, take_back};
@@ -109,6 +110,10 @@ impl Json {
                     Err(_) => Record::Malformed(length, problem),
                 }
             }
+            // Skipping would count all its records as one line.
+            Err(Problem::Syntax(_)) if line.split(|&byte| byte == b'\r').filter(|it| is_object(it)).count() > 2 => {
+                Record::Fatal(MIXED_LINE_ENDS.into())
+            }
             Err(Problem::Other(problem)) => Record::Malformed(length, problem),
             Err(Problem::Syntax(JiterError { error_type, index })) => {
                 Record::Malformed(length, format!("not valid JSON: {error_type} at character {}", index + 1))
@@ -126,4 +131,8 @@ impl Json {
             }
         }
     }
+}
+
+fn is_object(text: &[u8]) -> bool {
+    matches!(text.trim_ascii(), [b'{', .., b'}'])
 }

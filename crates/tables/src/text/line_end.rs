@@ -4,6 +4,7 @@ use memchr::memchr3_iter;
 
 /// So much of a file's text decides, which every task that reads a piece of it can fetch.
 pub(super) const DECIDING_BYTES: usize = 64 << 10;
+pub(super) const MIXED_LINE_ENDS: &str = "some of its lines end in a carriage return alone; convert them to line feeds";
 
 #[derive(Clone, Copy, Default, PartialEq)]
 pub(super) enum LineEnd {
@@ -15,17 +16,20 @@ pub(super) enum LineEnd {
 }
 
 impl LineEnd {
-    /// What the start of a file has outside quotes. One line feed settles it, so only that answer holds for any longer start.
+    /// What the start of a file has outside quotes. One line feed with text after it settles it, so only that answer holds
+    /// for any longer start. It is a guess, since the dialect is not known yet: the parsers refuse lines that belie it.
     pub fn of(start: &[u8]) -> Option<LineEnd> {
         let start = &start[..start.len().min(DECIDING_BYTES)];
         let (mut is_quoted, mut found) = (false, None);
         for at in memchr3_iter(b'"', b'\n', b'\r', start) {
             match start[at..] {
-                [b'"', ..] => is_quoted = !is_quoted,
+                // An inch mark, as in `5"`, opens no value.
+                [b'"', ..] => is_quoted = !is_quoted && !start[..at].last().is_some_and(u8::is_ascii_alphanumeric),
                 _ if is_quoted => {}
+                [b'\n', ..] if found.is_some() && start[at..].trim_ascii().is_empty() => break,
                 [b'\n', ..] => return Some(LineEnd::Feed),
                 // A line feed may follow.
-                [_] | [_, b'\r', ..] => {}
+                [_] | [_, b'\r' | b'\n', ..] => {}
                 _ => found = Some(LineEnd::Return),
             }
         }

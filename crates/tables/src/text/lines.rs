@@ -218,6 +218,13 @@ impl Lines {
             self.line_end = LineEnd::of(&self.buffer[..self.end]).unwrap_or_default();
             self.line_end.exchange(&mut self.buffer[..self.end]);
         }
+        // Editors add a line feed to a file of returns. It is no line of its own.
+        if self.is_exhausted
+            && self.line_end == LineEnd::Return
+            && matches!(self.buffer[..self.end], [b'\r'] | [.., b'\n', b'\r'])
+        {
+            self.end -= 1;
+        }
         if self.is_exhausted && self.buffer[..self.end].last().is_some_and(|&byte| byte != b'\n') {
             self.buffer[self.end] = b'\n';
             self.end += 1;

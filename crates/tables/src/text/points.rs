@@ -37,10 +37,11 @@ impl<'a> Points<'a> {
         }
     }
 
-    /// A word that may stand for NULL counts once: one such as `NA`, and the commonest of the others.
+    /// A word that may stand for NULL counts once: one such as `NA`, and the commonest of the others if it stands beside
+    /// several numbers.
     fn count_words(&self) -> usize {
         let repeats = self.words.iter().filter(|(word, _)| !is_missing(word.trim_ascii())).map(|(_, count)| count - 1);
-        self.words.len() + repeats.clone().sum::<usize>() - repeats.max().unwrap_or(0)
+        self.words.len() + repeats.clone().sum::<usize>() - repeats.max().filter(|_| self.numbers > 1).unwrap_or(0)
     }
 
     pub fn check(&self, column: &str) -> Result<()> {

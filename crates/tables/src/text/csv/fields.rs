@@ -93,6 +93,12 @@ impl Fields {
         line_end == LineEnd::Feed || self.texts().all(|(text, is_quoted)| is_quoted || !text.contains('\n'))
     }
 
+    /// Whether the latest record, which is well formed, has the line end that its file does not use outside quotes.
+    pub fn has_other_line_end(&self) -> bool {
+        may_be_several_lines(&self.unquoted[..self.unquoted.len() - 1])
+            && self.texts().any(|(text, is_quoted)| !is_quoted && text.contains('\r'))
+    }
+
     pub fn is_blank(&self) -> bool {
         matches!(self.fields[..], [(_, false)]) && self.first().trim_ascii().is_empty()
     }
@@ -244,4 +250,9 @@ pub(super) fn without_returns(mut line: &[u8]) -> &[u8] {
         line = rest;
     }
     line
+}
+
+/// Whether it has the line end that its file does not use, with text on both sides.
+pub(super) fn may_be_several_lines(line: &[u8]) -> bool {
+    memchr(b'\r', line.trim_ascii()).is_some()
 }

@@ -9,18 +9,17 @@ use itertools::Itertools;
 use memchr::{memchr, memchr_iter};
 use regex::bytes::Regex;
 
-use super::fields::Fields;
+use super::fields::{Fields, may_be_several_lines};
 use super::header::{Expected, MAX_TITLE_LINES, Place, column_names};
 use super::line::{Line, Verdict, is_name};
-use crate::text::line_end::LineEnd;
+use crate::text::line_end::{LineEnd, MIXED_LINE_ENDS};
 use crate::text::lines::BYTE_ORDER_MARK;
-use crate::text::{Spelling, TextOptions, check_encoding};
+use crate::text::{Record, Spelling, TextOptions, check_encoding};
 
 const DELIMITERS: [u8; 4] = *b",;\t|";
 const START_BYTES: usize = 64 << 10;
 const START_ROWS: usize = 100;
 const ROWS_TO_COMPARE: usize = 10;
-pub(super) const MIXED_LINE_ENDS: &str = "some of its lines end in a carriage return alone; convert them to line feeds";
 
 /// Where in the text something is wrong, and what.
 type Fault = (usize, String);
@@ -36,6 +35,8 @@ pub(in crate::text) struct CsvLayout {
     pub has_title_like_row: bool,
     /// Its fields, if there is one.
     pub header: Vec<String>,
+    /// How many quotes its line has.
+    pub header_quotes: usize,
     /// What a later line is compared with, if it has only some of the header's names.
     pub(super) first_rows: Vec<Line>,
     /// Where the rows begin in the text.
@@ -80,13 +81,12 @@ impl CsvLayout {
             CsvLayout { delimiter: reading.delimiter, line_end, rows_start: text.len(), ..CsvLayout::default() };
         let table = reading.table();
 
-        if let Some(first) = table.first() {
-            // The whole file would pass for its header, or for one row.
-            let line = text[first.place.clone()].trim_ascii_end();
-            let is_suspect = options.has_header != Some(false) || first.place.end == text.len();
-            if is_suspect && line.split(|&byte| byte == options.quote).step_by(2).any(|text| text.contains(&b'\r')) {
-                return Err((first.place.start, MIXED_LINE_ENDS.into()));
-            }
+        let is_only_a_row = |first: &Line| options.has_header == Some(false) && first.place.end < text.len();
+        let top = table.first().map_or(text.len(), |it| if is_only_a_row(it) { it.place.start } else { it.place.end });
+        check_line_ends(&text[..top], reading.delimiter, options)?;
+        if options.skip_rows.is_none() && hint(text).is_some() && preface(text, options).1.is_none() {
+            let remedy = "set 'skip_rows' '1' if so, or '0' if it belongs to the table";
+            return Err((0, format!("this may name a delimiter, which no line uses: {remedy}")));
         }
         if columns.is_empty() && reading.may_split_numbers(text, options) {
             let remedy = "set 'delimiter' ';' if so, or 'delimiter' ',' if there are two columns";
@@ -113,6 +113,7 @@ impl CsvLayout {
                 let mut title = Line::all(&text[..header.place.start], 0, layout.delimiter, options);
                 layout.has_title_like_row = title.any(|line| line.fits(header.fields.len()) || options.truncated_rows);
                 (layout.header, layout.rows_start) = (header.fields.clone(), header.place.end);
+                layout.header_quotes = memchr_iter(options.quote, &text[header.place.clone()]).count();
                 layout.is_spaced = header.is_spaced;
                 let rows = Line::all(text, layout.rows_start, layout.delimiter, options);
                 layout.first_rows = rows.take(ROWS_TO_COMPARE).collect();
@@ -175,15 +176,44 @@ impl CsvLayout {
     }
 }
 
-/// Where the lines begin that follow `skip_rows` and Excel's `sep=;`, and the delimiter that this names.
-fn preface(text: &[u8], options: &TextOptions) -> (usize, Option<u8>) {
-    let first = &text[..memchr(b'\n', text).unwrap_or(0)];
-    let announced = match super::fields::without_returns(first) {
+/// Any number of rows could hide in a header, or in a line that is passed over, if they had the other line end.
+fn check_line_ends(top: &[u8], delimiter: u8, options: &TextOptions) -> Result<(), Fault> {
+    let (mut fields, mut at) = (Fields::new(options, delimiter), 0);
+    while at < top.len() {
+        let (length, is_mixed) = match fields.split(&top[at..], true) {
+            Record::Row(length) => (length, fields.has_other_line_end()),
+            Record::Ignored(length) | Record::Malformed(length, _) => {
+                (length, may_be_several_lines(&top[at..at + length]))
+            }
+            _ => break,
+        };
+        if is_mixed {
+            return Err((at, MIXED_LINE_ENDS.into()));
+        }
+        at += length;
+    }
+    Ok(())
+}
+
+/// The delimiter that a first line such as Excel's `sep=;` names.
+fn hint(text: &[u8]) -> Option<u8> {
+    match super::fields::without_returns(&text[..memchr(b'\n', text)?]) {
         [b'"', word @ .., b'=', delimiter, b'"'] | [word @ .., b'=', delimiter] => {
             Some(*delimiter).filter(|it| it.is_ascii() && word.eq_ignore_ascii_case(b"sep"))
         }
         _ => None,
+    }
+}
+
+/// Where the lines begin that follow `skip_rows` and a [`hint`], and the delimiter that this names.
+fn preface(text: &[u8], options: &TextOptions) -> (usize, Option<u8>) {
+    // In quotes it may be the name or the first value of a single column.
+    let is_used = |delimiter| {
+        let mut lines = Line::all(text, 0, delimiter, options).take(MAX_TITLE_LINES + START_ROWS);
+        lines.any(|line| line.fault.is_none() && line.fields.len() > 1)
     };
+    let announced =
+        hint(text).filter(|&delimiter| text[0] != b'"' || options.skip_rows > Some(0) || is_used(delimiter));
     let lines = options.skip_rows.unwrap_or(0).max(announced.iter().len());
     (line_starts(text).nth(lines).unwrap_or(text.len()), announced)
 }
@@ -264,11 +294,10 @@ impl Reading {
         is_table.then_some(self)
     }
 
-    /// Whether one line, or only comments, stand over a regular table with several columns of values. Bars often part a list.
+    /// Whether one line, or only comments, stand over a regular table with several columns of values.
     fn has_plain_title(&self, at: usize) -> bool {
         let (title, [header, rows @ ..]) = self.lines.split_at(at) else { return false };
-        self.delimiter != b'|'
-            && (at == 1 || title.iter().all(|line| line.fields[0].starts_with('#')))
+        (at == 1 || title.iter().all(|line| line.fields[0].starts_with('#')))
             && rows.iter().all(|row| row.fits(header.fields.len()))
             && header.names_over_values(rows) > 1
     }

@@ -17,6 +17,7 @@ pub(super) use self::layout::{CsvLayout, length_of_start};
 pub(super) use self::line::is_missing;
 use self::line::{Line, Verdict, is_name};
 use super::column::{Column, Kind};
+use super::line_end::MIXED_LINE_ENDS;
 use super::{Record, TextOptions, points};
 
 pub(super) const SPANS_LINES: &str = "a quoted value spans lines, or lines are cut inside quotes: set 'newlines_in_values' 'true', or 'false' if they are cut";
@@ -56,18 +57,25 @@ impl Csv {
         }
         let length = match self.fields.split(text, is_last) {
             Record::Row(length) => length,
+            Record::Ignored(length) if fields::may_be_several_lines(&text[..length]) => {
+                return Record::Fatal(MIXED_LINE_ENDS.into());
+            }
             other => return other,
         };
-        if !self.fields.restore_line_ends(self.layout.line_end) {
-            return Record::Fatal(layout::MIXED_LINE_ENDS.into());
-        }
         let (found, wanted) = (self.fields.count(), columns.len());
+        // In a record that is too narrow for that, a stray return is part of its value.
+        let may_be_two_rows = found + 1 >= 2 * wanted || self.options.truncated_rows;
+        if may_be_two_rows && self.fields.has_other_line_end() || !self.fields.restore_line_ends(self.layout.line_end) {
+            return Record::Fatal(MIXED_LINE_ENDS.into());
+        }
         // In a table of one column a blank line has the right width, and is how a NULL is written.
         if found != wanted && (self.fields.is_blank() || self.layout.is_blank_or_title(&text[..length])) {
             return Record::Ignored(length);
         }
         if self.is_like_header() {
-            return self.check_repeated_header(columns).map_or_else(Record::Fatal, |()| Record::Ignored(length));
+            return self
+                .check_repeated_header(&text[..length], columns)
+                .map_or_else(Record::Fatal, |()| Record::Ignored(length));
         }
         if !self.has_width(wanted) {
             return Record::Malformed(length, wrong_width(found, wanted));
@@ -140,10 +148,14 @@ impl Csv {
     }
 
     /// Files that were joined repeat their header, but a row may happen to be like it.
-    fn check_repeated_header(&self, columns: &[Column]) -> Result<(), String> {
+    fn check_repeated_header(&self, line: &[u8], columns: &[Column]) -> Result<(), String> {
         let header = &self.layout.header;
         let is_all_text = columns.iter().all(|column| column.kind == Kind::Text);
-        let may_be_row = is_all_text || !header.iter().any(|it| is_name(it));
+        // Inferred types do not show that it is no row, since they were inferred without it. An export quotes its first value.
+        let quotes = line.iter().filter(|&&byte| byte == self.options.quote).count();
+        let is_marked =
+            self.options.is_inferred && line[0] == self.options.quote && quotes == self.layout.header_quotes + 2;
+        let may_be_row = is_all_text || is_marked || !header.iter().any(|it| is_name(it));
         let problem = if !self.has_all_names() {
             "this may be the header of a joined file, with other names: give the lines from here a table of their own"
         } else if self.spelling().ne(self.names.iter().cloned()) {
