@@ -12,7 +12,8 @@
 | **The first look settles the version** | Chosen, and the only one built. A later look that finds another version loads the first one's |
 
 Two locations are one table if they have one id, and the later of the two versions is the same commit at both. That is asked only when the versions differ,
-and needs no right to write. Tables of plain files share their listing if their locations and format are the same. Through a link they do not.
+and needs no right to write. Tables of plain files share the listing of a folder. At first they did so only if their locations and format were the same, and
+[a pattern saw other files](bugs/a-pattern-saw-other-files-than-its-folder.md).
 
 The target is pinned before the other tables. An edit counts as made before the appends that it has not seen, so it must not see a new row of its own table
 and miss what was written before that. `DELETE FROM lines WHERE bill NOT IN (SELECT id FROM bills)` would take a line whose bill was committed first.

@@ -67,3 +67,10 @@ None of them had declared columns, so this says nothing of the first rule.
 A reader sees only bytes, and each of these is, byte for byte, also an ordinary sound file: `Leeds,2000,2001` is the header of a table about Leeds, and `9,5` over `3,25` a list of edges.
 So the line is drawn by which reading is the ordinary one. Where both are, the file is refused.
 [The guide](../docs/reading-files.md#the-layout-of-a-csv-file) lists them, each with what catches it.
+
+The argument was checked again. A word such as `Total` is a company too, and a last amount that is the sum of the others is in every file of two equal rows. Both together would catch one spelling of one
+form, and only in a file that one task reads. `test_a_faulty_csv_file_with_the_bytes_of_a_sound_one_is_noticed` is expected to fail.
+
+Under a header like `n, city`, 31a55ce stored ` Leeds` with its space, so an append now makes a second key. The table does not record which file a value came from, and a job
+may have meant that space. So nothing can be trimmed or refused safely, and the old reading would part those keys from the ones that 31fb1c37 stored. An `UPDATE` with `ltrim` mends a table.
+`test_a_key_that_an_old_release_stored_with_its_space_is_still_one_key` is expected to fail.

@@ -16,7 +16,7 @@ right answer or an error. For each we looked for a file with which the job exits
   file is as sound as an empty `.csv`, which a failed download leaves too. No reader can tell the two apart.
 - **Refuse every column that the sample lacks.** A catalog gains a column before old days have it, and a rerun of such a day must give NULL, as Spark's does.
 - **A looser likeness of names.** Two names are near if over three quarters of their letters agree, and all their digits. At a half, `min_temp` would stand for
-  `max_temp`. So a column that was renamed outright is NULL.
+  `max_temp`. A column that was renamed outright is [found by comparing files](bugs/a-renamed-column-was-null.md).
 - **The same check of JSON keys.** It was built, and the fuzzer refuted it: one damaged key failed a job that skips bad lines. In JSON a missing key is how a NULL
   is written, and each line has its own keys. But that left `user_id` NULL in every row of files that say `userId`. A narrower check stands: the names must agree but for case, `_`, `-` and
   spaces, since a line may well have `created_by` without `created_at`, or `_id` without `id`. And the line is only malformed, so a job that skips counts a damaged one, and fails for a renamed column.

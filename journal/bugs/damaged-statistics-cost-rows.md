@@ -17,11 +17,15 @@ also skips the first, so it would have to give up skipping, which the guide prom
 none by default, and it would cost a request for each file that is skipped. Failing the job is no way out either, since nothing that is read tells the two
 files apart. A damaged value in a page without a checksum is worse: the file is then a valid one, and reading all of it does not help.
 
-**Cost.** Each footer is walked a second time.
+Our own files now note a hash of their footer's statistics, under `reweave.seal`. If it does not fit, nothing is skipped in that file. Refusing it was passed over, since a program
+that rewrites a file may keep its notes. The hash does not cover the page index, which the library encodes after the last moment to add a note, nor the types or the pages.
+
+**Cost.** Each footer is walked a second time, and ours have about 35 bytes more.
 
 **Tests.** `test_statistics_that_differ_from_their_copy_skip_no_rows` and
 `test_a_flipped_bit_in_the_name_of_a_parquet_column_is_noticed` in `tests/input/test_exact_reading.py`.
-`test_damaged_statistics_in_a_footer_cost_no_rows` damages both copies, and is expected to fail.
+In `tests/input/test_silent_misreadings.py`, `test_damaged_statistics_in_our_own_footer_cost_no_rows` passes, and
+`test_damage_to_parquet_without_a_checksum_is_noticed` is expected to fail.
 
 **Found by** checking this page's argument, as far as the names go.
 How the first case was found was not recorded.

@@ -250,7 +250,6 @@ def test_a_bound_that_has_wrapped_round_hides_no_row(tmp_path):
     right_or_refused(alone(tmp_path, "SELECT count(*) FROM './t' WHERE n = 5"), ["1"], "column n")
 
 
-@open_bug("wrong", shows=r"\['1'\] in place of")
 @pytest.mark.parametrize("option", ["'skip_rows' '1'", "'comment' '#'"], ids=["skip_rows", "comment"])
 def test_a_last_line_feed_does_not_hide_a_file_of_returns(tmp_path, option):
     for folder, has_feed in both(tmp_path):
@@ -260,7 +259,6 @@ def test_a_last_line_feed_does_not_hide_a_file_of_returns(tmp_path, option):
         right_or_refused(alone(folder, query), ["3"], "carriage return")
 
 
-@open_bug("wrong", shows=r"\['0'\] in place of")
 def test_an_inch_mark_in_the_first_line_does_not_hide_a_file_of_returns(tmp_path):
     for folder, has_returns in both(tmp_path):
         text = 'id,pipes 5"\n1,iron\n2,lead\n'.replace("\n", "\r" if has_returns else "\n")
@@ -268,7 +266,6 @@ def test_an_inch_mark_in_the_first_line_does_not_hide_a_file_of_returns(tmp_path
         right_or_refused(done, ["2"], "carriage return")
 
 
-@open_bug("wrong", shows=r"\['1'\] in place of")
 def test_lines_of_returns_under_a_line_feed_do_not_become_one_value(tmp_path):
     for folder, has_returns in both(tmp_path):
         text = "name\n" + "Ann\nBo\nCy\n".replace("\n", "\r" if has_returns else "\n")
@@ -315,3 +312,52 @@ def test_a_quoted_name_is_the_same_in_files_with_other_line_ends(cluster, tmp_pa
     lines = [f'id,"{name}"', "1,2"] * 2 + [""]
     folder_of(tmp_path, "in", {"a.csv": "\r".join(lines), "b.csv": "\n".join(lines)})
     assert cluster.query("FROM 'in/'", cwd=tmp_path).rows.to_pylist() == [{"id": 1, name: 2}] * 4
+
+
+@pytest.mark.parametrize("count", [2, 40_000])
+@pytest.mark.parametrize("end", ["\r", "\n", "\r\n"])
+def test_a_file_of_returns_may_have_an_inch_mark_and_any_last_line_end(cluster, tmp_path, count, end):
+    folder_of(tmp_path, "in", {"a.csv": 'pipes 5"' + "\riron" * count + end})
+    assert cluster.query("FROM 'in/a.csv'", cwd=tmp_path).rows.to_pydict() == {'pipes 5"': ["iron"] * count}
+
+
+@pytest.mark.parametrize(
+    "text, option",
+    [
+        ("Sales\rid,n\r1,2\nid,n\n3,4\n", "'skip_rows' '1'"),
+        ("id,n\n1,2\n# more\r3,4\r5,6\n", "'comment' '#'"),
+        ('id,n 5"\r1,2\n3,4\n', "'has_header' 'true'"),
+        ("id,n\n1,2\n3,4\r5,6\r7,8\n", "'has_header' 'true'"),
+        ("id,n\n1,2\n3\r5,6\n", "'truncated_rows' 'true'"),
+    ],
+)
+def test_no_row_hides_in_a_line_with_other_line_ends(cluster, tmp_path, text, option):
+    folder_of(tmp_path, "in", {"a.csv": text})
+    query = f"CREATE EXTERNAL TABLE t (id TEXT, n TEXT) STORED AS CSV LOCATION 'in' OPTIONS ({option}); FROM t"
+    assert "carriage return" in cluster.run(query, cwd=tmp_path, options={"on_malformed": "skip"}, code=1).stderr
+
+
+def test_a_stray_return_stays_in_its_value(cluster, tmp_path):
+    folder_of(tmp_path, "in", {"a.csv": "id,note\r\n1,a\rb\r\r\n"})
+    assert cluster.query("FROM 'in/a.csv'", cwd=tmp_path).rows.to_pylist() == [{"id": 1, "note": "a\rb"}]
+
+
+@pytest.mark.parametrize(
+    "text, cause",
+    [('{"n":1}\n' + '{"n":1}\r' * 50, "carriage return"), (json.dumps([{"n": 1}] * 50), "one JSON array")],
+    ids=["returns", "array"],
+)
+def test_many_json_records_are_not_skipped_as_one_line(cluster, tmp_path, text, cause):
+    folder_of(tmp_path, "in", {"a.json": '{"n":1}\n' * 5000, "b.json": text})
+    query = "CREATE EXTERNAL TABLE t (n INT) STORED AS JSON LOCATION 'in'; SELECT sum(n) FROM t"
+    assert cause in cluster.run(query, cwd=tmp_path, options={"on_malformed": "skip"}, code=1).stderr
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["id;note\n" + "1;ok\n" * 19 + "2;1.500\n", "Sales\nhub|n|kg\n" + "Leeds|1|2.5\n" * 20],
+    ids=["point", "bars"],
+)
+def test_one_point_beside_one_word_and_a_title_over_bars_need_no_option(cluster, tmp_path, text):
+    (tmp_path / "a.csv").write_text(text)
+    assert len(cluster.query("FROM 'a.csv'", cwd=tmp_path).rows) == 20

@@ -1,11 +1,12 @@
-"""Files that are still misread without a word."""
+"""Faulty files that look like sound ones."""
 
 import pyarrow as pa
-from harness.command_line import alone, answer, folder_of, right_or_refused
+import pyarrow.parquet as pq
+import pytest
+from harness.command_line import alone, answer, folder_of, right_or_refused, rows
 from harness.open_bugs import open_bug
 
 
-@open_bug("loss", shows=r"\['0'\] in place of \['2'\]")
 def test_a_download_without_bytes_does_not_empty_a_table(tmp_path):
     load = "CREATE EXTERNAL TABLE t (n INT) STORED AS CSV LOCATION 'a.csv'; COPY (FROM t) TO 'out' STORED AS DELTA"
     answer(folder_of(tmp_path, "in", {"a.csv": "n\n1\n2\n"}), load)
@@ -13,7 +14,6 @@ def test_a_download_without_bytes_does_not_empty_a_table(tmp_path):
     right_or_refused(alone(where, "SELECT count(*) FROM './out'"), ["2"], "a.csv")
 
 
-@open_bug("wrong", shows=r"\['5'\] in place of \['12'\]")
 def test_a_column_that_was_renamed_outright_is_not_null(tmp_path):
     query = "CREATE EXTERNAL TABLE t (id INT, kg INT) STORED AS PARQUET LOCATION '*.parquet'; SELECT sum(kg) FROM t"
     for name in "kg", "weight":
@@ -21,8 +21,72 @@ def test_a_column_that_was_renamed_outright_is_not_null(tmp_path):
         right_or_refused(alone(folder_of(tmp_path, name, files), query), ["12"], "kg")
 
 
-@open_bug("wrong", shows=r"\['2'\] in place of \['3'\]")
 def test_an_exported_column_that_is_named_like_a_hint_reads_back(tmp_path):
     for name in "hub", "sep=;":
         answer(tmp_path, f"""COPY (FROM (VALUES ('a'), ('b'), ('c')) t ("{name}")) TO 'a.csv' STORED AS CSV""")
         right_or_refused(alone(tmp_path, "SELECT count(*) FROM 'a.csv'"), ["3"], "a.csv")
+
+
+def count_after_damage(path, old, new, in_footer):
+    """Replaces a number in one part of a Parquet file, and counts the values from 900 up."""
+    whole = path.read_bytes()
+    start = len(whole) - 8 - int.from_bytes(whole[-8:-4], "little")
+    parts = [whole[:start], whole[start:]]
+    parts[in_footer] = parts[in_footer].replace(old.to_bytes(8, "little"), new.to_bytes(8, "little"))
+    assert b"".join(parts) != whole
+    path.write_bytes(b"".join(parts))
+    return alone(path.parent, f"SELECT count(*) FROM '{path}' WHERE v >= 900")
+
+
+@pytest.mark.parametrize("output", ["'a.parquet' STORED AS PARQUET"])
+def test_damaged_statistics_in_our_own_footer_cost_no_rows(tmp_path, output):
+    answer(tmp_path, f"COPY (SELECT CAST(v AS BIGINT) AS v FROM (VALUES (1), (999)) t (v)) TO {output}")
+    assert rows(count_after_damage(next(tmp_path.rglob("*.parquet")), 999, 487, in_footer=True)) == ["1"]
+
+
+@open_bug("wrong", shows=r"\['0'\] in place of")
+@pytest.mark.parametrize("in_footer", [True, False], ids=["statistics", "page"])
+def test_damage_to_parquet_without_a_checksum_is_noticed(tmp_path, in_footer):
+    pq.write_table(pa.table({"v": [1, 999]}), tmp_path / "a.parquet", compression="none")
+    right_or_refused(count_after_damage(tmp_path / "a.parquet", 999, 487, in_footer), ["1"], "a.parquet")
+
+
+@open_bug("wrong", shows=r"\['[13]'\] in place of")
+@pytest.mark.parametrize(
+    "text",
+    ["Ann,Leeds\nBo,York\n", "hub,n\nLeeds,100\nYork,9\nTotal,109\n", "hub,n\nLeeds,1\nhub,n\n"],
+    ids=["no header", "total", "row like the header"],
+)
+def test_a_faulty_csv_file_with_the_bytes_of_a_sound_one_is_noticed(tmp_path, text):
+    right_or_refused(alone(folder_of(tmp_path, "in", {"a.csv": text}), "SELECT count(*) FROM 'a.csv'"), ["2"], "a.csv")
+
+
+@open_bug("wrong", shows=r"\['x', 'p', 'r'\] in place of")
+def test_the_lines_of_a_value_with_undoubled_quotes_are_no_rows(tmp_path):
+    where = folder_of(tmp_path, "in", {"a.csv": 'a,b\nx,y\nz,"one\np,q\nr,"whole"\n'})
+    query = "CREATE EXTERNAL TABLE t (a TEXT, b TEXT) STORED AS CSV LOCATION 'a.csv'; SELECT a FROM t"
+    right_or_refused(alone(where, query, on_malformed="skip"), ["x"], "newlines_in_values")
+
+
+@open_bug("wrong", shows=r"\['2'\] in place of")
+def test_a_key_that_an_old_release_stored_with_its_space_is_still_one_key(tmp_path):
+    """The first write stores what 31a55ce read from this file."""
+    where = folder_of(tmp_path, "in", {"a.csv": "n, city\n1, Leeds\n"})
+    answer(where, "COPY (SELECT ' Leeds' AS city) TO 'out' STORED AS DELTA")
+    answer(where, "COPY (SELECT city FROM 'a.csv') TO 'out' STORED AS DELTA OPTIONS ('mode' 'append')")
+    right_or_refused(alone(where, "SELECT count(DISTINCT city) FROM './out'"), ["1"], "city")
+
+
+@open_bug("wrong", shows=r"\['0'\] in place of")
+def test_a_column_that_all_files_have_renamed_is_not_null(tmp_path):
+    where = folder_of(tmp_path, "in", {"a.parquet": pa.table({"id": [2], "weight": [7]})})
+    query = "CREATE EXTERNAL TABLE t (id INT, kg INT) STORED AS PARQUET LOCATION 'a.parquet'; SELECT count(kg) FROM t"
+    right_or_refused(alone(where, query), ["1"], "kg")
+
+
+@open_bug("loss", shows=r"\['1'\] in place of")
+def test_a_failed_download_beside_sound_files_costs_no_rows(tmp_path):
+    load = "CREATE EXTERNAL TABLE t (n INT) STORED AS CSV LOCATION '*.csv'; COPY (FROM t) TO 'out' STORED AS DELTA"
+    answer(folder_of(tmp_path, "in", {"a.csv": "n\n1\n", "b.csv": "n\n2\n"}), load)
+    alone(where := folder_of(tmp_path, "in", {"b.csv": ""}), load)
+    right_or_refused(alone(where, "SELECT count(*) FROM './out'"), ["2"], "b.csv")

@@ -15,6 +15,7 @@ mod diagnostics;
 mod dialect;
 mod edits;
 mod error;
+mod failed_downloads;
 mod file_names;
 mod fixes;
 pub mod format_9;
@@ -205,6 +206,9 @@ pub async fn prepare(
             Some(destination)
         }
     };
+    if let Some(destination) = &destination {
+        failed_downloads::refuse(&plan, destination, &state, stores).await?;
+    }
     let (catalog, explain) = (catalog.script.source.clone(), script.query()?.explain);
     let (plan, written_name) = (Some(plan), warehouse.written_name(&script));
     Ok(Prepared { catalog, script: script.source, tables, now, destination, explain, excerpt, plan, written_name })

@@ -36,6 +36,7 @@ pub mod places;
 pub mod printing;
 mod pruning;
 mod read;
+mod renames;
 mod sample;
 mod scan;
 mod skipped;

@@ -13,6 +13,7 @@ use reweave_storage::{
     Access, MAX_FILES, NOT_A_FILE, Stores, expand_braces, inode_in, is_hidden, is_named_as_upload, is_transient,
     list_folder, parse_unambiguous, patterns_reached, show_location, url_of, wildcard,
 };
+use tokio::sync::{Mutex, OnceCell};
 use url::Url;
 
 use crate::delta::LOG_FOLDER;
@@ -54,6 +55,19 @@ impl Listed {
     }
 }
 
+/// The folders that one statement has listed. Each is listed once, whichever patterns and formats choose among its files.
+#[derive(Default)]
+pub(crate) struct Folders(Mutex<HashMap<Url, Arc<OnceCell<Option<Objects>>>>>);
+
+type Objects = Arc<Vec<ObjectMeta>>;
+
+impl Folders {
+    async fn objects_at(&self, store: &Arc<dyn ObjectStore>, url: &Url, path: &Path) -> Result<Option<Objects>> {
+        let listing = self.0.lock().await.entry(url_of(url, path)).or_default().clone();
+        listing.get_or_try_init(|| async { Ok(objects_at(store, url, path).await?.map(Arc::new)) }).await.cloned()
+    }
+}
+
 pub(crate) fn expand(locations: &[String]) -> Result<Vec<Url>> {
     let (mut urls, mut bytes) = (Vec::new(), 0);
     for pattern in locations {
@@ -78,9 +92,12 @@ pub(crate) async fn list(
     locations: &[Url],
     format: Format,
     is_compressed: bool,
+    folders: &Folders,
     stores: &Stores,
 ) -> Result<(Vec<Listed>, Vec<String>)> {
-    let list = |at: usize| stores.watch_mount(&locations[at], list_one(&locations[at], format, is_compressed, stores));
+    let list = |at: usize| {
+        stores.watch_mount(&locations[at], list_one(&locations[at], format, is_compressed, folders, stores))
+    };
     let mut listings = stream::iter(0..locations.len()).map(list).buffered(LISTINGS_AT_ONCE);
     let (mut files, mut notices) = (Vec::new(), Vec::new());
     for location in locations {
@@ -148,6 +165,7 @@ async fn list_one(
     location: &Url,
     format: Format,
     is_compressed: bool,
+    folders: &Folders,
     stores: &Stores,
 ) -> Result<Option<(Vec<Listed>, Vec<String>)>> {
     let (store, whole) = stores.open_async(location, Access::Read).await?;
@@ -164,7 +182,7 @@ async fn list_one(
             _ => Ok((None, Vec::new())),
         }
     };
-    let (found, tables_above) = try_join(objects_at(&store, location, &folder), tables_above).await?;
+    let (found, tables_above) = try_join(folders.objects_at(&store, location, &folder), tables_above).await?;
     let Some(mut found) = found else { return Ok(None) };
     // A single file that is asked for by name means just its own rows.
     let is_named_file = found.iter().any(|file| file.location == whole && file.size > 0);
@@ -176,8 +194,8 @@ async fn list_one(
     let mut whole_stream = None;
     if !is_named_file && let Some(stream) = enclosing_stream(&folder_url, stores).await? {
         let (store, root) = stores.open_async(&stream, Access::Read).await?;
-        let all = objects_at(&store, &stream, &root).await?.unwrap_or_default();
-        found = all.iter().filter(|file| file.location.prefix_matches(&folder)).cloned().collect();
+        let all = folders.objects_at(&store, &stream, &root).await?.unwrap_or_default();
+        found = Arc::new(all.iter().filter(|file| file.location.prefix_matches(&folder)).cloned().collect());
         whole_stream = Some((store, root, all));
     }
     other_tables.extend(other_tables::among(&found).filter(|_| format == Format::Parquet));
@@ -223,11 +241,21 @@ async fn list_one(
     let is_written = matching.iter().any(is_file) || found.iter().any(is_receipt);
     let is_compressed_data =
         |path: &Path| has_compressed_ending(path) || is_compressed && (*path == whole || !is_named_as_flag(path));
+    // An empty object of plain text has no rows, so whether it is a file matters only if it may be all that a scan reads.
+    let with_bytes = matching.iter().map(|&at| &found[at]).filter(|it| it.size > 0).map(|it| &it.location);
+    let filled: HashSet<_> = with_bytes.clone().map(folder_of).dedup().collect();
+    let endings: HashSet<_> = with_bytes.map(Path::extension).dedup().collect();
+    let may_be_alone = |path: &Path| {
+        let is_partition = folder_of(path).contains('=') && !filled.contains(folder_of(path));
+        (filled.is_empty() || is_partition && endings.contains(&path.extension())) && !is_named_as_flag(path)
+    };
+    let matters = |path: &Path| format == Format::Parquet || is_compressed_data(path) || may_be_alone(path);
     let mut chosen = Vec::new();
     for at in matching {
         let ObjectMeta { location: path, size, .. } = &found[at];
         if *size > 0
-            || !is_marker(&found[at..], &url_of(location, path), format, is_compressed_data(path), &store).await?
+            || !is_marker(&found[at..], &url_of(location, path), matters(path), is_compressed_data(path), &store)
+                .await?
         {
             chosen.push(&found[at]);
         }
@@ -258,8 +286,12 @@ async fn list_one(
     Ok(Some((chosen.into_iter().map(listed).collect(), notices)))
 }
 
+fn folder_of(file: &Path) -> &str {
+    file.as_ref().rsplit_once('/').map_or("", |(folder, _)| folder)
+}
+
 /// Only its name tells a flag such as `export.done` from a file that was truncated.
-fn is_named_as_flag(path: &Path) -> bool {
+pub(crate) fn is_named_as_flag(path: &Path) -> bool {
     const FLAGS: [&str; 14] = [
         "done",
         "ok",
@@ -286,11 +318,11 @@ fn has_compressed_ending(path: &Path) -> bool {
 }
 
 /// Whether the first of these sorted objects, which has no bytes, only marks a folder. Some tools make such an object
-/// with a key that ends in a slash, and the store's client drops that slash.
+/// with a key that ends in a slash, and the store's client drops that slash. The store is asked only if that `matters`.
 async fn is_marker(
     objects: &[ObjectMeta],
     url: &Url,
-    format: Format,
+    matters: bool,
     is_compressed: bool,
     store: &dyn ObjectStore,
 ) -> Result<bool> {
@@ -301,9 +333,7 @@ async fn is_marker(
     }
     let inside = format!("{path}/");
     let next = objects.get(objects.partition_point(|object| object.location.as_ref() < inside.as_str()));
-    // An empty file of plain text has no rows, so it does not matter which this is.
-    let is_plain_text = format != Format::Parquet && !is_compressed;
-    if is_plain_text || next.is_some_and(|next| next.location.as_ref().starts_with(&inside)) {
+    if !matters || next.is_some_and(|next| next.location.as_ref().starts_with(&inside)) {
         return Ok(true);
     }
     match store.head(path).await {

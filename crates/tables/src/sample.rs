@@ -1,6 +1,6 @@
 //! What is learnt about a table from a sample of its files: its columns, and how large they are.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use arrow::datatypes::{Field, FieldRef, Schema};
 use itertools::Itertools;
@@ -29,6 +29,8 @@ pub(crate) struct Inferred {
     pub untyped: Vec<Field>,
     /// The declared columns that no sampled Parquet file has.
     pub absent: Vec<String>,
+    /// The [names](crate::renames::noted) of the sampled files, if the columns are declared and matched by name.
+    pub names: BTreeSet<String>,
     pub notices: Vec<String>,
     pub lookalikes: Vec<Lookalike>,
 }

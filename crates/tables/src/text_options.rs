@@ -21,7 +21,8 @@ pub(crate) struct TextOptions {
     pub repeats_header: Option<bool>,
     /// Whether the columns were inferred from a sample. Then every header must be the same, and no value may be cut to fit its type.
     pub is_inferred: bool,
-    /// The header of the first file that was sampled, which the others are compared with.
+    /// The header of the first file that was sampled, which the others are compared with. For declared Parquet and JSON,
+    /// the [names](crate::renames::noted) of each sampled file.
     #[serde(default)]
     pub header: Vec<String>,
     /// The unit of each column of durations in the sampled Parquet files, which the others are compared with.
@@ -57,6 +58,11 @@ pub(crate) struct TextOptions {
     /// How numbers and dates are written, unless that is the usual way.
     #[serde(default)]
     pub spelling: Option<Spelling>,
+    // This lets files that may be failed downloads remove a table's rows, and has no gain to measure. Turn it on for input
+    // that has no bytes on a day without rows. See journal/bugs/a-failed-download-emptied-a-table.md.
+    /// It counts only while a job is prepared, and so is not stored.
+    #[serde(skip)]
+    pub may_be_empty: bool,
 }
 
 impl TextOptions {
@@ -80,6 +86,7 @@ impl TextOptions {
             null_regex: None,
             inference_records: 10_000,
             spelling: None,
+            may_be_empty: false,
         };
         for (key, value) in given {
             let name = key.to_ascii_lowercase();
@@ -114,6 +121,7 @@ impl TextOptions {
                 self.inference_records = value.parse().map_err(|_| "must be a number")?
             }
             (Json, "newline_delimited") | (Csv, "double_quote") => flag()?.then_some(()).ok_or("can only be true")?,
+            (Json | Csv, "may_be_empty") => self.may_be_empty = flag()?,
             (Csv, "has_header") => self.has_header = Some(flag()?),
             (Csv, "skip_rows") => self.skip_rows = Some(value.parse().map_err(|_| "must be a number")?),
             (Csv, "repeats_header") => self.repeats_header = Some(flag()?),
@@ -156,13 +164,13 @@ impl TextOptions {
                 return Err(
                     "is not known for this format, which takes has_header, delimiter, skip_rows, repeats_header, \
                     quote, escape, comment, null_value, null_regex, decimal_separator, thousands_separator, \
-                    date_format, timestamp_format, newlines_in_values, truncated_rows, compression \
-                    and schema_infer_max_rec",
+                    date_format, timestamp_format, newlines_in_values, truncated_rows, compression, \
+                    may_be_empty and schema_infer_max_rec",
                 );
             }
             (Json, _) => {
-                return Err("is not known for this format, which takes date_format, timestamp_format, compression \
-                    and schema_infer_max_rec");
+                return Err("is not known for this format, which takes date_format, timestamp_format, compression, \
+                    may_be_empty and schema_infer_max_rec");
             }
             _ => return Err("is not known for this format, which needs none"),
         }

@@ -23,6 +23,7 @@ use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr, SchemaDescriptor, Typ
 
 use super::bounds::doubted_leaves;
 use super::julian::JulianColumns;
+use super::seal;
 use crate::column_mapping::ColumnMapping;
 use crate::fetch::Source;
 use crate::types::find_stored;
@@ -107,14 +108,19 @@ impl Footer {
             true => Arc::new(SchemaDescriptor::new(with_leaves_as_bytes(&schema.root_schema_ptr(), &mut is_interval)?)),
             false => schema.clone(),
         };
-        Ok(Footer {
+        let mut footer = Footer {
             julian: JulianColumns::of(metadata.file_metadata()),
             metadata,
             decoded_fields: fields.clone(),
             fields,
             doubted_leaves: doubted_leaves(&bytes, &schema)?,
             decoded_as,
-        })
+        };
+        let may_be_ours = footer.metadata.file_metadata().created_by().is_some_and(|it| it.starts_with("parquet-rs"));
+        if may_be_ours && footer.note(seal::KEY).is_some_and(|noted| noted != seal::of(footer.metadata.row_groups())) {
+            footer.doubted_leaves.extend(0..schema.num_columns());
+        }
+        Ok(footer)
     }
 
     /// Adds the pages' offsets, and by `bounds` their least and greatest values, if the file has them.

@@ -12,6 +12,7 @@ mod pages;
 mod prefilter;
 mod projection;
 mod row_group;
+mod seal;
 mod skipping;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -35,12 +36,13 @@ use crate::pruning::Pruner;
 use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
 use crate::scan::{DecodedStream, Sections};
 use crate::types::{find, merge, misspelling, unknown_field, with_missing_types};
-use crate::{Error, File, FilePart, Format, Result, Scan, ValueRange};
+use crate::{Error, File, FilePart, Format, Result, Scan, ValueRange, renames};
 use footer::{Footer, Tail, with_leaf_types};
 pub(crate) use julian::FIRST_GREGORIAN_DAY;
 use pages::FetchedFile;
 pub(crate) use prefilter::Prefilter;
 use projection::Projection;
+pub(crate) use seal::seal;
 use skipping::{Rows, Skipper};
 
 /// A predicate is tested by itself only if the wanted columns are at least this many times as wide as its own.
@@ -124,19 +126,25 @@ fn has_part(data_type: &DataType, path: &str) -> bool {
     }
 }
 
-/// A declared column that the file lacks is NULL, unless the file seems to have it under another spelling.
+/// A declared column that the file lacks is NULL, unless the file seems to have it under another spelling or name.
 fn check_missing_columns(scan: &Scan, footer: &Footer) -> Result<(), String> {
     let (layout, declared) = (&scan.layout, scan.layout.schema.fields());
     if layout.format == Format::Delta || layout.options.is_inferred {
         return Ok(());
     }
     let is_wanted = |column: &usize| scan.projection.contains(column) && !layout.repeated_columns.contains(column);
-    let mut wanted = layout.stored_columns().filter(is_wanted);
-    let remedy = "declare that in its place, or beside it if they are two columns";
-    match wanted.find_map(|column| misspelling(&declared[column], declared, &footer.fields)) {
-        Some([name, other]) => Err(format!("it has no {name}, but it has {other}: {remedy}")),
-        None => Ok(()),
+    let wanted = layout.stored_columns().filter(is_wanted).map(|column| &declared[column]).collect_vec();
+    if let Some([name, other]) = wanted.iter().find_map(|field| misspelling(field, declared, &footer.fields)) {
+        let remedy = "declare that in its place, or beside it if they are two columns";
+        return Err(format!("it has no {name}, but it has {other}: {remedy}"));
     }
+    let (mut missing, stored) = (renames::names(wanted), renames::names(&footer.fields));
+    let present: HashSet<&String> = stored.iter().map(|(name, _)| name).collect();
+    missing.retain(|(name, _)| !present.contains(name));
+    if missing.is_empty() || footer.metadata.row_groups().iter().all(|group| group.num_rows() == 0) {
+        return Ok(());
+    }
+    renames::check(&missing, &stored, &renames::names(declared), &layout.options.header)
 }
 
 /// What the row groups of one file share.
@@ -379,7 +387,7 @@ pub(crate) async fn infer(
     let mut found = vec![None; fields.len()];
     let (mut rows, mut largest_group, mut ranges) = (0.0, 0, BTreeMap::<String, Vec<_>>::new());
     let (mut duration_units, mut with_empty_columns) = (BTreeMap::new(), Vec::new());
-    let (mut beyond_nanoseconds, mut lookalikes) = (HashSet::new(), Vec::new());
+    let (mut beyond_nanoseconds, mut lookalikes, mut names) = (HashSet::new(), Vec::new(), BTreeSet::new());
     for file in &sampled {
         let summary = summaries.next().await.expect("each file has one")?;
         if is_inferred {
@@ -391,6 +399,7 @@ pub(crate) async fn infer(
                 with_empty_columns.push(summary.fields.clone());
             }
         }
+        names.extend((!is_inferred).then(|| renames::noted(&renames::names(&summary.fields))));
         found.resize(fields.len(), None);
         for (field, found) in fields.iter().zip(&mut found) {
             if let Some(root) = find(&summary.fields, field.name()) {
@@ -446,6 +455,7 @@ pub(crate) async fn infer(
         notices: Vec::new(),
         untyped,
         absent,
+        names,
         fields,
         weights: bytes.iter().map(|bytes| bytes / total).collect(),
         row_group_bytes,

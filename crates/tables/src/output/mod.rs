@@ -7,6 +7,7 @@ mod change;
 mod cleanup;
 mod condition;
 pub mod export;
+mod failed_downloads;
 mod header;
 mod named;
 mod nesting;

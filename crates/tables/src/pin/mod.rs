@@ -146,6 +146,7 @@ async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stor
         Format::Frame => unreachable!("no script can declare a table of this format"),
     };
     options.duration_units = inferred.duration_units.clone();
+    options.header.extend(inferred.names.iter().cloned());
     options.untyped = inferred.untyped.clone();
     if inferred.fields.is_empty() {
         let hint = if format == Format::Json {

@@ -2,15 +2,13 @@
 //!
 //! Invariant: it sees one version of each table, however often and under whatever names it uses that. The first look settles it.
 
-use std::sync::Arc;
-
 use object_store::ObjectStoreExt;
 use reweave_storage::Stores;
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::Mutex;
 use url::Url;
 
 use crate::delta::{Log, PinnedVersion, Version};
-use crate::listing::{self, Listed};
+use crate::listing::{self, Folders, Listed};
 use crate::{Error, Format, Result};
 
 /// Two commits of one size are compared by this much of their start, which has their time and their first files.
@@ -19,15 +17,7 @@ const COMPARED_BYTES: u64 = 64 << 10;
 pub struct Moment<'a> {
     pub stores: &'a Stores,
     versions: Mutex<Vec<PinnedVersion>>,
-    listings: Mutex<Vec<(Search, Arc<OnceCell<Found>>)>>,
-}
-
-/// What a listing of files depends on.
-#[derive(PartialEq)]
-struct Search {
-    locations: Vec<Url>,
-    format: Format,
-    is_compressed: bool,
+    folders: Folders,
 }
 
 /// The files, and notes for the user.
@@ -35,16 +25,11 @@ type Found = (Vec<Listed>, Vec<String>);
 
 impl<'a> Moment<'a> {
     pub fn new(stores: &'a Stores) -> Self {
-        Moment { stores, versions: Mutex::default(), listings: Mutex::default() }
+        Moment { stores, versions: Mutex::default(), folders: Folders::default() }
     }
 
     pub(super) async fn files(&self, locations: &[Url], format: Format, is_compressed: bool) -> Result<Found> {
-        let search = Search { locations: locations.to_vec(), format, is_compressed };
-        let mut listings = self.listings.lock().await;
-        let found = listings.iter().find(|(known, _)| *known == search).map(|it| it.1.clone()).unwrap_or_default();
-        listings.push((search, found.clone()));
-        drop(listings);
-        found.get_or_try_init(|| listing::list(locations, format, is_compressed, self.stores)).await.cloned()
+        listing::list(locations, format, is_compressed, &self.folders, self.stores).await
     }
 
     /// The version that the statement takes for the table's newest, if there is a table.

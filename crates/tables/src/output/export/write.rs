@@ -109,6 +109,7 @@ impl Draft<'_> {
             };
             self.add(bytes).await?;
         }
+        parquet.iter_mut().try_for_each(crate::columnar::seal).map_err(ArrowError::from)?;
         self.add(parquet.map(ArrowWriter::into_inner).transpose().map_err(ArrowError::from)?.unwrap_or_default()).await
     }
 

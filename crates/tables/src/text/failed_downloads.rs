@@ -1,0 +1,41 @@
+//! Tells whether a file has only what a failed download leaves: no bytes, or a server's message.
+
+use arrow::datatypes::Field;
+use itertools::Itertools;
+use reweave_storage::Stores;
+
+use super::csv::CsvLayout;
+use super::keys::first_objects;
+use super::lines::Lines;
+use crate::fetch::Source;
+use crate::types::letters;
+use crate::{File, FilePart, Format, Layout, Result};
+
+const LONGEST_MESSAGE_BYTES: u64 = 4 << 10;
+
+/// Says what makes the file look so. A header or an object that has a declared name is no message.
+pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Stores) -> Result<Option<&'static str>> {
+    if file.size == 0 {
+        return Ok(Some("it has no bytes"));
+    } else if file.size > LONGEST_MESSAGE_BYTES {
+        return Ok(None);
+    }
+    let mut lines = Lines::new(Source::open(file, stores)?, &FilePart::whole(file), layout.options.compression);
+    let start = lines.read_until(|text| text.len() as u64 > LONGEST_MESSAGE_BYTES).await?;
+    let names = match layout.format {
+        _ if !start.is_last => return Ok(None),
+        Format::Json => match first_objects(start.text).exactly_one() {
+            Ok(keys) if !layout.options.is_inferred => keys.into_iter().map(|(name, _)| name).collect(),
+            _ => Vec::new(),
+        },
+        _ => {
+            let fields: Vec<Field> = layout.stored_columns().map(|at| layout.schema.field(at).clone()).collect();
+            let csv = CsvLayout::decide(start.text, start.line_end, &layout.options, &fields).ok();
+            csv.filter(|it| it.rows_start >= start.text.trim_ascii_end().len()).unwrap_or_default().header
+        }
+    };
+    let is_known = |name: &String| {
+        !layout.options.is_inferred && layout.schema.fields().iter().any(|it| letters(it.name()) == letters(name))
+    };
+    Ok((!names.is_empty() && !names.iter().any(is_known)).then_some("its only line names none of the columns"))
+}
