@@ -121,7 +121,7 @@ also fails under the first three.
 | Fault | Why |
 |---|---|
 | A `VACUUM` that listed the job's files before the commit | Until it deletes them, the store looks as if it never ran |
-| A new submission meets a half-restored table | A log without its end is a valid older log |
+| A new submission meets a half-restored table | A log without its end is a valid older log. A record of its end may be among the files that are yet to come, and data files that it lacks look like a killed job's |
 | A table is made anew in a bucket during the commit | A write can test only its own name, and may arrive at any time |
 | An id is used for another table | That table is the same whether or not the first run happened |
 

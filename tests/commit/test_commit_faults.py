@@ -28,6 +28,7 @@ from harness.commits import (
     wait_for_state,
     who_is_in,
 )
+from harness.open_bugs import open_bug
 
 SHORT_LOG = {"delta.logRetentionDuration": "interval 0 seconds", "delta.checkpointInterval": "2"}
 
@@ -370,7 +371,7 @@ def test_a_folder_that_is_made_anew_during_the_write_of_a_commit_stays_readable(
             assert who_is_in(table) == ["job", "other", "other"]
 
 
-@pytest.mark.xfail(reason="a commit's write can be conditional only on its own name", strict=False)
+@open_bug("loss", shows="the new table has the commit")
 def test_a_table_that_is_made_anew_during_the_write_of_a_commit_stays_readable(tmp_path, s3):
     table, once = s3.bucket("out") / "t", threading.Lock()
     for _ in range(2):
@@ -382,12 +383,10 @@ def test_a_table_that_is_made_anew_during_the_write_of_a_commit_stays_readable(t
             append_as_another_program(table, "anew")
 
     with proxy_before(s3, replace) as env, Cluster(tmp_path, 1, env=s3.env, coordinator_env=env) as cluster:
-        job = cluster.submit(append("s3://out/t"))
-        wait_for(
-            lambda: not job.client.running or once.locked() and (table / f"_delta_log/{2:020}.json").exists(),
-            "the write",
-        )
-        assert who_is_in(table) == ["anew"]
+        cluster.run(append("s3://out/t"), code=75)
+    assert once.locked()
+    assert versions_of(table) == ["write"], "the new table has the commit"
+    assert who_is_in(table) == ["anew"]
 
 
 def test_a_replaced_coordinator_does_not_commit_a_job_that_failed_for_a_passing_constraint(tmp_path, s3):
@@ -505,7 +504,7 @@ def test_a_broken_commit_is_no_success_once_its_lost_file_is_struck_from_the_log
     assert who_is_in(table) == ["later"]
 
 
-@pytest.mark.xfail(reason="nothing tells a writer what a VACUUM has resolved to delete", strict=True)
+@open_bug("loss", shows="LOST")
 def test_a_vacuum_that_listed_the_table_before_the_commit_does_not_break_it_afterwards(tmp_path, s3):
     table, held = s3.bucket("out") / "t", HeldCommit()
     append_as_another_program(table)

@@ -19,6 +19,7 @@ from faults.proxy import proxy_before
 from faults.sickness import SickFiles
 from harness import REWEAVE, Cluster, Process, free_address, reweave, wait_for
 from harness.commits import append, append_as_another_program, status, strays_in, versions_of, wait_for_state, who_is_in
+from harness.open_bugs import open_bug
 from harness.backups import copy_state, restart_on_the_copy
 from harness.delta import commit
 
@@ -117,7 +118,7 @@ def test_a_state_that_nobody_knows_to_be_old_does_not_double_the_rows_of_a_table
     assert who_is_in(tmp_path / "t").count("job") == 1
 
 
-@pytest.mark.xfail(reason="a log without its newest versions is a valid older log", raises=AssertionError, strict=True)
+@open_bug("wrong", shows="2 == 1")
 def test_a_new_run_does_not_double_the_rows_of_a_table_that_is_half_restored(tmp_path):
     with half_restored(tmp_path, [1, 2], worker_remembers=False) as (_, job, restore_the_rest):
         with Cluster(tmp_path / "another", workers=1) as cluster:

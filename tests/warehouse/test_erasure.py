@@ -1,5 +1,6 @@
 """A DELETE and a VACUUM leave nothing of a row."""
 
+import json
 import re
 import time
 
@@ -7,10 +8,13 @@ import deltalake
 import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 from deltalake import DeltaTable, write_deltalake
 from faults.clocks import backdate_table, in_one_second
 from faults.gateway import Bucket
+from harness import Cluster
 from harness.command_line import both, rows, run, sorted_answer
+from harness.commits import append, who_is_in
 from harness.foreign_stores import AzureContainer
 from harness.open_bugs import open_bug
 from harness.samples import TABLE, write_to
@@ -36,9 +40,7 @@ def files_with(folder, text):
     ]
 
 
-@open_bug("security", shows="alone")
 def test_a_delete_and_a_vacuum_erase_a_row_from_the_log_too(tmp_path):
-    """The log has each file's least and greatest values, and nothing in Reweave deletes an old commit."""
     ann = "(2, 'ann@example.org')"
     for name, values in [("between", f"(1, 'a'), {ann}, (3, 'z')"), ("alone", ann)]:
         sorted_answer(tmp_path, f"COPY (FROM (VALUES {values}) v (id, email)) TO '{name}' STORED AS DELTA")
@@ -46,6 +48,64 @@ def test_a_delete_and_a_vacuum_erase_a_row_from_the_log_too(tmp_path):
         backdate_table(tmp_path / name, days=400)
         sorted_answer(tmp_path, f"VACUUM './{name}'")
         assert files_with(tmp_path / name, "ann@example.org") == [], name
+
+
+def names_sizes_times_and_modes(table):
+    found = {file.name: file.stat() for file in table.glob("_delta_log/0*")}
+    return {(name, it.st_size, it.st_mtime_ns, it.st_mode) for name, it in found.items()}
+
+
+@pytest.mark.parametrize("as_struct", ["false", "true"])
+def test_erasing_from_commits_and_checkpoints_changes_nothing_else(tmp_path, as_struct):
+    table, properties = tmp_path / "t", {"delta.checkpoint.writeStatsAsStruct": as_struct}
+    for who, pay in [("bob", 1), ("ann@example.org", 987654321987), ("cy", 3)]:
+        write_deltalake(table, pa.table({"who": [who], "pay": [pay]}), mode="append", configuration=properties)
+        DeltaTable(table).create_checkpoint()
+    commit = table / f"_delta_log/{1:020}.json"
+    commit.chmod(0o640)
+    added = [it["add"] for it in map(json.loads, commit.read_text().splitlines()) if "add" in it]
+    commit.with_suffix(".crc").write_text(json.dumps({"allFiles": added}))
+    (hadoops := commit.with_name(f".{commit.name}.crc")).write_text("sums")
+    sorted_answer(tmp_path, "DELETE FROM './t' WHERE pay > 3")
+    backdate_table(table, days=30)
+    before, history = names_sizes_times_and_modes(table), sorted_answer(tmp_path, "DESCRIBE HISTORY './t'")
+    sorted_answer(tmp_path, "VACUUM './t'")
+
+    assert files_with(table, "ann@example.org") == files_with(table, "987654321987") == []
+    for checkpoint in table.glob("_delta_log/*.parquet"):
+        text = str(pq.read_table(checkpoint).to_pylist())
+        assert "bob" in text and "ann@" not in text and "987654321987" not in text
+    assert before < names_sizes_times_and_modes(table) and not hadoops.exists()
+    assert sorted_answer(tmp_path, "DESCRIBE HISTORY './t'")[:-1] == history
+    assert sorted_answer(tmp_path, "SELECT who FROM './t' WHERE pay < 9") == ["bob", "cy"]
+    assert sorted(pa.table(DeltaTable(table).get_add_actions(flatten=True))["min.who"].to_pylist()) == ["bob", "cy"]
+    assert len(DeltaTable(table, version=0).file_uris()) == 1
+
+
+def test_a_row_is_erased_from_a_clusters_own_checkpoint_but_a_restored_one_is_not(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        for who in ["ann@example.org", "restored", *range(31)]:
+            cluster.run(append(table := tmp_path / "t", who))
+        cluster.run(f"DELETE FROM '{table}' WHERE who = 'ann@example.org'")
+        cluster.run(f"DELETE FROM '{table}' WHERE who = 'restored'")
+        cluster.run(f"RESTORE '{table}' TO VERSION AS OF 33")
+        for version in range(32):  # As another program cleans a log.
+            (table / f"_delta_log/{version:020}.json").unlink()
+        before = names_sizes_times_and_modes(table)
+        cluster.run(f"VACUUM '{table}' RETAIN 0 HOURS FORCE")
+        assert cluster.query(f"FROM '{table}'").rows.num_rows == len(who_is_in(table)) == 32
+    text = str(pq.read_table(table / f"_delta_log/{32:020}.checkpoint.parquet").to_pylist())
+    assert "restored" in text and "ann@" not in text and files_with(table, "ann@") == []
+    assert before < names_sizes_times_and_modes(table)
+
+
+@open_bug("security", shows="_delta_log")
+def test_a_row_is_erased_from_a_log_in_a_bucket(tmp_path, s3):
+    """An object that is written again gets a new time, by which other programs would choose wrong versions."""
+    table, url = s3.bucket("out") / "t", "s3://out/t"
+    for statement in append(url, "ann@example.org"), f"DELETE FROM '{url}'", f"VACUUM '{url}' RETAIN 0 HOURS FORCE":
+        sorted_answer(tmp_path, statement, env=s3.env)
+    assert not (left := files_with(table, "ann@example.org")), left
 
 
 def test_a_restore_that_has_failed_does_not_keep_rows_from_being_erased(tmp_path):

@@ -3,6 +3,7 @@
 //! Every location that a script names is opened by [`Stores::open`], so that is where the operator's allowed
 //! prefixes are enforced. Whatever a store has confirmed as written survives a loss of power.
 
+mod amend;
 mod braces;
 mod buckets;
 mod client;
@@ -35,6 +36,7 @@ use tokio::runtime::Handle;
 use tokio::time::sleep;
 use url::Url;
 
+pub use amend::touch;
 pub use braces::expand_braces;
 pub use create::{NumberedFiles, create_if_absent, delete_if_present, get_if_present, probe_create_if_absent};
 pub use disk::{NOT_A_FILE, agree_but_for_inodes, inode_in, is_named_as_upload, version_on_disk};

@@ -37,9 +37,8 @@ pub async fn survey(active: &Active, table: &Destination, vacuum: &Vacuum) -> Re
     let survey = || {
         process.clean_alone(&table.location, async {
             let log = Log::open(&table.location, Access::Write, &process.stores).await?;
-            // Here alone it deletes first, or it could never commit. It has abandoned no job yet, so no row is at risk.
             if log.is_full().await {
-                vacuum.finish(&log, files_in_use(active), &process.stores).await?;
+                vacuum.make_room(&log, files_in_use(active).await?, &process.stores).await?;
             }
             vacuum.survey(&log, &files_in_use(active).await?, &process.stores).await
         })
@@ -88,6 +87,10 @@ async fn delete(active: &Active, job: &Job, commit: &Commit) -> Result<(), Error
         Err(Error::Data(_)) => None,
         commit => commit?,
     };
+    let is_vacuum = job.borrow().target().is_some_and(|table| table.vacuum().is_some());
+    if commit.is_none() && is_vacuum && log.commits().await?.is_empty() {
+        return Err(Error::about(table, "the table is deleted or not mounted"));
+    }
     let Some(vacuum) = commit.and_then(|commit| Vacuum::in_parameters(&commit.parameters)) else { return Ok(()) };
     await_preparing_jobs(active, job, vacuum.before_ms).await;
     process.clean_alone(table, vacuum.finish(&log, files_in_use(active), &process.stores)).await

@@ -402,8 +402,11 @@ impl CoordinatorState {
                 return;
             }
             let Phase::Queued(script) = &next.phase else { unreachable!("only queued jobs were chosen from") };
-            let (settings, user, priority) =
+            let (mut settings, user, priority) =
                 (self.settings(script.options.clone()), next.request.user.clone(), next.request.priority);
+            if let Some(table) = &script.destination {
+                table.site().adapt_tag(&mut settings.job_tag);
+            }
             self.jobs.entry(id).and_modify(|job| job.phase = Phase::Running);
             self.wait_for_workers_until = 0;
             self.record(Record::Started(id, settings));

@@ -13,6 +13,7 @@
 //! | `change` | What a commit does to a table, and which other commits it conflicts with |
 //! | `entries` | The same for the catalog of a warehouse, whose commit may name a new table |
 //! | `restore` | The change that brings an older version back |
+//! | `drafts` | Keeps Spark from replacing a version in a folder |
 //! | `site` | The table that a run is for, and the two files that it may have beside the log |
 //!
 //! It cannot prevent what no writer of Delta can: a VACUUM that deletes a new file, a log that has lost its newest
@@ -21,6 +22,7 @@
 mod abort;
 mod change;
 mod decision;
+mod drafts;
 mod entries;
 pub mod notices;
 mod pending;
@@ -38,6 +40,6 @@ pub use pending::{LOG_RETENTION, PendingCommit};
 pub use restore::Restoration;
 pub use site::{
     SITE_FOLDER, Site, check_writable, discard, gate_of_stake, is_passed_gate, open_to_ask, run_name, stake_name,
-    store_time_ms,
+    store_time_ms, tag_start,
 };
 pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit, look_for, may_have_committed};

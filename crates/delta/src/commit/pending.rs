@@ -12,6 +12,7 @@ use serde::Deserialize;
 use serde_json::Value;
 
 use super::change::{ABORT, TableState};
+use super::drafts::Drafts;
 use super::site::{Gates, check_log_folder, store_time_ms};
 use super::witness::{look_for, transaction};
 use super::{Change, JobIdentity, Race, Reading, SITE_FOLDER, Side, Site, Standing, Wish};
@@ -106,6 +107,7 @@ impl<'a> PendingCommit<'a> {
         if wish != Wish::Compute {
             self.site.free_room(&log, self.job).await;
         }
+        let drafts = Drafts::settle(&log).await?;
         if std::mem::take(&mut self.is_checkpoint_due) {
             // A version is valid whether or not its checkpoint is written.
             let in_place = Log::open(self.site.location, Access::Write, self.stores).await?;
@@ -151,6 +153,9 @@ impl<'a> PendingCommit<'a> {
                 self.lines(Side::Abort, &base.table).and_then(|lines| within(room, lines)).err()
             }
         };
+        if wish != Wish::Compute && obstacle.is_none() {
+            drafts.give_way(&base.log, base.table.next_version).await?;
+        }
         self.base = Some(base);
         let obstacle = obstacle.map(|problem| Error::about(self.site.location, problem).to_string());
         let lost_stake = self.site.stake.filter(|_| !has_stake);
@@ -209,6 +214,11 @@ impl<'a> PendingCommit<'a> {
             return table.make(self.job, self.stores).await;
         }
         let restored = self.change.restored_files();
+        if let Some(newest) = newest {
+            base.log
+                .await_other_vacuum(newest, if restored.is_empty() { self.change.added } else { &restored })
+                .await?;
+        }
         if let Some(file) = look_for(&base.log, &restored).await?.0.first() {
             return Ok(Some(format!("the file {}, which was to be restored, is gone, as after a VACUUM", file.path)));
         }

@@ -51,7 +51,19 @@ pub fn run_name(job_id: &str, run: u32) -> String {
     format!("{:032x}-{run}", XxHash3_128::oneshot(job_id.as_bytes()))
 }
 
+/// How the tag of a run that makes a table begins, if this is the name of its stake. So the stake tells which files are that run's.
+pub fn tag_start(stake: &str) -> Option<&str> {
+    stake.strip_prefix(STAKE)?.get(..4)
+}
+
 impl Site<'_> {
+    /// Makes a random tag the run's own.
+    pub fn adapt_tag(&self, tag: &mut String) {
+        if let Some(start) = self.stake.filter(|_| self.table_id.is_none()).and_then(tag_start) {
+            tag.replace_range(..start.len(), start);
+        }
+    }
+
     /// Makes the stake. On a disk it also keeps a little room, if there is any: a run may delete its files only after its
     /// abort, so one that had filled the disk could never end.
     pub async fn claim(&self, job: &JobIdentity, stores: &Stores) -> Result<()> {

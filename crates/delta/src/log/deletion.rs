@@ -3,11 +3,12 @@
 
 use std::io::{ErrorKind, Write};
 
-use chrono::Utc;
+use chrono::{DateTime, Utc};
 use futures::{StreamExt, stream};
 use object_store::ObjectMeta;
 use object_store::path::Path;
-use reweave_storage::Stores;
+use reweave_storage::{Stores, touch};
+use tokio::task::spawn_blocking;
 
 use super::{LOG_FOLDER, Log};
 use crate::Result;
@@ -15,6 +16,8 @@ use crate::commit::store_time_ms;
 
 /// This is enough for a small commit, and for its name in a folder that has to grow.
 const COMMIT_BYTES: usize = 16 << 10;
+/// A VACUUM makes no more files and folders than this until it has committed.
+const COMMIT_INODES: usize = 8;
 
 impl Log {
     /// All files in and below the folder. A link is not followed, but listed as itself, without an ETag.
@@ -24,20 +27,40 @@ impl Log {
 
     /// The store's time or this machine's, whichever is earlier. So no single fast clock makes a file seem old.
     pub async fn now_ms(&self) -> Result<i64> {
-        let store_ms = store_time_ms(self).await?;
+        let store_ms = match store_time_ms(self).await {
+            Err(_) if self.lacks_inodes().await => self.disk_time_ms().await?,
+            time => time?,
+        };
         // A bucket tells only which second it is.
         let latest_ms = if store_ms % 1000 == 0 { store_ms + 999 } else { store_ms };
         Ok(latest_ms.min(Utc::now().timestamp_millis()))
     }
 
+    /// Asks a disk for its time without making a file, by touching the log's folder.
+    async fn disk_time_ms(&self) -> Result<i64> {
+        let folder = self.folder().unwrap_or_default().join(LOG_FOLDER);
+        let time = spawn_blocking(move || touch(&folder)).await.map_err(|error| self.explain(error))?;
+        Ok(DateTime::<Utc>::from(time.map_err(|error| self.explain(error))?).timestamp_millis())
+    }
+
     /// Whether the table is on a disk that has no room for another commit.
     pub async fn is_full(&self) -> bool {
+        self.lacks_room_for(COMMIT_BYTES).await
+    }
+
+    /// The same, even if its files were empty.
+    pub async fn lacks_inodes(&self) -> bool {
+        self.lacks_room_for(0).await
+    }
+
+    async fn lacks_room_for(&self, bytes: usize) -> bool {
         let Some(table) = self.folder() else { return false };
         let write = move || {
-            let mut probe = tempfile::tempfile_in(table.join(LOG_FOLDER))?;
-            probe.write_all(&[1; COMMIT_BYTES]).and_then(|()| probe.sync_all())
+            let probes = (0..COMMIT_INODES).map(|_| tempfile::tempfile_in(table.join(LOG_FOLDER)));
+            let mut probes = probes.collect::<std::io::Result<Vec<_>>>()?;
+            probes[0].write_all(&vec![1; bytes]).and_then(|()| probes[0].sync_all())
         };
-        let error = tokio::task::spawn_blocking(write).await.ok().and_then(Result::err);
+        let error = spawn_blocking(write).await.ok().and_then(Result::err);
         error.is_some_and(|it| matches!(it.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
     }
 

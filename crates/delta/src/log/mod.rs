@@ -1,12 +1,15 @@
 //! The log of a Delta table. The library replays it, and we read the Parquet files ourselves.
 
+mod bounds;
 mod checkpoint;
 mod commit_file;
 mod deletion;
+mod erasure;
 mod features;
 mod history;
 mod log_cache;
 mod no_http;
+mod other_vacuums;
 mod retention;
 mod times;
 mod turn;

@@ -52,6 +52,14 @@ pub struct FilesInUse {
     pub ended_tags: HashSet<String>,
 }
 
+/// What a VACUUM may delete at one moment.
+struct Choice {
+    files: Vec<Path>,
+    extent: Deleted,
+    /// All files that the table has had and that nobody needs any more, as the log spells them. Some may have gone long ago.
+    erased: HashSet<String>,
+}
+
 impl Vacuum {
     /// Where nothing may be deleted this fails, while the statement still can.
     pub async fn plan(log: &Log, retention: TimeDelta) -> Result<Vacuum> {
@@ -102,22 +110,53 @@ impl Vacuum {
         jobs: impl Future<Output = Result<FilesInUse>>,
         stores: &Stores,
     ) -> Result<()> {
-        let header = newest(log).await?.header;
+        // No notice must be written to the bare folder under an absent mount.
+        newest(log).await?;
         let listing = Listing::new(log, log.own_files(stores).await?);
         let delete = async {
-            let retention = header.file_retention().unwrap_or(ENDLESS).max(USUAL_FILE_RETENTION);
-            let expired_ms = self.before_ms.saturating_sub(retention.num_milliseconds());
-            let mut wanted = jobs.await?.inputs;
-            wanted.extend(notices::files_being_restored(log, expired_ms).await?);
-            // This comes last, so that a RESTORE which commits meanwhile is seen in the one or the other.
-            let logged = log.files_since(&newest(log).await?, self.before_ms).await?;
-            let spared = listing.place(wanted.iter().chain(&logged.needed).collect()).await;
-            let chosen = self.choose(&listing, &logged, &spared);
-            let expired = self.choose(&listing, &logged, &listing.place(logged.needed.iter().collect()).await);
-            let deleted = if chosen == expired { Deleted::All } else { Deleted::AllButThoseInUse };
-            log.delete_all(chosen).await.map(|()| deleted)
+            let Choice { files, extent, erased } = self.choose_now(&listing, jobs.await?).await?;
+            log.delete_all(files).await?;
+            log.erase_bounds(erased.into(), &listing.files, stores).await.map(|()| extent)
         };
         notices::while_deleting(log, self.before_ms, self.time_before(SILENCE), delete).await
+    }
+
+    /// Deletes before the commit, on a disk that could not take that. It has abandoned no job yet, so no row is at risk.
+    pub async fn make_room(&self, log: &Log, jobs: FilesInUse, stores: &Stores) -> Result<()> {
+        let listing = Listing::new(log, log.own_files(stores).await?);
+        let delete = async {
+            let Choice { files, extent, .. } = self.choose_now(&listing, jobs).await?;
+            log.delete_all(files).await.map(|()| extent)
+        };
+        notices::while_deleting(log, self.before_ms, self.time_before(SILENCE), delete).await
+    }
+
+    /// Deletes as few files as it takes to make the run's first ones. Until then it cannot give notice, but neither can a RESTORE.
+    pub async fn free_inodes(&self, log: &Log, jobs: FilesInUse, stores: &Stores) -> Result<()> {
+        for file in self.choose_now(&Listing::new(log, log.own_files(stores).await?), jobs).await?.files {
+            if !log.lacks_inodes().await {
+                break;
+            }
+            log.delete_all(vec![file]).await?;
+        }
+        Ok(())
+    }
+
+    async fn choose_now(&self, listing: &Listing<'_>, jobs: FilesInUse) -> Result<Choice> {
+        let log = listing.log;
+        let retention = newest(log).await?.header.file_retention().unwrap_or(ENDLESS).max(USUAL_FILE_RETENTION);
+        let expired_ms = self.before_ms.saturating_sub(retention.num_milliseconds());
+        let mut wanted = jobs.inputs;
+        wanted.extend(notices::files_being_restored(log, expired_ms).await?);
+        // This comes last, so that a RESTORE which commits meanwhile is seen in the one or the other.
+        let logged = log.files_since(&newest(log).await?, self.before_ms).await?;
+        let spared = listing.place(wanted.iter().chain(&logged.needed).collect()).await;
+        let files = self.choose(listing, &logged, &spared);
+        let expired = self.choose(listing, &logged, &listing.place(logged.needed.iter().collect()).await);
+        let extent = if files == expired { Deleted::All } else { Deleted::AllButThoseInUse };
+        let is_spared = |url: Url| spared.files.contains(&url) || spared.names.contains(&name_in(url.path()));
+        let erased = logged.former.into_iter().filter(|uri| log.resolve(uri).is_ok_and(|it| !is_spared(it))).collect();
+        Ok(Choice { files, extent, erased })
     }
 
     fn choose(&self, listing: &Listing, logged: &LoggedFiles, spared: &Spared) -> Vec<Path> {

@@ -1,0 +1,28 @@
+# Erasing values from a log
+
+**The problem.** A log has each data file's least and greatest values, so [a deleted row could still be read there](bugs/erased-rows-stayed-in-the-log.md).
+
+| Option | Against |
+|---|---|
+| Delete old commits, as Spark does | Built and undone: it failed live queries and edits, and freed names for late commits |
+| Write no bounds for small files, or cut texts short | A large file's least value is still somebody's. Numbers cannot be cut. Old logs stay as they are |
+| Keep bounds only in checkpoints | No file of the last 31 versions could be skipped, and old checkpoints would have to go |
+| **Rewrite commits and checkpoints without the bounds of deleted files** | It cannot be done in a bucket |
+
+The last frees no name and drops no action, so no reader or writer has to know of it. What they could notice is kept:
+
+| What | Who relies on it | So |
+|---|---|---|
+| A file's time | Reads by time, in Spark and `deltalake`. Our `VACUUM`, for what is recent | The new file gets the old time |
+| Its size | Whoever has listed a checkpoint, and then seeks its footer | JSON is padded with spaces, and Parquet before its footer |
+| A checkpoint's schema | Spark, whose `INT96` times Arrow cannot write | The columns are copied one by one, most of them as bytes |
+| Hadoop's `.crc` beside it | Spark, in a folder | That is deleted first |
+| Its ETag | A commit to a table with its own log retention | It changes. That commit then compares the files that it has read |
+
+A table with 100,000 versions has 3,000 checkpoints, which a nightly `VACUUM` must not all read. So it finds the first commit that still has such a bound, works on what follows, and rewrites that one last.
+One that is killed is so finished by the next.
+
+**Why not in a bucket.** An object that is written again has the time of that write. Other programs take a version's time from its object, and expect those in order. With one old commit
+dated today, they read a wrong version, and say nothing. In a trial with seven daily versions, of which number 3 was touched, `deltalake` 1.8 gave version 2 for the times of 4 and 5. A wrong answer after each everyday `VACUUM` is worse than the bug.
+
+**What stays.** Partition values, which are part of a file's name, and the text of a `replace_where`. Another program that opens a checkpoint several times may fail if that is replaced in between.
