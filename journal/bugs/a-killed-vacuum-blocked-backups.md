@@ -11,3 +11,6 @@
 **Tests.** `test_a_backup_can_be_taken_once_a_killed_vacuum_has_been_finished`, `test_a_forced_restore_brings_back_no_file_that_one_vacuum_spared_and_another_deletes`.
 
 **Found by** independent testing of VACUUM, at 9e588818.
+
+**Later.** A killed `VACUUM` that nobody finished still stopped the script for good. That now passes over a notice that is an hour old. A `VACUUM` that began before the backup
+deletes no file of the version that is copied. See `test_a_vacuum_that_was_killed_long_ago_stops_no_backup`.

@@ -13,7 +13,7 @@ from harness import REWEAVE
 from harness.command_line import both, in_warehouse, made, rows, shell
 from harness.documents import blocks
 from harness.samples import TABLE, TWO_ROWS, write_to
-from harness.site import kill, sql, wait_until
+from harness.site import kill, sql, wait_until, warehouse
 from harness.users import Shared
 
 
@@ -37,7 +37,7 @@ def restore_backup_taken_around(folder, pause_at, meanwhile):
 
 def back_up(folder, copy, meanwhile=None):
     """Runs the guide's script. The statement `meanwhile` commits once the backup has begun, before each listing."""
-    [script] = blocks("docs/deploying.md", "bash")
+    script, _ = blocks("docs/deploying.md", "bash")
     tools = made(folder / f"{copy}-tools")
     if meanwhile:
         (tools / "meanwhile.sql").write_text(meanwhile)
@@ -53,8 +53,8 @@ def test_a_backup_that_was_taken_during_an_insert_can_be_read(tmp_path):
     table = 'CREATE TABLE t PARTITIONED BY ("Day") AS SELECT uuid() AS id, 1 AS "Day" FROM range(5000)'
     rows(in_warehouse(tmp_path, table))
     rows(back_up(tmp_path, "restored", meanwhile="INSERT INTO t VALUES ('late', 2)"))
-    for warehouse, count in [("warehouse", "5001"), ("restored", "5000")]:
-        assert rows(in_warehouse(tmp_path, "SELECT count(DISTINCT id) FROM t", warehouse=warehouse)) == [count]
+    for folder, count in [("warehouse", "5001"), ("restored", "5000")]:
+        assert rows(in_warehouse(tmp_path, "SELECT count(DISTINCT id) FROM t", warehouse=folder)) == [count]
 
 
 def test_a_backup_fails_if_a_vacuum_runs_meanwhile(tmp_path):
@@ -121,7 +121,7 @@ def test_a_backup_that_was_taken_during_a_checkpoint_can_be_read(tmp_path):
 
 
 def test_a_backup_can_be_taken_once_a_killed_vacuum_has_been_finished(tmp_path):
-    [script] = blocks("docs/deploying.md", "bash")
+    script, _ = blocks("docs/deploying.md", "bash")
     for folder, is_killed in both(tmp_path):
         with Bucket(folder) as site:  # The bucket only serves to hold the deletion. Its folder is backed up.
             site.up()
@@ -139,3 +139,51 @@ def test_a_backup_can_be_taken_once_a_killed_vacuum_has_been_finished(tmp_path):
             command = ["bash", "-c", script, "backup.sh", site.lake / "t", folder / "copy"]
             done = subprocess.run(command, capture_output=True, text=True, timeout=60)
             assert done.returncode == 0, done.stderr
+
+
+def test_a_vacuum_that_was_killed_long_ago_stops_no_backup(tmp_path):
+    rows(in_warehouse(tmp_path, TWO_ROWS))
+    (table,) = tmp_path.glob("warehouse/tables/*")
+    (made(table / "_reweave") / "deleting-1.killed").touch()
+    backdate_table(table, days=1)
+    rows(back_up(tmp_path, "copy"))
+    assert rows(in_warehouse(tmp_path, "FROM t ORDER BY id", warehouse="copy")) == ["1,10", "2,20"]
+
+
+def test_a_bucket_is_backed_up_whole_while_jobs_commit(tmp_path, s3):
+    """An edit commits, and a table is made, before each of the script's steps."""
+    s3.bucket("lake")
+    rows(in_warehouse(tmp_path, "CREATE TABLE t AS SELECT 0 AS n", warehouse="s3://lake/w", env=s3.env))
+    run = f"> step.sql && {REWEAVE} run step.sql --workers 1 --memory 1GiB --warehouse s3://lake/w"
+    steps = f"echo 'UPDATE t SET n = n + 1' {run} && echo CREATE TABLE t$$ AS SELECT 1 AS n {run}"
+    aws = made(tmp_path / "tools") / "aws"
+    aws.write_text(f'#!/bin/sh\n{steps} && exec {shutil.which("aws")} --endpoint-url {s3.endpoint} "$@"\n')
+    aws.chmod(0o755)
+    env = os.environ | s3.env | {"PATH": f"{aws.parent}:{os.environ['PATH']}", "AWS_EC2_METADATA_DISABLED": "true"}
+    _, script = blocks("docs/deploying.md", "bash")
+    subprocess.run(["bash", "-c", script, "backup.sh", "s3://lake/w", "copy"], cwd=tmp_path, env=env, check=True)
+    listing = "SELECT table_name FROM information_schema.tables WHERE table_name ~ '^t[0-9]+$'"
+    (new,) = rows(in_warehouse(tmp_path, listing, warehouse="copy"))
+    assert rows(in_warehouse(tmp_path, f"SELECT t.n, u.n AS m FROM t, {new} u", warehouse="copy")) == ["2,1"]
+
+
+def export(number, file):
+    return f"COPY (SELECT {number} AS n) TO '{file}' STORED AS CSV"
+
+
+def test_a_backup_has_a_registered_file_that_an_export_replaces_meanwhile(tmp_path):
+    script, _ = blocks("docs/deploying.md", "bash")
+    for folder, is_replaced in both(tmp_path):
+        with warehouse(folder) as cluster:
+            sql(cluster, export(1, "warehouse/rates/a.csv"), export(2, "warehouse/rates/b.csv"))
+            sql(cluster, "CREATE TABLE rates USING CSV LOCATION 'warehouse/rates/'")
+            backup = subprocess.Popen(["bash", "-c", script, "backup.sh", "warehouse", "copy"], cwd=folder)
+            wait_until(lambda at=folder: list(at.glob("warehouse/.backup-*")), "the backup to begin")
+            backup.send_signal(signal.SIGSTOP)
+            sql(cluster, export(3, f"warehouse/rates/{'b' if is_replaced else 'c'}.csv"))
+            backup.send_signal(signal.SIGCONT)
+            if backup.wait(60) != 0 and is_replaced:
+                return
+        shutil.rmtree(folder / "warehouse")
+        (folder / "copy").rename(folder / "warehouse")
+        assert rows(in_warehouse(folder, "FROM rates ORDER BY n")) in (["1", "2"], ["1", "3"])

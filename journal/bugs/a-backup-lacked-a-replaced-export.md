@@ -1,0 +1,11 @@
+# A backup lacked a file that an export had replaced
+
+**Showed.** The script gave 0, and the copy had neither version of the file.
+
+**Cause.** It leaves out what is newer than its start, and afterwards looked only for a `VACUUM`.
+
+**Fix.** It also fails if an export has run in the folder, which so needs a pause in those. To copy newer files too would take half of an exported folder.
+
+**Test.** `test_a_backup_has_a_registered_file_that_an_export_replaces_meanwhile`.
+
+**Found by** independent testing of the operator's tools, at 50d8d599.
