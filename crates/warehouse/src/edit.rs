@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::entry::{DROPPED, RELATIONS, Texts, check_format, get, mark_as_catalog, under};
-use crate::{DEFAULT_SCHEMA, Entry, Key, Kind, Privilege, User, limits};
+use crate::{DEFAULT_SCHEMA, Entry, Key, Kind, Place, Privilege, User, limits, refuse_claim};
 
 type Changes = BTreeMap<String, Option<Entry>>;
 
@@ -82,6 +82,9 @@ impl commit::Edit for Edit {
         let mut changes: Texts =
             self.apply(entries)?.into_iter().map(|(key, it)| (key, it.map(sign).map(encode))).collect();
         self.check_premises(entries)?;
+        if !changes.is_empty() {
+            self.check_claim(entries)?;
+        }
         limits::check(entries, &changes, &self.user)?;
         changes.extend(self.expired.keys().map(|key| (key.clone(), None)));
         for key in self.doomed.keys() {
@@ -134,6 +137,18 @@ impl Edit {
             }
         }
         Ok(())
+    }
+
+    /// Another user may have registered the same files since the job was prepared.
+    fn check_claim(&self, entries: &Entries) -> Result<(), String> {
+        let place_of = |entry: &Entry| entry.files().filter(|_| entry.claimed).map(|it| Place::as_spelled(&it.1));
+        let Action::Create(new, _) = &self.action else { return Ok(()) };
+        let Some(wanted) = place_of(new).filter(|_| !self.user.is_admin) else { return Ok(()) };
+        let overlaps = |entry: &Entry| place_of(entry).is_some_and(|it| it.matches(&wanted) || wanted.matches(&it));
+        match under(entries, RELATIONS)?.iter().find(|(_, it)| it.owner != self.user.name && overlaps(it)) {
+            Some((_, other)) => Err(refuse_claim(&format!("files that {} has registered", other.owner)).to_string()),
+            None => Ok(()),
+        }
     }
 
     fn apply(&self, entries: &Entries) -> Result<Changes, String> {

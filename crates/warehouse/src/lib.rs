@@ -13,6 +13,7 @@
 //! | `folders` | Where things lie, and the deletion of a table's folder |
 //! | `place` | Which locations are the same, or lie in one another |
 //! | `rights` | Who may write to a location |
+//! | `marks` | Leads any cluster from a registered table to its catalog |
 //! | `venue` | Keeps each run to one log, whichever table has its name by now |
 //!
 //! See journal/a-catalog-in-a-delta-log.md.
@@ -22,6 +23,7 @@ mod entry;
 mod folders;
 mod identity;
 mod limits;
+mod marks;
 mod place;
 mod rights;
 mod snapshot;

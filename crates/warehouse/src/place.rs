@@ -1,5 +1,6 @@
 //! Compares locations, whichever links lead to them.
 
+use std::os::unix::fs::MetadataExt;
 use std::time::Duration;
 
 use reweave_storage::{expand_braces, parse_location, patterns_reached, show_location, wildcard};
@@ -45,7 +46,7 @@ impl Place {
         place.unwrap_or_else(|_| Place::as_spelled(&show_location(location)))
     }
 
-    fn as_spelled(text: &str) -> Place {
+    pub(crate) fn as_spelled(text: &str) -> Place {
         let spelled = text.trim_end_matches('/').to_owned();
         Place { real: spelled.clone(), spelled }
     }
@@ -65,6 +66,16 @@ impl Place {
 
     pub fn is(&self, other: &Place) -> bool {
         self.real == other.real
+    }
+
+    /// Also through a second mount.
+    pub(crate) async fn is_same_folder(&self, other: &Place) -> bool {
+        let inode = async |place: &Place| {
+            let path = Some(&place.real).filter(|path| path.starts_with('/'))?;
+            let found = tokio::time::timeout(LINK_PATIENCE, tokio::fs::metadata(path)).await.ok()?.ok()?;
+            Some((found.dev(), found.ino()))
+        };
+        self.is(other) || inode(self).await.zip(inode(other).await).is_some_and(|(own, others)| own == others)
     }
 
     /// The path from this folder to a place inside it.

@@ -7,7 +7,7 @@ use reweave_storage::{Access, Stores, parse_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
-use crate::{Entry, Key, Place, Privilege, Snapshot, Warehouse};
+use crate::{Entry, Key, Place, Privilege, Snapshot, Warehouse, marks};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct User {
@@ -81,6 +81,11 @@ impl Write<'_> {
                 _ => {}
             }
         }
+        if !self.user.is_admin && !self.files.is_empty() && !is_named {
+            for (catalog, registered) in marks::catalogs_of(self.location, own, stores).await? {
+                self.check_in(&catalog, &registered, stores).await?;
+            }
+        }
         Ok(is_named)
     }
 
@@ -120,7 +125,7 @@ impl Write<'_> {
     }
 
     async fn is_to_existing_table(&self, stores: &Stores) -> Result<bool> {
-        Ok(self.files == Self::DELTA_FILES
+        Ok(self.files.starts_with(Self::DELTA_FILES)
             && Log::open(self.location, Access::Read, stores).await?.load(None).await?.is_some())
     }
 }

@@ -131,7 +131,7 @@ impl Snapshot {
         entry::get(&self.entries, &key.stored()).map_err(Error::Data)
     }
 
-    fn under(&self, prefix: &str) -> Result<Vec<(&str, Entry)>> {
+    pub(crate) fn under(&self, prefix: &str) -> Result<Vec<(&str, Entry)>> {
         entry::under(&self.entries, prefix).map_err(Error::Data)
     }
 

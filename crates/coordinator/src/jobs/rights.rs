@@ -63,7 +63,13 @@ async fn check(process: &Process, job: &Job, table: &Destination, needs: &[Privi
     }
     let catalog = OptionFuture::from(warehouse.as_ref().map(|it| it.read(stores))).await.transpose()?;
     let is_admin = &|other: &str| gate.is_admin(other);
-    let write = Write { user, needs, location, files: Destination::file_names(table.export()), is_admin };
+    // A registered pattern may match only some partitions of a new table.
+    let written = match table.had_table() || table.export().is_some() {
+        true => Vec::new(),
+        false => job.borrow().results().flat_map(|report| &report.files).map(|file| file.path.clone()).collect(),
+    };
+    let files = Destination::file_names(table.export()).iter().copied().chain(written.iter().map(String::as_str));
+    let write = Write { user, needs, location, files: &Vec::from_iter(files), is_admin };
     let is_named = write.check(catalog.as_ref(), stores).await?;
     if is_by_name && !is_named { Err(stray("a table")) } else { Ok(()) }
 }

@@ -125,6 +125,9 @@ impl Reader<'_> {
     ) -> Result<()> {
         if definition.is_none_or(|it| it.edit.is_none()) {
             let (snapshot, files) = (self.snapshot().await?, Destination::file_names(output.export));
+            let in_partition =
+                output.partition_by.iter().map(|it| format!("{it}=0/")).collect::<String>() + Write::DELTA_FILES[0];
+            let files = &[files, output.export.is_none().then_some(&*in_partition).as_slice()].concat();
             let write = Write { user: &self.catalog.user, needs: output.needs, location, files, is_admin: &|_| false };
             lifted_for(self.stores.watch_mount(location, write.check(snapshot.as_ref(), self.stores))).await?;
         }
@@ -219,14 +222,15 @@ impl Reader<'_> {
             }
             Ddl::Register { if_exists, location, clauses: Some(clauses) } => {
                 let location = locate_input(location, folder)?;
-                if lifted_for(catalog.check_claim(user, &location, self.stores)).await? {
+                let is_checked = lifted_for(catalog.check_claim(user, &location, self.stores)).await?;
+                if is_checked {
                     lifted_for(Destination::refuse_others_exports(user, &location, self.stores)).await?;
                 }
                 let sql = format!("{} LOCATION {}", clauses.trim(), literal(&location));
                 Action::Create(
                     Entry {
                         sql: Some(sql),
-                        claimed: true,
+                        claimed: is_checked || user.is_admin,
                         inside: catalog.path_to(&location).await,
                         ..Entry::default()
                     },

@@ -119,6 +119,11 @@ async fn exporters(location: &url::Url, stores: &Stores) -> Result<Vec<String>> 
             .map(|it| it.site_of(location))
             .transpose()?,
     );
+    let mut parts = Write::EXPORTED_FILES.to_vec();
+    if let Some(part) = whole.filename().filter(|name| folder == whole && name.starts_with("part-")) {
+        parts.push(part);
+        folders.push(url_of(location, &whole.parent().unwrap_or_default()));
+    }
     let mut verdicts = Vec::new();
     for folder in folders {
         let root = Path::from_url_path(folder.path()).map_err(|error| Error::about(&folder, error))?;
@@ -127,7 +132,7 @@ async fn exporters(location: &url::Url, stores: &Stores) -> Result<Vec<String>> 
             if is_site(&site) && file.size > 0 && file.location.filename().is_some_and(|it| it.starts_with("verdict-"))
             {
                 let output = Place::at(&parse_location(&shown_output(&show_location(&site)))?).await;
-                if output.with_files(Write::EXPORTED_FILES).any(|file| pattern.matches(&file)) {
+                if output.with_files(&parts).any(|file| pattern.matches(&file)) {
                     verdicts.push(file.location);
                 }
             }

@@ -1,0 +1,124 @@
+//! A registered Delta table may lie anywhere, so its path does not lead to its catalog. A *mark* in its folder does.
+//!
+//! Invariant: a mark only says where to ask. Owners and grants are in the catalog alone, so a mark that is outdated, or that was
+//! copied with its table, neither gives nor takes a right. See journal/whose-place-it-is.md.
+
+use std::collections::BTreeMap;
+
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use reweave_delta::log::Log;
+use reweave_delta::{Error, Result};
+use reweave_storage::{Access, Stores, delete_if_present, get_if_present, parse_location, show_location, url_of};
+use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
+use url::Url;
+
+use crate::entry::DROPPED;
+use crate::{Edit, Entry, Place, Snapshot, Warehouse};
+
+/// No script may write under a name that begins so.
+const FOLDER: &str = "_reweave.warehouses";
+
+#[derive(Serialize, Deserialize)]
+struct Mark {
+    warehouse: Url,
+    /// It stays the same when the warehouse is moved.
+    catalog_id: String,
+    /// The table, as it is registered.
+    table: Url,
+}
+
+impl Warehouse {
+    /// Brings the marks of the tables that a committed edit has touched up to date.
+    pub async fn mark_after(&self, edit: &Edit, stores: &Stores) -> Result<()> {
+        let catalog = self.read(stores).await?;
+        let dropped = catalog.under(DROPPED)?.into_iter().map(|(_, entry)| entry);
+        let touched = dropped.filter(|entry| entry.dropped_ms == Some(edit.time_ms)).chain(catalog.get(&edit.key)?);
+        let mut outcome = Ok(());
+        for table in Vec::from_iter(touched.filter_map(|entry| catalog.registered_table(&entry))) {
+            outcome = outcome.and(self.mark(&table, stores).await);
+        }
+        outcome
+    }
+
+    /// Gives a table this warehouse's mark if it is registered, and otherwise takes that away.
+    pub async fn mark(&self, table: &Url, stores: &Stores) -> Result<()> {
+        if table.as_str().starts_with(&format!("{}/", self.root.tables())) {
+            return Ok(());
+        }
+        let (log, mut is_marked) = (Log::open(table, Access::Write, stores).await?, None);
+        // Another statement may register or drop it meanwhile, so the catalog has the last word.
+        loop {
+            let catalog = self.read(stores).await?;
+            let is_registered =
+                catalog.relations()?.iter().any(|(_, entry)| catalog.registered_table(entry).as_ref() == Some(table));
+            if is_marked.replace(is_registered) == Some(is_registered) {
+                return Ok(());
+            }
+            let catalog_id = catalog.table_id().unwrap_or_default().to_owned();
+            let mark = Mark { warehouse: self.root.0.clone(), catalog_id, table: table.clone() };
+            let text = serde_json::to_string(&mark).expect("plain data always encodes");
+            let file = log.root.clone().join(FOLDER).join(format!("_{:016x}", XxHash3_64::oneshot(text.as_bytes())));
+            let changed = match (is_registered, log.head(&file).await?) {
+                (true, None) => log.store.put(&file, text.into()).await.map(drop),
+                (false, Some(_)) => delete_if_present(&log.store, &file).await,
+                _ => Ok(()),
+            };
+            changed.map_err(|error| log.explain(error))?;
+        }
+    }
+}
+
+impl Snapshot {
+    fn registered_table(&self, entry: &Entry) -> Option<Url> {
+        parse_location(&self.registered_location(entry).filter(|_| entry.is_delta())?).ok()
+    }
+}
+
+/// The catalogs that have marked the table at this location, each with the place under which it knows the table.
+pub(crate) async fn catalogs_of(
+    table: &Url,
+    own: Option<&Snapshot>,
+    stores: &Stores,
+) -> Result<Vec<(Snapshot, Place)>> {
+    let marks = match marks_in(table, stores).await {
+        // The write itself will say what is wrong with the place.
+        Err(error) if !error.is_transient() => Vec::new(),
+        marks => marks?,
+    };
+    let (mut found, mut missed) = (Vec::new(), BTreeMap::new());
+    for (file, mark) in marks {
+        let registered = Place::unless_hung(&mark.table).await;
+        if !registered.is_same_folder(&Place::at(table).await).await {
+            continue;
+        }
+        let catalog = match own.filter(|own| own.root.0 == mark.warehouse || own.table_id() == Some(&mark.catalog_id)) {
+            Some(own) => Ok(own.clone()),
+            None => Warehouse::at(mark.warehouse.clone()).read(stores).await,
+        };
+        match catalog {
+            Ok(catalog) if catalog.table_id().is_some() => found.push((catalog, registered)),
+            Err(error) if error.is_transient() => return Err(error),
+            _ => drop(missed.insert(mark.catalog_id, (mark.warehouse, file))),
+        }
+    }
+    missed.retain(|id, _| found.iter().all(|(catalog, _)| catalog.table_id() != Some(id)));
+    let Some((warehouse, file)) = missed.into_values().next() else { return Ok(found) };
+    let [table, warehouse, file] = [table, &warehouse, &file].map(show_location);
+    Err(Error::Script(format!(
+        "{table}: it belongs to the warehouse {warehouse}, which this cluster cannot read, so here only an admin may write it; \
+         if that warehouse is no more, delete {file}"
+    )))
+}
+
+async fn marks_in(table: &Url, stores: &Stores) -> Result<Vec<(Url, Mark)>> {
+    let (log, mut marks) = (Log::open(table, Access::Write, stores).await?, Vec::new());
+    let listing = log.store.list(Some(&log.root.clone().join(FOLDER))).map_ok(|file| file.location);
+    for file in listing.try_collect::<Vec<Path>>().await.map_err(|error| log.explain(error))? {
+        let text = get_if_present(&log.store, &file).await.map_err(|error| log.explain(error))?;
+        marks.extend(text.and_then(|text| serde_json::from_slice(&text).ok()).map(|mark| (url_of(table, &file), mark)));
+    }
+    Ok(marks)
+}

@@ -1,0 +1,52 @@
+"""A registration of plain files takes only a place that was nobody's, and then keeps it."""
+
+from harness.command_line import both
+from harness.users import Shared
+
+
+def export(n, place, stored_as="CSV"):
+    return f"COPY (SELECT {n} AS n) TO '{place}' STORED AS {stored_as}"
+
+
+def test_what_a_reader_registered_on_a_cluster_that_only_reads_stops_nobodys_export(tmp_path):
+    """Two clusters share a warehouse. Only the nightly one may write `input/`."""
+    for folder, is_elsewhere in both(tmp_path):
+        with Shared(folder) as nightly, Shared(folder) as analysts:
+            nightly.up(write="input").do("ada", export(1, "input/report.csv"))
+            analysts.up(state=folder / "other-state", workers=0).worker("other", "--memory", "1GiB")
+            cluster = analysts if is_elsewhere else nightly
+            cluster.by("bo", "CREATE TABLE reports USING CSV LOCATION 'input/*.csv'")
+            nightly.do("ada", export(2, "input/report.csv"))
+
+
+def test_a_registered_part_of_anothers_export_does_not_take_it_from_her(tmp_path):
+    for folder, is_one_part in both(tmp_path):
+        with Shared(folder) as cluster:
+            cluster.up().do("ada", export(1, "output/report/"))
+            name = "part-000000.csv" if is_one_part else "*.csv"
+            cluster.by("bo", f"CREATE TABLE his USING CSV LOCATION 'output/report/{name}'")
+            cluster.do("ada", "CREATE TABLE hers USING CSV LOCATION 'output/report/'")
+
+
+def test_a_user_without_a_grant_does_not_break_registered_files_by_a_partitioned_table(tmp_path):
+    for folder, is_partitioned in both(tmp_path):
+        with Shared(folder) as cluster:
+            register = "CREATE TABLE feeds USING PARQUET LOCATION 'output/feeds/*/day=*/*.parquet'"
+            cluster.up().do("ada", export(1, "output/feeds/a/day=1/x.parquet", "PARQUET"), register)
+            end = "' STORED AS DELTA PARTITIONED BY (day)" if is_partitioned else "/day=2' STORED AS DELTA"
+            cluster.by("bo", f"COPY (SELECT 666 AS n, 2 AS day) TO 'output/feeds/b{end}")
+            assert cluster.do("ada", "SELECT n FROM feeds") == ["1"]
+
+
+def test_a_queued_registration_does_not_take_what_another_has_registered_meanwhile(tmp_path):
+    for folder, is_queued in both(tmp_path):
+        with Shared(folder) as cluster:
+            (folder / "output/rates.csv").write_text("n\n1\n")
+            cluster.up(workers=0 if is_queued else 1)
+            clients = []
+            for user in "ada", "bo":
+                script = f"CREATE TABLE of_{user} USING CSV LOCATION 'output/rates.csv'"
+                clients.append(cluster.submit(user, script, "--token", f"token-of-{user}"))
+                cluster.wait_for(user, "succeeded", "failed", *["queued", "running"] * is_queued)
+            cluster.add_workers(int(is_queued))
+            assert [it.wait(60) for it in clients].count(0) == 1
