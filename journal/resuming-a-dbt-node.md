@@ -27,7 +27,7 @@ It also fails after a `RESTORE`, and if an edit that was built is taken back. Th
 | **Fail after any later commit, unless both only append, or one keeps the rows** | Also refuses harmless cases, such as hooks that each update their own row of one table |
 
 A later commit that the retry passes over in its turn does not count, nor do the node's changes to its own table. The failure comes only when a statement has to run.
-A view, a dropped table and a `DELETE` of nothing leave no history, so for those the cluster's list of jobs is asked. That does not show other clusters' jobs.
+A view, a dropped table and a `DELETE` of nothing leave no history, so for those the cluster's list of jobs is asked. That does not show other clusters' jobs, and [is cut short](bugs/a-retry-missed-some-changes-to-its-stage.md).
 A statement with an earlier try's id or time is passed over too, but then nothing that may read its table may run with this try's.
 
 Every id but an incremental model's own holds a mark of the first command. So one listing finds the jobs to cancel, without knowing their texts. That one id stays as 31fb1c37 made it,

@@ -62,3 +62,11 @@ def test_a_retry_goes_on_where_all_models_add_to_one_log(cluster):
     project.model("west", "select 1 as n")
     assert "Completed successfully" in retried(project)
     assert sql(cluster, "select count(*) from log") == ["4"]
+
+
+def test_a_retry_goes_on_while_a_part_of_the_runs_time_is_still_the_same(cluster):
+    project, century = Project(cluster), "{{ run_started_at.year // 100 }}"
+    hook = f"delete from shop.m where n < {century}"
+    project.model("m", f"select {century} as n from gate", materialized="incremental", pre_hook=hook)
+    assert "Completed successfully" in retried(project)
+    assert sql(cluster, "from shop.m") == ["20"]

@@ -254,7 +254,7 @@ def test_types_get_their_names_in_sql(arrow, sql):
         ("create table if not exists t (n int)", True, '"reweave"."public"."t"'),
         ("create or replace temp view v as select 1", False, '"reweave"."public"."v"'),
         ("delete from 's3://a/b'", True, "'s3://a/b'"),
-        ("copy (select 1) to 'out'", True, None),
+        ("copy (select 1) to 'out'", True, "'out'"),
         ("with a as (select 1) from a", False, None),
     ],
 )

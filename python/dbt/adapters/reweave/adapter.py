@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 from datetime import datetime, timezone
+from functools import cached_property
 from multiprocessing.context import SpawnContext
 from typing import TYPE_CHECKING, Any
 
@@ -19,6 +20,7 @@ from .columns import ReweaveColumn, sql_type, without_other_fields
 from .connections import ReweaveConnectionManager
 from .session import Session
 from .statements import split
+from .templates import Macros
 
 if TYPE_CHECKING:
     import agate
@@ -94,6 +96,23 @@ class ReweaveAdapter(SQLAdapter):
         self._session.begin_phase(name)
         self._session.skips_writes = skips_writes
 
+    @cached_property
+    def _macros(self) -> Macros:
+        manifest: Any = self.get_macro_resolver()
+        return Macros(manifest.macros.values())
+
+    @available
+    def with_macros(self, template: str) -> str:
+        return self._macros.expand(template)
+
+    @available
+    def is_stamped(self, template: str) -> bool:
+        return self._macros.is_stamped(template)
+
+    @available
+    def begin_template(self, template: str) -> None:
+        self._session.is_stamped = self.is_stamped(template)
+
     @available
     def run_header(self, header: str | None) -> None:
         """Runs it once, however many statements ask for it."""
@@ -108,15 +127,22 @@ class ReweaveAdapter(SQLAdapter):
             return self._session.settle(job_id)
 
     @available
-    def reach_model(self, sql: str, is_done: bool) -> None:
+    def has_made_table(self, job_id: str) -> bool:
+        with self.connections.exception_handler(job_id):
+            return self._session.has_made_table(job_id)
+
+    @available
+    def reach_model(self, template: str, sql: str, is_done: bool) -> None:
         """Fails if the model has yet to run, and may not find what an earlier try's pre-hooks had prepared."""
         node, relation = self._session.node, self._session.relation
+        # An ephemeral model's text is not in the template.
+        is_stamped = self.is_stamped(template) or retries.shows_stamp(sql)
         with self.connections.exception_handler(sql):
-            if is_done:
-                node.note_mark(sql, relation)
-            else:
+            if not is_done:
                 # Through views it may read any table.
-                node.check_may_run(sql, node.marked)
+                node.check_may_run(node.marked if is_stamped else [])
+            elif is_stamped and relation:
+                node.marked.add(relation)
 
     @available
     def confirm_rows(self, job_id: str) -> None:

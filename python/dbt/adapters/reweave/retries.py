@@ -40,16 +40,12 @@ class Node:
     # The tables into which such a statement has written the id or the time of an earlier try.
     marked: set[str] = field(default_factory=set)
 
-    def note_mark(self, passed_over: str, table: str | None) -> None:
-        if table and as_in_any_try(passed_over) != passed_over:
-            self.marked.add(table)
-
-    def check_may_run(self, sql: str, marked_sources: Iterable[str]) -> None:
+    def check_may_run(self, stamped_sources: Iterable[str]) -> None:
         """A statement may need the effects of those before it. To run them again might double or lose rows."""
         advice = "Use `dbt run`, which runs all of the hooks again"
         if table := min(self.undoers.values(), default=None):
             raise reweave.Error(f"{table} has been changed since an earlier try prepared it. {advice}")
-        if (table := min(marked_sources, default=None)) and as_in_any_try(sql) != sql:
+        if table := min(stamped_sources, default=None):
             raise reweave.Error(f"{table} holds the invocation_id or time of an earlier try, not of this one. {advice}")
 
 
@@ -100,6 +96,10 @@ def end_job(cluster: reweave.Connection, job_id: str) -> bool:
         if "there is no job" not in str(error):
             raise
     return False
+
+
+def shows_stamp(sql: str) -> bool:
+    return as_in_any_try(sql) != sql
 
 
 def as_in_any_try(sql: str) -> str:

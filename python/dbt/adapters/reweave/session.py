@@ -16,7 +16,7 @@ from dbt.adapters.events.logging import AdapterLogger
 
 import reweave
 
-from .retries import Command, Node, as_in_any_try, end_job
+from .retries import Command, Node, as_in_any_try, end_job, shows_stamp
 from .statements import Effect, Statement, split
 
 _LOG = AdapterLogger("Reweave")
@@ -41,6 +41,10 @@ class _Phase:
     chain: str
     passed_over: set[str] = field(default_factory=set)
 
+    def next_id(self, command: Command) -> str:
+        self.chain = command.digest(self.chain)
+        return self.id_prefix + self.chain[:20]
+
 
 class Session:
     def __init__(self, cluster: reweave.Connection, options: dict[str, Any], name: str, command: Command) -> None:
@@ -60,6 +64,8 @@ class Session:
         # The name of what the node builds.
         self.relation: str | None = None
         self.skips_writes = self.has_run_header = False
+        # Whether the template of the statements that follow may hold this try's id or time.
+        self.is_stamped = False
 
     def cursor(self) -> "Session":
         return self
@@ -79,16 +85,15 @@ class Session:
         self._rows, self.job_id = pyarrow.table({}), None
         # dbt sends a COMMIT before some hooks. Every statement has committed already.
         statements = [it for it in split(sql) if it.words.upper() != "COMMIT"]
-        if self.skips_writes:
-            for statement in statements:
-                self.node.note_mark(statement.words, statement.target if statement.writes else None)
-            statements = [it for it in statements if not it.writes]
         writes = [it for it in statements if it.writes]
         if self._phase and writes:
             self._phase.chain += as_in_any_try(";".join([*self.node.declarations, *(it.words for it in writes)]))
         for statement in statements:
             if statement.is_declaration:
                 self._declare(statement, is_last=statement is statements[-1])
+                continue
+            if self._phase and self.skips_writes and statement.writes:
+                self._skip(self._phase, statement)
                 continue
             self._check_not_hidden(statement)
             script = self._script(statement.text)
@@ -120,26 +125,26 @@ class Session:
                 raise reweave.Error(f"a hook or a header hides {self.relation}: declare its table by another name", 2)
 
     def _run_once(self, phase: _Phase, script: str, frames: object, statement: Statement) -> None:
-        phase.chain = self.command.digest(phase.chain)
-        job_id = phase.id_prefix + phase.chain[:20]
-        table = statement.target
-        changes = self._commits(table) if table and self.command.is_retry else []
+        job_id = phase.next_id(self.command)
+        changes = self._history_of(statement)
         history = [it.job for it in changes]
         earlier = {it for it in history if it.startswith(phase.id_prefix)} - self.node.other_ids
+        table = statement.target
         if job_id in earlier:
             if _RESTORE in history[: history.index(job_id)]:
                 raise reweave.Error(f"{table} has been restored since an earlier try changed it: use `dbt run`")
             phase.passed_over.add(job_id)
-            self._pass_over(statement, job_id, changes[: history.index(job_id)])
+            self._pass_over(statement, job_id, changes)
             _LOG.info("Passing over a change to {} that an earlier try has made, as job {}", table, job_id)
             return
         # Such as a DELETE that is as it was, and an INSERT that is not.
         if earlier & phase.passed_over and earlier - phase.passed_over:
             raise reweave.Error(f"an earlier try has changed {table} by another statement than this: use `dbt run`")
         if self.command.is_retry and end_job(self.cluster, job_id):
-            self._pass_over(statement, job_id, self._jobs_after(job_id, statement) if table else [])
+            self._pass_over(statement, job_id, changes)
         else:
-            self.node.check_may_run(statement.words, filter(statement.may_read, self.node.marked))
+            is_stamped = self.is_stamped or shows_stamp(statement.words)
+            self.node.check_may_run(filter(statement.may_read, self.node.marked) if is_stamped else [])
         try:
             self._run(script, frames, job_id)
         except reweave.Error as error:
@@ -148,24 +153,50 @@ class Session:
                 raise
         self.node.other_ids.add(job_id)
 
-    def _pass_over(self, statement: Statement, job_id: str, later: list[_Change]) -> None:
-        """Notes why the statements that have yet to run might not find its effect."""
+    def _skip(self, phase: _Phase, statement: Statement) -> None:
+        """For a pre-hook of a node whose rows are committed. A post-hook may still need what it has prepared."""
+        job_id = phase.next_id(self.command)
+        changes = self._history_of(statement)
+        # Its text may differ by now.
+        ours = [it.job for it in changes if it.job.startswith(phase.id_prefix)]
+        is_same = job_id in ours or end_job(self.cluster, job_id)
+        if statement.target and (shows_stamp(statement.words) or self.is_stamped and not is_same):
+            self.node.marked.add(statement.target)
+        if statement.target != self.relation and (is_same or ours):
+            self._pass_over(statement, job_id if is_same else ours[0], changes)
+
+    def _history_of(self, statement: Statement) -> list[_Change]:
+        table = statement.target
+        return self._commits(table) if table and statement.leaves_history and self.command.is_retry else []
+
+    def _pass_over(self, statement: Statement, job_id: str, changes: list[_Change]) -> None:
+        """Notes why the statements that have yet to run might not find its effect. `changes` is its table's history."""
         self.node.undoers.pop(job_id, None)
-        self.node.note_mark(statement.words, table := statement.target)
+        if not (table := statement.target):
+            return
+        if shows_stamp(statement.words):
+            self.node.marked.add(table)
+        history = [it.job for it in changes]
+        if job_id in history:
+            later = changes[: history.index(job_id)]
+        else:
+            later = self._jobs_after(job_id, statement, table, has_history=bool(changes))
         for job, effect in later:
             is_own_build = table == self.relation and job.startswith(self._prefix_of_build)
-            if table and effect.may_undo(statement.effect) and not is_own_build:
+            if effect.may_undo(statement.effect) and not is_own_build:
                 self.node.undoers[job] = table
 
-    def _jobs_after(self, job_id: str, statement: Statement) -> list[_Change]:
-        """For a statement that is in no history: it changed no row, or made a view, or its table has been dropped."""
+    def _jobs_after(self, job_id: str, statement: Statement, target: str, has_history: bool) -> list[_Change]:
+        """For a statement that is in no history: it changed no row, or made no table, or that has been dropped."""
         jobs = {it["id"]: it for it in self.cluster._jobs() if it["state"] == "succeeded"}
+        if job_id not in jobs and not has_history and not statement.words.upper().startswith("DROP "):
+            return [_Change(f"a job that is no longer listed, for {target}", Effect.CHANGES)]
         return [
             _Change(job["id"], it.effect)
             for job in jobs.values()
             if job_id not in jobs or job["ended_ms"] > jobs[job_id]["ended_ms"]
             for it in split(job["script"])
-            if it.writes and it.target == statement.target and it.words != statement.words
+            if it.writes and it.may_change(target) and it.words != statement.words
         ]
 
     def _run(self, script: str, frames: object = None, given_id: str | None = None) -> None:
@@ -218,6 +249,9 @@ class Session:
             return place is not None
         advice = "If they are gone, write them again with `dbt run`"
         raise reweave.Error(f"job {job_id} had written the model's rows, but {doubt}. {advice}")
+
+    def has_made_table(self, job_id: str) -> bool:
+        return any(it.job.startswith(job_id) for it in self._commits(self.relation or "")[-1:])
 
     def cancel(self) -> None:
         """Is called by another thread. It asks again while the job has not reached the coordinator."""

@@ -20,7 +20,8 @@ _PART = r""""[^"]*"(?:\ "[^"]*")*|`[^`]*`|'[^']*'|\w+"""
 _TARGET = re.compile(
     rf"""(?: (?:WITH\ .*?\)\ )? (?:INSERT(?:\ INTO|\ OVERWRITE)+ | MERGE\ INTO | DELETE\ FROM) (?:\ TABLE)?
            | MERGE | UPDATE | OPTIMIZE | VACUUM | RESTORE(?:\ TABLE)? | TRUNCATE(?:\ TABLE)?
-           | (?:CREATE|ALTER|DROP) (?:\ \w+){{0,3}}? \ (?:TABLE|VIEW) (?:\ IF(?:\ NOT)?\ EXISTS)? )
+           | COPY\ .*\ TO(?=\ ')
+           | (?:CREATE|ALTER|DROP) (?:\ \w+){{0,3}}? \ (?:TABLE|VIEW|FUNCTION|MACRO) (?:\ IF(?:\ NOT)?\ EXISTS)? )
         \ ((?:{_PART})(?:\ \.\ (?:{_PART})){{0,2}})""",
     re.VERBOSE | re.IGNORECASE | re.DOTALL,
 )
@@ -63,7 +64,20 @@ class Statement(NamedTuple):
         if words.startswith(("OPTIMIZE ", "VACUUM ")):
             return Effect.KEEPS
         adds = words.startswith(("INSERT INTO ", "CREATE TABLE IF NOT EXISTS ")) and " REPLACE WHERE " not in words
+        adds |= words.startswith("COPY ") and "APPEND" in words.rpartition(" TO '")[2].partition("'")[2]
         return Effect.ADDS if adds else Effect.CHANGES
+
+    @property
+    def leaves_history(self) -> bool:
+        """Whether `DESCRIBE HISTORY` can be asked about its target. A `COPY` may write plain files."""
+        return not re.match(r"COPY |(CREATE|DROP)( OR REPLACE)? (FUNCTION|MACRO) ", self.words.upper())
+
+    def may_change(self, target: str) -> bool:
+        """A rename may put another table in its place, and it goes with its schema."""
+        words = self.words.upper()
+        if words.startswith("DROP SCHEMA "):
+            return self.may_read(target.rpartition(".")[0])
+        return self.target == target or words.startswith("ALTER ") and " RENAME TO " in words and self.may_read(target)
 
     def may_read(self, table: str) -> bool:
         """Whether it has the last part of a `target`, other than to add rows to it."""

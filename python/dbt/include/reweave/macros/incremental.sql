@@ -16,7 +16,8 @@
 
   {# A project's own strategy may read the new rows again after it has changed the table, so they are stored. #}
   {% set is_custom = strategy not in ['default', 'append', 'merge', 'delete+insert', 'insert_overwrite', 'microbatch'] %}
-  {% set stored = default__make_temp_relation(relation, '__dbt_tmp_' ~ build.job_id[-8:]) %}
+  {% set edition = local_md5(build.job_id ~ adapter.with_macros(model.raw_code))[:8] %}
+  {% set stored = default__make_temp_relation(relation, '__dbt_tmp_' ~ edition) %}
 
   {% if build.is_done %}
     {% do adapter.drop_relation(stored) if load_cached_relation(stored) %}
@@ -26,17 +27,14 @@
     {% set query = reweave_under_contract(sql) %}
     {% set on_schema_change = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
     {# So they are before a change of columns: the model may read its own table, or fail. #}
-    {% set is_stored = is_custom or reweave_changes_columns(on_schema_change, adapter.subquery(query), existing) %}
+    {# A retry goes on with those rows, since the table may be half changed. #}
+    {% set is_begun = (is_custom or on_schema_change == 'sync_all_columns') and load_cached_relation(stored) is not none %}
+    {% set is_stored = is_custom or is_begun or reweave_changes_columns(on_schema_change, adapter.subquery(query), existing) %}
     {% set rows = stored if is_stored else adapter.subquery(query) %}
-    {% set phase = 'strategy ' ~ build.job_id ~ query if is_custom else none %}
-    {% if is_stored %}
-      {% do adapter.begin_phase(phase and 'rows of ' ~ phase) %}
-      {% do run_query(get_create_table_as_sql(true, rows, query)) %}
-      {% do adapter.begin_phase(none) %}
-    {% endif %}
+    {% do run_query(get_create_table_as_sql(true, rows, query)) if is_stored and not is_begun %}
 
     {% set columns = process_schema_changes(on_schema_change, rows, existing) or adapter.get_columns_in_relation(existing) %}
-    {% do adapter.begin_phase(phase) %}
+    {% do adapter.begin_phase('strategy ' ~ edition if is_custom else none) %}
     {% call statement('main') %}
       {{ strategy_sql({
         'target_relation': relation,
