@@ -295,6 +295,7 @@ impl Writer<'_> {
     /// Ends the open file, if there is one, and starts its upload.
     fn close(&mut self) -> Result<()> {
         let Some(OpenFile { partition_values, mut encoder, statistics }) = self.open.take() else { return Ok(()) };
+        crate::columnar::seal(&mut encoder).map_err(ArrowError::from)?;
         let footer = encoder.finish().map_err(ArrowError::from)?;
         let (rows, statistics) = (footer.file_metadata().num_rows() as u64, statistics.to_json(&footer)?);
         let bytes = std::mem::take(encoder.inner_mut());
