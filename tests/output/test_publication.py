@@ -2,12 +2,14 @@
 
 import concurrent.futures
 import json
+import os
 import shutil
 import threading
+import time
 
 import pytest
 from faults.imitation import Imitation, refusal
-from harness import Cluster, run_local, wait_for
+from harness import Cluster, reweave, run_local, wait_for
 from harness.commits import crash_at, status
 from harness.open_bugs import open_bug
 from harness.servers import send
@@ -88,6 +90,59 @@ def test_a_verdict_of_the_last_release_is_finished_and_counts(tmp_path, place, h
     with Cluster(tmp_path / "other", workers=1, env=env) as cluster:
         cluster.run(script, id=job.id)
     assert edition_in(folder / "a.csv") == "tuesday"
+
+
+def left_by_the_last_release(tmp_path, place, edition, hours_ago):
+    """Leaves an export as that release did if it died after its verdict. It knew nothing of the others."""
+    location, folder, env = place
+    site, aside = folder / ".a.csv.reweave-export", tmp_path / f"before-{edition}"
+    site.rename(aside)
+    with Cluster(tmp_path / edition, workers=1, env=env, coordinator_env=crash_at("after_commit")) as cluster:
+        cluster.submit(export(f"{location}/a.csv", edition), id=edition)
+        cluster.coordinator.process.wait()
+    [verdict] = site.glob("verdict-*-0")
+    record = json.loads(verdict.read_text())
+    verdict.write_text(json.dumps({it: record[it] for it in record if it not in ("contents", "number")}))
+    shutil.rmtree(site / "turns")
+    date_back(site.iterdir(), hours_ago)
+    shutil.copytree(aside, site, dirs_exist_ok=True, ignore=shutil.ignore_patterns("turns"))
+
+
+def date_back(files, hours):
+    for file in files:
+        os.utime(file, (time.time() - 3600 * hours,) * 2)
+
+
+@pytest.mark.parametrize("newer", ["with an id", "without an id", "by the last release", "by another program"])
+def test_an_unpublished_export_of_the_last_release_does_not_replace_a_newer_one(tmp_path, place, newer):
+    location, folder, env = place
+    run_local(tmp_path, export(f"{location}/a.csv", "sunday"), id="sunday", env=env)
+    date_back(list(folder.rglob("*")), 3)
+    left_by_the_last_release(tmp_path, place, "monday", 2)
+    if newer == "by another program":
+        (folder / "a.csv").write_text("edition\ntuesday\n")
+    else:
+        flags = [] if newer == "without an id" else ["--job-id", "tuesday"]
+        (script := tmp_path / "tuesday.sql").write_text(export(f"{location}/a.csv", "tuesday"))
+        reweave("run", script, *flags, env=env)
+    if newer == "by the last release":
+        shutil.rmtree(folder / ".a.csv.reweave-export/turns")
+    with Cluster(tmp_path, workers=0, env=env) as cluster:
+        cluster.run(export(f"{location}/a.csv", "monday"), id="monday")
+    assert edition_in(folder / "a.csv") == "tuesday"
+
+
+@pytest.mark.parametrize("order", [("monday", "tuesday"), ("tuesday", "monday")])
+def test_unpublished_exports_of_the_last_release_appear_in_the_order_of_their_commits(tmp_path, place, order):
+    location, folder, env = place
+    run_local(tmp_path, export(f"{location}/a.csv", "sunday"), id="sunday", env=env)
+    date_back(list(folder.rglob("*")), 3)
+    left_by_the_last_release(tmp_path, place, "monday", 2)
+    left_by_the_last_release(tmp_path, place, "tuesday", 1)
+    with Cluster(tmp_path, workers=0, env=env) as cluster:
+        for edition, shown in zip(order, [order[0], "tuesday"], strict=True):
+            cluster.run(export(f"{location}/a.csv", edition), id=edition)
+            assert edition_in(folder / "a.csv") == shown
 
 
 @pytest.mark.parametrize("scheme", ["s3", "gs"])

@@ -1,14 +1,16 @@
 //! The requests by which an export to one file is [published](reweave_delta::publication), on a disk and in a bucket.
 
+use std::collections::HashSet;
+
 use async_trait::async_trait;
 use futures::{StreamExt, TryStreamExt, stream};
-use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use reweave_delta::commit::{discard, run_name};
-use reweave_delta::publication::SharedFile;
+use reweave_delta::publication::{self, SharedFile};
 use reweave_storage::{NumberedFiles, StagedUpload, Stores, Uploads, create_if_absent, delete_if_present, url_of};
 
-use super::record::{Record, Tally, as_json, read_json};
+use super::record::{DONE, Record, Tally, VERDICT, as_json, read_json};
 use super::{beside, one_file_of};
 use crate::delta::Log;
 use crate::{Error, Result};
@@ -51,6 +53,51 @@ impl<'a> ExportedFile<'a> {
         Ok(Uploads::to(&url_of(&self.site.location, &self.path), self.stores)?)
     }
 
+    /// See [`publication::publish`]. An earlier release's commit has no turn, so it first gets one, unless it has been overtaken.
+    pub async fn publish(&self, commit: &Record) -> Result<bool> {
+        while commit.contents.is_empty() && self.is_waiting(commit).await? {
+            let turn = publication::next_turn(self).await?;
+            if !self.is_waiting(commit).await? {
+                break;
+            } else if self.is_overtaken(commit).await? {
+                self.mark_published(commit).await?;
+            } else if self.last_turn().await?.is_some_and(|(_, last)| last.is(commit))
+                || self.take_turn(turn, commit).await?
+            {
+                break;
+            }
+        }
+        publication::publish(self, commit).await
+    }
+
+    async fn is_waiting(&self, commit: &Record) -> Result<bool> {
+        Ok(!commit.is_published(self.site).await? && self.site.head(&self.draft_of(commit)?).await?.is_some())
+    }
+
+    /// Whether the file has been replaced by something later than this commit, which has no turn. Only the store's times can tell.
+    async fn is_overtaken(&self, commit: &Record) -> Result<bool> {
+        let site = self.site;
+        if let Some((_, last)) = self.last_turn().await?
+            && !last.contents.is_empty()
+            && last.is_published(site).await?
+        {
+            return Ok(true);
+        }
+        let listing = site.store.list(Some(&site.root)).try_collect::<Vec<ObjectMeta>>();
+        let listed = listing.await.map_err(|error| site.explain(error))?;
+        let Some(own) = listed.iter().find(|file| file.location == commit.path(site)) else { return Ok(false) };
+        let later = listed.iter().filter(|file| file.last_modified > own.last_modified).filter_map(|file| {
+            let (id, name) = file.location.filename()?.strip_prefix(VERDICT)?.split_once('-')?;
+            Some((id, name == DONE, file.last_modified))
+        });
+        let (marks, verdicts): (Vec<_>, Vec<_>) = later.partition(|&(_, is_mark, _)| is_mark);
+        let published: HashSet<_> = marks.iter().map(|&(id, ..)| id).collect();
+        // Some exports leave no record. But an earlier commit that was published late has left its mark after the file.
+        let accounted_until = marks.iter().map(|&(.., time)| time).max().unwrap_or(own.last_modified);
+        Ok(verdicts.iter().any(|(id, ..)| published.contains(id))
+            || site.head(&self.path).await?.is_some_and(|file| file.last_modified > accounted_until))
+    }
+
     /// Deletes all record of a published commit, on a disk. Its turn can then be taken beside a later one. Two renames do not mind
     /// that, but on Azure one upload would void the other.
     pub async fn forget(&self, commit: &Record) -> Result<()> {
@@ -85,7 +132,10 @@ impl SharedFile for ExportedFile<'_> {
     }
 
     async fn create_verdict(&self, commit: &Record) -> Result<bool> {
-        Ok(create_if_absent(&*self.site.store, &commit.path(self.site), as_json(commit)).await?)
+        let verdict = commit.path(self.site);
+        // An earlier release spelled the same record otherwise.
+        Ok(create_if_absent(&*self.site.store, &verdict, as_json(commit)).await?
+            || read_json(self.site, &verdict).await?.is_some_and(|found| commit.is(&found)))
     }
 
     async fn agreed_ticket(&self, commit: &Record) -> Result<Option<Ticket>> {

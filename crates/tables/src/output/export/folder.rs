@@ -27,13 +27,18 @@ pub(crate) struct UnfinishedFolders(HashSet<Path>);
 
 impl UnfinishedFolders {
     pub async fn among(found: &[ObjectMeta], store: &Arc<dyn ObjectStore>) -> object_store::Result<Self> {
-        let mut folders = HashSet::new();
-        for folder in exports_without_success(found) {
-            if was_being_published(&folder, store).await? {
-                folders.insert(folder);
-            }
-        }
-        Ok(UnfinishedFolders(folders))
+        let exports = exports_with_parts(found);
+        let listed: HashSet<&Path> = found.iter().filter(|_| !exports.is_empty()).map(|file| &file.location).collect();
+        let judge = async |folder: Path| {
+            let is_unfinished = match listed.contains(&folder.clone().join(SUCCESS)) {
+                true => has_unlisted_part(&folder, &listed, store).await?,
+                false => was_being_published(&folder, store).await?,
+            };
+            object_store::Result::<_>::Ok(is_unfinished.then_some(folder))
+        };
+        let judgements: Vec<_> = exports.into_iter().map(judge).collect();
+        let folders: Vec<_> = stream::iter(judgements).buffer_unordered(MOVES_AT_ONCE).try_collect().await?;
+        Ok(UnfinishedFolders(folders.into_iter().flatten().collect()))
     }
 
     pub fn check(&self, location: &Url, file: &Path) -> Result<()> {
@@ -48,31 +53,69 @@ impl UnfinishedFolders {
     }
 }
 
-fn exports_without_success(found: &[ObjectMeta]) -> HashSet<Path> {
+fn exports_with_parts(found: &[ObjectMeta]) -> HashSet<Path> {
     let folders_of = |start| {
         let named = found.iter().filter(move |it| it.location.filename().is_some_and(|name| name.starts_with(start)));
         named.filter_map(|file| file.location.parent())
     };
     let sites = folders_of(DRAFT).chain(folders_of(VERDICT)).filter(|site| site.filename() == Some(SITE));
-    let mut folders: HashSet<Path> = sites.filter_map(|site| site.parent()).collect();
-    folders_of(SUCCESS).for_each(|finished| _ = folders.remove(&finished));
+    let folders: HashSet<Path> = sites.filter_map(|site| site.parent()).collect();
     if folders.is_empty() { folders } else { folders_of(PART).filter(|it| folders.contains(it)).collect() }
+}
+
+fn verdict_in(folder: &Path, name: impl std::fmt::Display) -> Path {
+    folder.clone().join(SITE).join(format!("{VERDICT}{name}"))
+}
+
+enum Verdicts {
+    OnlyAborts,
+    Commit(Record),
+    Damaged,
+}
+
+async fn verdicts_of(folder: &Path, store: &Arc<dyn ObjectStore>) -> object_store::Result<Verdicts> {
+    let mut number = 0;
+    while let Some(text) = get_if_present(store, &verdict_in(folder, number)).await? {
+        match serde_json::from_slice(&text) {
+            Ok(Record { files: None, .. }) => number += 1,
+            commit => return Ok(commit.map_or(Verdicts::Damaged, Verdicts::Commit)),
+        }
+    }
+    Ok(Verdicts::OnlyAborts)
 }
 
 /// For a folder that was listed without `_SUCCESS`. A listing is no snapshot, so the export may have ended during it.
 async fn was_being_published(folder: &Path, store: &Arc<dyn ObjectStore>) -> object_store::Result<bool> {
-    let verdict = |name: &str| folder.clone().join(SITE).join(format!("{VERDICT}{name}"));
+    let mark = get_if_present(store, &verdict_in(folder, DONE)).await?;
+    let is_marked = match verdicts_of(folder, store).await? {
+        Verdicts::OnlyAborts => return Ok(false),
+        Verdicts::Commit(commit) => mark.is_some_and(|job| job.is_empty() || job == commit.job),
+        Verdicts::Damaged => mark.is_some(),
+    };
     // The mark comes after `_SUCCESS`. If that is still missing, somebody has deleted it.
-    if get_if_present(store, &verdict(DONE)).await?.is_some() {
-        return Ok(get_if_present(store, &folder.clone().join(SUCCESS)).await?.is_some());
-    }
-    let mut number = 0;
-    while let Some(text) = get_if_present(store, &verdict(&number.to_string())).await? {
-        let is_abort = serde_json::from_slice::<Record>(&text).is_ok_and(|record| record.files.is_none());
-        if !is_abort {
-            return Ok(true);
+    Ok(!is_marked || get_if_present(store, &folder.clone().join(SUCCESS)).await?.is_some())
+}
+
+/// For a folder that was listed with `_SUCCESS`. The listing may have passed the place of a part before that came.
+async fn has_unlisted_part(
+    folder: &Path,
+    listed: &HashSet<&Path>,
+    store: &Arc<dyn ObjectStore>,
+) -> object_store::Result<bool> {
+    let commit = match verdicts_of(folder, store).await {
+        Ok(Verdicts::Commit(commit)) => commit,
+        Err(error) if reweave_storage::is_transient(&error) => return Err(error),
+        // A reader may have been given only the parts.
+        _ => return Ok(false),
+    };
+    for (_, name) in commit.files.unwrap_or_default() {
+        let part = folder.clone().join(name);
+        if !listed.contains(&part) {
+            match store.head(&part).await {
+                Err(object_store::Error::NotFound { .. }) => {}
+                found => return found.map(|_| true),
+            }
         }
-        number += 1;
     }
     Ok(false)
 }
@@ -89,8 +132,16 @@ pub(super) async fn publish(site: &Log, commit: &Record) -> Result<Option<Path>>
     if let Some(lost) = lost.into_iter().flatten().next() {
         return Ok((!commit.is_published(site).await?).then_some(lost));
     }
-    site.store.put(&beside(site, SUCCESS)?, "".into()).await.map_err(|error| site.explain(error))?;
-    commit.mark_published(site).await?;
+    let finishing = async {
+        site.store.put(&beside(site, SUCCESS)?, "".into()).await.map_err(|error| site.explain(error))?;
+        commit.mark_published(site).await
+    };
+    // A reader may take the folder away as soon as it sees `_SUCCESS`.
+    if let Err(error) = finishing.await
+        && site.head(&commit.path(site)).await?.is_some()
+    {
+        return Err(error);
+    }
     let deletions: Vec<_> = files().map(|(draft, _)| discard(site, site.folder().is_none().then_some(draft))).collect();
     stream::iter(deletions).buffer_unordered(MOVES_AT_ONCE).collect::<()>().await;
     Ok(None)

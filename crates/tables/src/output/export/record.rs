@@ -73,23 +73,39 @@ pub(super) fn as_json(value: &impl Serialize) -> bytes::Bytes {
 }
 
 impl Record {
+    pub fn is(&self, other: &Record) -> bool {
+        (&self.job, self.run, &self.files) == (&other.job, other.run, &other.files)
+    }
+
     pub fn path(&self, site: &Log) -> Path {
         path_of(site, &self.job, self.number)
     }
 
-    /// The empty file which says that the drafts have got their names.
+    /// The file which says that the drafts have got their names.
     pub fn mark(&self, site: &Log) -> Path {
         path_of(site, &self.job, DONE)
     }
 
+    /// A folder may be taken away before its mark arrives, which the next export to that path then finds. So a mark names its job.
     pub async fn is_published(&self, site: &Log) -> Result<bool> {
-        Ok(site.head(&self.mark(site)).await?.is_some())
+        let Some(mark) = site.head(&self.mark(site)).await? else { return Ok(false) };
+        if one_file_of(site).is_some() {
+            return Ok(true);
+        }
+        if mark.size > 0 {
+            let job = get_if_present(&site.store, &mark.location).await.map_err(|error| site.explain(error))?;
+            return Ok(job.is_some_and(|job| job == self.job));
+        }
+        // An earlier release left it empty.
+        let Some((draft, _)) = self.files.iter().flatten().next() else { return Ok(true) };
+        let came_first = site.head(&self.path(site)).await?.is_some_and(|it| mark.last_modified < it.last_modified);
+        Ok(!came_first || site.head(&site.root.clone().join(&**draft)).await?.is_none())
     }
 
     pub async fn mark_published(&self, site: &Log) -> Result<()> {
         // Whoever renamed a draft may have died before it synced.
         site.sync_folder("..").await?;
-        site.store.put(&self.mark(site), "".into()).await.map(drop).map_err(|error| site.explain(error))
+        site.store.put(&self.mark(site), self.job.clone().into()).await.map(drop).map_err(|error| site.explain(error))
     }
 
     /// Whether the file is there, and as large as the draft with this index.

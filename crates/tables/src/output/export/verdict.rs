@@ -31,7 +31,7 @@ impl<'a> Records<'a> {
     async fn read(site: &Url, job: &'a JobIdentity, stores: &'a Stores) -> Result<Self> {
         let mut records = Records { site: open_to_ask(site, stores).await?, job, stores, all: Vec::new() };
         while let Some(record) = read_json(&records.site, &records.next_path()).await? {
-            records.all.push(record);
+            records.all.push(Record { number: records.all.len(), ..record });
         }
         if !records.all.is_empty() {
             records.site.sync_folder("").await?;
@@ -60,7 +60,7 @@ impl<'a> Records<'a> {
             return Ok(Reading::IdTaken);
         }
         let lost = match ExportedFile::of(&self.site, self.stores)? {
-            Some(file) if publication::publish(&file, commit).await? => None,
+            Some(file) if file.publish(commit).await? => None,
             Some(_) => one_file_of(&self.site).map(|name| beside(&self.site, name)).transpose()?,
             None => folder::publish(&self.site, commit).await?,
         };

@@ -1,0 +1,58 @@
+"""A reader may take an exported folder away as soon as it has its `_SUCCESS`."""
+
+import time
+
+import pytest
+from faults.gateway import Bucket
+from harness.command_line import SMALL, both
+from harness.site import (
+    Site,
+    exit_code,
+    output_of,
+    start_alone,
+)
+
+
+def export(number, place):
+    return f"COPY (SELECT {number} AS n) TO '{place}' STORED AS CSV"
+
+
+def shown(folder):
+    return sorted(it.name for it in folder.glob("[!.]*"))
+
+
+def test_an_export_that_gives_0_has_its_files_although_the_last_one_was_collected_at_once(tmp_path):
+    """A reader waits for `_SUCCESS`, and moves the whole folder out of the outbox. The store is slow with one PUT."""
+    for folder, is_prompt in both(tmp_path):
+        with Bucket(folder) as site:
+            site.up()
+            outbox = site.lake / "outbox"
+            mark = site.hold(lambda it: it.puts("verdict-done"))
+            mark.wait(monday := site.submit("monday", export(1, "s3://lake/outbox/")))
+            assert shown(outbox) == ["_SUCCESS", "part-000000.csv"]
+            if not is_prompt:
+                mark.release()
+                assert monday.wait(60) == 0
+            outbox.rename(folder / "collected")
+            mark.release()
+            monday.wait(60)
+            tuesday = site.run(export(2, "s3://lake/outbox/"), "--job-id", "tuesday")
+            assert (tuesday.returncode, shown(outbox)) == (0, ["_SUCCESS", "part-000000.csv"]), tuesday.stderr
+
+
+@pytest.mark.parametrize("has_cluster", [False, True])
+def test_an_export_that_is_collected_as_soon_as_it_has_its_success_gives_0(tmp_path, has_cluster):
+    """On a disk, and without any fault."""
+    for folder, is_prompt in both(tmp_path):
+        with Site(folder) as site:
+            if has_cluster:
+                site.coordinator(), site.workers(1, *SMALL)
+            for day in range(5):
+                job, outbox = f"day{day}", folder / f"outbox{day}"
+                script = export(day, f"{outbox}/")
+                client = site.submit(job, script) if has_cluster else start_alone(site, job, script)
+                while client.poll() is None and not (is_prompt and (outbox / "_SUCCESS").exists()):
+                    time.sleep(0.0001)
+                outbox.rename(folder / job)
+                assert shown(folder / job) == ["_SUCCESS", "part-000000.csv"]
+                assert exit_code(client, 100) == 0, output_of(site, job)
