@@ -8,8 +8,8 @@
 
 **Not chosen:** to abort the next run on every cancel. Clients repeat that request, and each repeat would add a version to the table.
 
-**What is left.** A cancel does not see a retry that another cluster is still preparing, or that had asked the coordinator before a takeover. Both
-then count as later than the cancel.
+**What is left.** A cancel does not see a retry that had only asked the coordinator before a takeover, which then counts as later than the cancel.
+[One that another cluster is preparing](a-cancel-missed-a-retry-in-preparation.md) was mended later.
 
 **Tests.** `test_a_retry_does_not_commit_after_a_later_cancel_was_confirmed`, `tests/commit/test_cancel_holds.py`.
 

@@ -8,7 +8,16 @@ import pytest
 from faults.imitation import Imitation, refusal
 from harness import Cluster, reweave, run_local, wait_for
 from harness.clients import as_user, guarded_cluster
-from harness.commits import RETRY, append, append_as_another_program, status, versions_of, wait_for_state, who_is_in
+from harness.commits import (
+    RETRY,
+    append,
+    append_as_another_program,
+    status,
+    strays_in,
+    versions_of,
+    wait_for_state,
+    who_is_in,
+)
 from harness.warehouse import with_warehouse
 
 SLOW_ROWS = "SELECT who FROM 's3://lake/in.csv'"
@@ -177,3 +186,90 @@ def test_status_asks_a_named_table_although_the_job_was_cancelled_before_it_had_
         assert wait_for(lambda: {status(second, job).get("state")} & {"succeeded", "cancelled"}, "an outcome") == {
             "succeeded"
         }
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "COPY ({rows}) TO '{folder}/new' STORED AS DELTA",
+        "COPY ({rows}) TO '{folder}/a.csv' STORED AS CSV",
+        "INSERT INTO t {rows}",
+        "CREATE TABLE u AS {rows}",
+    ],
+)
+def test_a_cancel_stops_a_retry_that_another_cluster_is_preparing(tmp_path, store, script):
+    script, house = script.format(rows=SLOW_ROWS, folder=tmp_path), tmp_path / "house"
+    slow = store.rule
+    with (
+        with_warehouse(tmp_path / "a", house, 0, env=store.env) as here,
+        with_warehouse(tmp_path / "b", house, 1, env=store.env) as there,
+    ):
+        there.run("CREATE TABLE t (who TEXT)")
+        store.rule = lambda request: None
+        wait_for_state(here, here.submit(script, id="load"), "queued")
+        here.command("cancel", "load")
+        store.rule = slow
+        retry = there.submit(script, id="load", arguments=RETRY)
+        wait_for(lambda: store.asked, "the retry to ask for its input")
+        here.command("cancel", "load")
+        store.rule = lambda request: None
+        retry.wait(1)
+        there.run(script, id="load", arguments=RETRY)
+    assert not list(tmp_path.rglob("_reweave.retry-*"))
+
+
+def test_a_cancel_of_a_live_run_stops_the_retry_that_has_followed_it_elsewhere(tmp_path):
+    append_as_another_program(table := tmp_path / "table")
+    with Cluster(tmp_path / "a", workers=0) as here, Cluster(tmp_path / "b", workers=0) as there:
+        for cluster in (here, there):
+            wait_for_state(cluster, job := cluster.submit(append(table), id="load"), "queued")
+        there.command("cancel", "load")
+        job.wait(1)
+        wait_for_state(there, retry := there.submit(append(table), id="load", arguments=RETRY), "queued")
+        here.command("cancel", "load")
+        there.add_worker()
+        retry.wait(1)
+    assert who_is_in(table) == ["other"]
+
+
+def test_a_retry_without_a_cluster_leaves_nothing_beside_its_table(tmp_path):
+    append_as_another_program(table := tmp_path / "table")
+    with Cluster(tmp_path, workers=0) as cluster:
+        wait_for_state(cluster, cluster.submit(append(table), id="load"), "queued")
+        cluster.command("cancel", "load")
+    run_local(tmp_path, append(table).replace("'job'", "nothing"), id="load", arguments=RETRY, code=2)
+    assert not strays_in(table)
+    run_local(tmp_path, append(table), id="load", arguments=RETRY)
+    assert not strays_in(table)
+
+
+def test_an_unconfirmed_cancel_outlasts_a_restart_but_not_a_retry(tmp_path, store):
+    load = "INSERT INTO t VALUES (1)"
+    with with_warehouse(tmp_path, "s3://lake/w", 1, env=store.env) as cluster:
+        cluster.run("CREATE TABLE t (n INT)")
+        store.rule = lambda request: refusal(503, "SlowDown")
+        wait_for_state(cluster, job := cluster.submit(load, id="load"), "preparing")
+        with pytest.raises(urllib.error.HTTPError, match="503"):
+            post(cluster, "jobs/load/cancel", None)
+        cluster.coordinator.process.kill()
+        store.rule = lambda request: None
+        cluster.coordinator.start()
+        assert "cancelled" in job.wait(1).stderr
+        cluster.coordinator.process.kill()
+        cluster.coordinator.start()
+        cluster.run(load, id="load", arguments=RETRY)
+
+
+def test_retry_failed_leaves_the_cancel_of_a_run_that_has_also_failed_here(tmp_path):
+    append_as_another_program(table := tmp_path / "table")
+    (rows := tmp_path / "in.csv").write_text("who\njob\n")
+    script = f"COPY (FROM '{rows}') TO '{table}' STORED AS DELTA"
+    with Cluster(tmp_path / "a", workers=0) as here, Cluster(tmp_path / "b", workers=0) as there:
+        wait_for_state(here, job := here.submit(script, id="load"), "queued")
+        wait_for_state(there, there.submit(script, id="load"), "queued")
+        there.command("cancel", "load")
+        rows.write_text("who\nchanged\n")
+        here.add_worker()
+        assert "in.csv" in job.wait(1).stderr
+        here.run(script, id="load", arguments=["--retry-failed"], code=1)
+    assert who_is_in(table) == ["other"]

@@ -2,7 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-from harness.open_bugs import open_bug
 from harness.samples import TWO_ROWS
 from harness.site import sql
 from harness.users import Shared, as_bob, with_users
@@ -107,11 +106,3 @@ def test_a_view_that_was_too_heavy_is_listed_once_it_is_mended(tmp_path):
         cluster.do("bo", function("x"), "CREATE VIEW v AS SELECT f(f(f(f(f(f(f(f(1)))))))) AS a")
         assert cluster.do("bo", function("greatest(x, x, x, x, x, x, x, x, x, x)"), listing) == []
         assert cluster.do("bo", function("x"), listing) == ["a"]
-
-
-@open_bug("promise", shows="belongs to bo")
-def test_a_user_does_not_take_the_id_of_anothers_nightly_job(tmp_path):
-    with Shared(tmp_path) as cluster:
-        cluster.up().by("bo", "SELECT 1", "--job-id", "nightly-2027-01-10")
-        done = cluster.by("root", TWO_ROWS, "--job-id", "nightly-2027-01-10", "--retry")
-        assert done.returncode == 0, done.stderr

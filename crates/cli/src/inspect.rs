@@ -122,7 +122,7 @@ pub async fn set_priority(Priority { job: Job { job, cluster }, priority }: Prio
 }
 
 pub async fn events(Job { job, cluster }: Job) -> Result<()> {
-    Ok(std::io::stdout().write_all(&cluster.client()?.events(&job).await?)?)
+    Ok(std::io::stdout().write_all(&cluster.client()?.events_of_id(&job).await?)?)
 }
 
 /// It keeps asking, so that a standby which takes over meanwhile drains too.

@@ -93,9 +93,15 @@ async fn run_script(arguments: Arguments) -> Result<()> {
     }
     let advice = format!("try again with `reweave run --job-id {}`", submission.id);
     let run_on = async |client: &Client| {
+        let upload = async {
+            if submission.retry.is_some() && !frames.is_empty() {
+                announce_retry(client, &submission).await?;
+            }
+            crate::frames::upload(client, &submission, &frames).await
+        };
         let frames = tokio::select! {
         biased;
-        frames = crate::frames::upload(client, &submission, &frames) => frames,
+        frames = upload => frames,
         () = interrupts.next() => Err(anyhow!("interrupted")),
         };
         // No table has been asked about earlier runs of the id.
@@ -262,14 +268,14 @@ async fn name_failed_job(client: &Client, submission: &Submission) -> Result<Sub
     if let Some(failed_ms) = &mut named.retry
         && submission.aborted_runs.is_none()
     {
-        announce_retry(client, submission).await?;
+        // This comes first, so that the table tells of any later cancel, even to a coordinator that has forgotten this request.
+        named.aborted_runs =
+            if submission.may_have_committed() { client.aborted_runs(submission).await? } else { Some(0) };
         match client.status(&submission.id, Duration::ZERO).await {
             Ok(known) if known.state.has_ended() && *failed_ms == 0 => *failed_ms = known.submitted_ms,
             Ok(_) | Err(Problem { kind: ProblemKind::NotFound, .. }) => {}
             Err(problem) => return Err(problem),
         }
-        named.aborted_runs =
-            if submission.may_have_committed() { client.aborted_runs(submission).await? } else { Some(0) };
     }
     Ok(named)
 }

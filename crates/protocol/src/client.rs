@@ -24,6 +24,8 @@ const SILENCE: Duration = Duration::from_secs(6);
 const CONNECT_TIME: Duration = Duration::from_secs(3);
 /// How long to wait for `explain`, which must first list every input file.
 const EXPLAIN_TIME: Duration = Duration::from_secs(600);
+/// A coordinator may look at its job log for this long before it asks a table.
+const CHECK_TIME: Duration = Duration::from_secs(1);
 /// The user is not told of a wait for a coordinator that is shorter than this.
 const NOTICEABLE_WAIT: Duration = Duration::from_secs(2);
 /// Room for an answer is made beforehand, up to this much. A usual part of a result fits.
@@ -102,7 +104,7 @@ impl Client {
 
     /// The id's status. If its run on this cluster has failed, the table is asked whether another has committed.
     pub async fn status_of_id(&self, job: &str) -> Result<JobStatus, Problem> {
-        parse(self.get(&format!("jobs/{job}")).await?)
+        parse(self.get_checked(&format!("jobs/{job}")).await?)
     }
 
     /// The status of the id's latest run on this cluster, once that has ended, or after `wait`.
@@ -131,7 +133,7 @@ impl Client {
     }
 
     pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
-        parse(self.get("jobs").await?)
+        parse(self.get_checked("jobs").await?)
     }
 
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Problem> {
@@ -145,6 +147,11 @@ impl Client {
     /// Returns the job's events, as one JSON object a line.
     pub async fn events(&self, job: &str) -> Result<Vec<u8>, Problem> {
         self.get(&format!("jobs/{job}/events")).await
+    }
+
+    /// The same, but they end in the commit of another run of the id, if its table has one.
+    pub async fn events_of_id(&self, job: &str) -> Result<Vec<u8>, Problem> {
+        self.get_checked(&format!("jobs/{job}/events")).await
     }
 
     /// One of a finished query's [`JobStatus::row_parts`], as an Arrow IPC stream.
@@ -163,6 +170,10 @@ impl Client {
 
     async fn get(&self, path: &str) -> Result<Vec<u8>, Problem> {
         self.request(Method::GET, path, Duration::ZERO, Bytes::new()).await
+    }
+
+    async fn get_checked(&self, path: &str) -> Result<Vec<u8>, Problem> {
+        self.request(Method::GET, &format!("{path}?checked=true"), CHECK_TIME, Bytes::new()).await
     }
 
     async fn request(&self, method: Method, path: &str, wait: Duration, body: Bytes) -> Result<Vec<u8>, Problem> {

@@ -20,7 +20,7 @@ pub fn enforce(bytes: u64, cpu_time: Option<Duration>) {
     limit_cpu_time(cpu_time);
 }
 
-pub(crate) async fn lifted_for<T>(reading: impl Future<Output = T>) -> T {
+pub async fn lifted_for<T>(reading: impl Future<Output = T>) -> T {
     let Some((bytes, cpu_time)) = *LIMITS.lock().expect("nobody panics with this lock") else { return reading.await };
     lift();
     let read = reading.await;

@@ -35,6 +35,10 @@ impl Root {
         child(&self.catalog(), "_runs")
     }
 
+    pub(crate) fn uses(&self) -> Url {
+        child(&self.catalog(), "_uses")
+    }
+
     pub(crate) fn tables(&self) -> Url {
         child(&self.0, "tables")
     }

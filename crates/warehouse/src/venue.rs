@@ -5,7 +5,7 @@
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use reweave_delta::commit::run_name;
+use reweave_delta::commit::{JobIdentity, Verdict, find_commit, run_name};
 use reweave_delta::log::Log;
 use reweave_delta::{Error, Result};
 use reweave_storage::{Access, Stores, create_if_absent, show_location};
@@ -34,10 +34,7 @@ impl Warehouse {
     pub async fn choose_venue(&self, run: Run<'_>, log: &Url, stores: &Stores) -> Result<Option<Url>> {
         let (Run { name, job_id, user, number }, catalog) = (run, self.root.catalog());
         let venues = Log::open(&self.root.venues(), Access::Write, stores).await?;
-        let is_own = *log == catalog || log.as_str().starts_with(&format!("{}/", self.root.tables()));
-        let relative = catalog.make_relative(log).filter(|_| is_own);
-        let wished = Venue { log: relative.unwrap_or_else(|| log.to_string()), user: user.name.clone() };
-        let wished = serde_json::to_string(&wished).expect("plain data always encodes");
+        let wished = self.venue_text(log, user);
         // An earlier run may have named the table by its path. It has its abort, and must leave no gap among the venues.
         for earlier in 1..number {
             create_if_absent(&*venues.store, &path_in(&venues, name, job_id, earlier), wished.clone().into()).await?;
@@ -57,6 +54,57 @@ impl Warehouse {
         }
         let gone = "which was dropped and deleted with its outcome";
         Err(Error::Script(format!("job {job_id} has run on an earlier table {name}, {gone}; use a new --job-id")))
+    }
+
+    fn venue_text(&self, log: &Url, user: &User) -> String {
+        let catalog = self.root.catalog();
+        let is_own = *log == catalog || log.as_str().starts_with(&format!("{}/", self.root.tables()));
+        let relative = catalog.make_relative(log).filter(|_| is_own);
+        let venue = Venue { log: relative.unwrap_or_else(|| log.to_string()), user: user.name.clone() };
+        serde_json::to_string(&venue).expect("plain data always encodes")
+    }
+
+    /// Adds `log` to those that the user has sent the id to, and refuses it if the id has committed to any other of them. Each
+    /// user has a list, or anybody could use up another's id on a table of their own.
+    pub async fn refuse_used_id(&self, job_id: &str, user: &User, log: &Url, stores: &Stores) -> Result<()> {
+        let uses = Log::open(&self.root.uses(), Access::Write, stores).await?;
+        let job = JobIdentity { id: job_id.into(), fingerprint: JobIdentity::ANY_SCRIPT, ..Default::default() };
+        let mut is_listed = false;
+        for number in 1.. {
+            let file = uses.root.clone().join(format!("_{}", run_name(&format!("{}/{job_id}", user.name), number)));
+            if !is_listed {
+                create_if_absent(&*uses.store, &file, self.venue_text(log, user).into()).await?;
+            }
+            let Some((used, _)) = self.read_venue(&uses, &file).await? else { break };
+            is_listed |= used == *log;
+            if used != *log && matches!(find_commit(&used, &job, stores).await?, Some(Verdict::Committed(_))) {
+                let (used, advice) = (show_location(&used), "other work needs a new --job-id");
+                return Err(Error::Script(format!("job {job_id} has already committed to {used}; {advice}")));
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the catalog from `logs` if only another user's job has had the id there, and this user's is for a table.
+    pub async fn leave_out_others_statement(
+        &self,
+        logs: &mut Vec<String>,
+        present: Option<&String>,
+        name: &Key,
+        job: &JobIdentity,
+        stores: &Stores,
+    ) -> Result<()> {
+        let catalog = show_location(&self.root.catalog());
+        if present == Some(&catalog) || !logs.contains(&catalog) {
+            return Ok(());
+        }
+        let venues = Log::open(&self.root.venues(), Access::Read, stores).await?;
+        if self.read_venue(&venues, &hold_in(&venues, &job.id, 1)).await?.is_some_and(|(_, owner)| owner != job.user)
+            && !self.venues(name, &job.id, stores).await?.contains(&self.root.catalog())
+        {
+            logs.retain(|log| *log != catalog);
+        }
+        Ok(())
     }
 
     /// Takes from `logs` the registered tables that once had the name, unless the id has run there. Their stores may be long gone.
@@ -80,7 +128,7 @@ impl Warehouse {
     /// Keeps other users from a run that has its verdict in the catalog. Their statements need not have its name, or any.
     pub async fn hold_in_catalog(&self, job_id: &str, run: u32, user: &User, stores: &Stores) -> Result<()> {
         let venues = Log::open(&self.root.venues(), Access::Write, stores).await?;
-        let file = venues.root.clone().join(format!("_{}", run_name(job_id, run)));
+        let file = hold_in(&venues, job_id, run);
         let own = serde_json::to_string(&Venue { log: String::new(), user: user.name.clone() });
         if create_if_absent(&*venues.store, &file, own.expect("plain data always encodes").into()).await? {
             return Ok(());
@@ -121,4 +169,8 @@ fn taken(job_id: &str, owner: &str) -> Error {
 /// It is hidden, since a catalog is made only in a folder that shows no files.
 fn path_in(venues: &Log, name: &Key, job_id: &str, run: u32) -> Path {
     venues.root.clone().join(format!("_{}", run_name(&format!("{}/{job_id}", name.stored()), run)))
+}
+
+fn hold_in(venues: &Log, job_id: &str, run: u32) -> Path {
+    venues.root.clone().join(format!("_{}", run_name(job_id, run)))
 }

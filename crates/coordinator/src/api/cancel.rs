@@ -1,4 +1,4 @@
-//! Cancels an id: its run here, a retry that is on its way, and a run that another cluster has queued.
+//! Cancels an id: its run here, a retry that is on its way, and a run that has begun elsewhere.
 //!
 //! Invariant: a cancel is confirmed only once the id's table has shown that it has no commit, and has an abort. So the cancel
 //! binds a cluster that has never heard of it.
@@ -11,9 +11,10 @@ use reweave_scheduler::JobId;
 use tokio::time::{Instant, timeout};
 
 use super::handle::{Coordinator, Found, find};
+use super::ids::was_prepared;
 use crate::active::Active;
 use crate::jobs::ledger::{End, Job, JobProgress, Naming, wait_for};
-use crate::log::record::Outcome;
+use crate::log::record::{Outcome, Record};
 use crate::planning::{Cancel, Table};
 
 /// A cancel waits this long for the job to name its table, and as long for its verdict. Its client then asks again.
@@ -32,18 +33,13 @@ impl Coordinator {
         {
             stop(&active, id, &job, user).await?;
             let progress = job.borrow();
-            is_settled = progress.target().is_some() || progress.has_new_id;
+            // Whoever has aborted the same run first may have begun the next.
+            is_settled = (progress.target().is_some() || progress.has_new_id) && !progress.has_met_abort;
         }
         let mut status = self.status(name).await?;
         let is_late = !is_settled && began.elapsed() > WAIT_FOR_JOB;
         if !is_settled && !is_late {
-            let by = reweave_warehouse::User { name: user.name.clone(), is_admin: user.admin };
-            let (is_cancelled, is_alone) = (status.state == JobState::Cancelled, self.process.options.throwaway);
-            let table = |output| match is_alone {
-                true => Table::Recorded(output),
-                false => Table::Cancelling(output, Cancel { by, is_cancelled, has_retry }),
-            };
-            status = self.as_shown_by(table, &format!("cancel/{has_retry}"), status, user).await;
+            status = self.tell_table(status, has_retry, user).await;
         }
         match status.state {
             JobState::Succeeded => {
@@ -59,6 +55,18 @@ impl Coordinator {
             }
         }
     }
+
+    /// Writes the aborts that a cancel of this ended run needs, and returns the status that its table shows.
+    pub(super) async fn tell_table(&self, run: JobStatus, has_retry: bool, user: &User) -> JobStatus {
+        let by = reweave_warehouse::User { name: user.name.clone(), is_admin: user.admin };
+        let number = run.runs.saturating_add((!was_prepared(&run)).into()).max(1);
+        let cancelled_run = (run.state == JobState::Cancelled).then_some(number);
+        let table = |output| match self.process.options.throwaway {
+            true => Table::Recorded(output),
+            false => Table::Cancelling(output, Cancel { by, cancelled_run, has_retry }),
+        };
+        self.as_shown_by(table, &format!("cancel/{has_retry}"), run, user).await
+    }
 }
 
 async fn stop(active: &Active, id: JobId, job: &Job, user: &User) -> Result<(), Problem> {
@@ -73,6 +81,7 @@ async fn stop(active: &Active, id: JobId, job: &Job, user: &User) -> Result<(), 
     });
     let is_open = |it: &JobProgress| matches!(it.end, End::Open);
     if is_deferred {
+        active.decide(|state| state.record(Record::Stopping(id, cancelled)));
         let named =
             wait_for(job, |it| (matches!(it.naming, Naming::Done) || it.status.state.has_ended()).then_some(()));
         let unnamed = "the cancel is not confirmed, since the job has yet to find its table: cancel it again";
@@ -81,7 +90,7 @@ async fn stop(active: &Active, id: JobId, job: &Job, user: &User) -> Result<(), 
         active.decide(|state| state.stop(id, cancelled));
     }
     let ended = wait_for(job, |it| it.status.state.has_ended().then_some(()));
-    if timeout(WAIT_FOR_JOB, ended).await.is_err() && is_open(&job.borrow()) {
+    if timeout(WAIT_FOR_JOB, ended).await.is_err() && (is_deferred || is_open(&job.borrow())) {
         return Err(Problem::new(ProblemKind::Busy, "--state is slow to log the cancel"));
     }
     Ok(())

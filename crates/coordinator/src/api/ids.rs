@@ -52,9 +52,23 @@ pub(super) fn output_of(run: &JobStatus) -> Option<Output> {
     (output.table.is_some() || output.name.is_some()).then_some(output)
 }
 
+/// The table that may have the commit of another run, if this one has made none.
+pub(super) fn table_to_ask(run: &JobStatus) -> Option<Output> {
+    output_of(run).filter(|_| run.state.is_failed_or_cancelled() && !run.id_was_taken)
+}
+
+pub(super) fn was_prepared(run: &JobStatus) -> bool {
+    !run.script.is_empty()
+}
+
+pub(super) fn in_doubt(run: JobStatus, why: &str) -> JobStatus {
+    let waiting_for = Some(format!("its table to say whether another run of that id has committed: {why}"));
+    JobStatus { state: JobState::Unknown, waiting_for, ..run }
+}
+
 impl Coordinator {
     /// The one way in which a request asks a table about an id. Those with the same `purpose` may share an answer.
-    async fn ask_table(&self, table: Table, job: JobIdentity, purpose: (&str, u64), user: &User) -> Told {
+    pub(super) async fn ask_table(&self, table: Table, job: JobIdentity, purpose: (&str, u64), user: &User) -> Told {
         let key = (format!("{}/{}", job.id, purpose.0), job.fingerprint, purpose.1);
         let (coordinator, user) = (self.clone(), user.clone());
         let lookup = async move {
@@ -93,15 +107,46 @@ impl Coordinator {
         if !known.state.is_failed_or_cancelled() || known.user != request.user || !submission.may_have_committed() {
             return Ok(false);
         }
-        let had_table = known.had_table && known.script_hash == request.script_hash;
+        let is_same = known.script_hash == request.script_hash;
+        let repeats_early_cancel =
+            is_same && submission.retry.is_none() && known.state == JobState::Cancelled && !was_prepared(known);
+        let had_table = known.had_table && is_same;
         let job = JobIdentity { had_table, ..request.identity() };
         let (id, state, error) = (&known.id, known.state.name(), known.error.as_deref().unwrap_or_default());
         let doubt = "its table has not said whether another run of that id has committed";
         let told = self.ask_table(Table::Of(submission.clone()), job, ("repeat", submission.nonce), user).await;
         Ok(match told.or_doubt(format!("job {id} is on record as {state} ({error}), but {doubt}"))? {
             Told::IdTaken => !known.id_was_taken,
+            // Whoever cancelled it may have given up before the table could be told.
+            Told::Uncommitted { aborted_runs } if repeats_early_cancel && aborted_runs <= known.runs => {
+                let shown = self.tell_table(known.clone(), false, user).await;
+                shown.check_outcome_is_knowable().map_err(|doubt| Problem::new(ProblemKind::Busy, doubt))?;
+                shown.commit.is_some()
+            }
             told => matches!(told, Told::Committed(_)),
         })
+    }
+
+    /// Whether another user's ended job gives its id up to this write. It does unless it has run on the same table, or anybody could
+    /// take the id of tomorrow's nightly job. Its own table still answers for it.
+    pub(super) async fn gives_way(
+        &self,
+        known: &JobStatus,
+        submission: &Submission,
+        user: &User,
+    ) -> Result<bool, Problem> {
+        let is_foreseeable = !api::is_generated_id(&known.id);
+        if known.user == user.name || !known.state.has_ended() || !is_foreseeable || !submission.may_have_committed() {
+            return Ok(false);
+        }
+        let asking = timeout(TABLE_PATIENCE, self.preview::<Output>(Question::Output(submission.clone()), user));
+        match asking.await {
+            Ok(Ok(Output { table: Some(table), .. })) => {
+                Ok(known.table != Some(table) || known.commit.is_none() && !was_prepared(known))
+            }
+            Ok(Ok(_) | Err(Problem { kind: ProblemKind::BadRequest, .. })) => Ok(false),
+            _ => Err(Problem::new(ProblemKind::Unavailable, "the script has not been read yet")),
+        }
     }
 
     /// Judges a repeat of a job that is live or has succeeded. It fails if a relative path makes it other work, or if its table has
@@ -183,8 +228,7 @@ impl Coordinator {
         mut run: JobStatus,
         user: &User,
     ) -> JobStatus {
-        let is_in_doubt = run.state.is_failed_or_cancelled() && !run.id_was_taken;
-        let Some(output) = output_of(&run).filter(|_| is_in_doubt) else { return run };
+        let Some(output) = table_to_ask(&run) else { return run };
         let (id, fingerprint) = (run.id.clone(), JobIdentity::ANY_SCRIPT);
         let job = JobIdentity { id, fingerprint, had_table: run.had_table, user: run.user.clone() };
         let why = match self.ask_table(table(output), job, (purpose, run.submitted_ms), user).await {
@@ -201,8 +245,7 @@ impl Coordinator {
             Told::NotYet => "it is slow to answer".into(),
             Told::Unasked(why) => why,
         };
-        let waiting_for = Some(format!("its table to say whether another run of that id has committed: {why}"));
-        JobStatus { state: JobState::Unknown, waiting_for, ..run }
+        in_doubt(run, &why)
     }
 
     /// See [`Submission::aborted_runs`]. Whatever keeps the table from telling is left for the submission itself to meet.
@@ -213,7 +256,12 @@ impl Coordinator {
         if !submission.may_have_committed() {
             return Ok(Some(0));
         }
-        let job = JobIdentity { id: submission.id.clone(), fingerprint: JobIdentity::ANY_SCRIPT, ..Default::default() };
+        let job = JobIdentity {
+            id: submission.id.clone(),
+            fingerprint: JobIdentity::ANY_SCRIPT,
+            had_table: false,
+            user: user.name.clone(),
+        };
         let purpose = ("retry", submission.nonce);
         Ok(match self.ask_table(Table::Of(submission), job, purpose, user).await {
             Told::Uncommitted { aborted_runs } => Some(aborted_runs),

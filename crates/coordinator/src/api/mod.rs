@@ -6,5 +6,6 @@ pub(crate) mod grpc;
 pub(crate) mod handle;
 mod ids;
 pub(crate) mod metrics;
+mod reports;
 pub(crate) mod routes;
 pub(crate) mod server;

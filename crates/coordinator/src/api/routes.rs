@@ -53,9 +53,6 @@ pub struct Peer {
 }
 
 pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
-    let jobs = async |here: Here, user: Asker| {
-        json(here.jobs().await.map(|jobs| jobs.into_iter().map(|job| here.shown_to(&user, job)).collect::<Vec<_>>()))
-    };
     let submit =
         async |here: Here, user: Asker, Json(submission)| shown(&here, &user, here.submit(submission, &user).await);
     let cancel = async |here: Here, user: Asker, job: Path<String>| shown(&here, &user, here.cancel(&job, &user).await);
@@ -176,11 +173,24 @@ fn shown(coordinator: &Coordinator, user: &User, status: Result<JobStatus, Probl
 struct Parameters {
     wait_ms: u64,
     this_run: bool,
+    checked: bool,
     skip: usize,
     ended_ms: Option<u64>,
 }
 
+async fn jobs(here: Here, user: Asker, query: Query<Parameters>) -> Answer<Json<Vec<JobStatus>>> {
+    let jobs = match query.checked {
+        true => here.checked_jobs(here.confirm_term().and_then(|()| here.jobs()).await?, &user).await,
+        false => here.jobs().await?,
+    };
+    Ok(Json(jobs.into_iter().map(|job| here.shown_to(&user, job)).collect()))
+}
+
 async fn status(here: Here, user: Asker, job: Path<String>, query: Query<Parameters>) -> Answer<Json<JobStatus>> {
+    if query.checked {
+        here.confirm_term().await?;
+        return shown(&here, &user, Ok(here.checked_status(here.status(&job).await?, &user).await));
+    }
     let run = here.wait(&job, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT)).await?;
     shown(&here, &user, Ok(if query.this_run { run } else { here.as_its_table_shows(run, &user).await }))
 }
@@ -190,7 +200,13 @@ async fn set_priority(here: Here, user: Asker, Path((job, priority)): Path<(Stri
 }
 
 async fn events(here: Here, user: Asker, job: Path<String>, query: Query<Parameters>) -> Answer<Response> {
-    let events = here.events(&job, query.skip).await?;
+    if query.checked {
+        here.confirm_term().await?;
+    }
+    let mut events = here.events(&job, query.skip).await?;
+    if query.checked {
+        here.check_last_event(&mut events, &user).await?;
+    }
     let room = here.process.intake.hold_events(&user.name, events.iter().map(event::Event::weight).sum())?;
     let chunks = (0..events.len()).step_by(EVENTS_PER_CHUNK).map(move |first| {
         // The room is kept for as long as the events are.

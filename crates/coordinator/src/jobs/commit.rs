@@ -10,7 +10,7 @@ use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
 use reweave_delta::commit::{
-    Command, Decision, End, Event, FoundCommit, Race, Role, SITE_FOLDER, Trouble, Wish, WrittenFile,
+    Command, Decision, End, Event, FoundCommit, Race, Role, SITE_FOLDER, Side, Trouble, Wish, WrittenFile,
 };
 use reweave_delta::log::LiveFile;
 use reweave_protocol::api::{Commit, FOUND_ABORT, JobState, unix_ms};
@@ -95,7 +95,15 @@ pub async fn decide(
         End::IdTaken => Outcome::IdTaken { table: location },
         End::Aborted => {
             let progress = job.borrow();
-            progress.cause_to_stop().unwrap_or_else(|| found_aborted(&progress.status.id, table.site().run, &location))
+            match (progress.cause_to_stop(), found_aborted(&progress.status.id, table.site().run, &location)) {
+                // That abort may be a cancel, which --retry-failed must leave alone.
+                (Some(Outcome::Failed { error, bad_script }), Outcome::Failed { error: found, .. })
+                    if progress.has_met_abort =>
+                {
+                    Outcome::Failed { error: format!("{error}\nElsewhere, {found}"), bad_script }
+                }
+                (cause, found) => cause.unwrap_or(found),
+            }
         }
         End::Forgotten => return Some(Ending::Forgotten),
         End::Open => {
@@ -123,8 +131,13 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let mut watching = pin!(watch_storage(table.site().location, stores, silences));
     let (mut command, mut pauses) = (Command::Read, PAUSES.build());
     let mut outage: Option<String> = None;
+    // A predecessor may have sent one, and a run that is alone may end without any.
+    let was_stopping = matches!(&*job.borrow(), JobProgress { end: ledger::End::Stopping(_), status, .. } if status.resumed > 0 || role == Role::Successor);
+    let mut aborts_that_may_land = u32::from(was_stopping || role == Role::Alone);
     loop {
         let wish = decision.wish();
+        let is_abort = matches!(command, Command::CreateGate(Side::Abort) | Command::CreateVersion(Side::Abort));
+        aborts_that_may_land += u32::from(is_abort);
         let crash_if_at = |step| (wish == Wish::Commit).then(|| options.crash_if_at(step));
         let read = async |pending: &mut Pending<'_>| match pending.read(wish).await? {
             reading if wish == Wish::Commit => rights::judge(reading, &active.process, job, table, &needs).await,
@@ -171,9 +184,14 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
                     never = &mut watching => match never {},
                 };
                 outage = if let Event::Failed(Trouble::Outage, error) = &event { Some(error.clone()) } else { None };
+                aborts_that_may_land -=
+                    u32::from(is_abort && matches!(event, Event::Raced(Race::Lost | Race::LostInCrowd)));
                 let next = decision.step(began.elapsed(), event);
                 match &next {
-                    Command::End(end) => return *end,
+                    Command::End(end) => {
+                        job.send_modify(|it| it.has_met_abort = *end == End::Aborted && aborts_that_may_land == 0);
+                        return *end;
+                    }
                     Command::Wait(awaited) => job.send_modify(|it| it.status.waiting_for = Some(awaited.clone())),
                     Command::Doubt(awaited) => leave_unknown(active, id, job, awaited),
                     _ => {}

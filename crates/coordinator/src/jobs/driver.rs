@@ -28,6 +28,7 @@ use crate::active::Active;
 use crate::jobs::commit::{self, Ending};
 use crate::jobs::ledger::{self, Job, JobProgress, Naming, wait_for};
 use crate::jobs::lookups;
+use crate::jobs::retries::Sign;
 use crate::jobs::submission::{failed, read_options};
 use crate::jobs::{makers, rights, time_left, vacuum};
 use crate::log::record::{Outcome, PlannedStage, Record, Script};
@@ -62,6 +63,7 @@ struct Driver {
     inline_room: parking_lot::Mutex<Option<Promise>>,
     /// The table that it has given notice to, which is done before the job is logged.
     noticed: OnceLock<Arc<Destination>>,
+    sign: parking_lot::Mutex<Option<Sign>>,
 }
 
 enum Enqueued {
@@ -86,6 +88,7 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<(Subm
         room: room.into(),
         inline_room: None.into(),
         noticed: OnceLock::new(),
+        sign: None.into(),
     };
     active.spawn(active.process.drivers.track_future(async move {
         let run = async {
@@ -124,7 +127,9 @@ impl Driver {
 
     async fn run(&self, submission: Option<Submission>) -> Ending {
         let is_alone = self.active.process.options.throwaway && submission.is_some();
-        let may_vacuum = submission.as_ref().is_some_and(|it| it.script.to_lowercase().contains("vacuum"));
+        let may_vacuum = submission
+            .iter()
+            .any(|it| it.parameters.values().chain([&it.script]).any(|text| text.to_lowercase().contains("vacuum")));
         let role = match self.job.borrow().computed {
             Some(_) => Role::Successor,
             None if is_alone => Role::Alone,
@@ -209,23 +214,25 @@ impl Driver {
 
     /// Starts the id's next run, unless its table has the outcome that is to be given.
     async fn begin(&self, mut submission: Submission) -> Result<Option<Outcome>, Problem> {
-        let mut absent_table = None;
         if let Some(folder) = submission.folder.clone() {
             self.decide(|state| state.record(Record::Folder(self.id, folder)));
         }
-        // Whatever is wrong with the script is found again below.
-        if submission.may_commit()
-            && let Ok((Output { table, name, makes_or_appends }, _)) =
-                self.ask(Question::Output(submission.clone()), &submission, STORAGE_PATIENCE).await
-        {
-            absent_table = name.clone().filter(|_| makes_or_appends);
-            let records = [table.map(|it| Record::Output(self.id, it)), name.map(|it| Record::TableName(self.id, it))];
-            self.decide(|state| records.into_iter().flatten().for_each(|record| state.record(record)));
-            self.end_naming().await;
-        }
+        let mut named = self.name_output(&submission).await;
         // A retry waits for no run elsewhere, since it is how a user says that one is dead.
         let table = if submission.retry.is_some() { Table::Of } else { Table::Awaited };
         let mut found = self.find_commit(table(submission.clone()), &submission).await?;
+        // That has waited out the outage which kept the catalog from naming the table. A cancel needs the name.
+        for _ in 0..STORAGE_ERRORS {
+            if named.as_ref().is_err_and(|problem| problem.kind != ProblemKind::BadRequest)
+                && submission.may_have_committed()
+            {
+                named = self.name_output(&submission).await;
+                found = self.find_commit(table(submission.clone()), &submission).await?;
+            }
+        }
+        // Whatever is wrong with the script is found again below.
+        let Output { table: output, name, makes_or_appends } = named.unwrap_or_default();
+        let mut absent_table = name.filter(|_| makes_or_appends);
         // The next run may have another venue than the catalog, and would then not race a commit that has passed no gate.
         if let Some((table, Verdict::Barred(run))) = found.clone().filter(|(table, _)| self.is_catalog(table)) {
             found = self.find_commit(Table::Aborting(table, run), &submission).await?;
@@ -253,6 +260,9 @@ impl Driver {
                 return Ok(Some(cancel));
             }
             self.job.send_modify(|it| (it.has_asked_table, it.status.runs) = (true, run.saturating_sub(1)));
+            if let Some(table) = output.clone().filter(|_| run > 1 && failure.is_none()) {
+                self.leave_sign(Sign { table, name: Sign::name(&submission.id, run) }, &submission).await?;
+            }
             if let Some(name) = absent_table.take() {
                 makers::take_turn(&self.active, &self.job, name).await;
             }
@@ -283,12 +293,45 @@ impl Driver {
         Err(problem)
     }
 
+    async fn name_output(&self, submission: &Submission) -> Result<Output, Problem> {
+        if !submission.may_commit() {
+            return Ok(Output::default());
+        }
+        let (output, _) =
+            self.ask::<Output>(Question::Output(submission.clone()), submission, STORAGE_PATIENCE).await?;
+        let Output { table, name, .. } = output.clone();
+        let records = [table.map(|it| Record::Output(self.id, it)), name.map(|it| Record::TableName(self.id, it))];
+        self.decide(|state| records.into_iter().flatten().for_each(|record| state.record(record)));
+        self.end_naming().await;
+        Ok(output)
+    }
+
     /// Never returns if the job has been cancelled meanwhile, since this future is then about to be dropped.
     async fn end_naming(&self) {
         let mut naming = Naming::Done;
         self.job.send_modify(|progress| std::mem::swap(&mut progress.naming, &mut naming));
         if let Naming::ThenStop(cancel) = naming {
-            commit::stop(&self.active, self.id, &self.job, cancel).await;
+            self.decide(|state| state.stop(self.id, cancel));
+            std::future::pending().await
+        }
+    }
+
+    fn user(&self) -> reweave_warehouse::User {
+        reweave_warehouse::User { name: self.asker().user, is_admin: self.is_admins }
+    }
+
+    async fn leave_sign(&self, sign: Sign, submission: &Submission) -> Result<(), Problem> {
+        self.remove_sign().await;
+        let question = Question::LeaveSign { table: sign.table.clone(), name: sign.name.clone(), user: self.user() };
+        let (is_left, _) = self.ask::<bool>(question, submission, STORAGE_PATIENCE).await?;
+        *self.sign.lock() = is_left.then_some(sign);
+        Ok(())
+    }
+
+    async fn remove_sign(&self) {
+        let sign = self.sign.lock().take();
+        if let Some(sign) = sign {
+            sign.remove(&self.active.process.stores).await;
         }
     }
 
@@ -385,7 +428,7 @@ impl Driver {
     async fn enqueue(&self, submission: Submission, run: u32) -> Result<Enqueued, Problem> {
         let (priority, options) = read_options(&submission)?;
         let may_have_successor = !self.active.process.options.throwaway;
-        let user = reweave_warehouse::User { name: self.asker().user, is_admin: self.is_admins };
+        let user = self.user();
         let frames = self.active.uploads.files_of(&self.active.process, &submission, &user.name)?;
         let question = Question::Prepare { submission: submission.clone(), run, may_have_successor, user, frames };
         let prepare = || self.ask::<PreparedScript>(question.clone(), &submission, STORAGE_PATIENCE);
@@ -414,6 +457,9 @@ impl Driver {
         *self.room.lock() = room;
         if let Some(destination) = destination.as_ref().filter(|it| may_have_successor || it.gives_notice()) {
             self.claim_site(destination).await?;
+        }
+        if may_have_successor {
+            self.remove_sign().await;
         }
         let script = Script { text, options, notices, destination: destination.map(Arc::new), prepared };
         self.decide(|state| state.enqueue(self.id, Arc::new(script)));
@@ -581,6 +627,7 @@ impl Driver {
             let status = self.job.borrow().full_status();
             let _ = self.active.history.add_copy(&status).await;
         }
+        self.remove_sign().await;
         // The history may need this room.
         let has_run_as_query = {
             let progress = self.job.borrow();

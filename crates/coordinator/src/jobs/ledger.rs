@@ -35,6 +35,8 @@ pub struct Ledger {
     pub workers: HashMap<WorkerId, Arc<WorkerIdentity>>,
     /// The jobs that are not yet archived.
     pub jobs: BTreeMap<JobId, Job>,
+    /// The cancels of jobs that a takeover has dropped, by id and user. Their clients may send them again.
+    orphaned_cancels: HashMap<(String, String), Outcome>,
 }
 
 /// A job's progress, which can be waited on. Every record wakes the waiters, except the scheduler's decisions, which
@@ -93,6 +95,8 @@ pub struct JobProgress {
     pub naming: Naming,
     /// Whether the table has answered about earlier runs of the id, which is asked before a job is prepared.
     pub has_asked_table: bool,
+    /// Whether its table had its run's abort before it had sent any. It is not logged.
+    pub has_met_abort: bool,
     /// See [`Submission::has_new_id`]. It is not logged, since a job that outlives its coordinator may be asked for again.
     pub has_new_id: bool,
     /// The named table that it has [set out to make](super::makers). It is not logged, and counts only while the job is preparing.
@@ -177,8 +181,14 @@ impl Ledger {
     /// As [`Self::open`], for a job that a client has just sent.
     pub fn accept(&mut self, id: JobId, request: &JobRequest, submission: &Submission) -> Job {
         let job = self.open(id, request).clone();
+        let cancel = self.orphaned_cancels.remove(&(request.name.clone(), request.user.clone()));
         job.send_modify(|progress| {
-            progress.naming = if submission.may_have_committed() { Naming::Awaited } else { Naming::Done };
+            progress.naming = match cancel {
+                Some(cancel) if submission.retry.is_none() => Naming::ThenStop(cancel),
+                _ if submission.may_have_committed() => Naming::Awaited,
+                _ => Naming::Done,
+            };
+            progress.status.runs = submission.aborted_runs.unwrap_or(0);
             (progress.has_new_id, progress.status.folder) = (submission.has_new_id, submission.folder.clone());
         });
         job
@@ -187,8 +197,13 @@ impl Ledger {
     /// Drops the jobs that were still preparing. Their scripts were never logged, so their clients must submit them
     /// again.
     pub fn forget_unprepared(&mut self) {
-        let is_unprepared = |it: &JobProgress| it.status.state == JobState::Preparing && it.target.is_none();
-        self.jobs.retain(|_, job| !is_unprepared(&job.borrow()));
+        for progress in self.jobs.values().map(Job::borrow).filter(|it| it.is_unprepared()) {
+            if let End::Stopping(cancel @ Outcome::Cancelled { .. }) = &progress.end {
+                self.orphaned_cancels
+                    .insert((progress.status.id.clone(), progress.status.user.clone()), cancel.clone());
+            }
+        }
+        self.jobs.retain(|_, job| !job.borrow().is_unprepared());
     }
 
     pub fn oldest_needed_entry(&self) -> Option<u64> {
@@ -243,7 +258,12 @@ impl Ledger {
             Record::Replan(job, _) => self.change(job, |progress| {
                 (progress.replans, progress.may_have_orphans) = (progress.replans + 1, true);
             }),
-            Record::Submitted(job, request) => self.open(job, &request).send_modify(|it| it.first_entry = Some(entry)),
+            Record::Submitted(job, request) => {
+                // Only a replay still has the job that this one was sent in place of, whose cancel is spent now.
+                let is_spent = |it: &JobProgress| it.is_unprepared() && it.status.id == request.name;
+                self.jobs.retain(|&id, earlier| id >= job || !is_spent(&earlier.borrow()));
+                self.open(job, &request).send_modify(|it| it.first_entry = Some(entry))
+            }
             Record::Output(job, table) => self.change(job, |progress| progress.status.table = Some(table)),
             Record::Folder(job, folder) => self.change(job, |progress| progress.status.folder = Some(folder)),
             Record::TableName(job, name) => self.change(job, |progress| progress.status.table_name = Some(name)),
@@ -336,6 +356,10 @@ pub fn update_without_waking(job: &Job, change: impl FnOnce(&mut JobProgress)) {
 }
 
 impl JobProgress {
+    fn is_unprepared(&self) -> bool {
+        self.status.state == JobState::Preparing && self.target.is_none()
+    }
+
     pub fn full_status(&self) -> JobStatus {
         JobStatus { stages: self.stages.iter().map(|stage| stage.status.clone()).collect(), ..self.status.clone() }
     }

@@ -1,10 +1,14 @@
-//! The retries that have asked about their ids, and have yet to send their jobs. A cancel in between must stop them too.
+//! The retries that a cancel must stop, though their tables have no stake of them: those that have asked about their ids and have
+//! yet to send their jobs, and those that are being prepared elsewhere.
 
 use std::collections::VecDeque;
 
 use parking_lot::Mutex;
+use reweave_delta::commit::{discard, open_to_ask, run_name, stake_name};
 use reweave_protocol::User;
 use reweave_protocol::api::Submission;
+use reweave_storage::{Stores, parse_location};
+use url::Url;
 
 use crate::log::record::Outcome;
 
@@ -61,4 +65,36 @@ impl Retries {
     pub fn has_come(&self, submission: &Submission) {
         self.0.lock().retain(|retry| !retry.is(submission) || retry.cancelled_by.is_some());
     }
+}
+
+/// An empty file beside a table, which shows other clusters a retry that has no stake there. One that is left behind costs an abort.
+pub struct Sign {
+    pub table: String,
+    pub name: String,
+}
+
+impl Sign {
+    pub fn name(job_id: &str, run: u32) -> String {
+        format!("_reweave.retry-{}", run_name(job_id, run))
+    }
+
+    pub async fn remove(self, stores: &Stores) {
+        if let Ok(table) = parse_location(&self.table)
+            && let Ok(log) = open_to_ask(&table, stores).await
+        {
+            discard(&log, Some(log.root.clone().join(self.name))).await;
+        }
+    }
+}
+
+/// Whether anybody has begun this run, and has yet to give its verdict.
+pub async fn has_begun(table: &Url, job_id: &str, run: u32, stores: &Stores) -> reweave_tables::Result<bool> {
+    let log = open_to_ask(table, stores).await?;
+    // A sign goes only once the stake is there.
+    for name in [Sign::name(job_id, run), stake_name(job_id, run)] {
+        if log.head(&log.root.clone().join(name)).await?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }

@@ -1,6 +1,7 @@
 //! Writes a cancel to the id's table, where no prepared run of this cluster's is there to do so.
 
-use reweave_delta::commit::{check_writable, open_to_ask, stake_name};
+use object_store::ObjectStoreExt;
+use reweave_delta::commit::check_writable;
 use reweave_delta::log::Log;
 use reweave_sql::{Result, find_verdict};
 use reweave_storage::{Access, Stores, parse_location, show_location};
@@ -8,6 +9,7 @@ use reweave_tables::{Destination, Error, JobIdentity, Verdict};
 use reweave_warehouse::{Key, Privilege, Run, User, Warehouse, Write};
 
 use super::messages::{Cancel, Output};
+use crate::jobs::retries::has_begun;
 
 pub struct Cancelling<'a> {
     pub output: Output,
@@ -18,7 +20,7 @@ pub struct Cancelling<'a> {
 }
 
 impl Cancelling<'_> {
-    /// Aborts the id's next run if some cluster has queued it, if it is on its way, or if it would need no `--retry`. So a second
+    /// Aborts the id's next run if it has begun somewhere, if it is on its way, or if it is the cancelled one. So a second
     /// cancel writes nothing. `tables` are all that may know of the id.
     pub async fn verdict_among(self, tables: &[String]) -> Result<Option<(String, Verdict)>> {
         let mut found = find_verdict(tables, self.job, self.stores).await?;
@@ -30,11 +32,10 @@ impl Cancelling<'_> {
             Some((_, Verdict::Aborted(runs) | Verdict::Barred(runs))) => runs.saturating_add(1),
             None => 1,
         };
-        let is_due = self.cancel.has_retry || self.cancel.is_cancelled && run == 1;
+        let is_due = self.cancel.has_retry || Some(run) <= self.cancel.cancelled_run;
         let mut venue = None;
         for table in tables {
-            let log = open_to_ask(&parse_location(table)?, self.stores).await?;
-            if log.head(&log.root.clone().join(stake_name(&self.job.id, run))).await?.is_some() {
+            if has_begun(&parse_location(table)?, &self.job.id, run, self.stores).await? {
                 venue = Some(table);
             }
         }
@@ -50,25 +51,13 @@ impl Cancelling<'_> {
         }
     }
 
-    /// No run has been prepared for this table, so nobody has judged it yet. Where a run would be refused, so is its abort.
     async fn could_take_run(&self, table: &str) -> Result<bool> {
-        let location = parse_location(table)?;
-        if self.warehouse.is_some_and(|it| it.root.catalog() == location) {
-            return Ok(true);
-        }
-        if !may_write(&self.cancel.by, table, self.warehouse, self.stores).await? {
+        let Some(log) = open_for_run(&self.cancel.by, table, self.warehouse, self.stores).await? else {
             return Ok(false);
-        }
-        let checked = async {
-            let log = Log::open(&location, Access::Write, self.stores).await?;
-            Destination::check_place(&log, self.stores).await?;
-            // A retry may come after a restart, when the store takes writes again.
-            if self.cancel.has_retry { Ok(()) } else { check_writable(&log).await }
         };
-        match checked.await {
-            Err(error) if error.is_transient() => Err(error.into()),
-            checked => Ok(checked.is_ok()),
-        }
+        // A retry may come after a restart, when the store takes writes again.
+        let is_exempt = self.cancel.has_retry || self.warehouse.is_some_and(|it| it.root.catalog() == log.location);
+        Ok(is_exempt || unless_refused(check_writable(&log).await)?.is_some())
     }
 
     /// One who may not write the table gets nothing written there, and could have had no commit either.
@@ -86,7 +75,47 @@ impl Cancelling<'_> {
             warehouse.hold_in_catalog(&job.id, run, user, self.stores).await?;
         }
         let table = show_location(&log);
-        Ok(Some((table.clone(), reweave_sql::abort_run(&table, job, run, self.stores).await?)))
+        match reweave_sql::abort_run(&table, job, run, self.stores).await {
+            Err(error) if !error.is_transient() => Err(Error::InDoubt(format!("it refuses the abort: {error}")).into()),
+            verdict => Ok(Some((table, verdict?))),
+        }
+    }
+}
+
+/// Returns whether the user may.
+pub async fn leave_sign(
+    table: &str,
+    name: &str,
+    user: &User,
+    warehouse: Option<&Warehouse>,
+    stores: &Stores,
+) -> Result<bool> {
+    let Some(log) = open_for_run(user, table, warehouse, stores).await? else { return Ok(false) };
+    let put = log.store.put(&log.root.clone().join(name), "".into()).await;
+    // A full disk must not stop the retry of a VACUUM.
+    Ok(put.is_ok())
+}
+
+/// No run has been prepared for this table, so nobody has judged it yet. Where a run would be refused, nothing is written for it.
+async fn open_for_run(user: &User, table: &str, warehouse: Option<&Warehouse>, stores: &Stores) -> Result<Option<Log>> {
+    let location = parse_location(table)?;
+    if !may_write(user, table, warehouse, stores).await? {
+        return Ok(None);
+    }
+    let checked = async {
+        let log = Log::open(&location, Access::Write, stores).await?;
+        if warehouse.is_none_or(|it| it.root.catalog() != location) {
+            Destination::check_place(&log, stores).await?;
+        }
+        Ok(log)
+    };
+    unless_refused(checked.await)
+}
+
+fn unless_refused<T>(checked: reweave_tables::Result<T>) -> Result<Option<T>> {
+    match checked {
+        Err(error) if error.is_transient() => Err(error.into()),
+        checked => Ok(checked.ok()),
     }
 }
 

@@ -22,11 +22,12 @@ use reweave_protocol::api::{Problem, ProblemKind, Submission};
 use reweave_sql::limits::Trials;
 use reweave_sql::{Catalog, Outputs, Prepared, limits};
 use reweave_storage::{Stores, parse_location, show_location};
+use reweave_tables::JobIdentity;
 use reweave_warehouse::{Key, Run, User, Warehouse};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
-use super::aborts::Cancelling;
+use super::aborts::{Cancelling, leave_sign};
 use super::messages::{CatalogText, Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::jobs::submission::{failed, read_options};
 use crate::log::record::{PlannedStage, SCRIPT_TAG, decode_prepared};
@@ -146,27 +147,31 @@ impl Server {
         }
         let catalog = &catalog;
         let warehouse = self.warehouse.clone();
-        let outputs_of = async |it: Submission| {
+        let outputs_of = async |it: Submission, job: Option<&JobIdentity>| {
             let mut outputs =
                 reweave_sql::outputs_of(&it.script, &it.parameters, it.folder.as_deref(), catalog, stores).await?;
             if let (Some(warehouse), Outputs { name: Some(name), all, present, .. }) = (&warehouse, &mut outputs) {
                 warehouse.leave_out_strangers(all, present.as_ref(), name, &it.id, stores).await?;
+                if let Some(job) = job {
+                    warehouse.leave_out_others_statement(all, present.as_ref(), name, job, stores).await?;
+                }
             }
             reweave_sql::Result::Ok(outputs)
         };
-        let locate = async |table, job_id: &str| -> reweave_sql::Result<Vec<String>> {
+        let locate = async |table, job: &JobIdentity| -> reweave_sql::Result<Vec<String>> {
             match table {
-                Table::Of(it) | Table::Awaited(it) => outputs_of(it).await.map(|outputs| outputs.all),
+                Table::Of(it) | Table::Awaited(it) => outputs_of(it, Some(job)).await.map(|outputs| outputs.all),
                 Table::Aborting(table, _) => Ok(vec![table]),
                 Table::Recorded(Output { table, name, .. }) | Table::Cancelling(Output { table, name, .. }, _) => {
                     let mut all = Vec::from_iter(table.clone());
                     if let Some((warehouse, (schema, name))) = warehouse.as_ref().zip(name) {
                         let name = &Key::Relation(schema, name);
                         let (venues, now) =
-                            tokio::try_join!(warehouse.venues(name, job_id, stores), warehouse.read(stores))?;
+                            tokio::try_join!(warehouse.venues(name, &job.id, stores), warehouse.read(stores))?;
                         let others = [venues, now.ever_named(name)?, vec![warehouse.root.catalog()]].concat();
                         all = all.into_iter().chain(others.iter().map(show_location)).unique().collect();
-                        warehouse.leave_out_strangers(&mut all, table.as_ref(), name, job_id, stores).await?;
+                        warehouse.leave_out_strangers(&mut all, table.as_ref(), name, &job.id, stores).await?;
+                        warehouse.leave_out_others_statement(&mut all, table.as_ref(), name, job, stores).await?;
                     }
                     Ok(all)
                 }
@@ -181,6 +186,15 @@ impl Server {
                 let mut prepared = prepare(&submission).await.map_err(rejected_for_now)?;
                 if let Some(destination) = prepared.destination() {
                     destination.check_names().await.map_err(|error| rejected(error.into()))?;
+                }
+                if let (Some(warehouse), Some(table)) = (&self.warehouse, prepared.destination())
+                    && !submission.has_new_id
+                    && (prepared.written_name.is_some() || table.edits_catalog())
+                    && !table.must_make_room(stores).await
+                {
+                    let checking = warehouse.refuse_used_id(&submission.id, &user, table.site().location, stores);
+                    let checked = limits::lifted_for(stores.watch_mount(&warehouse.root.catalog(), checking)).await;
+                    checked.map_err(|error| rejected_for_now(error.into()))?;
                 }
                 let elsewhere = match (&self.warehouse, &prepared.written_name, prepared.destination()) {
                     (Some(warehouse), Some(name), Some(table)) if !table.must_make_room(stores).await => {
@@ -221,11 +235,13 @@ impl Server {
                         }
                         Table::Cancelling(ref output, ref cancel) => {
                             let (output, cancel, warehouse) = (output.clone(), cancel.clone(), warehouse.as_deref());
-                            let tables = locate(table, &job.id).await?;
+                            let tables = locate(table, &job).await?;
                             Cancelling { output, cancel, job: &job, warehouse, stores }.verdict_among(&tables).await
                         }
-                        Table::Awaited(it) => reweave_sql::await_verdict(&outputs_of(it).await?, &job, stores).await,
-                        _ => reweave_sql::find_verdict(&locate(table, &job.id).await?, &job, stores).await,
+                        Table::Awaited(it) => {
+                            reweave_sql::await_verdict(&outputs_of(it, Some(&job)).await?, &job, stores).await
+                        }
+                        _ => reweave_sql::find_verdict(&locate(table, &job).await?, &job, stores).await,
                     }
                 };
                 json(found.await.map_err(|error| match error {
@@ -236,7 +252,7 @@ impl Server {
                 })?)
             }
             Question::SearchLog(table, job) => {
-                let is_named = match locate(table, &job.id).await {
+                let is_named = match locate(table, &job).await {
                     Ok(tables) => reweave_sql::may_have_committed(&tables, &job, stores).await,
                     // Without the warehouse's catalog, nobody knows which table to ask.
                     Err(error) if !error.is_bad_script() => Err(error),
@@ -250,6 +266,10 @@ impl Server {
                     _ => json(None::<()>),
                 }
             }
+            Question::LeaveSign { table, name, user } => {
+                let leaving = leave_sign(&table, &name, &user, warehouse.as_deref(), stores);
+                json(limits::lifted_for(leaving).await.map_err(rejected_for_now)?)
+            }
             Question::RelativeOutput(Submission { script, parameters, folder, .. }) => {
                 let output = folder.map(|folder| reweave_sql::relative_output(&script, &parameters, &folder, catalog));
                 json(output.transpose().map_err(rejected)?.flatten())
@@ -259,7 +279,8 @@ impl Server {
                 json(reweave_sql::moved_input(&script, &parameters, folders, catalog).map_err(rejected)?)
             }
             Question::Output(submission) => {
-                let Outputs { present, name, makes_or_appends, .. } = outputs_of(submission).await.map_err(rejected)?;
+                let Outputs { present, name, makes_or_appends, .. } =
+                    outputs_of(submission, None).await.map_err(rejected)?;
                 // Only a sound location is given, since any other may hold a key.
                 let table = present.and_then(|table| parse_location(&table).ok()).as_ref().map(show_location);
                 let name = if let Some(Key::Relation(schema, name)) = name { Some((schema, name)) } else { None };

@@ -47,6 +47,12 @@ pub enum Question {
     /// It is refused as `Forbidden` if the log of that table may name the job. Otherwise the answer is that of a table
     /// without a verdict.
     SearchLog(Table, JobIdentity),
+    /// Leaves the [sign](crate::jobs::retries::Sign) of a retry. The answer is whether the user may.
+    LeaveSign {
+        table: String,
+        name: String,
+        user: reweave_warehouse::User,
+    },
     /// The answer is the table that the script commits to, if that depends on the submission's folder.
     RelativeOutput(Submission),
     /// The answer is an input that the script names by a relative path, if that led elsewhere from this other folder.
@@ -78,14 +84,14 @@ pub enum Table {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Cancel {
     pub by: reweave_warehouse::User,
-    /// Whether the run on record was cancelled, and had not failed before that.
-    pub is_cancelled: bool,
+    /// The number of the run on record, if that was cancelled, and had not failed before.
+    pub cancelled_run: Option<u32>,
     /// Whether a retry of the id is on its way.
     pub has_retry: bool,
 }
 
 /// See the same fields of [`reweave_protocol::api::JobStatus`].
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Output {
     pub table: Option<String>,
     pub name: Option<(String, String)>,

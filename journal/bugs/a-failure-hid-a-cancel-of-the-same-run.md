@@ -1,0 +1,13 @@
+# `--retry-failed` undid the cancel of a run that had also failed
+
+**Showed.** A run was cancelled on one cluster, and then failed on another, or was set aside on a restored `--state`.
+
+**Cause.** The failing copy took the abort for its own.
+
+**Fix.** A run counts the aborts that it may have sent. With none, its error says that the abort is another's, and the flag leaves it.
+
+**Cost.** Of two clusters on which one run fails, only the first retries it with that flag.
+
+**Tests.** `test_retry_failed_leaves_the_cancel_of_a_run_that_has_also_failed_here`, `test_retry_failed_leaves_a_cancel_after_an_older_state_was_restored`.
+
+**Found by** reading the fixes to outcomes, at 50d8d599, and by independent testing of the core, at 50d8d599.
