@@ -38,7 +38,7 @@ def count_after_damage(path, old, new, in_footer):
     return alone(path.parent, f"SELECT count(*) FROM '{path}' WHERE v >= 900")
 
 
-@pytest.mark.parametrize("output", ["'a.parquet' STORED AS PARQUET"])
+@pytest.mark.parametrize("output", ["'a.parquet' STORED AS PARQUET", "'out' STORED AS DELTA"])
 def test_damaged_statistics_in_our_own_footer_cost_no_rows(tmp_path, output):
     answer(tmp_path, f"COPY (SELECT CAST(v AS BIGINT) AS v FROM (VALUES (1), (999)) t (v)) TO {output}")
     assert rows(count_after_damage(next(tmp_path.rglob("*.parquet")), 999, 487, in_footer=True)) == ["1"]
@@ -90,3 +90,28 @@ def test_a_failed_download_beside_sound_files_costs_no_rows(tmp_path):
     answer(folder_of(tmp_path, "in", {"a.csv": "n\n1\n", "b.csv": "n\n2\n"}), load)
     alone(where := folder_of(tmp_path, "in", {"b.csv": ""}), load)
     right_or_refused(alone(where, "SELECT count(*) FROM './out'"), ["2"], "b.csv")
+
+
+def test_a_misspelt_column_of_a_delta_table_is_not_null(tmp_path):
+    answer(tmp_path, """COPY (SELECT 1 AS id, 5 AS "userId") TO 'out' STORED AS DELTA""")
+    query = "CREATE EXTERNAL TABLE t (id INT, {} INT) STORED AS DELTA LOCATION 'out'; FROM t"
+    assert answer(tmp_path, query.format("kg")) == ["1,"]
+    right_or_refused(alone(tmp_path, query.format("user_id")), ["1,5"], "userId")
+
+
+def test_a_row_of_nulls_stays_among_lines_that_end_in_a_tab(tmp_path):
+    where = folder_of(tmp_path, "in", {"a.csv": "a\tb\t\n1\t2\t\n\t\t\n3\t4\t\n"})
+    assert answer(where, "FROM 'a.csv'") == ["1,2", ",", "3,4"]
+
+
+def test_a_format_of_seconds_makes_no_times_of_ids(tmp_path):
+    query = "CREATE EXTERNAL TABLE t STORED AS CSV LOCATION 'a.csv' OPTIONS ('timestamp_format' '%s'); SELECT id FROM t"
+    assert answer(folder_of(tmp_path, "text", {"a.csv": "id,at\nx,1700000000\n"}), query) == ["x"]
+    right_or_refused(alone(folder_of(tmp_path, "number", {"a.csv": "id,at\n1,1700000000\n"}), query), ["1"], "declare")
+
+
+def test_a_quote_after_a_backslash_names_the_option(tmp_path):
+    where = folder_of(tmp_path, "in", {"a.csv": 'a,b\n1,"x \\"y\\""\n'})
+    assert r"'escape' '\'" in alone(where, "FROM 'a.csv'").stderr
+    create = r"CREATE EXTERNAL TABLE t STORED AS CSV LOCATION 'a.csv' OPTIONS ('escape' '\');"
+    assert answer(where, f"{create} SELECT length(b) FROM t") == ["5"]

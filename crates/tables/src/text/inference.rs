@@ -149,6 +149,7 @@ pub(crate) async fn infer(
         let sample = Sample { heads: &heads, csv_names };
         fields = guess::columns(format, &sample, options, &mut lookalikes)
             .ok_or_else(|| Error::about(&files[0].url, too_many_columns()))?;
+        refuse_any_integer_as_time(&fields, options)?;
         untyped = sample.check_points(&fields, options)?;
         untyped.extend(fields.iter().flat_map(|it| local_times(vec![it.name().clone()], it.data_type(), &lookalikes)));
     }
@@ -174,6 +175,18 @@ pub(crate) async fn infer(
         notices,
         lookalikes,
     })
+}
+
+/// Every integer fits the format `%s`, so it cannot say which of several columns are times.
+fn refuse_any_integer_as_time(fields: &[Field], options: &TextOptions) -> Result<()> {
+    let counts_seconds = options.spelling.iter().flat_map(|it| &it.formats).any(|format| format == "%s");
+    let mut times = fields.iter().filter(|it| matches!(it.data_type(), DataType::Timestamp(..))).map(Field::name);
+    match times.next_tuple().filter(|_| counts_seconds) {
+        Some((one, other)) => {
+            Err(Error::Script(format!("'%s' would make times of both {one} and {other}: declare the columns")))
+        }
+        None => Ok(()),
+    }
 }
 
 /// The parts of a column whose sampled times all lack a zone, named by their paths.

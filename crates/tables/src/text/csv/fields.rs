@@ -189,7 +189,8 @@ impl Fields {
             let rest = &text[at..end];
             let rest = if text[end] == b'\n' { without_returns(rest) } else { rest };
             if is_quoted && !rest.is_empty() {
-                fault.get_or_insert_with(|| "there is text after a closing quote".into());
+                let remedy = if text[at - 2] == b'\\' { r": set 'escape' '\' if that escapes it" } else { "" };
+                fault.get_or_insert_with(|| format!("there is text after a closing quote{remedy}"));
             }
             self.unquoted.extend_from_slice(rest);
             if self.fields.len() < MAX_COLUMNS {

@@ -68,8 +68,13 @@ impl Csv {
         if may_be_two_rows && self.fields.has_other_line_end() || !self.fields.restore_line_ends(self.layout.line_end) {
             return Record::Fatal(MIXED_LINE_ENDS.into());
         }
+        // Tabs alone would pass for a blank line.
+        let is_row_of_nulls = || self.layout.has_trailing_delimiters && found == wanted + 1 && self.fields.bytes() == 0;
         // In a table of one column a blank line has the right width, and is how a NULL is written.
-        if found != wanted && (self.fields.is_blank() || self.layout.is_blank_or_title(&text[..length])) {
+        if found != wanted
+            && !is_row_of_nulls()
+            && (self.fields.is_blank() || self.layout.is_blank_or_title(&text[..length]))
+        {
             return Record::Ignored(length);
         }
         if self.is_like_header() {
