@@ -5,7 +5,10 @@ although it passed with the cast written after the join.
 
 **Cause.** A subquery's columns are computed before it is joined.
 
-**Open.** Commit 4bd18a2 made such a column NULL where it fails, and had a second column carry the error through the joins. It gave no wrong
+**Fix, in part.** `rules/late_casts.rs` moves a plain cast of text above the joins, once conditions have found their places, unless one of those uses it
+(`test_a_cast_in_a_view_does_not_fail_on_rows_that_a_join_excludes`). So the text is shuffled in place of its value, and is cast for each joined row. That cost was not measured.
+
+**Open** for any other column that may fail. Commit 4bd18a2 made such a column NULL where it fails, and had a second column carry the error through the joins. It gave no wrong
 answer in 2,695 queries. But joins were no longer reordered past a column as plain as `credit * 100`, so everyday queries hung, and three
 generated queries failed that had passed, for a cause that was not found. That was worse than the clear error, so it was undone. The hang
 probably came from an alias that `Graph::add` does not see through.

@@ -13,9 +13,10 @@ one, or shares a `CASE` with one. Beside text it stays as it is.
 **Cost.** A constraint that `deltalake` wrote, such as `size < 10 * 1024 * 1024 * 1024`, now overflows as it would in Spark. Rows that overflow only in a part that
 they do not need are checked a few at a time, which takes up to 5 µs a row: 52 s for 10 million on one slot, against 2.3 s, if every second row is such.
 
-**Still open.** The testing of the fix ran 149 constraints in Spark 4.3. It had mended 47. Three still differ, in whether a part that the row does not need
-overflows. One fails only here, which is new (`test_a_constraint_overflows_in_the_same_unneeded_parts_as_in_spark`). Two fail only in Spark, and have no test, since
-that run's results were not kept.
+**A second fix.** Of 133 further constraints, each tried by an append in Spark 4.3.0 with delta-spark 4.5.0, 12 passed only here and 23 only there. Spark does not
+simplify `a + 1 > 0 OR true`, skips an operand beside a NULL, begins a remainder with its divisor, fails a float's remainder by zero, and makes doubles of a `FLOAT` and
+a decimal. `dialect/constraints.rs` now does the same. Our guess that the order of an `AND` differed was wrong. An operand of over 64 parts spares no other.
+That Spark refuses any `BETWEEN` in a constraint, so those could not be compared. The outcomes are in `tests/output/test_constraint_order.py`.
 
 **Tests.** `test_a_constraint_overflows_and_reads_dates_as_in_spark` and the test after it, in `tests/output/test_delta_output.py`.
 

@@ -162,7 +162,26 @@ def test_a_range_join_does_not_fail_on_rows_that_its_condition_excludes(cluster,
     assert "n/a" in cluster.run(raw + query.format(bands=bands, test=test), code=1).stderr
 
 
+GOOD = "(VALUES (1), (3)) good (id)"
+
+
+@cases(
+    "tables",
+    [
+        f"typed JOIN {GOOD} USING (id)",
+        f"{GOOD} LEFT JOIN typed USING (id)",
+        f"typed JOIN raw USING (id) JOIN {GOOD} USING (id)",
+        f"typed WHERE id IN (SELECT id FROM {GOOD})",
+    ],
+)
+def test_a_cast_in_a_view_does_not_fail_on_rows_that_a_join_excludes(cluster, tmp_path, tables):
+    query = f"WITH typed AS (SELECT id, amount::INT AS n, day::DATE AS d FROM raw) SELECT n, day(d) FROM {tables}"
+    script = csv_table(tmp_path, "raw", RAW) + query
+    assert answer(cluster, script) == [(12, 5), (70, 6)]
+    assert "n/a" in cluster.run(script.replace("(3))", "(2))"), code=1).stderr
+
+
 @open_bug("promise", shows="in a cast of amount")
 def test_a_column_of_a_view_does_not_fail_on_rows_that_a_join_excludes(cluster, tmp_path):
-    query = "SELECT n FROM (SELECT id, amount::INT AS n FROM raw) typed JOIN (VALUES (1), (3)) good (id) USING (id)"
-    assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(12,), (70,)]
+    query = f"SELECT n FROM (SELECT id, amount::INT + id AS n FROM raw) typed JOIN {GOOD} USING (id)"
+    assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(13,), (73,)]

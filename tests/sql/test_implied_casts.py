@@ -197,14 +197,18 @@ def test_a_time_in_quotes_is_united_with_times_as_one(answer):
     assert answer(f"{CUTOFFS} SELECT min(x) FROM (SELECT cutoff AS x FROM c UNION ALL SELECT '8:00')") == ["08:00:00"]
 
 
-@pytest.mark.parametrize(
-    ("amount", "exact", "rounded"),
-    [("price", 4461221.01, 4461221), ("n * 1000.0", 4461221000, 4461220864), ("n * 9", 40150989, 40150988)],
-)
-def test_an_amount_is_rounded_beside_a_float_unless_that_is_cast(cluster, amount, exact, rounded):
+@pytest.mark.parametrize(("amount", "exact"), [("price", 4461221.01), ("n * 1000.0", 4461221000), ("n * 9", 40150989)])
+def test_an_amount_that_a_float_would_round_fails_unless_that_is_cast(cluster, amount, exact):
     rows = "(VALUES (4461221, 4461221.01::DECIMAL(12, 2), 1::FLOAT)) v (n, price, rate)"
-    query = f"SELECT {amount} * rate AS rounded, {amount} * rate::DOUBLE AS exact FROM {rows}"
-    assert cluster.query(query).rows.to_pylist() == [{"rounded": rounded, "exact": exact}]
+    for product in [f"{amount} * rate", f"rate + {amount}"]:
+        assert "CAST the FLOAT to DOUBLE" in cluster.run(f"SELECT {product} FROM {rows}", code=1).stderr
+    assert cluster.query(f"SELECT {amount} * rate::DOUBLE AS x FROM {rows}").rows.to_pylist() == [{"x": exact}]
+
+
+def test_a_short_amount_becomes_a_float_beside_one(cluster):
+    rows = "(VALUES (3, 19.99::DECIMAL(38, 18), 0.5::FLOAT), (NULL, NULL, 1::FLOAT)) v (n, price, rate)"
+    found = cluster.query(f"SELECT (n * rate)::TEXT AS a, (price * rate)::TEXT AS b FROM {rows} ORDER BY n").rows
+    assert found.to_pydict() == {"a": ["1.5", None], "b": ["9.995", None]}
 
 
 def test_a_factor_of_one_asks_for_a_double(cluster, shipments):

@@ -5,8 +5,7 @@ from subprocess import TimeoutExpired
 
 import duckdb
 import pytest
-from harness.command_line import answer, in_warehouse, is_refused, rows, run
-from harness.open_bugs import open_bug
+from harness.command_line import in_warehouse, is_refused, rows, run
 from harness.site import Site
 
 WALK = """
@@ -150,10 +149,3 @@ def test_a_null_safe_join_casts_no_text_if_its_other_side_has_no_rows(tmp_path):
     for kind in ["JOIN", "LEFT JOIN", "FULL JOIN"]:
         with_rows = query.format("AND code IS NULL").replace("id > 9", "true").replace("JOIN", kind)
         assert is_refused(in_warehouse(tmp_path, with_rows), "'abc'"), kind
-
-
-@open_bug("wrong", shows="is a double")
-def test_a_rate_in_a_with_query_keeps_an_amount_exact(tmp_path):
-    for rate in ["0.15", "rate"]:
-        query = f"WITH r AS (SELECT 0.15 AS rate) SELECT '1234567890123456.78'::DECIMAL(18, 2) * {rate} FROM r"
-        assert answer(tmp_path, query) == ["185185183518518.5170"], "the rate is a double" if rate == "rate" else rate

@@ -1,7 +1,8 @@
 """A quotient of integers is refused wherever it would pass for a fraction, and nowhere else."""
 
 import pytest
-from harness.command_line import alone, answer, in_warehouse, is_refused, rows
+from harness.command_line import alone, answer, both, in_warehouse, is_refused, right_or_refused, rows
+from harness.open_bugs import open_bug
 
 LOADS = "(VALUES (1, 4, 0.25::DOUBLE)) AS loads (late, total, rate)"
 
@@ -75,3 +76,29 @@ def test_a_quotient_that_meets_a_fraction_needs_two_slashes(tmp_path, query):
 )
 def test_a_quotient_may_meet_whole_numbers_of_any_type(tmp_path, query):
     assert list(map(float, answer(tmp_path, query.format(LOADS)))) == [1]
+
+
+@pytest.mark.parametrize(
+    "control, triggered, expected",
+    [
+        (
+            "SELECT count(*) FROM shares JOIN t ON share >= rate",
+            "SELECT count(*) FROM shares WHERE EXISTS (SELECT 1 FROM t WHERE share >= rate)",
+            "1",
+        ),
+        ("SELECT round(share, 2) FROM shares", "SELECT (SELECT round(share, 2)) FROM shares", "0.25"),
+        ("SELECT count(*) FROM shares WHERE share > 0.2", "SELECT count(*) FROM shares WHERE share > '0.2'", "1"),
+        ("SELECT ceil(late / total * 100) FROM t", "SELECT floor(late / total * 100) FROM t", "25.0"),
+    ],
+)
+def test_more_quotients_do_not_pass_for_fractions(tmp_path, control, triggered, expected):
+    views = """CREATE VIEW t AS FROM (VALUES (1, 4, 0.2)) AS v (late, total, rate);
+        CREATE VIEW shares AS SELECT late / total AS share FROM t;"""
+    for folder, is_triggered in both(tmp_path):
+        right_or_refused(alone(folder, views + (triggered if is_triggered else control)), [expected], "a quotient")
+
+
+@open_bug("wrong", shows="was cut off")
+def test_a_quotient_that_is_a_key_does_not_pass_for_a_fraction(tmp_path):
+    done = alone(tmp_path, "SELECT round(a / b, 2) FROM (VALUES (1, 4)) v (a, b) GROUP BY a / b")
+    assert "a quotient" in done.stderr or "0.25" in done.stdout, "the fraction was cut off"

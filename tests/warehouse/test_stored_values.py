@@ -8,7 +8,6 @@ import pytest
 from adbc_driver_manager import Error as DriverError
 from harness.command_line import alone, both, in_warehouse, rows, sorted_answer
 from harness.drivers import adbc
-from harness.open_bugs import open_bug
 from harness.package import package
 from harness.samples import WAREHOUSE
 from harness.site import query, warehouse
@@ -124,9 +123,35 @@ def test_a_partition_clause_takes_a_date_without_dashes(tmp_path):
         assert rows(in_warehouse(tmp_path, "SELECT DISTINCT day FROM t")) == ["2027-01-04"]
 
 
-@open_bug("wrong", shows="is called nullable")
 def test_describe_shows_that_a_column_takes_no_null(tmp_path):
     rows(in_warehouse(tmp_path, "CREATE TABLE t (note INT, id INT NOT NULL)"))
     note, key = rows(in_warehouse(tmp_path, "DESCRIBE t"))
     assert note.endswith(",YES")
     assert key.endswith(",NO"), "id is called nullable"
+    listed = "SELECT is_nullable FROM information_schema.columns WHERE table_name = 't' ORDER BY ordinal_position"
+    assert rows(in_warehouse(tmp_path, listed)) == ["YES", "NO"]
+    [padded] = rows(in_warehouse(tmp_path, "DESCRIBE SELECT id FROM range(1) LEFT JOIN t ON false"))
+    assert padded.endswith(",YES")
+
+
+def test_a_product_with_a_rate_still_goes_into_a_column_of_doubles(sql):
+    source = "(VALUES ('1234567890123456.78'::DECIMAL(18, 2), 0.15)) v (amount, rate)"
+    sql("CREATE TABLE t (tax DOUBLE)", f"INSERT INTO t SELECT amount * rate FROM {source} ORDER BY 1")
+    sql(f"MERGE INTO t USING {source} ON false WHEN NOT MATCHED THEN INSERT VALUES (amount * rate)")
+    with pytest.raises(DriverError, match="would change"):
+        sql(f"INSERT INTO t SELECT amount FROM {source}")
+    assert sql("FROM t") == [(185185183518518.517,)] * 2
+
+
+def test_a_time_in_a_named_zone_is_stored_as_its_cast_is(sql):
+    time = "from_unixtime(0, 'Asia/Tokyo')"
+    sql("CREATE TABLE t (clock TIMESTAMP, instant TIMESTAMPTZ)", f"INSERT INTO t SELECT {time} AS a, {time} AS b")
+    assert sql(f"SELECT clock = {time}::TIMESTAMP, hour(clock), hour(instant) FROM t") == [(True, 9, 0)]
+
+
+def test_create_or_append_refuses_another_partitioning(sql):
+    statement = "CREATE OR APPEND TABLE t {} AS SELECT 1 AS a, 2 AS b"
+    sql(*map(statement.format, ["PARTITIONED BY (a)", "PARTITIONED BY (A)", ""]))
+    with pytest.raises(DriverError, match="is partitioned by"):
+        sql(statement.format("PARTITIONED BY (b)"))
+    assert sql("SELECT count(*) FROM t") == [(3,)]

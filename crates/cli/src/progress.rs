@@ -185,7 +185,8 @@ pub fn summary(status: &JobStatus) -> Vec<String> {
         let (rows, files) = (plural(commit.rows, "row"), plural(commit.files, "file"));
         let is_export = status.table.as_ref().is_some_and(|table| reweave_tables::shown_output(table) != *table);
         let version = if is_export { String::new() } else { format!(" as version {}", commit.version) };
-        lines.push(format!("committed {rows} in {files} to {}{version}", commit.location));
+        let changed = status.changed_rows().map_or_else(String::new, |it| format!(", changing {}", plural(it, "row")));
+        lines.push(format!("committed {rows} in {files} to {}{version}{changed}", commit.location));
     }
     let (id, state, cpu) = (&status.id, status.state.name(), duration(total(|stage| stage.cpu_ms)));
     let (elapsed, tasks) = (duration(elapsed_ms(status)), plural(tasks, "task"));

@@ -26,8 +26,6 @@ use crate::unsigned::signed_batch;
 
 /// The protocol has no warnings, so a job's notices are in the metadata of its result's schema, under this key.
 const NOTICES_KEY: &str = "reweave.notices";
-/// The stage of a MERGE, an UPDATE or a DELETE that reads one row for each that changes. A commit counts whole files.
-const READS_EDITS: &str = "list the files to rewrite";
 /// A driver runs its values as soon as it has bound them, so only abandoned ones grow this old.
 const MAX_UNUSED_BINDINGS: usize = 10_000;
 
@@ -215,7 +213,7 @@ impl Call {
     pub async fn update(&self, statement: Handle) -> Result<i64> {
         refuse_unstored_definitions(&statement.script)?;
         let job = self.wait_for_success(&self.submit(statement).await?).await?;
-        let edits = job.stages.iter().rfind(|stage| stage.title.contains(READS_EDITS)).map(|stage| stage.rows_in);
+        let edits = job.changed_rows();
         Ok(job.commit.map_or(0, |commit| edits.unwrap_or(commit.rows) as i64))
     }
 

@@ -7,6 +7,7 @@ mod arithmetic;
 mod average;
 pub mod blame;
 pub mod casts;
+pub mod floats;
 mod formats;
 pub mod intervals;
 mod json;
@@ -71,6 +72,7 @@ fn build() -> Result<SessionState> {
         &periods::ALL,
         &parsing::ALL,
         &casts::ALL,
+        &floats::ALL,
         &lookalikes::checks::ALL,
         &[quotients::FLOOR_DIVIDE],
         &[blame::CAST, precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],

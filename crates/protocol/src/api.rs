@@ -213,6 +213,12 @@ pub struct JobStatus {
 }
 
 impl JobStatus {
+    /// How many rows a MERGE, an UPDATE or a DELETE changes. Its commit counts all the rows of its new files.
+    pub fn changed_rows(&self) -> Option<u64> {
+        const READS_EDITS: &str = "list the files to rewrite";
+        self.stages.iter().rfind(|stage| stage.title.contains(READS_EDITS)).map(|stage| stage.rows_in)
+    }
+
     /// The largest partition that each stage split, in words. The largest of all comes first.
     pub fn skew(&self) -> Vec<String> {
         let mut stages: Vec<_> = self.stages.iter().filter(|stage| !stage.splits.is_empty()).collect();

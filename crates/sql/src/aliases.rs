@@ -6,6 +6,8 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use datafusion::common::plan_err;
+use datafusion::logical_expr::{Distinct, Expr as Planned, LogicalPlan};
 use datafusion::sql::sqlparser::ast::{
     BinaryOperator, CastKind, DataType, Expr, Ident, Select, SelectItem, TableFactor, Value, Visit, Visitor,
 };
@@ -14,6 +16,8 @@ use datafusion::sql::sqlparser::tokenizer::{Location, Token, TokenWithSpan};
 use itertools::Itertools;
 
 use crate::Result;
+use crate::dialect::typing::is_date;
+use crate::plans::find_node;
 use crate::source::Source;
 
 /// After a value these are operators, or parts of a type or a call, in some dialect.
@@ -43,6 +47,7 @@ pub struct Aliases<'a> {
     before: BTreeMap<Location, &'a TokenWithSpan>,
     /// Two texts in a row, by the second. The parser gives no position to an alias in single quotes.
     continued_texts: BTreeMap<&'a str, (&'a TokenWithSpan, &'a TokenWithSpan)>,
+    doubtful_units: Vec<String>,
 }
 
 impl<'a> Aliases<'a> {
@@ -57,11 +62,17 @@ impl<'a> Aliases<'a> {
             }
             _ => None,
         });
-        Aliases { source, is_strict, before, continued_texts: continued_texts.collect() }
+        Aliases { source, is_strict, before, continued_texts: continued_texts.collect(), doubtful_units: Vec::new() }
     }
 
     pub fn check(&mut self, tree: &impl Visit) -> Result<()> {
         tree.visit(self).break_value().map_or(Ok(()), Err)
+    }
+
+    /// The aliases that are sound in `a - b months`, but not in `day + n months`. Only [types](refuse_units_after_dates) can tell.
+    pub fn doubtful_units(&mut self, view: &impl Visit) -> Result<Vec<String>> {
+        self.doubtful_units.clear();
+        self.check(view).map(|()| std::mem::take(&mut self.doubtful_units))
     }
 
     /// Whether a join or a bracket comes next, to which the word could belong.
@@ -71,7 +82,7 @@ impl<'a> Aliases<'a> {
     }
 
     /// `value` is what a column's alias names.
-    fn check_one(&self, alias: &Ident, value: Option<&Expr>) -> ControlFlow<crate::Error> {
+    fn check_one(&mut self, alias: &Ident, value: Option<&Expr>) -> ControlFlow<crate::Error> {
         if let Some((first, second)) =
             self.continued_texts.get(&*alias.value).filter(|_| alias.quote_style == Some('\''))
         {
@@ -95,6 +106,10 @@ impl<'a> Aliases<'a> {
             {
                 Some(format!("{alias} is not understood here: write it in another way"))
             }
+            _ if !self.is_strict && value.is_some_and(|it| may_add_units(it, word) && !ends_with_interval(it)) => {
+                self.doubtful_units.push(word.to_lowercase());
+                None
+            }
             _ => value
                 .filter(|it| match self.is_strict {
                     true => lacks_unit(it, word) || may_add_units(it, word),
@@ -114,6 +129,37 @@ fn may_add_units(value: &Expr, word: &str) -> bool {
     matches!(value, Expr::BinaryOp { op: BinaryOperator::Plus | BinaryOperator::Minus, .. })
         && is_unit(word)
         && unit_named(word) != Some("day")
+}
+
+fn ends_with_interval(value: &Expr) -> bool {
+    match value {
+        Expr::BinaryOp { right: last, .. } | Expr::UnaryOp { expr: last, .. } | Expr::Nested(last) => {
+            ends_with_interval(last)
+        }
+        _ => matches!(value, Expr::Interval(_) | Expr::Cast { data_type: DataType::Interval { .. }, .. }),
+    }
+}
+
+/// Refuses a view in which one of its [doubtful units](Aliases::doubtful_units) names a date to which days were added.
+pub fn refuse_units_after_dates(view: &LogicalPlan, units: &[String]) -> datafusion::common::Result<()> {
+    // A key of a GROUP BY has become a column that is named by its text.
+    let is_sum = |value: &Planned| [" + ", " - "].iter().any(|sign| value.clone().unalias().to_string().contains(sign));
+    for unit in units {
+        let has_it = |step: &LogicalPlan| {
+            let mut columns = step.schema().fields().iter().zip(match step {
+                LogicalPlan::Projection(step) => &step.expr,
+                LogicalPlan::Distinct(Distinct::On(step)) => &step.select_expr,
+                _ => return Ok(false),
+            });
+            Ok(columns.any(|(field, value)| field.name() == unit && is_date(field.data_type()) && is_sum(value)))
+        };
+        if find_node(view, has_it)?.is_some() {
+            return plan_err!(
+                "it adds days to a date: write n * INTERVAL '1 {unit}', or AS {unit} if that is an alias"
+            );
+        }
+    }
+    Ok(())
 }
 
 /// Whether `word` could be the unit of what the value ends with.

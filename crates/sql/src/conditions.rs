@@ -22,6 +22,7 @@ use regex::Regex;
 use reweave_functions::lookalikes::stored::noted_in;
 use reweave_tables::{ConditionKind, Table};
 
+use crate::dialect::constraints::{in_sparks_order, widen_to_doubles};
 use crate::fixes::comments::PlainComments;
 use crate::optimizer;
 use crate::plans::{compared_parts, edit_expressions};
@@ -47,10 +48,17 @@ pub fn plan(text: &str, kind: ConditionKind, schema: &Schema, state: &SessionSta
     let mut rows =
         Table::without_rows(columns().map(|it| Field::new(it.name(), it.data_type().clone(), true)).collect());
     rows.lookalikes = columns().flat_map(|it| noted_in(&it)).collect();
+    let is_checked = !rows.lookalikes.is_empty();
     let tables = Pinned::from([(ROWS.to_owned(), Arc::new(rows))]);
     let mut plan = Scope::new(&catalog, &script, state).plan_query(&tables).map_err(without_position)?;
     if kind == ConditionKind::Constraint {
         plan = plan.transform_up(|node| edit_expressions(node, complete_dates)).data()?;
+    } else if is_checked && let LogicalPlan::Projection(step) = &plan {
+        // As after WHERE, the checks need not tell NULL from false.
+        plan = LogicalPlan::Projection(Projection::try_new(
+            vec![step.expr[0].clone().unalias().is_true()],
+            step.input.clone(),
+        )?);
     }
 
     let typed = optimizer::analyze(plan.clone(), state)?;
@@ -61,6 +69,12 @@ pub fn plan(text: &str, kind: ConditionKind, schema: &Schema, state: &SessionSta
     if kind == ConditionKind::Constraint {
         check_each(&typed, |part, schema| check_times(part, schema, text))?;
         check_each(&plan, check_mixed_types)?;
+        plan = plan.transform_up(|node| edit_expressions(node, widen_to_doubles)).data()?;
+        let columns = plan.inputs()[0].schema().clone();
+        let name = plan.schema().field(0).name().clone();
+        let in_order =
+            |condition: Expr| Ok(Transformed::yes(in_sparks_order(condition.unalias(), &columns)?.alias(&name)));
+        plan = plan.map_expressions(in_order).data()?;
     }
     let condition = first_column(&optimizer::optimize(plan, state)?)?;
     if kind == ConditionKind::ReplaceWhere {
@@ -95,7 +109,8 @@ fn as_query(text: &str, kind: ConditionKind, schema: &Schema) -> Result<Script> 
     if text.len() > LONGEST_TEXT {
         return plan_err!("it is longer than {LONGEST_TEXT} bytes");
     }
-    if kind == ConditionKind::Constraint && text.contains(['"', '\\']) {
+    static QUOTED: LazyLock<Regex> = LazyLock::new(|| Regex::new("('[^']*')|`[^`]*`").expect("a valid pattern"));
+    if kind == ConditionKind::Constraint && QUOTED.replace_all(text, "$1").contains(['"', '\\']) {
         return plan_err!("Spark reads double quotes and backslashes in its own way");
     }
     // The text is put into a query, so it must be one expression, which cannot close the brackets round it.
@@ -245,6 +260,11 @@ fn translate_from_spark(part: &mut ast::Expr) -> Result<()> {
             narrow_integers(right);
             return Ok(());
         }
+        // The sign of a number is part of it.
+        ast::Expr::UnaryOp { op: UnaryOperator::Minus, expr } if !matches!(**expr, ast::Expr::Value(_)) => {
+            narrow_integers(expr);
+            return Ok(());
+        }
         ast::Expr::Trim { trim_characters: Some(_), .. } => return plan_err!("Spark swaps the arguments of {part}"),
         // Spark takes off only plain spaces.
         ast::Expr::Trim { trim_what, .. } => {
@@ -254,6 +274,10 @@ fn translate_from_spark(part: &mut ast::Expr) -> Result<()> {
         ast::Expr::Extract { field, .. } => field.to_string(),
         ast::Expr::Function(call) => match (&*name_of_call(call), &mut plain_arguments(&mut call.args)[..]) {
             ("date_part", [field, _]) => text_of(field).cloned().unwrap_or_default(),
+            ("abs", [number]) => {
+                narrow_integers(number);
+                return Ok(());
+            }
             ("btrim", [text]) => {
                 *part = fill("btrim($1, ' ')", [&mut **text]);
                 return Ok(());

@@ -11,6 +11,9 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::plans::columns_of;
+use crate::scan::scanned_table;
+
 /// A table or a view, for a client that browses.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Listing {
@@ -69,6 +72,18 @@ pub fn table(name: &str, schemas: &[String], listings: &[Listing]) -> Result<Log
             values(&[&name_columns()[..], &column_heading(), &[("ordinal_position", lit(0i64))]].concat(), rows)
         }
         _ => plan_err!("information_schema has schemata, tables, views and columns, but not {name}"),
+    }
+}
+
+/// The columns of the table that the query gives whole, if it does no more than that.
+pub fn columns_of_whole_table(query: &LogicalPlan) -> Option<SchemaRef> {
+    match query {
+        LogicalPlan::TableScan(scan) => Some(scanned_table(scan)?.declared_schema()),
+        LogicalPlan::SubqueryAlias(step) => columns_of_whole_table(&step.input),
+        LogicalPlan::Projection(step) if step.expr.iter().cloned().eq(columns_of(step.input.schema())) => {
+            columns_of_whole_table(&step.input)
+        }
+        _ => None,
     }
 }
 

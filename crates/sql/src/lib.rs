@@ -169,8 +169,8 @@ pub async fn prepare(
             };
             let rows = &lookalikes::with_notes(rows, &scope, &tables)?;
             let (partition_by, options) = match definition.as_ref().and_then(|it| it.options.as_ref()) {
-                Some(options) => (&[][..], options),
-                None => (&output.partition_by[..], &output.options),
+                Some(options) if definition.as_ref().is_some_and(|it| it.query.is_some()) => (&[][..], options),
+                options => (&output.partition_by[..], options.unwrap_or(&output.options)),
             };
             let plan_condition =
                 |text: &str, kind, schema: &_| limits::restored_for(|| conditions::plan(text, kind, schema, &state));
@@ -209,6 +209,7 @@ pub async fn prepare(
     if let Some(destination) = &destination {
         failed_downloads::refuse(&plan, destination, &state, stores).await?;
     }
+    let plan = stored::convert_for(plan, destination.as_ref(), &scope, &tables)?;
     let (catalog, explain) = (catalog.script.source.clone(), script.query()?.explain);
     let (plan, written_name) = (Some(plan), warehouse.written_name(&script));
     Ok(Prepared { catalog, script: script.source, tables, now, destination, explain, excerpt, plan, written_name })
@@ -362,7 +363,8 @@ impl Prepared {
                 let mut script = frames::declare(Script::parse(self.script.clone())?, &self.tables)?;
                 let catalog =
                     self.excerpt.apply(&Script::parse_declarations(self.catalog.clone())?.into(), &mut script)?;
-                optimized_plan(&Scope::new(&catalog, &script, &state), &self.tables)?
+                let scope = Scope::new(&catalog, &script, &state);
+                stored::convert_for(optimized_plan(&scope, &self.tables)?, self.copy_target(), &scope, &self.tables)?
             }
         };
         Ok((state, plan))

@@ -16,6 +16,7 @@ use datafusion::optimizer::ApplyOrder::{self, BottomUp, TopDown};
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 use datafusion::optimizer::{AnalyzerRule, Optimizer, OptimizerConfig, OptimizerRule};
 
+use crate::dialect::coercion::RatesAs;
 use crate::plans::edit_expressions;
 use crate::{dialect, fixes, lookalikes, placeholders, rules, splitting, subqueries};
 
@@ -136,12 +137,16 @@ const TIDY: &[Step] = &[
 
 /// Coerces types, after which they are final.
 pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    let plan = apply(BEFORE_COERCION, subqueries::correlated_ctes::mark(plan)?, state)?;
-    let plan = dialect::coercion::coerce(ResolveGroupingFunction::new().analyze(plan, state.config_options())?)?;
-    let plan = apply(BETWEEN_COERCIONS, plan, state)?;
+    let plan = apply(BETWEEN_COERCIONS, coerce(plan, RatesAs::Decimals, state)?, state)?;
     subqueries::refuse_leftovers(&plan)?;
     let plan = lookalikes::check(plan, state)?;
     state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})
+}
+
+/// The first part of [`analyze`].
+pub fn coerce(plan: LogicalPlan, rates_as: RatesAs, state: &SessionState) -> Result<LogicalPlan> {
+    let plan = apply(BEFORE_COERCION, subqueries::correlated_ctes::mark(plan)?, state)?;
+    dialect::coercion::coerce(ResolveGroupingFunction::new().analyze(plan, state.config_options())?, rates_as)
 }
 
 pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
@@ -174,6 +179,7 @@ fn finish(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
         return fixes::copied_ctes::optimize_apart(&part, &part, plan, state, finish);
     }
     let plan = repeat(TIDY, apply(AFTER_OPTIMIZER, plan, state)?, state)?;
+    let plan = rules::late_casts::move_above_joins(plan)?;
     apply(LAST, rules::narrowing::compute_below_windows(plan)?, state)
 }
 

@@ -29,6 +29,7 @@ use itertools::Itertools;
 use reweave_storage::{Stores, absolute_location, expand_braces, parse_location};
 use reweave_tables::{Clause, Definition, Format, Moment, Table};
 
+use crate::aliases::refuse_units_after_dates;
 use crate::diagnostics::diagnose;
 use crate::dialect::typing::Typing;
 use crate::error::{suggest, unless_broken};
@@ -160,7 +161,12 @@ impl<'a> Scope<'a> {
             Some(Output { target: Target::Table(name), intent: Some(_), .. }) => {
                 let location = self.location_of(name, folder)?;
                 let (url, definition) = (parse_location(&location)?, path_table::delta(location));
-                (edits::TARGET, lifted_for(moment.pin_with_places(&definition, &url)).await?)
+                let mut table = lifted_for(moment.pin_with_places(&definition, &url)).await?;
+                // Text that is declared is only text, as it is to a query.
+                if self.declared_columns(name)?.is_some() {
+                    table.lookalikes.clear();
+                }
+                (edits::TARGET, table)
             }
             _ => return Ok(None),
         };
@@ -378,9 +384,10 @@ impl<'a> Scope<'a> {
         let view = self.for_statement(self.declarations.len(), tables);
         let plan = match &self.script.query()?.kind {
             QueryKind::Rows(query) => view.plan(query),
-            QueryKind::Columns(query) => {
-                view.plan(query).and_then(|plan| information_schema::describe(&*self.schema_of(plan)?))
-            }
+            QueryKind::Columns(query) => view.plan(query).and_then(|plan| {
+                let columns = information_schema::columns_of_whole_table(&plan);
+                information_schema::describe(&*columns.map_or_else(|| self.schema_of(plan), Ok)?)
+            }),
         };
         // SELECT INTO and its like are queries to the parser.
         let only_reads = SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false);
@@ -392,10 +399,7 @@ impl<'a> Scope<'a> {
         let Some(output @ Output { target: Target::Table(name), .. }) = &self.script.query()?.output else {
             return Ok(plan);
         };
-        let declared = match self.resolve_name(name, self.declarations.len()) {
-            Some(Resolved::Table(index)) => self.definition(index, None)?.schema,
-            _ => None,
-        };
+        let declared = self.declared_columns(name)?;
         let columns = |key: &str| TargetColumns::new(own_columns(&tables[key]), declared.as_deref());
         let plan = match output {
             Output { assignment: Some(assignment), .. } => columns(TARGET).and_then(|it| assignment.apply(plan, &it)),
@@ -407,6 +411,13 @@ impl<'a> Scope<'a> {
             _ => Ok(plan),
         };
         plan.map_err(|error| self.diagnose(&error))
+    }
+
+    fn declared_columns(&self, table: &TableReference) -> Result<Option<SchemaRef>> {
+        match self.resolve_name(table, self.declarations.len()) {
+            Some(Resolved::Table(index)) => Ok(self.definition(index, None)?.schema),
+            _ => Ok(None),
+        }
     }
 
     pub fn is_copy(&self) -> bool {
@@ -462,7 +473,10 @@ impl StatementScope<'_> {
 
     fn plan_view(&self, index: usize) -> DataFusionResult<LogicalPlan> {
         match self.in_view(index, |inside, view| inside.plan(view))? {
-            LogicalPlan::Ddl(DdlStatement::CreateView(view)) => Ok(Arc::unwrap_or_clone(view.input)),
+            LogicalPlan::Ddl(DdlStatement::CreateView(view)) => {
+                refuse_units_after_dates(&view.input, &self.scope.declarations[index].doubtful_units)?;
+                Ok(Arc::unwrap_or_clone(view.input))
+            }
             _ => unreachable!("only views are planned as views"),
         }
     }
@@ -499,7 +513,7 @@ impl StatementScope<'_> {
             let is_view = meaning == Resolved::View(index);
             let schema = match is_view {
                 true => self.plan_view(index).and_then(|plan| self.scope.schema_of(plan)).ok(),
-                false => self.tables.get(&meaning.key()).map(|table| table.schema.clone()),
+                false => self.tables.get(&meaning.key()).map(|table| table.declared_schema()),
             };
             let name = in_full(&declaration.name);
             listings.insert(name.clone(), Listing { name, is_view, schema });

@@ -59,6 +59,8 @@ pub struct Declaration {
     pub place: SourceSpan,
     /// Whether it is from the warehouse, whose entries have no order.
     pub is_stored: bool,
+    /// See [`Aliases::doubtful_units`].
+    pub doubtful_units: Vec<String>,
 }
 
 #[derive(Debug)]
@@ -204,6 +206,11 @@ impl Script {
         let mut aliases = Aliases::new(&tokens, &script.source, is_job);
         script.queries().try_for_each(|(sql, _)| aliases.check(sql))?;
         script.macros.iter().try_for_each(|function| aliases.check(&function.body))?;
+        for view in &mut script.declarations {
+            if let Statement::Statement(sql) = &view.statement {
+                view.doubtful_units = aliases.doubtful_units(sql)?;
+            }
+        }
         Ok(script)
     }
 
@@ -322,6 +329,7 @@ impl Script {
             statement,
             place,
             is_stored: false,
+            doubtful_units: Vec::new(),
         });
         Ok(())
     }

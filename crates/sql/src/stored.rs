@@ -3,17 +3,24 @@
 //! Invariant: a value is stored exactly, or fails the job. The writer checks the casts that it makes, and each made here is
 //! checked as well.
 
+use std::cell::LazyCell;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, Result};
+use datafusion::functions::datetime::expr_fn::to_local_time;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast, lit};
 use reweave_functions::casts::{NEAREST_FLOAT, WHOLE_MICROSECONDS, checked, items_of};
+use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
 use reweave_functions::times::TIMESTAMP;
 use reweave_tables::{Clause, Destination};
 
+use crate::dialect::coercion::RatesAs;
 use crate::dialect::quotients::has_fraction;
+use crate::dialect::typing::has_own_zone;
+use crate::optimizer::coerce;
+use crate::plans::{columns_of, project_as};
 use crate::scan::Pinned;
 use crate::scope::Scope;
 use crate::syntax::differ_only_in_case;
@@ -76,11 +83,10 @@ fn are_constants<'a>(columns: impl IntoIterator<Item = &'a Column>, rows: &Logic
     }
 }
 
-/// To store a quotient of integers in a column of fractions is to cast it, so it is refused as that cast would be. `plan` is the
-/// optimized query, whose types are final.
-pub fn refuse_cut_quotients(plan: &LogicalPlan, to: &Destination, scope: &Scope, tables: &Pinned) -> crate::Result<()> {
+/// The position of each of the table's columns that gets a value, with that of the value in the `plan`.
+fn pairs_of(plan: &LogicalPlan, to: &Destination, scope: &Scope) -> Vec<(usize, usize)> {
     let (columns, values) = (to.schema.fields(), plan.schema().fields());
-    let mut pairs: Vec<(usize, usize)> = match scope.clauses.get() {
+    match scope.clauses.get() {
         Some(clauses) => {
             let pairs = clauses.iter().flat_map(|it| if let Clause::Assign(pairs) = it { &pairs[..] } else { &[] });
             pairs.copied().collect()
@@ -90,7 +96,43 @@ pub fn refuse_cut_quotients(plan: &LogicalPlan, to: &Destination, scope: &Scope,
                 |value: usize| columns.iter().position(|it| differ_only_in_case(it.name(), values[value].name()));
             (0..values.len()).filter_map(|value| Some((namesake(value)?, value))).collect()
         }
-    };
+    }
+}
+
+/// Converts the values of the optimized `plan` for which the writer would need to know more than their types:
+///
+/// - A time in a named zone goes by that zone's clocks where the column has no zone, as in a cast.
+/// - What is a decimal only because a [rate](crate::dialect::rates) is exact becomes the nearest double for a DOUBLE column.
+pub fn convert_for(
+    plan: LogicalPlan,
+    to: Option<&Destination>,
+    scope: &Scope,
+    tables: &Pinned,
+) -> crate::Result<LogicalPlan> {
+    let Some(to) = to else { return Ok(plan) };
+    let with_doubles = LazyCell::new(|| coerce(scope.plan_query(tables).ok()?, RatesAs::Doubles, scope.state).ok());
+    let would_be_double =
+        |at: usize| with_doubles.as_ref().is_some_and(|it| it.schema().field(at).data_type() == &DataType::Float64);
+    let schema = plan.schema().clone();
+    let mut values: Vec<_> = columns_of(&schema).collect();
+    for (column, at) in pairs_of(&plan, to, scope) {
+        let (value, given) = (Expr::Column(schema.qualified_field(at).into()), schema.field(at).data_type());
+        values[at] = match to.schema.field(column).data_type() {
+            DataType::Timestamp(_, None) | DataType::Date32 if has_own_zone(given) => to_local_time(vec![value]),
+            DataType::Float64 if given.is_decimal() && would_be_double(at) => DECIMAL_AS_DOUBLE.call([value]),
+            _ => value,
+        };
+    }
+    if values.iter().all(|it| it.try_as_col().is_some()) {
+        return Ok(plan);
+    }
+    project_as(plan.into(), values, &schema).map(|it| it.data).map_err(|error| scope.diagnose(&error))
+}
+
+/// To store a quotient of integers in a column of fractions is to cast it, so it is refused as that cast would be. `plan` is the
+/// optimized query, whose types are final.
+pub fn refuse_cut_quotients(plan: &LogicalPlan, to: &Destination, scope: &Scope, tables: &Pinned) -> crate::Result<()> {
+    let (columns, values, mut pairs) = (to.schema.fields(), plan.schema().fields(), pairs_of(plan, to, scope));
     let stored =
         |(column, value): (usize, usize)| with_fractions_of(columns[column].data_type(), values[value].data_type());
     pairs.retain(|&pair| stored(pair) != *values[pair.1].data_type());

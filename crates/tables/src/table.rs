@@ -60,6 +60,9 @@ pub struct Table {
     pub notices: Vec<String>,
     #[serde(default)]
     pub lookalikes: Vec<Lookalike>,
+    /// The columns that a Delta log calls NOT NULL. They are only shown so, and no reader checks them.
+    #[serde(skip)]
+    pub(crate) required: Vec<String>,
 }
 
 impl Table {
@@ -77,7 +80,19 @@ impl Table {
             skipped_files: 0,
             notices: Vec::new(),
             lookalikes: inferred.lookalikes.clone(),
+            required: Vec::new(),
         }
+    }
+
+    /// The columns as users are shown them. In `schema`, which queries are planned with, all may be NULL.
+    pub fn declared_schema(&self) -> SchemaRef {
+        let fields = self.schema.fields().iter().enumerate();
+        let fields = fields.map(|(at, field)| {
+            (**field)
+                .clone()
+                .with_nullable(!self.layout.not_null.contains(&at) && !self.required.contains(field.name()))
+        });
+        Arc::new(Schema::new(fields.collect::<Vec<_>>()))
     }
 
     /// The table with one more partition column, which has the location of each file.

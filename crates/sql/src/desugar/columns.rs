@@ -4,9 +4,9 @@
 //! column is written as `table.column`, and tables that could be confused get aliases that differ. Only an `unnest`
 //! needs a type, and a name that is not found is left for planning to report.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
-use datafusion::common::{Result, plan_err};
+use datafusion::common::{Result, TableReference, plan_err};
 use datafusion::sql::planner::object_name_to_table_reference;
 use datafusion::sql::sqlparser::ast::{
     CastKind, Cte, Distinct, Expr, Ident, JoinConstraint, ObjectName, ObjectNamePart, OrderBy, Query, Select,
@@ -16,6 +16,7 @@ use datafusion::sql::sqlparser::ast::{
 use itertools::Itertools;
 
 use super::sight::{Level, Sight, Table, field};
+use crate::edits;
 use crate::fixes::duplicate_names::{self, Branch, Item};
 use crate::fixes::using_joins::{self, Sides};
 use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries, unnested_structs};
@@ -48,6 +49,7 @@ pub fn resolve(query: &mut Query, declared: &dyn Declared, is_result: bool) -> R
             hidden,
             renamed: 0,
             unnests: 0,
+            numbered: HashMap::new(),
             is_result,
         };
         walk.query(query, None, Branch::Alone).map(|columns| (columns, walk.sight))
@@ -69,6 +71,8 @@ struct Walk<'a> {
     renamed: usize,
     /// How many calls of `unnest` have been looked at.
     unnests: usize,
+    /// By the name that a column was given, the one that it had to leave to a namesake.
+    numbered: HashMap<String, String>,
     /// Whether the names of the columns are only shown. Otherwise a query may look for them.
     is_result: bool,
 }
@@ -198,6 +202,10 @@ impl Walk<'_> {
         group_by_keys::spell_out_all(select, &items, &sides);
         let outputs = duplicate_names::name_items(&mut items, &sides, branch, order.is_some(), self.is_result);
         select.projection = items.into_iter().map(|item| item.syntax).collect();
+        let lost =
+            outputs.iter().filter_map(|it| Some((it.name.clone(), it.lost_alias.clone().or(it.lost_name.clone())?)));
+        self.numbered.extend(lost);
+        edits::refuse_namesakes(&outputs, &self.numbered, self.declared)?;
 
         let aliases = outputs.iter().filter(|output| output.naming == Naming::Alias);
         level.aliases = aliases.map(|output| output.name.clone()).collect();
@@ -345,7 +353,12 @@ impl Walk<'_> {
             }
             TableFactor::Table { name, args: None, alias, .. } => {
                 let reference = object_name_to_table_reference(name.clone(), true)?;
-                let reference = alias.is_none().then_some(reference);
+                let reference = match (&alias, reference.schema()) {
+                    (Some(own), Some(schema)) if reference.table() == edits::TARGET => {
+                        Some(TableReference::partial(schema, normalized(&own.name)))
+                    }
+                    _ => alias.is_none().then_some(reference),
+                };
                 let named = self.named.iter().rfind(|known| name.0.len() == 1 && known.name == last_name(name));
                 match named {
                     Some(Named { name: own, columns, definition }) => {

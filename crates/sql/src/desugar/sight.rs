@@ -11,7 +11,7 @@ use datafusion::logical_expr::{Expr as Planned, ExprSchemable, GetFieldAccess};
 use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, FunctionArguments, Ident, Value};
 use itertools::Itertools;
 
-use crate::information_schema::in_full;
+use crate::information_schema::{SCHEMA, in_full};
 use crate::syntax::{
     ambiguous, bare_name, differ_only_in_case, each_expression, each_own_expression, identifier, name_among, normalized,
 };
@@ -150,6 +150,16 @@ impl Sight {
         let parts = written.iter().map(normalized).collect_vec();
         let has_column = |level: &Level| !matches!(level.find(written, true), Ok(None));
         let Some(position) = self.levels.iter().rposition(has_column) else { return self.bind_nearest(written, false) };
+        // Inside a query of `archive.orders`, a bare `orders` may as well be the table of that very name further out.
+        let schema_in = |level: &Level| {
+            let table = level.table(&parts[..1], |it| !matches!(it.find(&written[1]), Ok(None))).ok()??;
+            Some(in_full(table.reference.as_ref()?).schema)
+        };
+        if schema_in(&self.levels[position]).is_some_and(|it| &*it != SCHEMA)
+            && self.levels[..position].iter().filter_map(schema_in).any(|it| &*it == SCHEMA)
+        {
+            return ambiguous(&parts[..2].join("."));
+        }
         let column = self.bind_nearest(written, true)?;
         // `customer.id` may also be a field of a nearer column, which only that column's type can tell.
         let mut nearer = self.levels[position + 1..].iter().rev();

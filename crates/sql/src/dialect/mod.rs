@@ -4,11 +4,13 @@
 pub mod averages;
 pub mod casts;
 pub mod coercion;
+pub mod constraints;
 pub mod distinct_texts;
 pub mod error_context;
 pub mod json;
 pub mod patterns;
 pub mod quotients;
+pub mod rates;
 pub mod spark;
 pub mod spellings;
 pub mod subquery_order;

@@ -14,7 +14,7 @@
 use std::collections::HashSet;
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
+use datafusion::common::{Column, DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::Operator::{Divide, Minus, Multiply, Plus};
 use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
@@ -49,7 +49,7 @@ pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) ->
         Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
             ("floor", [value]) => {
                 round_down(value, schema);
-                false
+                matches!(value, Expr::BinaryExpr(BinaryExpr { op: Multiply, .. })) && is_cut(value, schema, &[])
             }
             ("round" | "trunc", [value, places]) => !is_negative(places) && is_cut(value, schema, inputs),
             ("trunc", [_]) => false,
@@ -155,10 +155,10 @@ fn meets_fraction(value: &Expr, others: Vec<&Expr>, schema: &DFSchema, inputs: &
 /// Whether it may lie between two integers, as 0.5 and a rate do, but not 1.0 or `floor(x)`.
 fn may_be_fraction(number: &Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> bool {
     match number {
-        _ if !has_fractions(number, schema) => false,
         Expr::Literal(constant, _) => {
             constant.cast_to(&DataType::Float64).and_then(f64::try_from).is_ok_and(|it| it.fract() != 0.0)
         }
+        _ if !has_fractions(number, schema) => false,
         Expr::ScalarFunction(call) => {
             !matches!((call.name(), call.args.len()), ("floor" | "ceil" | "round" | "trunc", 1))
         }
@@ -194,9 +194,13 @@ fn is_cut_for(to: &DataType, value: &Expr, schema: &DFSchema, inputs: &[&Logical
     })
 }
 
+fn as_column(value: &Expr) -> Option<&Column> {
+    if let Expr::OuterReferenceColumn(_, column) = value { Some(column) } else { value.try_as_col() }
+}
+
 /// The input that has the value as a column, and its position there.
 fn place_of<'a>(value: &Expr, inputs: &[&'a LogicalPlan]) -> Option<(&'a LogicalPlan, usize)> {
-    inputs.iter().find_map(|&rows| Some((rows, rows.schema().maybe_index_of_column(value.try_as_col()?)?)))
+    inputs.iter().find_map(|&rows| Some((rows, rows.schema().maybe_index_of_column(as_column(value)?)?)))
 }
 
 /// A question about a value, which is given with the columns and the inputs that it sees.
@@ -297,7 +301,7 @@ fn is_any_cut(mut values: Vec<&Expr>, schema: &DFSchema, inputs: &[&LogicalPlan]
         {
             return true;
         }
-        columns.extend(value.try_as_col().filter(|_| value.get_type(schema).is_ok_and(|it| it.is_integer())));
+        columns.extend(as_column(value).filter(|_| value.get_type(schema).is_ok_and(|it| it.is_integer())));
         values.extend(terms(value, schema));
     }
     inputs.iter().any(|rows| {

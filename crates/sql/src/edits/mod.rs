@@ -12,6 +12,8 @@
 
 mod parse;
 
+use std::collections::HashMap;
+
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, Result, ScalarValue, plan_err};
 use datafusion::logical_expr::{Case, Expr, LogicalPlan, LogicalPlanBuilder, Projection, lit, when};
@@ -20,9 +22,11 @@ use itertools::Itertools;
 pub use parse::{condition_to_end, parse, statement};
 use reweave_tables::Clause;
 
+use crate::desugar::Declared;
+use crate::fixes::copied_ctes::outer_columns;
 use crate::plans::columns_of;
 use crate::stored::stored_as;
-use crate::syntax::differ_only_in_case;
+use crate::syntax::{Output, differ_only_in_case};
 use crate::target::TargetColumns;
 
 /// What the query calls the table with its places.
@@ -112,7 +116,7 @@ impl Actions {
                 Rows::OnlyInTarget => in_source.is_null(),
             };
             let test = match *condition {
-                Some(condition) => when(test, list[condition].clone()).otherwise(lit(false))?,
+                Some(condition) => when(test, list[condition].clone().is_true()).otherwise(lit(false))?,
                 None => test,
             };
             let number = if *action == Action::Nothing { None } else { numbers.next() };
@@ -143,6 +147,23 @@ impl Actions {
             return plan_err!("the column {} is given twice", table.stored[twice].name());
         }
         Ok(columns.into_iter().zip(values.iter().map(|&value| list[value].clone())).collect())
+    }
+}
+
+/// If this is the list of a MERGE, refuses a `*` that has two of the source's columns to choose from. Once it is planned, the
+/// second has another name: one of the `numbered`, or one such as `n:1`.
+pub fn refuse_namesakes(list: &[Output], numbered: &HashMap<String, String>, tables: &dyn Declared) -> Result<()> {
+    if list.first().is_none_or(|it| it.name != name_of_item(0)) {
+        return Ok(());
+    }
+    let columns = tables.column_names(&vec![Ident::new(TARGET)].into())?;
+    let written = list.iter().map(|it| match it.name.rsplit_once(':') {
+        Some((name, number)) if number.parse::<u32>().is_ok() && !columns.contains(&it.name) => name,
+        _ => numbered.get(&it.name).unwrap_or(&it.name),
+    });
+    match written.duplicates().find(|name| columns.iter().any(|it| differ_only_in_case(it, name))) {
+        Some(name) => plan_err!("* needs the source to have one column named {name}"),
+        None => Ok(()),
     }
 }
 
@@ -203,11 +224,7 @@ fn use_of(columns: &DFSchema, value: &Expr) -> Result<Option<Column>> {
             | Expr::Exists(Exists { subquery, .. })
             | Expr::InSubquery(InSubquery { subquery, .. })
             | Expr::SetComparison(SetComparison { subquery, .. }) => {
-                for outer in &subquery.outer_ref_columns {
-                    if let Expr::OuterReferenceColumn(_, column) = outer {
-                        used.push(column.clone());
-                    }
-                }
+                used.extend(outer_columns(&subquery.subquery)?.into_iter().sorted())
             }
             _ => {}
         }

@@ -16,11 +16,13 @@ use reweave_tables::places::PLACE;
 use reweave_warehouse::Privilege::{self, Delete, Insert, Update};
 
 use super::{Action, Actions, Rows, TARGET, When, name_of_item};
+use crate::information_schema::in_full;
 use crate::script::{Output, Query, QueryKind, Target, for_parser};
 use crate::syntax::{
     each_own_expression, fill, identifier, last_name, normalized, query_of, select_from, with_subquery,
 };
 use crate::upkeep::Intent;
+use crate::warehouse::quoted;
 use crate::words::Words;
 
 /// A column that is added to the source, and so is NULL where the join found no row of it.
@@ -76,7 +78,10 @@ fn without_source(mut words: Words, verb: Verb) -> Result<Query> {
     }
     let whens = vec![When { rows: Rows::All, condition: None, action }];
     let actions = Actions { whens, start_of_source: list.0.len() };
-    let rows = Select { projection: list.0, selection: condition_to_end(words)?, ..select_as(TARGET, alias) };
+    // A table that keeps its name may be called by its schema too.
+    let is_renamed = normalized(&alias) != table.table();
+    let rows = if is_renamed { TARGET.into() } else { format!("{}.{TARGET}", quoted(&in_full(&table).schema)) };
+    let rows = Select { projection: list.0, selection: condition_to_end(words)?, ..select_as(&rows, alias) };
     Ok(statement(table, verb, needs, Intent::Edit(actions), rows))
 }
 

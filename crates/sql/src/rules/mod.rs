@@ -5,6 +5,7 @@
 
 pub mod failures;
 pub mod filters;
+pub mod late_casts;
 pub mod narrowing;
 pub mod null_safe_keys;
 pub mod null_tests;

@@ -154,7 +154,9 @@ impl Reader<'_> {
             listings.push(Listing { name, is_view: entry.kind == Kind::View, schema });
         }
         let reader = &*self;
-        let opened = tables.into_iter().map(|(at, table)| async move { (at, reader.columns_at(&table).await) });
+        let opened = tables
+            .into_iter()
+            .map(|(at, table)| async move { (at, reader.table_at(&table).await.map(|it| it.declared_schema())) });
         let opened = stream::iter(opened.collect_vec());
         for (at, columns) in lifted_for(opened.buffer_unordered(TABLES_OPENED_AT_ONCE).collect::<Vec<_>>()).await {
             listings[at].schema = unless_broken(columns)?;
@@ -171,8 +173,12 @@ impl Reader<'_> {
         columns.map_or(Ok(None), unless_broken)
     }
 
+    async fn table_at(&self, location: &Url) -> Result<Table> {
+        Ok(Table::pin(&path_table::delta(show_location(location)), self.stores).await?)
+    }
+
     pub async fn columns_at(&self, table: &Url) -> Result<SchemaRef> {
-        Ok(Table::pin(&path_table::delta(show_location(table)), self.stores).await?.schema)
+        Ok(self.table_at(table).await?.schema)
     }
 
     /// The columns that a script's query gives. A view of `information_schema` gets them without a listing, or it would list itself.

@@ -41,7 +41,7 @@ fn is_fit(name: &str) -> bool {
         && !name.contains(|it: char| it.is_control() || "./".contains(it))
 }
 
-fn quoted(name: &str) -> String {
+pub fn quoted(name: &str) -> String {
     format!("\"{}\"", name.replace('"', "\"\""))
 }
 

@@ -113,7 +113,8 @@ pub(super) async fn pin(
         options: TextOptions::parse(Format::Delta, &BTreeMap::new())?,
         column_mapping: version.header.column_mapping(),
     };
-    Ok(Table { delta_version, statistics, lookalikes, ..Table::new(layout, files, &unsampled) })
+    let required = columns.fields().iter().filter(|it| !it.is_nullable()).map(|it| it.name().clone()).collect();
+    Ok(Table { required, delta_version, statistics, lookalikes, ..Table::new(layout, files, &unsampled) })
 }
 
 /// Fails unless each large file has the size that the log gives it. A file is divided into tasks by that size, and one wrong

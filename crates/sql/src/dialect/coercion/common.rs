@@ -25,7 +25,8 @@ use reweave_functions::precision::digits_and_scale;
 use reweave_functions::texts::without_exponent;
 use reweave_functions::times::TIMESTAMP;
 
-use crate::dialect::typing::{DOUBLE_DIGITS, digits_of, is_date, is_span};
+use crate::dialect::rates::digits_of_rate;
+use crate::dialect::typing::{DOUBLE_DIGITS, digits_of, is_date, is_span, widest};
 use crate::rules::simplify::Simplifier;
 
 const MOST_DIGITS: i8 = DECIMAL128_MAX_PRECISION as i8;
@@ -51,7 +52,7 @@ pub struct Operand {
     digits: Option<(i8, i8)>,
     /// The value, if it is a literal.
     literal: Option<ScalarValue>,
-    /// The expression, if it is a constant that may be a time.
+    /// The expression, if it is a constant that may be a time or a number.
     constant: Option<Expr>,
     /// Whether it comes from rows, so that nothing is known of its value.
     is_column: bool,
@@ -83,7 +84,8 @@ impl Operand {
             is_column: value.any_column_refs() || value.contains_outer() || value.contains_scalar_subquery(),
             is_hash: matches!(value, Expr::ScalarFunction(it) if it.name().starts_with("sha") || it.name() == "digest"),
         };
-        operand.constant = (!operand.is_column && operand.may_be_timestamp()).then(|| value.clone());
+        operand.constant = (!operand.is_column && (operand.may_be_timestamp() || operand.data_type.is_numeric()))
+            .then(|| value.clone());
         Ok(operand)
     }
 
@@ -99,13 +101,12 @@ impl Operand {
                 operand = Operand { digits, data_type: operand.data_type, ..it };
             }
             LogicalPlan::Union(union) => {
-                let mut digits = union.inputs.iter().map(|rows| Operand::in_rows(rows, position).digits);
-                let most =
-                    digits.try_fold((0, 0), |most: (i8, i8), own| Some((most.0.max(own?.0), most.1.max(own?.1))));
+                let most = widest(union.inputs.iter().map(|rows| Operand::in_rows(rows, position).digits));
                 operand.digits = most.filter(|(whole, scale)| whole + scale <= DOUBLE_DIGITS);
             }
             _ => {}
         }
+        operand.digits = operand.digits.or_else(|| digits_of_rate(rows, position));
         operand
     }
 
@@ -131,14 +132,17 @@ impl Operand {
             let written = if let Expr::Cast(cast) = constant { &cast.expr } else { constant };
             let text = match written.as_literal() {
                 Some(text) if text.data_type().is_string() => text.clone(),
-                _ => {
-                    let simplifier = Simplifier::new(DFSchema::empty().into(), &reweave_functions::session_state());
-                    simplifier.simplify(constant.clone()).ok()?.as_literal()?.cast_to(&DataType::Utf8).ok()?
-                }
+                _ => folded(constant, &DataType::Utf8)?,
             };
             text.try_as_str()??.trim().get(..4)?.parse::<i16>().ok()
         };
         !self.is_in_nanoseconds() && self.constant.as_ref().and_then(year).is_some_and(|it| !(1678..2262).contains(&it))
+    }
+
+    /// Whether it is a constant, such as a bound value, among whose neighbours doubles hold every integer.
+    fn is_short_constant(&self) -> bool {
+        let double = self.constant.as_ref().and_then(|it| f64::try_from(folded(it, &DataType::Float64)?).ok());
+        double.is_some_and(|it| it.abs() < 10_f64.powi(DOUBLE_DIGITS.into()))
     }
 
     pub fn may_be_far(&self) -> bool {
@@ -148,6 +152,26 @@ impl Operand {
     pub fn may_be_timestamp(&self) -> bool {
         let given = &self.data_type;
         matches!(given, DataType::Timestamp(..) | DataType::Null) || is_date(given) || given.is_string()
+    }
+}
+
+fn folded(constant: &Expr, to: &DataType) -> Option<ScalarValue> {
+    let simplifier = Simplifier::new(DFSchema::empty().into(), &reweave_functions::session_state());
+    simplifier.simplify(constant.clone()).ok()?.as_literal()?.cast_to(to).ok()
+}
+
+/// Whether the first is compared with the others as an integer with floats, or the reverse, and doubles could make equals of
+/// numbers that differ. They cannot if one side is a constant of few digits.
+pub fn may_round_to_equal(operands: &[Operand]) -> bool {
+    let Some((value, others)) = operands.split_first() else { return false };
+    let is_long_integer = |it: &Operand| {
+        matches!(it.data_type, DataType::Int64 | DataType::UInt64) && it.digits.is_none() && !it.is_short_constant()
+    };
+    let is_long_float = |it: &Operand| it.data_type.is_floating() && it.digits.is_none() && !it.is_short_constant();
+    let is_whole = |it: &Operand| it.data_type.is_integer() || it.data_type.is_null();
+    match is_long_integer(value) {
+        true => others.iter().any(is_long_float) && others.iter().all(|it| is_whole(it) || it.data_type.is_floating()),
+        false => is_long_float(value) && others.iter().any(is_long_integer) && others.iter().all(is_whole),
     }
 }
 
@@ -409,7 +433,7 @@ fn for_numbers(operands: &mut [Operand], meeting: Meeting) {
         other => other.is_integer() && is_narrow(it),
     };
     let float = if operands.iter().all(fits_float) { DataType::Float32 } else { DataType::Float64 };
-    // As everywhere, an integer is compared with a double as the nearest double. That cast is left to DataFusion.
+    // A comparison that rounding could change has been made exact by now. The cast for any other is left to DataFusion.
     let is_left =
         |it: &Operand| meeting == Meeting::Compared && float == DataType::Float64 && it.data_type.is_integer();
     operands

@@ -27,13 +27,15 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use itertools::Itertools;
 use reweave_functions::casts::{checked, scale};
+use reweave_functions::floats::{AMONG_INTEGERS, FITS_FLOAT, HALVES};
 use reweave_functions::intervals::{AS_INTERVAL, INTERVAL, SCALE_INTERVAL};
 use reweave_functions::numbers::NOT_NEGATIVE;
 use reweave_functions::times::{IN_CALENDAR, NANOSECONDS, TIMESTAMP, UTC};
 
 pub use self::common::types_of_columns;
-use self::common::{Meeting, Operand, choose_types, in_microseconds, narrow_constants};
+use self::common::{Meeting, Operand, choose_types, in_microseconds, may_round_to_equal, narrow_constants};
 use super::quotients;
+use super::rates::Rates;
 use super::typing::{
     DOUBLE_DIGITS, computed_as_written, digits_of, finer_time, has_own_zone, is_date, make_exact, may_have_hours,
 };
@@ -41,12 +43,23 @@ use crate::plans::{
     branches_of, columns_of, compared_parts, compares, is_set_operation, project_as, rewrite_expressions,
 };
 
-pub fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
-    coerce_within(plan, &[]).data()
+/// What becomes of a [rate](super::rates) in arithmetic with an exact number, and where one of the two is chosen.
+#[derive(Clone, Copy, PartialEq)]
+pub enum RatesAs {
+    Decimals,
+    Doubles,
 }
 
-/// `outer` has the columns of the queries around this one, the nearest last.
-fn coerce_within(mut node: LogicalPlan, outer: &[DFSchemaRef]) -> Result<Transformed<LogicalPlan>> {
+pub fn coerce(plan: LogicalPlan, rates_as: RatesAs) -> Result<LogicalPlan> {
+    coerce_within(plan, &[], rates_as).data()
+}
+
+/// `outer` has the rows of the queries around this one, the nearest last.
+fn coerce_within(
+    mut node: LogicalPlan,
+    outer: &[Arc<LogicalPlan>],
+    rates_as: RatesAs,
+) -> Result<Transformed<LogicalPlan>> {
     // All branches of a UNION ALL meet at once. In pairs, a count would become a decimal on its way to text.
     if let LogicalPlan::Union(_) = node {
         let (inputs, schema) = (branches_of(&node).into_iter().cloned().map(Arc::new).collect(), node.schema().clone());
@@ -54,14 +67,15 @@ fn coerce_within(mut node: LogicalPlan, outer: &[DFSchemaRef]) -> Result<Transfo
     }
     let (is_join, mut visible) = (matches!(node, LogicalPlan::Join(_)), outer.to_vec());
     let node = node.map_children(|input| {
-        let input = coerce_within(input, &visible)?;
+        let input = coerce_within(input, &visible, rates_as)?;
         // A LATERAL subquery sees the left side.
-        visible.extend(is_join.then(|| input.data.schema().clone()));
+        visible.extend(is_join.then(|| Arc::new(input.data.clone())));
         Ok(input)
     })?;
-    let schema = Arc::new(merge_schema(&node.data.inputs()));
-    let visible = [outer, std::slice::from_ref(&schema)].concat();
-    let mut node = node.data.map_subqueries(|subquery| coerce_within(subquery, &visible))?.data;
+    let schema = merge_schema(&node.data.inputs());
+    let inputs = node.data.inputs().into_iter().cloned().map(Arc::new).collect_vec();
+    let visible = [outer, &inputs].concat();
+    let mut node = node.data.map_subqueries(|subquery| coerce_within(subquery, &visible, rates_as))?.data;
     match &mut node {
         LogicalPlan::Subquery(subquery) => subquery.outer_ref_columns.iter_mut().for_each(|it| update_type(it, outer)),
         LogicalPlan::Values(rows) => remove_implied_casts(rows),
@@ -69,22 +83,32 @@ fn coerce_within(mut node: LogicalPlan, outer: &[DFSchemaRef]) -> Result<Transfo
         _ => {}
     }
     let mut stock = TypeCoercionRewriter::new(&schema);
-    let inputs = node.inputs().into_iter().cloned().collect_vec();
-    let inputs = inputs.iter().collect_vec();
+    let inputs = inputs.iter().map(Arc::as_ref).collect_vec();
+    let rates = Rates::new(&inputs, outer);
     let node = rewrite_expressions(node, |mut part, schema| {
         update_type(&mut part, outer);
-        quotients::check_use(&mut part, schema, &inputs)?;
+        let around = outer.iter().map(Arc::as_ref).filter(|rows| uses_as_outer(&part, rows));
+        let seen = inputs.iter().copied().chain(around).collect_vec();
+        quotients::check_use(&mut part, schema, &seen)?;
+        if rates_as == RatesAs::Decimals {
+            rates.make_exact(&mut part, schema)?;
+        }
         in_expression(&mut part, schema)?;
-        Ok(Transformed::yes(with_usual_type(stock.f_up(part)?.data, schema)?))
+        Ok(Transformed::yes(rates.without_error(with_usual_type(stock.f_up(part)?.data, schema)?, schema)))
     })?;
     quotients::check_operator(&node.data)?;
     stock.coerce_plan(in_operator(node.data)?)?.recompute_schema().map(Transformed::yes)
 }
 
+fn uses_as_outer(value: &Expr, rows: &LogicalPlan) -> bool {
+    let is_theirs = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(_, it) if rows.schema().has_column(it));
+    value.exists(|part| Ok(is_theirs(part))).unwrap_or(false)
+}
+
 /// A column of an outer query still has the type with which it was planned.
-fn update_type(part: &mut Expr, outer: &[DFSchemaRef]) {
+fn update_type(part: &mut Expr, outer: &[Arc<LogicalPlan>]) {
     if let Expr::OuterReferenceColumn(field, column) = part
-        && let Some(found) = outer.iter().rev().find_map(|schema| schema.qualified_field_from_column(column).ok())
+        && let Some(found) = outer.iter().rev().find_map(|rows| rows.schema().qualified_field_from_column(column).ok())
     {
         Arc::make_mut(field).set_data_type(found.1.data_type().clone());
     }
@@ -223,11 +247,11 @@ fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
             let mut operands = [Operand::of(expr, schema)?, Operand::in_rows(&subquery.subquery, 0)];
-            if let Some(coarse) = beside_nanoseconds(&operands) {
+            if let Some(key) = ExactKey::of(&operands) {
                 let (rows, columns) = (subquery.subquery.clone(), subquery.subquery.schema().clone());
                 let mut values = columns_of(&columns).collect_vec();
-                count_nanoseconds(expr, &coarse, schema)?;
-                count_nanoseconds(&mut values[0], &coarse, &columns)?;
+                key.replace(expr, schema)?;
+                key.replace(&mut values[0], &columns)?;
                 subquery.subquery = project_as(rows.into(), values, &columns)?.data.into();
                 return Ok(());
             }
@@ -343,6 +367,14 @@ fn in_operation(BinaryExpr { left, op, right }: &mut BinaryExpr, schema: &DFSche
         [one, other] if *op == Divide && (one.is_decimal() || other.is_decimal()) => {
             let mut decimals = operands.into_iter().zip(&types).filter(|(_, given)| given.is_decimal());
             decimals.try_for_each(|(value, _)| convert(value, &DataType::Float64, schema))
+        }
+        // The exact number becomes a FLOAT. A constant may be rounded, as when it is compared with one.
+        [DataType::Float32, exact] | [exact, DataType::Float32] if scale(exact).is_some() => {
+            let number = &mut *operands[usize::from(types[0] == DataType::Float32)];
+            if exact.primitive_width() > Some(2) && digits_of(number).is_none() {
+                *number = FITS_FLOAT.call([std::mem::take(number)]);
+            }
+            Ok(())
         }
         // As a double, a long integer would have another remainder.
         [integer, DataType::Float64]
@@ -571,8 +603,8 @@ fn with_known_offset(time: Expr, schema: &DFSchema) -> Expr {
 
 fn compare(values: Vec<&mut Expr>, schema: &DFSchema) -> Result<()> {
     let operands: Vec<_> = values.iter().map(|value| Operand::of(value, schema)).try_collect()?;
-    match beside_nanoseconds(&operands) {
-        Some(coarse) => values.into_iter().try_for_each(|value| count_nanoseconds(value, &coarse, schema)),
+    match ExactKey::of(&operands) {
+        Some(key) => values.into_iter().try_for_each(|value| key.replace(value, schema)),
         None => unify(values, Meeting::Compared, schema),
     }
 }
@@ -584,12 +616,36 @@ fn beside_nanoseconds(operands: &[Operand]) -> Option<DataType> {
     applies.then(|| in_microseconds(&fine.data_type))
 }
 
-fn count_nanoseconds(time: &mut Expr, coarse: &DataType, schema: &DFSchema) -> Result<()> {
-    if !Operand::of(time, schema)?.is_in_nanoseconds() {
-        convert(time, coarse, schema)?;
+/// What stands in for values that are compared, if no type of theirs holds them all.
+enum ExactKey {
+    /// With the type for the times that are coarser.
+    Nanoseconds(DataType),
+    /// For integers and floats.
+    Halves,
+}
+
+impl ExactKey {
+    fn of(operands: &[Operand]) -> Option<Self> {
+        beside_nanoseconds(operands)
+            .map(Self::Nanoseconds)
+            .or_else(|| may_round_to_equal(operands).then_some(Self::Halves))
     }
-    *time = NANOSECONDS.call([std::mem::take(time)]);
-    Ok(())
+
+    fn replace(&self, value: &mut Expr, schema: &DFSchema) -> Result<()> {
+        match self {
+            Self::Nanoseconds(coarse) => {
+                if !Operand::of(value, schema)?.is_in_nanoseconds() {
+                    convert(value, coarse, schema)?;
+                }
+                *value = NANOSECONDS.call([std::mem::take(value)])
+            }
+            Self::Halves if value.get_type(schema)?.is_floating() => {
+                *value = AMONG_INTEGERS.call([std::mem::take(value)])
+            }
+            Self::Halves => convert(value, &HALVES, schema)?,
+        }
+        Ok(())
+    }
 }
 
 /// Casts values that must have one type, so far that DataFusion can finish without a loss.
@@ -601,6 +657,9 @@ fn unify(mut values: Vec<&mut Expr>, meeting: Meeting, schema: &DFSchema) -> Res
         return (0..width).try_for_each(|at| unify(rows.iter_mut().map(|row| &mut row[at]).collect(), meeting, schema));
     }
     let mut operands: Vec<_> = values.iter().map(|value| Operand::of(value, schema)).try_collect()?;
+    if meeting == Meeting::Compared && may_round_to_equal(&operands) {
+        return values.into_iter().try_for_each(|value| ExactKey::Halves.replace(value, schema));
+    }
     choose_types(&mut operands, meeting)?;
     values.into_iter().zip(operands).try_for_each(|(value, operand)| convert(value, &operand.data_type, schema))
 }

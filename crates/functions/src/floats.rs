@@ -1,0 +1,66 @@
+//! Where a float meets an exact number.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray};
+use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type};
+use datafusion::arrow::util::display::array_value_to_string;
+use datafusion::common::{Result, exec_err};
+
+use crate::casts::scale;
+use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
+
+pub(crate) const ALL: [Simple; 3] = [AS_WRITTEN, AMONG_INTEGERS, FITS_FLOAT];
+
+/// A double that stands for a short decimal, without the error that arithmetic has added. The second argument is any value of
+/// that decimal's type.
+pub const AS_WRITTEN: Simple = Simple {
+    name: "as_written",
+    naming: Naming::Argument,
+    result: |arguments| matches!(arguments, [_, DataType::Decimal128(..)]).then_some(DataType::Float64),
+    body: Arrays(|values, doubles| {
+        let unit = 10_f64.powi(scale(values[1].data_type()).unwrap_or(0).into());
+        let nearest = |double: f64| (double * unit).round() / unit;
+        Ok(Arc::new(cast(&values[0], doubles)?.as_primitive::<Float64Type>().unary::<_, Float64Type>(nearest)))
+    }),
+};
+
+/// It holds every integer, and a number between any two.
+pub const HALVES: DataType = DataType::Decimal128(21, 1);
+
+/// A decimal that compares with every integer as the float does. NaN is the greatest, as everywhere.
+pub const AMONG_INTEGERS: Simple = Simple {
+    name: "among_integers",
+    naming: Naming::Argument,
+    result: |_| Some(HALVES),
+    body: Arrays(|values, _| {
+        const BEYOND_INTEGERS: f64 = 2e19;
+        let tenths = |float: f64| {
+            let float = if float.is_nan() { BEYOND_INTEGERS } else { float.clamp(-BEYOND_INTEGERS, BEYOND_INTEGERS) };
+            float.floor() as i128 * 10 + if float.fract() == 0.0 { 0 } else { 5 }
+        };
+        let doubles = cast(&values[0], &DataType::Float64)?;
+        Ok(Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Decimal128Type>(tenths).with_data_type(HALVES)))
+    }),
+};
+
+/// An exact number, which fails the job if a FLOAT would change any of its digits.
+pub const FITS_FLOAT: Simple =
+    Simple { name: "fits_float", naming: Naming::Argument, result: as_first, body: Arrays(refuse_long_numbers) };
+
+fn refuse_long_numbers(values: &[ArrayRef], given: &DataType) -> Result<ArrayRef> {
+    let places = scale(given).unwrap_or(0).max(0);
+    let is_changed = |mut digits: i128| {
+        let mut places = i32::from(places);
+        while places > 0 && digits % 10 == 0 {
+            (digits, places) = (digits / 10, places - 1);
+        }
+        let unit = 10_f64.powi(places);
+        (f64::from((digits as f64 / unit) as f32) * unit).round() as i128 != digits
+    };
+    let numbers = cast(&values[0], &DataType::Decimal128(38, places))?;
+    let changed = numbers.as_primitive::<Decimal128Type>().iter().position(|it| it.is_some_and(is_changed));
+    let Some(row) = changed else { return Ok(values[0].clone()) };
+    let value = array_value_to_string(&values[0], row)?;
+    exec_err!("arithmetic with a FLOAT would round {value} to about seven digits; CAST the FLOAT to DOUBLE")
+}

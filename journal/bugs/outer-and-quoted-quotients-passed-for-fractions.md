@@ -1,0 +1,12 @@
+# More quotients passed for fractions
+
+**Showed.** A quotient of integers was not refused as an outer column, beside `'0.2'`, or in `floor(late / total * 100)`.
+
+**Cause.** The check followed no outer column, took text for no fraction, and trusted every `floor`.
+
+**Fix.** It looks at all three. A quotient that is a key of `GROUP BY` still counts as a bucket, and so is not refused in `round(a / b, 2)`.
+
+**Tests.** `test_more_quotients_do_not_pass_for_fractions` in `tests/sql/test_quotients.py`.
+`test_a_quotient_that_is_a_key_does_not_pass_for_a_fraction` is expected to fail.
+
+**Found by** independent testing of answers in plain use, at 50d8d599.
