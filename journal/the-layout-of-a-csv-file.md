@@ -61,6 +61,8 @@ The cost was measured by reading 1,050 files by their paths, before and after: t
 
 None of them had declared columns, so this says nothing of the first rule.
 
+The 997 were read again after the later changes to line ends, hints, repeated headers and titles over bars. Of those, 940 give the rows that 31fb1c37 gives, 55 are refused by both, and the same 2 are newly read.
+
 ## What no rule can tell
 
 `Ann,Leeds` over `Bo,York` has the form of `name,city` over `Bo,York`, and a last line `Total,109` that of a row. Refusing those would refuse every sound file of that form.

@@ -9,6 +9,7 @@ import pytest
 from adbc_driver_manager import Error as DriverError
 from faults.imitation import Imitation
 from harness.command_line import alone, in_warehouse, made, rows, run, sorted_answer
+from harness.open_bugs import open_bug
 from harness.site import Site
 
 
@@ -238,7 +239,10 @@ def test_a_delete_of_orphans_keeps_a_line_whose_bill_was_published_first(tmp_pat
             assert sql("FROM lines ORDER BY bill") == ["1", "2"], (name, done.returncode)
 
 
-def test_a_query_sees_the_same_files_by_a_folder_and_by_a_pattern(tmp_path):
+@pytest.mark.parametrize(
+    "other", ["moves/*.json", pytest.param("*/*.json", marks=open_bug("wrong", shows=r"other files as \*/"))]
+)
+def test_a_query_sees_the_same_files_by_a_folder_and_by_a_pattern(tmp_path, other):
     """Before each listing, a file arrives."""
     with Site(tmp_path) as site:
         site.s3("lake")
@@ -251,7 +255,7 @@ def test_a_query_sees_the_same_files_by_a_folder_and_by_a_pattern(tmp_path):
                 return request.forward()
 
         with Imitation(site.store.address, arrive) as gateway:
-            for pattern in ["", "*.json"]:
-                counts = [f"(SELECT count(*) FROM 's3://lake/moves/{it}')" for it in ["", pattern]]
+            for pattern in ["moves/", other]:
+                counts = [f"(SELECT count(*) FROM 's3://lake/{it}')" for it in ["moves/", pattern]]
                 done = alone(tmp_path, f"SELECT {' - '.join(counts)}", env=site.env | {"AWS_ENDPOINT_URL": gateway.url})
                 assert rows(done) == ["0"], f"it sees other files as {pattern}"
