@@ -40,8 +40,8 @@ Two rounds added a check for each use that a tester had found, and the next test
 | **Take it to order its texts, and check that order** | Chosen: within the row for a scalar function, and within the group for an aggregate. It fails only if the alphabet and the values disagree |
 
 An operator or a kind of expression that is not listed is refused, and so is a comparison of text within a map or a list of structs. We first refused a sort by those too,
-which broke `ORDER BY ALL`, so that fails only where they decide the order. Their groups are not checked, since a refusal would
-break `SELECT DISTINCT *` over ordinary JSON. `tests/input/test_lookalike_property.py` compares queries over text with the same over typed columns.
+which broke `ORDER BY ALL`, so that fails only where they decide the order. Their groups are checked by a copy
+with a key in place of each such text. `tests/input/test_lookalike_property.py` compares queries and edits over text with the same over typed columns.
 The 997 files below were not read again after this change.
 
 ## Lenient casts
@@ -72,7 +72,7 @@ have only the calendar's words, are read in the same way. That found `25 Jan` an
 | Sample the text of every Parquet file | It questions what others did declare, and slows every query's start |
 | **Note the mark in the column's metadata** | Chosen. Other programs pass over the key |
 
-The note is written once, when the column is made, so later nights change no metadata, and conflict with nobody. Its examples have every digit masked, since a schema outlives
+The note is written when the column is made, and [grows only for a new spelling](text-added-to-a-column.md), so later nights conflict with nobody. Its examples have every digit masked, since a schema outlives
 the rows. It is found in the query as written, because the optimizer drops `CAST(v AS VARCHAR)`.
 
 ## Wrong guesses
@@ -104,7 +104,7 @@ We then grouped and sorted by 185 of their text columns that have digits. Fourte
 | `–1.5`, with an en dash, went by the alphabet | It is a number |
 | One `about 50` or `8..5` among fewer than eleven different numbers made codes of them all | Those are no codes. We first dropped the rule wherever a fraction stood, which refused `1.9`, `1.10` and `10.0.1` |
 | `AUD 9.50` was a name | A short word before an amount with cents makes a quantity, so no list of currencies grows |
-| A file whose dates had all become `########` or `#VALUE!` emptied its day | Such a column cannot meet a date. Beside sound dates, such a cell still counts as NULL, as an empty one does |
+| A file whose dates had all become `########` or `#VALUE!` emptied its day | Such a column cannot meet a date. Beside sound dates, `#VALUE!` counts as NULL, and `########` [no longer does](bugs/more-numbers-went-by-the-alphabet.md) |
 | `9 kg` went by the alphabet if the sample had only NULLs | There each text is judged alone, and the two that disagree are judged as a sample would be. Giving such a column the two readings of quantities outright would refuse every address |
 
 On the same files, four of the five needless refusals are gone, six sorts that went by the alphabet are refused, and so is one more of mixed ids, `5297/23` beside `5298.00`.
@@ -134,8 +134,6 @@ all rows where the query needs three. It has since been [halved](analysts-slow-p
 
 - Nothing tells `Week 9` from `Hub 9`, or the range `5-9` from a score. Those are text, as they are in every other engine.
   Inference has not fallen back there: no option or cast reads `Week 9` as a number, so the alphabet is the answer that SQL defines.
-- Text that is added to a column which exists gets no note. We tried one and undid it: one night's file put years of sound rows
-  [in doubt](bugs/one-file-broke-a-declared-column.md), and [widened a `DELETE`](bugs/a-gained-note-widened-a-delete.md).
 - Versions that all have one point cannot be told from fractions, so sorting them takes `CAST(v AS VARCHAR)`.
 
 `tests/input/test_lookalikes.py` asks 61 kinds of query of values that mislead and of values that do not, and follows the advice of each error to the right answer.

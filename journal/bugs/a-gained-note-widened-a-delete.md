@@ -4,9 +4,8 @@
 
 **Cause.** A fix noted the whole of an existing column from the source's sample, whatever it held. A time with one reading takes its value's answer.
 
-**Fix.** That change is undone: a column that exists gains no note, as in 31fb1c37.
-
-**Cost.** Inferred text in such a column [goes by the alphabet](stored-text-lost-its-note.md) again.
+**Fix.** We first undid that change, so that such text [went by the alphabet](stored-text-lost-its-note.md) again. Now a write that stores rows
+adds [a note that can only fail a statement](../text-added-to-a-column.md), where two values disagree.
 
 **Tests.** `test_an_insert_of_no_rows_by_another_user_does_not_widen_the_owners_delete` in `tests/input/test_stored_lookalikes.py`.
 

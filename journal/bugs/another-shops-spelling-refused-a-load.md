@@ -4,9 +4,7 @@
 
 **Cause.** The new check of spellings compared each partition column alone.
 
-**Fix.** It compares only partitions whose other columns are equal.
-
-**Cost.** A partition that is respelled in two columns at once is not noticed.
+**Fix.** It compares whole partitions. We first compared one column among partitions whose others were equal, which missed two that were respelled at once.
 
 **Tests.** `test_overwriting_partitions_does_not_mind_the_spelling_in_another_shops_partition`, `test_overwriting_partitions_minds_the_spelling_in_the_same_shops_partition` in `tests/input/test_lookalike_uses.py`.
 

@@ -6,9 +6,9 @@
 
 **Fix.** Every write finds its notes in the query as written. An export puts them into the Parquet footer, where inference reads them.
 
-**Still open** for a column that exists. We gave it a note too, and undid that, since it [widened a `DELETE`](a-gained-note-widened-a-delete.md) and
-[broke sound queries](one-file-broke-a-declared-column.md). We do not refuse such a write, since loading raw files into columns of text is everyday use.
+A column that exists gains [a note that can only fail a statement](../text-added-to-a-column.md), whose page has the costs. We first gave it the file's own note, and undid that, since it
+[widened a `DELETE`](a-gained-note-widened-a-delete.md) and [broke sound queries](one-file-broke-a-declared-column.md).
 
-**Tests.** In `tests/input/test_stored_lookalikes.py`, where `test_dates_in_text_are_still_checked_in_an_existing_column` and `test_text_that_a_merge_stores_is_still_checked` are expected failures.
+**Tests.** `tests/input/test_stored_lookalikes.py`, and `test_an_edit_of_stored_text_takes_the_typed_columns_rows_or_none`.
 
 **Found by** independent testing of the readers, at 31fb1c37. The column that exists was a known issue.

@@ -273,7 +273,6 @@ def test_lines_of_returns_under_a_line_feed_do_not_become_one_value(tmp_path):
         right_or_refused(done, ["3"], "carriage return")
 
 
-@open_bug("wrong", shows=r"\['25/01/2027'\] in place of")
 def test_the_note_of_an_export_holds_if_another_file_spells_the_column_in_another_case(tmp_path):
     for folder, differs in both(tmp_path):
         other = pa.table({"id": [0], "day" if differs else "Day": ["20/01/2027"]})

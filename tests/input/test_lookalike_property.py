@@ -6,6 +6,8 @@ from datetime import date, datetime, timedelta
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from harness.command_line import alone, answer, is_refused
+from harness.samples import WAREHOUSE
 
 DAYS = [date(2027, 1, 25) + timedelta(days) for days in (0, 3, 19, 50)]
 AMOUNTS = [9.5, 80.25, 100.0, 1250.5]
@@ -15,6 +17,9 @@ COLUMNS = {
     "amounts": (AMOUNTS, ["{:,.2f}".format]),
     "two spellings": (DAYS, ["{:%d/%m/%Y}".format, "{:%Y-%m-%d}".format]),
     "a zone": ([datetime(it.year, it.month, it.day, 9, 30) for it in DAYS], ["{:%d/%m/%Y %H:%M} AEST".format]),
+    "an abbreviation": ([9, 10, 85, 100], ["Rs. {}".format]),
+    "wide digits": ([9, 10, 85, 100], [lambda it: "".join(chr(ord(digit) + 0xFEE0) for digit in str(it))]),
+    "signed durations": ([-75, -15, -5, 10], [lambda it: f"{'-' * (it < 0)}{abs(it) // 60}:{abs(it) % 60:02}"]),
     "halves of a day": (
         [datetime(2027, 1, 25, hour, 30) for hour in (0, 9, 12, 13)],
         [lambda it: f"{it:%Y-%m-%d %I:%M} {'a.m.' if it.hour < 12 else 'p.m.'}"],
@@ -42,6 +47,7 @@ QUESTIONS = [
     "SELECT count(*) FROM (SELECT DISTINCT ON (v) n FROM t)",
     "SELECT count(*) FROM (SELECT DISTINCT [v] FROM t)",
     "SELECT count(*) FROM (SELECT {'v': v} AS s FROM t GROUP BY s)",
+    "SELECT count(*) FROM (SELECT DISTINCT [{'v': v}] FROM t)",
     "SELECT count(DISTINCT (v, n > 0)) FROM t",
     "SELECT count(DISTINCT v, n > 0) FROM t",
     "SELECT cardinality(array_agg(DISTINCT v)) FROM t",
@@ -58,15 +64,44 @@ QUESTIONS = [
     "SELECT count(*) FROM t a LEFT JOIN t b ON a.n = b.n + 3 WHERE b.v IS NULL",
     "SELECT count(*) FROM t a FULL JOIN t b ON a.n = b.n + 3 WHERE a.v IS DISTINCT FROM b.v",
 ]
+DECLARE = "CREATE TABLE {t} (n BIGINT, v TEXT)"
+# Each leaves the rows of the file in a table.
+LOADS = [
+    ["CREATE TABLE {t} AS FROM 'f.csv'"],
+    [DECLARE, "INSERT INTO {t} FROM 'f.csv'"],
+    [DECLARE + " PARTITIONED BY (v)", "INSERT INTO {t} FROM 'f.csv'"],
+    [DECLARE, "MERGE INTO {t} USING 'f.csv' f ON {t}.n = f.n WHEN NOT MATCHED THEN INSERT *"],
+    ["CREATE TABLE {t} AS FROM 'other.csv'", "INSERT OVERWRITE {t} FROM 'f.csv'"],
+    [DECLARE, "COPY (FROM 'f.csv') TO 'export.parquet' STORED AS PARQUET", "INSERT INTO {t} FROM 'export.parquet'"],
+]
+CONDITIONS = [
+    "v < (SELECT any_value(v) FROM {t} WHERE n = {n})",
+    "v >= (SELECT any_value(v) FROM {t} WHERE n = {n})",
+    "v = (SELECT max(v) FROM {t})",
+    "v NOT IN (SELECT v FROM {t} WHERE n = {n})",
+    "n NOT IN (SELECT min(n) FROM {t} GROUP BY v)",
+]
+# After each, only the rows that do not meet the condition have a number.
+EDITS = [
+    "DELETE FROM {t} WHERE {condition}",
+    "UPDATE {t} SET n = NULL WHERE {condition}",
+    "MERGE INTO {t} USING (SELECT n FROM {t} WHERE {condition}) s ON {t}.n = s.n WHEN MATCHED THEN DELETE",
+]
+
+
+def write_both(folder, column, draw):
+    """Writes the same rows with their types and as text."""
+    values, spellings = COLUMNS[column]
+    values = draw.sample(values * 4, 16)
+    pq.write_table(pa.table({"n": range(len(values)), "v": values}), folder / "f.parquet")
+    lines = "".join(f'{n},"{draw.choice(spellings)(value)}"\n' for n, value in enumerate(values))
+    (folder / "f.csv").write_text("n,v\n" + lines)
 
 
 @pytest.mark.parametrize("column", COLUMNS)
 def test_a_query_gives_the_typed_columns_answer_or_names_the_cause(cluster, tmp_path, column):
-    draw, (values, spellings) = random.Random(column), COLUMNS[column]
-    values = draw.sample(values * 4, 16)
-    pq.write_table(pa.table({"n": range(len(values)), "v": values}), tmp_path / "f.parquet")
-    lines = "".join(f'{n},"{draw.choice(spellings)(value)}"\n' for n, value in enumerate(values))
-    (tmp_path / "f.csv").write_text("n,v\n" + lines)
+    draw = random.Random(column)
+    write_both(tmp_path, column, draw)
     for question in QUESTIONS:
         script = f"CREATE VIEW t AS {draw.choice(ROUTES)}; {question}"
         typed = cluster.run(f"CREATE VIEW f AS FROM 'f.parquet'; {script}", cwd=tmp_path)
@@ -75,3 +110,21 @@ def test_a_query_gives_the_typed_columns_answer_or_names_the_cause(cluster, tmp_
             assert column != "sound" and "inferred as text" in text.stderr, f"{script}\n{text.stderr}"
         else:
             assert text.rows.column(0).to_pylist() == typed.rows.column(0).to_pylist(), script
+
+
+@pytest.mark.parametrize("column", COLUMNS)
+def test_an_edit_of_stored_text_takes_the_typed_columns_rows_or_none(tmp_path, column):
+    draw = random.Random(column)
+    write_both(tmp_path, column, draw)
+    (tmp_path / "other.csv").write_text("n,v\n0,5\n1,NA\n")
+    for number, load in enumerate(LOADS):
+        table, condition, n = f"t{number}", draw.choice(CONDITIONS), draw.randrange(16)
+        for statement in load:
+            answer(tmp_path, statement.format(t=table), *WAREHOUSE)
+        edit = draw.choice(EDITS).format(t=table, condition=condition.format(t=table, n=n))
+        done = alone(tmp_path, edit, *WAREHOUSE)
+        if done.returncode:
+            assert column != "sound" and is_refused(done, "inferred as text"), f"{load}\n{edit}\n{done.stderr}"
+        taken = "false" if done.returncode else condition.format(t="'f.parquet'", n=n)
+        left = answer(tmp_path, f"SELECT n FROM {table} WHERE n >= 0 ORDER BY n", *WAREHOUSE)
+        assert left == answer(tmp_path, f"SELECT n FROM 'f.parquet' WHERE NOT ({taken}) ORDER BY n"), f"{load}\n{edit}"

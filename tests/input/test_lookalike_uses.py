@@ -6,8 +6,18 @@ from urllib.parse import unquote
 import deltalake
 import pyarrow.parquet as pq
 import pytest
-from harness.command_line import alone, answer, both, folder_of, is_refused, right_or_refused, rows, run, sorted_answer
-from harness.open_bugs import open_bug
+from harness.command_line import (
+    alone,
+    answer,
+    both,
+    folder_of,
+    in_warehouse,
+    is_refused,
+    right_or_refused,
+    rows,
+    run,
+    sorted_answer,
+)
 from harness.samples import GROUPED_AMOUNTS, PLAIN_AMOUNTS, WAREHOUSE
 
 CHAIN = """
@@ -215,23 +225,17 @@ def test_overwriting_partitions_does_not_leave_a_day_in_two_spellings(tmp_path):
     assert column_of_delta(tmp_path / "t", "n") == [1]
 
 
-@open_bug("wrong", shows="in place of")
 @pytest.mark.parametrize("values", [["Rs. 9", "Rs. 10"], ["\uff19", "\uff11\uff10"], ["-0:15", "-0:05", "0:10"]])
 def test_more_numbers_do_not_go_by_the_alphabet(tmp_path, values):
-    """No reading knows these spellings, so the column counts as ordinary text or as codes."""
     right_or_refused(in_order(tmp_path, "in", *values), list(map(str, range(len(values)))), "inferred as text")
 
 
-@open_bug("wrong", shows="in place of")
 def test_a_list_of_structs_does_not_part_two_spellings(tmp_path):
-    """The check of groups reaches no text within a list of structs or a map."""
     (tmp_path / "a.json").write_text('{"v": [{"day": "25/01/2027"}]}\n{"v": [{"day": "2027-01-25"}]}\n')
     right_or_refused(alone(tmp_path, "SELECT 1 FROM 'a.json' GROUP BY v"), ["1"], "inferred as text")
 
 
-@open_bug("wrong", shows="in place of")
 def test_quoted_integers_are_still_checked_in_an_existing_column(tmp_path):
-    """A column that exists gains no note."""
     (tmp_path / "a.json").write_text('{"v": "9"}\n{"v": "10"}\n')
     for statement in ["CREATE TABLE t (v TEXT)", "INSERT INTO t FROM 'a.json'"]:
         answer(tmp_path, statement, *WAREHOUSE)
@@ -250,7 +254,6 @@ def test_overwriting_partitions_does_not_mind_the_spelling_in_another_shops_part
         assert sorted_answer(folder, "SELECT n FROM './t'") == ["1", "2"]
 
 
-@open_bug("wrong", shows="in place of")
 def test_overwriting_partitions_heeds_the_note_of_the_table(tmp_path):
     for folder, is_respelled in both(tmp_path):
         (folder / "a.csv").write_text("day,n\n25/01/2027,1\n")
@@ -282,3 +285,113 @@ def test_overwriting_partitions_minds_the_spelling_in_the_same_shops_partition(t
         (tmp_path / "a.csv").write_text(f"shop,day,n\nuk,{day},1\n")
         done = alone(tmp_path, LOAD.format("FROM 'a.csv'", "shop, day"))
         assert is_refused(done, "inferred as text") == ("." in day)
+
+
+def test_overwriting_partitions_minds_two_columns_that_are_respelled_at_once(tmp_path):
+    for partition in "25/01/2027,9:30", "25.01.2027,9:30 AM":
+        (tmp_path / "a.csv").write_text(f"day,hour,n\n{partition},1\n")
+        done = alone(tmp_path, LOAD.format("FROM 'a.csv'", "day, hour"))
+        assert is_refused(done, "inferred as text") == ("." in partition)
+
+
+@pytest.mark.parametrize(
+    "value", ["[{'day': v, 'word': 'a'}]", "map(['k'], [v])", "map([v], [1])", "{'a': [{'b': [v]}]}"]
+)
+def test_nested_text_is_grouped_unless_a_value_has_two_spellings(tmp_path, value):
+    for folder, is_respelled in both(tmp_path):
+        (folder / "a.csv").write_text(f"v\n25/01/2027\n26/01/2027\n{'2027-01-25' if is_respelled else '25/01/2027'}\n")
+        for query in [
+            "SELECT count(*) FROM (SELECT DISTINCT x FROM t)",
+            "SELECT count(DISTINCT x) FROM t",
+            "SELECT array_length(array_distinct(array_agg(x))) FROM t",
+        ]:
+            done = alone(folder, f"WITH t AS (SELECT {value} AS x FROM 'a.csv') {query}")
+            assert is_refused(done, "inferred as text") if is_respelled else rows(done) == ["2"], query
+
+
+def test_a_cell_that_was_too_narrow_is_not_passed_over_unless_the_query_names_it(tmp_path):
+    (tmp_path / "a.csv").write_text("day,n\n2027-01-25,1\n########,2\n2027-01-24,4\n")
+    total = "SELECT sum(n) FROM 'a.csv' WHERE "
+    for query in (
+        total + "day = '2027-01-25'",
+        total + "TRY_CAST(day AS DATE) > '2027-01-24'",
+        "SELECT max(day) FROM 'a.csv'",
+    ):
+        assert is_refused(alone(tmp_path, query), "too narrow"), query
+    for test in [
+        "nullif(day, '########') = '2027-01-25'",
+        "day = '2027-01-25' AND day NOT LIKE '#%'",
+        "TRY_CAST(nullif(day, '########') AS DATE) > '2027-01-24'",
+    ]:
+        assert answer(tmp_path, total + test) == ["1"]
+
+
+INFERRED = "was inferred as text"
+DAYS = "1,25/01/2027\n2,03/02/2027\n3,02/03/2027\n"
+
+
+def check_order(tmp_path, control, triggered):
+    """Each list is in the order of its values."""
+    for name, values in ("control", control), ("triggered", triggered):
+        right_or_refused(in_order(tmp_path, name, *(f'"{it}"' for it in values)), ["0", "1", "2"], INFERRED)
+
+
+def test_a_new_column_that_is_empty_in_the_sample_is_still_checked(tmp_path):
+    for folder, is_triggered in both(tmp_path):
+        undelivered = "".join(f"{n},\n" for n in range(10, 300_000))
+        (folder / "a.csv").write_text("id,delivered\n" + (undelivered + DAYS if is_triggered else DAYS + undelivered))
+        rows(in_warehouse(folder, "CREATE TABLE t AS FROM 'a.csv'"))
+        done = in_warehouse(folder, "DELETE FROM t WHERE delivered < '2027-02-01'")
+        assert done.returncode == 0 or INFERRED in done.stderr
+        assert rows(in_warehouse(folder, "SELECT id FROM t WHERE id IN (2, 3) ORDER BY id")) == ["2", "3"]
+
+
+@pytest.mark.parametrize(
+    "query, expected",
+    [
+        ("SELECT id FROM 'a.csv' ORDER BY {key}", ["1", "2", "3"]),
+        ("SELECT DISTINCT ON (id > 0) id FROM 'a.csv' ORDER BY id > 0, {key} DESC", ["3"]),
+    ],
+)
+def test_a_sort_by_a_function_of_inferred_text_is_checked(tmp_path, query, expected):
+    for folder, is_triggered in both(tmp_path):
+        (folder / "a.csv").write_text("id,day\n" + DAYS)
+        function = "CREATE FUNCTION clean(x VARCHAR) RETURNS VARCHAR RETURN trim(x);"
+        script = function + query.format(key="clean(day)" if is_triggered else "trim(day)")
+        right_or_refused(alone(folder, script), expected, INFERRED)
+
+
+@pytest.mark.parametrize("form", ["01/25/2027 {} {}", "Jan 25, 2027 @ {}:30 {}", "Jan 25, 2027 | {}:30 {}"])
+def test_the_afternoon_does_not_come_before_the_morning(tmp_path, form):
+    hours = [("09", "AM"), ("11", "AM"), ("01", "PM")]
+    check_order(tmp_path, *([it.format(*hour) for hour in hours] for it in ["01/25/2027 {}:00 {}", form]))
+
+
+@pytest.mark.parametrize("form", ["{}:00:00{}", "2027-01-25T{}:00:00{}:00[{}]", "25/01/2027 {}:00 ({}:00)"])
+def test_more_times_with_offsets_are_not_ordered_by_their_clocks(tmp_path, form):
+    times = [("11", "+05", "Asia/Karachi"), ("09", "+01", "Europe/Paris"), ("08", "-05", "America/New_York")]
+    check_order(tmp_path, *([it.format(*time) for time in times] for it in ["25/01/2027 {}:00 GMT{}", form]))
+
+
+@pytest.mark.parametrize(
+    "time, table", [("date_trunc('hour', seen)", "'a.json'"), ("seen + INTERVAL 1 DAY", "'a.json'"), ("seen", "t")]
+)
+def test_a_json_time_in_utc_is_not_taken_for_a_local_one(tmp_path, time, table):
+    for folder, is_triggered in both(tmp_path):
+        (folder / "a.json").write_text('{"seen": "2027-01-04T10:00:00Z"}\n')
+        rows(in_warehouse(folder, "CREATE TABLE t AS FROM 'a.json'"))
+        value, source = (time, table) if is_triggered else ("seen", "'a.json'")
+        query = f"SELECT extract(hour FROM {value} AT TIME ZONE 'Europe/Berlin') FROM {source}"
+        right_or_refused(in_warehouse(folder, query), ["11"], "holds times in UTC")
+
+
+def test_zones_that_come_after_an_empty_sample_are_not_ordered_by_their_clocks(tmp_path):
+    for folder, is_triggered in both(tmp_path):
+        empty = "0,\n" * (300_000 if is_triggered else 1)
+        (folder / "a.csv").write_text(f"id,at\n{empty}1,2027-01-25 11:00 EST\n2,2027-01-25 10:00 PST\n")
+        right_or_refused(alone(folder, "SELECT max(at) FROM 'a.csv'"), ["2027-01-25 10:00 PST"], INFERRED)
+
+
+@pytest.mark.parametrize("form", ["{}:00-{}:30", "25/01/2027 {}:00 - {}:30", "{}:00:00-{}:30:00", "2027-01-25 {} AM"])
+def test_ranges_and_mornings_that_are_in_order_are_sorted(tmp_path, form):
+    assert rows(in_order(tmp_path, "in", form.format(11, 11), form.format(10, 10))) == ["1", "0"]

@@ -56,6 +56,9 @@ def is_refusal(answer):
 
 # In the order of their values, which is not the alphabet's. The last is not the greatest text.
 ASCENDING = [
+    ["\uff19", "\uff11\uff10\uff0e\uff15"],
+    ["\u0669", "\u0661\u0660"],
+    ["-0:15", "-0:05", "0:10"],
     ["80.25", "1,250.50"],
     ["9,50", "100,25"],
     ["9,5", "1.250,5"],

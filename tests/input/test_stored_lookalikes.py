@@ -1,8 +1,11 @@
 """Inferred text is still checked once it has been stored."""
 
+import json
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
+from deltalake import DeltaTable
 from harness.command_line import alone, answer, both, folder_of, is_refused, right_or_refused, rows, run
-from harness.open_bugs import open_bug
 from harness.samples import GROUPED_AMOUNTS, WAREHOUSE
 from harness.users import Shared
 
@@ -24,7 +27,6 @@ def test_text_that_looks_like_dates_is_still_checked_after_an_export_to_parquet(
         assert after_a_copy(tmp_path, text, place, form, "SELECT max(day) FROM '{}'") in (["14/03/2027"], None), form
 
 
-@open_bug("wrong", shows="25/01/2027")
 def test_dates_in_text_are_still_checked_in_an_existing_column(tmp_path):
     for folder, exists in both(tmp_path):
         (folder / "in.csv").write_text("id,day\n1,25/01/2027\n2,03/02/2027\n")
@@ -63,7 +65,6 @@ def test_a_table_that_is_made_with_limit_0_still_checks_its_text(tmp_path):
     right_or_refused(greatest("limit", "LIMIT 0"), ["2"], "amount")
 
 
-@open_bug("wrong", shows="assert 'inferred as text' in")
 def test_text_that_a_merge_stores_is_still_checked(tmp_path):
     (tmp_path / "in.csv").write_text("id,day\n1,25/01/2027\n2,03/02/2027\n")
     answer(tmp_path, "CREATE TABLE t (id BIGINT, day TEXT, plain TEXT)", *WAREHOUSE)
@@ -120,7 +121,6 @@ def test_rows_that_a_load_filters_out_do_not_stop_the_next_daily_load(tmp_path):
         assert do(folder, "SELECT n FROM t WHERE day = '2027-01-25'") == ["1"]
 
 
-@open_bug("loss", shows=r"\['2'\] == \['3'\]")
 @pytest.mark.parametrize(
     ("first", "later", "bound"),
     [
@@ -140,12 +140,107 @@ def test_a_later_file_is_not_checked_by_the_readings_of_the_first(tmp_path, firs
         assert do(folder, "SELECT count(*) FROM t") == ["3"]
 
 
-@open_bug("loss", shows="2 March was deleted")
 def test_a_later_file_is_not_checked_by_the_note_of_the_file_that_made_the_table(tmp_path):
-    """The note is written once, with the readings of that file's sample."""
     (tmp_path / "first.csv").write_text("id,v\n0,2027-01-20\n1,NA\n")
     (tmp_path / "later.csv").write_text("id,v\n0,03/02/2027\n1,02/03/2027\n2,25/03/2027\n")
     do(tmp_path, "CREATE TABLE t AS FROM 'first.csv'", "INSERT OVERWRITE t FROM 'later.csv'")
     done = alone(tmp_path, "DELETE FROM t WHERE v < '03/02/2027'", *WAREHOUSE)
     assert done.returncode == 0 or is_refused(done, "inferred as text")
     assert do(tmp_path, "SELECT count(*) FROM t") == ["3"], "2 March was deleted"
+
+
+def save(folder, *values, name="a.json"):
+    (folder / name).write_text("".join(json.dumps({"id": n, "v": it}) + "\n" for n, it in enumerate(values)))
+
+
+def is_doubted(folder, statement):
+    return is_refused(alone(folder, statement, *WAREHOUSE), "inferred as text")
+
+
+DECLARE = "CREATE TABLE t (id BIGINT, v TEXT)"
+DAYS = ["25/01/2027", "03/02/2027"]
+APPEND = "COPY ({}) TO 't' STORED AS DELTA OPTIONS ('mode' 'append')"
+
+
+@pytest.mark.parametrize(
+    "load",
+    [
+        "INSERT INTO t BY NAME SELECT v AS \"V\", id FROM 'a.json'",
+        "INSERT INTO t SELECT id, replace(v, '/', '.') FROM 'a.json'",
+        "INSERT OVERWRITE t FROM 'a.json'",
+        "MERGE INTO t USING 'a.json' s ON t.id = s.id WHEN MATCHED THEN UPDATE SET *",
+        "UPDATE t SET v = (SELECT any_value(v) FROM 'a.json' s WHERE s.id = t.id)",
+    ],
+)
+def test_no_way_of_adding_dates_lets_a_delete_go_by_the_alphabet(tmp_path, load):
+    save(tmp_path, *DAYS)
+    do(tmp_path, DECLARE, "INSERT INTO t VALUES (0, NULL), (1, NULL)", load)
+    for test in "v < '2027-01-01'", "v NOT LIKE '2027-%'", "left(v, 4) <> '2027'":
+        assert is_doubted(tmp_path, f"DELETE FROM t WHERE {test}"), test
+
+
+def test_added_text_never_widens_a_delete_even_in_a_copy_of_its_table(tmp_path):
+    save(tmp_path, "3:16")
+    save(tmp_path, "7", "12", name="ids.json")
+    do(tmp_path, DECLARE, "CREATE TABLE ids AS FROM 'ids.json'")
+    for table in "t", "ids":
+        do(tmp_path, f"INSERT INTO {table} VALUES (1, '1:10'), (2, '01:10')", f"INSERT INTO {table} FROM 'a.json'")
+    do(tmp_path, "CREATE TABLE copied AS FROM t")
+    for table in "t", "ids", "copied":
+        assert is_doubted(tmp_path, f"DELETE FROM {table} WHERE v = '1:10'"), table
+
+
+@pytest.mark.parametrize(
+    "values",
+    [["00501", "10001"], ["007", "0123"], ["+44 20 7946 0958", "+1 555 0100"], ["1.9.0", "1.10.2"], [None], ["NA"]],
+    ids=str,
+)
+def test_codes_and_empty_columns_add_no_note(tmp_path, values):
+    save(tmp_path, *values)
+    for query in "SELECT 9 AS id, 'x' AS v", "FROM 'a.json'":
+        answer(tmp_path, APPEND.format(query))
+    assert "inferred_text" not in DeltaTable(tmp_path / "t").schema().to_json()
+
+
+def test_a_staging_table_takes_raw_text_and_gives_it_to_be_converted(tmp_path):
+    save(tmp_path, *DAYS, "NA")
+    do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'")
+    assert do(tmp_path, "SELECT count(v), count(DISTINCT v) FROM t WHERE v IS NOT NULL") == ["3,3"]
+    assert do(tmp_path, "SELECT max(to_date(nullif(v, 'NA'), '%d/%m/%Y')) FROM t") == ["2027-02-03"]
+    assert do(tmp_path, "DELETE FROM t WHERE v IN ('NA', '25/01/2027')", "SELECT v FROM t") == ["03/02/2027"]
+
+
+@pytest.mark.parametrize("values", [DAYS, ["46412", "NA"], ["9 kg", "10 kg"]], ids=str)
+def test_added_text_that_is_deleted_again_leaves_sound_queries_alone(tmp_path, values):
+    save(tmp_path, *values)
+    sound = "INSERT INTO t VALUES (5, '2027-01-25'), (6, '2027-02-03'), (7, 'unknown')"
+    do(tmp_path, DECLARE, sound, "INSERT INTO t FROM 'a.json'", "DELETE FROM t WHERE id < 5")
+    tests = ["v = '2027-01-25'", "v LIKE '2027-01%'", "left(v, 7) = '2027-01'", "v BETWEEN '2027' AND '2027-02'"]
+    counts = ", ".join(f"count(*) FILTER (WHERE {it})" for it in tests)
+    assert do(tmp_path, f"SELECT {counts}, max(v) FROM t") == ["1,1,1,1,unknown"]
+    assert do(tmp_path, "SELECT id FROM t ORDER BY v") == ["5", "6", "7"]
+
+
+def test_an_overwrite_with_a_cast_makes_ordinary_text_of_added_text(tmp_path):
+    save(tmp_path, "1.9", "1.10")
+    do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'", "INSERT INTO t VALUES (2, '1.1')", "INSERT OVERWRITE t FROM t")
+    assert is_doubted(tmp_path, "SELECT DISTINCT v FROM t")
+    assert len(do(tmp_path, "INSERT OVERWRITE t SELECT id, CAST(v AS VARCHAR) FROM t", "SELECT DISTINCT v FROM t")) == 3
+
+
+def test_loads_at_once_all_commit_and_change_the_metadata_once(tmp_path):
+    save(tmp_path, *DAYS)
+    save(tmp_path, "04/02/2027", name="ambiguous.json")
+    answer(tmp_path, APPEND.format("SELECT 9 AS id, 'x' AS v"))
+    with ThreadPoolExecutor() as pool:
+        list(pool.map(lambda _: answer(tmp_path, APPEND.format("FROM 'a.json'")), range(3)))
+    answer(tmp_path, APPEND.format("FROM 'ambiguous.json'"))
+    assert sum('"metaData"' in it.read_text() for it in (tmp_path / "t/_delta_log").glob("*.json")) == 2
+    assert answer(tmp_path, "SELECT count(*) FROM './t'") == ["8"]
+
+
+def test_added_text_is_checked_in_a_field_that_the_table_spells_in_another_case(tmp_path):
+    save(tmp_path, *({"Day": day} for day in DAYS))
+    for query in "SELECT 9 AS id, {'day': '20/01/2027'} AS v", "FROM 'a.json'":
+        answer(tmp_path, APPEND.format(query))
+    assert is_doubted(tmp_path, "SELECT max(v.day) FROM './t'")

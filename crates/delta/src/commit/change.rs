@@ -66,6 +66,10 @@ pub(super) struct Changed {
 pub trait Rules: Sync {
     /// The table's header after the commit, or why the added files no longer suit it.
     fn header_after(&self, table: Option<&Header>) -> Result<Header, String>;
+    /// That header with what it must note of the added files, or why those cannot stand beside the `live` ones.
+    fn with_notes(&self, header: Header, _live: &[&LiveFile], _added: &[WrittenFile]) -> Result<Header, String> {
+        Ok(header)
+    }
     /// Which of the table's files lie in the partitions that are replaced.
     fn replaces(&self, files: &[&LiveFile], added: &[WrittenFile]) -> Result<BooleanBuffer, String>;
     /// Whether any of them may lie in a partition that was read.
@@ -204,6 +208,8 @@ impl Change<'_> {
         }
         let changed = |problem| format!("the table was changed while the job ran: {problem}");
         let header = self.adopted(self.rules.header_after(table.header.as_ref()).map_err(changed)?, table)?;
+        let live = table.files.values().collect_vec();
+        let header = self.rules.with_notes(header, &live, self.added)?;
         let is_as_read =
             |file: &LiveFile| table.files.get(&file.path).is_some_and(|it| it.deletion_vector == file.deletion_vector);
         if let Some(file) = self.rewritten.iter().find(|file| !is_as_read(file)) {
@@ -222,7 +228,6 @@ impl Change<'_> {
         // A catalog keeps these for every statement, so it goes without the counts, which are 0.
         let recorded = if self.entries.is_some() { 2 } else { 4 };
         actions.extend(job.commit_actions(table.next_version, self.added).into_iter().take(recorded));
-        let live = table.files.values().collect_vec();
         let replaced = self.rules.replaces(&live, self.added)?;
         let mut removed = replaced.set_indices().map(|index| live[index]).chain(self.rewritten).peekable();
         let append_only = table.header.as_ref().and_then(|header| header.property("delta.appendOnly"));

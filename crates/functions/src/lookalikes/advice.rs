@@ -3,7 +3,7 @@
 
 use itertools::Itertools;
 
-use super::reading::{Value, is_foreign_date};
+use super::reading::{Value, in_ascii, is_foreign_date};
 use super::rests::{Started, tail_of};
 use super::{Kind, Lookalike, Origin, Reading};
 
@@ -16,7 +16,11 @@ struct Remedy {
 
 pub(super) fn for_disagreement(lookalike: &Lookalike, compared: &[&str]) -> String {
     let name = &lookalike.name;
-    let as_text = format!("If it is meant as text, write CAST({name} AS VARCHAR), or declare the columns.");
+    let for_good = match lookalike.origin {
+        Origin::Added => "here or in an INSERT OVERWRITE of its table and in the loads that add to it",
+        _ => "or declare the columns",
+    };
+    let as_text = format!("If it is meant as text, write CAST({name} AS VARCHAR), {for_good}.");
     let sampled = lookalike.examples.iter().filter(|_| !lookalike.is_cut).map(String::as_str);
     // What was compared may be a constant, whose spelling says nothing of the column's.
     let is_news = |text: &&str| {
@@ -39,7 +43,7 @@ pub(super) fn for_disagreement(lookalike: &Lookalike, compared: &[&str]) -> Stri
     let culprits = culprits.iter().unique().take(3).map(|it| quoted(&it[..it.floor_char_boundary(64)])).join(" and ");
     let culprits = match &*culprits {
         "" if lookalike.path.is_empty() => "two spellings of one value, or a word for NULL,",
-        "" => "an order by the list or the map that holds it",
+        "" => "an order or the groups of the list or the map that holds it",
         known => known,
     };
     let problem = format!("{name} was inferred as text, which for {culprits} gives another answer than its values may");
@@ -84,12 +88,24 @@ pub(super) fn for_unread(lookalike: &Lookalike, reader: &str, text: &str) -> Str
     if is_foreign_date(text) {
         return for_foreign_date(&lookalike.name, text);
     }
+    if super::is_hidden(text) && !lookalike.may_have_words() {
+        return for_hidden(&lookalike.name, text);
+    }
     let mut lookalike = lookalike.clone();
     lookalike.examples.extend(Value::of(text).map(|_| text.to_owned()));
     format!(
         "{reader} does not read {}: {}",
         quoted(&text[..text.floor_char_boundary(64)]),
         for_disagreement(&lookalike, &[text])
+    )
+}
+
+pub(super) fn for_hidden(name: &str, text: &str) -> String {
+    let text = quoted(&text[..text.floor_char_boundary(256)]);
+    format!(
+        "{name} was inferred as text, and has {text}, which a spreadsheet saves for a value that its column is too narrow \
+        to show. Widen that, and save the file again. To count it as NULL, write nullif({name}, {text}). If it is meant as \
+        text, write CAST({name} AS VARCHAR)."
     )
 }
 
@@ -105,31 +121,32 @@ pub(super) fn for_foreign_date(name: &str, text: &str) -> String {
 pub(super) fn spelling_of(text: &str) -> [Option<String>; 3] {
     Reading::ALL.map(|reading| match reading.read(text)? {
         Value::Date { format, .. } => Some(format),
-        Value::Clock { seconds: SECONDS_IN_A_DAY.., .. } => Some(String::new()),
+        value if value.is_duration() => Some(String::new()),
         _ => Some(text.chars().filter(|it| !it.is_ascii_digit()).unique().collect()),
     })
 }
-
-pub(super) const SECONDS_IN_A_DAY: u32 = 86_400;
 
 fn remedy(lookalike: &Lookalike, reading: Reading, texts: &[&str]) -> Remedy {
     let (texts, words): (Vec<&str>, Vec<&str>) = texts.iter().partition(|text| Value::of(text).is_some());
     let column =
         words.iter().fold(lookalike.name.clone(), |column, word| format!("nullif({column}, {})", quoted(word)));
+    let (column, is_translated) = match translation(&texts) {
+        Some((from, to)) => (format!("translate({column}, {}, {})", quoted(&from), quoted(&to)), true),
+        None => (column, false),
+    };
+    let texts = texts.into_iter().map(in_ascii).collect_vec();
+    let texts = texts.iter().map(|text| &**text).collect_vec();
     let values = texts.iter().filter_map(|text| reading.prefer(text)).collect_vec();
     let formats = values.iter().filter_map(|it| if let Value::Date { format, .. } = it { Some(format) } else { None });
     // `%Y` would take two digits too.
     let formats = formats.sorted_by_key(|format| format.contains("%Y"));
-    let longest =
-        values.iter().filter_map(|it| if let Value::Clock { seconds, .. } = it { Some(*seconds) } else { None });
-    let Remedy { cast, mut options } = match (formats.unique().collect_vec(), longest.max()) {
+    let are_durations = values.iter().filter(|it| matches!(it, Value::Clock { .. })).map(Value::is_duration);
+    let Remedy { cast, mut options } = match (formats.unique().collect_vec(), are_durations.max()) {
         (formats, _) if !formats.is_empty() => for_dates(&column, &formats),
         (_, Some(_)) if reading == Reading::Stopwatch => {
             Remedy { cast: format!("CAST(if({column} LIKE '%:%:%', '', '0:') || {column} AS INTERVAL)"), options: None }
         }
-        (_, Some(SECONDS_IN_A_DAY..)) => {
-            Remedy { cast: format!("CAST({column} AS INTERVAL)"), options: Some(Vec::new()) }
-        }
+        (_, Some(true)) => Remedy { cast: format!("CAST({column} AS INTERVAL)"), options: Some(Vec::new()) },
         (_, Some(_)) => Remedy { cast: format!("CAST({column} AS TIME)"), options: Some(Vec::new()) },
         _ => for_numbers(&column, reading, &texts),
     };
@@ -142,9 +159,23 @@ fn remedy(lookalike: &Lookalike, reading: Reading, texts: &[&str]) -> Remedy {
         _ if lookalike.kind == Kind::Unseen => false,
         Origin::Csv => true,
         Origin::Json => option.ends_with("_format"),
-        Origin::Folder | Origin::Table => false,
+        Origin::Folder | Origin::Table | Origin::Added | Origin::Mixed => false,
     };
-    Remedy { cast, options: options.filter(|options| options.iter().all(is_taken)) }
+    Remedy { cast, options: options.filter(|options| !is_translated && options.iter().all(is_taken)) }
+}
+
+/// The arguments of a `translate` that brings these texts to ASCII, with all ten digits of each script, if they need one.
+fn translation(texts: &[&str]) -> Option<(String, String)> {
+    let mut from = String::new();
+    for (own, plain) in texts.iter().flat_map(|text| text.chars().zip(in_ascii(text).chars().collect_vec())) {
+        match plain.to_digit(10) {
+            _ if own == plain => {}
+            Some(digit) => from.extend((0..10).filter_map(|other| char::from_u32(own as u32 - digit + other))),
+            None => from.push(own),
+        }
+    }
+    let from: String = from.chars().unique().collect();
+    (!from.is_empty()).then(|| (from.clone(), in_ascii(&from).into()))
 }
 
 fn for_dates(column: &str, formats: &[&String]) -> Remedy {

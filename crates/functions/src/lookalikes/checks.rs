@@ -1,13 +1,11 @@
 //! The functions by which a plan asks its question of a lookalike's values, and compares the answers.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use datafusion::arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, StringBuilder, UInt32Array, make_array, make_comparator,
-};
+use datafusion::arrow::array::{Array, ArrayRef, AsArray, BooleanArray, make_comparator};
+use datafusion::arrow::compute::SortOptions;
 use datafusion::arrow::compute::kernels::zip::zip;
-use datafusion::arrow::compute::{SortOptions, take};
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::utils::base_type;
 use datafusion::common::{Result, ScalarValue, exec_datafusion_err, exec_err};
@@ -16,10 +14,13 @@ use itertools::Itertools;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::nested::{map_texts, map_texts_at, texts_at, texts_in};
 use super::reading::{Value, has_digit, is_foreign_date, is_plain_integer, write_key_of_integer};
 use super::rests::{self, Started};
-use super::{Kind, Lookalike, Reading, advice, is_lost, is_missing, measures, starts_with_year};
-use crate::simple::{Body, Naming, Simple, are_constants, as_first, cast};
+use super::{
+    Kind, Lookalike, Reading, advice, is_hidden, is_lost, is_missing, measures, starts_as_iso_date, starts_with_year,
+};
+use crate::simple::{Body, Naming, Simple, are_constants, as_first};
 
 pub(crate) const ALL: [Simple; 7] =
     [VALUE_KEY, LOOSE_KEY, AGREED, READ_IN_FULL, SPELLED_AS_SQL, UNLESS_MISSING, ALIKE_AS_VALUES];
@@ -41,14 +42,26 @@ pub enum Key {
 
 impl Key {
     pub fn of(self, text: Expr, reading: Reading, lookalike: &Lookalike) -> Expr {
-        VALUE_KEY
-            .call([text, setting(&KeySetting(self, reading, lookalike.name.clone(), lookalike.kind == Kind::Unseen))])
+        let (name, path, is_unseen) = (lookalike.name.clone(), lookalike.path.clone(), lookalike.kind == Kind::Unseen);
+        let refuses_hidden = !lookalike.may_have_words() && !lookalike.expects_hidden;
+        VALUE_KEY.call([text, setting(&(self, reading, name, is_unseen, refuses_hidden, path))])
     }
 }
 
-/// It ends with the lookalike's name, and whether that is unseen, so that each text must show if it is a quantity.
-#[derive(Serialize, Deserialize)]
-struct KeySetting(Key, Reading, String, #[serde(default)] bool);
+/// It is written as a list, of which a job log may hold a shorter one.
+#[derive(Deserialize)]
+struct KeySetting {
+    form: Key,
+    reading: Reading,
+    name: String,
+    /// Then each text must show if it is a quantity.
+    #[serde(default)]
+    is_unseen: bool,
+    #[serde(default)]
+    refuses_hidden: bool,
+    #[serde(default)]
+    path: Vec<String>,
+}
 
 /// A key that is equal for any two texts that some reading finds equal, and for few others. A join can pair rows by it.
 pub fn loose_key(text: Expr) -> Expr {
@@ -99,6 +112,11 @@ pub fn spelled_as_sql(text: Expr, lookalike: &Lookalike) -> Expr {
     SPELLED_AS_SQL.call([text, setting(lookalike)])
 }
 
+/// The text, which fails for a date whose format has another start.
+pub fn starting_as(text: Expr, start: &str, lookalike: &Lookalike) -> Expr {
+    SPELLED_AS_SQL.call([text, lit(start), setting(lookalike)])
+}
+
 /// The text, or NULL for a word that probably stands for that and is not `expected`.
 pub fn unless_missing(text: Expr, expected: &[&String]) -> Expr {
     UNLESS_MISSING.call([text, setting(&expected)])
@@ -118,21 +136,19 @@ const UNLESS_MISSING: Simple = Simple {
     }),
 };
 
-/// Fails if one of the `new` texts spells the value of an `old` one in another way, and so would not replace it.
-pub fn refuse_respelled(new: &ArrayRef, old: &ArrayRef, lookalike: &Lookalike) -> Result<()> {
-    let [new, old] = [new, old].map(|it| texts_in(it, 0..it.len()).into_iter().collect::<BTreeSet<_>>());
-    for reading in lookalike.readings.iter().filter(|it| !lookalike.has_ids && Reading::ALL.contains(it)) {
-        let key_of = |text: &str| {
-            let mut key = String::new();
-            reading.prefer(text)?.write_key(&mut key);
-            Some(key)
-        };
-        let spellings: HashMap<_, _> = new.iter().filter_map(|&text| Some((key_of(text)?, text))).collect();
-        if let Some(pair) = old.difference(&new).find_map(|&text| Some([text, *spellings.get(&key_of(text)?)?])) {
-            return exec_err!("{}", advice::for_disagreement(lookalike, &pair));
-        }
-    }
-    Ok(())
+/// For each of the lookalike's readings, keys that are equal for two of the texts if those spell one value.
+pub fn keys_by_reading(texts: &ArrayRef, lookalike: &Lookalike) -> Result<Vec<(Reading, ArrayRef)>> {
+    let keys_in = |reading: Reading| {
+        map_texts(texts, &|text, key| {
+            match reading.prefer(text) {
+                Some(value) => value.write_key(key),
+                None => key.extend([" ", text]),
+            }
+            Ok(true)
+        })
+    };
+    let readings = lookalike.readings.iter().filter(|it| !lookalike.has_ids && Reading::ALL.contains(it));
+    readings.map(|&reading| Ok((reading, keys_in(reading)?))).collect()
 }
 
 /// What a function may ask of the texts that it is given.
@@ -160,7 +176,9 @@ fn compare_pairs(values: &[ArrayRef], (question, lookalike): (Question, Lookalik
     let mut parts = values[1..].chunks(((values.len() - 1) / (lookalike.readings.len() + 1)).max(1));
     let texts = parts.next().unwrap_or_default();
     for (keys, row) in parts.cartesian_product(0..values[0].len()) {
-        let [texts, keys] = [texts, keys].map(|it| it.iter().flat_map(move |values| texts_in(values, row..row + 1)));
+        let path = &lookalike.path;
+        let [texts, keys] =
+            [texts, keys].map(|it| it.iter().flat_map(move |values| texts_at(path, values, row..row + 1)));
         let pairs = keys.zip(texts).filter(|(key, _)| !key.starts_with(' ')).sorted().dedup();
         for (less, more) in pairs.tuple_windows() {
             if less.0 == more.0 || question == Question::Order && less.1 > more.1 {
@@ -195,9 +213,10 @@ fn refuse_unread(results: &ArrayRef, texts: &ArrayRef, lookalike: &Lookalike) ->
     let is_value = |text: &&str| match Value::of(text) {
         // Where the sample has no date that is known, whatever has a digit may be one.
         _ if is_day && lacks_dates => has_digit(text) || is_lost(text),
+        _ if is_hidden(text) => !lookalike.may_have_words(),
         // A number that the cast can read is out of its range.
         Some(Value::Number { .. }) => to.is_numeric() && text.trim().parse::<f64>().is_err(),
-        Some(Value::Clock { seconds, .. }) => to.is_temporal() && !is_day && seconds < advice::SECONDS_IN_A_DAY,
+        Some(clock @ Value::Clock { .. }) => to.is_temporal() && !is_day && !clock.is_duration(),
         Some(Value::Date { format, .. }) => is_day || to.is_temporal() && format.contains("%M"),
         None if to.is_temporal() && Started::of(text).is_some() => true,
         None => is_day && is_foreign_date(text) || lookalike.kind == Kind::Measures && has_digit(text),
@@ -220,7 +239,11 @@ const SPELLED_AS_SQL: Simple = Simple {
                 ("a cast", texts.filter(|it| it.contains('.')).find(|it| Reading::European.read(it).is_some()))
             } else {
                 let value_of = |text: &str| Value::of(text).or_else(|| Some(Started::of(text)?.value));
-                let is_date = |it: &&str| matches!(value_of(it), Some(Value::Date { .. })) || is_foreign_date(it);
+                let start = values.get(1).and_then(|it| texts_in(it, 0..it.len().min(1)).pop());
+                let is_date = |it: &&str| match value_of(it) {
+                    Some(Value::Date { format, .. }) => start.is_none_or(|start| !format.starts_with(start)),
+                    _ => is_foreign_date(it),
+                };
                 ("a pattern like '2027-01%'", texts.filter(|it| !starts_with_year(it)).unique().find(is_date))
             };
             match misread {
@@ -236,8 +259,8 @@ const VALUE_KEY: Simple = Simple {
     naming: Naming::Call,
     result: as_first,
     body: Body::Call(|call| {
-        with_setting(call, |values, KeySetting(form, reading, name, is_unseen)| {
-            map_texts(&values[0], &|text, key| {
+        with_setting(call, |values, KeySetting { form, reading, name, is_unseen, refuses_hidden, path }| {
+            map_texts_at(&path, &values[0], &|text, key| {
                 if form == Key::BackToText {
                     key.push_str(text.split_once('\0').map_or(text, |(_, text)| text));
                     return Ok(true);
@@ -272,6 +295,9 @@ const VALUE_KEY: Simple = Simple {
                     (None, Key::WordsAsText) => key.extend([" ", text]),
                     (None, _) if is_foreign_date(text) => {
                         return exec_err!("{}", advice::for_foreign_date(&name, text));
+                    }
+                    (None, _) if refuses_hidden && is_hidden(text) => {
+                        return exec_err!("{}", advice::for_hidden(&name, text));
                     }
                     (None, Key::WordsFirst) => key.extend([" ", text]),
                     (None, Key::WordsLast) => key.extend(["\u{ffff}", text]),
@@ -325,7 +351,8 @@ fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use
     let comparators =
         answers[1..].iter().map(|it| make_comparator(&comparable(of_text), &comparable(it), SortOptions::default()));
     let comparators: Vec<_> = comparators.try_collect()?;
-    let may_take_values = used_as != Use::Proof && !lookalike.readings.contains(&Reading::Stopwatch);
+    let may_take_values =
+        used_as != Use::Proof && !lookalike.origin.has_added() && !lookalike.readings.contains(&Reading::Stopwatch);
     let mut takes_values = vec![false; of_text.len()];
     let is_plain = |text| Value::of(text).map(|it| it.is_plain()).or_else(|| Started::of(text).map(|_| false));
     let mut plainness = HashMap::new();
@@ -339,11 +366,13 @@ fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use
             let (missing, words): (Vec<&str>, Vec<&str>) = words.map(|(word, _)| *word).partition(|it| is_missing(it));
             let are_quantities =
                 || words.iter().all(|it| measures::is_measure(it)) && measures::readings_of(&words).is_some();
-            missing.len() == texts.len().max(1) || !words.is_empty() && !are_quantities()
+            let are_dates_among_measures = lookalike.readings.iter().all(|it| matches!(it, Reading::Measure { .. }))
+                && texts.iter().any(|it| starts_as_iso_date(it));
+            missing.len() == texts.len().max(1) || are_dates_among_measures || !words.is_empty() && !are_quantities()
         };
         if may_take_values && !texts.is_empty() && are_plain.iter().all(|it| *it == Some(true)) {
             takes_values[row] = true;
-        } else if !(lookalike.kind == Kind::Unseen && is_ordinary_text()) {
+        } else if !(lookalike.may_have_words() && is_ordinary_text()) {
             return exec_err!("{}", advice::for_disagreement(&lookalike, &texts));
         }
     }
@@ -351,44 +380,6 @@ fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use
         return Ok(of_text.clone());
     }
     Ok(zip(&BooleanArray::from(takes_values), of_values, of_text)?)
-}
-
-/// The texts in these rows, which may hold lists.
-fn texts_in(values: &ArrayRef, rows: std::ops::Range<usize>) -> Vec<&str> {
-    let in_row = |row: usize| match values.data_type() {
-        DataType::Utf8 => vec![values.as_string::<i32>().value(row)],
-        DataType::LargeUtf8 => vec![values.as_string::<i64>().value(row)],
-        DataType::Utf8View => vec![values.as_string_view().value(row)],
-        DataType::List(_) => {
-            let lists = values.as_list::<i32>();
-            texts_in(lists.values(), lists.offsets()[row] as usize..lists.offsets()[row + 1] as usize)
-        }
-        _ => Vec::new(),
-    };
-    rows.filter(|&row| values.is_valid(row)).flat_map(in_row).collect()
-}
-
-/// Replaces each text, in lists too, by what `write` writes, or by NULL if it returns false. Each different text is read once.
-fn map_texts(values: &ArrayRef, write: &dyn Fn(&str, &mut String) -> Result<bool>) -> Result<ArrayRef> {
-    if values.data_type().is_list() {
-        let lists = values.to_data();
-        let items = map_texts(&make_array(lists.child_data()[0].clone()), write)?;
-        return Ok(make_array(lists.into_builder().child_data(vec![items.to_data()]).build()?));
-    }
-    let texts = cast(values, &DataType::Utf8)?;
-    let (mut known, mut keys, mut key) = (datafusion::common::HashMap::new(), StringBuilder::new(), String::new());
-    let mut place_of = |text| -> Result<u32> {
-        let next = known.len() as u32;
-        let place = *known.entry(text).or_insert(next);
-        if place == next {
-            key.clear();
-            keys.append_option(write(text, &mut key)?.then_some(&key));
-        }
-        Ok(place)
-    };
-    let places: UInt32Array =
-        texts.as_string::<i32>().iter().map(|it| it.map(&mut place_of).transpose()).try_collect()?;
-    cast(&take(&keys.finish(), &places, None)?, values.data_type())
 }
 
 /// A task finds a function by its name, so all else that it must know is a constant in its last argument.

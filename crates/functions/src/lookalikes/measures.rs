@@ -5,7 +5,7 @@
 //! cannot agree with both.
 //!
 //! A text that starts with a word, as `Hub 9` and `P-17` do, is a name, unless all its words are the calendar's, or it is
-//! a price like `AUD 9.50`.
+//! a price like `AUD 9.50`, or the word is an abbreviation, as in `Rs. 9`.
 
 use std::sync::LazyLock;
 
@@ -14,7 +14,7 @@ use itertools::Itertools;
 use regex::Regex;
 
 use super::Reading;
-use super::reading::{ZONES, has_digit};
+use super::reading::{ZONES, has_digit, in_ascii};
 
 /// A column has few units, where addresses and codes have many words.
 const MAX_UNITS: usize = 12;
@@ -69,7 +69,7 @@ impl<'a> Measure<'a> {
         static START: LazyLock<Regex> = LazyLock::new(|| {
             let (before_unit, after_currency) = (
                 r"(?:[A-Z]{0,2}\p{Sc})?[-−–+<>=≤≥~. ]*[0-9][^-_]*(?:- ?[0-9][^-_]*)?",
-                r"[A-Z]\pL\pL?\.? [0-9.,]+[.,][0-9]{2}",
+                r"[A-Z]\pL\pL? [0-9.,]+[.,][0-9]{2}|\pL{2,3}\. ?[0-9][0-9.,]*",
             );
             Regex::new(&format!("^(?:{before_unit}|{after_currency})$")).expect("a valid pattern")
         });
@@ -99,11 +99,12 @@ fn is_year(number: &&str) -> bool {
 pub fn is_measure(text: &str) -> bool {
     let is_hash = text.bytes().all(|it| it.is_ascii_hexdigit());
     let is_plain = |it: Measure| it.is_of_calendar() || it.is_quantity() && it.has_plain_units() && !it.is_lettered();
-    !is_hash && Measure::of(text).is_some_and(is_plain)
+    !is_hash && Measure::of(&in_ascii(text)).is_some_and(is_plain)
 }
 
 /// The two readings of a column with these different texts, if nearly all that have a digit are measures.
 pub(super) fn readings_of(texts: &[&str]) -> Option<[Reading; 2]> {
+    let texts = texts.iter().map(|text| in_ascii(text)).collect_vec();
     let all = texts.iter().filter_map(|text| Measure::of(text)).collect_vec();
     let prevail = |count: usize| 2 * count >= texts.len().max(1) && 10 * count >= 9 * all.len();
     // The alphabet is right for `2027Q1`, and for postcodes like `1012 AB` it is all that there is.
@@ -133,6 +134,7 @@ pub(super) fn readings_of(texts: &[&str]) -> Option<[Reading; 2]> {
 /// A text that the alphabet orders by the words, and then by the numbers. The reversed reading also takes the other
 /// order that the numbers may have: a year or the second of a pair counts first, and 12 o'clock is the earliest.
 pub(super) fn key_of(text: &str, has_comma: bool, is_reversed: bool) -> Option<String> {
+    let text = &*in_ascii(text);
     let mut measure = Measure::of(text)?;
     let mut key = String::new();
     write_words(&measure.words.join(" "), is_reversed, &mut key);

@@ -11,6 +11,7 @@
 mod advice;
 pub mod checks;
 mod measures;
+mod nested;
 mod reading;
 mod rests;
 pub mod stored;
@@ -46,6 +47,9 @@ pub struct Lookalike {
     /// Whether it is only the start of the texts that were sampled, as `left(day, 7)` is.
     #[serde(skip)]
     pub is_cut: bool,
+    /// Whether the query names the [hidden](is_hidden) cells, and so expects them to count as NULL.
+    #[serde(skip)]
+    pub expects_hidden: bool,
     /// One sampled text of each spelling.
     examples: Vec<String>,
 }
@@ -57,6 +61,21 @@ pub enum Origin {
     Folder,
     /// A table that a COPY made of one of those.
     Table,
+    /// A column that a table already had, to which some such text was added. Its other rows may hold any text, so only
+    /// two values can disagree. Whoever may add a row can bring this about, so it fails a statement or leaves its answer alone.
+    Added,
+    /// Added text that has met another lookalike. It is as strict as that one, and changes no answer either.
+    Mixed,
+}
+
+impl Origin {
+    pub fn is_stored(self) -> bool {
+        matches!(self, Origin::Table | Origin::Added | Origin::Mixed)
+    }
+
+    fn has_added(self) -> bool {
+        matches!(self, Origin::Added | Origin::Mixed)
+    }
 }
 
 /// What the sample holds. Where two lookalikes meet, the later kind counts.
@@ -87,6 +106,7 @@ impl Lookalike {
             has_ids: false,
             is_empty: false,
             is_cut: false,
+            expects_hidden: false,
             examples: Vec::new(),
         }
     }
@@ -144,7 +164,7 @@ impl Lookalike {
         if are_values && values.iter().any(|(_, value)| value.is_partial_date()) {
             self.readings.extend(measures::readings_of(texts).into_iter().flatten());
         }
-        if numbers < count {
+        if numbers < count || texts.is_empty() {
             self.readings.extend(rests::readings_of(texts).into_iter().flatten());
         }
         self.kind = match are_values {
@@ -175,11 +195,19 @@ impl Lookalike {
         self.kind >= Kind::Unseen
     }
 
+    /// Whether no sample speaks for all its rows, so that a word among them is ordinary text.
+    fn may_have_words(&self) -> bool {
+        self.kind <= Kind::Unseen || self.origin == Origin::Added
+    }
+
     /// Whether its sample has no date that says which day of which year it is.
     pub fn lacks_dates(&self) -> bool {
         let is_partial = |text: &String| Value::of(text).is_some_and(|it| it.is_partial_date());
+        if self.origin == Origin::Added {
+            return false;
+        }
         let are_lost =
-            self.kind == Kind::Unseen && self.origin != Origin::Table && self.examples.iter().any(|it| is_lost(it));
+            self.kind == Kind::Unseen && !self.origin.is_stored() && self.examples.iter().any(|it| is_lost(it));
         are_lost
             || matches!(self.kind, Kind::Numbers | Kind::Codes | Kind::Measures)
             || self.examples.iter().any(is_partial)
@@ -199,6 +227,12 @@ impl Lookalike {
         if self.kind == Kind::Measures && other.kind == Kind::Unseen {
             other.readings.retain(|it| matches!(it, Reading::Measure { .. }));
             other.has_ids = true;
+        }
+        if self.origin.has_added() || other.origin.has_added() {
+            self.origin = if self.may_have_words() && other.may_have_words() { Origin::Added } else { Origin::Mixed };
+            if self.kind == Kind::PlainTimes {
+                self.kind = Kind::Dates;
+            }
         }
         self.has_ids &= other.has_ids;
         self.is_cut |= other.is_cut;
@@ -244,13 +278,16 @@ fn readings_of(texts: &[&str]) -> Vec<Reading> {
     if texts.iter().any(is_past_a_day) && texts.iter().any(|it| matches!(it.as_bytes(), [_, b':', _, _, b':', ..])) {
         return vec![Reading::American, Reading::Stopwatch];
     }
-    let has_one_reading = |text: &&str| text.parse::<f64>().is_ok() || Value::of(text).is_some_and(|it| it.is_plain());
-    if texts.iter().all(has_one_reading) {
+    if texts.iter().all(|text| has_one_reading(text)) {
         return vec![Reading::American];
     }
     let fit = Reading::ALL.map(|reading| (reading, texts.iter().filter(|text| reading.read(text).is_some()).count()));
     let least = if fit.iter().any(|(_, count)| *count == texts.len()) { texts.len() } else { 1 };
     fit.into_iter().filter(|(_, count)| *count >= least).map(|(reading, _)| reading).collect()
+}
+
+fn has_one_reading(text: &str) -> bool {
+    text.parse::<f64>().is_ok() || Value::of(text).is_some_and(|it| it.is_plain())
 }
 
 /// Whether it starts as `2027-` does.
@@ -265,6 +302,11 @@ fn starts_as_iso_date(text: &str) -> bool {
 /// A spreadsheet saves `#VALUE!` or `####` for a value that it could not compute or show.
 fn is_lost(text: &str) -> bool {
     text.starts_with('#') && text.ends_with(['!', '?', '#'])
+}
+
+/// Whether it is a spreadsheet's cell that was too narrow. That has a value, so it cannot be passed over as NULL is.
+pub fn is_hidden(text: &str) -> bool {
+    text.len() > 2 && text.bytes().all(|it| it == b'#')
 }
 
 /// Whether it is a word that probably stands for NULL.

@@ -1,11 +1,12 @@
 //! What a text means as a number, a date or a time, as people in different places write those.
 
+use std::borrow::Cow;
 use std::fmt::Write;
 use std::sync::LazyLock;
 
 use chrono::{Datelike, Month, NaiveDateTime, Timelike, Weekday};
 use itertools::Itertools;
-use regex::Regex;
+use regex::{Captures, Regex};
 use serde::{Deserialize, Serialize};
 
 use crate::parsing::by_format;
@@ -34,8 +35,8 @@ pub enum Reading {
 pub(super) enum Value {
     /// It is `0.digits` times ten to the power. The digits have no zero at either end.
     Number { is_negative: bool, digits: String, power: i32 },
-    /// A time of day, or a duration such as `25:10`.
-    Clock { seconds: u32, fraction: String },
+    /// A time of day, or a duration such as `25:10` or `-0:05`.
+    Clock { is_negative: bool, seconds: u32, fraction: String },
     /// A date or a timestamp, in UTC, with the format that reads it.
     Date { time: NaiveDateTime, format: String },
 }
@@ -58,7 +59,8 @@ impl Reading {
     }
 
     pub(super) fn read(self, text: &str) -> Option<Value> {
-        let text = Some(text.trim()).filter(|text| text.len() <= 64 && has_digit(text))?;
+        let text = in_ascii(Some(text.trim()).filter(|text| text.len() <= 64)?);
+        let text = Some(&*text).filter(|text| has_digit(text))?;
         clock(text, self).or_else(|| self.number(text)).or_else(|| {
             let format = self.date_format(text)?;
             Some(Value::Date { time: by_format(text, &format).ok()?.1, format })
@@ -145,6 +147,13 @@ impl Reading {
 }
 
 fn clock(text: &str, reading: Reading) -> Option<Value> {
+    if let Some(length) =
+        text.strip_prefix(['-', '−', '–', '+']).filter(|it| it.starts_with(|it: char| it.is_ascii_digit()))
+    {
+        let Value::Clock { seconds, fraction, .. } = clock(length, reading)? else { return None };
+        let is_negative = !text.starts_with('+') && (seconds > 0 || !fraction.is_empty());
+        return Some(Value::Clock { is_negative, seconds, fraction });
+    }
     let (hours, rest) = text.split_once(':').filter(|(hours, _)| hours.len() <= 3 && are_digits(hours))?;
     // `9:5:3` is a time, whereas `3:1` is a score.
     if let Some((minutes, seconds)) = rest.split_once(':').filter(|it| it.0.len() == 1 || it.1.len() == 1)
@@ -171,6 +180,7 @@ fn clock(text: &str, reading: Reading) -> Option<Value> {
         _ => return None,
     };
     Some(Value::Clock {
+        is_negative: false,
         seconds: hours * 3600 + minutes * 60 + seconds,
         fraction: fraction.trim_end_matches('0').into(),
     })
@@ -192,6 +202,11 @@ impl Value {
                 self.is_full_date() && (format.starts_with("%Y") || format.contains("%B")) && !has_zone
             }
         }
+    }
+
+    /// Whether it is a clock's that no time of day can be.
+    pub(super) fn is_duration(&self) -> bool {
+        matches!(self, Value::Clock { is_negative: true, .. } | Value::Clock { seconds: 86_400.., .. })
     }
 
     /// `25-Jan` may lack its day or its year.
@@ -217,7 +232,10 @@ impl Value {
             Value::Number { digits, power, .. } => {
                 _ = write!(key, "!{}{}~", 500 - power, digits.bytes().map(|digit| b'9' - digit).format(""))
             }
-            Value::Clock { seconds, fraction } => {
+            Value::Clock { is_negative: true, seconds, fraction } => {
+                _ = write!(key, "-{}{}~", u32::MAX - seconds, fraction.bytes().map(|digit| b'9' - digit).format(""))
+            }
+            Value::Clock { seconds, fraction, .. } => {
                 pairs(&[(seconds / 3600, ":"), (seconds / 60 % 60, ":"), (seconds % 60, fraction)])
             }
             Value::Date { time, .. } => {
@@ -275,6 +293,25 @@ pub(super) fn is_foreign_date(text: &str) -> bool {
     has_digit(text) && DATE.is_match(text)
 }
 
+/// The text with the digits of any script, and the full-width forms of signs, as ASCII has them.
+pub(super) fn in_ascii(text: &str) -> Cow<'_, str> {
+    static OTHER: LazyLock<Regex> =
+        LazyLock::new(|| Regex::new(r"[\p{Nd}\u{ff01}-\u{ff5e}--0-9]").expect("a valid pattern"));
+    if text.is_ascii() {
+        return text.into();
+    }
+    OTHER.replace_all(text, |found: &Captures| {
+        let plain = |own: char| match own {
+            '\u{ff01}'..='\u{ff5e}' => (own as u32 - 0xfee0) as u8,
+            // Unicode has all digits in runs of ten, from zero.
+            _ => {
+                b'0' + ('\0'..own).rev().take_while(|it| OTHER.is_match(it.encode_utf8(&mut [0; 4]))).count() as u8 % 10
+            }
+        };
+        found[0].chars().map(plain).map(char::from).collect::<String>()
+    })
+}
+
 pub(super) fn has_digit(text: &str) -> bool {
     text.bytes().any(|byte| byte.is_ascii_digit())
 }
@@ -289,8 +326,8 @@ fn is_space(character: char) -> bool {
 
 #[test]
 fn keys_are_in_the_order_of_their_values() {
-    let numbers = "-1e3;(100.5);-100;-9.55;9.5-;-0.01;0;.001;0.5;$9;9.05;9.5%;100;1,250;1 250.5;12,50,000";
-    let clocks = "12:05 AM;0:30;9:30;09:30:00.05;09:30:00,5;12:00 PM;1:00 pm;25:10;99:00;100:00;999:00";
+    let numbers = "-1e3;(100.5);-100;-9.55;9.5-;-0.01;0;.001;0.5;$9;9.05;9.5%;１０;٢٣;९९;100;1,250;1 250.5;12,50,000";
+    let clocks = "-10:00;-0:15;-0:05:00.5;-0:05;12:05 AM;+0:30;9:30;09:30:00.05;09:30:00,5;12:00 PM;1:00 pm;25:10;99:00;100:00;999:00";
     let dates =
         "12/31/99;Jan 2027;2027-01-01T00:00:00.5Z;2 Jan 2027 0:30 +0100;1/2/2027;25.1.2027 9:30 PM;Feb 3rd, 2027";
     for texts in [numbers, clocks, dates] {

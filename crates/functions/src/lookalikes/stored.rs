@@ -9,7 +9,7 @@ use datafusion::common::utils::quote_identifier;
 use itertools::Itertools;
 
 use super::reading::{Value, has_digit};
-use super::{Lookalike, Origin, is_missing};
+use super::{Constant, Kind, Lookalike, Origin, Reading, has_one_reading, is_missing};
 
 /// The key in a column's metadata. Its value is a JSON list, whose paths start below the column.
 pub const KEY: &str = "reweave.inferred_text";
@@ -17,18 +17,76 @@ pub const KEY: &str = "reweave.inferred_text";
 /// The note for a column with these lookalikes, if it needs one. Of each example only the spelling is kept.
 pub fn note(lookalikes: Vec<Lookalike>) -> Option<String> {
     let masked = |text: &String| match has_digit(text) {
-        true => Some(text.replace(|it: char| it.is_ascii_digit(), "1")).filter(|it| Value::of(it).is_some()),
+        true => Some(text.replace(char::is_numeric, "1")).filter(|it| Value::of(it).is_some()),
         false => is_missing(text).then(|| text.clone()),
     };
-    let stored = lookalikes.into_iter().filter(Lookalike::is_readable).map(|it| Lookalike {
+    let stored = lookalikes.into_iter().filter(|it| it.kind != Kind::Codes).map(|it| Lookalike {
         name: String::new(),
-        origin: Origin::Table,
+        origin: if it.origin.has_added() { it.origin } else { Origin::Table },
         is_empty: false,
-        examples: it.examples.iter().filter(|_| !it.is_cut).filter_map(masked).unique().collect(),
+        examples: match it.is_empty {
+            true => vec![String::new()],
+            false => it.examples.iter().filter(|_| !it.is_cut).filter_map(masked).unique().collect(),
+        },
         ..it
     });
-    let stored = stored.unique().collect_vec();
-    (!stored.is_empty()).then(|| serde_json::to_string(&stored).expect("a lookalike is plain data"))
+    encoded(&stored.unique().collect_vec())
+}
+
+fn encoded(lookalikes: &[Lookalike]) -> Option<String> {
+    (!lookalikes.is_empty()).then(|| serde_json::to_string(lookalikes).expect("a lookalike is plain data"))
+}
+
+/// What a write has stored in a column.
+pub struct Addition<'a> {
+    pub note: Option<&'a str>,
+    /// The least and the greatest text of each file, or `None` where those are not known.
+    pub bounds: &'a dyn Fn() -> Vec<Option<String>>,
+    /// Whether none of the earlier rows is left.
+    pub is_whole: bool,
+}
+
+impl Addition<'_> {
+    /// The column's note after the write. It gains what it does not yet check, as [`Origin::Added`].
+    pub fn note_after(&self, before: Option<&str>) -> Option<String> {
+        let decoded = |note: Option<&str>| serde_json::from_str::<Vec<Lookalike>>(note.unwrap_or("[]"));
+        let (Ok(old), Ok(new)) = (decoded(before), decoded(self.note)) else { return before.map(String::from) };
+        let mut kept = old.clone();
+        kept.retain(|it| !self.is_whole || it.origin != Origin::Added || new.iter().any(|new| covers(it, new)));
+        for new in new.into_iter().filter(Lookalike::is_readable) {
+            if !kept.iter().any(|it| covers(it, &new)) && self.may_have_values(&new) {
+                // Plain times would be sorted by their values.
+                let kind = if new.kind == Kind::PlainTimes { Kind::Dates } else { new.kind };
+                kept.push(Lookalike { origin: Origin::Added, kind, ..new });
+            }
+        }
+        if kept == old { before.map(String::from) } else { encoded(&kept) }
+    }
+
+    /// Text whose sample had only NULLs must show a value. What a function has made of values must show that it is none.
+    fn may_have_values(&self, new: &Lookalike) -> bool {
+        let is_sign = |bound: &Option<String>| match bound.as_deref().filter(|it| !is_missing(it)) {
+            Some(text) => matches!(Constant::of(text), Constant::Number | Constant::OtherTime),
+            None => new.examples.is_empty(),
+        };
+        new.kind != Kind::Unseen || (self.bounds)().iter().any(is_sign)
+    }
+}
+
+/// Whether the checks of the one will do for the other. As in one sample of both, `25/01/2027` settles how `03/02/2027` is read.
+fn covers(old: &Lookalike, new: &Lookalike) -> bool {
+    let are_times = [old, new].iter().all(|it| matches!(it.kind, Kind::PlainTimes | Kind::Dates));
+    let is_settled = new.kind != Kind::Unseen
+        && old.examples.iter().any(|it| has_digit(it) && !has_one_reading(it))
+        && new
+            .examples
+            .iter()
+            .all(|it| !has_digit(it) || old.readings.iter().any(|reading| reading.read(it).is_some()))
+        && new.readings.iter().any(|it| Reading::ALL.contains(it) && old.readings.contains(it));
+    old.path == new.path
+        && (old.kind == new.kind || are_times || old.kind == Kind::Unseen || new.kind == Kind::Unseen)
+        && (new.has_ids || !old.has_ids)
+        && new.readings.iter().all(|it| old.readings.contains(it) || is_settled && Reading::ALL.contains(it))
 }
 
 /// The lookalikes that are noted for this column of a table.

@@ -73,6 +73,12 @@ impl Checker<'_> {
         if question == Question::Order {
             call.args.iter().try_for_each(|it| self.lineage.refuse_hidden(it))?;
         }
+        if question == Question::Equality && call.name().starts_with("array_") {
+            let values = call.args.clone();
+            for hidden in values.iter().flat_map(|it| self.lineage.all_hidden(it)).filter(|it| !it.has_ids).unique() {
+                call.args[0] = alike_as_values(call.args[0].clone(), &values, question, &hidden);
+            }
+        }
         let lookalike = call.args.iter().filter_map(|it| self.lineage.lookalike(it)).reduce(Lookalike::merged);
         let lookalike = lookalike.filter(|it| question == Question::Order || !it.has_ids);
         let Some(lookalike) = lookalike.filter(|_| !CHOOSERS.contains(&call.name())) else { return Ok(()) };

@@ -169,7 +169,8 @@ impl Checker<'_> {
         for &reading in lookalike.readings.iter().filter(|it| tails_count || !matches!(it, Reading::Tail { .. })) {
             let mut answer = expr.clone();
             for (operand, constant) in operands(&mut answer).into_iter().zip(&constants) {
-                let is_of_times = matches!(lookalike.kind, Kind::Dates | Kind::PlainTimes);
+                let is_of_times = matches!(lookalike.kind, Kind::Dates | Kind::PlainTimes)
+                    && marks.iter().all(|it| it.kind != Kind::Numbers);
                 let is_measured = |text| {
                     matches!(reading, Reading::Measure { .. }) || lookalike.kind == Kind::Unseen && is_measure(text)
                 };
@@ -227,7 +228,8 @@ impl Checker<'_> {
         // A sample has the names of all folders, but not all the rows of files.
         let may_have_words = lookalike.origin != Origin::Folder || lookalike.missing_words().next().is_some();
         let expected = self.mentioned.iter().filter(|word| is_missing(word)).sorted().collect_vec();
-        (lookalike.kind != Kind::Unseen && may_have_words).then(|| (lookalike, unless_missing(text.clone(), &expected)))
+        (lookalike.kind != Kind::Unseen && lookalike.origin != Origin::Added && may_have_words)
+            .then(|| (lookalike, unless_missing(text.clone(), &expected)))
     }
 
     /// `AT TIME ZONE` takes a time without a zone for what the clocks there show.

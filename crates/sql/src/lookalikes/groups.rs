@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, Result, plan_err};
 use datafusion::functions_aggregate::min_max::min_udaf;
+use datafusion::functions_window::nth_value::first_value_udwf;
 use datafusion::logical_expr::expr::WindowFunction;
 use datafusion::logical_expr::{Distinct, Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, Projection};
 use itertools::Itertools;
@@ -69,20 +70,25 @@ pub fn check_output(groups: LogicalPlan, keys: &[Marks]) -> Result<LogicalPlan> 
 fn check(mut groups: LogicalPlan, keys: &[Expr], lineage: &Lineage) -> Result<LogicalPlan> {
     let columns = columns_of(groups.schema()).collect_vec();
     let keys = keys.iter().filter(|it| it.any_column_refs()).flat_map(|it| lineage.leaves(it)).unique().collect_vec();
-    let lookalikes = keys.iter().map(|key| lineage.lookalike(key).filter(|it| !it.has_ids)).collect_vec();
+    let lookalikes_in =
+        |key| lineage.lookalike(key).into_iter().chain(lineage.all_hidden(key)).filter(|it| !it.has_ids);
+    let lookalikes = keys.iter().map(|key| lookalikes_in(key).collect_vec()).collect_vec();
     let readings = lookalikes.iter().flatten().flat_map(|it| &it.readings);
     for &reading in readings.filter(|it| !matches!(it, Reading::Tail { .. })).unique() {
-        let values = keys.iter().zip(&lookalikes).map(|(key, lookalike)| match lookalike {
-            Some(lookalike) => Key::WordsAsText.of(key.clone(), reading, lookalike),
-            None => key.clone(),
+        let values = keys.iter().zip(&lookalikes).map(|(key, lookalikes)| {
+            let lookalikes = lookalikes.iter().unique_by(|it| &it.path);
+            lookalikes.fold(key.clone(), |value, lookalike| Key::WordsAsText.of(value, reading, lookalike))
         });
         let (values, mut windows, mut proofs) = (values.collect_vec(), Vec::new(), Vec::new());
-        for (text, lookalike) in keys.iter().zip(&lookalikes) {
-            let Some(lookalike) = lookalike else { continue };
+        for (text, lookalikes) in keys.iter().zip(&lookalikes) {
+            let Some(lookalike) = lookalikes.first() else { continue };
             let name = format!("__first_spelling_{}", windows.len());
             let first = Expr::Column(Column::from_name(&name));
-            let least = Expr::from(WindowFunction::new(min_udaf(), vec![text.clone()]));
-            windows.push(least.partition_by(values.clone()).build()?.alias(name));
+            let any = Expr::from(match lookalike.path.is_empty() {
+                true => WindowFunction::new(min_udaf(), vec![text.clone()]),
+                false => WindowFunction::new(first_value_udwf(), vec![text.clone()]),
+            });
+            windows.push(any.partition_by(values.clone()).build()?.alias(name));
             let answers = vec![first.clone().eq(text.clone()), text.clone().is_not_null()];
             proofs.push(agreed(answers, vec![first, text.clone()], lookalike, Use::Proof).is_not_false());
         }

@@ -5,15 +5,17 @@
 use std::collections::HashMap;
 
 use datafusion::arrow::datatypes::DataType;
+use datafusion::common::utils::base_type;
 use datafusion::common::{Column, DFSchema, Result, plan_err};
 use datafusion::functions::core;
 use datafusion::functions::core::expr_fn::get_field;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_binary};
 use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery};
 use itertools::Itertools;
-use reweave_functions::lookalikes::{Kind, Lookalike, Origin};
+use reweave_functions::lookalikes::{Kind, Lookalike};
 
 use crate::scanned_table;
+use crate::syntax::differ_only_in_case;
 
 /// The lookalikes in one value. Each has the path that leads to it from there.
 pub type Marks = Vec<Lookalike>;
@@ -57,9 +59,13 @@ impl Lineage {
         }
     }
 
-    /// A lookalike in this leaf that no check can reach, as in a list of structs.
+    /// A lookalike in this leaf whose order no check can reach, as in a list of structs.
     pub fn hidden(&self, leaf: &Expr) -> Option<Lookalike> {
-        self.marks(leaf).into_iter().find(|it| !it.path.is_empty() && it.kind > Kind::Unseen)
+        self.all_hidden(leaf).next()
+    }
+
+    pub fn all_hidden(&self, leaf: &Expr) -> impl Iterator<Item = Lookalike> + use<> {
+        self.marks(leaf).into_iter().filter(|it| !it.path.is_empty() && it.kind > Kind::Unseen)
     }
 
     pub fn refuse_hidden(&self, leaf: &Expr) -> Result<()> {
@@ -83,7 +89,7 @@ impl Lineage {
             Expr::Alias(alias) => self.marks(&alias.expr),
             // A macro has cast its argument or its result.
             Expr::Cast(outer)
-                if let Expr::Cast(inner) = &*outer.expr
+                if let Expr::Cast(inner) = unwrapped(&outer.expr)
                     && outer.field.data_type().is_string()
                     && inner.field.data_type() == outer.field.data_type() =>
             {
@@ -93,11 +99,14 @@ impl Lineage {
             Expr::Cast(cast) => {
                 let (mut marks, to) = (self.marks(&cast.expr), cast.field.data_type());
                 let is_coerced = || cast.expr.get_type(&self.schema).is_ok_and(|from| from != *to);
-                marks.retain(|it| it.kind != Kind::InUtc && has_text_at(&it.path, to) && is_coerced());
+                marks.retain(|it| if it.kind == Kind::InUtc { is_local_time(to) } else { has_text_at(&it.path, to) } && is_coerced());
                 marks
             }
             Expr::BinaryExpr(BinaryExpr { op: op @ Operator::StringConcat, .. }) => {
                 self.edited("concat", &split_binary(value, *op))
+            }
+            Expr::BinaryExpr(BinaryExpr { left, op: Operator::Plus | Operator::Minus, right }) => {
+                self.still_in_utc(value, [&**left, &**right])
             }
             Expr::Case(case) => {
                 let results = case.when_then_expr.iter().map(|(_, then)| then).chain(&case.else_expr);
@@ -112,6 +121,13 @@ impl Lineage {
 
     fn marks_of_any<'a>(&self, values: impl IntoIterator<Item = &'a Expr>) -> Marks {
         values.into_iter().flat_map(|value| self.marks(value)).unique().collect()
+    }
+
+    /// A time that is computed from one in UTC is in UTC too.
+    fn still_in_utc<'a>(&self, result: &Expr, operands: impl IntoIterator<Item = &'a Expr>) -> Marks {
+        let mut marks = self.marks_of_any(operands);
+        marks.retain(|it| it.kind == Kind::InUtc && result.get_type(&self.schema).is_ok_and(|it| is_local_time(&it)));
+        marks
     }
 
     fn marks_of_call(&self, call: &Expr, name: &str, arguments: &[Expr]) -> Marks {
@@ -139,6 +155,8 @@ impl Lineage {
             _ if is_among(GIVE_ANY) || name.starts_with("array_") || !matches!(call, Expr::ScalarFunction(_)) => {
                 self.marks_of_any(arguments)
             }
+            ("timezone", _) => Marks::new(),
+            _ if call.get_type(&self.schema).is_ok_and(|it| is_local_time(&it)) => self.still_in_utc(call, arguments),
             // Any text in the result of any other function may have been made of the lookalike.
             _ => {
                 let edited = self.edited(name, &arguments.iter().collect_vec());
@@ -180,12 +198,11 @@ impl Lineage {
         let each = |values: &[Expr]| values.iter().map(|value| self.marks(value)).collect_vec();
         Ok(match node {
             LogicalPlan::TableScan(scan) if let Some(table) = scanned_table(scan) => {
-                // Another program may have converted a column, and kept its note.
-                let marks = fields.iter().map(|field| {
-                    let fits = |it: &Lookalike| it.origin != Origin::Table || has_text_at(&it.path, field.data_type());
-                    inside(&table.lookalikes, field.name()).into_iter().filter(fits).collect()
-                });
-                marks.collect()
+                // Another program may have converted a column and kept its note, or spelled its name in another case.
+                let row = DataType::Struct(table.schema.fields().clone());
+                let fitted = |it: Lookalike| if it.origin.is_stored() { as_spelled_in(&row, it) } else { Some(it) };
+                let marks = table.lookalikes.iter().cloned().filter_map(fitted).collect_vec();
+                fields.iter().map(|field| inside(&marks, field.name())).collect()
             }
             LogicalPlan::Values(step) => {
                 (0..fields.len()).map(|at| self.marks_of_any(step.values.iter().map(|row| &row[at]))).collect()
@@ -234,6 +251,33 @@ fn in_each_text(marks: &Marks, data_type: &DataType) -> Marks {
         }
         _ if data_type.is_string() => marks.clone(),
         _ => Marks::new(),
+    }
+}
+
+/// The mark with its path as this type spells it, if that leads to a value of its kind.
+pub fn as_spelled_in(data_type: &DataType, mut mark: Lookalike) -> Option<Lookalike> {
+    let mut part = data_type;
+    for name in &mut mark.path {
+        while let DataType::List(item) | DataType::Map(item, _) = part {
+            part = item.data_type();
+        }
+        let DataType::Struct(fields) = part else { return None };
+        let in_other_case = || fields.iter().find(|it| differ_only_in_case(it.name(), name));
+        let field = fields.find(name).map(|(_, field)| field).or_else(in_other_case)?;
+        (*name, part) = (field.name().clone(), field.data_type());
+    }
+    if mark.kind == Kind::InUtc { is_local_time(&base_type(part)) } else { has_text_at(&[], part) }.then_some(mark)
+}
+
+fn is_local_time(data_type: &DataType) -> bool {
+    matches!(data_type, DataType::Timestamp(_, None))
+}
+
+/// The value without the call that only gives it a name of its own.
+fn unwrapped(value: &Expr) -> &Expr {
+    match value {
+        Expr::ScalarFunction(call) if call.name() == "spelled_out" => &call.args[0],
+        _ => value,
     }
 }
 

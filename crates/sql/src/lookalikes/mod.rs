@@ -22,9 +22,9 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{find_out_reference_exprs, merge_schema};
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, RecursiveQuery, SkipType};
 use itertools::Itertools;
-use lineage::{Lineage, Marks, has_text_at, text_of, within};
-use reweave_functions::lookalikes::stored;
-use reweave_tables::Table;
+use lineage::{Lineage, Marks, as_spelled_in, text_of, within};
+use reweave_functions::lookalikes::{is_hidden, stored};
+use reweave_tables::{Clause, Table};
 
 use crate::edits;
 use crate::scan::{Pinned, for_each_scan, scanned_table};
@@ -69,14 +69,26 @@ pub fn offered_columns(plan: &LogicalPlan, state: &SessionState) -> Result<Schem
 /// in the query as it was written, since the optimizer drops the cast by which a script says that it means text, and the
 /// scan under a `LIMIT 0`.
 pub fn with_notes(columns: Schema, scope: &Scope, tables: &Pinned) -> crate::Result<Schema> {
-    // An edit makes no column.
-    if tables.contains_key(edits::TARGET) || tables.values().all(|table| table.lookalikes.is_empty()) {
+    // Each column, with those of the query that fill it.
+    let sources: HashMap<usize, Vec<usize>> = match scope.clauses.get() {
+        Some(clauses) => {
+            let pairs = clauses.iter().flat_map(|it| if let Clause::Assign(pairs) = it { &pairs[..] } else { &[] });
+            pairs.copied().into_group_map()
+        }
+        None if tables.contains_key(edits::TARGET) => HashMap::new(),
+        None => (0..columns.fields().len()).map(|at| (at, vec![at])).collect(),
+    };
+    if sources.is_empty() || tables.values().all(|table| table.lookalikes.is_empty()) {
         return Ok(columns);
     }
     let marks = in_columns(&scope.plan_query(tables)?, scope.state).map_err(|it| scope.diagnose(&it))?;
-    let notes = columns.fields().iter().zip(marks).filter_map(|(field, mut marks)| {
-        marks.retain(|it| has_text_at(&it.path, field.data_type()));
-        Some((field.name().clone(), stored::note(marks)?))
+    let notes = sources.into_iter().filter_map(|(column, values)| {
+        let field = columns.fields().get(column)?;
+        let marks = values.iter().filter_map(|&at| marks.get(at)).flatten();
+        // That is how text without any value is [offered](offered_columns).
+        let data_type = if field.data_type().is_null() { &DataType::Utf8 } else { field.data_type() };
+        let marks = marks.filter_map(|it| as_spelled_in(data_type, it.clone()));
+        Some((field.name().clone(), stored::note(marks.collect())?))
     });
     let notes = notes.collect();
     Ok(reweave_tables::with_notes(columns, &notes))
@@ -167,7 +179,7 @@ impl<'a> Walk<'a> {
             }
         }
         let lineage = Lineage { schema: merge_schema(&node.inputs()), columns, subqueries };
-        let marks = match &node {
+        let mut marks = match &node {
             LogicalPlan::TableScan(scan)
                 if scanned_table(scan).is_none()
                     && let Some(marks) = self.work_tables.get(scan.table_name.table()) =>
@@ -176,6 +188,11 @@ impl<'a> Walk<'a> {
             }
             _ => lineage.of_columns(&node, &inputs)?,
         };
+        if matches!(node, LogicalPlan::TableScan(_))
+            && self.mentioned.iter().any(|it| is_hidden(it) || it.starts_with("#%"))
+        {
+            marks.iter_mut().flatten().for_each(|it| it.expects_hidden = true);
+        }
         if !self.adds_checks || lineage.columns.is_empty() && lineage.subqueries.is_empty() {
             return Ok((node, marks));
         }

@@ -4,7 +4,7 @@
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, Operator, TryCast};
-use reweave_functions::lookalikes::checks::{read_in_full, spelled_as_sql};
+use reweave_functions::lookalikes::checks::{read_in_full, spelled_as_sql, starting_as};
 use reweave_functions::lookalikes::{Kind, Origin, Reading, starts_with_year};
 
 use super::comparisons::Checker;
@@ -96,6 +96,19 @@ impl Checker<'_> {
             let Some(lookalike) = self.lineage.lookalike(parts[at]) else { continue };
             let start = (is_pattern || lookalike.is_cut).then(|| parts.iter().find_map(|part| format_of(part)));
             let Some(start) = start.flatten() else { continue };
+            // No sample shows the rows of unseen text, and added rows may be gone. So the rows themselves are asked.
+            let whole = match &mut *parts[at] {
+                text if !lookalike.is_cut => Some(text),
+                Expr::ScalarFunction(cut) => cut.args.first_mut(),
+                _ => None,
+            };
+            if let Some(text) = whole
+                && let Some(uncut) = self.lineage.lookalike(text).filter(|it| !it.is_cut && it.origin != Origin::Folder)
+                && (uncut.kind == Kind::Unseen || uncut.origin == Origin::Added && uncut.kind == Kind::Dates)
+            {
+                *text = starting_as(text.clone(), start, &uncut);
+                continue;
+            }
             if lookalike.has_other_dates(start) {
                 let name = lookalike.name;
                 return plan_err!(

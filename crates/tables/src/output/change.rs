@@ -1,20 +1,22 @@
 //! A COPY as a [`Change`] to its table: which partitions it has read and replaces, and what the table must still be like.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions, UInt64Array, new_null_array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::take;
+use arrow::compute::concat_batches;
 use arrow::datatypes::{DataType, FieldRef, Float32Type, Float64Type, Schema};
 use arrow::row::{RowConverter, SortField};
+use arrow::util::display::array_value_to_string;
 use async_trait::async_trait;
+use datafusion::common::exec_err;
 use futures::future::OptionFuture;
 use itertools::Itertools;
 use reweave_delta::commit::{Change, Effect, Rules, digests};
 use reweave_functions::lookalikes::{Lookalike, checks, stored};
 use reweave_storage::{Access, Stores, describe};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::condition::Condition;
 use super::options::Mode;
@@ -66,6 +68,18 @@ impl Destination {
         })
     }
 
+    /// See [`stored::Addition::bounds`].
+    fn bounds_of(&self, column: &str, files: &[WrittenFile]) -> Vec<Option<String>> {
+        if let Some(at) = self.partition_by.iter().position(|it| it == column) {
+            return files.iter().map(|file| file.partition_values[at].clone()).filter(Option::is_some).collect();
+        }
+        let statistics = files.iter().map(|file| file.statistics.parse::<Value>().unwrap_or_default());
+        let with_texts = statistics.filter(|it| it["nullCount"][column] != it["numRecords"]);
+        with_texts
+            .flat_map(|it| ["minValues", "maxValues"].map(|end| it[end][column].as_str().map(String::from)))
+            .collect()
+    }
+
     fn partitions_of_live(&self, files: &[&LiveFile]) -> datafusion::error::Result<RecordBatch> {
         self.partitions(files, |file, column| file.partition_value(&self.partition_by[column]))
     }
@@ -97,8 +111,11 @@ impl Rules for Destination {
             None => !field.is_nullable() || find(self.schema.fields(), field.name()).is_some(),
         };
         let is_new = |title: &String| self.constraints.iter().all(|known| known.title != *title);
-        let new_constraint =
-            header::constraints(&header).map(|(name, text)| Condition::constraint_title(name, text)).find(is_new);
+        // The files hold only NULL in a column that was added meanwhile, and that fits any VARCHAR(n).
+        let added = schema.fields().iter().filter(|field| find(self.schema.fields(), field.name()).is_none());
+        let met = added.map(|field| format!("`{}` IS NULL OR ", field.name().replace('`', "``"))).collect_vec();
+        let unmet = header::constraints(&header).filter(|(_, text)| !met.iter().any(|it| text.starts_with(it)));
+        let new_constraint = unmet.map(|(name, text)| Condition::constraint_title(name, text)).find(is_new);
         if let Some(field) = schema.fields().iter().find(differs) {
             Err(format!("its column {} is not as it was", field.name()))
         } else if header.partition_columns() != self.partition_by {
@@ -112,6 +129,22 @@ impl Rules for Destination {
         }
     }
 
+    fn with_notes(&self, table: Header, live: &[&LiveFile], written: &[WrittenFile]) -> Result<Header, String> {
+        if written.is_empty() {
+            return Ok(table);
+        }
+        let is_whole = self.options.mode == Mode::Overwrite && self.replace_where.is_none();
+        let table = header::with_added_notes(table, &self.schema, is_whole, |name| self.bounds_of(name, written));
+        if self.options.mode == Mode::OverwritePartitions {
+            let columns = header::as_noted(&header::schema(&table)?, &table);
+            let noted = columns.fields().iter().flat_map(|it| stored::noted_in(it)).collect_vec();
+            let ours = self.partitions(written, |file, column| file.partition_values[column].clone());
+            ours.and_then(|ours| refuse_respelled(&ours, &self.partitions_of_live(live)?, &noted))
+                .map_err(|it| describe(&it))?;
+        }
+        Ok(table)
+    }
+
     fn replaces(&self, live: &[&LiveFile], written: &[WrittenFile]) -> Result<BooleanBuffer, String> {
         let replaced = || match (self.options.mode, &self.replace_where) {
             (Mode::Append | Mode::Statement(_), _) => Ok(BooleanBuffer::new_unset(live.len())),
@@ -123,9 +156,6 @@ impl Rules for Destination {
                 let ours = self.partitions(written, |file, column| file.partition_values[column].clone())?;
                 let types = ours.columns().iter().map(|column| SortField::new(column.data_type().clone()));
                 let converter = RowConverter::new(types.collect())?;
-                for noted in self.schema.metadata().get(stored::KEY).iter().flat_map(|it| stored::noted_in_file(it)) {
-                    refuse_respelled(&ours, &theirs, &noted, &converter)?;
-                }
                 let keys = |rows: &RecordBatch| {
                     converter.convert_columns(&rows.columns().iter().map(with_plain_floats).collect_vec())
                 };
@@ -149,24 +179,35 @@ impl Rules for Destination {
     }
 }
 
-/// Fails if a `new` partition differs from an `old` one only in how it spells the noted column.
-fn refuse_respelled(
-    new: &RecordBatch,
-    old: &RecordBatch,
-    noted: &Lookalike,
-    converter: &RowConverter,
-) -> datafusion::common::Result<()> {
-    let Some(at) = find(new.schema_ref().fields(), &noted.path[0]) else { return Ok(()) };
-    let by_other_columns = |rows: &RecordBatch| {
-        let mut columns = rows.columns().iter().map(with_plain_floats).collect_vec();
-        columns[at] = new_null_array(columns[at].data_type(), rows.num_rows());
-        converter.convert_columns(&columns).map(|keys| keys.iter().map(|key| key.owned()).zip(0u64..).into_group_map())
-    };
-    let texts = |rows: &RecordBatch, places: Vec<u64>| take(rows.column(at), &UInt64Array::from(places), None);
-    let mut old_groups = by_other_columns(old)?;
-    for (key, places) in by_other_columns(new)? {
-        if let Some(old_places) = old_groups.remove(&key) {
-            checks::refuse_respelled(&texts(new, places)?, &texts(old, old_places)?, noted)?;
+/// Fails if a `new` partition differs from an `old` one only in how it spells noted text, and so would not replace it.
+fn refuse_respelled(new: &RecordBatch, old: &RecordBatch, noted: &[Lookalike]) -> datafusion::common::Result<()> {
+    let all = concat_batches(new.schema_ref(), [new, old])?;
+    let columns = all.columns().iter().map(with_plain_floats).collect_vec();
+    let mut keys = Vec::new();
+    for (at, noted) in noted.iter().filter_map(|it| Some((find(all.schema_ref().fields(), &it.path[0])?, it))) {
+        if columns[at].data_type().is_string() {
+            keys.extend(
+                checks::keys_by_reading(&columns[at], noted)?.into_iter().map(|(reading, keys)| (reading, at, keys)),
+            );
+        }
+    }
+    let converter = RowConverter::new(columns.iter().map(|it| SortField::new(it.data_type().clone())).collect())?;
+    for reading in keys.iter().map(|it| it.0).unique() {
+        // A column that lacks this reading takes one of its own.
+        let mut values = columns.clone();
+        keys.iter().sorted_by_key(|it| it.0 == reading).for_each(|(_, at, keys)| values[*at] = keys.clone());
+        let (texts, values) = (converter.convert_columns(&columns)?, converter.convert_columns(&values)?);
+        let replaced: HashSet<_> = texts.iter().take(new.num_rows()).collect();
+        let ours: HashMap<_, _> = values.iter().zip(0..new.num_rows()).collect();
+        let mut kept = (new.num_rows()..all.num_rows()).filter(|&row| !replaced.contains(&texts.row(row)));
+        if let Some(rows) = kept.find_map(|row| Some([*ours.get(&values.row(row))?, row])) {
+            let names = all.schema_ref().fields().iter().map(|it| it.name()).join(", ");
+            let [ours, theirs] =
+                rows.map(|row| columns.iter().flat_map(|it| array_value_to_string(it, row)).join(", "));
+            return exec_err!(
+                "the partition ({names}) = ({ours}) would not replace ({theirs}), which may be another spelling of it, in a \
+                column that was inferred as text. Spell it as the table does, or name what to replace in replace_where"
+            );
         }
     }
     Ok(())

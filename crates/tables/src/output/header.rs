@@ -159,7 +159,7 @@ fn extended_for(table: &Header, rows: &Schema, partition_by: &[String], may_add:
     Ok(header)
 }
 
-/// Gives the rows' schema a [`stored`] note for some of its columns, which a column keeps if the write makes it. They are
+/// Gives the rows' schema a [`stored`] note for some of its columns, which the table's columns keep. They are
 /// one entry, since a stage must be encoded in the same way each time.
 pub fn with_notes(rows: Schema, notes: &BTreeMap<String, String>) -> Schema {
     rows.with_metadata(
@@ -169,6 +169,33 @@ pub fn with_notes(rows: Schema, notes: &BTreeMap<String, String>) -> Schema {
 
 fn notes_of(rows: &Schema) -> BTreeMap<String, String> {
     rows.metadata().get(stored::KEY).and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default()
+}
+
+/// The header once each column's note also speaks for the `rows` that were written to it.
+pub(super) fn with_added_notes(
+    mut table: Header,
+    rows: &Schema,
+    is_whole: bool,
+    bounds_of: impl Fn(&str) -> Vec<Option<String>>,
+) -> Header {
+    let (notes, before) = (notes_of(rows), table.schema_text().parse::<Value>().unwrap_or_default());
+    let mut schema = before.clone();
+    for column in schema.get_mut("fields").and_then(Value::as_array_mut).into_iter().flatten() {
+        if !column["type"].to_string().contains("\"string\"") {
+            continue;
+        }
+        let name = column["name"].as_str().unwrap_or_default();
+        let note = notes.iter().find(|(other, _)| is_same_name(name, other)).map(|(_, note)| note.as_str());
+        let addition = stored::Addition { note, bounds: &|| bounds_of(name), is_whole };
+        match addition.note_after(column["metadata"][stored::KEY].as_str()) {
+            Some(note) => column["metadata"][stored::KEY] = note.into(),
+            None => drop(column.get_mut("metadata").and_then(|it| it.as_object_mut()?.remove(stored::KEY))),
+        }
+    }
+    if schema != before {
+        table.metadata["schemaString"] = schema.to_string().into();
+    }
+    table
 }
 
 /// The table's `columns` with the notes of the `rows`. Those that are only filled with NULL are noted, so that the commit never adds one.
