@@ -42,5 +42,6 @@ is read as the column's earlier days were.
 ## What it does not do
 
 - Rows that were added before have no note.
-- `count` and `IS NULL` take `NA` for text there, as the schema says.
+- `count`, `IS NULL`, `=` and sorts take `NA` and `''` for text there, as the schema says. We first checked the last two, which refused `day <> '2027-01-25'`
+  over sound dates with one empty text. `<`, `min` and `max` still fail where such a word decides.
 - Two uses are still refused by the note alone: a comparison of a whole map or list of structs, and one of a date's start that a subquery has cut off.

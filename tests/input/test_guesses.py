@@ -8,7 +8,6 @@ import deltalake
 import pyarrow as pa
 import pytest
 from harness.command_line import alone, answer, both, folder_of, right_or_refused, rows, run
-from harness.open_bugs import open_bug
 from harness.samples import PLAIN_AMOUNTS
 from harness.site import Site
 

@@ -374,7 +374,7 @@ def test_more_times_with_offsets_are_not_ordered_by_their_clocks(tmp_path, form)
 
 
 @pytest.mark.parametrize(
-    "time, table", [("date_trunc('hour', seen)", "'a.json'"), ("seen + INTERVAL 1 DAY", "'a.json'"), ("seen", "t")]
+    "time, table", [("date_trunc('hour', seen)", "'a.json'"), ("(seen + INTERVAL 1 DAY)", "'a.json'"), ("seen", "t")]
 )
 def test_a_json_time_in_utc_is_not_taken_for_a_local_one(tmp_path, time, table):
     for folder, is_triggered in both(tmp_path):

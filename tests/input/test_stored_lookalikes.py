@@ -244,3 +244,10 @@ def test_added_text_is_checked_in_a_field_that_the_table_spells_in_another_case(
     for query in "SELECT 9 AS id, {'day': '20/01/2027'} AS v", "FROM 'a.json'":
         answer(tmp_path, APPEND.format(query))
     assert is_doubted(tmp_path, "SELECT max(v.day) FROM './t'")
+
+
+def test_added_iso_dates_with_blanks_are_sorted_and_matched_as_text(tmp_path):
+    save(tmp_path, "", "2027-01-25", "2027-02-03", "NA")
+    do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'")
+    assert do(tmp_path, "SELECT id FROM t WHERE v <> '2027-01-25' ORDER BY v") == ["0", "2", "3"]
+    assert is_doubted(tmp_path, "DELETE FROM t WHERE v > '2027-02-01'")

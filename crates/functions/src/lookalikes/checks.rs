@@ -18,7 +18,8 @@ use super::nested::{map_texts, map_texts_at, texts_at, texts_in};
 use super::reading::{Value, has_digit, is_foreign_date, is_plain_integer, write_key_of_integer};
 use super::rests::{self, Started};
 use super::{
-    Kind, Lookalike, Reading, advice, is_hidden, is_lost, is_missing, measures, starts_as_iso_date, starts_with_year,
+    Kind, Lookalike, Origin, Reading, advice, is_hidden, is_lost, is_missing, measures, starts_as_iso_date,
+    starts_with_year,
 };
 use crate::simple::{Body, Naming, Simple, are_constants, as_first};
 
@@ -368,7 +369,12 @@ fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use
                 || words.iter().all(|it| measures::is_measure(it)) && measures::readings_of(&words).is_some();
             let are_dates_among_measures = lookalike.readings.iter().all(|it| matches!(it, Reading::Measure { .. }))
                 && texts.iter().any(|it| starts_as_iso_date(it));
-            missing.len() == texts.len().max(1) || are_dates_among_measures || !words.is_empty() && !are_quantities()
+            // Among added text, a word for NULL may be sorted wherever the alphabet has it.
+            let is_sorted_as_word = !missing.is_empty() && used_as == Use::Proof && lookalike.origin == Origin::Added;
+            missing.len() == texts.len().max(1)
+                || is_sorted_as_word
+                || are_dates_among_measures
+                || !words.is_empty() && !are_quantities()
         };
         if may_take_values && !texts.is_empty() && are_plain.iter().all(|it| *it == Some(true)) {
             takes_values[row] = true;

@@ -85,8 +85,11 @@ pub(super) fn readings_of(texts: &[&str]) -> Option<[Reading; 2]> {
 
 /// A text that the alphabet orders by the tail, and then as the text itself, whose value is left to the other readings.
 pub(super) fn key_of(text: &str, is_reversed: bool) -> Option<String> {
-    (Value::of(text).is_some() || Started::of(text).is_some() || is_measure(text)).then_some(())?;
-    let (tail, mut key) = (tail_of(text).unwrap_or_default(), String::new());
+    let tail = match Value::of(text).is_some() || Started::of(text).is_some() {
+        true => tail_of(text).unwrap_or_default(),
+        false => is_measure(text).then_some("")?,
+    };
+    let mut key = String::new();
     write_words(tail, is_reversed, &mut key);
     // Before `a.m.` or the like, 12 o'clock is the earliest.
     Some(key + &text.replacen("12:", "00:", usize::from(is_reversed && tail.contains('.') && is_at_twelve(text))))

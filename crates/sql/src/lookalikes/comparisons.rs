@@ -186,6 +186,9 @@ impl Checker<'_> {
                     _ if is_equality(&expr) && lookalike.kind == Kind::Measures => {
                         self.with_keys(operand.clone(), &marks, &|text| Key::WordsAsText.of(text, reading, &lookalike))?
                     }
+                    _ if is_equality(&expr) && lookalike.origin == Origin::Added => {
+                        self.with_keys(operand.clone(), &marks, &|text| Key::WordsFirst.of(text, reading, &lookalike))?
+                    }
                     _ => self.with_keys(operand.clone(), &marks, &|text| Key::Bare.of(text, reading, &lookalike))?,
                 };
             }
