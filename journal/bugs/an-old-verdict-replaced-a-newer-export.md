@@ -8,6 +8,9 @@
 was replaced since. It is overtaken by a published turn of this release, by a published verdict with a later time, and by a file that is younger than it and
 than every mark.
 
+The same goes for a commit on a disk whose turn is not the last. A run without an id frees its turn, which a racing export may take behind a later one. Independent
+testing found that by reading, and `test_an_export_that_died_in_a_freed_turn_does_not_replace_a_later_one` arranges it.
+
 **Not chosen.** The file's time alone. Of two such verdicts, the earlier may be published late, and would then hide the later.
 
 **What is left.** Among verdicts of 31fb1c37, only the store's times tell the order. A copy of the folder that resets them loses it.

@@ -92,6 +92,22 @@ def test_a_verdict_of_the_last_release_is_finished_and_counts(tmp_path, place, h
     assert edition_in(folder / "a.csv") == "tuesday"
 
 
+def test_an_export_that_died_in_a_freed_turn_does_not_replace_a_later_one(tmp_path):
+    """A run without an id frees its turn as it ends, and an export that races the next may take that."""
+    file = tmp_path / "a.csv"
+    run_local(tmp_path, export(file, "sunday"), id="sunday")
+    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
+        job = cluster.submit(export(file, "monday"))
+        cluster.coordinator.process.wait()
+        first, second = sorted(tmp_path.glob(".a.csv.reweave-export/turns/*"))
+        sundays, mondays = first.read_bytes(), second.read_bytes()
+        first.write_bytes(mondays), second.write_bytes(sundays)
+        run_local(tmp_path, export(file, "tuesday"))
+        cluster.coordinator.start()
+        job.wait()
+    assert edition_in(file) == "tuesday"
+
+
 def left_by_the_last_release(tmp_path, place, edition, hours_ago):
     """Leaves an export as that release did if it died after its verdict. It knew nothing of the others."""
     location, folder, env = place

@@ -53,9 +53,9 @@ impl<'a> ExportedFile<'a> {
         Ok(Uploads::to(&url_of(&self.site.location, &self.path), self.stores)?)
     }
 
-    /// See [`publication::publish`]. An earlier release's commit has no turn, so it first gets one, unless it has been overtaken.
+    /// See [`publication::publish`]. A commit that no later one would finish first gets a turn, unless it has been overtaken.
     pub async fn publish(&self, commit: &Record) -> Result<bool> {
-        while commit.contents.is_empty() && self.is_waiting(commit).await? {
+        while self.may_lack_turn(commit).await? && self.is_waiting(commit).await? {
             let turn = publication::next_turn(self).await?;
             if !self.is_waiting(commit).await? {
                 break;
@@ -68,6 +68,14 @@ impl<'a> ExportedFile<'a> {
             }
         }
         publication::publish(self, commit).await
+    }
+
+    /// An earlier release took none. And a turn that was [forgotten](Self::forget) may have been taken again, behind a later one.
+    async fn may_lack_turn(&self, commit: &Record) -> Result<bool> {
+        Ok(commit.contents.is_empty()
+            || self.site.folder().is_some()
+                && self.last_turn().await?.is_some_and(|(_, last)| !last.is(commit))
+                && commit.fits(0, self.site, &self.draft_of(commit)?).await?)
     }
 
     async fn is_waiting(&self, commit: &Record) -> Result<bool> {
