@@ -10,7 +10,6 @@ import pytest
 from faults.proxy import proxy_before
 from harness import Cluster, run_local, wait_for
 from harness.commits import RETRY, append, append_as_another_program, crash_at, wait_for_state, who_is_in
-from harness.open_bugs import open_bug
 from harness.warehouse import Session, with_warehouse
 
 
@@ -113,7 +112,6 @@ def test_a_drivers_error_names_the_job_whose_outcome_is_unknown(tmp_path, s3):
         wait_for(lambda: states(cluster) == {id: "succeeded"}, "the table to tell")
 
 
-@open_bug("hang", shows="inCommitTimestamp")
 def test_a_job_ends_although_its_table_has_gained_an_unknown_feature(tmp_path):
     append_as_another_program(table := tmp_path / "table")
     protocol = {"minReaderVersion": 1, "minWriterVersion": 7, "writerFeatures": ["inCommitTimestamp"]}
@@ -122,3 +120,11 @@ def test_a_job_ends_although_its_table_has_gained_an_unknown_feature(tmp_path):
         (table / f"_delta_log/{1:020}.json").write_text(json.dumps({"protocol": protocol}) + "\n")
         cancel = cluster.command("cancel", job.id, check=False)
         assert cancel.returncode == 0, cancel.stderr
+        job.wait(1)
+        cluster.command("cancel", job.id)
+    protocol = {"minReaderVersion": 1, "minWriterVersion": 2}
+    (table / f"_delta_log/{2:020}.json").write_text(json.dumps({"protocol": protocol}) + "\n")
+    run_local(tmp_path, append(table), id=job.id, code=1)
+    assert who_is_in(table) == ["other"]
+    run_local(tmp_path, append(table), id=job.id, arguments=RETRY)
+    assert who_is_in(table) == ["job", "other"]
