@@ -24,3 +24,18 @@ It compares locations both as they are spelled and with their links resolved.
 
 **A wrong guess:** to expand each registered pattern's braces and resolve each name. One entry can stand for 100,000 names, which every other user's
 write would have paid for. Links are resolved in the part that exists, and braces only where the fixed start matches.
+
+## Marks
+
+A cluster without the warehouse [knew no owner of a registered table](bugs/a-registered-table-had-no-owner-elsewhere.md). Only the last of these was built.
+
+| The table's folder holds | Against |
+|---|---|
+| Its owner and grants, as properties in its log | Each `GRANT` commits to two logs, and fails other writers. A `RESTORE` brings old grants back |
+| The same in a file | A `REVOKE` whose second write fails leaves a right. A copy of the table is closed to whoever made it |
+| **A file that names the warehouse and the registered location** | The other cluster must be able to read the catalog |
+
+So a mark that outlives its registration does no harm where the catalog can be read, and one in a copy names another folder. Each warehouse has its own, so a `DROP` in a copy of the warehouse leaves the original's.
+A warehouse that cannot be read may be unmounted as well as deleted, and the table is then left to admins.
+
+A mark is written after the commit, before the client is told, and again after each write by name. That covers the tables that 31fb1c37 registered, and a warehouse that has moved.

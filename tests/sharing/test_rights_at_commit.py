@@ -4,7 +4,6 @@ import signal
 
 import pytest
 from harness.command_line import in_warehouse, rows
-from harness.open_bugs import open_bug
 from harness.samples import TWO_ROWS, write_to
 from harness.site import wait_until
 from harness.users import TOKENS, Shared, SharedFiles
@@ -37,7 +36,6 @@ def test_a_cluster_without_the_warehouse_keeps_out_of_its_own_folders(tmp_path):
             other.do("ada", write_to("SELECT 2 AS n", f"'{place}'", "append"))
 
 
-@open_bug("security", shows="overwritten")
 def test_a_cluster_without_the_warehouse_respects_the_owner_of_a_registered_table(tmp_path):
     with SharedFiles(tmp_path) as cluster, SharedFiles(tmp_path / "other") as other:
         cluster.up()

@@ -1,6 +1,7 @@
 //! A job may wait for days between being prepared and its commit. This judges it again, by the warehouse as it is by then.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use backon::Retryable;
 use futures::future::OptionFuture;
@@ -9,12 +10,15 @@ use reweave_scheduler::JobId;
 use reweave_storage::show_location;
 use reweave_tables::{Destination, Error, Result};
 use reweave_warehouse::{Place, Privilege, User, Write};
+use tokio::time::timeout;
 
 use crate::active::Active;
 use crate::jobs::commit;
 use crate::jobs::ledger::Job;
 use crate::log::record::Outcome;
 use crate::process::Process;
+
+const MARK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Puts an obstacle into a reading that would lead to a commit, if the job may no longer make that.
 pub async fn judge(
@@ -72,6 +76,26 @@ async fn check(process: &Process, job: &Job, table: &Destination, needs: &[Privi
     let write = Write { user, needs, location, files: &Vec::from_iter(files), is_admin };
     let is_named = write.check(catalog.as_ref(), stores).await?;
     if is_by_name && !is_named { Err(stray("a table")) } else { Ok(()) }
+}
+
+/// Lets other clusters learn whose table a committed job has registered, or has written by its name. The latter is for a table that
+/// 31fb1c37 registered, or whose warehouse has moved. A place that this cluster may only read gets no mark.
+pub async fn mark_table(process: &Process, job: &Job, table: &Destination) {
+    let (Some(warehouse), stores) = (&process.warehouse, &process.stores) else { return };
+    let is_by_name = job.borrow().status.table_name.is_some();
+    let mark = || async {
+        match table.catalog_edit() {
+            Some(edit) => warehouse.mark_after(edit, stores).await,
+            None if is_by_name => warehouse.mark(&table.location, stores).await,
+            None => Ok(()),
+        }
+    };
+    let problem = match timeout(MARK_PATIENCE, mark.retry(commit::PAUSES).when(Error::is_transient)).await {
+        Ok(Ok(())) => return,
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => "its storage does not answer".into(),
+    };
+    tracing::warn!(job = job.borrow().status.id, "cannot mark a registered table for other clusters: {problem}");
 }
 
 /// Stops a resumed job whose warehouse has been moved or copied. Its plan has the old paths, but its verdict is in the new place.
