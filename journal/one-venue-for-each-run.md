@@ -53,4 +53,5 @@ The wait for a stake remains, but only to spare a cluster's live run, and `--ret
 
 **The needless abort has one case without a twin.** The outside check found a `CREATE OR APPEND` whose coordinator died after it had chosen the catalog. A sibling made the table, so the
 client's second sending chose that, aborted its own dead run, and failed. To start the next run unasked would mend it, but nobody can tell that run from a live one on another cluster. That
-one's client would be told of a failure, might send its rows under a new id, and would then have them twice. So it stays a known issue. A lead: a venue that names the sending's nonce.
+one's client would be told of a failure, might send its rows under a new id, and would then have them twice. So it stays a known issue. A venue that names the sending's nonce would tell, but fell on paper:
+a twin may have joined that run since, and a `cancel` elsewhere may have written its abort. Either would be told that the id has not committed, and the unasked run would then commit it.

@@ -11,7 +11,6 @@ import pyarrow.parquet as pq
 from faults.calls import FailingCalls, make_older
 from harness import Cluster, run_local, wait_for
 from harness.delta import copy
-from harness.open_bugs import open_bug
 
 
 def status(cluster, id):
@@ -165,9 +164,7 @@ def test_a_vacuum_deletes_nothing_from_a_backup_that_has_taken_its_tables_place(
             assert values(cluster, f"FROM '{table}'") == ["good"]
 
 
-@open_bug("loss", shows="the copied rows are hidden")
 def test_an_append_to_a_fresh_copy_of_a_tables_files_is_refused(tmp_path):
-    """They look just like what a killed run without a cluster leaves."""
     with Cluster(tmp_path, workers=1) as cluster:
         cluster.run(copy("SELECT 1 AS n", tmp_path / "t"))
         shutil.copytree(tmp_path / "t", tmp_path / "archive", ignore=shutil.ignore_patterns("_*"))

@@ -63,7 +63,8 @@ def test_an_append_to_recent_output_without_its_log_deletes_none_of_it(cluster, 
     shutil.rmtree(tmp_path / "_delta_log")
     make_older(tmp_path, days=7)
     assert cluster.query(f"SELECT n FROM '{tmp_path}/'").rows["n"].to_pylist() == [10]
-    run_and_tidy(cluster, copy("SELECT 2 AS day, 20 AS n", tmp_path, "day", mode="append"))
+    cluster.run(copy("SELECT 2 AS day, 20 AS n", tmp_path, "day", mode="append"), code=1)
+    assert cluster.query(f"SELECT n FROM '{tmp_path}/'").rows["n"].to_pylist() == [10]
     assert list((tmp_path / "day=1").glob("*.parquet"))
 
 
@@ -129,16 +130,18 @@ def test_a_clock_that_is_ahead_deletes_nothing(tmp_path):
 def test_a_vacuum_deletes_the_half_written_file_of_a_killed_run(tmp_path):
     table, calls = tmp_path / "t", FailingCalls(tmp_path, note="sync *.parquet.*.tmp")
     run_local(tmp_path, copy("SELECT 1 AS n", table), workers=1, env=calls.env)
-    (draft := table / calls.notes[0].rsplit("/", 1)[1]).touch()
+    drafts = [table / note.rsplit("/", 1)[1] for note in calls.notes]
+    for draft in drafts:
+        draft.touch()
     make_older(table, days=8)
     deltalake.DeltaTable(table).vacuum(dry_run=False, full=True)
-    assert not draft.exists() and numbers_in(table) == [1]
+    assert drafts and not any(it.exists() for it in drafts) and numbers_in(table) == [1]
 
 
 def test_a_half_written_file_in_a_partition_is_hidden_from_all_but_a_vacuum(tmp_path):
     table, calls = tmp_path / "t", FailingCalls(tmp_path, note="sync *.parquet.*.tmp")
     run_local(tmp_path, copy("SELECT 1 AS day, 1 AS n", table, "day"), workers=1, env=calls.env)
-    (draft := table / "day=1" / calls.notes[0].rsplit("/", 1)[1]).write_text("PAR1")
+    (draft := table / "day=1" / calls.notes[-1].rsplit("/", 1)[1]).write_text("PAR1")
     assert pq.read_table(table)["n"].to_pylist() == [1]
     make_older(table, days=8)
     deltalake.DeltaTable(table).vacuum(dry_run=False, full=True)

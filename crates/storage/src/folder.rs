@@ -292,7 +292,8 @@ fn put_in(
     payload: &PutPayload,
     give_name: impl FnOnce(&str) -> io::Result<()>,
 ) -> io::Result<bool> {
-    let start = if name.as_encoded_bytes().starts_with(b"reweave.") { DATA_DRAFT_PREFIX } else { "." };
+    let is_data = ["reweave.", DATA_DRAFT_PREFIX].iter().any(|it| name.as_encoded_bytes().starts_with(it.as_bytes()));
+    let start = if is_data { DATA_DRAFT_PREFIX } else { "." };
     let temporary = format!("{start}{}.{:016x}.tmp", name.display(), rand::random::<u64>());
     let mut file = File::create_new(folder.join(&temporary))?;
     let named = payload

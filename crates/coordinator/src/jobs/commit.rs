@@ -85,6 +85,9 @@ pub async fn decide(
         // The cluster must know of the catalog that it has made, even if no statement reads it before its mount goes.
         let _ = timeout(STORAGE_CHECK, warehouse.read(&active.process.stores)).await;
     }
+    if let End::Committed(_) = end {
+        rights::mark_table(&active.process, job, table).await;
+    }
     let is_new_table = matches!(end, End::Committed(FoundCommit { is_of_new_table: true, .. }));
     let location = show_location(if is_new_table { &table.location } else { table.site().location });
     Some(Ending::Outcome(match end {
@@ -311,6 +314,7 @@ pub async fn clean_up(active: &Active, job: &Job) {
             let _ = timeout(ORPHAN_WAIT, process.closing.run_until_cancelled(nudge.notified())).await;
             delete_spare_files().await?;
         }
+        destination.remove_markers(&tag, committed.is_some(), &process.stores).await?;
         let identity = job.borrow().request().identity();
         // A cluster's `--state` may be restored, and its clients may be left with an id whose outcome they do not know.
         let may_ask_again = !(process.options.throwaway && job.borrow().has_new_id);

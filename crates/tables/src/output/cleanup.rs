@@ -6,8 +6,10 @@
 use std::collections::HashSet;
 
 use itertools::Itertools;
-use object_store::ObjectMeta;
-use reweave_storage::{Access, Stores, url_of};
+use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
+use reweave_delta::commit::discard;
+use reweave_storage::{Access, DATA_DRAFT_PREFIX, Stores, url_of};
 
 use super::{Destination, WrittenFile};
 use crate::delta::{LOG_FOLDER, Log};
@@ -15,6 +17,41 @@ pub(super) use crate::delta::{job_of, name_in};
 use crate::{Result, partitions};
 
 impl Destination {
+    /// Call it before the job's first file is written. See [`marker_name`].
+    pub(super) async fn put_marker(&self, job_tag: &str, stores: &Stores) -> Result<()> {
+        if !self.needs_marker() {
+            return Ok(());
+        }
+        let log = Log::open(&self.location, Access::Write, stores).await?;
+        let marker = marker_path(&log, job_tag);
+        if log.head(&marker).await?.is_none() {
+            log.store.put(&marker, "".into()).await.map_err(|error| log.explain(error))?;
+        }
+        Ok(())
+    }
+
+    /// A cluster's run has its stake instead, and nobody else ever makes a table in a folder that the warehouse has chosen.
+    fn needs_marker(&self) -> bool {
+        !self.had_table() && self.stake.is_none() && !self.edits_catalog() && self.export().is_none()
+    }
+
+    /// Call it once the job has committed, or its files have been deleted. A table that has been made needs no run's marker.
+    pub async fn remove_markers(&self, job_tag: &str, has_committed: bool, stores: &Stores) -> Result<()> {
+        if !self.needs_marker() {
+            return Ok(());
+        }
+        let log = Log::open(&self.location, Access::Write, stores).await?;
+        discard(&log, Some(marker_path(&log, job_tag))).await;
+        if has_committed {
+            let listed = log.store.list_with_delimiter(Some(&log.root)).await.map_err(|error| log.explain(error))?;
+            let is_marker = |name: &str| job_of(name).is_some_and(|tag| name == marker_name(tag));
+            for file in listed.objects {
+                discard(&log, Some(file.location).filter(|it| it.filename().is_some_and(is_marker))).await;
+            }
+        }
+        Ok(())
+    }
+
     /// Deletes the files that the job wrote, apart from those that it `committed`. Returns how many.
     pub async fn clean_up(&self, job_tag: &str, committed: &[WrittenFile], stores: &Stores) -> Result<usize> {
         let (log, job) = (Log::open(&self.location, Access::Write, stores).await?, escape(job_tag));
@@ -25,6 +62,7 @@ impl Destination {
         let is_spare = |path: &str| job_of(path) == Some(&job) && !committed.contains(&name_in(path));
         let mut files = log.own_files(stores).await?;
         files.retain(|file| is_spare(file.location.as_ref()) && self.is_where_jobs_write(&log, file));
+        files.retain(|file| file.location != marker_path(&log, job_tag));
         if files.is_empty() {
             return Ok(0);
         }
@@ -54,6 +92,16 @@ impl Destination {
                 .zip(&names)
                 .all(|(column, name)| partitions::is_folder_of(column, name.as_ref()))
     }
+}
+
+/// An empty file, which tells that this tag's files are those of a run without a cluster that has not made its table yet. It is named
+/// like a draft of that run's, so that a VACUUM takes it with the others if the run was killed.
+pub(super) fn marker_name(escaped_tag: &str) -> String {
+    format!("{DATA_DRAFT_PREFIX}reweave.{escaped_tag}.first.parquet.tmp")
+}
+
+fn marker_path(log: &Log, job_tag: &str) -> Path {
+    log.root.clone().join(marker_name(&escape(job_tag)))
 }
 
 pub(super) fn file_name(job_tag: &str, attempt_tag: &str, number: usize) -> String {

@@ -4,19 +4,18 @@
 //! A job passes its [gate](reweave_delta::commit), and then looks for tables and passed gates above and below. So of two jobs that
 //! would make nested tables, at least one sees the other. The outer one also gives way to a stake, so that both seldom fail.
 
-use chrono::{TimeDelta, Utc};
+use std::collections::BTreeSet;
+
 use itertools::Itertools;
 use object_store::ObjectMeta;
-use reweave_delta::commit::{SITE_FOLDER, gate_of_stake, is_passed_gate};
+use object_store::path::Path;
+use reweave_delta::commit::{SITE_FOLDER, gate_of_stake, is_passed_gate, tag_start};
 use reweave_storage::{Stores, is_hidden, list_folder, show_location};
 
 use super::cleanup;
 use crate::delta::{LOG_FOLDER, Log};
 use crate::listing::{enclosing_folder, enclosing_table, objects_at};
 use crate::{Error, Result};
-
-/// For so long, files without a stake or a gate pass for those of a killed run.
-const LEFT_BY_A_RUN: TimeDelta = TimeDelta::days(8);
 
 /// Refuses to make a table of a folder that holds anything but the files of jobs that are making one.
 pub(super) async fn check_empty(log: &Log) -> Result<()> {
@@ -38,26 +37,36 @@ pub(super) async fn check_empty(log: &Log) -> Result<()> {
         (cleanup::job_of(name).is_none() && !is_hidden(name) && !is_commit && !is_marker)
             || is_of_inner_table(log, file)
     };
-    let Some(file) = files.iter().find(is_foreign) else { return check_no_archive(log, &files) };
+    let Some(file) = files.iter().find(is_foreign) else { return check_no_archive(log, &files).await };
     let problem = format!("it is not a Delta table, and not empty: it holds /{}; write to a new folder", file.location);
     Err(Error::about(&log.location, problem))
 }
 
-/// Files with our names may be a copy of a table's, or those of a table that has lost its log. But a run without a cluster
-/// leaves nothing else until it commits, so recent ones pass for those of such a run.
-fn check_no_archive(log: &Log, files: &[ObjectMeta]) -> Result<()> {
-    let is_of_a_run = |file: &ObjectMeta| gate_of_stake(&file.location).is_some() || is_passed_gate(file);
-    let data = files.iter().filter(|file| {
-        file.location.filename().is_some_and(|name| cleanup::job_of(name).is_some() && !is_hidden(name))
-    });
-    let oldest = data.min_by_key(|file| file.last_modified).filter(|_| !files.iter().any(is_of_a_run));
-    let Some(file) = oldest else { return Ok(()) };
-    if file.last_modified + LEFT_BY_A_RUN > Utc::now() {
+/// Files with our names may be a copy of a table's, or those of a table that has lost its log. They pass only beside the stake or the
+/// [marker](cleanup::marker_name) of the run that wrote them, which is there from before its first file until its commit.
+async fn check_no_archive(log: &Log, files: &[ObjectMeta]) -> Result<()> {
+    let suspects = of_no_run(files);
+    if suspects.is_empty() {
         return Ok(());
     }
-    let remedy = "write to a new folder, or delete what a killed job has left here";
-    let problem = format!("it is not a Delta table, and not empty: it holds /{}; {remedy}", file.location);
-    Err(Error::about(&log.location, problem))
+    // A listing takes time, in which a run may begin, commit, or delete its files.
+    let again = objects_at(&log.store, &log.location, &log.root).await?.unwrap_or_default();
+    let Some(&file) = of_no_run(&again).intersection(&suspects).next() else { return Ok(()) };
+    if log.load(None).await?.is_some() {
+        return Ok(());
+    }
+    let remedy = "write to a new folder, or delete these files if nobody needs their rows";
+    Err(Error::about(&log.location, format!("it is not a Delta table, and not empty: it holds /{file}; {remedy}")))
+}
+
+fn of_no_run(files: &[ObjectMeta]) -> BTreeSet<&Path> {
+    let named = || files.iter().filter_map(|file| Some((file.location.filename()?, &file.location)));
+    let hidden: BTreeSet<&str> = named().map(|(name, _)| name).filter(|name| is_hidden(name)).collect();
+    let starts = hidden.iter().filter_map(|name| tag_start(name)).collect_vec();
+    let is_of_run =
+        |tag: &str| starts.iter().any(|it| tag.starts_with(it)) || hidden.contains(&*cleanup::marker_name(tag));
+    let is_stray = |name: &str| !is_hidden(name) && cleanup::job_of(name).is_some_and(|tag| !is_of_run(tag));
+    named().filter(|(name, _)| is_stray(name)).map(|(_, file)| file).collect()
 }
 
 /// Why a new table cannot be made after all, if another has been begun above or below it since its job was prepared.

@@ -87,10 +87,13 @@ pub async fn write(
     let mut writer =
         Writer { to, job_tag, attempt_tag, stores, keys, stored, schema, properties, file_bytes, open, uploads, files };
 
-    let (mut held, mut held_bytes) = (Vec::new(), 0);
+    let (mut held, mut held_bytes, mut has_rows) = (Vec::new(), 0, false);
     while let Some(batch) = rows.try_next().await? {
         if batch.num_rows() > 0 {
             let batch = conform(&batch, to)?;
+            if !std::mem::replace(&mut has_rows, true) {
+                to.put_marker(job_tag, stores).await?;
+            }
             held_bytes += batch.columns().iter().map(|column| bytes_of(column)).sum::<usize>();
             held_bytes += batch.num_rows() * PLACE_BYTES;
             held.push(batch);
