@@ -7,7 +7,7 @@ import gzip
 from datetime import date
 
 import pytest
-from harness.command_line import answer, both, folder_of
+from harness.command_line import alone, answer, both, folder_of, right_or_refused
 
 FAILED = 1
 SKIP = {"on_malformed": "skip"}
@@ -388,3 +388,20 @@ def test_a_title_over_a_table_of_tabs_needs_no_option(tmp_path, title):
     for folder, has_tabs in both(tmp_path):
         text = f"{title}\ncity,n,day\nLeeds,9,2027-01-01\nYork,10,2027-01-02\n".replace(",", "\t" if has_tabs else ",")
         assert answer(folder_of(folder, "in", {"a.csv": text}), "SELECT sum(n) FROM 'a.csv'") == ["19"]
+
+
+def test_a_value_of_two_lines_does_not_make_one_column_of_a_table_under_a_title(tmp_path):
+    for folder, is_triggered in both(tmp_path):
+        note = "two\nlines" if is_triggered else "one line"
+        (folder / "a.csv").write_text(f'Sales\ncity;note;amount\nLeeds;"{note}";5\nYork;x;6\n')
+        right_or_refused(alone(folder, "SELECT count(*) FROM 'a.csv'"), ["2"], "skip_rows")
+        create = "CREATE EXTERNAL TABLE t STORED AS CSV LOCATION 'a.csv' OPTIONS ('skip_rows' '1')"
+        assert answer(folder, f"{create}; SELECT sum(amount) FROM t") == ["11"]
+
+
+def test_a_first_row_of_one_repeated_word_is_no_header(tmp_path):
+    for folder, is_triggered in both(tmp_path):
+        places = ["51.5;-0.12", "48.8;2.35"]
+        places.insert(0 if is_triggered else 2, "unknown;unknown")
+        (folder / "a.csv").write_text("\n".join(["location", *places, ""]))
+        right_or_refused(alone(folder, "SELECT count(*) FROM 'a.csv'"), ["3"], "skip_rows")

@@ -302,10 +302,20 @@ fn has_values_that_span_lines(head: &Head, options: &TextOptions, declared: &[Fi
     let options = &TextOptions { newlines_in_values: true, ..options.clone() };
     // Only the file's own line end spans lines, and that is a line feed until it is restored.
     let decide = |options: &TextOptions| CsvLayout::decide(&head.text, LineEnd::Feed, options, declared);
-    // A doubt about the header is no flaw of the values. If it counted as one, the error would blame a quote.
-    let as_rows = |_| decide(&TextOptions { has_header: Some(false), ..options.clone() });
-    let layout = head.text.contains(&options.quote).then(|| decide(options).or_else(as_rows));
-    let Some(Ok(layout)) = layout else { return false };
+    let layouts = match head.text.contains(&options.quote).then(|| decide(options)) {
+        None => return false,
+        Some(Ok(layout)) => [Some(layout), None],
+        // A doubt about the header is no flaw of the values. If it counted as one, the error would blame a quote, or the
+        // cut lines would hide the doubt.
+        Some(Err(_)) => [
+            decide(&TextOptions { has_header: Some(false), ..options.clone() }).ok(),
+            CsvLayout::likeliest(&head.text, options, declared),
+        ],
+    };
+    layouts.into_iter().flatten().any(|layout| spans_lines_flawlessly(head, layout, options))
+}
+
+fn spans_lines_flawlessly(head: &Head, layout: CsvLayout, options: &TextOptions) -> bool {
     let (mut width, mut is_flawless) = (None, true);
     let mut spans_lines = layout.header.iter().any(|name| name.contains('\n'));
     each_csv_record(head, Some(layout), options, |csv, record| {

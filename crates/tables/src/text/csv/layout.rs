@@ -128,6 +128,14 @@ impl CsvLayout {
         Ok(layout)
     }
 
+    /// The table that a refused file most likely has, with its header as a row.
+    pub fn likeliest(text: &[u8], options: &TextOptions, columns: &[Field]) -> Option<CsvLayout> {
+        let text = &text[..length_of_start(text, options).unwrap_or(text.len())];
+        let reading = Reading::choose(text, LineEnd::Feed, &Expected::new(options, columns)).ok()?;
+        let rows_start = reading.table().first()?.place.start;
+        Some(CsvLayout { delimiter: reading.delimiter, rows_start, ..CsvLayout::default() })
+    }
+
     /// The names that this file gives to an inferred table.
     pub fn column_names(&self, text: &[u8], options: &TextOptions) -> Vec<String> {
         let mut rows = Line::all(text, self.rows_start, self.delimiter, options).filter(|row| row.fault.is_none());
@@ -299,6 +307,7 @@ impl Reading {
         let (title, [header, rows @ ..]) = self.lines.split_at(at) else { return false };
         (at == 1 || title.iter().all(|line| line.fields[0].starts_with('#')))
             && rows.iter().all(|row| row.fits(header.fields.len()))
+            && header.fields.iter().filter(|name| !name.is_empty()).all_unique()
             && header.names_over_values(rows) > 1
     }
 
