@@ -100,3 +100,13 @@ def test_a_view_that_nothing_reads_is_made_although_what_it_reads_is_replaced(tm
         held.add_worker()
         job.wait()
         assert column(free, "FROM report") == [2]
+
+
+def test_a_new_varchar_column_does_not_fail_an_insert_that_is_under_way(tmp_path):
+    with two_clusters(tmp_path) as (held, free):
+        free.run("CREATE TABLE t (n BIGINT)")
+        job = queued(held, "INSERT INTO t SELECT * FROM range(3)")
+        free.run("ALTER TABLE t ADD COLUMN note VARCHAR(20)")
+        held.add_worker()
+        job.wait()
+        assert column(free, "FROM t") == [0, 1, 2]
