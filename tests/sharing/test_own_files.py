@@ -3,9 +3,9 @@
 import pytest
 from harness import Cluster, reweave, wait_for
 from harness.clients import TOKENS, as_user, guarded_cluster
-from harness.command_line import shell
+from harness.command_line import both, shell
 from harness.open_bugs import open_bug
-from harness.users import SharedFiles
+from harness.users import Shared, SharedFiles
 
 OWN = "a server's own secrets"
 
@@ -77,7 +77,7 @@ def test_beyond_loopback_a_server_takes_no_tokens_in_the_clear(tmp_path, server)
     assert done.returncode == 2 and "in the clear: give --tls-cert and --tls-key, or --insecure" in done.stderr
 
 
-@pytest.mark.parametrize("make", ["ln -s", pytest.param("cp", marks=open_bug("security", shows="was not refused"))])
+@pytest.mark.parametrize("make", ["ln -s", "mv"])
 def test_a_users_file_stays_secret_when_its_link_is_pointed_at_a_new_one(tmp_path, make):
     with SharedFiles(tmp_path) as cluster:
         cluster.write_users("files/users1.csv", "root", "bo")
@@ -87,3 +87,33 @@ def test_a_users_file_stays_secret_when_its_link_is_pointed_at_a_new_one(tmp_pat
         for script in (lines_of("files/users2.csv"), export_to("files/users2.csv")):
             assert OWN in cluster.by("bo", script).stderr, "it was not refused"
         assert cluster.do("bo", lines_of("files/*.csv")) == ["plain"]
+
+
+def point_users_at(cluster, name):
+    (cluster.folder / "next").symlink_to(name)
+    (cluster.folder / "next").replace(cluster.folder / "users")
+
+
+def test_no_export_fills_the_place_of_a_linked_users_file_that_is_missing(tmp_path):
+    for folder, is_repointed in both(tmp_path):
+        with Shared(folder) as cluster:
+            cluster.write_users("output/users.txt", "root", "ada", "bo")
+            point_users_at(cluster, "output/users.txt")
+            cluster.up()
+            name = "output/users-2.txt" if is_repointed else "output/users.txt"
+            point_users_at(cluster, name)
+            (folder / "output/users.txt").unlink()
+            cluster.by("bo", export_to(name) + " OPTIONS ('has_header' 'false')")
+            assert not (folder / "users").exists(), "bo has made an admin"
+
+
+@open_bug("security", shows="token-of-root")
+def test_a_users_file_stays_secret_after_its_link_has_moved_on_twice(tmp_path):
+    with Shared(tmp_path) as cluster:
+        for number in range(3):
+            cluster.write_users(f"input/users{number}.csv", "root", "ada", "bo")
+            point_users_at(cluster, f"input/users{number}.csv")
+            if number == 0:
+                cluster.up()
+            for earlier in range(number + 1):
+                assert "token-of-root" not in cluster.by("bo", f"FROM 'input/users{earlier}.csv'").stdout

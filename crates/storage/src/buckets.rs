@@ -41,12 +41,12 @@ impl Buckets {
         if let Some(store) = opened.get(&key) {
             return Ok(store.clone());
         }
-        private_authorities().map_err(Error::Invalid)?;
+        private_authorities().map_err(Error::Misconfigured)?;
         // These retries last about half a minute. After that the task or the coordinator retries by itself.
         let backoff = BackoffConfig { max_backoff: LONGEST_BACKOFF, base: 3.0, ..BackoffConfig::default() };
         let retry = RetryConfig { backoff, max_retries: 12, retry_timeout: Duration::from_secs(90) };
         // The library's error for a bad configuration would be taken for an outage, and waited out.
-        let misconfigured = |error: object_store::Error| Error::Invalid(format!("{key}: {}", describe(&error)));
+        let misconfigured = |error: object_store::Error| Error::Misconfigured(format!("{key}: {}", describe(&error)));
         let store: Arc<dyn Bucket> = match scheme {
             "gs" => {
                 let builder = GoogleCloudStorageBuilder::from_env().with_bucket_name(bucket).with_retry(retry);

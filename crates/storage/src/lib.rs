@@ -22,6 +22,7 @@ mod overflow;
 mod private;
 mod reads;
 mod region;
+mod secret_file;
 mod staged;
 #[cfg(test)]
 mod tests;
@@ -67,6 +68,9 @@ pub enum Error {
     /// A location or an option that makes no sense.
     #[error("{0}")]
     Invalid(String),
+    /// This process cannot set up a store, though one with other variables or mounts may.
+    #[error("{0}")]
+    Misconfigured(String),
     #[error("{0} is outside the locations that this cluster is allowed to {1}, which are: {2}")]
     Forbidden(String, &'static str, String),
     #[error(transparent)]

@@ -32,9 +32,9 @@ pub struct StorageOptions {
     #[arg(long, hide = true)]
     pub private: Vec<String>,
 
-    /// One of those that is a link, which may be pointed elsewhere
+    /// One of those that is a file, which may become a link to anywhere
     #[arg(long, hide = true)]
-    pub private_link: Vec<String>,
+    pub private_file: Vec<String>,
 }
 
 impl StorageOptions {
@@ -42,7 +42,7 @@ impl StorageOptions {
     pub fn to_args(&self) -> Vec<String> {
         [("s3-endpoint", &self.s3_endpoints), ("allow-read", &self.allow_read), ("allow-write", &self.allow_write)]
             .into_iter()
-            .chain([("private", &self.private), ("private-link", &self.private_link)])
+            .chain([("private", &self.private), ("private-file", &self.private_file)])
             .flat_map(|(flag, values)| values.iter().map(move |value| format!("--{flag}={value}")))
             .collect()
     }
@@ -54,15 +54,14 @@ impl StorageOptions {
             // A link's target may have another name.
             let names = [std::path::absolute(&file), file.canonicalize()].into_iter().flatten();
             self.private.extend(names.map(|name| name.display().to_string()));
-            let link = std::path::absolute(&file).ok().filter(|file| file.is_symlink());
-            self.private_link.extend(link.map(|name| name.display().to_string()));
+            self.private_file.extend(std::path::absolute(&file).map(|name| name.display().to_string()));
         }
         self.private.dedup();
     }
 
     /// What may be read, and what may be written.
     pub(crate) fn allowed(&self) -> Result<(Allowed, Allowed)> {
-        let private = Private::new(&self.private, &self.private_link)?;
+        let private = Private::new(&self.private, &self.private_file)?;
         if self.allow_read.is_empty() && self.allow_write.is_empty() {
             return Ok((Allowed::AllBut(private.clone()), Allowed::AllBut(private)));
         }

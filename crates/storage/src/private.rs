@@ -3,11 +3,12 @@
 //! Every script's locations pass its coordinator, which knows its own files. It does not know its workers' folders, so those
 //! go by their names, as [saved outputs](crate::overflow) do.
 
-use std::path::PathBuf;
+use std::sync::Arc;
 
 use object_store::path::Path;
 
 use crate::location::{bucket_of, may_hang, on_disk, path_of};
+use crate::secret_file::SecretFile;
 use crate::{Error, Result, parse_location, resolve_links};
 
 /// A worker's folder has this name, and then a number.
@@ -26,18 +27,17 @@ pub(crate) const CREDENTIAL_FILES: [&str; 6] = [
 pub(crate) struct Private {
     /// Files and folders, each with its bucket.
     places: Vec<(Option<String>, Path)>,
-    /// What these lead to may have any name, and another tomorrow.
-    links: Vec<PathBuf>,
+    files: Arc<[SecretFile]>,
 }
 
 impl Private {
-    pub fn new(locations: &[String], links: &[String]) -> Result<Private> {
+    pub fn new(locations: &[String], files: &[String]) -> Result<Private> {
         let place = |location: &String| {
             let url = parse_location(location)?;
             Ok((bucket_of(&url).map(String::from), path_of(&url)?))
         };
         let places = locations.iter().map(place).collect::<Result<_>>()?;
-        Ok(Private { places, links: links.iter().map(PathBuf::from).collect() })
+        Ok(Private { places, files: files.iter().map(|file| SecretFile::new(file.into())).collect() })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -58,8 +58,7 @@ impl Private {
             let real = may_hang(|| resolve_links(&whole()).zip(resolve_links(&on_disk(place))));
             real.is_some_and(|(path, place)| path.starts_with(place))
         };
-        let target_of = |link: &PathBuf| Path::from_absolute_path(may_hang(|| resolve_links(link))?).ok();
-        let targets = Vec::from_iter(self.links.iter().filter_map(target_of));
+        let targets = Vec::from_iter(self.files.iter().filter_map(SecretFile::target));
         path.split('/').any(is_worker_folder) || places.chain(&targets).filter(is_named).any(leads_there)
     }
 }
