@@ -480,7 +480,7 @@ def test_a_new_priority_moves_a_query_that_waits_for_room(tmp_path):
         wait_for(lambda: not waits_for_room(cluster, small), "it to get room")
 
 
-@pytest.mark.xfail(reason="room is never taken back from a query", raises=AssertionError, strict=True)
+@open_bug("promise", shows="True = waits_for_room")
 def test_an_urgent_query_does_not_wait_for_the_room_of_others(tmp_path):
     with room_kept(tmp_path) as (cluster, _):
         urgent = cluster.submit(of_files(tmp_path, 32), options={"task_bytes": 65536, "priority": 5})
@@ -585,7 +585,7 @@ def has_stood_by(cluster):
     return "standing by" in cluster.coordinator.process.output()
 
 
-@pytest.mark.xfail(reason="a lack of bytes does not bring a snapshot forward", strict=True)
+@open_bug("hang", shows="True = has_stood_by")
 def test_the_log_of_one_long_job_does_not_take_the_last_bytes(tmp_path):
     """A COPY is accepted on this disk with 1 MiB free, and each entry of the log takes two blocks of 4 KiB."""
     with small_disk(tmp_path / "disk", "size=64m") as disk, Cluster(tmp_path, 1, state=disk / "state") as cluster:
@@ -603,7 +603,7 @@ def test_the_log_of_one_long_job_does_not_take_the_last_bytes(tmp_path):
         job.wait()
 
 
-@pytest.mark.xfail(reason="the log is not held back for a snapshot", raises=AssertionError, strict=True)
+@open_bug("hang", shows="True = has_stood_by")
 def test_the_log_does_not_outrun_a_slow_snapshot_to_the_last_inode(tmp_path):
     """The snapshot's write hangs, so that the race always has the same winner."""
     script = long_copy(tmp_path, 2500)
