@@ -189,11 +189,6 @@ def test_a_takeover_redoes_no_logged_task_whose_worker_is_well(tmp_path):
 
 @open_bug("promise", shows="disks? .*full|fills every disk")
 def test_a_job_with_many_branches_ends_on_disks_that_hold_five_times_its_largest_stage(tmp_path):
-    """A UNION ALL of ten aggregates fails for full disks, although those hold five times its largest stage. No node is
-    harmed. The planner starts all branches at once. The order of `QueuedTask` in crates/scheduler/src/queue.rs puts
-    every branch's producers before any branch's readers, so the shuffles add up. A full worker then gets no task
-    (`Worker::hindrance`), not even the readers that would let it evict.
-    """
     write_hashes(tmp_path / "t", 10)
     branches = [f"SELECT count(DISTINCT c{number}) FROM t" for number in range(10)]
     table = "CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION 't';"
@@ -279,14 +274,8 @@ def test_a_job_ends_if_its_plan_takes_five_seconds_to_reach_a_worker(tmp_path):
             assert code == 0 and output_of(cluster, "slow").split()[-1] == "3"
 
 
-@open_bug("promise", shows="square root")
 def test_a_stage_with_a_subquerys_old_value_does_not_fail_a_job_that_was_planned_again(tmp_path):
-    """After a rerun that differs, a job fails with an error that no run without faults can have. The query takes the
-    root of `max(id) - id`. A smaller worker redoes a `LIMIT`, and gets other rows. The stage that holds the old
-    `max(id)` as a constant then runs on the new rows. `record_decision` in crates/coordinator/src/state/mod.rs has
-    the job planned again, but leaves the old plan's stages in the scheduler. They are redone, and their errors fail
-    the job.
-    """
+    """A smaller worker redoes a `LIMIT`, and gets other rows. The old `max(id)` would make a root fail on them."""
     duckdb.sql(f"COPY (FROM range(3000000) r(id)) TO '{tmp_path}/t.parquet'")
     query = """CREATE EXTERNAL TABLE gate (id BIGINT) STORED AS CSV LOCATION 's3://gate/zero.csv';
                WITH some_ids AS (SELECT DISTINCT id FROM 't.parquet' LIMIT 1000)
@@ -316,13 +305,7 @@ def test_a_stage_with_a_subquerys_old_value_does_not_fail_a_job_that_was_planned
             wait_for_worker(cluster, "second", None)
 
 
-@open_bug("promise", shows="^lost: ")
 def test_a_large_result_still_fits_after_its_worker_was_lost(tmp_path):
-    """The loss of one worker fails a query whose 130 MiB of rows fit in `--state`, where 175 MiB are allowed. The error
-    says that the rows have reached 178 MiB. `store_rows` in crates/coordinator/src/api/routes.rs keeps the parts of
-    the interrupted attempt, and `Room::take` in crates/coordinator/src/rations/room.rs adds the rerun's parts to
-    them.
-    """
     duckdb.sql(f"COPY (FROM range(100000) r(id)) TO '{tmp_path}/t.parquet'")
     hashes = ", ".join(f"sha512((id * 20 + {number})::TEXT) AS c{number}" for number in range(20))
     for job in ["control", "lost"]:

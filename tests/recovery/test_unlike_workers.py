@@ -5,7 +5,6 @@ import time
 import duckdb
 from faults.mounts import worker_with_disk
 from harness.command_line import made, rows
-from harness.open_bugs import open_bug
 from harness.samples import write_hashes
 from harness.site import Site, events, exit_code, kill, output_of, pause, resume, wait_for_worker, wait_until
 
@@ -113,14 +112,7 @@ def test_small_workers_that_join_do_not_fail_a_job_that_an_idle_large_one_can_ru
         assert rows(cluster.run(query)) == expected
 
 
-@open_bug("promise", shows="sound saved outputs were given up")
 def test_one_worker_that_cannot_use_the_overflow_fails_no_job_that_the_others_can_finish(tmp_path):
-    """One worker that is refused by the store of `--overflow` has sound saved outputs redone, and can fail the job. The
-    three other workers finish the same job in 5 s by themselves. With it the job takes about a minute.
-    `overflow::fetch` in crates/worker/src/overflow.rs calls every wanted output bad on any error.
-    `handle_bad_output` in crates/scheduler/src/overflow.rs believes that one reader, gives the outputs up and
-    blames the store. The worker is never blamed.
-    """
     write_hashes(tmp_path / "t", 1)
     query = """CREATE EXTERNAL TABLE t STORED AS PARQUET LOCATION 't';
                WITH r AS MATERIALIZED (SELECT * FROM t)
@@ -171,13 +163,7 @@ def test_a_smaller_worker_that_is_the_last_finds_the_top_rows_of_each_key(tmp_pa
         )
 
 
-@open_bug("promise", shows="AWS_CA_BUNDLE")
 def test_one_worker_without_its_file_of_certificates_fails_no_job(tmp_path):
-    """One worker whose `AWS_CA_BUNDLE` is not mounted fails every job that gives it a file in a bucket, at the first
-    try. It stays `ready`, and the error does not name it. The other worker could finish the job. A store that
-    cannot be set up gives `Error::Invalid`. `classify` in crates/operators/src/error.rs takes that for a fault of
-    the query, although it comes of this worker's own settings.
-    """
     query = "CREATE EXTERNAL TABLE t (x BIGINT) STORED AS CSV LOCATION 's3://input/'; SELECT sum(x) FROM t"
     with Site(tmp_path) as cluster:
         cluster.s3("input")

@@ -5,16 +5,10 @@ import time
 
 from harness import REWEAVE
 from harness.command_line import both, command, made, rows
-from harness.open_bugs import open_bug
 from harness.site import Site, kill, output_of, role, wait_until, wait_until_prepared
 
 
-@open_bug("promise", shows="is draining")
 def test_undrain_opens_the_cluster_whichever_coordinator_is_active_later(tmp_path):
-    """A drained coordinator pauses, and becomes the standby. `undrain` opens the cluster. At the next takeover every
-    job is refused again. `set_draining` in crates/coordinator/src/api/drain.rs keeps the flag in the process, where
-    it outlasts the term, and `undrain` reaches only the active coordinator.
-    """
     for name, first_step in [("calm", "undrain"), ("drained", "drain")]:
         with Site(made(tmp_path / name)) as cluster:
             first = cluster.coordinator()
@@ -33,9 +27,7 @@ def test_undrain_opens_the_cluster_whichever_coordinator_is_active_later(tmp_pat
             assert rows(cluster.run("SELECT 1")) == ["1"]
 
 
-@open_bug("promise", shows="is draining")
 def test_undrain_calls_off_a_drain_whose_command_still_waits(tmp_path):
-    """`drain` in crates/cli/src/inspect.rs polls by asking for the drain again."""
     for folder, still_waits in both(tmp_path):
         with Site(folder) as cluster:
             cluster.coordinator()

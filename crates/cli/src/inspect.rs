@@ -128,11 +128,13 @@ pub async fn events(Job { job, cluster }: Job) -> Result<()> {
 /// It keeps asking, so that a standby which takes over meanwhile drains too.
 pub async fn drain(cluster: Cluster) -> Result<()> {
     let (client, mut told) = (cluster.credentials.client(&cluster.coordinator, cluster.patience.max(TAKEOVER))?, 0);
-    while let jobs @ 1.. = client.set_draining(true).await? {
+    let mut jobs = client.set_draining(true).await?;
+    while jobs > 0 {
         if std::mem::replace(&mut told, jobs) != jobs {
             say!("new jobs are refused; waiting for {} to end and be put away", api::plural(jobs, "job"));
         }
         tokio::time::sleep(Duration::from_millis(500)).await;
+        jobs = client.keep_draining().await?;
     }
     say!("drained: stop the cluster now, or let it take jobs again with `reweave undrain`");
     Ok(())

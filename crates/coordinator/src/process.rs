@@ -6,7 +6,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -21,6 +21,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use url::Url;
 
+use crate::api::drain::Drain;
 use crate::api::metrics::Counters;
 use crate::jobs::history::Folder;
 use crate::jobs::lookups::Lookups;
@@ -65,7 +66,7 @@ pub struct Process {
     pub panics: Mutex<Vec<(Instant, BrokenInvariant)>>,
     /// How often it has been the active coordinator.
     pub terms: AtomicU64,
-    pub is_draining: AtomicBool,
+    pub drain: Mutex<Drain>,
     /// Since when workers have kept calling this standby, and when one last did.
     worker_calls: Mutex<Option<(Instant, Instant)>>,
     pub drivers: TaskTracker,
@@ -144,7 +145,7 @@ impl Process {
             counters: Mutex::default(),
             panics: Mutex::default(),
             terms: AtomicU64::new(0),
-            is_draining: AtomicBool::new(false),
+            drain: Mutex::default(),
             worker_calls: Mutex::default(),
             drivers: TaskTracker::new(),
             connected_workers: TaskTracker::new(),

@@ -1,7 +1,7 @@
 //! Writes a task's rows to where its [`Sink`] says: a shuffle file, the files of a table, or the task's report.
 //!
-//! Nothing that is written here counts until the coordinator accepts the attempt. So every file and every stored part
-//! has a name that is unique to the attempt.
+//! Nothing that is written here counts until the coordinator accepts the attempt. So every file has a name that is unique to
+//! the attempt. A stored part is named by its content, so that a rerun's takes no more room.
 
 use std::fs::File;
 use std::io::{self, Write};
@@ -13,6 +13,7 @@ use bytes::Bytes;
 use bytesize::ByteSize;
 use datafusion::common::{Result, exec_err};
 use reweave_shuffle::Writer;
+use twox_hash::XxHash3_128;
 
 use crate::batches::{Batches, at_most, bytes_of};
 use crate::disk::{OnDisk, on_disk};
@@ -115,7 +116,7 @@ fn rows(batches: Batches, schema: &SchemaRef, inline_bytes: usize, context: &Con
         if part.len() <= inline_bytes {
             report.rows.push(Rows::Inline(part));
         } else {
-            let name = format!("{}-{}", context.attempt_tag, report.rows.len());
+            let name = format!("t{}-{}-{:032x}", context.index, report.rows.len(), XxHash3_128::oneshot(&part));
             reweave_storage::wait_for((context.store_rows)(name.clone(), part))?;
             report.rows.push(Rows::Stored(name));
         }

@@ -13,7 +13,7 @@
 //! | `GET /api/jobs/ID/rows/PART?ended_ms=N` | An Arrow IPC stream, if the job is still the run that ended then |
 //! | `GET /api/workers` | [`WorkerStatus`] of each worker |
 //! | `GET /api/warehouse` | Its location, or `null` |
-//! | `POST /api/drain` with `true`, or `false` to end it | How many jobs are live, or still being put away |
+//! | `POST /api/drain` with `true`, or `false` to end it | How many jobs are live, or still being put away. With `?again=true`, a drain that was ended stays so |
 //! | `POST /api/explain` with a [`Submission`] | [`StageOutline`] of each stage |
 //!
 //! Any of them may answer with a [`Problem`] instead. Every request may be repeated without harm.

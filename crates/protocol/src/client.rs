@@ -132,6 +132,10 @@ impl Client {
         parse(self.request(Method::POST, "drain", Duration::ZERO, is_draining.to_string().into()).await?)
     }
 
+    pub async fn keep_draining(&self) -> Result<u64, Problem> {
+        parse(self.request(Method::POST, "drain?again=true", Duration::ZERO, "true".into()).await?)
+    }
+
     pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
         parse(self.get_checked("jobs").await?)
     }
@@ -247,6 +251,9 @@ impl Client {
         request: Request<Full<Bytes>>,
         wait: Duration,
     ) -> Result<Result<Vec<u8>, Problem>, NoAnswer> {
+        if self.token.is_some() && !self.was_answered.load(Relaxed) {
+            within(SILENCE, http::check_lacks_tls(&self.gate, address)).await?;
+        }
         let stream = TokioIo::new(within(CONNECT_TIME, self.gate.connect(address)).await?);
         self.has_connected.store(true, Relaxed);
         let (mut sender, connection) = within(SILENCE, hyper::client::conn::http1::handshake(stream)).await?;

@@ -2,6 +2,7 @@
 //! rows. Both bear the worker token. A standby answers 503, and the worker tries its next address.
 
 use std::io;
+use std::net::SocketAddr;
 
 use base64::prelude::{BASE64_STANDARD_NO_PAD, Engine};
 use bytes::Bytes;
@@ -58,6 +59,9 @@ impl Error {
 
 /// Opens a control connection. The caller sets the deadline.
 pub async fn open_control(gate: &Gate, address: &str) -> Result<WorkerEnd, Error> {
+    if gate.worker_token().is_some() {
+        check_lacks_tls(gate, address).await?;
+    }
     let request = Request::get(PATH).header(CONNECTION, "upgrade").header(UPGRADE, PROTOCOL);
     let response = send(gate, address, request, Bytes::new()).await?;
     if response.status() != StatusCode::SWITCHING_PROTOCOLS {
@@ -98,19 +102,31 @@ pub fn token(headers: &HeaderMap) -> Option<String> {
     scheme.eq_ignore_ascii_case("bearer").then(|| value.trim().to_owned())
 }
 
-async fn send(gate: &Gate, address: &str, mut request: Builder, body: Bytes) -> Result<Response<Incoming>, Error> {
-    if let Some(token) = gate.worker_token() {
-        request = request.header(AUTHORIZATION, format!("Bearer {token}"));
+/// Whoever has forgotten `--tls-ca` must learn of it before a token has crossed the network. So this asks without one.
+pub(crate) async fn check_lacks_tls(gate: &Gate, address: &str) -> Result<(), Error> {
+    if !gate.uses_tls() && !address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback()) {
+        exchange(gate, address, Request::get("/health"), Bytes::new()).await?;
     }
+    Ok(())
+}
+
+async fn exchange(gate: &Gate, address: &str, request: Builder, body: Bytes) -> Result<Response<Incoming>, Error> {
     let request = request.header(HOST, address).body(Full::new(body)).map_err(io::Error::other)?;
     let (mut sender, connection) =
         hyper::client::conn::http1::handshake(TokioIo::new(gate.connect(address).await?)).await?;
     // The connection is driven here, not in a task of its own, so that giving up on the request closes it.
     let mut response = std::pin::pin!(sender.send_request(request));
-    let response = tokio::select! {
+    Ok(tokio::select! {
         response = &mut response => response?,
         _ = connection.with_upgrades() => response.await?,
-    };
+    })
+}
+
+async fn send(gate: &Gate, address: &str, mut request: Builder, body: Bytes) -> Result<Response<Incoming>, Error> {
+    if let Some(token) = gate.worker_token() {
+        request = request.header(AUTHORIZATION, format!("Bearer {token}"));
+    }
+    let response = exchange(gate, address, request, body).await?;
     match response.status() {
         StatusCode::SERVICE_UNAVAILABLE => Err(Error::Standby),
         StatusCode::TOO_MANY_REQUESTS => Err(Error::Full),

@@ -16,12 +16,14 @@ pub enum Event {
         user: String,
         priority: i32,
     },
-    /// A job's stages come in order, and read only stages that have finished once. Ignored if the stage is known.
+    /// A job's stages come in order, and read only stages that have finished once. A known one is only no longer void.
     StagePlanned {
         job: JobId,
         stage: StageId,
         shape: PreparedShape,
     },
+    /// The job is being planned again. Its stages may hold values that are wrong by now, so none runs until it is planned again.
+    PlanVoided(JobId),
     /// The job is done, cancelled or failed. Its attempts are aborted and its outputs deleted.
     JobEnded(JobId),
     /// A control connection began. Nothing from an earlier connection of this worker may follow.

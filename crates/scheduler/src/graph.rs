@@ -67,6 +67,8 @@ pub(crate) struct Stage {
     pub unfinished_readers: Demand,
     /// How many of its tasks must run.
     pub must_run: u32,
+    /// Whether it belongs only to a plan that has been given up.
+    pub is_void: bool,
     /// Whether `disks` has deleted any of its outputs.
     pub is_evicted: bool,
     /// The outputs that can be read, but from only one worker, and not from the store.
@@ -126,6 +128,8 @@ pub(crate) struct Task {
     pub is_hedged: bool,
     /// Whether it is queued for the sake of an idle worker. If it went to a busy one, it would be taken back for ever.
     pub was_taken_back: bool,
+    /// The one worker that has failed to get its saved output, and when it first did.
+    pub doubted_by: Option<(WorkerId, Millis)>,
     /// The holder of each copy of its output that proved bad. Unlike its failures, these outlast a rerun's success.
     pub bad_copies: Vec<WorkerId>,
     /// The readers that are known to have given up the last of those copies, so that they can only mean a newer one.
@@ -235,6 +239,7 @@ impl Stage {
             demand: Demand::new(len),
             unfinished_readers: Demand::new(len),
             must_run: 0,
+            is_void: false,
             is_evicted: false,
             lone: BTreeSet::new(),
             unsaved: BTreeSet::new(),
@@ -262,7 +267,7 @@ impl Stage {
 
     /// Whether a reader of this output has yet to start. Until a stage has readers, the planner may want any of it.
     pub fn needs(&self, index: u32) -> bool {
-        !self.has_readers || self.demand.covers(index)
+        !(self.has_readers || self.is_void) || self.demand.covers(index)
     }
 
     /// What a task reads that no other task of this stage does.

@@ -170,6 +170,10 @@ impl Scheduler {
                 self.dispatcher.handle_job_submitted(state, job);
             }
             Event::StagePlanned { job, stage, shape } => self.handle_stage(job, stage, shape),
+            Event::PlanVoided(job) => {
+                let stages = state.jobs.get(&job).map_or(0, |job| job.stages.len() as StageId);
+                (0..stages).for_each(|stage| need::set_void(state, job, stage, true));
+            }
             Event::JobEnded(job) => self.end_job(job),
             Event::Connected { worker, slots, memory, zone, inventory } => {
                 self.handle_connection(worker, slots, memory, zone, inventory)
@@ -209,7 +213,9 @@ impl Scheduler {
             }
             News::SourceUnreachable { source, retries } => stragglers.waits.handle_cut(state, worker, source, retries),
             News::SourceReachable { source } => stragglers.handle_healed_cut(state, health, worker, source),
-            News::OutputBad { task, holder: STORE } => overflow::handle_bad_output(state, task),
+            News::OutputBad { task, holder: STORE } => {
+                overflow::handle_bad_output(state, &mut self.backoff, worker, task)
+            }
             News::OutputBad { task, holder } => {
                 results::handle_bad_copy(state, &mut self.backoff, worker, task, holder)
             }
@@ -273,7 +279,10 @@ impl Scheduler {
 
     fn handle_stage(&mut self, job: JobId, stage: StageId, shape: PreparedShape) {
         let (state, PreparedShape { stage: new, reads, order }) = (&mut self.state, shape);
-        let Some(known) = state.jobs.get(&job).filter(|known| known.stages.len() <= stage as usize) else { return };
+        let Some(known) = state.jobs.get(&job) else { return };
+        if known.stages.len() > stage as usize {
+            return need::set_void(state, job, stage, false);
+        }
         if known.stages.len() < stage as usize || !known.has_inputs_of(&reads) {
             let error = format!("stage {stage} is out of order, or reads outputs that were never planned");
             return state.fail_job(job, error);

@@ -68,6 +68,13 @@ pub(crate) fn review_new_stage(state: &mut State, job: JobId, stage: StageId, re
     state.reviews += order.len() as u64;
 }
 
+pub(crate) fn set_void(state: &mut State, job: JobId, stage: StageId, is_void: bool) {
+    let known = &mut state.jobs.get_mut(&job).expect("the job is live").stages[stage as usize];
+    if std::mem::replace(&mut known.is_void, is_void) != is_void {
+        state.stale_tasks.extend((0..known.tasks.len() as u32).map(|index| TaskId { job, stage, index }));
+    }
+}
+
 /// Decides whether the task must run, which of its attempts stay, and whether it is queued.
 fn review(state: &mut State, id: TaskId) {
     state.reviews += 1;
@@ -79,7 +86,7 @@ fn review(state: &mut State, id: TaskId) {
         false => locate_output(state, id),
     };
     let is_missing = output == Reachability::Unreachable;
-    let must_run = is_missing && (is_durable || state.stage(id).needs(id.index));
+    let must_run = is_missing && state.stage(id).needs(id.index);
     let attempts = state.attempts_of(id);
     let can_deliver = |it: &Attempt| !it.is_held_up && state.reachability(it.worker) != Reachability::Unreachable;
     let viable: Vec<Attempt> = attempts.iter().copied().filter(can_deliver).collect();

@@ -4,18 +4,19 @@
 //! `drains` say what is worth saving, and each does without the store when this refuses.
 //!
 //! Invariant: no job depends on the store unless its disks are too small. A save under way spares the copy to a peer only
-//! while saves end in time, and a worker whose save has failed is not asked for a while. A saved output that cannot be read, or
+//! while saves end in time, and a worker whose save has failed is not asked for a while. A saved output that two workers cannot read, or
 //! that is slower to read than to redo, is a lost one. After a few such losses it is no longer saved, until a job would fail for that.
 
 use std::collections::BTreeMap;
 
 use crate::api::Record;
+use crate::backoff::Backoff;
 use crate::estimates::{redo_output_ms, wall_ms};
 use crate::graph::{Job, Stage, Task};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Reachability, Worker};
-use crate::{disks, ledger};
+use crate::{attempts, disks, homes, ledger, retries};
 
 /// How many saves a worker is given at once. More would only keep later and dearer ones waiting.
 const SAVES_AT_ONCE: usize = 16;
@@ -187,17 +188,42 @@ pub(crate) fn handle_save_ended(state: &mut State, id: WorkerId, task: TaskId, d
 /// No longer counts on the saved output, if there is one. Its file stays until the job ends.
 pub(crate) fn give_up(state: &mut State, task: TaskId) {
     if state.find_task(task).is_some_and(|task| task.is_saved) {
+        state.task_mut(task).doubted_by = None;
         ledger::record(state, Record::SavedOutputLost { task });
     }
 }
 
-/// A reader did not get the saved output.
-pub(crate) fn handle_bad_output(state: &mut State, task: TaskId) {
+/// A reader did not get the saved output. Its own keys, mount or link may be at fault, so another worker tries first.
+pub(crate) fn handle_bad_output(state: &mut State, backoff: &mut Backoff, reader: WorkerId, task: TaskId) {
+    if !state.find_task(task).is_some_and(|task| task.is_saved) {
+        return;
+    }
+    let now = state.now;
+    let (first, since) = *state.task_mut(task).doubted_by.get_or_insert((reader, now));
+    let could_try =
+        |(&id, worker): (&WorkerId, &Worker)| id != reader && state.is_connected(id) && !worker.is_leaving();
+    if first == reader && now < since + state.config.holdup_ms() && state.workers.iter().any(could_try) {
+        return move_readers(state, backoff, reader, task);
+    }
     give_up(state, task);
     if state.find_task(task).is_some_and(was_lost_too_often) && has_no_other_way(&state.jobs[&task.job]) {
         let error = "the workers' disks cannot hold this job, and --overflow does not give back what is saved there";
         state.fail_job(task.job, error.into());
     }
+}
+
+/// Takes back what waits on the worker for this output, and lets it look again for the sake of later tasks.
+fn move_readers(state: &mut State, backoff: &mut Backoff, worker: WorkerId, output: TaskId) {
+    let names_it = |input: &Dependency| input.stage == output.stage && input.producers.contains(&output.index);
+    for attempt in state.attempts_on(worker).into_iter().filter(|it| !it.has_started() && !it.is_ready) {
+        if attempt.id.task.job == output.job && state.shape(attempt.id.task).dependencies.iter().any(names_it) {
+            retries::note_holdup(state, attempt);
+            attempts::withdraw(state, attempt);
+            backoff.count_failure(state, worker);
+        }
+    }
+    homes::release_worker(state, worker);
+    state.stage_mut(output).locations.repeat(output.index);
 }
 
 /// The job that has most on the disks which is no longer saved, because the store has lost it too often.

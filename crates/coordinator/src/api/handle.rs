@@ -20,6 +20,7 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use super::drain::Drain;
 use super::ids::{TABLE_PATIENCE, other_work};
 use crate::active::Active;
 use crate::jobs::driver;
@@ -94,6 +95,7 @@ impl Coordinator {
         let me = Holder::here(*address);
         let (mut has_served, mut was_fenced, started) = (false, false, Instant::now());
         let mut last_expiry: Option<Instant> = None;
+        let mut last_claim = 0;
         loop {
             let term = async {
                 if !has_served {
@@ -101,6 +103,9 @@ impl Coordinator {
                 }
                 let mut log =
                     Log::acquire(entries.clone(), me.clone(), was_fenced, || self.process.is_wanted()).await?;
+                if log.predecessor != std::mem::replace(&mut last_claim, log.own_claim()) {
+                    *self.process.drain.lock() = Drain::NotAskedFor;
+                }
                 let active = Active::resume(self.process.clone(), &mut log).await?;
                 let _end_of_term = active.term_ended.clone().drop_guard();
                 let jobs = active.ledger.lock().jobs.clone();

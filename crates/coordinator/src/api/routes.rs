@@ -41,6 +41,12 @@ type Asker = Extension<User>;
 
 struct ErrorResponse(Problem);
 
+#[derive(Deserialize)]
+struct Repetition {
+    #[serde(default)]
+    again: bool,
+}
+
 /// The other end of a connection. Each of its requests has this among its extensions.
 pub struct Peer {
     pub stranger: Stranger,
@@ -60,7 +66,9 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
         async |here: Here, user: Asker, Json(submission)| json(here.aborted_runs(submission, &user).await);
     let workers = async |here: Here| json(here.workers());
     let explain = async |here: Here, user: Asker, Json(submission)| json(here.explain(submission, &user).await);
-    let drain = async |here: Here, user: Asker, Json(is_draining)| json(here.set_draining(is_draining, &user).await);
+    let drain = async |here: Here, user: Asker, Query(Repetition { again }), Json(is_draining)| {
+        json(here.set_draining(is_draining, again, &user).await)
+    };
     let rows_path = format!("{}/{{job}}/{{part}}", control::ROWS_PATH);
     Router::new()
         .route("/health", get(health))
@@ -267,7 +275,7 @@ async fn store_rows(here: Here, Path((job, part)): Path<(JobId, String)>, rows: 
     let active = here.active()?;
     let progress = active.ledger.lock().jobs.get(&job).filter(|it| !it.borrow().status.state.has_ended()).cloned();
     let progress = progress.ok_or_else(|| Problem::new(ProblemKind::NotFound, "the job has ended"))?;
-    let promise = active.process.room.take(job, rows.len() as u64).await.map_err(|reason| {
+    let promise = active.process.room.take(job, &part, rows.len() as u64).await.map_err(|reason| {
         active.decide(|state| state.end(job, Outcome::failure(&reason)));
         failed(reason)
     })?;

@@ -489,6 +489,7 @@ impl Driver {
     async fn compute(&self, script: &Script, settings: &Settings) -> Result<(), Problem> {
         while self.job.borrow().computed.is_none() {
             let replans = self.job.borrow().replans;
+            self.decide(|state| state.begin_plan(self.id, replans));
             let planning = async {
                 let (last, result) = self.plan(script, settings).await?;
                 self.run_last_stage(last, result, settings, replans).await?;

@@ -155,12 +155,12 @@ impl Upload {
         let (bytes, checksum, began) = (part.len() as u64, frames::checksum(&part), Instant::now());
         let counted = bytes.max(LEAST_PART_BYTES);
         check_size(process, uploads.known.lock()[&self.name].bytes + counted)?;
-        let mut _room = None;
+        let (name, mut _room) = (format!("{checksum:x}"), None);
         if process.uploads_location == process.location {
             let full = |_| {
                 failed("the uploaded rows do not fit on the disk of --state or --dir: give --uploads another place")
             };
-            _room = Some(process.room.take(ration_of(&self.name), bytes).await.map_err(full)?);
+            _room = Some(process.room.take(ration_of(&self.name), &name, bytes).await.map_err(full)?);
         }
         // A sweep removes the folders that it has emptied, which may be just as this one is made.
         let mut errors = 0;
@@ -169,7 +169,7 @@ impl Upload {
             *uploads.listing_pause.lock() = FIRST_LISTING_PAUSE;
             errors < 3 || error.is_transient() && began.elapsed() < STORAGE_PATIENCE
         };
-        let put = || async { put(format!("{checksum:x}")).await.map_err(object_store::Error::from)? };
+        let put = || async { put(name.clone()).await.map_err(object_store::Error::from)? };
         let stored = put.retry(PAUSES).when(may_pass).await;
         stored.map_err(|error| failed(format!("cannot store the uploaded rows: {}", describe(&error))))?;
         uploads.known.lock().entry(self.name.clone()).or_default().bytes += counted;

@@ -92,6 +92,8 @@ pub struct Fenced;
 pub struct Log {
     entries: Arc<Mirrored>,
     header: Entry,
+    /// The [`Entry::claim`] of the term before.
+    pub predecessor: u64,
     epoch: u64,
     next: u64,
     /// When the last write that succeeded began.
@@ -168,6 +170,10 @@ impl Log {
         }
     }
 
+    pub fn own_claim(&self) -> u64 {
+        self.header.claim()
+    }
+
     async fn claim(
         entries: &Arc<Mirrored>,
         number: u64,
@@ -198,6 +204,7 @@ impl Log {
         let mut log = Log {
             entries: entries.clone(),
             header,
+            predecessor: follows,
             epoch: number,
             next: number + 1,
             last_write,

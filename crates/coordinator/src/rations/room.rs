@@ -6,7 +6,7 @@
 //! must go on running on a disk that others have nearly filled.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -35,7 +35,7 @@ pub struct Room {
     /// The cluster serves one client and keeps its log in memory, so nothing need be left.
     is_throwaway: bool,
     /// What each live job has stored through this process.
-    taken: Mutex<HashMap<JobId, u64>>,
+    taken: Mutex<HashMap<JobId, Taken>>,
     /// What all jobs have been allowed and not yet written, which the disk does not show.
     promised: Arc<AtomicU64>,
     /// The same for the rows that reports may come to hold.
@@ -44,6 +44,22 @@ pub struct Room {
     waiting: Mutex<BTreeSet<(Reverse<i32>, JobId)>>,
     /// As last counted by [`Room::count_inodes`].
     free_inodes: AtomicU64,
+}
+
+#[derive(Default)]
+struct Taken {
+    parts: HashSet<String>,
+    bytes: u64,
+}
+
+impl Taken {
+    /// Returns the total. A rerun's part replaces the one of its name.
+    fn add(&mut self, part: &str, bytes: u64) -> u64 {
+        if self.parts.insert(part.into()) {
+            self.bytes += bytes;
+        }
+        self.bytes
+    }
 }
 
 /// Room that is kept for some rows until this is dropped.
@@ -98,13 +114,13 @@ impl Room {
     }
 
     /// Counts rows that are about to be written, or says why the job must fail.
-    pub async fn take(&self, job: JobId, bytes: u64) -> Result<Promise, String> {
+    pub async fn take(&self, job: JobId, part: &str, bytes: u64) -> Result<Promise, String> {
         let (others, promise) = (self.promised.fetch_add(bytes, Relaxed), Promise(self.promised.clone(), bytes));
         let Some(disk) = self.disk().await else { return Ok(promise) };
         // The rows in reports may use the reserve, down to its floor.
         let inline = self.promised_inline.load(Relaxed).saturating_sub(disk.reserve - disk.floor());
         let (free, left) = (disk.free, disk.free.saturating_sub(disk.reserve + bytes));
-        let taken = *self.taken.lock().entry(job).and_modify(|taken| *taken += bytes).or_insert(bytes);
+        let taken = self.taken.lock().entry(job).or_default().add(part, bytes);
         if taken.max(others + inline) <= left || self.is_throwaway && bytes < free {
             return Ok(promise);
         }
@@ -201,9 +217,9 @@ async fn queries_that_write_at_once_are_not_all_given_the_same_room() {
     let disk = rustix::fs::statvfs(std::env::temp_dir()).unwrap();
     let mut answers = Vec::new();
     for job in 0..100 {
-        answers.push(room.take(job, disk.f_bavail * disk.f_frsize / 10).await.ok());
+        answers.push(room.take(job, "part", disk.f_bavail * disk.f_frsize / 10).await.ok());
     }
     assert!(answers[0].is_some() && answers[99].is_none());
     drop(answers);
-    assert!(room.take(100, 1).await.is_ok());
+    assert!(room.take(100, "part", 1).await.is_ok());
 }

@@ -107,6 +107,8 @@ struct LiveJob {
     last_stage: Option<LastStage>,
     /// How often the job has had to be planned again, because rows that its planner had used were voided.
     replans: u32,
+    /// Whether its planner has yet to hear of the latest of those.
+    has_outdated_planner: bool,
     /// Whether it has waited so long for its table that it counts against the queue, and not among the running jobs.
     waits_for_table: bool,
 }
@@ -120,6 +122,7 @@ impl LiveJob {
             stages: Stages::default(),
             last_stage: None,
             replans: 0,
+            has_outdated_planner: false,
             waits_for_table: false,
         }
     }
@@ -267,7 +270,8 @@ impl CoordinatorState {
         if let Some((remains, tasks)) = self.scheduler.take_remains() {
             stages::free(remains, tasks);
         }
-        let (mut advanced, mut failed) = (Vec::new(), Vec::new());
+        let replans = |state: &Self| Some(state.jobs.get(&job?)?.replans);
+        let (mut advanced, mut failed, replans_before) = (Vec::new(), Vec::new(), replans(self));
         for command in commands {
             match command {
                 Command::Record(decision) => {
@@ -285,6 +289,9 @@ impl CoordinatorState {
                     failed.push((job, Outcome::failure(error)))
                 }
             }
+        }
+        if let Some(job) = job.filter(|_| replans(self) > replans_before) {
+            self.step(Event::PlanVoided(job));
         }
         failed.into_iter().for_each(|(job, outcome)| self.stop(job, outcome));
         advanced.into_iter().for_each(|job| self.take_result(job));
@@ -309,7 +316,7 @@ impl CoordinatorState {
                 if let Some(job) =
                     self.jobs.get_mut(&task.job).filter(|job| job.stages.planned(task.stage).feeds_planner)
                 {
-                    (job.last_stage, job.replans) = (None, job.replans + 1);
+                    (job.last_stage, job.replans, job.has_outdated_planner) = (None, job.replans + 1, true);
                     self.record(Record::Replan(task.job, task.stage));
                 }
             }
@@ -439,18 +446,27 @@ impl CoordinatorState {
         submission::settings(options, slots.len() as u32, slots.get(slots.len() / 3).copied())
     }
 
-    /// Adds the stage, unless the job has one with its fingerprint. Returns its id and its reports, or `None` if the job runs no more.
+    /// A planner begins, which knows of so many `replans`. A successor's scheduler is told here which stages may be void.
+    pub fn begin_plan(&mut self, id: JobId, replans: u32) {
+        if let Some(job) = self.jobs.get_mut(&id).filter(|job| replans > 0 && job.replans == replans) {
+            job.has_outdated_planner = false;
+            self.step(Event::PlanVoided(id));
+        }
+    }
+
+    /// Adds the stage, unless the job has one with its fingerprint. Returns its id and its reports, or `None` if the plan counts no more.
     pub fn add_stage(
         &mut self,
         job: JobId,
         NewStage { planned, shape }: NewStage,
     ) -> Option<(StageId, impl Future<Output = Reports> + use<>)> {
-        let stages = &self.jobs.get(&job).filter(|job| matches!(job.phase, Phase::Running))?.stages;
-        let stage = stages.find(planned.fingerprint).unwrap_or(stages.count());
-        if stage == stages.count() {
+        let live =
+            self.jobs.get(&job).filter(|job| matches!(job.phase, Phase::Running) && !job.has_outdated_planner)?;
+        let stage = live.stages.find(planned.fingerprint).unwrap_or(live.stages.count());
+        if stage == live.stages.count() {
             self.record(Record::Stage(job, stage, Arc::new(planned)));
-            self.step(Event::StagePlanned { job, stage, shape });
         }
+        self.step(Event::StagePlanned { job, stage, shape });
         Some((stage, self.stages(job)?.reports(stage)))
     }
 
