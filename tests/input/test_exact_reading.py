@@ -12,6 +12,7 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from harness.open_bugs import open_bug
 
 FAILED = 1
 SKIP = {"on_malformed": "skip"}

@@ -187,7 +187,6 @@ def test_a_takeover_redoes_no_logged_task_whose_worker_is_well(tmp_path):
             assert redone == []
 
 
-@open_bug("promise", shows="disks? .*full|fills every disk")
 def test_a_job_with_many_branches_ends_on_disks_that_hold_five_times_its_largest_stage(tmp_path):
     write_hashes(tmp_path / "t", 10)
     branches = [f"SELECT count(DISTINCT c{number}) FROM t" for number in range(10)]

@@ -6,9 +6,9 @@ from decimal import Decimal
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness.open_bugs import open_bug
 from answers import Tables
 from answers.cases import each_case
+from harness.open_bugs import open_bug
 
 cases = pytest.mark.parametrize
 

@@ -4,9 +4,9 @@ from itertools import permutations
 from random import Random
 
 import pytest
-from harness.open_bugs import open_bug
 from answers import Tables
 from answers.cases import each_case
+from harness.open_bugs import open_bug
 
 
 @pytest.fixture(scope="module")

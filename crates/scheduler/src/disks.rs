@@ -159,6 +159,19 @@ pub(crate) fn give_next_turn(state: &mut State, job: JobId) {
     }
 }
 
+/// The branches of a job start together, and their shuffles would add up. Once those that are under way may crowd the disks, a
+/// further scan goes after them and their readers.
+pub(crate) fn queue_behind_other_branches(state: &State, job: &Job, new: &mut Stage) {
+    let under_way = job.stages.iter().filter(|stage| !stage.is_finished() && !stage.shape.durable);
+    let bytes =
+        under_way.flat_map(|stage| &stage.shape.tasks).map(|task| task.input_bytes).fold(0, u64::saturating_add);
+    let is_scan = || (0..new.tasks.len() as u32).all(|index| new.own_inputs(index).next().is_none());
+    if bytes > 0 && !have_room_for(state, bytes.saturating_mul(FREE_ONE_IN)) && is_scan() {
+        let behind = (u64::BITS + 1) * job.stages.len() as u32;
+        new.seats.iter_mut().for_each(|seat| seat.smallness += behind);
+    }
+}
+
 /// Whether the disks could hold this much more, beside all that is being read or has yet to be.
 pub(crate) fn have_room_for(state: &State, bytes: u64) -> bool {
     let room = |(_, worker): (_, &Worker)| worker.disk.map(|disk| disk.free_bytes + disk.output_bytes);

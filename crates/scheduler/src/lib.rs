@@ -278,7 +278,7 @@ impl Scheduler {
     }
 
     fn handle_stage(&mut self, job: JobId, stage: StageId, shape: PreparedShape) {
-        let (state, PreparedShape { stage: new, reads, order }) = (&mut self.state, shape);
+        let (state, PreparedShape { stage: mut new, reads, order }) = (&mut self.state, shape);
         let Some(known) = state.jobs.get(&job) else { return };
         if known.stages.len() > stage as usize {
             return need::set_void(state, job, stage, false);
@@ -287,6 +287,7 @@ impl Scheduler {
             let error = format!("stage {stage} is out of order, or reads outputs that were never planned");
             return state.fail_job(job, error);
         }
+        disks::queue_behind_other_branches(state, known, &mut new);
         ledger::record_stage(state, job, stage, *new, &reads);
         homes::handle_stage_planned(state, job, stage);
         need::review_new_stage(state, job, stage, &reads.producers, &order);

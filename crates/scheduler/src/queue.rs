@@ -16,7 +16,7 @@ const WIDE_ONE_IN: usize = 16;
 pub(crate) struct QueuedTask {
     pub urgency: Urgency,
     /// The leading zeros of its input's size. Large tasks start first, but only by powers of two, so that tasks of like
-    /// size start in order and read neighbouring parts of their producers' files.
+    /// size start in order and read neighbouring parts of their producers' files. `disks` may add to it.
     pub smallness: u32,
     pub task: TaskId,
 }
