@@ -1,6 +1,6 @@
 # A backup lacked a file that an export had replaced
 
-**Showed.** The script gave 0, and the copy had neither version of the file.
+**Showed.** The script gave 0, and the copy had neither version of the file, or only some parts of an exported folder.
 
 **Cause.** It leaves out what is newer than its start, and afterwards looked only for a `VACUUM`.
 

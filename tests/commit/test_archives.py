@@ -8,8 +8,10 @@ import pytest
 from faults import FailingCalls
 from faults.proxy import proxy_before
 from harness import Cluster, Job, wait_for
-from harness.command_line import alone, is_refused, rows
+from harness.command_line import SMALL, alone, both, is_refused, rows
 from harness.commits import append, strays_in, who_is_in
+from harness.samples import write_to
+from harness.site import Site, wait_until_prepared
 
 
 @pytest.mark.parametrize("store", ["folder", "bucket"])
@@ -49,3 +51,19 @@ def test_first_runs_without_a_cluster_may_overlap_and_leave_nothing_behind(tmp_p
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda who: rows(alone(tmp_path, append(tmp_path / "t", who))), "abcd"))
     assert (who_is_in(tmp_path / "t"), strays_in(tmp_path / "t")) == (list("abcd"), [])
+
+
+@pytest.mark.parametrize("place", ["day/all.parquet", "day/all/"])
+def test_a_new_table_does_not_take_in_an_export_that_was_confirmed_while_its_job_was_queued(tmp_path, place):
+    for folder, is_queued in both(tmp_path):
+        with Site(folder) as site:
+            site.coordinator()
+            script = write_to("SELECT 1 AS n", "'./day'")
+            if is_queued:
+                client = site.submit("load", script)
+                wait_until_prepared(site, "load")
+            is_exported = alone(folder, f"COPY (SELECT 2 AS n) TO '{place}' STORED AS PARQUET").returncode == 0
+            site.workers(1, *SMALL)
+            is_made = (client if is_queued else site.submit("load", script)).wait(60) == 0
+            site.run("VACUUM './day' RETAIN 0 HOURS FORCE")
+            assert is_exported != is_made, [it.name for it in folder.glob("day/**/*.parquet")]

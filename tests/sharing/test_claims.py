@@ -1,6 +1,7 @@
 """A registration of plain files takes only a place that was nobody's, and then keeps it."""
 
 from harness.command_line import both
+from harness.open_bugs import open_bug
 from harness.users import Shared
 
 
@@ -50,3 +51,13 @@ def test_a_queued_registration_does_not_take_what_another_has_registered_meanwhi
                 cluster.wait_for(user, "succeeded", "failed", *["queued", "running"] * is_queued)
             cluster.add_workers(int(is_queued))
             assert [it.wait(60) for it in clients].count(0) == 1
+
+
+@open_bug("security", shows="belongs to bo")
+def test_a_crossing_pattern_does_not_take_anothers_registered_file(tmp_path):
+    for folder, crosses in both(tmp_path):
+        with Shared(folder) as cluster:
+            (folder / "output/east-2027.csv").write_text("n\n1\n")
+            cluster.up().do("ada", "CREATE TABLE east USING CSV LOCATION 'output/east-*.csv'")
+            cluster.by("bo", f"CREATE TABLE his USING CSV LOCATION 'output/{'*' if crosses else 'east'}-2027.csv'")
+            cluster.do("ada", export(2, "output/east-2027.csv"))

@@ -10,10 +10,10 @@ from concurrent.futures import ThreadPoolExecutor
 from faults.clocks import backdate_table
 from faults.gateway import Bucket
 from harness import REWEAVE
-from harness.command_line import both, in_warehouse, made, rows, shell
+from harness.command_line import both, folder_of, in_warehouse, made, rows, shell
 from harness.documents import blocks
 from harness.samples import TABLE, TWO_ROWS, write_to
-from harness.site import kill, sql, wait_until, warehouse
+from harness.site import Site, events, exit_code, kill, pause, resume, sql, wait_until, warehouse
 from harness.users import Shared
 
 
@@ -187,3 +187,34 @@ def test_a_backup_has_a_registered_file_that_an_export_replaces_meanwhile(tmp_pa
         shutil.rmtree(folder / "warehouse")
         (folder / "copy").rename(folder / "warehouse")
         assert rows(in_warehouse(folder, "FROM rates ORDER BY n")) in (["1", "2"], ["1", "3"])
+
+
+def test_a_backup_has_all_of_an_exported_folder_or_none(tmp_path):
+    """The backup begins while the export computes, and lists the files once that has ended."""
+    script, _ = blocks("docs/deploying.md", "bash")
+    slow = "FROM 'input/' WHERE md5(repeat(n::text, 50000)) <> ''"
+    for folder, is_meanwhile in both(tmp_path):
+        folder_of(folder, "input", {f"{it}.csv": "n\n" + "1234\n" * 200 for it in range(20)})
+        with Site(folder) as cluster:
+            cluster.coordinator("--warehouse", "warehouse")
+            [worker] = cluster.workers(1, "--memory", "1GiB")
+            sql(cluster, export(1, "warehouse/days/1/"), "CREATE TABLE t USING CSV LOCATION 'warehouse/days/'")
+            job = cluster.submit(
+                "day", f"COPY ({slow}) TO 'warehouse/days/2/' STORED AS CSV", "--option=task_bytes=1KiB"
+            )
+            wait_until(lambda at=cluster: events(at, "day", "task_finished"), "the first part")
+            if not is_meanwhile:
+                job.wait(100)
+            pause(worker)
+            backup = subprocess.Popen(["bash", "-c", script, "backup.sh", "warehouse", "copy"], cwd=folder)
+            wait_until(lambda at=folder: list(at.glob("warehouse/.backup-*")), "the backup to begin")
+            backup.send_signal(signal.SIGSTOP)
+            resume(worker)
+            outcome = exit_code(job, 100)
+            backup.send_signal(signal.SIGCONT)
+            assert outcome == 0
+            if backup.wait(60) != 0 and is_meanwhile:
+                return
+        shutil.rmtree(folder / "warehouse")
+        (folder / "copy").rename(folder / "warehouse")
+        assert rows(in_warehouse(folder, "SELECT count(*) FROM t")) in (["1"], ["4001"])

@@ -18,7 +18,7 @@ from harness.commits import append, who_is_in
 from harness.foreign_stores import AzureContainer
 from harness.open_bugs import open_bug
 from harness.samples import TABLE, write_to
-from harness.site import Site, sql
+from harness.site import Site, kill, sql
 
 
 def test_a_delete_and_a_vacuum_erase_a_row_whose_file_has_a_namesake(tmp_path):
@@ -169,3 +169,20 @@ def test_a_vacuum_erases_a_removed_file_whose_name_has_no_ending(tmp_path):
         rows(run(tmp_path, f"VACUUM '{table}' RETAIN 0 HOURS FORCE"))
         assert rows(run(tmp_path, f"SELECT who FROM '{table}'")) == ["Bob"]
         assert not (table / name).exists()
+
+
+def test_a_restore_that_has_outlasted_a_restart_does_not_keep_deleted_rows_from_a_vacuum(tmp_path):
+    for folder, restarts in both(tmp_path):
+        with Bucket(folder) as site:
+            site.up()
+            sql(site, *[write_to(f"SELECT {number} AS n", mode="overwrite") for number in (1, 2)])
+            stake = site.hold(lambda it: it.puts("_reweave.stake-"))
+            stake.wait(client := site.submit("undo", "RESTORE 's3://lake/t' TO VERSION AS OF 0"))
+            if restarts:
+                kill(site.nodes[0]), site.coordinator(address=site.addresses[0])
+            stake.release()
+            assert client.wait(60) == 0
+            sql(site, "DELETE FROM 's3://lake/t'")
+            time.sleep(2)
+            sql(site, "VACUUM 's3://lake/t' RETAIN 0 HOURS FORCE")
+            assert not list(site.lake.glob("t/*.parquet")), list(site.lake.glob("t/_reweave/*"))

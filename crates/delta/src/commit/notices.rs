@@ -11,7 +11,7 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt};
-use reweave_storage::delete_if_present;
+use reweave_storage::{delete_if_present, get_if_present};
 
 use super::SITE_FOLDER;
 use super::site::discard;
@@ -87,6 +87,24 @@ pub(super) async fn give_for_restore(log: &Log, id: &str, files: Vec<&str>, remo
 
 pub(super) async fn withdraw_for_restore(log: &Log, id: &str) -> Result<()> {
     withdraw(log, RESTORE, id).await
+}
+
+/// A job that is prepared again after a takeover leaves its first notice. Once it has committed, no RESTORE of the same files that gave
+/// notice earlier can, so those go too.
+pub(super) async fn withdraw_forerunners(log: &Log, id: &str) -> Result<()> {
+    let notices = list(log, RESTORE).await?;
+    let Some(own) = notices.iter().find(|it| it.location == path(log, RESTORE, id)) else { return Ok(()) };
+    for other in &notices {
+        if other != own && other.last_modified <= own.last_modified {
+            let texts = tokio::try_join!(
+                get_if_present(&log.store, &own.location),
+                get_if_present(&log.store, &other.location)
+            );
+            let (ours, theirs) = texts.map_err(|error| log.explain(error))?;
+            discard(log, (ours == theirs).then(|| other.location.clone())).await;
+        }
+    }
+    Ok(())
 }
 
 async fn withdraw(log: &Log, kind: &str, id: &str) -> Result<()> {

@@ -106,7 +106,10 @@ impl Restoration {
     }
 
     /// It must not be able to commit any more.
-    pub async fn withdraw_notice(&self, log: &Log) -> Result<()> {
+    pub async fn withdraw_notice(&self, log: &Log, has_committed: bool) -> Result<()> {
+        if has_committed {
+            notices::withdraw_forerunners(log, &self.notice).await?;
+        }
         notices::withdraw_for_restore(log, &self.notice).await
     }
 

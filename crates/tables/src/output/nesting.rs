@@ -89,7 +89,19 @@ pub(super) async fn find(log: &Log, stores: &Stores) -> Result<Option<String>> {
     };
     let inner =
         files.iter().find(|file| is_of_inner_table(log, file) || is_inner_stake(file)).map(|file| &file.location);
-    Ok(outer.or(inner.map(|file| format!("another table was begun inside it while the job ran: it holds /{file}"))))
+    let inner = inner.map(|file| format!("another table was begun inside it while the job ran: it holds /{file}"));
+    let export = files.iter().find(|file| is_anothers_parquet(log, file));
+    let export =
+        export.map(|file| format!("it is no longer empty: /{} was put there while the job ran", file.location));
+    Ok(outer.or(inner).or(export))
+}
+
+/// The table's VACUUM would delete such a file.
+fn is_anothers_parquet(log: &Log, file: &ObjectMeta) -> bool {
+    file.location.extension() == Some("parquet")
+        && cleanup::job_of(file.location.as_ref()).is_none()
+        && file.location != log.root
+        && !file.location.prefix_match(&log.root).into_iter().flatten().any(|name| is_hidden(name.as_ref()))
 }
 
 /// Whether a file below a table's folder is in the log of another table, or shows that a job is making one.

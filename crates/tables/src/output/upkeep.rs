@@ -67,7 +67,7 @@ impl Destination {
             Some(Work::Vacuum(vacuum)) if !has_committed => {
                 notices::withdraw_for_vacuum(&log.await?, vacuum.before_ms).await
             }
-            Some(Work::Restore(restoration)) => restoration.withdraw_notice(&log.await?).await,
+            Some(Work::Restore(restoration)) => restoration.withdraw_notice(&log.await?, has_committed).await,
             _ => Ok(()),
         }
     }
