@@ -687,8 +687,7 @@ def p84_demo():
 
 
 def p87_another_version():
-    if "OTHER_REWEAVE" not in os.environ:
-        return "NOT CHECKED: no OTHER_REWEAVE"
+    assert "OTHER_REWEAVE" in os.environ, "name the program of another version in OTHER_REWEAVE"
     coordinator()
     other, client = worker(program=os.environ["OTHER_REWEAVE"]), held("waits", "SELECT 1")
     time.sleep(5)

@@ -1432,7 +1432,7 @@ def verdict(record, folder, tamper):
         f"{sum(map(bool, felt))} faulted jobs, of which {struck} were struck while they ran; {len(violations)} violations {count(promise for promise, _ in violations)}",
         flush=True,
     )
-    return bool(violations or missed) or not any(felt)
+    return bool(violations or missed) or not struck
 
 
 def campaign(cluster, clients, args):
