@@ -6,6 +6,8 @@
 
 **Fix.** A run counts the aborts that it may have sent. With none, its error says that the abort is another's, and the flag leaves it.
 
+**What failed.** At first a run that only repeated another's gate in the log took that abort for its own (`test_retry_failed_leaves_a_cancel_from_before_the_table_was_made`).
+
 **Cost.** Of two clusters on which one run fails, only the first retries it with that flag.
 
 **Tests.** `test_retry_failed_leaves_the_cancel_of_a_run_that_has_also_failed_here`, `test_retry_failed_leaves_a_cancel_after_an_older_state_was_restored`.

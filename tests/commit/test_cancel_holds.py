@@ -273,3 +273,16 @@ def test_retry_failed_leaves_the_cancel_of_a_run_that_has_also_failed_here(tmp_p
         assert "in.csv" in job.wait(1).stderr
         here.run(script, id="load", arguments=["--retry-failed"], code=1)
     assert who_is_in(table) == ["other"]
+
+
+def test_retry_failed_leaves_a_cancel_from_before_the_table_was_made(tmp_path):
+    table = tmp_path / "table"
+    with Cluster(tmp_path / "a", workers=0) as here, Cluster(tmp_path / "b", workers=0) as there:
+        wait_for_state(here, job := here.submit(append(table), id="load"), "queued")
+        wait_for_state(there, there.submit(append(table), id="load"), "queued")
+        there.command("cancel", "load")
+        run_local(tmp_path, append(table, "other"))
+        here.add_worker()
+        job.wait(1)
+        here.run(append(table), id="load", arguments=["--retry-failed"], code=1)
+    assert who_is_in(table) == ["other"]

@@ -10,7 +10,7 @@ use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::FutureExt;
 use object_store::ObjectStoreExt;
 use reweave_delta::commit::{
-    Command, Decision, End, Event, FoundCommit, Race, Role, SITE_FOLDER, Side, Trouble, Wish, WrittenFile,
+    Command, Decision, End, Event, FoundCommit, Race, Reading, Role, SITE_FOLDER, Side, Trouble, Wish, WrittenFile,
 };
 use reweave_delta::log::LiveFile;
 use reweave_protocol::api::{Commit, FOUND_ABORT, JobState, unix_ms};
@@ -134,6 +134,7 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let mut watching = pin!(watch_storage(table.site().location, stores, silences));
     let (mut command, mut pauses) = (Command::Read, PAUSES.build());
     let mut outage: Option<String> = None;
+    let mut has_met_gate = false;
     // A predecessor may have sent one, and a run that is alone may end without any.
     let was_stopping = matches!(&*job.borrow(), JobProgress { end: ledger::End::Stopping(_), status, .. } if status.resumed > 0 || role == Role::Successor);
     let mut aborts_that_may_land = u32::from(was_stopping || role == Role::Alone);
@@ -189,10 +190,14 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
                 outage = if let Event::Failed(Trouble::Outage, error) = &event { Some(error.clone()) } else { None };
                 aborts_that_may_land -=
                     u32::from(is_abort && matches!(event, Event::Raced(Race::Lost | Race::LostInCrowd)));
+                has_met_gate |= aborts_that_may_land == 0
+                    && matches!(&event, Event::Read(Reading::Uncommitted(it)) if it.gate == Some(Side::Abort));
                 let next = decision.step(began.elapsed(), event);
                 match &next {
                     Command::End(end) => {
-                        job.send_modify(|it| it.has_met_abort = *end == End::Aborted && aborts_that_may_land == 0);
+                        job.send_modify(|it| {
+                            it.has_met_abort = *end == End::Aborted && (aborts_that_may_land == 0 || has_met_gate)
+                        });
                         return *end;
                     }
                     Command::Wait(awaited) => job.send_modify(|it| it.status.waiting_for = Some(awaited.clone())),
