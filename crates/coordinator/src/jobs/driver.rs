@@ -472,7 +472,7 @@ impl Driver {
             self.noticed.get_or_init(|| Arc::new(destination.clone()));
         }
         let claim = || async {
-            destination.give_notice(&self.active.process.stores).await?;
+            vacuum::give_notice(&self.active, destination).await?;
             destination.site().claim(&job, &self.active.process.stores).await
         };
         let tries =

@@ -31,6 +31,19 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// How long jobs that came after the VACUUM's time get to choose their files. Only those that ask for an expired version can lose any.
 const LATE_JOB_PATIENCE: Duration = Duration::from_secs(10);
 
+/// Writes the notice of a VACUUM or a RESTORE. The former must be able to, even on a disk that has no inode left.
+pub async fn give_notice(active: &Active, table: &Destination) -> Result<(), Error> {
+    let (process, stores) = (&active.process, &active.process.stores);
+    if let Some(vacuum) = table.vacuum() {
+        let log = Log::open(&table.location, Access::Write, stores).await?;
+        if log.lacks_inodes().await {
+            let free = async { vacuum.free_inodes(&log, files_in_use(active).await?, stores).await };
+            process.clean_alone(&table.location, free).await?;
+        }
+    }
+    table.give_notice(stores).await
+}
+
 /// The table with the jobs that its VACUUM is to abandon.
 pub async fn survey(active: &Active, table: &Destination, vacuum: &Vacuum) -> Result<Arc<Destination>, Problem> {
     let (process, began) = (&active.process, Instant::now());

@@ -115,7 +115,10 @@ impl Destination {
             }
         };
         let (writable, outer, table) = tokio::join!(check_writable(&log), enclosing_table(location, stores), header);
-        writable?;
+        // A VACUUM frees the inodes that it needs.
+        if !(writable.is_err() && options.mode == Mode::Statement(Verb::Vacuum) && log.lacks_inodes().await) {
+            writable?;
+        }
         if let Some(outer) = outer? {
             let outer = show_location(&outer);
             let remedy = "to write some of its partitions, COPY to that table with the option replace_where";
