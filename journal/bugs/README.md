@@ -4,6 +4,7 @@ Each page is one cause: how it showed, why, the fix, what that cost, and the tes
 in all has a page of its own. A page says what was open when it was written, and [the known issues](../../docs/known-issues.md) what is open today.
 Markers, the intent and the undo have since given way to [one verdict](../one-verdict.md), and their tests have new names.
 
+- [`--retry-failed` undid the cancel of a run that had also failed](a-failure-hid-a-cancel-of-the-same-run.md)
 - [`--retry-failed` undid the cancel of another cluster's run](retry-failed-undid-a-cancel-elsewhere.md)
 - [`--retry` committed an id again after its table was rebuilt, moved or unmounted](a-retry-committed-a-committed-id.md)
 - [`cancel` gave 0 for a committed id while its store was paused](cancel-called-a-committed-id-cancelled.md)
@@ -11,6 +12,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [`cancel` said "the job will not run", and it ran after a restart](an-unconfirmed-cancel-made-a-promise.md)
 - [`cancel` wrote its abort inside another table, and even inside `_delta_log`](a-cancel-wrote-into-a-refused-place.md)
 - [`count` took a late `NA` for a value](count-took-a-late-na-for-a-value.md)
+- [`CREATE OR APPEND` ignored its `PARTITIONED BY`](create-or-append-ignored-its-partitioning.md)
 - [`CREATE OR REPLACE TABLE` dropped a table that was made while it ran](a-replace-dropped-a-table-made-meanwhile.md)
 - [`FETCH FIRST ? ROWS` was refused](fetch-refused-a-parameter.md)
 - [`GROUP BY ALL` had two meanings](group-by-all-had-two-meanings.md)
@@ -27,7 +29,9 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [`replace_where` refused a number in quotes](a-number-in-quotes-in-replace-where.md)
 - [`reweave sql FILE` ignored SIGTERM and Ctrl-C while it waited for standard input](the-shell-ignored-a-signal-while-it-read.md)
 - [`reweave sql` went on to its next file after a signal](a-late-signal-was-forgotten.md)
+- [`SET *` took the first of two namesakes](a-star-took-the-first-namesake.md)
 - [`status` and `cancel` denied a commit once `_runs/` was cleaned](status-needed-the-venues-files.md)
+- [`status`, `jobs` and `events` told an old state](jobs-and-events-asked-no-table.md)
 - [`substr` with a negative start gave the whole text](substr-ignored-a-negative-start.md)
 - [`sync_all_columns` rounded the stored rows](a-change-of-type-rounded-old-rows.md)
 - [`trim` kept a no-break space](trim-kept-a-no-break-space.md)
@@ -36,6 +40,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A `chmod`, a hard link or another mount's inodes failed a job](a-chmod-failed-a-job.md)
 - [A `COPY` failed at once while its output's folder was full](a-full-output-folder-failed-jobs.md)
 - [A `DELETE` on a copied warehouse emptied the original's table](a-copy-changed-the-originals-table.md)
+- [A `DELETE` read declared text as values](a-delete-read-declared-text-as-values.md)
 - [A `DELETE` took a keyword for an alias](a-delete-took-a-keyword-for-an-alias.md)
 - [A `DELETE` took rows that were appended as it started](a-delete-took-rows-that-were-appended-as-it-started.md)
 - [A `DELETE` went by what a name had meant before](a-delete-went-by-a-name-of-before.md)
@@ -46,6 +51,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A `MERGE` cast the text of a row that it deleted](a-merge-cast-the-text-of-a-deleted-row.md)
 - [A `MERGE` chose a row's clause several times](a-merge-chose-a-clause-several-times.md)
 - [A `MERGE` that 31fb1c37 queued needed every grant](an-old-queued-merge-needed-every-grant.md)
+- [A `NOT NULL` column was called nullable](a-not-null-column-was-called-nullable.md)
 - [A `PARTITION` clause refused a date without dashes](a-partition-refused-a-date-without-dashes.md)
 - [A `PARTITION` clause rounded its value](a-partition-clause-rounded-its-value.md)
 - [A `VACUUM` and two makers of one table waited for each other](a-vacuum-kept-its-place-while-it-waited.md)
@@ -54,9 +60,11 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A `VACUUM` during the commit left the table unreadable, with exit 0](a-vacuum-broke-a-commit.md)
 - [A `VACUUM` exited with 0 and left rows that it was to erase](a-vacuum-left-erased-rows.md)
 - [A `VACUUM` misread the retention](a-retention-was-read-in-two-ways.md)
+- [A `VARCHAR(n)` with an inch mark in its name took no rows](a-varchar-with-an-inch-mark-took-no-rows.md)
 - [A `VARCHAR(n)` within a list, a map or a struct took texts of any length](a-nested-varchar-took-any-length.md)
 - [A backup brought a marker back, and a cancelled job committed](a-backup-brought-a-marker-back.md)
 - [A backup had a commit, and not its files](a-backup-missed-the-files-of-a-commit.md)
+- [A backup lacked a file that an export had replaced](a-backup-lacked-a-replaced-export.md)
 - [A batch's bounds had no zone](a-batchs-bounds-had-no-zone.md)
 - [A batch's bounds were text](a-batchs-bounds-were-text.md)
 - [A block of another output passed its checksum](a-block-of-another-output-passed.md)
@@ -85,18 +93,22 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A cluster began a second warehouse on a bare mount point](a-second-catalog-on-a-bare-mount-point.md)
 - [A cluster without the `--warehouse` ignored its owners](another-cluster-ignored-owners.md)
 - [A column keeps the readings of its first file](a-column-keeps-the-readings-of-its-first-file.md)
+- [A column that was renamed outright was NULL](a-renamed-column-was-null.md)
 - [A column was NULL although its value was there, or held another column's](columns-were-matched-wrongly.md)
 - [A comma too many moved a CSV line's values into an empty last column](a-comma-too-many.md)
 - [A comment in a value hid the rest of its line](a-values-comment-hid-its-line.md)
 - [A comment was run as SQL, or hid the lines after it](comments-were-run.md)
+- [A commit did not wait for another program's vacuum](a-commit-did-not-wait-for-anothers-vacuum.md)
 - [A commit file without bytes was read as a commit that changes nothing](an-empty-commit-file-was-passed-over.md)
 - [A committed id gave 1 while a gateway answered 404, 405, 407 or 409](a-refused-listing-meant-no-commit.md)
 - [A committed id gave 75 after a `RESTORE` and a `VACUUM`](a-restore-passed-for-a-repair.md)
 - [A compressed file without bytes passed for one without rows](compressed-files-without-bytes.md)
+- [A computed or stored time in UTC passed for a local one](a-computed-time-in-utc-passed-for-a-local-one.md)
 - [A condition left its clause of a `MERGE`](a-condition-left-its-clause-of-a-merge.md)
 - [A condition on partitions could kill each coordinator in turn](conditions-killed-the-coordinator.md)
 - [A condition that may fail came after its join, which then paired all rows](conditions-that-came-after-their-join.md)
 - [A confirmed append took a log past its limit](an-append-took-a-log-past-its-limit.md)
+- [A confirmed cancel missed a retry that had begun on another cluster](a-cancel-missed-a-retry-in-preparation.md)
 - [A constant made a double of an amount](a-constant-made-a-double-of-an-amount.md)
 - [A constraint saw a `CHAR(n)` without its padding](a-constraint-saw-a-char-unpadded.md)
 - [A contract was checked only as its table was made](a-contract-was-checked-only-once.md)
@@ -115,8 +127,10 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A Delta file was skipped by a bound whose offset from UTC lacked its seconds](bounds-with-cut-offsets.md)
 - [A Delta table in a bucket could not be used if its name had a space](a-hint-was-sought-in-another-folder.md)
 - [A download from a slow store was begun again and again](a-slow-download-began-again.md)
+- [A drain came back after `undrain`](a-drain-came-back.md)
 - [A driver's script stored only its last view](a-drivers-script-stored-only-its-last-view.md)
 - [A failed `RESTORE` kept rows from being erased](a-failed-restore-left-its-notice.md)
+- [A failed download emptied a table](a-failed-download-emptied-a-table.md)
 - [A failed export's rows stayed in the bucket, and nothing said so](a-draft-that-stayed-was-not-logged.md)
 - [A fast clock deleted a neighbour's upload](a-fast-clock-deleted-a-neighbours-upload.md)
 - [A few seconds of a store's errors failed a job for good](the-coordinator-gave-up-on-an-outage.md)
@@ -131,6 +145,8 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A forced `RESTORE` brought back a file that was being deleted](a-forced-restore-ignored-a-running-vacuum.md)
 - [A forged checkpoint or size in a Delta log could end the coordinator](forged-checkpoint-ended-the-coordinator.md)
 - [A forged or huge commit in a Delta log could end each coordinator in turn](forged-commit-ended-the-coordinator.md)
+- [A forgotten `--tls-ca` sent a token in the clear](a-forgotten-flag-sent-a-token-in-the-clear.md)
+- [A format of seconds made times of ids](a-format-of-seconds-made-times-of-ids.md)
 - [A former admin's queued `DROP` committed](a-former-admins-drop-committed.md)
 - [A frame with a capital did not hide its table](a-frame-with-a-capital-hid-nothing.md)
 - [A free name was taken for a commit](a-free-name-was-taken-for-a-commit.md)
@@ -150,6 +166,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A job hung if one task wrote very many files](a-report-that-was-too-large-to-send.md)
 - [A job made a commit that no reading could confirm](a-commit-that-could-not-be-read.md)
 - [A job of lower priority took every slot from a more urgent one](a-lower-priority-took-every-slot.md)
+- [A job stayed `unknown` for days, since its table had gained a feature](an-unknown-feature-left-a-job-unknown.md)
 - [A job that had read the partition of 0 missed another writer's rows in that of -0.0](a-negative-zero-hid-a-conflict.md)
 - [A job that read its table by another path overwrote others' commits](second-mount-hid-a-conflict.md)
 - [A job that waited for its table kept all others in the queue](a-job-that-waited-for-its-table-kept-its-place.md)
@@ -180,11 +197,13 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A location in quotes meant a named table](a-location-in-quotes-meant-a-named-table.md)
 - [A location stood for too few files, too many, or the wrong ones](locations-named-other-files.md)
 - [A long chain of operators ended the shell](the-shell-overflowed-its-stack.md)
+- [A long integer equalled its neighbour's double](a-long-integer-equalled-its-neighbours-double.md)
 - [A long parameter raised a bare `OSError` in Python](a-long-parameter-raised-an-oserror.md)
 - [A long query's rows expired before the query did](rows-expired-before-their-query.md)
 - [A long record ended every term on a slow `--state`](a-long-record-ended-every-term.md)
 - [A macro read the caller's column, or was not called](macros-that-were-passed-over.md)
 - [A median of decimals was cut to their scale](a-median-of-decimals-was-cut.md)
+- [A misspelt column of a Delta table was NULL](a-misspelt-delta-column-was-null.md)
 - [A model read its own table after its columns had changed](a-model-read-its-table-after-the-change.md)
 - [A model wrote into the source that its hook declared](a-model-wrote-into-its-declared-source.md)
 - [A model's text was taken for a parameter](dbt-took-text-for-a-parameter.md)
@@ -192,10 +211,13 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A name in another case hides the note of an export](another-case-hides-the-note-of-an-export.md)
 - [A name that a file repeats is numbered otherwise than in DuckDB](repeated-names-in-a-file.md)
 - [A name was read from the wrong table, or from the outer row](names-bound-to-the-wrong-table.md)
+- [A namesake in another schema emptied a table](a-namesake-in-another-schema-emptied-a-table.md)
 - [A new `TIMESTAMP` column closed its table to every reader](a-new-column-made-an-invalid-protocol.md)
 - [A new certificate locked the workers out](a-new-certificate-locked-workers-out.md)
 - [A new coordinator withdrew a rerun, and then started it anew](a-new-coordinator-withdrew-a-rerun.md)
 - [A new process was measured as its parent](a-new-process-was-measured-as-its-parent.md)
+- [A new table took in an export](a-new-table-took-in-an-export.md)
+- [A new VARCHAR(n) column failed a running INSERT](a-new-varchar-column-failed-a-running-insert.md)
 - [A note that a column gained widened a DELETE](a-gained-note-widened-a-delete.md)
 - [A NULL struct hid a field that was NOT NULL](a-null-struct-hid-a-required-field.md)
 - [A null-safe join failed on a cast without having a pair](a-null-safe-join-failed-without-a-pair.md)
@@ -204,12 +226,15 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A parameter's value could change the script round it](parameters-that-change-the-script.md)
 - [A Parquet column without values changed the type for all other files](an-empty-column-chose-the-type.md)
 - [A Parquet column without values was refused for its type](a-column-of-nulls-was-refused.md)
+- [A partitioned table broke another's registered files](a-partitioned-table-broke-registered-files.md)
+- [A pattern saw other files than its folder](a-pattern-saw-other-files-than-its-folder.md)
 - [A placeholder became the name of a partition](a-placeholder-became-a-partition.md)
 - [A plan that took over 3 s to arrive never did](a-slow-plan-never-arrived.md)
 - [A point that may mark thousands escaped its check](points-escaped-their-check.md)
 - [A project's own `dispatch` hid the adapter's `deduplicate`](a-projects-dispatch-hid-deduplicate.md)
 - [A project's own materialization ran only once](an-own-materialization-ran-only-once.md)
 - [A Python parameter could add any SQL](a-python-parameter-was-sql.md)
+- [A query counted 900 of an exported folder's 1,000 rows](a-listing-saw-success-but-not-all-parts.md)
 - [A query counted half of an exported folder on a disk](a-slow-listing-saw-half-an-export.md)
 - [A query read some of the parts of an exported folder](a-query-read-half-of-an-exported-folder.md)
 - [A query's rows filled --state, and its tasks never ended](rows-that-filled-the-state.md)
@@ -219,25 +244,39 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A RANGE frame took a negative offset, which its summaries did not cover](negative-range-offsets.md)
 - [A range join computed the ends of rows that its condition excludes](a-range-join-computed-the-ends-of-excluded-rows.md)
 - [A range of dates lost its last item](a-range-of-dates-lost-its-last-item.md)
+- [A rate in a view made a double of an amount](a-rate-made-a-double-of-an-amount.md)
 - [A reader that paused stopped the whole client](a-paused-reader-stopped-the-client.md)
 - [A recursion lost the mark of inferred text](a-recursion-lost-the-mark-of-inferred-text.md)
 - [A recursion that started from no rows ran no round](an-empty-recursion-ran-no-round.md)
 - [A registered pattern closed others' Delta tables](a-registered-pattern-closed-others-delta-tables.md)
+- [A registered table had no owner on another cluster](a-registered-table-had-no-owner-elsewhere.md)
+- [A registration that nobody had checked took its place](an-unchecked-registration-took-its-place.md)
+- [A registration took another's files](a-registration-took-anothers-files.md)
 - [A replacement with the same name cut a drain short](a-replacement-cut-a-drain-short.md)
+- [A rerun's rows counted twice](a-reruns-rows-counted-twice.md)
+- [A restart forgot the cancel of a job that had yet to find its table](a-restart-forgot-an-unconfirmed-cancel.md)
+- [A restarted RESTORE left a notice](a-restarted-restore-left-a-notice.md)
 - [A result whose rows shared their values killed the coordinator, and pandas could not read it](shared-values-were-multiplied.md)
 - [A resumed job erased rows that came after a restore](a-version-was-known-by-its-number-alone.md)
 - [A retry called a dropped table built](a-retry-called-a-dropped-table-built.md)
 - [A retry committed after a later `cancel` had given 0](a-retry-overtook-a-cancel.md)
+- [A retry computed its rows from a half-changed table](a-retry-computed-rows-from-a-half-changed-table.md)
 - [A retry doubled a hook's rows](a-retry-doubled-a-hooks-rows.md)
+- [A retry knew only one spelling of its time](a-retry-knew-one-spelling-of-its-time.md)
 - [A retry left dbt's cache with one table](a-retry-left-dbts-cache-with-one-table.md)
 - [A retry left out most batches of a first build](a-retry-left-out-a-first-builds-batches.md)
 - [A retry looked for staged rows by its own invocation](a-retry-looked-for-its-own-invocation.md)
+- [A retry missed some changes to its stage](a-retry-missed-some-changes-to-its-stage.md)
 - [A retry of a full refresh dropped the batches that had succeeded](a-retry-refreshed-away-good-batches.md)
 - [A retry on another cluster deleted the day's rows](a-retry-elsewhere-deleted-the-days-rows.md)
+- [A retry overtook a cancel during its upload, or across a restart](a-retry-asked-its-table-too-late.md)
 - [A retry read a stage that it had emptied](a-retry-read-an-emptied-stage.md)
 - [A retry read another model's stage](a-retry-read-another-models-stage.md)
 - [A retry that had had its first answer committed after a confirmed cancel](a-cancel-missed-a-retrys-first-request.md)
+- [A retry's post-hook read a stage that had changed](a-retrys-post-hook-read-a-changed-stage.md)
 - [A rewrite of a table undid a column that was added meanwhile](a-rewrite-undid-a-new-column.md)
+- [A row of NULLs was dropped among lines that end in a tab](a-row-of-tabs-was-dropped.md)
+- [A row of one repeated word passed for a header](a-repeated-word-passed-for-a-header.md)
 - [A row of text that equals the header was dropped](a-row-like-the-header-was-dropped.md)
 - [A run that was cancelled on another cluster stayed `unknown`](an-abort-elsewhere-left-a-run-unknown.md)
 - [A sampling stage met rows that a LIMIT had left out](a-sample-passed-a-limit.md)
@@ -257,10 +296,12 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A small query that had lost its worker was passed over for ever](a-small-querys-rerun-starved.md)
 - [A small round looked for the users of a subquery in the wrong rows](a-small-round-looked-at-other-rows.md)
 - [A snapshot cut times to their days](a-snapshot-cut-times-to-days.md)
+- [A sort by a function lost its check](a-sort-by-a-function-lost-its-check.md)
 - [A sort key missed an alias in quotes](a-sort-key-missed-a-quoted-alias.md)
 - [A sound catalog was called faulty for good](a-sound-catalog-was-called-faulty.md)
 - [A sound source was blamed for a reader that had already proved slow](a-slow-link-was-forgotten.md)
 - [A speculative attempt waited behind the readers that needed it](a-backup-waited-behind-its-own-readers.md)
+- [A stage of an old plan failed its job](an-old-plans-stage-failed-its-job.md)
 - [A stale `_last_checkpoint` closed a whole table](a-stale-hint-closed-a-table.md)
 - [A standby that had just taken over barred an upgrade](a-standbys-claim-barred-an-upgrade.md)
 - [A store's false answer was believed](false-answers-of-a-store-were-believed.md)
@@ -288,6 +329,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A task that small workers could finish went to a large one that could not](a-large-worker-was-sought-too-soon.md)
 - [A test raced a task against the planner](a-test-raced-a-task-against-planning.md)
 - [A thinned cross join made up rows that failed](a-thinned-cross-join-made-up-rows.md)
+- [A time in a named zone was stored unlike its cast](a-zoned-time-was-stored-unlike-its-cast.md)
 - [A time in text lost its last digits as it was stored](a-time-in-text-lost-its-last-digits.md)
 - [A time with a zone after the sample was shifted twice](a-late-zone-was-applied-twice.md)
 - [A title straight over a table of tabs was refused](a-title-over-tabs-was-refused.md)
@@ -298,6 +340,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A user could abort another's statement from a second cluster](a-user-aborted-anothers-run.md)
 - [A VACUUM emptied an inner table whose log was a link](a-vacuum-emptied-an-inner-table.md)
 - [A VACUUM needs a free inode](a-vacuum-needs-a-free-inode.md)
+- [A VACUUM without its mount gave 0](a-vacuum-without-its-mount-gave-0.md)
 - [A version whose first commits were gone was read in part](a-log-without-its-start-was-read-in-part.md)
 - [A view kept a function that had been replaced](a-view-kept-what-was-replaced.md)
 - [A view's column failed for rows that a join excludes](a-views-column-failed-before-its-join.md)
@@ -312,6 +355,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A worker without the output's mount wrote to its own disk, and failed the job](a-worker-wrote-the-table-to-its-own-disk.md)
 - [A worker's own pause was taken for a hang of `--overflow`](a-pause-lost-saved-outputs.md)
 - [After an upgrade no coordinator would start, although all jobs had ended](an-upgrade-refused-an-idle-state.md)
+- [After one try with a syntax error, `--retry-failed` never ran the id again](a-typing-error-stopped-retry-failed.md)
 - [After the job log is lost, a failed query kept its rows](a-lost-log-keeps-a-failed-querys-rows.md)
 - [An `INSERT` was confirmed into a table that had been dropped](an-insert-went-into-a-dropped-table.md)
 - [An `UPDATE` held all its wide values at once](an-update-held-all-its-wide-values.md)
@@ -322,12 +366,16 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An alias named `from` was refused](an-alias-named-from-was-refused.md)
 - [An append was undone although a later commit was made from its rows](an-undo-took-back-rows-that-others-had-read.md)
 - [An average of integers or long decimals added doubles](averages-added-doubles.md)
+- [An edit reported only the rows of its new files](an-edit-reported-the-rows-of-its-files.md)
+- [An empty sample lost its note](an-empty-sample-lost-its-note.md)
 - [An error page or a first row passed for a CSV header](anything-passed-for-a-header.md)
 - [An escape of JDBC had our function's meaning](an-escape-of-jdbc-had-our-meaning.md)
 - [An estimate came after its job's end](an-estimate-came-after-the-end.md)
+- [An export gave 0, and its files never appeared](a-late-mark-swallowed-the-next-export.md)
 - [An export never ended if its copy took over 30 s](a-slow-copy-never-ended.md)
 - [An export over a file of mode 600 left one that anybody could read](an-export-widened-its-files-mode.md)
 - [An export ran again if its id looked generated](a-chosen-id-was-taken-for-a-generated-one.md)
+- [An export that had delivered its rows gave 1](a-collected-export-gave-1.md)
 - [An export trusted a copy that the store had not made](a-copy-was-trusted-by-its-status.md)
 - [An export whose draft was lost exited with 0, and left yesterday's file](a-lost-draft-passed-off-the-old-file.md)
 - [An id committed again once its dropped table had been deleted](an-id-outlived-its-deleted-table.md)
@@ -351,10 +399,12 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An outage took rows from `information_schema.columns`](an-outage-took-rows-from-a-listing.md)
 - [An output mount that hung froze the whole coordinator](a-hung-mount-froze-the-coordinator.md)
 - [An unmount just before a new table's commit gave a false end, then and later](an-unmount-at-the-intent-gave-a-false-end.md)
+- [An unpublished export of 31fb1c37 replaced a newer one](an-old-verdict-replaced-a-newer-export.md)
 - [An upload began after its Python had died](an-orphan-submitted-its-upload.md)
 - [Another file passed for the one that a job had pinned](other-contents-passed-for-the-pinned-ones.md)
 - [Another shop's spelling refused a load](another-shops-spelling-refused-a-load.md)
 - [Any user could replace the files of another's registered table](an-export-replaced-a-registered-file.md)
+- [Any user could take the id of another's nightly job](a-user-took-anothers-future-id.md)
 - [Beyond loopback, tokens went in the clear by default](tokens-went-in-the-clear.md)
 - [Bound values went to other places than were meant](parameters-went-to-other-places.md)
 - [Calls of `last` with one order took different rows](calls-of-last-took-different-rows.md)
@@ -400,6 +450,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Files that a stream of Spark's had not committed were read as rows](uncommitted-files-of-a-stream-were-read.md)
 - [Five everyday forms were refused, or failed the job](five-everyday-forms-were-refused.md)
 - [Four more forms of constraint were enforced with another meaning than Spark's](constraints-that-spark-reads-otherwise.md)
+- [Four more ways for a cancel to have no abort](more-cancels-had-no-abort.md)
 - [Full disks kept a job waiting for ever, or failed the wrong one](full-disks-held-or-failed-the-wrong-job.md)
 - [Functions differed from their namesakes in other systems](functions-differed-from-every-other-system.md)
 - [Functions of texts, lists and numbers gave wrong values in corners](functions-gave-wrong-values-in-corners.md)
@@ -416,12 +467,17 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [JSON output refused maps whose keys are not text](json-output-refused-maps.md)
 - [Lines of returns under a line feed become one value](returns-under-a-line-feed-become-one-value.md)
 - [Lines that end in a carriage return were refused](lines-that-end-in-returns-were-refused.md)
+- [Many branches filled the disks](many-branches-filled-the-disks.md)
 - [Mixed Python objects were forced into one type](mixed-objects-were-forced-into-one-type.md)
 - [More everyday keys and clauses were refused](keys-and-clauses-that-were-refused.md)
+- [More numbers went by the alphabet](more-numbers-went-by-the-alphabet.md)
+- [More quotients passed for fractions](outer-and-quoted-quotients-passed-for-fractions.md)
+- [More zones went by their clocks](more-zones-went-by-their-clocks.md)
 - [Most workers were excluded when all were short of CPU](overload-excluded-most-workers.md)
 - [Nanoseconds could not meet the year 9999](nanoseconds-beside-the-year-9999.md)
 - [Nested expressions and LATERALs doubled the plan with each level](plans-that-doubled.md)
 - [Nested NOT IN and a median with a subquery could not be planned](subqueries-that-could-not-be-planned.md)
+- [Nested text was grouped by its spelling](nested-text-was-grouped-by-its-spelling.md)
 - [No job with an id could write a table whose predecessor's store was retired](a-former-tables-store-stopped-its-successor.md)
 - [NOT IN and `arg_max` drew twice](draws-that-were-copied.md)
 - [NOT IN could see other values when it looked for NULLs](not-in-looked-twice.md)
@@ -439,7 +495,9 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [One number among words closed a file of semicolons](one-number-among-words-closed-a-file.md)
 - [One odd folder in a location made a column NULL for all the others](one-odd-folder-cost-all-their-values.md)
 - [One passing error of a folder failed a job](folder-errors-were-final.md)
+- [One reader condemned sound saved outputs](one-reader-condemned-saved-outputs.md)
 - [One refused deletion kept a dropped table for good](one-refusal-kept-a-dropped-table.md)
+- [One unknown day stopped the load of another](one-unknown-day-stopped-the-load-of-another.md)
 - [One useless worker kept a job waiting for ever while all other disks were full](one-useless-worker-kept-full-disks-waiting.md)
 - [One user's error could command another's terminal](an-error-commanded-a-terminal.md)
 - [One user's EXPLAINs held up everybody's drivers](explains-that-held-up-drivers.md)
@@ -447,6 +505,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [One user's views closed the catalog for good](views-closed-the-catalog.md)
 - [One value was computed twice, and came out differently](values-computed-twice.md)
 - [One worker without the input failed a job after a restart of the coordinator](one-refusal-after-a-restart.md)
+- [One worker's settings failed a job](one-workers-settings-failed-a-job.md)
 - [Only the first batch had a pre-hook's declaration](only-the-first-batch-had-a-declaration.md)
 - [Our fixes for NaN and nested NULLs missed comparisons that later passes made](comparisons-that-later-passes-made.md)
 - [Our own `VACUUM` elsewhere broke a confirmed commit](a-vacuum-elsewhere-took-a-confirmed-file.md)
@@ -473,6 +532,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Some uses of intervals, and some standard forms, were refused](intervals-and-standard-forms-were-refused.md)
 - [Some window frames remembered rows that had left them](frames-that-subtract.md)
 - [Sound readers were called partitioned, one after another, when several sources were cut off](sound-readers-were-blamed-for-a-cut-rack.md)
+- [Spark wrote over a confirmed commit](spark-wrote-over-a-commit.md)
 - [Stored text lost its note in three ways](stored-text-lost-its-note.md)
 - [Stored views were refused for their aliases](stored-views-lost-their-aliases.md)
 - [Summer time ended in 2099](summer-time-ended-in-2099.md)
@@ -480,11 +540,13 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Tasks that only waited for a core counted as stalled](tasks-short-of-cpu-counted-as-stalled.md)
 - [Text on the next line became an alias, after the word `options`](continued-text-became-an-alias.md)
 - [The `unnest` of a struct was refused in a subquery or a view](an-unnested-struct-was-refused.md)
+- [The afternoon came before the morning](the-afternoon-came-before-the-morning.md)
 - [The bounds of a series and the default of `lag` went round our casts](arguments-that-went-round-our-casts.md)
 - [The branches of a set operation met in other types than DuckDB's](set-operations-met-in-other-types.md)
 - [The cast that an error advised changed values](an-advised-cast-changed-values.md)
 - [The claim after a stray entry was taken for the stray](a-claim-was-taken-for-the-stray.md)
 - [The coordinator ran out of ports against a store that was not on loopback](the-coordinator-ran-out-of-ports.md)
+- [The error for an escaped quote named no option](an-escaped-quote-named-no-option.md)
 - [The express lane piled readers on a worker](the-express-lane-piled-up-readers.md)
 - [The file lists of queued jobs could fill a coordinator and all its successors](file-lists-that-added-up.md)
 - [The greatest struct went by the alphabet](the-greatest-struct-went-by-the-alphabet.md)
@@ -503,6 +565,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [The plans of many jobs filled the coordinator and its log](plans-that-added-up.md)
 - [The Python package raised an error for a COPY that had committed](python-raised-after-a-commit.md)
 - [The retry of an uploaded stream emptied its table](a-spent-stream-emptied-a-table.md)
+- [The same id did not finish a killed `VACUUM` whose verb came by `--set`](a-vacuum-in-a-parameter-was-not-finished.md)
 - [The same id from another folder exited with 0, and wrote nothing](an-id-from-another-folder.md)
 - [The scheduler's panics failed a job that had done nothing](a-panic-failed-a-bystander.md)
 - [The shell changed pasted text, and ran it on after an error](the-shell-changed-pasted-text.md)
@@ -518,11 +581,13 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Two jobs that overlapped made one table inside the other](two-new-tables-were-nested.md)
 - [Two kinds of path led to another table than was meant](a-path-led-to-another-table.md)
 - [Two more joins tried every pair](two-more-joins-tried-every-pair.md)
+- [Two registered patterns share a file](crossing-patterns-share-a-file.md)
 - [Two slips in its settings opened a cluster](slips-in-settings-opened-a-cluster.md)
 - [Two tables of one name were taken for one](tables-that-shared-a-name.md)
 - [Two views that were replaced at once made a circle](two-views-made-a-circle.md)
 - [Two workers with one address evicted each other for ever](two-workers-evicted-each-other.md)
 - [Under the guide's limit on threads, queries stayed `preparing`](a-refused-thread-hung-a-planner.md)
+- [Values of two lines hid a table under a title](values-of-two-lines-hid-a-table.md)
 - [What a reader had registered in 31fb1c37 stopped others' exports](an-old-registration-stopped-others-exports.md)
 - [What a sample missed was dropped, rounded or reinterpreted](inferred-tables-bent-values.md)
 - [With `truncated_rows`, a CSV column that only the folders had was NULL](truncated-rows-hid-a-folders-value.md)
