@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::sync::{Arc, Once};
+use std::task::{Poll, ready};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
@@ -13,10 +14,10 @@ use axum::middleware::{Next, from_fn_with_state};
 use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
-use futures::TryFutureExt;
+use futures::{StreamExt, TryFutureExt};
 use reweave_protocol::api::{FramePart, JobState, JobStatus, LARGEST_FRAME_PART, Problem, ProblemKind};
 use reweave_protocol::http::{accept_control, token};
-use reweave_protocol::{Stranger, User, control};
+use reweave_protocol::{Gate, Stranger, User, control};
 use reweave_scheduler::JobId;
 use serde::Deserialize;
 use tokio_util::sync::CancellationToken;
@@ -134,12 +135,25 @@ fn admit(here: &Coordinator, peer: &Peer, request: &mut Request) -> Result<Optio
         peer.stranger.recognize();
         peer.counted.call_once(|| peer.clients.add(&user.name, peer.closed.clone()));
         let (body, received) = here.process.intake.count(&user.name, std::mem::take(request.body_mut()));
-        *request.body_mut() = body;
+        *request.body_mut() = while_admitted(body, gate.clone(), token.map(String::from), user.clone());
         request.extensions_mut().insert(user);
         request.extensions_mut().insert(received.clone());
         return Ok(Some(received));
     }
     Ok(None)
+}
+
+/// A request is admitted by its headers, and its body may take any time. That fails once the token has lost a right.
+fn while_admitted(body: Body, gate: Gate, token: Option<String>, user: User) -> Body {
+    let mut chunks = body.into_data_stream();
+    Body::from_stream(futures::stream::poll_fn(move |context| {
+        let next = ready!(chunks.poll_next_unpin(context));
+        let is_admitted = gate.identify(token.as_deref()).is_some_and(|now| {
+            now.name == user.name && now.admin >= user.admin && now.highest_priority >= user.highest_priority
+        });
+        let refusal = || axum::Error::new("your token was struck or lost a right while you sent this");
+        Poll::Ready(if is_admitted { next } else { Some(Err(refusal())) })
+    }))
 }
 
 /// A web page can make a browser call loopback, under the page's own origin or under a name that it points there.
