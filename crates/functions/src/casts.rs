@@ -3,11 +3,11 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayRef, AsArray, make_array, new_empty_array};
+use datafusion::arrow::array::{Array, ArrayData, ArrayRef, AsArray, make_array, new_empty_array};
 use datafusion::arrow::compute::kernels::cmp::distinct;
 use datafusion::arrow::datatypes::{DataType, FieldRef, Fields, Float64Type, Int64Type, TimeUnit};
 use datafusion::arrow::util::display::array_value_to_string;
-use datafusion::common::{Result, ScalarValue, exec_err};
+use datafusion::common::{Result, ScalarValue, exec_err, plan_err};
 use datafusion::logical_expr::{Expr, lit};
 
 use crate::intervals::AS_INTERVAL;
@@ -27,7 +27,9 @@ pub(crate) const ALL: [Simple; 4] = [PREPARED_ITEMS, UNCHANGED_BY_CAST, WHOLE_MI
 pub fn prepared(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
     Ok(match preparation(from, to) {
         Some(function) => function.call([value]),
-        None if has_part(from, to, |from, to| preparation(from, to).is_some() || is_coarser(from, to)) => {
+        None if respelled(from, to)? != *from
+            || has_part(from, to, |from, to| preparation(from, to).is_some() || is_coarser(from, to)) =>
+        {
             PREPARED_ITEMS.call([value, any_value_of(to)?])
         }
         None => value,
@@ -73,10 +75,53 @@ const PREPARED_ITEMS: Simple = Simple {
     naming: Naming::Argument,
     result: |arguments| {
         let [from, to] = arguments else { return None };
-        Some(map_parts(&new_empty_array(from), to, prepare).ok()?.data_type().clone())
+        respelled(map_parts(&new_empty_array(from), to, prepare).ok()?.data_type(), to).ok()
     },
-    body: Arrays(|values, _| map_parts(&values[0], values[1].data_type(), prepare)),
+    body: Arrays(|values, _| {
+        let to = values[1].data_type();
+        let prepared = map_parts(&values[0], to, prepare)?;
+        Ok(make_array(renamed(prepared.to_data(), &respelled(prepared.data_type(), to)?)?))
+    }),
 };
+
+/// `from`, with each field named as its namesake in `to` is. The cast goes by exact names, and gives NULL for one that it misses.
+fn respelled(from: &DataType, to: &DataType) -> Result<DataType> {
+    let respell = |field: &FieldRef, to: &FieldRef| {
+        Result::<_>::Ok((**field).clone().with_data_type(respelled(field.data_type(), to.data_type())?))
+    };
+    let (DataType::Struct(given), DataType::Struct(wanted)) = (from, to) else {
+        let mut result = from.clone();
+        if let Some((items, to)) = items_of(&mut result).zip(items_of(&mut to.clone())) {
+            *items = respell(items, to)?.into();
+        }
+        return Ok(result);
+    };
+    let mut fields = given.to_vec();
+    for (at, field) in given.iter().enumerate() {
+        let Some(to) = namesake(field, given, wanted) else { continue };
+        if to.name() != field.name() && fields.iter().any(|other| other.name() == to.name()) {
+            return plan_err!("several fields are named {} but for their case; quote the one that you mean", to.name());
+        }
+        fields[at] = respell(field, to)?.with_name(to.name()).into();
+    }
+    Ok(DataType::Struct(fields.into()))
+}
+
+/// The field that one of the `given` is cast to: that of its very name, or else one in another case that has no such source.
+fn namesake<'a>(field: &FieldRef, given: &Fields, wanted: &'a Fields) -> Option<&'a FieldRef> {
+    let is_alike = |it: &&FieldRef| it.name().to_lowercase() == field.name().to_lowercase();
+    let in_other_case = || wanted.iter().filter(is_alike).find(|it| given.find(it.name()).is_none());
+    wanted.find(field.name()).map(|(_, found)| found).or_else(in_other_case)
+}
+
+/// The same values, as a type that differs only in the names of its fields.
+fn renamed(values: ArrayData, to: &DataType) -> Result<ArrayData> {
+    let Some(fields) = paired_fields(to, to).filter(|_| values.data_type() != to) else { return Ok(values) };
+    let children =
+        values.child_data().iter().zip(fields).map(|(it, (field, _))| renamed(it.clone(), field.data_type()));
+    let children = children.collect::<Result<_>>()?;
+    Ok(values.into_builder().data_type(to.clone()).child_data(children).build()?)
+}
 
 /// The same for values that are at hand, and not nested.
 pub fn prepare(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
@@ -199,7 +244,7 @@ fn paired_fields(from: &DataType, to: &DataType) -> Option<Vec<(FieldRef, DataTy
     let (DataType::Struct(given), DataType::Struct(wanted)) = (from, to) else {
         return Some(vec![(items_of(&mut from.clone())?.clone(), items_of(&mut to.clone())?.data_type().clone())]);
     };
-    let wanted = |field: &FieldRef| wanted.find(field.name()).map_or(field, |(_, found)| found).data_type().clone();
+    let wanted = |field: &FieldRef| namesake(field, given, wanted).unwrap_or(field).data_type().clone();
     Some(given.iter().map(|field| (field.clone(), wanted(field))).collect())
 }
 
