@@ -31,6 +31,7 @@ The same file records these too.
 | JDBC's `setAutoCommit(false)` and `rollback()` | Nothing |
 | ADBC's `rollback()` | Nothing, from a server without transactions. `connect` warns of that, unless it has `autocommit=True` |
 | pandas' `to_sql(if_exists="replace")` | A plain `DROP TABLE "t"`, before pandas has looked at the frame. If that cannot be converted, no other call follows |
+| ADBC's ingest without a `db_schema_name`, after one with it | The command of an ingest that names that schema again |
 
-We could claim to have transactions, and then fail ADBC's rollback after a write. That was not built: the warning would go, and a program that counts on an
-uncommitted write being undone would be told nothing at all. Nor was holding a `DROP` back until an ingest follows, since a user's own would be confirmed and not done.
+Claiming transactions, in order to refuse ADBC's rollback, [was tried and does more harm](bugs/a-rollback-gives-no-error.md). A `DROP` is not held back until
+an ingest follows, since a user's own would be confirmed and not done.

@@ -63,8 +63,6 @@ refused in arithmetic, and in a comparison with a value close to it, and has to 
 such ids by `id > ?`, which was answered before: the loud failure was preferred to the silent cut of `n >= 1.5`. Such a comparison skips no files.
 
 **Tests.** `test_bound_times_and_integers_keep_their_values`, `test_a_fraction_beside_an_integer_is_not_cut`, and
-`test_a_bound_integer_stays_exact` and the four after it, in `tests/clients/test_jdbc.py`. `test_a_bound_value_keeps_its_fraction`,
-`test_a_bound_double_stays_one_if_it_is_whole`, `test_a_bound_value_has_the_type_of_its_setter` and
-`test_the_driver_gives_each_value_as_it_was_sent` are expected to fail.
+`test_a_bound_integer_stays_exact` and the four after it, in `tests/clients/test_jdbc.py`. `test_jdbc_finds_no_row_by_a_value_that_is_only_close_to_it` is expected to fail.
 
 **Found by** the testing of the clients, and `day - ?`, `sum(n * ?) >= ?` and `BigDecimal`, `? - 7` and `Long.MAX_VALUE` by the testing of the fixes to SQL.

@@ -13,7 +13,7 @@ import pytest
 from adbc_driver_flightsql import dbapi
 from harness import ROOT
 from harness.drivers import adbc, jdbc
-from harness.flight_recorder import FlightRecorder
+from harness.flight_recorder import FlightRecorder, TransactionRecorder
 from harness.jdbc import JAVA, fetch_driver, needs_java
 from harness.site import query, warehouse
 
@@ -132,6 +132,35 @@ def test_adbc_warns_that_there_are_no_transactions_and_sends_nothing_for_a_rollb
         with link:
             link.rollback()
     assert (server.actions, server.calls) == (["CloseSession"], [])
+
+
+def test_a_refused_rollback_ends_an_adbc_connection_and_pandas_asks_for_one_after_any_failed_query():
+    with TransactionRecorder(TYPES) as server, dbapi.connect(f"grpc://127.0.0.1:{server.port}") as link:
+        assert len(pd.read_sql_query("@nothing", link)) == 1
+        with pytest.raises(pd.errors.DatabaseError, match="unable to rollback"):
+            pd.read_sql_query("@typo", link)
+        with link.cursor() as cursor, pytest.raises(dbapi.Error, match="missing a valid transaction"):
+            cursor.execute("@nothing")
+
+
+def test_a_server_with_transactions_hears_of_no_rollback_at_a_close_or_under_autocommit():
+    with TransactionRecorder(TYPES) as server:
+        dbapi.connect(f"grpc://127.0.0.1:{server.port}").close()
+        with dbapi.connect(f"grpc://127.0.0.1:{server.port}", autocommit=True) as link:
+            link.rollback()
+    assert server.actions == ["BeginTransaction", "CloseSession", "CloseSession"]
+
+
+def test_adbc_sends_the_schema_of_its_last_ingest_again_exactly_as_if_it_had_been_given():
+    def commands(second_schema):
+        with FlightRecorder(TYPES) as server:
+            address = f"grpc://127.0.0.1:{server.port}"
+            with dbapi.connect(address, autocommit=True) as link, link.cursor() as cursor:
+                for schema in "s", second_schema:
+                    cursor.adbc_ingest("@update", pa.table({"n": [1]}), db_schema_name=schema)
+        return server.put_commands
+
+    assert commands(None) == commands("s") != commands("public")
 
 
 def test_pandas_drops_a_table_as_a_user_would_before_it_looks_at_the_frame(tmp_path):

@@ -4,6 +4,7 @@ import pytest
 from adbc_driver_manager import Error as DriverError
 from harness.drivers import adbc, jdbc
 from harness.jdbc import needs_java
+from harness.open_bugs import open_bug
 from harness.site import query, warehouse
 
 
@@ -44,3 +45,38 @@ def test_a_script_of_two_views_does_not_store_only_the_last(cluster):
         cursor.executescript("CREATE VIEW a AS SELECT 'York'; INSERT INTO t FROM a")
         cursor.executescript("CREATE VIEW b AS FROM t")
     assert query(cluster, "FROM b") == ["York"]
+
+
+@pytest.mark.parametrize("last", ["CREATE VIEW b AS SELECT 2", "GRANT INSERT ON t TO bob", "/* Old. */ DROP TABLE t"])
+def test_a_view_that_no_query_follows_is_not_silently_left_unstored(cluster, last):
+    with adbc(cluster) as connection, connection.cursor() as cursor:
+        for send in cursor.execute, cursor.executescript:
+            with pytest.raises(DriverError, match="send each by itself"):
+                send(f"-- Daily.\nCREATE OR REPLACE VIEW a AS SELECT 1; {last}")
+        assert cursor.execute("CREATE VIEW a AS SELECT 1; CREATE VIEW b AS FROM a; FROM b").fetchall() == [(1,)]
+
+
+@needs_java
+@open_bug("wrong", shows="another value was bound")
+@pytest.mark.parametrize(
+    ("column", "setter"),
+    [
+        ("value", "setDouble(1, 1.5)"),
+        ("to_timestamp_micros(value * 1000000)", 'setTimestamp(1, Timestamp.valueOf("1970-01-01 00:00:01.0001"))'),
+    ],
+    ids=["fraction", "microseconds"],
+)
+def test_jdbc_finds_no_row_by_a_value_that_is_only_close_to_it(cluster, column, setter):
+    code = f"""var s = connection.prepareStatement("SELECT count(*) FROM range(3) WHERE {column} = ?"); s.{setter};
+        var rows = s.executeQuery(); rows.next(); System.out.println(rows.getLong(1));"""
+    assert jdbc(cluster, code)[0] != "1", "another value was bound"
+
+
+@needs_java
+@open_bug("wrong", shows="the time is shifted")
+def test_jdbc_gets_the_same_instant_in_any_zone_of_javas(cluster):
+    code = """java.util.TimeZone.setDefault(java.util.TimeZone.getTimeZone("Asia/Tokyo"));
+        var rows = connection.createStatement().executeQuery("SELECT TIMESTAMPTZ '1970-01-01 00:00:00+00:00'");
+        rows.next(); System.out.println(rows.getTimestamp(1).getTime());"""
+    instant, _ = jdbc(cluster, code)
+    assert instant == "0", "the time is shifted"

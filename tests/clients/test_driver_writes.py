@@ -1,11 +1,14 @@
 """ADBC and JDBC write what they were given, once."""
 
+import datetime
 import uuid
 from contextlib import suppress
 
 import pandas
+import polars
 import pyarrow
 import pytest
+from adbc_driver_flightsql import dbapi
 from adbc_driver_manager import Error as DriverError
 from harness.drivers import adbc, jdbc
 from harness.jdbc import needs_java
@@ -114,3 +117,66 @@ def test_each_kind_of_statement_is_one_job_of_jdbc_and_counts_the_rows_that_it_c
         # The driver sends a prepared statement's `execute` as a query, and so has no count for it.
         assert printed == [*("-1" if "it.execute()" in call else str(it) for it in counts.values()), "returned"]
         assert [job["state"] for job in cluster.ask("jobs")] == ["succeeded"] * len(counts)
+
+
+def test_a_drivers_count_of_an_edit_is_that_of_the_changed_rows(tmp_path):
+    with warehouse(tmp_path) as cluster, adbc(cluster) as connection, connection.cursor() as cursor:
+        query(cluster, "CREATE TABLE t AS SELECT value AS id FROM range(100)")
+        assert cursor.execute("DELETE FROM t WHERE id = ?", [2]).fetchall() == [(1,)]
+        assert cursor.execute("DELETE FROM t WHERE id >= ?", [0]).fetchall() == [(99,)]
+
+
+def test_a_bound_date_names_the_partition_to_replace(tmp_path):
+    with warehouse(tmp_path) as cluster, adbc(cluster) as connection, connection.cursor() as cursor:
+        days = "SELECT DATE '2027-01-01' + value::INT AS day, 1 AS n FROM range(2)"
+        query(cluster, f"CREATE TABLE t PARTITIONED BY (day) AS {days}")
+        cursor.execute("INSERT INTO t REPLACE WHERE day = ? SELECT ?, 5", [datetime.date(2027, 1, 2)] * 2).fetchall()
+        assert query(cluster, "FROM t ORDER BY 1") == ["2027-01-01,1", "2027-01-02,5"]
+
+
+def test_the_addresses_of_polars_objects_are_not_stored_for_their_values(tmp_path):
+    with warehouse(tmp_path) as cluster, adbc(cluster) as connection, connection.cursor() as cursor:
+        with pytest.raises(DriverError, match="tenant may hold Python objects"):
+            cursor.adbc_ingest("t", polars.DataFrame({"tenant": [uuid.UUID(int=1)]}))
+        assert cluster.ask("jobs") == []
+
+
+@open_bug("loss", shows="the other schema's table")
+def test_an_ingest_without_a_schema_does_not_go_to_that_of_the_one_before(tmp_path):
+    with warehouse(tmp_path) as cluster, adbc(cluster) as connection, connection.cursor() as cursor:
+        query(cluster, "CREATE SCHEMA s")
+        cursor.adbc_ingest("t", pyarrow.table({"n": [1]}), db_schema_name="s")
+        cursor.adbc_ingest("t", pyarrow.table({"n": [2]}), mode="replace")
+        assert query(cluster, "FROM s.t") == ["1"], "the other schema's table was replaced"
+
+
+@open_bug("wrong", shows="appended again")
+def test_a_cursor_that_is_given_no_values_does_not_append_the_last_ones_again(tmp_path):
+    with warehouse(tmp_path) as cluster, adbc(cluster) as connection, connection.cursor() as cursor:
+        query(cluster, "CREATE TABLE t (n BIGINT)")
+        cursor.execute("INSERT INTO t VALUES (?)", [7]).fetchall()
+        with suppress(DriverError):
+            cursor.execute("INSERT INTO t VALUES (?)", []).fetchall()
+        assert query(cluster, "FROM t") == ["7"], "appended again"
+
+
+@open_bug("wrong", shows="neither undone nor refused")
+@pytest.mark.filterwarnings("ignore:Cannot disable autocommit")
+def test_adbcs_rollback_undoes_a_write_or_fails(tmp_path):
+    with warehouse(tmp_path) as cluster, dbapi.connect(f"grpc://{cluster.addresses[0]}") as connection:
+        query(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        with connection.cursor() as cursor:
+            cursor.executescript("DELETE FROM t")
+        with suppress(DriverError):
+            connection.rollback()
+            assert query(cluster, "FROM t") == ["1"], "neither undone nor refused"
+
+
+@needs_java
+@open_bug("wrong", shows="neither undone nor refused")
+def test_jdbcs_rollback_undoes_a_write_or_fails(tmp_path):
+    with warehouse(tmp_path) as cluster:
+        query(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        delete = 'connection.createStatement().executeUpdate("DELETE FROM t");'
+        if jdbc(cluster, f"connection.setAutoCommit(false); {delete} connection.rollback();") == ["returned"]:
+            assert query(cluster, "FROM t") == ["1"], "neither undone nor refused"

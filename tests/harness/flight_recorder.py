@@ -6,6 +6,8 @@ import pyarrow as pa
 import pyarrow.flight
 
 PREPARED = b"type.googleapis.com/arrow.flight.protocol.sql.ActionCreatePreparedStatementResult"
+BEGUN = b"type.googleapis.com/arrow.flight.protocol.sql.ActionBeginTransactionResult"
+ROLLBACK = b"\x10\x02"
 ONE_ROW_CHANGED = b"\x08\x01"
 ROWS = pa.schema([("n", pa.int64())])
 
@@ -29,6 +31,7 @@ class FlightRecorder(pyarrow.flight.FlightServerBase):
         self.calls = []
         # The type of every action, such as one that ends a transaction.
         self.actions = []
+        self.put_commands = []
 
     def record(self, kind, body, data=None):
         statement = re.search(rb"@(\w+( \d+)?)", body)[1].decode()
@@ -45,6 +48,7 @@ class FlightRecorder(pyarrow.flight.FlightServerBase):
             yield message(PREPARED, message(f"@{statement}".encode(), *schemas))
 
     def do_put(self, context, descriptor, reader, writer):
+        self.put_commands.append(descriptor.command)
         batches = [(it.data.schema.serialize(), it.data.serialize(), it.app_metadata) for it in reader]
         if self.record("bind", descriptor.command, batches).startswith("update"):
             writer.write(pa.py_buffer(ONE_ROW_CHANGED))
@@ -57,3 +61,26 @@ class FlightRecorder(pyarrow.flight.FlightServerBase):
 
     def do_get(self, context, ticket):
         return pyarrow.flight.RecordBatchStream(pa.table({"n": [1]}))
+
+
+class TransactionRecorder(FlightRecorder):
+    """It claims to have transactions, so that it can refuse each rollback."""
+
+    def get_flight_info(self, context, descriptor):
+        if b"CommandGetSqlInfo" not in descriptor.command:
+            return super().get_flight_info(context, descriptor)
+        return pyarrow.flight.FlightInfo(ROWS, descriptor, [pyarrow.flight.FlightEndpoint(b"facts", [])], 0, 0)
+
+    def do_get(self, context, ticket):
+        if ticket.ticket != b"facts":
+            return super().do_get(context, ticket)
+        members = [*(pa.array([], it) for it in ("string", "bool", "int64")), pa.array([1], "int32")]
+        value = pa.UnionArray.from_dense(pa.array([3], "int8"), pa.array([0], "int32"), members)
+        return pyarrow.flight.RecordBatchStream(pa.table({"info_name": pa.array([8], "uint32"), "value": value}))
+
+    def do_action(self, context, action):
+        yield from super().do_action(context, action)
+        if action.type == "BeginTransaction":
+            yield message(BEGUN, message(b"id"))
+        if action.type == "EndTransaction" and action.body.to_pybytes().endswith(ROLLBACK):
+            raise pyarrow.flight.FlightServerError("each statement has committed already")

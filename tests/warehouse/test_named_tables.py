@@ -110,7 +110,6 @@ def test_a_statement_that_is_refused_or_has_nothing_to_do_changes_nothing(sql, c
         ("CREATE TABLE x AS SELECT 1 AS n; SELECT 1", "one change"),
         ("CREATE VIEW x AS SELECT m FROM s.t", "(?s)no column named m.*line 1, column 25"),
         ("CREATE VIEW x AS FROM 'some.csv'", "relative path"),
-        ("CREATE VIEW v AS SELECT 2; CREATE VIEW x AS FROM v", "only this script"),
         ("CREATE FUNCTION sum(x INT) RETURNS INT RETURN 0", "built in"),
         ("CREATE FUNCTION date_add(x INT) RETURNS INT RETURN 0", "built in"),
         ("CREATE FUNCTION f(x INT) RETURNS INT RETURN f(x)", "Invalid function"),
@@ -123,7 +122,6 @@ def test_a_statement_that_is_refused_or_has_nothing_to_do_changes_nothing(sql, c
         ("DROP TABLE x", "no table named x"),
         ("DROP SCHEMA s", "still holds s.t"),
         ("DROP SCHEMA public CASCADE", "always there"),
-        ("CREATE VIEW v AS SELECT 2; DROP VIEW v", "declared by this script"),
         ("ALTER VIEW w RENAME TO v", "already exists"),
         ("ALTER TABLE s.t ADD COLUMN m INT NOT NULL", "cannot be NOT NULL"),
         ("ALTER TABLE s.t DROP COLUMN n", "write CREATE OR REPLACE TABLE s.t AS"),
@@ -133,6 +131,14 @@ def test_a_statement_that_is_refused_or_has_nothing_to_do_changes_nothing(sql, c
         ("FROM vv", "did you mean v"),
     ]:
         refused(sql, statement, why)
+    # A driver's are refused sooner.
+    for script, why in [
+        ("CREATE VIEW v AS SELECT 2; CREATE VIEW x AS FROM v", "only this script"),
+        ("CREATE VIEW v AS SELECT 2; DROP VIEW v", "declared by this script"),
+    ]:
+        refused(sql, script, "send each by itself")
+        done = reweave("run", "-", "--coordinator", cluster.address, input=script, check=False)
+        assert done.returncode == 2 and why in done.stderr
     sql(
         "CREATE TABLE IF NOT EXISTS s.t AS SELECT 2 AS m",
         "CREATE VIEW IF NOT EXISTS v AS SELECT 2",

@@ -119,6 +119,14 @@ pub fn append<'a>(message: &'a FlightData, stream: &mut Vec<u8>) -> Result<Optio
     if message.bodyLength() != body.len() as i64 || batch.is_some_and(|batch| batch.compression().is_some()) {
         return Err(invalid("rows and parameters must be whole and uncompressed"));
     }
+    // Polars sends the addresses of Python objects as such bytes, and does not say so.
+    let mut columns = message.header_as_schema().and_then(|schema| schema.fields()).into_iter().flatten();
+    if let Some(column) = columns.find(|it| it.type_as_fixed_size_binary().is_some_and(|it| it.byteWidth() == 8)) {
+        return Err(invalid(format!(
+            "{:.100} may hold Python objects, of which Polars sends only the addresses: convert it to text or plain binary",
+            column.name().unwrap_or_default()
+        )));
+    }
     for piece in [&[0xff; 4], &(header.len() as u32).to_le_bytes(), &header[..], &body[..]] {
         stream.extend_from_slice(piece);
     }

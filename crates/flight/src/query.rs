@@ -98,16 +98,17 @@ fn as_bound(parameter: &Field, is_from_java: bool) -> Field {
     })
 }
 
-/// Only the last view or function of a script is stored. Whoever sends several as an update means them all to be.
+/// A view or a function is stored only if it ends its script. One that no query follows was meant to be.
 fn refuse_unstored_definitions(script: &str) -> Result<()> {
     let defines = |statement: &&str| {
         let words = statement.split_whitespace().filter(|word| !["OR", "REPLACE"].contains(word));
         matches!(words.take(2).collect::<Vec<_>>()[..], ["CREATE", "VIEW" | "FUNCTION"])
     };
+    let has_no_query = |it: &str| matches!(it.split_whitespace().next(), Some("GRANT" | "REVOKE" | "ALTER" | "DROP"));
     match reweave_sql::split(&format!("{}\n;", script.to_uppercase())).0.split_last() {
-        Some((last, earlier)) if defines(last) && earlier.iter().any(defines) => {
-            Err(invalid("nothing was run, since only the last view or function would be stored: send each by itself"))
-        }
+        Some((last, earlier)) if (defines(last) || has_no_query(last)) && earlier.iter().any(defines) => Err(invalid(
+            "nothing was run, since a view or a function is stored only if it comes last: send each by itself",
+        )),
         _ => Ok(()),
     }
 }
@@ -142,6 +143,7 @@ impl Call {
 
     /// Returns the job's id.
     pub async fn submit(&self, statement: Handle) -> Result<String> {
+        refuse_unstored_definitions(&statement.script)?;
         if let Some(id) = &statement.job_id
             && !self.unused_bindings.remove(id)
         {
@@ -168,7 +170,8 @@ impl Call {
         let batches = match &job.commit {
             None => self.read_parts(job),
             Some(commit) => {
-                let count: ArrayRef = Arc::new(Int64Array::from(vec![commit.rows as i64]));
+                let count: ArrayRef =
+                    Arc::new(Int64Array::from(vec![job.changed_rows().unwrap_or(commit.rows) as i64]));
                 one(Piece::Batch(RecordBatch::try_from_iter([("count", count)]).map_err(internal)?))
             }
         };
@@ -211,7 +214,6 @@ impl Call {
     /// Returns how many rows it wrote or changed. It is never -1, the protocol's "unknown": JDBC takes that for a statement
     /// with rows, and runs it again to get them.
     pub async fn update(&self, statement: Handle) -> Result<i64> {
-        refuse_unstored_definitions(&statement.script)?;
         let job = self.wait_for_success(&self.submit(statement).await?).await?;
         let edits = job.changed_rows();
         Ok(job.commit.map_or(0, |commit| edits.unwrap_or(commit.rows) as i64))

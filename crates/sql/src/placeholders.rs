@@ -402,6 +402,8 @@ fn literal(value: &ScalarValue) -> DataFusionResult<String> {
             format!("(X{})", quoted(&text))
         }
         DataType::Int64 => format!("({text})"),
+        // A REPLACE WHERE may not call `arrow_cast`.
+        DataType::Date32 => format!("(CAST({} AS DATE))", quoted(&text)),
         // Arrow cannot read a duration from text.
         span @ DataType::Duration(_) => {
             format!("(arrow_cast({}, {}))", value.cast_to(&DataType::Int64)?, quoted(&span.to_string()))
