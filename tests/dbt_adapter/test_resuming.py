@@ -2,7 +2,6 @@
 
 import pytest
 from harness.dbt import EVENTS, MICROBATCH, Project
-from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 # dbt loads it as a plugin. Each statement that writes fails once before it is sent, and once after it has committed.
@@ -145,12 +144,14 @@ def test_a_retry_passes_over_hooks_that_make_and_drop_things(cluster):
     assert sql(cluster, f"select n from '{project.folder}/out'") == ["1"]
 
 
-@open_bug("promise", shows="neither the view nor the table")
-def test_a_view_that_becomes_a_table_is_never_missing(cluster):
-    sql(cluster, "create schema shop", "create view shop.m as select 1 as n")
+@pytest.mark.parametrize(("old", "new"), [("view", "table"), ("view", "incremental"), ("table", "view")])
+def test_a_view_that_becomes_a_table_is_never_missing(cluster, old, new):
+    """dbt fails before the rename, and then after it."""
+    sql(cluster, "create schema shop", f"create {old} shop.m as select 1 as n")
     project = Project(cluster)
     project.write("package/dbt_faults.py", FAULTS.replace("create|insert|merge|update|delete|drop|", ""))
     project.write("struck", "")
-    project.model("m", "select 1 as n", materialized="table")
-    project.dbt("run", env={"FAULTS": "1"})
-    assert cluster.run("from shop.m").returncode == 0, "neither the view nor the table is there"
+    project.model("m", "select 2 as n", materialized=new)
+    for command, code, row in ("run", 1, "1"), ("retry", 1, "2"), ("retry", 0, "2"):
+        assert project.dbt(command, env={"FAULTS": "1"}).returncode == code
+        assert sql(cluster, "from shop.m") == [row]

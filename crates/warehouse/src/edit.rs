@@ -43,6 +43,9 @@ pub enum Action {
         to: Key,
         if_exists: bool,
         is_of_view: bool,
+        /// Whether the same commit drops a view that has a table's new name, or the reverse.
+        #[serde(default)]
+        replaces_other_kind: bool,
     },
     Grant {
         privileges: Vec<Privilege>,
@@ -186,14 +189,20 @@ impl Edit {
                 check_own(kind)?;
                 Ok(self.removal_of_contents(entries, cascades)?.into_iter().chain(self.removal(key, entry)).collect())
             }
-            Action::Rename { to, is_of_view, .. } => {
+            Action::Rename { to, is_of_view, replaces_other_kind, .. } => {
                 check_own(if *is_of_view { Kind::View } else { entry.kind })?;
                 check_schema_of(entries, to)?;
+                let mut changes = Changes::new();
                 if let Some(other) = find(entries, to)? {
-                    return Err(format!("the {} {to} already exists", other.kind));
+                    if !replaces_other_kind || other.kind == entry.kind || (other.kind == Kind::View) == *is_of_view {
+                        return Err(format!("the {} {to} already exists", other.kind));
+                    }
+                    self.user.check_owns(to, &other)?;
+                    changes.extend(self.removal(to, other));
                 }
                 entry.former_keys.extend(entry.is_delta().then(|| key.stored()));
-                Ok(Changes::from([(key.stored(), None), (to.stored(), Some(entry))]))
+                changes.extend([(key.stored(), None), (to.stored(), Some(entry))]);
+                Ok(changes)
             }
             Action::Grant { privileges, users } => {
                 check_own(Kind::Table)?;

@@ -292,7 +292,9 @@ fn alter(words: &mut Words, kind: Kind) -> Result<(Key, Ddl)> {
     let (if_exists, key) = (words.eat("IF EXISTS"), key(words, kind)?);
     let ddl = match &key {
         Key::Relation(schema, _) if words.eat("RENAME TO") => {
-            Ddl::Edit(Action::Rename { to: key_in(schema, words, kind)?, if_exists, is_of_view: kind == Kind::View })
+            let (to, is_of_view) = (key_in(schema, words, kind)?, kind == Kind::View);
+            let replaces_other_kind = words.eat(if is_of_view { "REPLACE TABLE" } else { "REPLACE VIEW" });
+            Ddl::Edit(Action::Rename { to, if_exists, is_of_view, replaces_other_kind })
         }
         _ if words.eat("OWNER TO") || words.eat("SET OWNER TO") => Ddl::Edit(Action::GiveTo(user(words)?)),
         _ if kind == Kind::Table && words.eat("ADD") => {

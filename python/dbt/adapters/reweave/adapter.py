@@ -1,5 +1,6 @@
 """What dbt asks of an adapter in Python. The statements that build models are in the macros."""
 
+import re
 from dataclasses import dataclass
 from datetime import datetime, timezone
 from functools import cached_property
@@ -16,7 +17,7 @@ from dbt_common.contracts.metadata import CatalogTable, ColumnMetadata, TableMet
 from dbt_common.exceptions import DbtDatabaseError
 
 from . import grants, retries, seeds
-from .columns import ReweaveColumn, sql_type, without_other_fields
+from .columns import ReweaveColumn, has_map, sql_type, with_nulls_as_in, without_other_fields
 from .connections import ReweaveConnectionManager
 from .session import Session
 from .statements import split
@@ -193,8 +194,20 @@ class ReweaveAdapter(SQLAdapter):
         """Text has no length to widen."""
 
     @available
+    def with_typed_nulls(self, sql: str, table: BaseRelation) -> str:
+        """Gives a bare NULL or `[]` in the query the type that it has in the table. It would else count as text."""
+        _, cursor = self.connections.add_select_query(f"describe {self.subquery(sql).render()}")
+        untyped = {name: sql_type(it, "null") for name, it, *_ in cursor.fetchall() if re.search(r"\bNull\b", it)}
+        stored = {it.name.lower(): it.data_type for it in self.get_columns_in_relation(table)} if untyped else {}
+        types = {self.quote(name): with_nulls_as_in(it, stored.get(name.lower(), "")) for name, it in untyped.items()}
+        casts = ", ".join(f"cast({name} as {it}) as {name}" for name, it in types.items() if not has_map(it))
+        return f"select * replace ({casts}) from {self.subquery(sql).render()}" if casts else sql
+
+    @available
     def cast_changes(self, column: str, old: str, new: str) -> str:
         """The condition that a value would not come back from the new type. Fields come and go, as columns do."""
+        if has_map(old) or has_map(new):
+            return "true"
         # No cast leads back from text to a list.
         if old.startswith("array<") and new == "text":
             return "false"

@@ -17,7 +17,7 @@ _SQL_NAMES = {
         "float": "Float16 Float32",
         "double": "Float64",
         "date": "Date32 Date64",
-        "text": "Utf8 LargeUtf8 Utf8View Null",
+        "text": "Utf8 LargeUtf8 Utf8View",
         "bytea": "Binary LargeBinary BinaryView FixedSizeBinary",
         "time": "Time32 Time64",
         "interval": "Duration",
@@ -44,20 +44,22 @@ class ReweaveColumn(Column):
         return self.dtype.lower() == "tinyint" or super().is_integer()
 
 
-def sql_type(arrow: str) -> str:
+def sql_type(arrow: str, of_null: str = "text") -> str:
     """Such as `array<struct<"n" bigint>>` for `List(Struct("n": non-null Int64))`."""
     name, _, inside = re.sub(r"^(\d+ x )?(non-null )?", "", arrow).partition("(")
     parts = _parts(inside[:-1])
     if name.startswith("Decimal"):
         return f"decimal({parts[0]},{parts[1]})"
+    if name == "Null":
+        return of_null
     if name == "Timestamp":
         return "timestamptz" if len(parts) > 1 else "timestamp"
     if name == "Dictionary":
         return sql_type(parts[1])
     if "List" in name:
-        return f"array<{sql_type(parts[0])}>"
+        return f"array<{sql_type(parts[0], of_null)}>"
     if name == "Struct":
-        return f"struct<{', '.join(f'{field} {sql_type(it)}' for field, it in map(_field, parts))}>"
+        return f"struct<{', '.join(f'{field} {sql_type(it, of_null)}' for field, it in map(_field, parts))}>"
     if name == "Map":
         entry = _field(parts[0])[1].partition("(")[2][:-1]
         return f"map<{', '.join(sql_type(_field(it)[1]) for it in _parts(entry))}>"
@@ -71,11 +73,33 @@ def without_other_fields(sql: str, other: str) -> str:
     if kind != other_kind:
         return sql
     if kind == "struct":
-        ours, theirs = (dict(re.findall(r'^((?:"[^"]*")+) (.*)', it)[0] for it in each) for each in (parts, others))
-        kept = [f"{name} {without_other_fields(it, theirs[name])}" for name, it in ours.items() if name in theirs]
+        kept = [f"{name} {without_other_fields(it, to)}" for name, it, to in _paired(parts, others) if to]
     else:
         kept = list(map(without_other_fields, parts, others))
     return f"{kind}<{', '.join(kept)}>" if kept else sql
+
+
+def with_nulls_as_in(sql: str, other: str) -> str:
+    """The type, with whatever the `other` has in the place of each `null`. A table stores the rest as text."""
+    if sql == "null":
+        return other or "text"
+    (kind, _, inside), (other_kind, _, other_inside) = sql.partition("<"), other.partition("<")
+    parts, others = _parts(inside[:-1]), _parts(other_inside[:-1]) if kind == other_kind else []
+    if kind == "struct":
+        return f"struct<{', '.join(f'{name} {with_nulls_as_in(it, to)}' for name, it, to in _paired(parts, others))}>"
+    return f"array<{with_nulls_as_in(parts[0], ''.join(others))}>" if kind == "array" else sql
+
+
+def has_map(sql: str) -> bool:
+    """No `CAST` can name such a type."""
+    return "map<" in re.sub(r'"[^"]*"', "", sql)
+
+
+def _paired(fields: list[str], others: list[str]) -> list[tuple[str, str, str]]:
+    """Each field's name and type, and the type of its namesake, if any. As in a cast, that may be in another case."""
+    ours, theirs = (dict(re.findall(r'^((?:"[^"]*")+) (.*)', it)[0] for it in each) for each in (fields, others))
+    folded = {name.lower(): it for name, it in theirs.items() if name not in ours}
+    return [(name, it, theirs.get(name) or folded.get(name.lower(), "")) for name, it in ours.items()]
 
 
 def _parts(text: str) -> list[str]:

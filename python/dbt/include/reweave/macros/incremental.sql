@@ -26,6 +26,7 @@
   {% else %}
     {% set query = reweave_under_contract(sql) %}
     {% set on_schema_change = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
+    {% set query = adapter.with_typed_nulls(query, existing) if is_custom or on_schema_change != 'ignore' else query %}
     {# So they are before a change of columns: the model may read its own table, or fail. #}
     {# A retry goes on with those rows, since the table may be half changed. #}
     {% set is_begun = (is_custom or on_schema_change == 'sync_all_columns') and load_cached_relation(stored) is not none %}

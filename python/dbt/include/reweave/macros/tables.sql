@@ -67,7 +67,7 @@
   {{ return({'relations': [relation]}) }}
 {% endmacro %}
 
-{# A table cannot replace a view, nor the reverse. Then the old one is dropped only once the new one has been built. #}
+{# A table that replaces a view, or the reverse, is built under another name. One commit then drops the old one and renames it. #}
 {% macro reweave_replace(existing, relation, sql, job_id=none) %}
   {% set changes_kind = existing is not none and existing.type != relation.type %}
   {% set built = make_temp_relation(relation) if changes_kind else relation %}
@@ -77,9 +77,12 @@
     {% do adapter.give_next_job_id(job_id ~ '.' ~ invocation_id[:8] if job_id and changes_kind else job_id) %}
   {% endcall %}
   {% if changes_kind %}
-    {% do adapter.drop_relation(existing) %}
-    {% do adapter.give_next_job_id(job_id) %}
-    {% do adapter.rename_relation(built, relation) %}
+    {% call statement('replace') %}
+      alter {{ built.type }} {{ built.render() }} rename to {{ relation.render() }} replace {{ existing.type }}
+      {% do adapter.give_next_job_id(job_id) %}
+    {% endcall %}
+    {% do adapter.cache_dropped(existing) %}
+    {% do adapter.cache_added(relation) %}
   {% endif %}
 {% endmacro %}
 
