@@ -3,7 +3,6 @@
 import re
 from dataclasses import dataclass
 from datetime import datetime, timezone
-from functools import cached_property
 from multiprocessing.context import SpawnContext
 from typing import TYPE_CHECKING, Any
 
@@ -20,8 +19,8 @@ from . import grants, retries, seeds
 from .columns import ReweaveColumn, has_map, sql_type, with_nulls_as_in, without_other_fields
 from .connections import ReweaveConnectionManager
 from .session import Session
+from .start_time import with_first_times
 from .statements import split
-from .templates import Macros
 
 if TYPE_CHECKING:
     import agate
@@ -80,7 +79,7 @@ class ReweaveAdapter(SQLAdapter):
         session.relation = relation.render()
         job_id = self._id_of_batch(batch)
         if version is not None:
-            digest = session.command.digest(f"{session.relation} {retries.as_in_any_try(version)}")
+            digest = session.command.digest(f"{session.relation} {with_first_times(retries.as_in_any_try(version))}")
             job_id = session.prefix_of_versions + digest[:16]
         session.node.main_ids.add(job_id)
         return job_id
@@ -93,26 +92,15 @@ class ReweaveAdapter(SQLAdapter):
         self._session.next_job_id = job_id
 
     @available
-    def begin_phase(self, name: str | None, skips_writes: bool = False) -> None:
-        self._session.begin_phase(name)
+    def begin_phase(self, name: str | None, skips_writes: bool = False, text: str = "") -> None:
+        self._session.begin_phase(name, text)
         self._session.skips_writes = skips_writes
 
-    @cached_property
-    def _macros(self) -> Macros:
-        manifest: Any = self.get_macro_resolver()
-        return Macros(manifest.macros.values())
-
     @available
-    def with_macros(self, template: str) -> str:
-        return self._macros.expand(template)
-
-    @available
-    def is_stamped(self, template: str) -> bool:
-        return self._macros.is_stamped(template)
-
-    @available
-    def begin_template(self, template: str) -> None:
-        self._session.is_stamped = self.is_stamped(template)
+    def check_unchanged_by(self, phase: str, unless_for: str | None = None) -> None:
+        """A model may read its own table, so it is not computed again from one that an earlier try has half changed."""
+        with self.connections.exception_handler(phase):
+            self._session.check_unchanged_by(phase, unless_for)
 
     @available
     def run_header(self, header: str | None) -> None:
@@ -133,11 +121,10 @@ class ReweaveAdapter(SQLAdapter):
             return self._session.has_made_table(job_id)
 
     @available
-    def reach_model(self, template: str, sql: str, is_done: bool) -> None:
+    def reach_model(self, sql: str, is_done: bool) -> None:
         """Fails if the model has yet to run, and may not find what an earlier try's pre-hooks had prepared."""
         node, relation = self._session.node, self._session.relation
-        # An ephemeral model's text is not in the template.
-        is_stamped = self.is_stamped(template) or retries.shows_stamp(sql)
+        is_stamped = retries.shows_stamp(sql)
         with self.connections.exception_handler(sql):
             if not is_done:
                 # Through views it may read any table.
@@ -166,6 +153,10 @@ class ReweaveAdapter(SQLAdapter):
     @available
     def mentions(self, sql: str | None, relation: BaseRelation) -> bool:
         return any(it.count_of(relation.render()) for it in split(sql or ""))
+
+    @available
+    def may_read(self, sql: str, relation: BaseRelation) -> bool:
+        return any(it.may_read(relation.render()) for it in split(sql))
 
     @available
     def time_is_between(self, time: str, start: datetime, end: datetime) -> str:

@@ -13,14 +13,19 @@ from collections.abc import Iterable
 from dataclasses import dataclass, field
 from datetime import datetime, timezone
 from pathlib import Path
+from typing import Any
 
 import click
+import dbt.tracking
 from dbt_common.events.functions import get_metadata_vars
 from dbt_common.invocation import get_invocation_id, get_invocation_started_at
 
 import reweave
 
+from .start_time import StartTime, with_first_times
+
 _FIRST_INVOCATION = "reweave_first_invocation_id"
+_FIRST_START = "reweave_first_run_started_at"
 _TIME = re.compile(r"(\d{4}-\d\d-\d\d)[ T](\d\d:\d\d:\d\d)(\.\d+)?")
 
 
@@ -60,12 +65,20 @@ class Command:
         # dbt writes these into each of its artifacts, as `metadata.env`.
         passed_on, context = get_metadata_vars(), click.get_current_context(silent=True)
         passed_on.pop(_FIRST_INVOCATION, None)
+        passed_on.pop(_FIRST_START, None)
+        StartTime.in_first_try.clear()
+        user: Any = dbt.tracking.active_user
+        if user and context and context.command.name in ("run", "build", "seed", "snapshot"):
+            passed_on[_FIRST_START] = user.run_started_at.isoformat()
         if context and context.command.name == "retry":
             project = context.obj["runtime_config"]
             path = Path(project.project_root, context.obj["flags"].state or project.target_path, "run_results.json")
             earlier = json.loads(path.read_bytes())
             self._first = earlier["metadata"]["env"].get(_FIRST_INVOCATION, earlier["metadata"]["invocation_id"])
             passed_on[_FIRST_INVOCATION] = self._first
+            if user and (start := earlier["metadata"]["env"].get(_FIRST_START)):
+                passed_on[_FIRST_START] = start
+                user.run_started_at = StartTime.of_retry(user.run_started_at, datetime.fromisoformat(start))
             batches = {it["unique_id"]: it.get("batch_results") or {} for it in earlier["results"]}
             self.partly_built = {node for node, results in batches.items() if results.get("successful")}
         self.is_retry = self._may_have_live_jobs = _FIRST_INVOCATION in passed_on
@@ -99,7 +112,7 @@ def end_job(cluster: reweave.Connection, job_id: str) -> bool:
 
 
 def shows_stamp(sql: str) -> bool:
-    return as_in_any_try(sql) != sql
+    return with_first_times(as_in_any_try(sql)) != sql
 
 
 def as_in_any_try(sql: str) -> str:

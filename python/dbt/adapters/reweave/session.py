@@ -22,6 +22,7 @@ from .statements import Effect, Statement, split
 _LOG = AdapterLogger("Reweave")
 # `DESCRIBE HISTORY` lists no more.
 _MOST_VERSIONS = 2000
+_LONGEST_ID = 128
 # Stands in a history for a commit that may have taken earlier ones back, though not their ids.
 _RESTORE = "a RESTORE"
 _COMMITTED_OTHERWISE = re.compile(r"job \S+ (has already committed to|was already submitted .* Its state is succeeded)")
@@ -43,7 +44,7 @@ class _Phase:
 
     def next_id(self, command: Command) -> str:
         self.chain = command.digest(self.chain)
-        return self.id_prefix + self.chain[:20]
+        return (self.id_prefix + self.chain[:20])[:_LONGEST_ID]
 
 
 class Session:
@@ -64,8 +65,6 @@ class Session:
         # The name of what the node builds.
         self.relation: str | None = None
         self.skips_writes = self.has_run_header = False
-        # Whether the template of the statements that follow may hold this try's id or time.
-        self.is_stamped = False
 
     def cursor(self) -> "Session":
         return self
@@ -73,10 +72,23 @@ class Session:
     def close(self) -> None:
         """Nothing is open between statements."""
 
-    def begin_phase(self, name: str | None) -> None:
-        """The writes that follow get lasting ids. With `None` they get random ones, and so run in every try."""
+    def begin_phase(self, name: str | None, text: str = "") -> None:
+        """The writes that follow get lasting ids, which depend on `text` too. Without a name they run in every try."""
         digest = self.command.digest(as_in_any_try(f"{self.relation} {name}"))
-        self._phase = _Phase(f"{self.id_prefix}{self.command.mark}{digest[:8]}-", digest) if name else None
+        self._phase = _Phase(self._prefix_of(name, text), digest) if name else None
+
+    def _prefix_of(self, phase: str, text: str = "") -> str:
+        digests = (self.command.digest(as_in_any_try(f"{self.relation} {it}")) for it in (phase, text) if it)
+        return self.id_prefix + self.command.mark + "".join(f"{it[:8]}-" for it in digests)
+
+    def check_unchanged_by(self, phase: str, unless_for: str | None) -> None:
+        """`unless_for` is the text of a model whose rows are still stored."""
+        changes = self._commits(self.relation or "") if self.command.is_retry else []
+        for job in (it.job for it in changes if it.effect is not Effect.KEEPS):
+            is_resumed = unless_for and job.startswith(self._prefix_of(phase, unless_for))
+            if job.startswith(self._prefix_of(phase)) and not is_resumed:
+                advice = "Restore the version before that job if the model needs it, and use `dbt run`"
+                raise reweave.Error(f"an earlier try has left {self.relation} half changed, by job {job}. {advice}")
 
     def execute(self, sql: str, bindings: object = None) -> None:
         """`bindings` can only map names to data frames, which the statements then read as tables."""
@@ -111,7 +123,7 @@ class Session:
     def _declare(self, statement: Statement, is_last: bool) -> None:
         self.node.declarations.pop(statement.words, None)
         self.node.declarations[statement.words] = statement.text
-        self.node.declared_names |= {statement.target} if statement.target else set()
+        self.node.declared_names |= {statement.target} if statement.target and statement.leaves_history else set()
         # Nothing else might send it, and for want of a semicolon it may have swallowed a statement.
         if is_last:
             self._run(self._script("describe select 1"))
@@ -143,7 +155,7 @@ class Session:
         if self.command.is_retry and end_job(self.cluster, job_id):
             self._pass_over(statement, job_id, changes)
         else:
-            is_stamped = self.is_stamped or shows_stamp(statement.words)
+            is_stamped = shows_stamp(statement.words)
             self.node.check_may_run(filter(statement.may_read, self.node.marked) if is_stamped else [])
         try:
             self._run(script, frames, job_id)
@@ -160,8 +172,9 @@ class Session:
         # Its text may differ by now.
         ours = [it.job for it in changes if it.job.startswith(phase.id_prefix)]
         is_same = job_id in ours or end_job(self.cluster, job_id)
-        if statement.target and (shows_stamp(statement.words) or self.is_stamped and not is_same):
+        if statement.target and shows_stamp(statement.words):
             self.node.marked.add(statement.target)
+        self.node.undoers.pop(job_id, None)
         if statement.target != self.relation and (is_same or ours):
             self._pass_over(statement, job_id if is_same else ours[0], changes)
 
@@ -251,7 +264,7 @@ class Session:
         raise reweave.Error(f"job {job_id} had written the model's rows, but {doubt}. {advice}")
 
     def has_made_table(self, job_id: str) -> bool:
-        return any(it.job.startswith(job_id) for it in self._commits(self.relation or "")[-1:])
+        return any(it.job == job_id for it in self._commits(self.relation or "")[-1:])
 
     def cancel(self) -> None:
         """Is called by another thread. It asks again while the job has not reached the coordinator."""

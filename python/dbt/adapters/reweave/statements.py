@@ -70,7 +70,7 @@ class Statement(NamedTuple):
     @property
     def leaves_history(self) -> bool:
         """Whether `DESCRIBE HISTORY` can be asked about its target. A `COPY` may write plain files."""
-        return not re.match(r"COPY |(CREATE|DROP)( OR REPLACE)? (FUNCTION|MACRO) ", self.words.upper())
+        return not re.match(r"COPY |(CREATE|DROP)( OR REPLACE)?( TEMP\w*)? (FUNCTION|MACRO) ", self.words.upper())
 
     def may_change(self, target: str) -> bool:
         """A rename may put another table in its place, and it goes with its schema."""

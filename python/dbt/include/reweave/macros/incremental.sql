@@ -16,8 +16,7 @@
 
   {# A project's own strategy may read the new rows again after it has changed the table, so they are stored. #}
   {% set is_custom = strategy not in ['default', 'append', 'merge', 'delete+insert', 'insert_overwrite', 'microbatch'] %}
-  {% set edition = local_md5(build.job_id ~ adapter.with_macros(model.raw_code))[:8] %}
-  {% set stored = default__make_temp_relation(relation, '__dbt_tmp_' ~ edition) %}
+  {% set stored = default__make_temp_relation(relation, '__dbt_tmp_' ~ build.job_id[-8:]) %}
 
   {% if build.is_done %}
     {% do adapter.drop_relation(stored) if load_cached_relation(stored) %}
@@ -28,14 +27,22 @@
     {% set on_schema_change = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
     {% set query = adapter.with_typed_nulls(query, existing) if is_custom or on_schema_change != 'ignore' else query %}
     {# So they are before a change of columns: the model may read its own table, or fail. #}
-    {# A retry goes on with those rows, since the table may be half changed. #}
-    {% set is_begun = (is_custom or on_schema_change == 'sync_all_columns') and load_cached_relation(stored) is not none %}
-    {% set is_stored = is_custom or is_begun or reweave_changes_columns(on_schema_change, adapter.subquery(query), existing) %}
+    {% set is_stored = is_custom or reweave_changes_columns(on_schema_change, adapter.subquery(query), existing) %}
     {% set rows = stored if is_stored else adapter.subquery(query) %}
-    {% do run_query(get_create_table_as_sql(true, rows, query)) if is_stored and not is_begun %}
+    {% set phase = 'strategy ' ~ build.job_id if is_custom else none %}
+    {% if is_custom %}
+      {% do adapter.check_unchanged_by(phase, query) %}
+    {% elif on_schema_change == 'sync_all_columns' and adapter.may_read(query, relation) %}
+      {% do adapter.check_unchanged_by('columns ' ~ build.job_id) %}
+    {% endif %}
+    {% if is_stored %}
+      {% do adapter.begin_phase(phase and 'rows of ' ~ phase ~ query) %}
+      {% do run_query(get_create_table_as_sql(true, rows, query)) %}
+    {% endif %}
 
+    {% do adapter.begin_phase('columns ' ~ build.job_id) %}
     {% set columns = process_schema_changes(on_schema_change, rows, existing) or adapter.get_columns_in_relation(existing) %}
-    {% do adapter.begin_phase('strategy ' ~ edition if is_custom else none) %}
+    {% do adapter.begin_phase(phase, text=query) %}
     {% call statement('main') %}
       {{ strategy_sql({
         'target_relation': relation,

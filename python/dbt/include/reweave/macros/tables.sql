@@ -19,8 +19,7 @@
 
 {# A retry builds a node anew if this has changed. An incremental model has none, since it would add its rows again. #}
 {% macro reweave_version() %}
-  {% set text = adapter.with_macros(model.raw_code) if adapter.is_stamped(model.raw_code) else model.compiled_code %}
-  {{ return([model.checksum.checksum, text, config.get('sql_header'), config.get('partition_by'), config.get('column_types')] | join(' ')) }}
+  {{ return([model.checksum.checksum, model.compiled_code, config.get('sql_header'), config.get('partition_by'), config.get('column_types')] | join(' ')) }}
 {% endmacro %}
 
 {#
@@ -33,36 +32,28 @@
   {# The hooks of a first build see no table, and `is_incremental()` must tell them the same in a retry. #}
   {% do adapter.cache_dropped(relation) if is_done and adapter.has_made_table(job_id) %}
   {% do adapter.begin_phase('pre-hooks', is_done) %}
-  {% do reweave_run_hooks(pre_hooks, inside_transaction=false) %}
-  {% do reweave_run_hooks(pre_hooks, inside_transaction=true) %}
+  {% do run_hooks(pre_hooks, inside_transaction=false) %}
+  {% do run_hooks(pre_hooks, inside_transaction=true) %}
   {% do adapter.begin_phase('header ' ~ (model.batch.id if model.batch else ''), is_done) %}
   {% do adapter.run_header(config.get('sql_header')) %}
   {% do adapter.begin_phase(none) %}
-  {% do adapter.reach_model(model.raw_code, model.compiled_code or '', is_done) %}
+  {% do adapter.reach_model(model.compiled_code or '', is_done) %}
   {% if is_done %}
     {% call noop_statement('main', 'OK, by an earlier try', 'OK') %}{{ sql }}{% endcall %}
   {% endif %}
   {{ return({'existing': load_cached_relation(this), 'job_id': job_id, 'is_done': is_done}) }}
 {% endmacro %}
 
-{% macro reweave_run_hooks(hooks, inside_transaction) %}
-  {% for hook in hooks %}
-    {% do adapter.begin_template(hook.get('sql')) %}
-    {% do run_hooks([hook], inside_transaction) %}
-  {% endfor %}
-  {% do adapter.begin_template('') %}
-{% endmacro %}
-
 {% macro reweave_finish(build, relation) %}
   {% if relation.is_table and not build.is_done %}{% do adapter.confirm_rows(build.job_id) %}{% endif %}
   {% do adapter.begin_phase('post-hooks ' ~ build.job_id) %}
-  {% do reweave_run_hooks(post_hooks, inside_transaction=true) %}
+  {% do run_hooks(post_hooks, inside_transaction=true) %}
   {% do adapter.begin_phase(none) %}
   {% do apply_grants(relation, config.get('grants'), should_revoke=true) %}
   {% do persist_docs(relation, model) %}
   {% do adapter.commit() %}
   {% do adapter.begin_phase('last hooks ' ~ build.job_id) %}
-  {% do reweave_run_hooks(post_hooks, inside_transaction=false) %}
+  {% do run_hooks(post_hooks, inside_transaction=false) %}
   {% do adapter.begin_phase(none) %}
   {{ return({'relations': [relation]}) }}
 {% endmacro %}
