@@ -79,6 +79,11 @@ class Judge:
         folders = [folder_for(job, entries) for entries in self.catalogs(job)]
         return None in folders and any(folders[folders.index(None) :])
 
+    def loses_its_table(self, job: Job) -> bool:
+        """Whether its name was a table's while it ran, and free after that."""
+        folders = [folder_for(job, entries) for entries in self.catalogs(job)]
+        return any(folder and None in folders[place:] for place, folder in enumerate(folders))
+
     def definitions(self, job: Job) -> Iterator[tuple[Job, str | None]]:
         """Who had made the view or function that the job calls, each with the table that such a view then read."""
         for entries in self.catalogs(job):
@@ -212,6 +217,8 @@ class Judge:
         is_overtaken = verb == "replace" and self.meets_new_table(job)
         if is_overtaken and re.search(f"was made while|{verdicts.FOUND_ABORTED}", said):
             return True
+        if verb == "replace" and "its table has been dropped" in said:
+            return self.loses_its_table(job)
         if verb == "replace" or (verb and verb not in NEEDS):
             if any(catalog_after(job, entries) is None for entries in self.catalogs(job)):
                 return True

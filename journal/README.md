@@ -74,6 +74,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 
 - [What is rewritten in DataFusion's plan](sql-rewrites.md)
 - [Quotients of integers, and other SQL with two readings](quotients-of-integers.md)
+- [Exact numbers beside floats](exact-numbers-beside-floats.md)
 - [Names in any case](names-in-any-case.md)
 - [We turn subqueries into joins ourselves](decorrelating-subqueries.md)
 - [Fixes to DataFusion that can be removed again](fixes-that-can-be-removed.md)
@@ -81,6 +82,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Sealing deep expressions](sealing-deep-expressions.md)
 - [Pinning and dividing tables](pinning-and-dividing-tables.md)
 - [Text that looks like numbers or dates](text-that-looks-like-values.md)
+- [Inferred text that is added to a column](text-added-to-a-column.md)
 - [The layout of a CSV file](the-layout-of-a-csv-file.md)
 - [What the readers' notes became](what-the-readers-notes-became.md)
 - [When bad lines, or one bad worker, should fail a job](bad-lines-and-bad-workers.md)
@@ -92,6 +94,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [MERGE shuffles edits, and not the table](edits-by-place.md)
 - [A MERGE whose keys are all in one file](a-clustered-merge.md)
 - [A VACUUM beside live jobs](vacuum-beside-live-jobs.md)
+- [Erasing values from a log](erasing-from-a-log.md)
 - [Sharing a table: what a commit checks, and when](sharing-a-table.md)
 - [Reading tables that others wrote, and the size of our own](reading-others-tables.md)
 - [When the store's answer is lost](lost-answers-from-the-store.md)

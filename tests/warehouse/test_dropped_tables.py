@@ -9,12 +9,12 @@ from harness.samples import TWO_ROWS, WAREHOUSE
 from harness.site import Site, sql, wait_until_prepared
 
 
-def insert_during(folder, *statements):
-    """Runs the statements while an INSERT into `t` waits for a worker. Gives its exit code, and the rows of `t`."""
+def insert_during(folder, *statements, write="INSERT INTO t VALUES (2)"):
+    """Runs the statements while a write to `t` waits for a worker. Gives its exit code, and the rows of `t`."""
     rows(alone(folder, "CREATE TABLE t AS SELECT 1 AS n", *WAREHOUSE))
     with Site(folder) as cluster:
         cluster.coordinator(*WAREHOUSE)
-        job = cluster.submit("load", "INSERT INTO t VALUES (2)")
+        job = cluster.submit("load", write)
         wait_until_prepared(cluster, "load")
         for statement in statements:
             alone(folder, statement, *WAREHOUSE)
@@ -28,6 +28,12 @@ def test_an_insert_is_not_confirmed_into_a_dropped_table(tmp_path):
             (0, ["1", "2"]),
             (1, ["1"]),
         ]
+
+
+def test_a_replacement_fails_if_its_table_is_dropped_meanwhile(tmp_path):
+    remake = ["DROP TABLE t", "CREATE TABLE t AS SELECT 3 AS n"]
+    assert insert_during(tmp_path, *remake, write="CREATE OR REPLACE TABLE t AS SELECT 2 AS n") == (1, ["3"])
+    assert "its table has been dropped" in (tmp_path / "load.log").read_text()
 
 
 def test_one_refusal_does_not_keep_a_dropped_table_for_good(tmp_path):
