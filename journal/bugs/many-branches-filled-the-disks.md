@@ -9,7 +9,8 @@ any, and the shuffles added up.
 and their readers. Putting readers before all scans was built first, on the guess that those were held back. It did not help, since no
 second branch ever finished, and so none had readers. It also made four simulated sick clusters of 5,000 slow, where one is now.
 
-**Cost.** None where the disks are roomy. The order is not logged, so after a takeover the planned branches run side by side again.
+**Cost.** None where the disks are roomy. The order is not logged, so after a takeover the planned branches run side by side again. So they do if no worker has yet told its room.
+At first one such worker was enough, as independent testing found at c938edd0.
 
 **Tests.** `test_a_job_with_many_branches_ends_on_disks_that_hold_five_times_its_largest_stage`.
 

@@ -3,6 +3,7 @@
 import signal
 import time
 
+from faults.gateway import Bucket
 from harness import REWEAVE
 from harness.command_line import both, command, made, rows
 from harness.site import Site, kill, output_of, role, wait_until, wait_until_prepared
@@ -41,3 +42,15 @@ def test_undrain_calls_off_a_drain_whose_command_still_waits(tmp_path):
             time.sleep(5)
             cluster.workers(1, "--memory", "1GiB")
             assert rows(cluster.run("SELECT 2")) == ["2"]
+
+
+def test_a_lone_coordinator_keeps_its_drain_through_an_outage_of_its_state(tmp_path):
+    for folder, is_partial in both(tmp_path):
+        with Bucket(folder) as site:
+            site.up(state="s3://lake/state")
+            assert command("drain", *site.target).returncode == 0
+            site.refuse(lambda it: it.puts("state/log-copy" if is_partial else "state"))
+            wait_until(lambda: output_of(site, "coordinator").count("standing by:") >= 2, "the term to end", 100)
+            site.refuse(lambda it: False)
+            wait_until(lambda: role(site.addresses[0]) == "active", "the next term")
+            assert site.run("SELECT 1").returncode == 75, "the drained cluster took a job"

@@ -166,7 +166,9 @@ pub(crate) fn queue_behind_other_branches(state: &State, job: &Job, new: &mut St
     let bytes =
         under_way.flat_map(|stage| &stage.shape.tasks).map(|task| task.input_bytes).fold(0, u64::saturating_add);
     let is_scan = || (0..new.tasks.len() as u32).all(|index| new.own_inputs(index).next().is_none());
-    if bytes > 0 && !have_room_for(state, bytes.saturating_mul(FREE_ONE_IN)) && is_scan() {
+    // A worker that has just joined has yet to tell its room.
+    let room = || state.schedulable_workers().filter_map(|(_, worker)| room_of(worker)).reduce(u64::saturating_add);
+    if bytes > 0 && !fits(state, bytes.saturating_mul(FREE_ONE_IN), room()) && is_scan() {
         let behind = (u64::BITS + 1) * job.stages.len() as u32;
         new.seats.iter_mut().for_each(|seat| seat.smallness += behind);
     }
@@ -174,10 +176,16 @@ pub(crate) fn queue_behind_other_branches(state: &State, job: &Job, new: &mut St
 
 /// Whether the disks could hold this much more, beside all that is being read or has yet to be.
 pub(crate) fn have_room_for(state: &State, bytes: u64) -> bool {
-    let room = |(_, worker): (_, &Worker)| worker.disk.map(|disk| disk.free_bytes + disk.output_bytes);
+    fits(state, bytes, state.schedulable_workers().map(|(_, worker)| room_of(worker)).sum())
+}
+
+fn room_of(worker: &Worker) -> Option<u64> {
+    worker.disk.map(|disk| disk.free_bytes + disk.output_bytes)
+}
+
+fn fits(state: &State, bytes: u64, room: Option<u64>) -> bool {
     let in_use = |job: &Job| -> u64 { job.stages.iter().filter(|it| job.is_in_use(it)).map(Stage::bytes).sum() };
-    let room: Option<u64> = state.schedulable_workers().map(room).sum();
-    room.is_none_or(|room| bytes + state.jobs.values().map(in_use).sum::<u64>() <= room / 10 * 9)
+    room.is_none_or(|room| bytes.saturating_add(state.jobs.values().map(in_use).sum()) <= room / 10 * 9)
 }
 
 /// When every disk stays full, but for those that hang, only ending a job can make room.

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use crate::api::Reason;
 use crate::home_map::{CommonInputs, HomeMap, ReadersByBucket};
 use crate::locations::LocationTable;
+use crate::overflow::Doubt;
 use crate::prepared::{Read, Reads};
 use crate::queue::{Group, Queue, Urgency, WideInputs};
 use crate::sums::{Demand, Sums};
@@ -39,6 +40,7 @@ pub(crate) struct Job {
     pub last_hang: Option<Millis>,
     /// How many of its stages had finished when `overflow` last kept full disks from failing it.
     pub outgrew_disks_at: Option<usize>,
+    pub doubt: Option<Doubt>,
 }
 
 pub(crate) struct Stage {
@@ -128,8 +130,6 @@ pub(crate) struct Task {
     pub is_hedged: bool,
     /// Whether it is queued for the sake of an idle worker. If it went to a busy one, it would be taken back for ever.
     pub was_taken_back: bool,
-    /// The one worker that has failed to get its saved output, and when it first did.
-    pub doubted_by: Option<(WorkerId, Millis)>,
     /// The holder of each copy of its output that proved bad. Unlike its failures, these outlast a rerun's success.
     pub bad_copies: Vec<WorkerId>,
     /// The readers that are known to have given up the last of those copies, so that they can only mean a newer one.

@@ -188,9 +188,17 @@ pub(crate) fn handle_save_ended(state: &mut State, id: WorkerId, task: TaskId, d
 /// No longer counts on the saved output, if there is one. Its file stays until the job ends.
 pub(crate) fn give_up(state: &mut State, task: TaskId) {
     if state.find_task(task).is_some_and(|task| task.is_saved) {
-        state.task_mut(task).doubted_by = None;
         ledger::record(state, Record::SavedOutputLost { task });
     }
+}
+
+/// One worker's word that the store does not give a job's outputs.
+#[derive(Clone, Copy)]
+pub(crate) struct Doubt {
+    reader: WorkerId,
+    believed_from: Millis,
+    /// A task that was taken from that worker for it.
+    moved: Option<TaskId>,
 }
 
 /// A reader did not get the saved output. Its own keys, mount or link may be at fault, so another worker tries first.
@@ -198,12 +206,21 @@ pub(crate) fn handle_bad_output(state: &mut State, backoff: &mut Backoff, reader
     if !state.find_task(task).is_some_and(|task| task.is_saved) {
         return;
     }
-    let now = state.now;
-    let (first, since) = *state.task_mut(task).doubted_by.get_or_insert((reader, now));
+    // Once the task that was moved has got its input elsewhere, the store is cleared.
+    let is_settled = |doubt: &Doubt| doubt.moved.is_some_and(|moved| !state.task(moved).needs_input);
+    let open = state.jobs[&task.job].doubt.filter(|doubt| !is_settled(doubt));
+    let mut doubt = open.unwrap_or(Doubt { reader, believed_from: state.now + state.config.holdup_ms(), moved: None });
     let could_try =
         |(&id, worker): (&WorkerId, &Worker)| id != reader && state.is_connected(id) && !worker.is_leaving();
-    if first == reader && now < since + state.config.holdup_ms() && state.workers.iter().any(could_try) {
-        return move_readers(state, backoff, reader, task);
+    if doubt.reader != reader || !state.workers.iter().any(could_try) {
+        doubt.believed_from = 0;
+    }
+    if state.now < doubt.believed_from {
+        doubt.moved = doubt.moved.or(move_readers(state, backoff, reader, task));
+    }
+    state.job_mut(task.job).doubt = Some(doubt);
+    if state.now < doubt.believed_from {
+        return;
     }
     give_up(state, task);
     if state.find_task(task).is_some_and(was_lost_too_often) && has_no_other_way(&state.jobs[&task.job]) {
@@ -212,18 +229,21 @@ pub(crate) fn handle_bad_output(state: &mut State, backoff: &mut Backoff, reader
     }
 }
 
-/// Takes back what waits on the worker for this output, and lets it look again for the sake of later tasks.
-fn move_readers(state: &mut State, backoff: &mut Backoff, worker: WorkerId, output: TaskId) {
+/// Takes back what waits on the worker for this output, and lets it look again for the sake of later tasks. Returns one that it took.
+fn move_readers(state: &mut State, backoff: &mut Backoff, worker: WorkerId, output: TaskId) -> Option<TaskId> {
+    let mut moved = None;
     let names_it = |input: &Dependency| input.stage == output.stage && input.producers.contains(&output.index);
     for attempt in state.attempts_on(worker).into_iter().filter(|it| !it.has_started() && !it.is_ready) {
         if attempt.id.task.job == output.job && state.shape(attempt.id.task).dependencies.iter().any(names_it) {
             retries::note_holdup(state, attempt);
             attempts::withdraw(state, attempt);
             backoff.count_failure(state, worker);
+            moved = Some(attempt.id.task);
         }
     }
     homes::release_worker(state, worker);
     state.stage_mut(output).locations.repeat(output.index);
+    moved
 }
 
 /// The job that has most on the disks which is no longer saved, because the store has lost it too often.

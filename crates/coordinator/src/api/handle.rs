@@ -95,7 +95,6 @@ impl Coordinator {
         let me = Holder::here(*address);
         let (mut has_served, mut was_fenced, started) = (false, false, Instant::now());
         let mut last_expiry: Option<Instant> = None;
-        let mut last_claim = 0;
         loop {
             let term = async {
                 if !has_served {
@@ -103,7 +102,7 @@ impl Coordinator {
                 }
                 let mut log =
                     Log::acquire(entries.clone(), me.clone(), was_fenced, || self.process.is_wanted()).await?;
-                if log.predecessor != std::mem::replace(&mut last_claim, log.own_claim()) {
+                if log.follows_another {
                     *self.process.drain.lock() = Drain::NotAskedFor;
                 }
                 let active = Active::resume(self.process.clone(), &mut log).await?;

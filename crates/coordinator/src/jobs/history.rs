@@ -471,15 +471,19 @@ impl History {
     }
 }
 
-/// The job whose rows a file holds, if its name is one that workers give, such as `7-s0-t3-a1-00c0ffee00c0ffee-0`.
+/// The job whose rows a file holds, if its name is one that workers give, such as `7-t3-0-HASH`.
+/// 31fb1c37 stored them as `7-s0-t3-a1-RANDOM-0`.
 fn job_of_rows(name: &str) -> Option<JobId> {
     if let Some(job) = name.strip_prefix(END_OF_ROWS) {
         return job.parse().ok();
     }
-    let (job, stage, task, attempt, random, _) = name.split('-').collect_tuple()?;
-    let is_random = random.len() == 16 && u64::from_str_radix(random, 16).is_ok();
-    (stage.starts_with('s') && task.starts_with('t') && attempt.starts_with('a') && is_random)
-        .then(|| job.parse().ok())?
+    let (job, task, unique) = match name.split('-').collect_vec()[..] {
+        [job, task, _, hash] => (job, task, hash),
+        [job, _, task, _, random, _] => (job, task, random),
+        _ => return None,
+    };
+    let is_ours = task.starts_with('t') && unique.len() >= 16 && u128::from_str_radix(unique, 16).is_ok();
+    is_ours.then(|| job.parse().ok())?
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(500);
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Holder {
     pub host: String,
     /// The addresses at which it listens, separated by commas.

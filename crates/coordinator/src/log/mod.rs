@@ -92,8 +92,8 @@ pub struct Fenced;
 pub struct Log {
     entries: Arc<Mirrored>,
     header: Entry,
-    /// The [`Entry::claim`] of the term before.
-    pub predecessor: u64,
+    /// Whether the term before was another coordinator's.
+    pub follows_another: bool,
     epoch: u64,
     next: u64,
     /// When the last write that succeeded began.
@@ -157,7 +157,7 @@ impl Log {
                     entries.complete(*last, if is_intact(&bytes) { bytes } else { void()? }).await;
                     let end = strays::true_end(&entries, *last, entry.clone()).await?;
                     match Self::claim(&entries, *last + 1, &me, end.log, end.floor, end.snapshot, end.claim()).await? {
-                        Some(log) => return Ok(log),
+                        Some(log) => return Ok(Log { follows_another: entry.holder != me, ..log }),
                         None => break,
                     }
                 }
@@ -168,10 +168,6 @@ impl Log {
                 }
             }
         }
-    }
-
-    pub fn own_claim(&self) -> u64 {
-        self.header.claim()
     }
 
     async fn claim(
@@ -204,7 +200,7 @@ impl Log {
         let mut log = Log {
             entries: entries.clone(),
             header,
-            predecessor: follows,
+            follows_another: false,
             epoch: number,
             next: number + 1,
             last_write,
