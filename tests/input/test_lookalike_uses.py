@@ -235,13 +235,6 @@ def test_a_list_of_structs_does_not_part_two_spellings(tmp_path):
     right_or_refused(alone(tmp_path, "SELECT 1 FROM 'a.json' GROUP BY v"), ["1"], "inferred as text")
 
 
-def test_quoted_integers_are_still_checked_in_an_existing_column(tmp_path):
-    (tmp_path / "a.json").write_text('{"v": "9"}\n{"v": "10"}\n')
-    for statement in ["CREATE TABLE t (v TEXT)", "INSERT INTO t FROM 'a.json'"]:
-        answer(tmp_path, statement, *WAREHOUSE)
-    right_or_refused(alone(tmp_path, "SELECT max(v) FROM t", *WAREHOUSE), ["10"], "inferred as text")
-
-
 LOAD = "COPY ({}) TO 't' STORED AS DELTA PARTITIONED BY ({}) OPTIONS ('mode' 'overwrite_partitions')"
 
 

@@ -18,8 +18,8 @@ use super::nested::{map_texts, map_texts_at, texts_at, texts_in};
 use super::reading::{Value, has_digit, is_foreign_date, is_plain_integer, write_key_of_integer};
 use super::rests::{self, Started};
 use super::{
-    Kind, Lookalike, Origin, Reading, advice, is_hidden, is_lost, is_missing, measures, starts_as_iso_date,
-    starts_with_year,
+    Kind, Lookalike, Origin, Reading, advice, is_bare_digits, is_hidden, is_lost, is_missing, measures,
+    starts_as_iso_date, starts_with_year,
 };
 use crate::simple::{Body, Naming, Simple, are_constants, as_first};
 
@@ -96,6 +96,14 @@ pub fn agreed_together(left: &Expr, op: Operator, right: &Expr) -> Option<Expr> 
     let answers = left.iter().zip(right).take(count).map(|(left, right)| binary_expr(left.clone(), op, right.clone()));
     let texts = left.iter().skip(count).chain(right.iter().skip(count)).unique().cloned();
     Some(agreed(answers.collect(), texts.collect(), &lookalike, used_as))
+}
+
+/// The text's answer, if this is a call of [`agreed`] that can give no other.
+pub fn sure_answer(check: &Expr) -> Option<&Expr> {
+    let Expr::ScalarFunction(call) = check else { return None };
+    let setting = call.args.last().filter(|_| AGREED.is_called_by(check))?.as_literal()?;
+    let (_, _, lookalike): (usize, Use, Lookalike) = serde_json::from_str(&setting.to_string()).ok()?;
+    call.args.first().filter(|_| lookalike.origin.has_added())
 }
 
 /// The cast, which fails where it would give NULL for a value of its type that is only spelled in another way.
@@ -220,7 +228,9 @@ fn refuse_unread(results: &ArrayRef, texts: &ArrayRef, lookalike: &Lookalike) ->
         Some(clock @ Value::Clock { .. }) => to.is_temporal() && !is_day && !clock.is_duration(),
         Some(Value::Date { format, .. }) => is_day || to.is_temporal() && format.contains("%M"),
         None if to.is_temporal() && Started::of(text).is_some() => true,
-        None => is_day && is_foreign_date(text) || lookalike.kind == Kind::Measures && has_digit(text),
+        None if is_day && is_foreign_date(text) => true,
+        None if lookalike.origin == Origin::Added => lookalike.kind == Kind::Measures && measures::is_measure(text),
+        None => lookalike.kind == Kind::Measures && has_digit(text),
     };
     let unread = (0..results.len()).filter(|&row| results.is_null(row)).flat_map(|row| texts_in(texts, row..row + 1));
     match unread.unique().find(is_value) {
@@ -371,8 +381,12 @@ fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use
                 && texts.iter().any(|it| starts_as_iso_date(it));
             // Among added text, a word for NULL may be sorted wherever the alphabet has it.
             let is_sorted_as_word = !missing.is_empty() && used_as == Use::Proof && lookalike.origin == Origin::Added;
+            let are_ids = lookalike.spares_digits
+                && !texts.is_empty()
+                && texts.iter().all(|it| is_bare_digits(it) || is_missing(it));
             missing.len() == texts.len().max(1)
                 || is_sorted_as_word
+                || are_ids
                 || are_dates_among_measures
                 || !words.is_empty() && !are_quantities()
         };

@@ -5,7 +5,7 @@
 //! cannot agree with both.
 //!
 //! A text that starts with a word, as `Hub 9` and `P-17` do, is a name, unless all its words are the calendar's, or it is
-//! a price like `AUD 9.50`, or the word is an abbreviation, as in `Rs. 9`.
+//! a price like `AUD 9.50` or `Rs. 9`.
 
 use std::sync::LazyLock;
 
@@ -69,12 +69,12 @@ impl<'a> Measure<'a> {
         static START: LazyLock<Regex> = LazyLock::new(|| {
             let (before_unit, after_currency) = (
                 r"(?:[A-Z]{0,2}\p{Sc})?[-−–+<>=≤≥~. ]*[0-9][^-_]*(?:- ?[0-9][^-_]*)?",
-                r"[A-Z]\pL\pL? [0-9.,]+[.,][0-9]{2}|\pL{2,3}\. ?[0-9][0-9.,]*",
+                r"[A-Z]\pL\pL?\.? [0-9.,]+[.,][0-9]{2}|(?i:rs|re|rp|tk|nu|kr|s?fr|[ktu]sh|bs|gs|dh|руб|грн)\. ?[0-9][0-9.,]*",
             );
             Regex::new(&format!("^(?:{before_unit}|{after_currency})$")).expect("a valid pattern")
         });
         static NAME: LazyLock<Regex> =
-            LazyLock::new(|| Regex::new(r"@|%\pL|[.:]\pL\pL|[0-9]{8}").expect("a valid pattern"));
+            LazyLock::new(|| Regex::new(r"@|%\pL|[.:]\pL\pL|[0-9]{8}|丁目").expect("a valid pattern"));
         !self.words.is_empty() && self.numbers.len() <= 4 && START.is_match(self.text) && !NAME.is_match(self.text)
     }
 

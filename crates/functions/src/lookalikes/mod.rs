@@ -50,6 +50,9 @@ pub struct Lookalike {
     /// Whether the query names the [hidden](is_hidden) cells, and so expects them to count as NULL.
     #[serde(skip)]
     pub expects_hidden: bool,
+    /// Whether it was added to a column with no sample to show amounts, so that bare digits are ordinary text.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    spares_digits: bool,
     /// One sampled text of each spelling.
     examples: Vec<String>,
 }
@@ -107,6 +110,7 @@ impl Lookalike {
             is_empty: false,
             is_cut: false,
             expects_hidden: false,
+            spares_digits: false,
             examples: Vec::new(),
         }
     }
@@ -186,6 +190,7 @@ impl Lookalike {
         if !matches!(self.kind, Kind::Numbers | Kind::Measures) {
             edited.readings = self.readings.into_iter().filter(|it| !matches!(it, Reading::Measure { .. })).collect();
         }
+        edited.spares_digits = self.spares_digits;
         edited.examples = if is_cut { self.examples } else { Vec::new() };
         edited
     }
@@ -235,6 +240,7 @@ impl Lookalike {
             }
         }
         self.has_ids &= other.has_ids;
+        self.spares_digits &= other.spares_digits;
         self.is_cut |= other.is_cut;
         self.readings = self.readings.into_iter().chain(other.readings).unique().collect();
         self
@@ -284,6 +290,10 @@ fn readings_of(texts: &[&str]) -> Vec<Reading> {
     let fit = Reading::ALL.map(|reading| (reading, texts.iter().filter(|text| reading.read(text).is_some()).count()));
     let least = if fit.iter().any(|(_, count)| *count == texts.len()) { texts.len() } else { 1 };
     fit.into_iter().filter(|(_, count)| *count >= least).map(|(reading, _)| reading).collect()
+}
+
+fn is_bare_digits(text: &str) -> bool {
+    has_digit(text) && text.trim().bytes().all(|it| it.is_ascii_digit())
 }
 
 fn has_one_reading(text: &str) -> bool {

@@ -7,9 +7,12 @@ use std::collections::BTreeMap;
 use datafusion::arrow::datatypes::Field;
 use datafusion::common::utils::quote_identifier;
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use super::reading::{Value, has_digit};
-use super::{Constant, Kind, Lookalike, Origin, Reading, has_one_reading, is_missing};
+use super::{
+    Constant, Kind, Lookalike, Origin, Reading, has_one_reading, is_bare_digits, is_code, is_measure, is_missing,
+};
 
 /// The key in a column's metadata. Its value is a JSON list, whose paths start below the column.
 pub const KEY: &str = "reweave.inferred_text";
@@ -33,8 +36,32 @@ pub fn note(lookalikes: Vec<Lookalike>) -> Option<String> {
     encoded(&stored.unique().collect_vec())
 }
 
+/// 31fb1c37 passes over a whole note for one origin or reading that it does not know, but not for an unknown field.
+/// So a note lists what that version can read, and where this is not all, the first entry holds the full list.
+#[derive(Serialize, Deserialize)]
+struct Entry {
+    #[serde(flatten)]
+    lookalike: Lookalike,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    in_full: Option<Vec<Lookalike>>,
+}
+
 fn encoded(lookalikes: &[Lookalike]) -> Option<String> {
-    (!lookalikes.is_empty()).then(|| serde_json::to_string(lookalikes).expect("a lookalike is plain data"))
+    let known = lookalikes.iter().filter(|it| it.origin != Origin::Added).cloned().update(|it| {
+        it.origin = Origin::Table;
+        it.readings.retain(|it| !matches!(it, Reading::Tail { .. }));
+    });
+    let known = known.collect_vec();
+    let listed = if known.is_empty() { lookalikes } else { &known };
+    let mut entries = listed.iter().map(|it| Entry { lookalike: it.clone(), in_full: None }).collect_vec();
+    entries.first_mut()?.in_full = (listed != lookalikes).then(|| lookalikes.to_vec());
+    Some(serde_json::to_string(&entries).expect("a lookalike is plain data"))
+}
+
+fn decoded(note: &str) -> Option<Vec<Lookalike>> {
+    let mut entries: Vec<Entry> = serde_json::from_str(note).ok()?;
+    let in_full = entries.first_mut().and_then(|it| it.in_full.take());
+    Some(in_full.unwrap_or_else(|| entries.into_iter().map(|it| it.lookalike).collect()))
 }
 
 /// What a write has stored in a column.
@@ -44,33 +71,46 @@ pub struct Addition<'a> {
     pub bounds: &'a dyn Fn() -> Vec<Option<String>>,
     /// Whether none of the earlier rows is left.
     pub is_whole: bool,
+    /// Whether the column's type has text anywhere.
+    pub has_text: bool,
 }
 
 impl Addition<'_> {
     /// The column's note after the write. It gains what it does not yet check, as [`Origin::Added`].
     pub fn note_after(&self, before: Option<&str>) -> Option<String> {
-        let decoded = |note: Option<&str>| serde_json::from_str::<Vec<Lookalike>>(note.unwrap_or("[]"));
-        let (Ok(old), Ok(new)) = (decoded(before), decoded(self.note)) else { return before.map(String::from) };
+        let [Some(old), Some(new)] = [before, self.note].map(|it| decoded(it.unwrap_or("[]"))) else {
+            return before.map(String::from);
+        };
         let mut kept = old.clone();
-        kept.retain(|it| !self.is_whole || it.origin != Origin::Added || new.iter().any(|new| covers(it, new)));
-        for new in new.into_iter().filter(Lookalike::is_readable) {
+        let goes_with_rows = |it: &Lookalike| it.origin == Origin::Added || it.kind == Kind::InUtc;
+        kept.retain(|it| !self.is_whole || !goes_with_rows(it) || new.iter().any(|new| covers(it, new)));
+        for new in new.into_iter().filter(|it| self.has_text && it.is_readable() && !has_only_digits(it)) {
             if !kept.iter().any(|it| covers(it, &new)) && self.may_have_values(&new) {
                 // Plain times would be sorted by their values.
                 let kind = if new.kind == Kind::PlainTimes { Kind::Dates } else { new.kind };
-                kept.push(Lookalike { origin: Origin::Added, kind, ..new });
+                kept.push(Lookalike { origin: Origin::Added, kind, spares_digits: kind == Kind::Unseen, ..new });
             }
         }
         if kept == old { before.map(String::from) } else { encoded(&kept) }
     }
 
-    /// Text whose sample had only NULLs must show a value. What a function has made of values must show that it is none.
+    /// Text whose sample had only NULLs must show a value, or a word for NULL that the sample missed and that may hide one.
+    /// What a function has made of values must show that it is none.
     fn may_have_values(&self, new: &Lookalike) -> bool {
-        let is_sign = |bound: &Option<String>| match bound.as_deref().filter(|it| !is_missing(it)) {
-            Some(text) => matches!(Constant::of(text), Constant::Number | Constant::OtherTime),
+        let is_sign = |bound: &Option<String>| match bound {
+            Some(word) if is_missing(word) => !new.examples.contains(word),
+            Some(text) if is_bare_digits(text) || is_code(text) => false,
+            Some(text) => matches!(Constant::of(text), Constant::Number | Constant::OtherTime) || is_measure(text),
             None => new.examples.is_empty(),
         };
         new.kind != Kind::Unseen || (self.bounds)().iter().any(is_sign)
     }
+}
+
+/// Whether its sample has no values but bare digits, which in a column of text are ids.
+fn has_only_digits(lookalike: &Lookalike) -> bool {
+    let values = lookalike.examples.iter().filter(|it| has_digit(it)).collect_vec();
+    lookalike.kind == Kind::Numbers && !values.is_empty() && values.iter().all(|it| is_bare_digits(it) || is_code(it))
 }
 
 /// Whether the checks of the one will do for the other. As in one sample of both, `25/01/2027` settles how `03/02/2027` is read.
@@ -85,6 +125,7 @@ fn covers(old: &Lookalike, new: &Lookalike) -> bool {
         && new.readings.iter().any(|it| Reading::ALL.contains(it) && old.readings.contains(it));
     old.path == new.path
         && (old.kind == new.kind || are_times || old.kind == Kind::Unseen || new.kind == Kind::Unseen)
+        && !(old.spares_digits && new.kind == Kind::Numbers)
         && (new.has_ids || !old.has_ids)
         && new.readings.iter().all(|it| old.readings.contains(it) || is_settled && Reading::ALL.contains(it))
 }
@@ -101,8 +142,7 @@ pub fn noted_in_file(notes: &str) -> Vec<Lookalike> {
 }
 
 fn read(note: &str, column: &str) -> Vec<Lookalike> {
-    let noted = serde_json::from_str::<Vec<Lookalike>>(note).ok();
-    let named = noted.into_iter().flatten().update(|it| {
+    let named = decoded(note).into_iter().flatten().update(|it| {
         it.path.insert(0, column.into());
         it.name = it.path.iter().map(|part| quote_identifier(part)).join(".");
     });

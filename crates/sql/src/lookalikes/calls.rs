@@ -76,7 +76,10 @@ impl Checker<'_> {
         if question == Question::Equality && call.name().starts_with("array_") {
             let values = call.args.clone();
             for hidden in values.iter().flat_map(|it| self.lineage.all_hidden(it)).filter(|it| !it.has_ids).unique() {
-                call.args[0] = alike_as_values(call.args[0].clone(), &values, question, &hidden);
+                let has_it =
+                    |it: &&Expr| it.get_type(&self.lineage.schema).is_ok_and(|it| has_text_at(&hidden.path, &it));
+                let texts = values.iter().filter(has_it).cloned().collect_vec();
+                call.args[0] = alike_as_values(call.args[0].clone(), &texts, question, &hidden);
             }
         }
         let lookalike = call.args.iter().filter_map(|it| self.lineage.lookalike(it)).reduce(Lookalike::merged);

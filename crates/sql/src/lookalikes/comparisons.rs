@@ -163,6 +163,8 @@ impl Checker<'_> {
         }
 
         let chooses = matches!(&expr, Expr::ScalarFunction(call) if CHOOSERS.contains(&call.name()));
+        let are_words_text = lookalike.origin == Origin::Added
+            || lookalike.origin == Origin::Mixed && marks.iter().all(|it| it.has_ids || it.origin == Origin::Added);
         let mut answers = vec![expr.clone()];
         // A constant without a zone means what each row's own clock shows.
         let tails_count = !is_equality(&expr) && constants.iter().flatten().all(|it| tail_of(&it.0).is_some());
@@ -170,7 +172,8 @@ impl Checker<'_> {
             let mut answer = expr.clone();
             for (operand, constant) in operands(&mut answer).into_iter().zip(&constants) {
                 let is_of_times = matches!(lookalike.kind, Kind::Dates | Kind::PlainTimes)
-                    && marks.iter().all(|it| it.kind != Kind::Numbers);
+                    && marks.iter().all(|it| it.kind != Kind::Numbers)
+                    && !(is_equality(&expr) && lookalike.origin == Origin::Added);
                 let is_measured = |text| {
                     matches!(reading, Reading::Measure { .. }) || lookalike.kind == Kind::Unseen && is_measure(text)
                 };
@@ -186,7 +189,7 @@ impl Checker<'_> {
                     _ if is_equality(&expr) && lookalike.kind == Kind::Measures => {
                         self.with_keys(operand.clone(), &marks, &|text| Key::WordsAsText.of(text, reading, &lookalike))?
                     }
-                    _ if is_equality(&expr) && lookalike.origin == Origin::Added => {
+                    _ if is_equality(&expr) && are_words_text => {
                         self.with_keys(operand.clone(), &marks, &|text| Key::WordsFirst.of(text, reading, &lookalike))?
                     }
                     _ => self.with_keys(operand.clone(), &marks, &|text| Key::Bare.of(text, reading, &lookalike))?,

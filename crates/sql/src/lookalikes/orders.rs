@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 use reweave_functions::lookalikes::checks::{Key, Question, Use, agreed};
-use reweave_functions::lookalikes::{Constant, Kind, Lookalike, Reading};
+use reweave_functions::lookalikes::{Constant, Kind, Lookalike, Origin, Reading};
 
 use super::calls::across_rows;
 use super::comparisons::Checker;
@@ -141,7 +141,11 @@ fn by_plain_values(keys: &mut [SortExpr], checker: &Checker) -> Vec<SortExpr> {
 fn check_neighbours(rows: LogicalPlan, groups: &[Expr], key: &SortExpr, lookalike: &Lookalike) -> Result<LogicalPlan> {
     const BEFORE: &str = "__text_before";
     let (text, before, schema) = (&key.expr, Expr::Column(Column::from_name(BEFORE)), rows.schema().clone());
-    let groups = groups.iter().filter(|key| key.any_column_refs()).unique().cloned().collect();
+    let mut groups = groups.iter().filter(|key| key.any_column_refs()).unique().cloned().collect_vec();
+    // A word may stand anywhere among added values, so it must not part two of them. Only words lack a key for their tail.
+    if lookalike.origin == Origin::Added && lookalike.path.is_empty() {
+        groups.push(Key::Bare.of(text.clone(), Reading::Tail { is_reversed: false }, lookalike).is_null());
+    }
     let neighbour =
         lag_udwf().call(vec![text.clone()]).partition_by(groups).order_by(vec![text.clone().sort(true, false)]);
     let rises = |&reading: &Reading| {

@@ -14,7 +14,7 @@ use datafusion::common::exec_err;
 use futures::future::OptionFuture;
 use itertools::Itertools;
 use reweave_delta::commit::{Change, Effect, Rules, digests};
-use reweave_functions::lookalikes::{Lookalike, checks, stored};
+use reweave_functions::lookalikes::{Kind, Lookalike, Origin, checks, stored};
 use reweave_storage::{Access, Stores, describe};
 use serde_json::{Value, json};
 
@@ -137,7 +137,10 @@ impl Rules for Destination {
         let table = header::with_added_notes(table, &self.schema, is_whole, |name| self.bounds_of(name, written));
         if self.options.mode == Mode::OverwritePartitions {
             let columns = header::as_noted(&header::schema(&table)?, &table);
-            let noted = columns.fields().iter().flat_map(|it| stored::noted_in(it)).collect_vec();
+            let mut noted = columns.fields().iter().flat_map(|it| stored::noted_in(it)).collect_vec();
+            // Numbers that name the partitions of a declared column may be versions. Only the rows' own note questions those.
+            noted.retain(|it| it.origin != Origin::Added || it.kind == Kind::Dates);
+            noted.extend(self.schema.metadata().get(stored::KEY).into_iter().flat_map(|it| stored::noted_in_file(it)));
             let ours = self.partitions(written, |file, column| file.partition_values[column].clone());
             ours.and_then(|ours| refuse_respelled(&ours, &self.partitions_of_live(live)?, &noted))
                 .map_err(|it| describe(&it))?;
@@ -206,7 +209,8 @@ fn refuse_respelled(new: &RecordBatch, old: &RecordBatch, noted: &[Lookalike]) -
                 rows.map(|row| columns.iter().flat_map(|it| array_value_to_string(it, row)).join(", "));
             return exec_err!(
                 "the partition ({names}) = ({ours}) would not replace ({theirs}), which may be another spelling of it, in a \
-                column that was inferred as text. Spell it as the table does, or name what to replace in replace_where"
+                column that was inferred as text. Spell it as the table does, or name what to replace in replace_where. \
+                If the table declares it as text and the two do differ, CAST it AS VARCHAR"
             );
         }
     }

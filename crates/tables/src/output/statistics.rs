@@ -10,9 +10,12 @@ use arrow::datatypes::{DataType, Float64Type, Int64Type, SchemaRef, TimestampMic
 use arrow::error::ArrowError;
 use arrow::json::writer::{LineDelimited, WriterBuilder};
 use datafusion::error::Result;
-use itertools::izip;
+use itertools::{Itertools, izip};
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::file::metadata::ParquetMetaData;
+use reweave_functions::lookalikes::{Kind, stored};
+
+use crate::types::find;
 
 /// Delta's default for `delta.dataSkippingNumIndexedCols`.
 const INDEXED_COLUMNS: usize = 32;
@@ -22,6 +25,7 @@ const MICROSECONDS_IN_A_DAY: i64 = 86_400_000_000;
 
 pub(super) struct Statistics {
     schema: SchemaRef,
+    indexed: Vec<usize>,
     /// For each indexed column, its NULLs so far.
     nulls: Vec<u64>,
     /// For each that holds floats, the least and the greatest value of every batch. A NaN is among them if there is one.
@@ -30,12 +34,18 @@ pub(super) struct Statistics {
 
 impl Statistics {
     pub fn new(schema: &SchemaRef) -> Self {
-        let indexed = schema.fields().len().min(INDEXED_COLUMNS);
-        Statistics { schema: schema.clone(), nulls: vec![0; indexed], float_bounds: vec![Vec::new(); indexed] }
+        // The commit judges text that no sample has shown by its bounds, wherever its column stands.
+        let noted = schema.metadata().get(stored::KEY).into_iter().flat_map(|it| stored::noted_in_file(it));
+        let unseen = noted.filter(|it| it.kind == Kind::Unseen).filter_map(|it| find(schema.fields(), &it.path[0]));
+        let unseen = unseen.filter(|&at| schema.field(at).data_type().is_string());
+        let indexed = (0..schema.fields().len().min(INDEXED_COLUMNS)).chain(unseen).unique().collect_vec();
+        let (nulls, float_bounds) = (vec![0; indexed.len()], vec![Vec::new(); indexed.len()]);
+        Statistics { schema: schema.clone(), indexed, nulls, float_bounds }
     }
 
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
-        for (column, nulls, bounds) in izip!(batch.columns(), &mut self.nulls, &mut self.float_bounds) {
+        for (&at, nulls, bounds) in izip!(&self.indexed, &mut self.nulls, &mut self.float_bounds) {
+            let column = batch.column(at);
             *nulls += column.null_count() as u64;
             if column.data_type().is_floating() {
                 let values = cast(column, &DataType::Float64)?;
@@ -50,7 +60,7 @@ impl Statistics {
         let count = |count: u64| Arc::new(UInt64Array::from(vec![count])) as ArrayRef;
         let (groups, rows) = (footer.row_groups(), footer.file_metadata().num_rows() as u64);
         let (mut least, mut greatest, mut nulls) = (Vec::new(), Vec::new(), Vec::new());
-        let indexed = izip!(self.schema.fields(), &self.nulls, &self.float_bounds);
+        let indexed = izip!(self.indexed.iter().map(|&at| self.schema.field(at)), &self.nulls, &self.float_bounds);
         for (field, &null_count, floats) in indexed.filter(|(field, ..)| !field.data_type().is_nested()) {
             let name = field.name().as_str();
             nulls.push((name, count(null_count)));

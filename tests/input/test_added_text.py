@@ -1,0 +1,209 @@
+"""The note on text that is added to a column checks its values, and leaves other uses alone."""
+
+import json
+
+import pytest
+from deltalake import DeltaTable
+from harness.command_line import alone, both, in_warehouse, is_refused, right_or_refused, rows
+from harness.open_bugs import open_bug
+from harness.site import Site, exit_code, output_of, wait_until_prepared
+
+DECLARE = "CREATE TABLE t (n BIGINT, v TEXT)"
+INFERRED = "inferred as text"
+
+
+def save(folder, name, *values):
+    (folder / name).write_text("".join(json.dumps({"n": n, "v": it}) + "\n" for n, it in enumerate(values)))
+
+
+def do(folder, *statements):
+    return [rows(in_warehouse(folder, statement)) for statement in statements][-1]
+
+
+@pytest.mark.parametrize(
+    "edit",
+    [
+        "UPDATE t SET n = n + 10 WHERE v = '{}'",
+        "DELETE FROM t WHERE v = '{}'",
+        "MERGE INTO t USING (SELECT 10 AS k) s ON v = '{}' WHEN MATCHED THEN UPDATE SET n = k",
+        "INSERT OVERWRITE t PARTITION (v) SELECT n + 10, v FROM t WHERE v = '{}'",
+    ],
+)
+def test_edits_of_other_partitions_commit_after_a_load_from_a_file(tmp_path, edit):
+    months = ["2027-01", "2027-02"]
+    for folder, is_triggered in both(tmp_path):
+        (folder / "a.csv").write_text("n,v\n1,2027-01\n2,2027-02\n")
+        month = "v" if is_triggered else "CAST(v AS VARCHAR)"
+        do(folder, DECLARE + " PARTITIONED BY (v)", f"INSERT INTO t SELECT n, {month} FROM 'a.csv'")
+        with Site(folder) as site:
+            site.coordinator("--warehouse", folder / "warehouse")
+            jobs = {month: site.submit(month, edit.format(month)) for month in months}
+            for month in months:
+                wait_until_prepared(site, month)
+            site.worker("w")
+            for month, job in jobs.items():
+                assert exit_code(job, 60) == 0, output_of(site, month)
+
+
+@pytest.mark.parametrize("start", [["CREATE TABLE t AS FROM 'a.json'"], [DECLARE, "INSERT INTO t FROM 'a.json'"]])
+def test_one_blank_id_does_not_stop_every_later_merge(tmp_path, start):
+    for folder, is_triggered in both(tmp_path):
+        save(folder, "a.json", "7", "12", "13", "14", "guest")
+        save(folder, "b.json", "15", "" if is_triggered else None)
+        do(folder, *start, "INSERT INTO t FROM 'b.json' WHERE v <> ''")
+        do(folder, "MERGE INTO t USING 'a.json' s ON t.v = s.v WHEN MATCHED THEN UPDATE SET n = s.n")
+        assert do(folder, "SELECT count(*) FROM t WHERE v <> '7'") == ["5"]
+
+
+@pytest.mark.parametrize(
+    "query, expected",
+    [
+        ("SELECT id FROM 'a.csv' ORDER BY line2", ["2", "1", "3"]),
+        ("SELECT count(*) FROM 'a.csv' WHERE line2 = (SELECT max(line2) FROM 'a.csv')", ["1"]),
+    ],
+)
+def test_the_second_line_of_an_address_is_ordinary_text(tmp_path, query, expected):
+    for folder, is_triggered in both(tmp_path):
+        text = "id,line2\n1,Apt. 4\n2,Apt. 12\n3,Ste. 100\n"
+        (folder / "a.csv").write_text(text if is_triggered else text.replace(".", ""))
+        assert rows(alone(folder, query)) == expected
+
+
+@pytest.mark.parametrize(
+    "value, query, expected",
+    [
+        ("25/01/2027", "SELECT n FROM t WHERE v = '42'", ["7"]),
+        ("9 kg", "SELECT max(TRY_CAST(v AS DATE)) FROM t", ["2027-01-25"]),
+    ],
+)
+def test_added_text_that_is_gone_refuses_nothing(tmp_path, value, query, expected):
+    for folder, is_triggered in both(tmp_path):
+        save(folder, "a.json", value if is_triggered else "word")
+        sound = "INSERT INTO t VALUES (5, '2027-01-25'), (6, 'P-17'), (7, '42')"
+        do(folder, DECLARE, sound, "INSERT INTO t FROM 'a.json'", "DELETE FROM t WHERE n = 0")
+        assert do(folder, query) == expected
+
+
+def test_a_new_version_that_is_cast_to_text_gets_its_partition(tmp_path):
+    for folder, is_triggered in both(tmp_path):
+        save(folder, "a.json", "1.1", "1.9")
+        save(folder, "b.json", "1.10" if is_triggered else "1.11")
+        do(folder, DECLARE + " PARTITIONED BY (v)", "INSERT INTO t FROM 'a.json'")
+        do(folder, "INSERT OVERWRITE t PARTITION (v) SELECT n, CAST(v AS VARCHAR) FROM 'b.json'")
+
+
+def test_added_dates_after_an_empty_sample_are_checked_between_two_words(tmp_path):
+    for folder, is_triggered in both(tmp_path):
+        words = "3,-\n4,N/A\n" if is_triggered else "4,N/A\n"
+        (folder / "a.csv").write_text("n,v\n" + "9,\n" * 600_000 + "0,25/01/2027\n1,03/02/2027\n2,02/03/2027\n" + words)
+        do(folder, DECLARE, "INSERT INTO t FROM 'a.csv'")
+        done = in_warehouse(folder, "DELETE FROM t WHERE v < '2027-02-01'")
+        assert done.returncode == 0 or INFERRED in done.stderr
+        assert do(folder, "SELECT n FROM t WHERE n IN (1, 2) ORDER BY n") == ["1", "2"]
+
+
+def test_added_quantities_are_checked_after_a_function(tmp_path):
+    for folder, is_triggered in both(tmp_path):
+        save(folder, "a.json", "9 kgs", "10 kgs", "100 kgs")
+        cleaned = "SELECT n, replace(v, 'kgs', 'kg') AS v FROM 'a.json'"
+        do(folder, *([DECLARE, f"INSERT INTO t {cleaned}"] if is_triggered else [f"CREATE TABLE t AS {cleaned}"]))
+        done = in_warehouse(folder, "DELETE FROM t WHERE v < '9 kg'")
+        assert done.returncode == 0 or INFERRED in done.stderr
+        assert do(folder, "SELECT count(*) FROM t") == ["3"]
+
+
+def test_local_times_that_replace_those_in_utc_are_not_called_utc(tmp_path):
+    for folder, is_triggered in both(tmp_path):
+        (folder / "a.json").write_text('{"seen": "2027-01-04T10:00:00Z"}\n')
+        local = "SELECT CAST(seen AS TIMESTAMPTZ) AT TIME ZONE 'Europe/Berlin' AS seen FROM t"
+        replace = "INSERT OVERWRITE t" if is_triggered else "CREATE OR REPLACE TABLE t AS"
+        do(folder, "CREATE TABLE t AS FROM 'a.json'", f"{replace} {local}")
+        assert do(folder, "SELECT seen AT TIME ZONE 'Europe/Berlin' FROM t") == ["2027-01-04T10:00:00Z"]
+
+
+def test_added_dates_after_an_empty_sample_are_checked_in_a_wide_table(tmp_path):
+    for folder, is_triggered in both(tmp_path):
+        others = "".join(f"c{at} INT, " for at in range(40 if is_triggered else 4))
+        (folder / "a.csv").write_text("n,v\n" + "9,\n" * 600_000 + "0,25/01/2027\n1,03/02/2027\n")
+        do(folder, f"CREATE TABLE t (n BIGINT, {others}v TEXT)", "INSERT INTO t (n, v) FROM 'a.csv'")
+        right_or_refused(in_warehouse(folder, "SELECT max(v) FROM t"), ["03/02/2027"], INFERRED)
+
+
+@pytest.mark.parametrize("first", ["", "26/01/2027"], ids=["an empty column", "a later spelling"])
+def test_a_note_stays_in_the_words_that_31fb1c37_knows(tmp_path, first):
+    """That version passes over unknown fields, but drops a whole note for an unknown origin or reading."""
+    for lines in f"9,{first}\n", "0,25/01/2027\n1,03/02/2027\n", "5,2027-03-05\n6,NA\n", "7,9 kg\n8,10 kg\n":
+        (tmp_path / "a.csv").write_text("n,v\n" + lines)
+        rows(alone(tmp_path, "COPY (FROM 'a.csv') TO 't' STORED AS DELTA OPTIONS ('mode' 'append')"))
+        column = DeltaTable(tmp_path / "t").schema().fields[1]
+        [entry] = json.loads(column.metadata["reweave.inferred_text"])
+        assert entry["origin"] == "Table"
+        assert entry["readings"] == (["European"] if first else ["American", "European", "YearFirst"])
+    assert is_refused(alone(tmp_path, "SELECT max(v) FROM './t' WHERE n IN (7, 8)"), INFERRED)
+
+
+def test_a_word_between_two_added_values_does_not_hide_their_order(tmp_path):
+    for folder, is_triggered in both(tmp_path):
+        save(folder, "a.json", "9.50", "100.00")
+        word = "5-9" if is_triggered else "unknown"
+        do(folder, DECLARE, "INSERT INTO t FROM 'a.json'", f"INSERT INTO t VALUES (2, '{word}')")
+        ranked = "SELECT n, row_number() OVER (ORDER BY v) AS place FROM t"
+        done = in_warehouse(folder, f"SELECT n FROM ({ranked}) WHERE n < 2 ORDER BY place")
+        right_or_refused(done, ["0", "1"], INFERRED)
+
+
+@pytest.mark.parametrize("value", ["v", "replace(v, '#', '')"])
+@pytest.mark.parametrize(
+    "values",
+    [
+        ["9", "10", "100"],
+        ["9", "10", "100", "", "NA"],
+        ["5550100", "15550100", "442079460958"],
+        ["+1 555 0100", "+44 20 7946 0958", "555-0100"],
+        ["1.9.0", "1.10.2", "10.0.1"],
+        ["Apt. 4", "Apt. 12", "No. 9"],
+        ["\uff19丁目\uff12番", "\uff11\uff10丁目\uff11番"],
+    ],
+    ids=["ids", "ids and blanks", "bare phones", "phones", "versions", "flats", "blocks"],
+)
+def test_what_a_text_column_is_declared_for_stays_ordinary_text(tmp_path, values, value):
+    save(tmp_path, "a.json", *values)
+    do(tmp_path, DECLARE, f"INSERT INTO t SELECT n, {value} FROM 'a.json'")
+    in_order = [str(values.index(it)) for it in sorted(values)]
+    assert do(tmp_path, "SELECT a.n FROM t a JOIN t b USING (v) ORDER BY v") == in_order
+    assert do(tmp_path, "DELETE FROM t WHERE v < (SELECT max(v) FROM t)", "SELECT n FROM t") == in_order[-1:]
+
+
+def test_whole_amounts_are_checked_once_others_have_been_added(tmp_path):
+    save(tmp_path, "a.json", "9", "10", "")
+    save(tmp_path, "b.json", "20", "20.50")
+    do(tmp_path, DECLARE, "INSERT INTO t SELECT n, replace(v, '$', '') FROM 'a.json'", "INSERT INTO t FROM 'b.json'")
+    assert is_refused(in_warehouse(tmp_path, "SELECT max(v) FROM t WHERE n = 0"), INFERRED)
+
+
+def test_a_word_among_ids_meets_itself_after_an_amount_was_added(tmp_path):
+    save(tmp_path, "a.json", "7", "12", "13", "guest")
+    save(tmp_path, "b.json", "1.5")
+    do(tmp_path, "CREATE TABLE t AS FROM 'a.json'", "INSERT INTO t FROM 'b.json'")
+    assert do(tmp_path, "SELECT count(*) FROM t a JOIN t b USING (v)") == ["5"]
+
+
+def test_times_in_utc_that_replace_others_are_still_called_utc(tmp_path):
+    save(tmp_path, "a.json", "2027-01-04T10:00:00Z")
+    do(tmp_path, "CREATE TABLE t AS FROM 'a.json'", "INSERT OVERWRITE t FROM 'a.json'", "INSERT OVERWRITE t FROM t")
+    assert is_refused(in_warehouse(tmp_path, "SELECT v AT TIME ZONE 'Europe/Berlin' FROM t"), "holds times in UTC")
+
+
+def test_a_list_of_structs_is_united_with_null(tmp_path):
+    answers = []
+    for day in "soon", "25/01/2027":
+        save(tmp_path, "a.json", [{"day": day}])
+        answers.append(rows(alone(tmp_path, "SELECT n, array_length(array_union(v, NULL)) FROM 'a.json'")))
+    assert answers[0] == answers[1]
+
+
+@open_bug("promise", shows="looks like a date")
+def test_a_name_like_a_foreign_date_is_sorted_once_added_dates_are_gone(tmp_path):
+    save(tmp_path, "a.json", "25/01/2027")
+    do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'", "UPDATE t SET v = '12 Marine 20'")
+    assert do(tmp_path, "SELECT max(v) FROM t") == ["12 Marine 20"]
