@@ -35,12 +35,13 @@ is read as the column's earlier days were.
 
 - The first such load changes the table's metadata. Our own jobs go on, but Delta's rules fail a transaction that another program has open then.
 - The column pays for its checks, as [an inferred one does](text-that-looks-like-values.md#what-it-costs). That was not timed again.
-- Ids in quotes such as `"9"` and `"10"` can no longer be sorted in a declared column without a cast. Nothing tells them from amounts. Equality and joins are as before.
+- Versions of two parts, such as `1.9` and `1.10`, need a cast to be sorted or told from `1.1`. Nothing tells them from amounts.
 - Whoever may insert a row can make another's query fail, as they could before with a row that breaks a cast.
-- 31fb1c37 cannot read the new note and passes over it, with whatever else is noted for that column. A form that it could read would widen its `DELETE`s.
+- 31fb1c37 passes over the new note, but [reads what else is noted](bugs/going-back-lost-a-columns-note.md) for that column. A form that it could read would widen its `DELETE`s.
 
 ## What it does not do
 
+- A file of bare digits gives no note: whoever declared them `TEXT` has said that they are ids. We first checked their order, which [broke everyday statements](bugs/a-blank-id-stopped-every-merge.md).
 - Rows that were added before have no note.
 - `count`, `IS NULL`, `=` and sorts take `NA` and `''` for text there, as the schema says. We first checked the last two, which refused `day <> '2027-01-25'`
   over sound dates with one empty text. `<`, `min` and `max` still fail where such a word decides.

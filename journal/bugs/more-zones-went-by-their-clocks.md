@@ -6,7 +6,7 @@
 
 **Fix.** Any offset that no reading takes is a tail, but for a bare minus after minutes, since `09:30-11:00` is a range. An empty sample gives those readings too.
 
-**Cost.** The order of a column with an empty sample is checked in five readings, where it had three. 31fb1c37 cannot read its note, and passes over it.
+**Cost.** The order of a column with an empty sample is checked in five readings, where it had three.
 
 **Tests.** `test_more_times_with_offsets_are_not_ordered_by_their_clocks`, `test_zones_that_come_after_an_empty_sample_are_not_ordered_by_their_clocks` in `tests/input/test_lookalike_uses.py`.
 

@@ -30,19 +30,30 @@ def do(folder, *statements):
     ],
 )
 def test_edits_of_other_partitions_commit_after_a_load_from_a_file(tmp_path, edit):
-    months = ["2027-01", "2027-02"]
     for folder, is_triggered in both(tmp_path):
         (folder / "a.csv").write_text("n,v\n1,2027-01\n2,2027-02\n")
         month = "v" if is_triggered else "CAST(v AS VARCHAR)"
         do(folder, DECLARE + " PARTITIONED BY (v)", f"INSERT INTO t SELECT n, {month} FROM 'a.csv'")
-        with Site(folder) as site:
-            site.coordinator("--warehouse", folder / "warehouse")
-            jobs = {month: site.submit(month, edit.format(month)) for month in months}
-            for month in months:
-                wait_until_prepared(site, month)
-            site.worker("w")
-            for month, job in jobs.items():
-                assert exit_code(job, 60) == 0, output_of(site, month)
+        edit_both_months(folder, edit)
+
+
+@open_bug("promise", shows="conflicts with the rows that the job read")
+def test_edits_of_other_partitions_commit_in_a_table_that_a_file_made(tmp_path):
+    (tmp_path / "a.csv").write_text("n,v\n1,2027-01\n2,2027-02\n")
+    do(tmp_path, "CREATE TABLE t PARTITIONED BY (v) AS FROM 'a.csv'")
+    edit_both_months(tmp_path, "UPDATE t SET n = n + 10 WHERE v = '{}'")
+
+
+def edit_both_months(folder, edit):
+    months = ["2027-01", "2027-02"]
+    with Site(folder) as site:
+        site.coordinator("--warehouse", folder / "warehouse")
+        jobs = {month: site.submit(month, edit.format(month)) for month in months}
+        for month in months:
+            wait_until_prepared(site, month)
+        site.worker("w")
+        for month, job in jobs.items():
+            assert exit_code(job, 60) == 0, output_of(site, month)
 
 
 @pytest.mark.parametrize("start", [["CREATE TABLE t AS FROM 'a.json'"], [DECLARE, "INSERT INTO t FROM 'a.json'"]])

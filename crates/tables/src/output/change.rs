@@ -140,7 +140,7 @@ impl Rules for Destination {
             let mut noted = columns.fields().iter().flat_map(|it| stored::noted_in(it)).collect_vec();
             // Numbers that name the partitions of a declared column may be versions. Only the rows' own note questions those.
             noted.retain(|it| it.origin != Origin::Added || it.kind == Kind::Dates);
-            noted.extend(self.schema.metadata().get(stored::KEY).into_iter().flat_map(|it| stored::noted_in_file(it)));
+            noted.extend(header::noted_in_rows(&self.schema));
             let ours = self.partitions(written, |file, column| file.partition_values[column].clone());
             ours.and_then(|ours| refuse_respelled(&ours, &self.partitions_of_live(live)?, &noted))
                 .map_err(|it| describe(&it))?;

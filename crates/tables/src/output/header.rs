@@ -9,7 +9,7 @@ use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use deltalake_core::kernel::StructType;
 use deltalake_core::kernel::engine::arrow_conversion::{TryIntoArrow, TryIntoKernel};
 use itertools::Itertools;
-use reweave_functions::lookalikes::stored;
+use reweave_functions::lookalikes::{Lookalike, stored};
 use serde_json::{Value, json};
 
 use super::options::{Mode, WriteOptions};
@@ -169,6 +169,10 @@ pub fn with_notes(rows: Schema, notes: &BTreeMap<String, String>) -> Schema {
 
 fn notes_of(rows: &Schema) -> BTreeMap<String, String> {
     rows.metadata().get(stored::KEY).and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default()
+}
+
+pub(super) fn noted_in_rows(rows: &Schema) -> Vec<Lookalike> {
+    rows.metadata().get(stored::KEY).map(|it| stored::noted_in_file(it)).unwrap_or_default()
 }
 
 /// The header once each column's note also speaks for the `rows` that were written to it.

@@ -13,7 +13,7 @@ use datafusion::error::Result;
 use itertools::{Itertools, izip};
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::file::metadata::ParquetMetaData;
-use reweave_functions::lookalikes::{Kind, stored};
+use reweave_functions::lookalikes::{Kind, Lookalike};
 
 use crate::types::find;
 
@@ -33,10 +33,10 @@ pub(super) struct Statistics {
 }
 
 impl Statistics {
-    pub fn new(schema: &SchemaRef) -> Self {
+    pub fn new(schema: &SchemaRef, noted: &[Lookalike]) -> Self {
         // The commit judges text that no sample has shown by its bounds, wherever its column stands.
-        let noted = schema.metadata().get(stored::KEY).into_iter().flat_map(|it| stored::noted_in_file(it));
-        let unseen = noted.filter(|it| it.kind == Kind::Unseen).filter_map(|it| find(schema.fields(), &it.path[0]));
+        let unseen =
+            noted.iter().filter(|it| it.kind == Kind::Unseen).filter_map(|it| find(schema.fields(), &it.path[0]));
         let unseen = unseen.filter(|&at| schema.field(at).data_type().is_string());
         let indexed = (0..schema.fields().len().min(INDEXED_COLUMNS)).chain(unseen).unique().collect_vec();
         let (nulls, float_bounds) = (vec![0; indexed.len()], vec![Vec::new(); indexed.len()]);
