@@ -4,18 +4,22 @@
 
 **Cause.** A cluster has one record for each id, and it belonged to whoever came first. A statement of bo's in the catalog also answered for ada's table.
 
-**Fix.** An ended job gives its id up to another user's write, unless it has run on that very table. Its own table still answers for it, so nothing commits
-twice. The catalog is not asked about a write to a table if only another user has had the id there.
+**Still open.** Only the catalog's part is mended: it is not asked about a write to a table if only another user has had the id there.
 
-**Cost.** The ended job's record goes, with a query's stored rows, so a user can now take another's ended job off the list. Generated ids, which nobody can
-foresee, never give way.
+**Tried, and undone.** An ended job gave its id up to another user's write, unless it had run on that very table. We guessed that its own table would answer for
+it, and that only a line of `jobs` would go. Independent testing showed that the record is needed:
 
-**Not chosen.** Ids of each user's own. Every address, the history's files and the tables' `txn` actions know an id without its user, and an admin must be able
-to name any job.
+- `--retry-failed` took bo's failure for ada's, and so undid her confirmed cancel of a `DELETE`.
+- A statement of bo's that was refused still erased her record, after which that flag never ran her failed load again.
+- An export that had been collected has no table to answer for it, so its repeat delivered the rows twice.
+- A load that had committed, to a table that was renamed since, was told to use a new id.
 
-**What is left.** Two statements that both edit the catalog share one `txn` action, so bo's `CREATE VIEW` still takes the id of ada's `CREATE TABLE`. A live job
-keeps its id until an admin cancels it, and a query takes none from anybody.
+The first and third do more harm than the bug, which is a refusal that runs nothing.
 
-**Tests.** `tests/sharing/test_others_ids.py`, where `test_a_users_view_does_not_take_the_id_of_anothers_new_table` is expected to fail.
+**Not tried.** Ids of each user's own, which would remove the cause. Every address, the history's files and the tables' `txn` actions know an id without its user,
+and an admin must be able to name any job.
+
+**Tests.** `tests/sharing/test_others_ids.py` has those four scenes. `test_a_user_does_not_take_the_id_of_anothers_nightly_job`,
+`test_no_job_of_one_who_may_not_write_a_table_takes_the_id_of_its_load` and `test_a_users_view_does_not_take_the_id_of_anothers_new_table` are expected to fail.
 
 **Found by** independent testing of the operator's tools, at 31fb1c37.

@@ -5,7 +5,7 @@
 **Cause.** Such a verdict has no [turn](../publishing-an-export.md), so no later export finished it first.
 
 **Fix.** It takes a turn before it is published, so it cannot race a new export. If it has been overtaken it is only marked, and gives 0 like any export that
-was replaced since. It is overtaken by a published turn of this release, by a published verdict with a later time, and by a file that is younger than it and
+was replaced since. It is overtaken by a published turn of this release [that is no older](an-older-turn-overtook-an-export.md), by a published verdict with a later time, and by a file that is younger than it and
 than every mark.
 
 The same goes for a commit on a disk whose turn is not the last. A run without an id frees its turn, which a racing export may take behind a later one. Independent

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import time
 import urllib.request
 
 import pytest
@@ -260,12 +261,18 @@ def test_an_unconfirmed_cancel_outlasts_a_restart_but_not_a_retry(tmp_path, stor
         cluster.run(load, id="load", arguments=RETRY)
 
 
-def test_retry_failed_leaves_the_cancel_of_a_run_that_has_also_failed_here(tmp_path):
+@pytest.mark.parametrize("is_resumed", [False, True])
+def test_retry_failed_leaves_the_cancel_of_a_run_that_has_also_failed_here(tmp_path, is_resumed):
     append_as_another_program(table := tmp_path / "table")
     (rows := tmp_path / "in.csv").write_text("who\njob\n")
     script = f"COPY (FROM '{rows}') TO '{table}' STORED AS DELTA"
     with Cluster(tmp_path / "a", workers=0) as here, Cluster(tmp_path / "b", workers=0) as there:
         wait_for_state(here, job := here.submit(script, id="load"), "queued")
+        if is_resumed:
+            here.coordinator.process.kill()
+            here.coordinator.start()
+            wait_for_state(here, job, "queued")
+            time.sleep(2)
         wait_for_state(there, there.submit(script, id="load"), "queued")
         there.command("cancel", "load")
         rows.write_text("who\nchanged\n")

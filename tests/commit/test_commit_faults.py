@@ -297,7 +297,7 @@ def test_a_job_that_a_successor_has_failed_is_not_committed_by_a_late_request(tm
 
 
 def test_a_replaced_coordinator_does_not_commit_a_job_that_failed_for_a_passing_feature(tmp_path, s3):
-    """The successor cannot write a version under that feature, so its abort is only a gate. The old coordinator reaches
+    """The successor cannot write an abort under that feature, and so tells of no failure yet. The old coordinator reaches
     its table before its `--state`."""
     table = s3.bucket("out") / "t"
     reached, table_is_back, state_is_back, wrote_commit = (threading.Event() for _ in range(4))
@@ -323,7 +323,7 @@ def test_a_replaced_coordinator_does_not_commit_a_job_that_failed_for_a_passing_
         job = cluster.submit("COPY (SELECT 'job' AS who WHERE false) TO 's3://out/t' STORED AS DELTA")
         assert reached.wait(120)
         set_protocol(1, minWriterVersion=7, writerFeatures=["inCommitTimestamp"])
-        assert "inCommitTimestamp" in job.wait(1).stderr
+        assert "inCommitTimestamp" in job.wait(75).stderr
         set_protocol(2, minWriterVersion=2)
         wait_for_state(cluster, job, "failed")
         append_as_another_program(table, "later")

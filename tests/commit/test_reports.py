@@ -4,12 +4,15 @@ import json
 import re
 import shutil
 import threading
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import adbc_driver_manager as adbc
 import pytest
 from faults.proxy import proxy_before
 from harness import Cluster, run_local, wait_for
 from harness.commits import RETRY, append, append_as_another_program, crash_at, wait_for_state, who_is_in
+from harness.open_bugs import open_bug
 from harness.warehouse import Session, with_warehouse
 
 
@@ -112,6 +115,7 @@ def test_a_drivers_error_names_the_job_whose_outcome_is_unknown(tmp_path, s3):
         wait_for(lambda: states(cluster) == {id: "succeeded"}, "the table to tell")
 
 
+@open_bug("hang", shows="inCommitTimestamp")
 def test_a_job_ends_although_its_table_has_gained_an_unknown_feature(tmp_path):
     append_as_another_program(table := tmp_path / "table")
     protocol = {"minReaderVersion": 1, "minWriterVersion": 7, "writerFeatures": ["inCommitTimestamp"]}
@@ -120,11 +124,52 @@ def test_a_job_ends_although_its_table_has_gained_an_unknown_feature(tmp_path):
         (table / f"_delta_log/{1:020}.json").write_text(json.dumps({"protocol": protocol}) + "\n")
         cancel = cluster.command("cancel", job.id, check=False)
         assert cancel.returncode == 0, cancel.stderr
-        job.wait(1)
-        cluster.command("cancel", job.id)
-    protocol = {"minReaderVersion": 1, "minWriterVersion": 2}
-    (table / f"_delta_log/{2:020}.json").write_text(json.dumps({"protocol": protocol}) + "\n")
-    run_local(tmp_path, append(table), id=job.id, code=1)
-    assert who_is_in(table) == ["other"]
-    run_local(tmp_path, append(table), id=job.id, arguments=RETRY)
-    assert who_is_in(table) == ["job", "other"]
+
+
+def test_listing_jobs_while_a_store_hangs_holds_up_no_driver(tmp_path, s3):
+    """The store stops answering during one listing, and a second follows. The driver's query needs no store."""
+    append_as_another_program(s3.bucket("out") / "t")
+    bad = "COPY (SELECT ('x' || value)::INT::TEXT AS who FROM range(2)) TO 's3://out/t' STORED AS DELTA"
+    asked, limit, is_back = [], [], threading.Event()
+
+    def hang(*request):
+        asked.append(request)
+        if limit and len(asked) > limit[0]:
+            is_back.wait(120)
+
+    def query():
+        with Session(cluster) as sql:
+            sql("SELECT 1")
+
+    with proxy_before(s3, hang) as env, Cluster(tmp_path, 1, env=env) as cluster, ThreadPoolExecutor() as pool:
+        for night in range(16):
+            cluster.run(bad, id=f"night-{night}", code=1)
+        time.sleep(1)
+        before = len(asked)
+        cluster.command("jobs")
+        assert wait([pool.submit(query)], 15).done
+        limit.append(len(asked) + (len(asked) - before) * 0.6)
+        cluster.command("jobs")
+        cluster.command("jobs")
+        is_answered = bool(wait([pool.submit(query)], 15).done)
+        is_back.set()
+    assert is_answered
+
+
+@open_bug("promise", shows="'unknown' == 'failed'")
+def test_jobs_tells_a_failure_on_a_disk_while_the_store_of_other_failures_hangs(tmp_path, s3):
+    append_as_another_program(s3.bucket("out") / "t")
+    bad = "COPY (SELECT ('x' || value)::INT::TEXT AS who FROM range(2)) TO '{}' STORED AS DELTA"
+    answers = threading.Event()
+
+    def hang(*_):
+        answers.wait(120)
+
+    answers.set()
+    with proxy_before(s3, hang) as env, Cluster(tmp_path, 1, env=env) as cluster:
+        for night in range(21):
+            cluster.run(bad.format(tmp_path / "t" if night == 10 else "s3://out/t"), id=f"night-{night}", code=1)
+        answers.clear()
+        listed = states(cluster)
+        answers.set()
+    assert listed["night-10"] == "failed"

@@ -148,6 +148,18 @@ def test_an_unpublished_export_of_the_last_release_does_not_replace_a_newer_one(
     assert edition_in(folder / "a.csv") == "tuesday"
 
 
+def test_an_unpublished_export_of_the_last_release_replaces_an_older_one_that_has_a_turn(tmp_path, place):
+    """Sunday's came from a cluster that has been upgraded already, or from before a rollback."""
+    location, folder, env = place
+    run_local(tmp_path, export(f"{location}/a.csv", "sunday"), id="sunday", env=env)
+    date_back(list(folder.rglob("*")), 3)
+    left_by_the_last_release(tmp_path, place, "monday", 2)
+    shutil.copytree(tmp_path / "before-monday/turns", folder / ".a.csv.reweave-export/turns")
+    with Cluster(tmp_path, workers=0, env=env) as cluster:
+        cluster.run(export(f"{location}/a.csv", "monday"), id="monday")
+    assert edition_in(folder / "a.csv") == "monday"
+
+
 @pytest.mark.parametrize("order", [("monday", "tuesday"), ("tuesday", "monday")])
 def test_unpublished_exports_of_the_last_release_appear_in_the_order_of_their_commits(tmp_path, place, order):
     location, folder, env = place

@@ -248,9 +248,8 @@ impl Coordinator {
                 self.check_repeat(&known, &submission, &request, user).await?;
                 (is_impostor(&known)
                     || self.has_committed_despite(&known, &submission, &request, user).await?
-                    || is_retried(&known)
-                    || self.gives_way(&known, &submission, user).await?)
-                    .then_some(known.submitted_ms)
+                    || is_retried(&known))
+                .then_some(known.submitted_ms)
             }
             Err(Problem { kind: ProblemKind::NotFound, .. }) => None,
             Err(problem) => return Err(problem),

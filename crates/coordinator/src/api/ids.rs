@@ -16,6 +16,8 @@ use crate::planning::{Output, Question, Table};
 
 /// A client takes a coordinator for stalled if its request is not answered within a little more than this.
 pub(super) const TABLE_PATIENCE: Duration = Duration::from_secs(4);
+/// The purpose of the lookups that `jobs` makes, which are many, and so are rationed.
+pub(super) const LISTING: &str = "jobs";
 
 pub(super) enum Told {
     Committed(api::Commit),
@@ -70,8 +72,10 @@ impl Coordinator {
     /// The one way in which a request asks a table about an id. Those with the same `purpose` may share an answer.
     pub(super) async fn ask_table(&self, table: Table, job: JobIdentity, purpose: (&str, u64), user: &User) -> Told {
         let key = (format!("{}/{}", job.id, purpose.0), job.fingerprint, purpose.1);
-        let (coordinator, user) = (self.clone(), user.clone());
+        let (coordinator, user, is_for_listing) = (self.clone(), user.clone(), purpose.0 == LISTING);
         let lookup = async move {
+            let listings = &coordinator.process.lookups.listings;
+            let _place = if is_for_listing { Some(listings.take(user.name.clone(), 1).await) } else { None };
             // An outage is told at once, and is not waited out while the client is kept.
             let (outages, mut outage) = tokio::sync::mpsc::unbounded_channel();
             let waiting_for = |server: Option<String>| drop(server.map(|server| outages.send(server)));
@@ -125,28 +129,6 @@ impl Coordinator {
             }
             told => matches!(told, Told::Committed(_)),
         })
-    }
-
-    /// Whether another user's ended job gives its id up to this write. It does unless it has run on the same table, or anybody could
-    /// take the id of tomorrow's nightly job. Its own table still answers for it.
-    pub(super) async fn gives_way(
-        &self,
-        known: &JobStatus,
-        submission: &Submission,
-        user: &User,
-    ) -> Result<bool, Problem> {
-        let is_foreseeable = !api::is_generated_id(&known.id);
-        if known.user == user.name || !known.state.has_ended() || !is_foreseeable || !submission.may_have_committed() {
-            return Ok(false);
-        }
-        let asking = timeout(TABLE_PATIENCE, self.preview::<Output>(Question::Output(submission.clone()), user));
-        match asking.await {
-            Ok(Ok(Output { table: Some(table), .. })) => {
-                Ok(known.table != Some(table) || known.commit.is_none() && !was_prepared(known))
-            }
-            Ok(Ok(_) | Err(Problem { kind: ProblemKind::BadRequest, .. })) => Ok(false),
-            _ => Err(Problem::new(ProblemKind::Unavailable, "the script has not been read yet")),
-        }
     }
 
     /// Judges a repeat of a job that is live or has succeeded. It fails if a relative path makes it other work, or if its table has

@@ -11,13 +11,12 @@ use reweave_tables::JobIdentity;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::handle::Coordinator;
-use super::ids::{TABLE_PATIENCE, Told, in_doubt, output_of, table_to_ask};
+use super::ids::{LISTING, TABLE_PATIENCE, Told, in_doubt, output_of, table_to_ask};
 use crate::jobs::event::{Event, EventKind};
+use crate::jobs::lookups::LISTED_AT_ONCE;
 use crate::planning::Table;
 
 const LOG_PATIENCE: Duration = Duration::from_millis(500);
-/// Fewer than a user may have planner processes, so that a listing holds up none of that user's drivers.
-const TABLES_ASKED_AT_ONCE: usize = 4;
 
 impl Coordinator {
     /// Fails if the job log has an entry of a successor's, who may take over before the lease lapses. While the log is slow to
@@ -54,7 +53,7 @@ impl Coordinator {
         let mut failures: Vec<_> = jobs.iter_mut().filter(|run| table_to_ask(run).is_some()).collect();
         failures.sort_by_key(|run| is_generated_id(&run.id));
         let check = async |run: &mut JobStatus| {
-            let asking = timeout_at(deadline, self.as_its_table_shows(run.clone(), user));
+            let asking = timeout_at(deadline, self.as_shown_by(Table::Recorded, LISTING, run.clone(), user));
             let shown = if Instant::now() < deadline { asking.await.ok() } else { None };
             let shown = shown.unwrap_or_else(|| in_doubt(run.clone(), "it is slow to answer"));
             if shown.state != JobState::Unknown || !is_generated_id(&run.id) {
@@ -62,7 +61,7 @@ impl Coordinator {
             }
         };
         let checks: Vec<_> = failures.into_iter().map(check).collect();
-        stream::iter(checks).buffer_unordered(TABLES_ASKED_AT_ONCE).collect::<()>().await;
+        stream::iter(checks).buffer_unordered(LISTED_AT_ONCE as usize).collect::<()>().await;
         jobs
     }
 

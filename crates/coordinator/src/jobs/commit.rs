@@ -135,8 +135,9 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let (mut command, mut pauses) = (Command::Read, PAUSES.build());
     let mut outage: Option<String> = None;
     let mut has_met_gate = false;
-    // A predecessor may have sent one, and a run that is alone may end without any.
-    let was_stopping = matches!(&*job.borrow(), JobProgress { end: ledger::End::Stopping(_), status, .. } if status.resumed > 0 || role == Role::Successor);
+    // A predecessor may have sent one, and a run that is alone may end without any. A stop that was inherited is always decided in
+    // the role of a successor.
+    let was_stopping = role == Role::Successor && matches!(job.borrow().end, ledger::End::Stopping(_));
     let mut aborts_that_may_land = u32::from(was_stopping || role == Role::Alone);
     loop {
         let wish = decision.wish();

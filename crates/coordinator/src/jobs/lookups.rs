@@ -12,11 +12,14 @@ use tokio::time::{Instant, timeout};
 
 use crate::jobs::submission::failed;
 use crate::planning::{Question, Table};
+use crate::rations::budgets::Budgets;
 
 /// An answer that came between two requests is kept for the second, but not until it may be stale.
 const ANSWER_LASTS: Duration = Duration::from_secs(5);
 /// A lookup that hangs must not keep one of its user's planner processes for ever.
 const LONGEST_LOOKUP: Duration = Duration::from_secs(300);
+/// Fewer than a user may have planner processes, so that listings hold up none of that user's drivers.
+pub const LISTED_AT_ONCE: u32 = 4;
 
 /// A job's id and fingerprint, and the submission's nonce. A lookup that another client began may be older than a commit that
 /// this one knows of.
@@ -50,14 +53,23 @@ pub async fn find_commit<F: Future<Output = Answer>>(
     }
 }
 
-#[derive(Default)]
-pub struct Lookups(Mutex<HashMap<Key, Lookup>>);
+pub struct Lookups {
+    begun: Mutex<HashMap<Key, Lookup>>,
+    /// Each user's places for the lookups of `jobs`. A lookup holds its own, since it may outlive the listing.
+    pub listings: Budgets<String>,
+}
+
+impl Default for Lookups {
+    fn default() -> Self {
+        Self { begun: Mutex::default(), listings: Budgets::new(LISTED_AT_ONCE) }
+    }
+}
 
 impl Lookups {
     /// Runs `look`, unless an earlier one with this key has an answer to come, or one that nobody has had.
     pub async fn share(&self, key: Key, look: impl Future<Output = Answer> + Send + 'static) -> Answer {
         let lookup = {
-            let mut lookups = self.0.lock();
+            let mut lookups = self.begun.lock();
             lookups.retain(|_, it| it.clone().now_or_never().is_none_or(|(_, at)| at.elapsed() < ANSWER_LASTS));
             let start = || {
                 let running = tokio::spawn(async {
@@ -69,7 +81,7 @@ impl Lookups {
             lookups.entry(key.clone()).or_insert_with(start).clone()
         };
         let (answer, _) = lookup.await;
-        self.0.lock().remove(&key);
+        self.begun.lock().remove(&key);
         answer
     }
 }

@@ -157,18 +157,15 @@ impl<'a> PendingCommit<'a> {
             drafts.give_way(&base.log, base.table.next_version).await?;
         }
         self.base = Some(base);
-        let gate = known_gates.winner(self.job, self.site.run);
-        // A log with an unknown feature takes neither side, so the gate decides, as where there is none. Only a new protocol
-        // opens it again, and a try that meets one reads the gate afresh.
-        let is_closed = newest.as_ref().is_some_and(|newest| newest.header.unknown_feature().is_some());
-        let is_for_gate = gate == Some(Side::Abort) || (gate.is_none() && has_stake);
-        if wish == Wish::Abort && is_closed && is_for_gate && aborted_runs < Some(self.site.run) {
-            return Ok(Reading::Uncommitted(Standing { gate, ..Standing::default() }));
-        }
         let obstacle = obstacle.map(|problem| Error::about(self.site.location, problem).to_string());
         let lost_stake = self.site.stake.filter(|_| !has_stake);
         let lost_stake = lost_stake.map(|name| format!("{}/{name}", show_location(self.site.location)));
-        Ok(Reading::Uncommitted(Standing { aborted_runs, gate, lost_stake, obstacle }))
+        Ok(Reading::Uncommitted(Standing {
+            aborted_runs,
+            gate: known_gates.winner(self.job, self.site.run),
+            lost_stake,
+            obstacle,
+        }))
     }
 
     /// Brings `base` to the newest version, and returns what stands in the way of a commit there.
@@ -399,9 +396,7 @@ impl<'a> PendingCommit<'a> {
                 }
                 // A VACUUM may have taken the job's files.
                 let is_vacuum = commit.operation.as_ref().is_some_and(|name| name.starts_with("VACUUM"));
-                let needs_reading = is_vacuum
-                    || commit.protocol.is_some()
-                    || (commit.metadata.is_some() && self.change.read_version.is_some());
+                let needs_reading = is_vacuum || (commit.metadata.is_some() && self.change.read_version.is_some());
                 let is_harmless =
                     |changed| side == Side::Abort || !(needs_reading || self.change.conflicts_with(&changed));
                 if self.job.is_named_in(&commit) || !base.table.follow(commit).is_ok_and(is_harmless) {

@@ -85,15 +85,20 @@ impl<'a> ExportedFile<'a> {
     /// Whether the file has been replaced by something later than this commit, which has no turn. Only the store's times can tell.
     async fn is_overtaken(&self, commit: &Record) -> Result<bool> {
         let site = self.site;
+        let listing = site.store.list(Some(&site.root)).try_collect::<Vec<ObjectMeta>>();
+        let listed = listing.await.map_err(|error| site.explain(error))?;
+        let verdict_of = |record: &Record| listed.iter().find(|file| file.location == record.path(site));
         if let Some((_, last)) = self.last_turn().await?
             && !last.contents.is_empty()
             && last.is_published(site).await?
         {
-            return Ok(true);
+            // An earlier release may have committed after that turn, of which it knew nothing.
+            let verdicts = verdict_of(&last).zip(verdict_of(commit)).filter(|_| commit.contents.is_empty());
+            if verdicts.is_none_or(|(last, own)| last.last_modified >= own.last_modified) {
+                return Ok(true);
+            }
         }
-        let listing = site.store.list(Some(&site.root)).try_collect::<Vec<ObjectMeta>>();
-        let listed = listing.await.map_err(|error| site.explain(error))?;
-        let Some(own) = listed.iter().find(|file| file.location == commit.path(site)) else { return Ok(false) };
+        let Some(own) = verdict_of(commit) else { return Ok(false) };
         let later = listed.iter().filter(|file| file.last_modified > own.last_modified).filter_map(|file| {
             let (id, name) = file.location.filename()?.strip_prefix(VERDICT)?.split_once('-')?;
             Some((id, name == DONE, file.last_modified))
