@@ -357,6 +357,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [After an upgrade no coordinator would start, although all jobs had ended](an-upgrade-refused-an-idle-state.md)
 - [After one try with a syntax error, `--retry-failed` never ran the id again](a-typing-error-stopped-retry-failed.md)
 - [After the job log is lost, a failed query kept its rows](a-lost-log-keeps-a-failed-querys-rows.md)
+- [An export of 31fb1c37 gave 0, and its file kept older rows](an-older-turn-overtook-an-export.md)
 - [An `INSERT` was confirmed into a table that had been dropped](an-insert-went-into-a-dropped-table.md)
 - [An `UPDATE` held all its wide values at once](an-update-held-all-its-wide-values.md)
 - [An `UPDATE` missed the rows that a `MERGE` had inserted](an-update-missed-a-merges-rows.md)
@@ -582,6 +583,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Two kinds of path led to another table than was meant](a-path-led-to-another-table.md)
 - [Two more joins tried every pair](two-more-joins-tried-every-pair.md)
 - [Two registered patterns share a file](crossing-patterns-share-a-file.md)
+- [Two `reweave jobs` during an outage held up that user's drivers](listings-held-up-drivers.md)
 - [Two slips in its settings opened a cluster](slips-in-settings-opened-a-cluster.md)
 - [Two tables of one name were taken for one](tables-that-shared-a-name.md)
 - [Two views that were replaced at once made a circle](two-views-made-a-circle.md)
