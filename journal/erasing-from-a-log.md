@@ -19,10 +19,10 @@ The last frees no name and drops no action, so no reader or writer has to know o
 | Hadoop's `.crc` beside it | Spark, in a folder | That is deleted first |
 | Its ETag | A commit to a table with its own log retention | It changes. That commit then compares the files that it has read |
 
-A table with 100,000 versions has 3,000 checkpoints, which a nightly `VACUUM` must not all read. So it finds the first commit that still has such a bound, works on what follows, and rewrites that one last.
-One that is killed is so finished by the next.
+At first a `VACUUM` read only what follows the first commit that still had such a bound, since a table with 100,000 versions has 3,000 checkpoints. But it must
+[leave the checkpoint that readers are using](bugs/a-vacuum-failed-a-reader-of-the-newest-version.md), and [files for which the disk has no room](bugs/a-vacuum-had-no-room-to-amend-the-log.md). So now each reads the whole log, and finishes what earlier ones have left.
 
 **Why not in a bucket.** An object that is written again has the time of that write. Other programs take a version's time from its object, and expect those in order. With one old commit
 dated today, they read a wrong version, and say nothing. In a trial with seven daily versions, of which number 3 was touched, `deltalake` 1.8 gave version 2 for the times of 4 and 5. A wrong answer after each everyday `VACUUM` is worse than the bug.
 
-**What stays.** Partition values, which are part of a file's name, and the text of a `replace_where`. Another program that opens a checkpoint several times may fail if that is replaced in between.
+**What stays.** Partition values, which are part of a file's name, and the text of a `replace_where`. Another program that opens a checkpoint several times may fail if that is replaced in between, which without `FORCE` takes a read of an older version.

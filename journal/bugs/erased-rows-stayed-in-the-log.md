@@ -6,7 +6,7 @@
 
 **Fix, in a folder.** A `VACUUM` [rewrites the log's files](../erasing-from-a-log.md) without the bounds of the files that are gone. **In a bucket it is still open**, for the reason given there.
 
-**Cost.** A `VACUUM` reads each commit once more, and rewrites each commit and checkpoint that has such a bound.
+**Cost.** A `VACUUM` reads each commit and checkpoint once more, and rewrites each that has such a bound, [the newest checkpoint only with `FORCE`](a-vacuum-failed-a-reader-of-the-newest-version.md).
 
 **What failed.** An earlier fix was undone. A `VACUUM` wrote a checkpoint of the oldest version within `delta.logRetentionDuration`, read it back, and deleted all before it, oldest first. That erased the row, and ids kept their outcomes. But it also
 [failed queries of the newest version](cleaning-the-log-failed-a-query.md), [aborted a live `UPDATE`](cleaning-the-log-aborted-an-update.md), and let a `RESTORE` give [a state that never was](a-late-commit-filled-a-cleaned-version.md).

@@ -10,7 +10,7 @@
 see that they have lost. Either the rename came first, and the job finds no commit and makes it again, or the rename fails.
 
 **Cost.** One more reading of the names in the log's folder, for each reading of the table by a commit. A Spark that stalls for 2 s just then fails, without a commit. One that is killed
-with a draft can fail our jobs for a minute.
+with a draft delays our jobs for a minute.
 
 **Still open on S3**, where nothing shows before the put lands, at any later time. To refuse every table that such a Spark has written would close most tables of Spark's, also where it never runs beside a job.
 

@@ -90,3 +90,20 @@ def test_a_vacuum_does_not_break_a_shallow_clone(tmp_path):
     assert answer(tmp_path, "FROM './clone'") == ["other"]
     rows(alone(tmp_path, f"VACUUM '{table}' RETAIN 0 HOURS FORCE"))
     assert alone(tmp_path, "FROM './clone'").stdout.split() == ["who", "other"], "the clone is broken"
+
+
+@pytest.mark.parametrize("appends", [0, pytest.param(1, marks=open_bug("loss", shows="the RESTORE did not wait"))])
+def test_a_restore_waits_for_a_vacuum_whose_start_has_a_checkpoint(tmp_path, appends):
+    """Spark writes one for each tenth version, be that the vacuum's own or a later one."""
+    append_as_another_program(table := tmp_path / "t")
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.run(overwrite(table))
+        doomed = doomed_files(table)
+        commit_step(table, "VACUUM START")
+        for _ in range(appends):
+            append_as_another_program(table)
+        DeltaTable(table).create_checkpoint()
+        job = cluster.submit(f"RESTORE '{table}' TO VERSION AS OF 0")
+        finish_vacuum_once_it_is_awaited(cluster, job, table, doomed)
+        assert job.wait(None).code == 1, "the RESTORE did not wait"
+    assert who_is_in(table) == ["job"] + ["other"] * appends

@@ -8,10 +8,11 @@ from contextlib import suppress
 import pytest
 from faults import FailingCalls
 from harness import Cluster, wait_for
-from harness.command_line import alone, both, rows
+from harness.command_line import SMALL, alone, both, rows
 from harness.commits import append, append_as_another_program, who_is_in
 from harness.delta import commit_file
 from harness.open_bugs import open_bug
+from harness.site import Site, kill, sql, start_alone, wait_until
 
 
 def test_sparks_commit_in_a_folder_does_not_erase_a_confirmed_append(tmp_path):
@@ -24,7 +25,8 @@ def test_sparks_commit_in_a_folder_does_not_erase_a_confirmed_append(tmp_path):
         draft.write_text(json.dumps({"commitInfo": info}) + "\n")
         assert not version.exists()
         done = meanwhile()
-        draft.rename(version)
+        with suppress(FileNotFoundError):  # Spark's commit then fails.
+            draft.rename(version)
         return done
 
     for folder, overlaps in both(tmp_path):
@@ -73,3 +75,33 @@ def test_sparks_commit_in_a_bucket_does_not_erase_a_confirmed_append(tmp_path, s
     done = alone(tmp_path, append("s3://out/t"), env=s3.env)
     sparks_draft(table, 1).rename(commit_file(table, 1))
     assert ("job" in who_is_in(table)) == (done.returncode == 0), "a confirmed append is gone"
+
+
+def test_an_id_that_is_sent_again_is_not_confirmed_while_spark_can_replace_its_commit(tmp_path):
+    """Spark has found version 1 free, and stalls before its rename. The job is killed as it waits for that."""
+    for folder, is_killed in both(tmp_path):
+        append_as_another_program(table := folder / "t")
+        calls = FailingCalls(folder, hold=f"sync */t/_delta_log/*{1:020}.json*")
+        with Site(folder) as site:
+            first = start_alone(site, "day", append(table), env=calls.env)
+            wait_until(lambda at=calls: at.struck, "the commit")
+            draft = sparks_draft(table, 1)
+            calls.heal()
+            wait_until(commit_file(table, 1).exists, "the version")
+            kill(first) if is_killed else first.wait(60)
+        rows(alone(folder, append(table), "--job-id", "day"))
+        if draft.exists():
+            os.rename(draft, commit_file(table, 1))
+        assert who_is_in(table) == ["job", "other"], "a confirmed append is gone"
+
+
+def test_an_append_outlasts_the_fresh_draft_of_a_killed_spark(tmp_path):
+    for folder, has_draft in both(tmp_path):
+        append_as_another_program(table := folder / "t")
+        with Site(folder) as site:
+            site.coordinator(), site.workers(1, *SMALL)
+            if has_draft:
+                (draft := table / f"_delta_log/.{1:020}.json.{uuid.uuid4()}.tmp").touch()
+                os.utime(draft, (draft.stat().st_mtime - 40,) * 2)
+            sql(site, append(table))
+        assert who_is_in(table) == ["job", "other"]

@@ -61,3 +61,17 @@ def test_a_crossing_pattern_does_not_take_anothers_registered_file(tmp_path):
             cluster.up().do("ada", "CREATE TABLE east USING CSV LOCATION 'output/east-*.csv'")
             cluster.by("bo", f"CREATE TABLE his USING CSV LOCATION 'output/{'*' if crosses else 'east'}-2027.csv'")
             cluster.do("ada", export(2, "output/east-2027.csv"))
+
+
+@open_bug("security", shows="her table is broken")
+def test_a_user_without_a_grant_does_not_break_registered_files_in_two_steps(tmp_path):
+    """His table's first partition is one that her pattern does not match."""
+    export = "COPY (SELECT 1 AS n) TO 'output/feeds/a/year=2027/x.parquet' STORED AS PARQUET"
+    register = "CREATE TABLE feeds USING PARQUET LOCATION 'output/feeds/*/year=2027/*.parquet'"
+    to = "TO 'output/feeds/b' STORED AS DELTA PARTITIONED BY (year) OPTIONS ('mode' 'append')"
+    for folder, has_two_steps in both(tmp_path):
+        with Shared(folder) as cluster:
+            cluster.up().do("ada", export, register)
+            for year in [2026] * has_two_steps + [2027]:
+                cluster.by("bo", f"COPY (SELECT 666 AS n, {year} AS year) {to}")
+            assert cluster.by("ada", "SELECT n FROM feeds").stdout.split()[1:] == ["1"], "her table is broken"

@@ -4,8 +4,8 @@ import shutil
 
 import pytest
 from faults.mounts import mounted
-from harness.command_line import alone, in_warehouse, is_refused, rows
-from harness.commits import append, overwrite, strays_in
+from harness.command_line import alone, both, in_warehouse, is_refused, rows
+from harness.commits import append, overwrite, strays_in, who_is_in
 from harness.open_bugs import open_bug
 from harness.users import Shared, SharedFiles
 
@@ -80,3 +80,21 @@ def test_another_cluster_respects_the_owner_of_registered_plain_files(tmp_path):
         other.up("--allow-read", tmp_path / "warehouse", warehouse=[], write=tmp_path / "files")
         other.by("bo", "COPY (SELECT 2 AS n) TO '../files/t.csv' STORED AS CSV")
     assert rows(in_warehouse(tmp_path, "FROM t")) == ["1"], "overwritten"
+
+
+@pytest.mark.parametrize("may_read", [True, pytest.param(False, marks=open_bug("security", shows="is overwritten"))])
+def test_a_cluster_on_an_older_copy_of_the_warehouse_respects_the_owner_of_a_registered_table(tmp_path, may_read):
+    """In the control it has a warehouse that is no copy."""
+    for folder, is_copy in both(tmp_path):
+        rows(in_warehouse(folder, "CREATE SCHEMA s"))
+        if is_copy:
+            shutil.copytree(folder / "warehouse", folder / "staging/warehouse")
+        else:
+            rows(in_warehouse(folder, "CREATE SCHEMA s", warehouse="staging/warehouse"))
+        rows(alone(folder, append(table := folder / "files/t", "ada")))
+        for statement in "CREATE TABLE t LOCATION 'files/t'", "ALTER TABLE t OWNER TO ada":
+            rows(in_warehouse(folder, statement))
+        with SharedFiles(folder / "staging") as staging:
+            staging.up(*["--allow-read", folder / "warehouse"] * may_read, write=f"{table.parent},warehouse")
+            staging.by("bo", overwrite(table, "bo"))
+        assert who_is_in(table) == ["ada"], "her table is overwritten"

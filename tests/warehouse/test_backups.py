@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from faults.clocks import backdate_table
 from faults.gateway import Bucket
 from harness import REWEAVE
-from harness.command_line import both, folder_of, in_warehouse, made, rows, shell
+from harness.command_line import SMALL, alone, both, folder_of, in_warehouse, made, rows, shell
+from harness.commits import overwrite
 from harness.documents import blocks
 from harness.samples import TABLE, TWO_ROWS, write_to
 from harness.site import Site, events, exit_code, kill, pause, resume, sql, wait_until, warehouse
@@ -218,3 +219,79 @@ def test_a_backup_has_all_of_an_exported_folder_or_none(tmp_path):
         shutil.rmtree(folder / "warehouse")
         (folder / "copy").rename(folder / "warehouse")
         assert rows(in_warehouse(folder, "SELECT count(*) FROM t")) in (["1"], ["4001"])
+
+
+def back_up_around(folder, source, meanwhile):
+    """Runs the guide's script, which stands still before its listing while `meanwhile` runs. Gives its exit code."""
+    script, _ = blocks("docs/deploying.md", "bash")
+    backup = subprocess.Popen(["bash", "-c", script, "backup.sh", source, "copy"], cwd=folder)
+    wait_until(lambda: list(folder.glob(f"{source}/.backup-*")), "the backup to begin")
+    backup.send_signal(signal.SIGSTOP)
+    try:
+        meanwhile()
+    finally:
+        backup.send_signal(signal.SIGCONT)
+    return backup.wait(60)
+
+
+def restore(folder, source):
+    shutil.rmtree(folder / source)
+    (folder / "copy").rename(folder / source)
+
+
+def test_a_backup_has_a_registered_file_that_a_run_without_a_cluster_replaces_meanwhile(tmp_path):
+    def export(folder, number, name, *flags):
+        rows(in_warehouse(folder, f"COPY (SELECT {number} AS n) TO 'warehouse/rates/{name}.csv' STORED AS CSV", *flags))
+
+    for folder, lacks_id in both(tmp_path):
+        export(folder, 1, "a"), export(folder, 2, "b")
+        rows(in_warehouse(folder, "CREATE TABLE rates USING CSV LOCATION 'warehouse/rates/'"))
+        flags = [] if lacks_id else ["--job-id", "rates"]
+        if back_up_around(folder, "warehouse", lambda at=folder, flags=flags: export(at, 3, "b", *flags)) == 0:
+            restore(folder, "warehouse")
+            assert rows(in_warehouse(folder, "FROM rates ORDER BY n")) in (["1", "2"], ["1", "3"])
+
+
+def test_a_backup_has_all_of_a_new_table_or_none(tmp_path):
+    """The backup begins while the table's first job computes, and lists the files once that has ended."""
+    load = "COPY (FROM 'input/' WHERE md5(repeat(n::text, 50000)) <> '') TO 'lake/t' STORED AS DELTA"
+    for folder, is_meanwhile in both(tmp_path):
+        folder_of(folder, "input", {f"{it}.csv": "n\n" + "1234\n" * 200 for it in range(20)})
+        with Site(folder) as site:
+            site.coordinator()
+            [worker] = site.workers(1, *SMALL)
+            job = site.submit("load", load, "--option=task_bytes=1KiB")
+            wait_until(lambda at=site: events(at, "load", "task_finished"), "the first file")
+            if not is_meanwhile:
+                job.wait(100)
+            pause(worker)
+
+            def finish(worker=worker, job=job, at=folder):
+                resume(worker)
+                assert job.wait(100) == 0
+                wait_until(lambda: not list(at.glob("lake/t/_reweave*")), "the job to be put away")
+
+            if back_up_around(folder, "lake", finish) != 0:
+                continue
+        restore(folder, "lake")
+        count = alone(folder, "SELECT count(*) FROM 'lake/t'").stdout.split()[1:]
+        again = alone(folder, load)
+        assert (count, again.returncode) in [([], 0), (["4000"], 0)], again.stderr
+
+
+def test_a_backup_of_a_bucket_has_a_new_table_with_its_log_or_not_at_all(tmp_path, s3):
+    """The table is made and overwritten before the script's first step, or before its last."""
+    s3.bucket("lake")
+    _, script = blocks("docs/deploying.md", "bash")
+    for folder, is_late in both(tmp_path):
+        lake = f"s3://lake/{folder.name}"
+        for who in "old", "new":
+            (folder / f"{who}.sql").write_text(overwrite(f"{lake}/t", who))
+        load = f"for it in old new; do {REWEAVE} run $it.sql --workers 1 --memory 1GiB; done"
+        when = '"$6" = "*_delta_log/*"' if is_late else '"$7$8" = "--include_catalog/*"'
+        real = f'exec {shutil.which("aws")} --endpoint-url {s3.endpoint} "$@"'
+        tools = folder_of(folder, "tools", {"aws": f"#!/bin/sh\nif [ {when} ]; then {load}; fi\n{real}\n"})
+        (tools / "aws").chmod(0o755)
+        env = os.environ | s3.env | {"PATH": f"{tools}:{os.environ['PATH']}", "AWS_EC2_METADATA_DISABLED": "true"}
+        if subprocess.run(["bash", "-c", script, "backup.sh", lake, "copy"], cwd=folder, env=env).returncode == 0:
+            assert alone(folder, "FROM 'copy/t'").stdout.split()[1:] in [["new"], *[[]] * is_late]

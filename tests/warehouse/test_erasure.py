@@ -2,6 +2,7 @@
 
 import json
 import re
+import sys
 import time
 
 import deltalake
@@ -10,15 +11,17 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
+from faults import FailingCalls
 from faults.clocks import backdate_table, in_one_second
 from faults.gateway import Bucket
+from faults.mounts import mounted
 from harness import Cluster
-from harness.command_line import both, rows, run, sorted_answer
-from harness.commits import append, who_is_in
+from harness.command_line import SMALL, alone, both, rows, run, shell, sorted_answer
+from harness.commits import append, overwrite, who_is_in
 from harness.foreign_stores import AzureContainer
 from harness.open_bugs import open_bug
 from harness.samples import TABLE, write_to
-from harness.site import Site, kill, sql
+from harness.site import Site, exit_code, kill, sql, start_alone, wait_until
 
 
 def test_a_delete_and_a_vacuum_erase_a_row_whose_file_has_a_namesake(tmp_path):
@@ -69,7 +72,7 @@ def test_erasing_from_commits_and_checkpoints_changes_nothing_else(tmp_path, as_
     sorted_answer(tmp_path, "DELETE FROM './t' WHERE pay > 3")
     backdate_table(table, days=30)
     before, history = names_sizes_times_and_modes(table), sorted_answer(tmp_path, "DESCRIBE HISTORY './t'")
-    sorted_answer(tmp_path, "VACUUM './t'")
+    sorted_answer(tmp_path, "VACUUM './t' FORCE")
 
     assert files_with(table, "ann@example.org") == files_with(table, "987654321987") == []
     for checkpoint in table.glob("_delta_log/*.parquet"):
@@ -186,3 +189,54 @@ def test_a_restore_that_has_outlasted_a_restart_does_not_keep_deleted_rows_from_
             time.sleep(2)
             sql(site, "VACUUM 's3://lake/t' RETAIN 0 HOURS FORCE")
             assert not list(site.lake.glob("t/*.parquet")), list(site.lake.glob("t/_reweave/*"))
+
+
+def test_deltalake_reads_a_table_while_a_plain_vacuum_runs(tmp_path):
+    """The reader is held between two of its reads of the newest checkpoint."""
+    for folder, is_meanwhile in both(tmp_path):
+        with Site(folder) as site:
+            site.coordinator(), site.workers(1, *SMALL)
+            table = folder / "t"
+            sql(site, *[overwrite(table, day) for day in range(34)])
+            backdate_table(table, days=8)
+            if not is_meanwhile:
+                sql(site, f"VACUUM '{table}'")
+            calls = FailingCalls(folder, hold="open *.checkpoint.parquet", after="read *.checkpoint.parquet")
+            code = f"import deltalake, os; print(deltalake.DeltaTable('{table}').file_uris(), flush=True); os._exit(0)"
+            reader = site.start("reader", sys.executable, "-c", code, env=calls.env)
+            wait_until(lambda at=calls: at.struck, "the reader", 20)
+            sql(site, f"VACUUM '{table}'")
+            calls.heal()
+            assert reader.wait(60) == 0, (folder / "reader.log").read_text()
+
+
+def test_a_plain_vacuum_erases_from_a_checkpoint_once_readers_have_left_it(tmp_path):
+    def is_left_by_a_vacuum():
+        sorted_answer(tmp_path, "VACUUM './t'")
+        return "ann@" in str(pq.read_table(table / f"_delta_log/{0:020}.checkpoint.parquet").to_pylist())
+
+    write_deltalake(table := tmp_path / "t", pa.table({"who": ["ann@example.org"]}))
+    DeltaTable(table).create_checkpoint()
+    sorted_answer(tmp_path, "DELETE FROM './t'")
+    backdate_table(table, days=30)
+    assert is_left_by_a_vacuum()
+    DeltaTable(table).create_checkpoint()
+    assert is_left_by_a_vacuum()
+    backdate_table(table, days=30)
+    assert not is_left_by_a_vacuum()
+
+
+def test_a_vacuum_of_a_full_disk_ends_although_it_frees_less_than_a_commit_takes(tmp_path):
+    for folder, is_full in both(tmp_path):
+        with mounted(folder / "disk", "-t", "tmpfs", "-o", "size=16m", "tmpfs"):
+            query = "SELECT value AS n, value AS day FROM range(1000)"
+            rows(alone(folder, f"COPY ({query}) TO 'disk/t' STORED AS DELTA PARTITIONED BY (day)"))
+            rows(alone(folder, "DELETE FROM 'disk/t' WHERE day < 30"))
+            if is_full:
+                shell(folder, "! cat /dev/zero > disk/filler 2> /dev/null")
+            with Site(folder) as site:
+                job = start_alone(site, "free", "VACUUM 'disk/t' RETAIN 0 HOURS FORCE")
+                assert exit_code(job, 30) == 0, (folder / "free.log").read_text()
+            shell(folder, "rm -f disk/filler")
+            rows(alone(folder, "VACUUM 'disk/t' RETAIN 0 HOURS FORCE"))
+            assert (folder / f"disk/t/_delta_log/{0:020}.json").read_text().count("minValues") == 970

@@ -94,13 +94,17 @@ pub(crate) async fn catalogs_of(
         if !registered.is_same_folder(&Place::at(table).await).await {
             continue;
         }
-        let catalog = match own.filter(|own| own.root.0 == mark.warehouse || own.table_id() == Some(&mark.catalog_id)) {
+        let catalog = match own.filter(|own| own.root.0 == mark.warehouse) {
             Some(own) => Ok(own.clone()),
             None => Warehouse::at(mark.warehouse.clone()).read(stores).await,
         };
         match catalog {
             Ok(catalog) if catalog.table_id().is_some() => found.push((catalog, registered)),
             Err(error) if error.is_transient() => return Err(error),
+            // A copy has the same id as a warehouse that was moved, so the original is asked first.
+            _ if let Some(own) = own.filter(|own| own.table_id() == Some(&mark.catalog_id)) => {
+                found.push((own.clone(), registered))
+            }
             _ => drop(missed.insert(mark.catalog_id, (mark.warehouse, file))),
         }
     }

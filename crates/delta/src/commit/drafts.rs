@@ -43,13 +43,13 @@ impl Drafts {
         Ok(Drafts(open))
     }
 
-    /// Fails while another program, which came first, is about to take this version.
+    /// Fails for now while another program, which came first, is about to take this version.
     pub async fn give_way(&self, log: &Log, version: u64) -> Result<()> {
         for (_, draft) in self.0.iter().filter(|(wanted, _)| *wanted == version) {
             if is_live(log, draft).await? {
                 let problem =
                     format!("another program is committing version {version}; if it was killed, delete /{draft}");
-                return Err(Error::about(&log.location, problem));
+                return Err(Error::Transient(Error::about(&log.location, problem).to_string()));
             }
         }
         Ok(())

@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use url::Url;
 
+use super::drafts::Drafts;
 use super::site::{Gates, open_to_ask};
 use super::{Reading, Restoration, Side, Standing, WrittenFile};
 use crate::log::{Commit, LOG_FOLDER, Log, Version, job_of};
@@ -81,7 +82,13 @@ pub struct FoundCommit {
 /// What the newest version of the table says of the job. A table that has never existed says nothing.
 pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<Option<Verdict>> {
     let log = open_to_ask(table, stores).await?;
-    let read = async || job.read(&log, log.load(None).await?.as_ref(), &[]).await;
+    let read = async || {
+        let settled = Drafts::settle(&log).await;
+        match job.read(&log, log.load(None).await?.as_ref(), &[]).await? {
+            found @ Reading::Committed(_) => settled.map(|_| found),
+            other => Ok(other),
+        }
+    };
     let judge = async |(reading, gates): (Result<Reading>, Result<Gates>)| match reading? {
         Reading::Committed(found) => Ok(Some(Verdict::Committed(found))),
         Reading::IdTaken => Ok(Some(Verdict::IdTaken)),

@@ -53,7 +53,7 @@ impl Log {
         self.lacks_room_for(0).await
     }
 
-    async fn lacks_room_for(&self, bytes: usize) -> bool {
+    pub(super) async fn lacks_room_for(&self, bytes: usize) -> bool {
         let Some(table) = self.folder() else { return false };
         let write = move || {
             let probes = (0..COMMIT_INODES).map(|_| tempfile::tempfile_in(table.join(LOG_FOLDER)));

@@ -17,9 +17,23 @@ use crate::{Error, Result};
 /// Paths, as the log spells them.
 type Erased = Arc<HashSet<String>>;
 
+/// Which ones may be rewritten. `deltalake` opens a checkpoint anew for each range, and fails if it was replaced in between.
+#[derive(Clone, Copy)]
+pub(super) enum Checkpoints {
+    All,
+    /// Those from which readers of the newest version had moved on by this time.
+    SupersededBy(i64),
+}
+
 impl Log {
-    /// `listed` is what the table's folder holds.
-    pub(super) async fn erase_bounds(&self, erased: Erased, listed: &[ObjectMeta], stores: &Stores) -> Result<()> {
+    /// `listed` is what the table's folder holds. What this leaves, a later VACUUM finds.
+    pub(super) async fn erase_bounds(
+        &self,
+        erased: Erased,
+        listed: &[ObjectMeta],
+        checkpoints: Checkpoints,
+        stores: &Stores,
+    ) -> Result<()> {
         if self.folder().is_none() || erased.is_empty() {
             return Ok(());
         }
@@ -28,34 +42,32 @@ impl Log {
             file.location.prefix_matches(&folder) && file.e_tag.is_some() && !is_hidden(name_of(file))
         };
         let mut files = listed.iter().filter(is_of_log).sorted_by_key(|file| &file.location).collect_vec();
-        // Bounds come into a whole log by a commit. The first such is amended last, so it tells how far back work is left.
-        if files.iter().any(|file| file.location == self.commit_path(0)) {
-            let Some(first) = self.first_commit_with_bounds(&files, &erased).await? else { return Ok(()) };
-            files.retain(|file| *file != first && version_of(file).is_none_or(|it| Some(it) >= version_of(first)));
-            files.push(first);
+        if let Checkpoints::SupersededBy(time_ms) = checkpoints {
+            // One in several parts may be incomplete, and a sidecar may serve later checkpoints too.
+            let is_whole = |file: &ObjectMeta| name_of(file).ends_with(".checkpoint.parquet");
+            let version =
+                |file: &ObjectMeta| version_of(file).filter(|_| file.location.parent().as_ref() == Some(&folder));
+            let settled =
+                files.iter().filter(|file| is_whole(file) && file.last_modified.timestamp_millis() <= time_ms);
+            let in_use = settled.filter_map(|file| version(file)).max().unwrap_or(0);
+            files.retain(|file| {
+                file.location.extension() != Some("parquet") || version(file).is_some_and(|it| it < in_use)
+            });
         }
         for file in files {
             let Some(bytes) = self.without_bounds(file, &erased).await? else { continue };
+            let size = bytes.len();
             // Hadoop would take the file for damaged.
             let checksum = file.location.parent().unwrap_or_default().join(format!(".{}.crc", name_of(file)));
             delete_if_present(&self.store, &checksum).await.map_err(|error| self.explain(error))?;
-            stores.amend_on_disk(file, bytes).await.map_err(|error| self.explain(error))?;
-        }
-        Ok(())
-    }
-
-    async fn first_commit_with_bounds<'a>(
-        &self,
-        files: &[&'a ObjectMeta],
-        erased: &Erased,
-    ) -> Result<Option<&'a ObjectMeta>> {
-        for &file in files {
-            let is_commit = version_of(file).is_some_and(|version| file.location == self.commit_path(version));
-            if is_commit && self.without_bounds(file, erased).await?.is_some() {
-                return Ok(Some(file));
+            match stores.amend_on_disk(file, bytes).await {
+                Err(error) if self.lacks_room_for(size).await => {
+                    tracing::warn!("no room to erase values from /{}, until a later VACUUM: {error}", file.location);
+                }
+                amended => amended.map_err(|error| self.explain(error))?,
             }
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Returns nothing if the file has no such bounds, has been cleaned away, or is damaged.
@@ -85,8 +97,6 @@ fn name_of(file: &ObjectMeta) -> &str {
     file.location.filename().unwrap_or_default()
 }
 
-/// The one version that a file of the log tells of. A compaction of commits has several, and a sidecar's name need have none.
 fn version_of(file: &ObjectMeta) -> Option<u64> {
-    let (version, kind) = name_of(file).split_once('.')?;
-    version.parse().ok().filter(|_| !kind.contains("compacted"))
+    name_of(file).split_once('.')?.0.parse().ok()
 }

@@ -33,14 +33,22 @@ impl Log {
         Ok(())
     }
 
-    /// Its first version, and the time up to which it takes files. Only the commits since the last checkpoint are searched, which
-    /// have been downloaded already.
+    /// Its first version, and the time up to which it takes files. Only the last checkpoint's own commit is searched, and
+    /// those since, which have been downloaded already.
     async fn short_vacuum_under_way(&self, newest: &Version) -> Result<Option<(u64, i64)>> {
         let snapshot = newest.snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
         let (cache, since_ms) = (newest.fork_cache(), (Utc::now() - LONGEST_VACUUM).timestamp_millis());
-        for file in snapshot.log_segment().listed.ascending_commit_files.iter().rev() {
-            let (version, written_ms) = (file.version, file.location.last_modified);
-            if written_ms < since_ms || file.location.size > COMMIT_BYTES {
+        let listed = &snapshot.log_segment().listed;
+        let mut commits = Vec::new();
+        if let Some(checkpoint) = listed.checkpoint_parts.first().filter(|it| it.location.last_modified >= since_ms) {
+            let file = self.head(&self.commit_path(checkpoint.version)).await?;
+            commits.extend(file.map(|file| (checkpoint.version, file.last_modified.timestamp_millis(), file.size)));
+        }
+        commits.extend(
+            listed.ascending_commit_files.iter().map(|it| (it.version, it.location.last_modified, it.location.size)),
+        );
+        for (version, written_ms, size) in commits.into_iter().rev() {
+            if written_ms < since_ms || size > COMMIT_BYTES {
                 continue;
             }
             let commit = self.sound_commit_at(version, &cache).await?.unwrap_or_default();

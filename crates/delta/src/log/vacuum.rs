@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use url::Url;
 
+use super::erasure::Checkpoints;
 use super::history::LoggedFiles;
 use super::retention::{ENDLESS, USUAL_FILE_RETENTION};
 use super::{LOG_FOLDER, Log, Version};
@@ -27,6 +28,8 @@ use crate::{Error, Result};
 
 /// A job that is not known to be live or to have ended is abandoned only once it has written no file for this long.
 const SILENCE: TimeDelta = TimeDelta::hours(1);
+/// How long another program may take to read the checkpoint that was the newest when it began.
+const LONGEST_READ: TimeDelta = TimeDelta::hours(1);
 const CHANGE_FEED_FOLDER: &str = "_change_data";
 /// The one of a commit's `operationParameters` that holds a [`Vacuum`].
 const PARAMETER: &str = "reweaveVacuum";
@@ -41,6 +44,9 @@ pub struct Vacuum {
     /// The tags of the jobs that it abandons.
     #[serde(default)]
     abandoned: Vec<String>,
+    /// Whether it also rewrites the checkpoints that other programs may be reading.
+    #[serde(default)]
+    is_forced: bool,
 }
 
 /// What a coordinator knows of its own jobs.
@@ -62,12 +68,12 @@ struct Choice {
 
 impl Vacuum {
     /// Where nothing may be deleted this fails, while the statement still can.
-    pub async fn plan(log: &Log, retention: TimeDelta) -> Result<Vacuum> {
+    pub async fn plan(log: &Log, retention: TimeDelta, is_forced: bool) -> Result<Vacuum> {
         let now_ms = log.now_ms().await?;
         let probe = log.root.clone().join(format!(".probe-{}", uuid::Uuid::new_v4()));
         delete_if_present(&log.store, &probe).await.map_err(|error| log.explain(error))?;
         let before_ms = now_ms.saturating_sub(retention.num_milliseconds());
-        Ok(Vacuum { before_ms, planned_ms: Some(now_ms), abandoned: Vec::new() })
+        Ok(Vacuum { before_ms, planned_ms: Some(now_ms), abandoned: Vec::new(), is_forced })
     }
 
     pub fn parameters(&self) -> Value {
@@ -86,6 +92,11 @@ impl Vacuum {
     /// So long before it was prepared, but no later than its own time.
     fn time_before(&self, span: TimeDelta) -> i64 {
         self.planned_ms.unwrap_or(self.before_ms).saturating_sub(span.num_milliseconds()).min(self.before_ms)
+    }
+
+    fn checkpoints(&self) -> Checkpoints {
+        let time_ms = self.planned_ms.unwrap_or(self.before_ms).saturating_sub(LONGEST_READ.num_milliseconds());
+        if self.is_forced { Checkpoints::All } else { Checkpoints::SupersededBy(time_ms) }
     }
 
     /// Chooses the jobs to abandon. A wrong choice costs a job or some space, and never a row.
@@ -116,7 +127,7 @@ impl Vacuum {
         let delete = async {
             let Choice { files, extent, erased } = self.choose_now(&listing, jobs.await?).await?;
             log.delete_all(files).await?;
-            log.erase_bounds(erased.into(), &listing.files, stores).await.map(|()| extent)
+            log.erase_bounds(erased.into(), &listing.files, self.checkpoints(), stores).await.map(|()| extent)
         };
         notices::while_deleting(log, self.before_ms, self.time_before(SILENCE), delete).await
     }

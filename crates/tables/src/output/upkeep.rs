@@ -34,7 +34,7 @@ impl Destination {
             }
             (Some(given), own) => own.map(|_| given)?,
         };
-        Ok(Work::Vacuum(Vacuum::plan(&log, retention).await?))
+        Ok(Work::Vacuum(Vacuum::plan(&log, retention, is_forced).await?))
     }
 
     /// Whether this is a VACUUM on a full disk, which can write nothing until it has deleted something.
