@@ -7,8 +7,8 @@
 **Fix.** It is an error of its own, which counts as a refusal of that worker, so others try. That covers every setting from which a
 store is built, for all three kinds of bucket. Refusing to start would also have stopped a worker that only ever reads folders.
 
-**Cost.** If all workers have the bad setting, the job fails after several tries and not one. A coordinator with it gives 1 and not 2, or 75 for a `COPY` with an id,
-whose table it cannot ask.
+**Cost.** If all workers have the bad setting, the job fails after several tries and not one. At first a coordinator with it gave 1 or 75,
+and not 2, so the error has a kind of its own too.
 
 **Tests.** `test_one_worker_without_its_file_of_certificates_fails_no_job`.
 

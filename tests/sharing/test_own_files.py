@@ -83,7 +83,7 @@ def test_a_users_file_stays_secret_when_its_link_is_pointed_at_a_new_one(tmp_pat
         cluster.write_users("files/users1.csv", "root", "bo")
         shell(tmp_path, f"{make} files/users1.csv live && echo plain > files/plain.csv")
         assert cluster.up(users="live")
-        shell(tmp_path, "cp files/users1.csv files/users2.csv && ln -sfn files/users2.csv live")
+        shell(tmp_path, "cp live files/users2.csv && ln -sfn files/users2.csv live")
         for script in (lines_of("files/users2.csv"), export_to("files/users2.csv")):
             assert OWN in cluster.by("bo", script).stderr, "it was not refused"
         assert cluster.do("bo", lines_of("files/*.csv")) == ["plain"]

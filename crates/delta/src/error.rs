@@ -48,7 +48,7 @@ impl Error {
     }
 
     pub fn is_bad_script(&self) -> bool {
-        matches!(self, Error::Script(_))
+        matches!(self, Error::Script(_) | Error::Access(_, Kind::Misconfigured))
     }
 
     pub fn about(url: &Url, problem: impl Display) -> Error {

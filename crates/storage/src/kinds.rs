@@ -27,6 +27,8 @@ pub enum Kind {
     OutsidePrefixes,
     /// The store has said that there is no such file, folder or bucket.
     Absent,
+    /// This process cannot set the store up.
+    Misconfigured,
     Other,
 }
 

@@ -82,6 +82,7 @@ impl Error {
         match self {
             Error::Store(error) => Kind::of(error),
             Error::Forbidden(..) => Kind::OutsidePrefixes,
+            Error::Misconfigured(_) => Kind::Misconfigured,
             _ => Kind::Other,
         }
     }
