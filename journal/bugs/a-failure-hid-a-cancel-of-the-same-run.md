@@ -11,7 +11,8 @@
 **A wrong guess.** At first, any stopped run that had ever been resumed counted an abort of its predecessor's. So independent testing undid the cancel again, with one
 restart while the job was queued. Only a stop that a successor finds counts now.
 
-**What is left.** A coordinator that dies between logging the failure and meeting the abort leaves its successor unable to tell whose that is. This is from reading, and has no test.
+**What is left.** A coordinator that dies between logging the failure and meeting the abort leaves its successor unable to tell whose that is.
+No fix has been tried: the abort would have to name its cause. `test_retry_failed_leaves_a_cancel_after_a_crash_between_a_failure_and_its_verdict` is expected to fail.
 
 **Cost.** Of two clusters on which one run fails, only the first retries it with that flag.
 

@@ -7,6 +7,7 @@ import urllib.request
 
 import pytest
 from faults.imitation import Imitation, refusal
+from faults.proxy import proxy_before
 from harness import Cluster, reweave, run_local, wait_for
 from harness.clients import as_user, guarded_cluster
 from harness.commits import (
@@ -19,6 +20,7 @@ from harness.commits import (
     wait_for_state,
     who_is_in,
 )
+from harness.open_bugs import open_bug
 from harness.warehouse import with_warehouse
 
 SLOW_ROWS = "SELECT who FROM 's3://lake/in.csv'"
@@ -280,6 +282,32 @@ def test_retry_failed_leaves_the_cancel_of_a_run_that_has_also_failed_here(tmp_p
         assert "in.csv" in job.wait(1).stderr
         here.run(script, id="load", arguments=["--retry-failed"], code=1)
     assert who_is_in(table) == ["other"]
+
+
+@open_bug("loss", shows="the cancel was undone")
+def test_retry_failed_leaves_a_cancel_after_a_crash_between_a_failure_and_its_verdict(tmp_path, s3):
+    """The successor cannot tell whether the abort is its predecessor's."""
+    append_as_another_program(table := s3.bucket("out") / "t")
+    (rows := tmp_path / "in.csv").write_text("who\njob\n")
+    script, refusals = f"COPY (FROM '{rows}') TO 's3://out/t' STORED AS DELTA", [None]
+    with (
+        proxy_before(s3, lambda *_: refusals[-1]) as env,
+        Cluster(tmp_path / "a", workers=0, env=s3.env, coordinator_env=env) as here,
+        Cluster(tmp_path / "b", workers=0, env=s3.env) as there,
+    ):
+        wait_for_state(here, job := here.submit(script, id="load"), "queued")
+        wait_for_state(there, there.submit(script, id="load"), "queued")
+        there.command("cancel", "load")
+        rows.write_text("who\nchanged\n")
+        refusals.append(403)
+        here.add_worker()
+        assert "in.csv" in job.wait(75).stderr
+        here.coordinator.process.kill()
+        refusals.pop()
+        here.coordinator.start()
+        wait_for_state(here, job, "failed")
+        here.submit(script, id="load", arguments=["--retry-failed"]).client.wait()
+    assert who_is_in(table) == ["other"], "the cancel was undone"
 
 
 def test_retry_failed_leaves_a_cancel_from_before_the_table_was_made(tmp_path):
