@@ -9,13 +9,13 @@
 **What failed.** At first a run that only repeated another's gate in the log took that abort for its own (`test_retry_failed_leaves_a_cancel_from_before_the_table_was_made`).
 
 **A wrong guess.** At first, any stopped run that had ever been resumed counted an abort of its predecessor's. So independent testing undid the cancel again, with one
-restart while the job was queued. Only a stop that a successor finds counts now.
+restart while the job was queued. Counting it only for a stop that a successor finds was not enough either: a crash between the failure and its verdict
+undid the cancel too. No predecessor's abort counts now.
 
-**What is left.** A coordinator that dies between logging the failure and meeting the abort leaves its successor unable to tell whose that is.
-No fix has been tried: the abort would have to name its cause. `test_retry_failed_leaves_a_cancel_after_a_crash_between_a_failure_and_its_verdict` is expected to fail.
+**Cost.** Of two clusters on which one run fails, only the first retries it with that flag. A failure whose coordinator died just after sending its abort needs
+`--retry`, as its error says.
 
-**Cost.** Of two clusters on which one run fails, only the first retries it with that flag.
-
-**Tests.** `test_retry_failed_leaves_the_cancel_of_a_run_that_has_also_failed_here`, `test_retry_failed_leaves_a_cancel_after_an_older_state_was_restored`.
+**Tests.** `test_retry_failed_leaves_the_cancel_of_a_run_that_has_also_failed_here`, `test_retry_failed_leaves_a_cancel_after_an_older_state_was_restored`,
+`test_retry_failed_leaves_a_cancel_after_a_crash_between_a_failure_and_its_verdict`.
 
 **Found by** reading the fixes to outcomes, at 50d8d599, and by independent testing of the core, at 50d8d599.

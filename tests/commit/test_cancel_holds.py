@@ -20,7 +20,6 @@ from harness.commits import (
     wait_for_state,
     who_is_in,
 )
-from harness.open_bugs import open_bug
 from harness.warehouse import with_warehouse
 
 SLOW_ROWS = "SELECT who FROM 's3://lake/in.csv'"
@@ -284,7 +283,6 @@ def test_retry_failed_leaves_the_cancel_of_a_run_that_has_also_failed_here(tmp_p
     assert who_is_in(table) == ["other"]
 
 
-@open_bug("loss", shows="the cancel was undone")
 def test_retry_failed_leaves_a_cancel_after_a_crash_between_a_failure_and_its_verdict(tmp_path, s3):
     """The successor cannot tell whether the abort is its predecessor's."""
     append_as_another_program(table := s3.bucket("out") / "t")
@@ -306,8 +304,8 @@ def test_retry_failed_leaves_a_cancel_after_a_crash_between_a_failure_and_its_ve
         refusals.pop()
         here.coordinator.start()
         wait_for_state(here, job, "failed")
-        here.submit(script, id="load", arguments=["--retry-failed"]).client.wait()
-    assert who_is_in(table) == ["other"], "the cancel was undone"
+        here.run(script, id="load", arguments=["--retry-failed"], code=1)
+    assert who_is_in(table) == ["other"]
 
 
 def test_retry_failed_leaves_a_cancel_from_before_the_table_was_made(tmp_path):

@@ -135,10 +135,8 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let (mut command, mut pauses) = (Command::Read, PAUSES.build());
     let mut outage: Option<String> = None;
     let mut has_met_gate = false;
-    // A predecessor may have sent one, and a run that is alone may end without any. A stop that was inherited is always decided in
-    // the role of a successor.
-    let was_stopping = role == Role::Successor && matches!(job.borrow().end, ledger::End::Stopping(_));
-    let mut aborts_that_may_land = u32::from(was_stopping || role == Role::Alone);
+    // A run that is alone may end without any. A predecessor's is not counted, since a cancel from elsewhere looks the same.
+    let mut aborts_that_may_land = u32::from(role == Role::Alone);
     loop {
         let wish = decision.wish();
         let is_abort = matches!(command, Command::CreateGate(Side::Abort) | Command::CreateVersion(Side::Abort));
