@@ -586,7 +586,8 @@ mod tests {
         ] {
             let mut ledger = Ledger::default();
             for job in [1, 2] {
-                ledger.apply(0, 0, Record::Submitted(job, JobRequest::default())).unwrap();
+                let request = JobRequest { name: job.to_string(), ..Default::default() };
+                ledger.apply(0, 0, Record::Submitted(job, request)).unwrap();
                 ledger.apply(0, 0, Record::Stage(job, 0, stage())).unwrap();
             }
             assert!(ledger.apply(1, 0, record).is_err());
