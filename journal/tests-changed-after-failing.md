@@ -963,13 +963,23 @@ Most of these pinned a bug. Independent testing read the changes that are marked
 
 | Test | Change | Second reading |
 |---|---|---|
-| `every_function_has_a_case` | Two new internal functions joined its list | |
-| `test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed` | Its worker joins after the start, since the planned crash could come before the harness saw it join | |
+| `every_function_has_a_case` | Each new internal function has joined its list | |
+| `test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed` | Its worker joins after the start, since the planned crash could come before the harness saw it join | Sound |
 | The scenario of a task that outgrows a small worker | It now queues ahead on the large one | |
-| Four tests of a `cancel` while the table cannot be asked | They expect 75, where they pinned 0 | |
-| `test_an_id_runs_anew_once_its_dropped_table_is_deleted` | Now `test_an_id_is_refused_once_its_dropped_table_is_deleted` | |
-| `test_an_operator_is_warned_of_secrets_that_users_can_read` | Replaced by the refusals in `test_own_files.py` | |
-| `test_a_statement_is_judged_again_at_its_commit` | `CREATE OR REPLACE` over a table that was made meanwhile now fails. `audit/warehouse.py` excuses that, and has not been run since | |
+| Four tests of a `cancel` while the table cannot be asked | They expect 75, where they pinned 0 | Sound |
+| `test_an_id_runs_anew_once_its_dropped_table_is_deleted` | Now `test_an_id_is_refused_once_its_dropped_table_is_deleted` | It does not check the reason |
+| `test_an_operator_is_warned_of_secrets_that_users_can_read` | Replaced by the refusals in `test_own_files.py` | Sound |
+| `test_a_statement_is_judged_again_at_its_commit` | `CREATE OR REPLACE` over a table that was made meanwhile now fails. `audit/warehouse.py` excuses that | Sound |
 | `test_a_folder_of_earlier_output_without_its_log_is_not_emptied` | It expects a refusal | It had lost a case, which is back |
 | Two cases in `test_csv_layout.py` | A title over one column, and a repeated header of text, need an option | Weaker, as the guide now is |
 | Two tests of lines that end in CR | They expect the rows | Sound |
+| All expected failures in Python | Each names its failure | As strict or stricter |
+| The shared scan on small disks | It was not strict, and failed on its precondition. That is halved, and it now fails for its rerun | Stricter |
+| `test_a_users_file_stays_secret_when_its_link_is_pointed_at_a_new_one` | It moves the file, since its own copy of the secret could never have been hidden | Noted as a change of case |
+| `test_what_a_statement_changes` | A `COPY` has a target | As strict |
+| The test of an amount beside a `FLOAT` | It expects a refusal, where it pinned the rounding | Not weaker |
+| Three cases in `test_cleanup.py` | An append beside files without their log is refused | Stricter |
+| The refusal of lines in CR | Its old input is now read | No assertion lost |
+| The refusals in `test_named_tables.py` | Two meet a driver's earlier refusal | As strict |
+| Quoted integers in a declared column | The expected failure became its opposite: [ids stay text](text-added-to-a-column.md) | |
+| `audit/warehouse.py` | A `CREATE OR REPLACE` may fail if its table is dropped meanwhile. Seed 15001 met that, and `test_a_replacement_fails_if_its_table_is_dropped_meanwhile` repeats it | |

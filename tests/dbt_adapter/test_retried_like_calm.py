@@ -3,6 +3,7 @@
 import pytest
 from harness.command_line import both
 from harness.dbt import Project
+from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 
@@ -73,7 +74,18 @@ def test_a_retrys_post_hook_does_not_read_the_stage_of_another_model(tmp_path):
             assert not built(project, fails) or sql(cluster, "from shop.east order by n") == ["-2", "2"]
 
 
-@pytest.mark.parametrize("spelling", ['strftime("%Y%m%d%H%M%S")', 'astimezone(modules.pytz.timezone("Asia/Tokyo"))'])
+@pytest.mark.parametrize(
+    "spelling",
+    [
+        'strftime("%Y%m%d%H%M%S")',
+        'astimezone(modules.pytz.timezone("Asia/Tokyo"))',
+        pytest.param(
+            'year ~ "%02d%02d%02d%02d%02d" % run_started_at.timetuple()[1:6]',
+            marks=open_bug("loss", shows=r"assert '2' in \[\]"),
+            id="parts",
+        ),
+    ],
+)
 def test_a_retrys_post_hook_keeps_rows_that_are_stamped_with_the_runs_time(tmp_path, spelling):
     stamp = f"'{{{{ run_started_at.{spelling} }}}}'"
     for folder, fails in both(tmp_path):
