@@ -16,6 +16,8 @@ edit does not find in that input. A `_SUCCESS`, a stream's log or the option `ma
 
 In a bucket the listing had dropped every empty object of text as a folder's marker. It now asks the store where such an object is alone in its table or partition.
 
+The first rule was both [too wide](writes-that-lost-nothing-were-refused.md) and [too narrow](failed-downloads-got-past-their-check.md).
+
 **Still open.** A failed download beside sound files still gives fewer rows. It has the bytes, and may have the name, of an empty part
 (`test_a_failed_download_beside_sound_files_costs_no_rows`). A message of several lines, or one in JSON whose columns are inferred, is a table like any other.
 

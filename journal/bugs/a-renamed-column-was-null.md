@@ -6,12 +6,12 @@
 
 **Fix.** The plan holds the names of the sampled files. A file that lacks a column which the query needs is refused if it has an undeclared one of the same kind, that no
 sampled file has beside the old name. A column that was only added or dropped leaves no such pair. Going by position was passed over, since a rename may move a column.
-In JSON the first 100 lines stand for a file's schema, and a key that comes and goes in a sampled file raises no doubt.
+For JSON the first 100 lines stood for a file's schema. That [refused sound tables](sound-files-passed-for-renamed.md), and was undone.
 
 **Still open.** If no sampled file has the old name, there is only a note. Those are the bytes of an old day that is read after its declaration gained a column, which must give NULL
-(`test_a_column_that_all_files_have_renamed_is_not_null`). A JSON key is not checked if it is nested or optional, or changes within a file.
+(`test_a_column_that_all_files_have_renamed_is_not_null`). JSON is not checked.
 
-**Cost.** Where one column was dropped and another of its kind added, both must be declared. The first line of each declared JSON file is parsed twice, and up to 100 if they lack a column.
+**Cost.** Where one column was dropped and another of its kind added, both must be declared.
 
 **Tests.** `tests/input/test_renamed_columns.py`.
 

@@ -7,7 +7,7 @@
 **Fix.** The title is passed over if it is one line or only comments, every row has the header's width, and two or more columns have a name over nothing but
 values, such as numbers and dates. Undoing the earlier fix would have dropped rows again.
 
-**Cost.** Bars were left out at first, since they often part a list, but a list seldom has names over two columns of values. Other such titles still take `skip_rows`. A single column with just those bytes is read as the table. Our exports quote such values.
+**Cost.** Bars often part a list, so they [also need a column of text](lists-with-bars-passed-for-a-table.md). Other such titles still take `skip_rows`. A single column with just those bytes is read as the table. Our exports quote such values.
 
 **Tests.** `test_a_title_over_a_table_of_tabs_needs_no_option`, in `tests/input/test_csv_layout.py`.
 

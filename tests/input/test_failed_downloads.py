@@ -1,11 +1,18 @@
 """What a failed download leaves removes no stored row, and sound files without rows are still read."""
 
+import gzip
+
 import pytest
-from harness.command_line import alone, answer, folder_of, in_warehouse, is_refused, rows
+from harness.command_line import alone, answer, both, folder_of, in_warehouse, is_refused, rows
+from harness.open_bugs import open_bug
 from harness.site import Site
 
-GOOD = {"CSV": "n,kg\n1,5\n2,7\n", "JSON": '{"n":1,"kg":5}\n{"n":2,"kg":7}\n'}
-OVERWRITE = "COPY (FROM t) TO 'out' STORED AS DELTA"
+CSV, JSON = "n,kg\n1,5\n2,7\n", '{"n":1,"kg":5}\n{"n":2,"kg":7}\n'
+MESSAGE = "error,token expired\n"
+OVERWRITE, TOTAL = "COPY (FROM t) TO 'out' STORED AS DELTA", "SELECT sum(kg) FROM './out'"
+BY_DAY = "PARTITIONED BY (day)"
+KEPT = "CREATE TABLE kept AS SELECT 1 AS n, 5 AS kg"
+GOOD = {"CSV": CSV, "JSON": JSON}
 
 
 def table(format="CSV", more="", location="in"):
@@ -70,6 +77,15 @@ def test_a_failed_download_in_a_bucket_does_not_empty_its_day(tmp_path):
         ),
         ("DELETE FROM kept WHERE n IN (SELECT n FROM t)", False),
         ("INSERT INTO kept SELECT * FROM t", False),
+        ("DELETE FROM kept WHERE n NOT IN (SELECT n FROM t) OR kg < 0", True),
+        ("DELETE FROM kept WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.n = kept.n) OR kg < 0", True),
+        ("DELETE FROM kept WHERE n IN (SELECT n FROM t EXCEPT SELECT n FROM kept)", False),
+        ("CREATE OR REPLACE TABLE kept AS FROM kept WHERE n IN (SELECT n FROM t) OR kg < 0", True),
+        ("CREATE OR REPLACE TABLE kept AS SELECT kept.* FROM kept JOIN t USING (n)", True),
+        ("CREATE OR REPLACE TABLE kept AS SELECT kept.* FROM kept LEFT JOIN t USING (n) WHERE t.kg > 0", True),
+        ("CREATE OR REPLACE TABLE kept AS FROM t WHERE n NOT IN (SELECT kg FROM t)", True),
+        ("CREATE OR REPLACE TABLE kept AS FROM kept WHERE n NOT IN (SELECT n FROM t) OR kg < 0", False),
+        ("CREATE OR REPLACE TABLE kept AS SELECT * FROM kept EXCEPT SELECT * FROM t", False),
     ],
 )
 def test_only_a_statement_that_would_remove_rows_is_refused(tmp_path, statement, would_remove):
@@ -78,3 +94,129 @@ def test_only_a_statement_that_would_remove_rows_is_refused(tmp_path, statement,
     done = in_warehouse(tmp_path, table() + statement)
     assert is_refused(done, "failed download") if would_remove else done.returncode == 0, done.stderr
     assert rows(in_warehouse(tmp_path, "FROM kept")) == ["1,5"]
+
+
+@pytest.mark.parametrize("format", ["JSON", pytest.param("CSV", marks=open_bug("loss", shows="the total has changed"))])
+def test_a_failed_download_does_not_overwrite_a_partition(tmp_path, format):
+    good, bad, query = {
+        "JSON": (JSON, '{"error":"token expired"}', "FROM t"),
+        "CSV": (CSV, "", "SELECT 1 AS day, sum(kg) AS kg FROM t"),
+    }[format]
+    copy = f"COPY ({query}) TO 'out' STORED AS DELTA {BY_DAY} OPTIONS ('mode' 'overwrite_partitions')"
+    for folder, has_failed in both(tmp_path):
+        for text in good, bad if has_failed else good:
+            folder_of(folder, "in", {"day=1/a.txt": text})
+            alone(folder, table(format, more=BY_DAY) + copy)
+            assert answer(folder, TOTAL) == ["12"], "the total has changed"
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "orders-2027-01-09",
+        "orders_completed.txt",
+        pytest.param("orders.csv.gz", marks=open_bug("loss", shows="the total has changed")),
+    ],
+)
+def test_an_empty_download_of_any_name_does_not_empty_a_table(tmp_path, name):
+    for folder, is_triggered in both(tmp_path):
+        file = folder / (name if is_triggered else "orders.csv")
+        for text in CSV.encode(), b"":
+            file.write_bytes(gzip.compress(text) if file.suffix == ".gz" else text)
+            alone(folder, table(location=file) + OVERWRITE)
+            assert answer(folder, TOTAL) == ["12"], "the total has changed"
+
+
+def test_an_empty_object_does_not_empty_its_day_if_older_days_are_compressed(tmp_path, s3):
+    for folder, is_compressed in both(tmp_path):
+        days = folder_of(s3.bucket("lake"), folder.name, {"day=1/a.csv": CSV})
+        if is_compressed:
+            (days / "day=1/a.csv").unlink()
+            (days / "day=1/a.csv.gz").write_bytes(gzip.compress(CSV.encode()))
+        copy = f"COPY (FROM t WHERE day = 2) TO 'out' STORED AS DELTA {BY_DAY} OPTIONS ('replace_where' 'day = 2')"
+        for text in CSV, "":
+            folder_of(days, "day=2", {"a.csv": text})
+            alone(folder, table("CSV", BY_DAY, f"s3://lake/{folder.name}/") + copy, env=s3.env)
+            assert answer(folder, TOTAL) == ["12"]
+
+
+def test_a_pattern_that_matches_only_an_empty_object_still_costs_no_rows(tmp_path, s3):
+    load = table(location="s3://lake/{leeds,york}/*.csv") + OVERWRITE
+    for text in CSV, "":
+        folder_of(s3.bucket("lake"), ".", {"leeds/a.csv": CSV, "york/a.csv": text})
+        alone(tmp_path, load, env=s3.env)
+        assert answer(tmp_path, TOTAL) == ["24"]
+
+
+@pytest.mark.parametrize(
+    "gone",
+    ["SELECT n FROM kept EXCEPT SELECT n FROM t", "SELECT k.n FROM kept k LEFT JOIN t ON k.n = t.n WHERE t.n IS NULL"],
+    ids=["except", "left join"],
+)
+def test_any_delete_of_the_rows_that_an_empty_download_lacks_is_refused(tmp_path, gone):
+    for folder, is_triggered in both(tmp_path):
+        folder_of(folder, "in", {"a.csv": ""})
+        rows(in_warehouse(folder, KEPT))
+        condition = f"IN ({gone})" if is_triggered else "NOT IN (SELECT n FROM t)"
+        in_warehouse(folder, f"{table()} DELETE FROM kept WHERE n {condition}")
+        assert rows(in_warehouse(folder, "FROM kept")) == ["1,5"]
+
+
+@open_bug("loss", shows="the rows are gone")
+@pytest.mark.parametrize(
+    "write, output",
+    [
+        ("INSERT OVERWRITE kept SELECT * FROM {}", "kept"),
+        ("COPY (FROM {}) TO 'out.parquet' STORED AS PARQUET", "'out.parquet'"),
+    ],
+    ids=["insert overwrite", "export"],
+)
+def test_a_message_whose_columns_are_inferred_replaces_no_rows(tmp_path, write, output):
+    for folder, is_inferred in both(tmp_path):
+        rows(in_warehouse(folder, KEPT))
+        for text in CSV, MESSAGE:
+            folder_of(folder, "in", {"a.csv": text})
+            in_warehouse(folder, write.format("'in/a.csv'") if is_inferred else table() + write.format("t"))
+            assert rows(in_warehouse(folder, f"SELECT count(*) FROM {output}")) == ["2"], "the rows are gone"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "FROM 'scans.csv' WHERE n NOT IN (SELECT n FROM t)",
+        "SELECT n, coalesce(t.kg, s.kg) AS kg FROM 'scans.csv' s LEFT JOIN t USING (n)",
+    ],
+    ids=["blocklist", "corrections"],
+)
+def test_an_overwrite_that_loses_no_row_may_join_our_own_empty_export(tmp_path, query):
+    for folder, is_empty in both(tmp_path):
+        (folder / "scans.csv").write_text(CSV)
+        answer(folder, f"COPY (SELECT 9 AS n, 9 AS kg WHERE {not is_empty}) TO 'side.json' STORED AS JSON")
+        for _ in range(2):
+            answer(folder, f"{table('JSON', location='side.json')} COPY ({query}) TO 'out' STORED AS DELTA")
+            assert answer(folder, TOTAL) == ["12"]
+
+
+def test_an_export_without_rows_may_replace_one_without_rows(tmp_path):
+    for folder, has_no_bytes in both(tmp_path):
+        folder_of(folder, "in", {"a.csv": "" if has_no_bytes else "n,kg\n"})
+        for _ in range(2):
+            answer(folder, f"{table()} COPY (FROM t) TO 'out.csv' STORED AS CSV")
+
+
+def test_a_delete_of_the_rows_that_an_empty_list_names_is_not_refused(tmp_path):
+    for folder, has_or in both(tmp_path):
+        folder_of(folder, "in", {"a.csv": ""})
+        rows(in_warehouse(folder, KEPT))
+        delete = "DELETE FROM kept WHERE n IN (SELECT n FROM t)" + (" OR kg < 0" if has_or else "")
+        rows(in_warehouse(folder, table() + delete))
+
+
+@pytest.mark.parametrize(
+    "empty, location", [("a/day=2/empty.csv", "a/"), ("b/placeholder.txt", "{a,b}/")], ids=["day", "share"]
+)
+def test_an_empty_object_outside_a_partition_fails_no_query(tmp_path, s3, empty, location):
+    query = table("CSV", "PARTITIONED BY (day, hub)", f"s3://lake/{location}") + "SELECT sum(kg) FROM t"
+    for files in {"a/day=1/hub=x/a.csv": CSV, "b/_SUCCESS": ""}, {empty: ""}:
+        folder_of(s3.bucket("lake"), ".", files)
+        assert answer(tmp_path, query, env=s3.env) == ["12"]

@@ -359,3 +359,25 @@ def test_many_json_records_are_not_skipped_as_one_line(cluster, tmp_path, text, 
 def test_one_point_beside_one_word_and_a_title_over_bars_need_no_option(cluster, tmp_path, text):
     (tmp_path / "a.csv").write_text(text)
     assert len(cluster.query("FROM 'a.csv'", cwd=tmp_path).rows) == 20
+
+
+def test_a_column_of_lists_with_bars_keeps_its_first_row(tmp_path):
+    for folder, starts_with_words in both(tmp_path):
+        sizes = ["38|40|42", "42|44|46"]
+        sizes.insert(0 if starts_with_words else 2, "S|M|L")
+        (folder / "a.csv").write_text("\n".join(["sizes", *sizes, ""]))
+        right_or_refused(alone(folder, "SELECT count(*) FROM 'a.csv'"), ["3"], "skip_rows")
+
+
+def test_a_title_over_a_header_that_repeats_one_name_needs_no_option(tmp_path):
+    for folder, repeats in both(tmp_path):
+        last = "share" if repeats else "part"
+        (folder / "a.csv").write_text(f"Sales\ncity;n;share;kg;{last}\nLeeds;1;2;3;4\nYork;5;6;7;8\n")
+        assert answer(folder, "SELECT sum(kg) FROM 'a.csv'") == ["10"]
+
+
+def test_a_stray_return_stays_in_its_value_if_lines_end_in_a_delimiter(tmp_path):
+    for folder, is_trailing in both(tmp_path):
+        end = ",\r\n" if is_trailing else "\r\n"
+        folder_of(folder, ".", {"a.csv": end.join(["id,note", "1,a\rb", "2,Di", "3,Bo", ""])})
+        assert answer(folder, "SELECT sum(id) FROM 'a.csv'") == ["6"]

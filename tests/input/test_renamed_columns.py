@@ -1,12 +1,11 @@
-"""A declared column that a file has under a new name is refused, and one that was added or dropped is NULL."""
+"""A declared column that a Parquet file has under a new name is refused, and one that was added or dropped is NULL."""
 
 import json
 
 import pyarrow as pa
 import pytest
-from harness.command_line import folder_of
-
-pytestmark = pytest.mark.parametrize("format", ["PARQUET", "JSON"])
+from harness.command_line import alone, answer, both, folder_of, right_or_refused
+from harness.open_bugs import open_bug
 
 
 def table_of(tmp_path, format, files):
@@ -15,9 +14,9 @@ def table_of(tmp_path, format, files):
     return f"CREATE EXTERNAL TABLE t (id INT, kg INT) STORED AS {format} LOCATION 'in';"
 
 
-def test_a_new_name_is_noticed_outside_the_sample(cluster, tmp_path, format):
+def test_a_new_name_is_noticed_outside_the_sample(cluster, tmp_path):
     old, new = [{"id": 1, "kg": 5}], [{"weight": 7, "id": 1}]
-    create = table_of(tmp_path, format, [old, new] + [old] * 18)
+    create = table_of(tmp_path, "PARQUET", [old, new] + [old] * 18)
     assert "coalesce(kg, weight)" in cluster.run(f"{create} FROM t", cwd=tmp_path, code=1).stderr
     assert len(cluster.query(f"{create} SELECT id FROM t", cwd=tmp_path).rows) == 20
     mended = create.replace("kg INT", "kg INT, weight INT") + "SELECT sum(coalesce(kg, weight)) AS kg FROM t"
@@ -33,6 +32,45 @@ def test_a_new_name_is_noticed_outside_the_sample(cluster, tmp_path, format):
     ],
     ids=["added", "dropped", "dropped beside a new one of another kind"],
 )
+@pytest.mark.parametrize("format", ["PARQUET", "JSON"])
 def test_a_column_that_was_added_or_dropped_is_null(cluster, tmp_path, format, files):
     query = table_of(tmp_path, format, files) + "SELECT kg FROM t ORDER BY kg"
     assert cluster.query(query, cwd=tmp_path).rows["kg"].to_pylist() == [5, None]
+
+
+@pytest.mark.parametrize(
+    "format, first, plain, other",
+    [
+        ("JSON", '{"n":1,"kg":5}', '{"n":2}', '{"n":2,"eur":7}'),
+        ("PARQUET", pa.table({"n": [1], "kg": [5]}), pa.table({"n": [2]}), pa.table({"__index_level_0__": [4]})),
+    ],
+    ids=["kinds of events", "pandas' index"],
+)
+def test_a_column_that_nobody_renamed_is_null(tmp_path, format, first, plain, other):
+    for folder, has_other in both(tmp_path):
+        second = other.append_column("n", plain["n"]) if format == "PARQUET" else other
+        folder_of(folder, "in", {"a": first, "b": second if has_other else plain})
+        create = f"CREATE EXTERNAL TABLE t (n INT, kg INT) STORED AS {format} LOCATION 'in';"
+        assert answer(folder, create + "SELECT sum(kg) FROM t") == ["5"]
+
+
+@open_bug("promise", shows="it has no s.b, but s.c")
+def test_a_changed_field_that_the_query_does_not_use_fails_nothing(tmp_path):
+    query = "CREATE EXTERNAL TABLE t (s STRUCT<a INT, b INT>) STORED AS PARQUET LOCATION 'in'; SELECT sum(s.a) FROM t"
+    for folder, has_new in both(tmp_path):
+        values = {"a": {"a": 1, "b": 2}, "b": {"a": 1, "c": 2} if has_new else {"a": 1}}
+        folder_of(folder, "in", {name: pa.table({"s": [value]}) for name, value in values.items()})
+        assert answer(folder, query) == ["2"]
+
+
+@open_bug("wrong", shows=r"\['5'\] in place of")
+@pytest.mark.parametrize("format", ["PARQUET", "JSON"])
+def test_a_renamed_column_is_noticed_if_its_declared_type_is_a_cast(tmp_path, format):
+    create = table_of(tmp_path, format, [[{"id": 1, "kg": "5"}], [{"id": 2, "weight": "7"}]])
+    right_or_refused(alone(tmp_path, create + "SELECT sum(kg) FROM t"), ["12"], "weight")
+
+
+@open_bug("wrong", shows=r"\['5'\] in place of")
+def test_a_renamed_json_key_is_noticed(tmp_path):
+    create = table_of(tmp_path, "JSON", [[{"id": 1, "kg": 5}], [{"id": 2, "weight": 7}]])
+    right_or_refused(alone(tmp_path, create + "SELECT sum(kg) FROM t"), ["12"], "weight")

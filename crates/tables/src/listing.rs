@@ -116,7 +116,20 @@ pub(crate) async fn list(
             return Err(Error::about(location, format!("its table has more than {MAX_FILES} files")));
         }
     }
+    if format != Format::Parquet && !is_compressed {
+        drop_placeholders(&mut files);
+    }
     Ok((each_once(files)?, notices))
+}
+
+/// Drops a bucket's empty objects of plain text that lie outside the partitions in which the table has its rows.
+fn drop_placeholders(files: &mut Vec<Listed>) {
+    let columns = |listed: &Listed| listed.labels.iter().map(|(name, _)| name.clone()).collect_vec();
+    let usual: HashSet<_> = files.iter().filter(|it| it.file.size > 0).map(columns).collect();
+    files.retain(|listed @ Listed { file, .. }| {
+        let is_blank = file.size == 0 && file.url.has_host() && !has_compressed_ending(&file.url.path().into());
+        !is_blank || usual.is_empty() || usual.contains(&columns(listed))
+    });
 }
 
 /// Drops the second mention of a file, whether by the same name or through a link such as `latest`. Hard links are
@@ -244,16 +257,20 @@ async fn list_one(
     // An empty object of plain text has no rows, so whether it is a file matters only if it may be all that a scan reads.
     let with_bytes = matching.iter().map(|&at| &found[at]).filter(|it| it.size > 0).map(|it| &it.location);
     let filled: HashSet<_> = with_bytes.clone().map(folder_of).dedup().collect();
-    let endings: HashSet<_> = with_bytes.map(Path::extension).dedup().collect();
+    let endings: HashSet<_> = with_bytes.map(plain_ending).dedup().collect();
     let may_be_alone = |path: &Path| {
         let is_partition = folder_of(path).contains('=') && !filled.contains(folder_of(path));
-        (filled.is_empty() || is_partition && endings.contains(&path.extension())) && !is_named_as_flag(path)
+        // A pattern that matches nothing else is refused.
+        let is_all = filled.is_empty() && patterns.is_empty();
+        (is_all || is_partition && endings.contains(&path.extension())) && !is_named_as_flag(path)
     };
     let matters = |path: &Path| format == Format::Parquet || is_compressed_data(path) || may_be_alone(path);
     let mut chosen = Vec::new();
     for at in matching {
         let ObjectMeta { location: path, size, .. } = &found[at];
+        let is_named_text = *path == whole && !location.has_host() && format != Format::Parquet;
         if *size > 0
+            || is_named_text
             || !is_marker(&found[at..], &url_of(location, path), matters(path), is_compressed_data(path), &store)
                 .await?
         {
@@ -311,6 +328,12 @@ pub(crate) fn is_named_as_flag(path: &Path) -> bool {
     let name = path.filename().unwrap_or_default().to_ascii_lowercase();
     let mut words = name.trim_end_matches(".txt").rsplit(|it: char| !it.is_alphabetic());
     words.find(|word| !word.is_empty()).is_some_and(|last| FLAGS.contains(&last))
+}
+
+/// It is `csv` for `a.csv.gz` too.
+fn plain_ending(path: &Path) -> Option<&str> {
+    let (_, endings) = path.filename()?.split_once('.')?;
+    endings.rsplit('.').nth(usize::from(has_compressed_ending(path)))
 }
 
 fn has_compressed_ending(path: &Path) -> bool {

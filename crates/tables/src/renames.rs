@@ -9,6 +9,8 @@ use arrow::datatypes::{DataType, FieldRef};
 use itertools::Itertools;
 
 const SEPARATOR: &str = "\0";
+/// pandas stores this with some frames, such as filtered ones.
+const PANDAS_INDEX: &str = "__index_level_";
 
 /// The path of a column or of a struct's field, in lower case, and the kind of its values.
 pub(crate) type Name = (String, Kind);
@@ -62,6 +64,7 @@ pub(crate) fn check(missing: &[Name], stored: &[Name], declared: &[Name], sample
         let with_name = sampled.iter().filter(|file| file.contains(name.as_str())).collect_vec();
         let may_replace = |(other, other_kind): &&Name| {
             other_kind == kind
+                && !other.starts_with(PANDAS_INDEX)
                 && !declared.contains(other.as_str())
                 && parent(other) == parent(name)
                 && with_name.iter().all(|file| !file.contains(other.as_str()))

@@ -29,7 +29,7 @@ pub(crate) struct Inferred {
     pub untyped: Vec<Field>,
     /// The declared columns that no sampled Parquet file has.
     pub absent: Vec<String>,
-    /// The [names](crate::renames::noted) of the sampled files, if the columns are declared and matched by name.
+    /// The [names](crate::renames::noted) of the sampled Parquet files, if the columns are declared.
     pub names: BTreeSet<String>,
     pub notices: Vec<String>,
     pub lookalikes: Vec<Lookalike>,

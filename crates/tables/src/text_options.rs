@@ -21,7 +21,7 @@ pub(crate) struct TextOptions {
     pub repeats_header: Option<bool>,
     /// Whether the columns were inferred from a sample. Then every header must be the same, and no value may be cut to fit its type.
     pub is_inferred: bool,
-    /// The header of the first file that was sampled, which the others are compared with. For declared Parquet and JSON,
+    /// The header of the first file that was sampled, which the others are compared with. For declared Parquet,
     /// the [names](crate::renames::noted) of each sampled file.
     #[serde(default)]
     pub header: Vec<String>,

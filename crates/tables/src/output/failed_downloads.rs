@@ -5,10 +5,11 @@
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use parquet::file::metadata::ParquetMetaDataReader;
 use reweave_delta::commit::Rules;
 use reweave_storage::{Access, Stores, is_transient};
 
-use super::export::shown_output;
+use super::export::{Export, shown_output};
 use super::options::Mode;
 use super::{Destination, Run, header};
 use crate::delta::Log;
@@ -16,6 +17,9 @@ use crate::listing::{enclosing_stream, is_named_as_flag};
 use crate::text::failed_download;
 use crate::types::find;
 use crate::{Error, File, Format, Layout, Result};
+
+/// A larger exported file is taken to have rows.
+const LONGEST_EMPTY_EXPORT_BYTES: u64 = 256 << 10;
 
 impl Layout {
     /// Parquet files are not, since they fail any query then.
@@ -30,16 +34,26 @@ impl Destination {
         self.options.mode == Mode::Overwrite
     }
 
+    /// Whether old rows go from the partitions for which the query gives rows.
+    pub fn overwrites_partitions(&self) -> bool {
+        self.options.mode == Mode::OverwritePartitions
+    }
+
     /// The `files` are all that some scan reads, and stored rows may go if they have none.
     pub async fn refuse_failed_download(&self, layout: &Layout, files: &[&File], stores: &Stores) -> Result<()> {
+        let is_flag = |it: Path| is_named_as_flag(&it) && !layout.location.ends_with(it.filename().unwrap_or_default());
         let mut suspect = None;
         for file in files {
-            if file.size > 0 || !Path::from_url_path(file.url.path()).is_ok_and(|it| is_named_as_flag(&it)) {
+            if file.size > 0 || !Path::from_url_path(file.url.path()).is_ok_and(is_flag) {
                 let Some(sign) = failed_download(file, layout, stores).await? else { return Ok(()) };
                 suspect = suspect.filter(|_| file.size == 0).or(Some((file, sign)));
             }
         }
         let Some((file, sign)) = suspect else { return Ok(()) };
+        // Only a message in JSON is read as a row, and so has a partition to replace.
+        if self.overwrites_partitions() && (file.size == 0 || layout.format != Format::Json) {
+            return Ok(());
+        }
         // Nothing vouches for an inferred header but the query's use of its names, or a table that has them already.
         let inferred_header = (file.size > 0 && layout.options.is_inferred).then_some(layout);
         if file.size == 0 && has_receipt(file, stores).await? || !self.has_rows_to_lose(inferred_header, stores).await?
@@ -59,7 +73,7 @@ impl Destination {
         if let Run::Export(_, export) = self.run {
             let output = Path::parse(shown_output(&format!("/{}", log.root))).map_err(|error| log.explain(error))?;
             let may_replace = export.is_one_file && inferred_header.is_none();
-            return Ok(may_replace && log.head(&output).await?.is_some_and(|old| old.size > 0));
+            return Ok(may_replace && has_exported_rows(&log, &output, export).await?);
         }
         let Some(table) = log.load(None).await? else { return Ok(false) };
         let refuse = |problem: String| Error::about(&self.location, problem);
@@ -74,6 +88,20 @@ impl Destination {
             false => !live.is_empty(),
         })
     }
+}
+
+async fn has_exported_rows(log: &Log, output: &Path, export: Export) -> Result<bool> {
+    let size = log.head(output).await?.map_or(0, |old| old.size);
+    if size == 0 || size > LONGEST_EMPTY_EXPORT_BYTES {
+        return Ok(size > 0);
+    }
+    let bytes = async { log.store.get(output).await?.bytes().await }.await.map_err(|error| log.explain(error))?;
+    Ok(match export.format {
+        Format::Parquet => {
+            !ParquetMetaDataReader::new().parse_and_finish(&bytes).is_ok_and(|it| it.file_metadata().num_rows() == 0)
+        }
+        _ => !export.has_header || bytes[..bytes.len().saturating_sub(1)].contains(&b'\n'),
+    })
 }
 
 /// Whether a writer has said that it finished the file's folder, or the table of which that is a partition.

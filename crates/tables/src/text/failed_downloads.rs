@@ -2,10 +2,10 @@
 
 use arrow::datatypes::Field;
 use itertools::Itertools;
+use jiter::{Jiter, JiterError};
 use reweave_storage::Stores;
 
 use super::csv::CsvLayout;
-use super::keys::first_objects;
 use super::lines::Lines;
 use crate::fetch::Source;
 use crate::types::letters;
@@ -24,8 +24,8 @@ pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Store
     let start = lines.read_until(|text| text.len() as u64 > LONGEST_MESSAGE_BYTES).await?;
     let names = match layout.format {
         _ if !start.is_last => return Ok(None),
-        Format::Json => match first_objects(start.text).exactly_one() {
-            Ok(keys) if !layout.options.is_inferred => keys.into_iter().map(|(name, _)| name).collect(),
+        Format::Json => match start.text.split(|&byte| byte == b'\n').flat_map(keys_of).exactly_one() {
+            Ok(keys) if !layout.options.is_inferred => keys,
             _ => Vec::new(),
         },
         _ => {
@@ -38,4 +38,15 @@ pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Store
         !layout.options.is_inferred && layout.schema.fields().iter().any(|it| letters(it.name()) == letters(name))
     };
     Ok((!names.is_empty() && !names.iter().any(is_known)).then_some("its only line names none of the columns"))
+}
+
+fn keys_of(line: &[u8]) -> Result<Vec<String>, JiterError> {
+    let (mut parser, mut keys) = (Jiter::new(line).with_allow_inf_nan(), Vec::new());
+    let mut key = parser.next_object()?.map(str::to_lowercase);
+    while let Some(name) = key {
+        keys.push(name);
+        parser.next_skip()?;
+        key = parser.next_key()?.map(str::to_lowercase);
+    }
+    Ok(keys)
 }

@@ -16,7 +16,7 @@ use super::csv::{Csv, CsvLayout, length_of_start};
 use super::line_end::LineEnd;
 use super::lines::{Lines, compression_if_empty, expected_compression};
 use super::points::Points;
-use super::{NO_BYTES, Rows, TextOptions, error_in_line, guess, keys};
+use super::{NO_BYTES, Rows, TextOptions, error_in_line, guess};
 use crate::fetch::Source;
 use crate::sample::{Inferred, sample, too_many_columns};
 use crate::text_options::Compression;
@@ -162,9 +162,8 @@ pub(crate) async fn infer(
         file.is_splittable = !is_compressed && !options.newlines_in_values;
         file.scan_bytes = (file.size as f64 * if is_compressed { expansion } else { 1.0 }).ceil() as u64;
     }
-    let starts = heads.iter().filter(|_| format == Format::Json && !options.is_inferred).map(|head| &head.text[..]);
     Ok(Inferred {
-        names: keys::noted(starts, &fields),
+        names: Default::default(),
         weights: weights(format, options, &fields, &heads)?,
         fields,
         row_group_bytes: 0,

@@ -12,7 +12,6 @@ mod guess;
 mod inference;
 mod inferred_type;
 mod json;
-mod keys;
 mod line_end;
 mod lines;
 mod pattern;
@@ -262,8 +261,6 @@ pub(crate) fn read(
     let mut lines = Lines::new(source.clone(), part, layout.options.compression);
     let requests = lines.request_ahead(read_ahead).map(|()| stream::empty()).flatten_stream();
     let (layout, part, skip_malformed) = (layout.clone(), part.clone(), scan.skip_malformed);
-    let is_wanted = |column: &usize| scan.projection.contains(column) && !layout.repeated_columns.contains(column);
-    let wanted = layout.stored_columns().filter(is_wanted).collect_vec();
     let batches = async move {
         let (csv_layout, rows_start) = match layout.format {
             Format::Csv => {
@@ -273,18 +270,12 @@ pub(crate) fn read(
             _ => (None, None),
         };
         let is_file_start = part.range_of(part.file.size).start == 0;
-        let has_keys = is_file_start && layout.format == Format::Json && !layout.options.header.is_empty();
-        if has_keys {
-            let start = lines.read_until(|text| !text.is_empty()).await?;
-            keys::check_renames(start.text, &wanted, &layout)
-                .map_err(|problem| Error::about(&part.file.url, problem))?;
-        }
         let reader = Reader {
             file: source.file.clone(),
             lines,
             scout: None,
             rows_start: rows_start.unwrap_or(0),
-            has_block: has_keys || csv_layout.is_some() && part.pieces == 1,
+            has_block: csv_layout.is_some() && part.pieces == 1,
             rows: Rows::new(csv_layout, &layout.options, columns, is_file_start, skip_malformed),
             places,
             piece: Piece::of(&part),

@@ -39,9 +39,9 @@ const DRAFT: &str = "draft-";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Export {
-    format: Format,
+    pub(super) format: Format,
     pub is_one_file: bool,
-    has_header: bool,
+    pub(super) has_header: bool,
 }
 
 impl Export {

@@ -305,10 +305,14 @@ impl Reading {
     /// Whether one line, or only comments, stand over a regular table with several columns of values.
     fn has_plain_title(&self, at: usize) -> bool {
         let (title, [header, rows @ ..]) = self.lines.split_at(at) else { return false };
+        let values = header.names_over_values(rows);
+        // Bars often part a list, such as `S|M|L` over `38|40|42`, whose items are all of one kind.
+        let may_be_lists = self.delimiter == b'|' && values >= header.fields.iter().filter(|it| !it.is_empty()).count();
         (at == 1 || title.iter().all(|line| line.fields[0].starts_with('#')))
             && rows.iter().all(|row| row.fits(header.fields.len()))
-            && header.fields.iter().filter(|name| !name.is_empty()).all_unique()
-            && header.names_over_values(rows) > 1
+            && !header.fields.iter().filter(|name| !name.is_empty()).all_equal()
+            && values > 1
+            && !may_be_lists
     }
 
     /// Whether it makes two columns of lines like `9,50` or `1,250`, and neither the script nor a header says that there are two.

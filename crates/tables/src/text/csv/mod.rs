@@ -64,7 +64,8 @@ impl Csv {
         };
         let (found, wanted) = (self.fields.count(), columns.len());
         // In a record that is too narrow for that, a stray return is part of its value.
-        let may_be_two_rows = found + 1 >= 2 * wanted || self.options.truncated_rows;
+        let trailing = usize::from(self.layout.has_trailing_delimiters && self.fields.has_extra_delimiter(wanted));
+        let may_be_two_rows = found + 1 >= 2 * wanted + trailing || self.options.truncated_rows;
         if may_be_two_rows && self.fields.has_other_line_end() || !self.fields.restore_line_ends(self.layout.line_end) {
             return Record::Fatal(MIXED_LINE_ENDS.into());
         }
