@@ -158,6 +158,12 @@ async fn a_folder_that_is_made_anew_does_not_get_the_commit_that_was_meant_for_t
         let (job, files) = (identity("job"), place.write(&to, "job", "1", &[numbers(2..3)]).await);
         let mut pending = place.pending(&to, &job, &files);
         pending.read(Wish::Commit).await.unwrap();
+        // No table is made over another's data files.
+        for file in std::fs::read_dir(place.path("t")).unwrap().map(|entry| entry.unwrap().path()) {
+            if file.extension().is_some_and(|ending| ending == "parquet") {
+                std::fs::remove_file(file).unwrap();
+            }
+        }
         std::fs::remove_dir_all(place.path(gone)).unwrap();
         place.replace("anew", numbers(3..4), &[]).await;
 
