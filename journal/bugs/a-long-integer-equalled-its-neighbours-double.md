@@ -7,8 +7,8 @@
 **Fix.** The float becomes a decimal that compares with every integer as it does, so the comparison is still the key of a join. Beside a constant of
 up to 15 digits nothing is needed.
 
-**Cost.** Such keys are twice as wide, and a scan skips nothing by the float's side. Constraints still round, as Spark does, and so does a search in a
-list.
+**Cost.** Such keys are twice as wide, and a scan skips nothing by the float's side. Constraints still round, as Spark does.
+The items of lists, as in `list_contains`, are compared in the same way.
 
 **Tests.** `test_a_long_integer_is_compared_exactly_with_a_double` in `tests/sql/test_exact_numbers.py`.
 

@@ -26,6 +26,8 @@ def write(frame: Any, file: IO[bytes]) -> None:
         raise TypeError(f"a {type(frame).__name__} is no data frame, since it lacks __arrow_c_stream__")
     batches = _open(frame)
     schema = batches.schema
+    if pyarrow.binary(8) in schema.types:
+        raise TypeError("a fixed_size_binary(8) may hold the addresses of Polars' objects: convert that column first")
     # A frame that has a length is in memory, and is measured before any of it is written. A stream may be endless.
     if hasattr(frame, "__len__"):
         batches = list(batches)

@@ -2,7 +2,6 @@
 
 import pytest
 from harness.command_line import alone, answer, both, in_warehouse, is_refused, right_or_refused, rows
-from harness.open_bugs import open_bug
 
 LOADS = "(VALUES (1, 4, 0.25::DOUBLE)) AS loads (late, total, rate)"
 
@@ -98,7 +97,6 @@ def test_more_quotients_do_not_pass_for_fractions(tmp_path, control, triggered, 
         right_or_refused(alone(folder, views + (triggered if is_triggered else control)), [expected], "a quotient")
 
 
-@open_bug("wrong", shows="was cut off")
 def test_a_quotient_that_is_a_key_does_not_pass_for_a_fraction(tmp_path):
     done = alone(tmp_path, "SELECT round(a / b, 2) FROM (VALUES (1, 4)) v (a, b) GROUP BY a / b")
     assert "a quotient" in done.stderr or "0.25" in done.stdout, "the fraction was cut off"

@@ -25,3 +25,13 @@ def test_a_cast_of_a_struct_keeps_a_field_whose_name_has_a_capital(tmp_path, cas
 def test_a_cast_does_not_choose_between_two_fields_in_other_cases(tmp_path):
     query = "SELECT CAST({'ID': 1, 'Id': 2, 'n': 3} AS STRUCT<id INT, n INT>)"
     assert "several fields are named id" in in_warehouse(tmp_path, query).stderr
+
+
+@pytest.mark.parametrize(
+    "value, kind",
+    [("20270101", "DATE"), ("2.5", "INT"), ("from_unixtime(0, 'Asia/Tokyo')", "TIMESTAMP"), (r"'\x41'", "BYTEA")],
+)
+def test_a_nested_cast_follows_the_rules_of_a_plain_one(tmp_path, value, kind):
+    casts = ["CAST({} AS {})", "(CAST({{'a': {}}} AS STRUCT<a {}>))['a']", "(CAST([{}] AS {}[]))[1]"]
+    ends = [in_warehouse(tmp_path, f"SELECT {it.format(value, kind)} AS x") for it in casts]
+    assert len({(it.returncode, it.stdout) for it in ends}) == 1

@@ -134,15 +134,6 @@ def test_describe_shows_that_a_column_takes_no_null(tmp_path):
     assert padded.endswith(",YES")
 
 
-def test_a_product_with_a_rate_still_goes_into_a_column_of_doubles(sql):
-    source = "(VALUES ('1234567890123456.78'::DECIMAL(18, 2), 0.15)) v (amount, rate)"
-    sql("CREATE TABLE t (tax DOUBLE)", f"INSERT INTO t SELECT amount * rate FROM {source} ORDER BY 1")
-    sql(f"MERGE INTO t USING {source} ON false WHEN NOT MATCHED THEN INSERT VALUES (amount * rate)")
-    with pytest.raises(DriverError, match="would change"):
-        sql(f"INSERT INTO t SELECT amount FROM {source}")
-    assert sql("FROM t") == [(185185183518518.517,)] * 2
-
-
 def test_a_time_in_a_named_zone_is_stored_as_its_cast_is(sql):
     time = "from_unixtime(0, 'Asia/Tokyo')"
     sql("CREATE TABLE t (clock TIMESTAMP, instant TIMESTAMPTZ)", f"INSERT INTO t SELECT {time} AS a, {time} AS b")

@@ -104,7 +104,16 @@ fn refuse_unstored_definitions(script: &str) -> Result<()> {
         let words = statement.split_whitespace().filter(|word| !["OR", "REPLACE"].contains(word));
         matches!(words.take(2).collect::<Vec<_>>()[..], ["CREATE", "VIEW" | "FUNCTION"])
     };
-    let has_no_query = |it: &str| matches!(it.split_whitespace().next(), Some("GRANT" | "REVOKE" | "ALTER" | "DROP"));
+    let has_no_query = |statement: &str| {
+        let mut words = statement.split(|it: char| !it.is_alphanumeric() && it != '_');
+        match words.next() {
+            Some("CREATE") => !words.any(|word| word == "AS"),
+            first => matches!(
+                first,
+                Some("GRANT" | "REVOKE" | "ALTER" | "DROP" | "TRUNCATE" | "VACUUM" | "RESTORE" | "OPTIMIZE")
+            ),
+        }
+    };
     match reweave_sql::split(&format!("{}\n;", script.to_uppercase())).0.split_last() {
         Some((last, earlier)) if (defines(last) || has_no_query(last)) && earlier.iter().any(defines) => Err(invalid(
             "nothing was run, since a view or a function is stored only if it comes last: send each by itself",

@@ -5,10 +5,11 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayData, ArrayRef, AsArray, make_array, new_empty_array};
 use datafusion::arrow::compute::kernels::cmp::distinct;
-use datafusion::arrow::datatypes::{DataType, FieldRef, Fields, Float64Type, Int64Type, TimeUnit};
+use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Fields, Float64Type, Int64Type, TimeUnit};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result, ScalarValue, exec_err, plan_err};
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::functions::datetime::to_local_time;
+use datafusion::logical_expr::{Expr, ScalarFunctionArgs, lit};
 
 use crate::intervals::AS_INTERVAL;
 use crate::numbers::{DECIMAL_AS_DOUBLE, NEAREST_WHOLE};
@@ -18,7 +19,7 @@ use crate::texts::{
     LIST_AS_TEXT, TIME_AS_TEXT, TIME_OF_DAY, WITH_SECONDS, WITH_UNITS, WITHOUT_EXPONENT, WITHOUT_FRACTION,
     WITHOUT_SEPARATORS, WRITTEN_DAY, without_exponent,
 };
-use crate::times::{TIMESTAMP, tick_of};
+use crate::times::{TIMESTAMP, UTC, tick_of};
 
 pub(crate) const ALL: [Simple; 4] = [PREPARED_ITEMS, UNCHANGED_BY_CAST, WHOLE_MICROSECONDS, NEAREST_FLOAT];
 
@@ -28,6 +29,7 @@ pub fn prepared(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
     Ok(match preparation(from, to) {
         Some(function) => function.call([value]),
         None if respelled(from, to)? != *from
+            || from.is_nested() && has_part(from, to, drops_zone)
             || has_part(from, to, |from, to| preparation(from, to).is_some() || is_coarser(from, to)) =>
         {
             PREPARED_ITEMS.call([value, any_value_of(to)?])
@@ -75,14 +77,34 @@ const PREPARED_ITEMS: Simple = Simple {
     naming: Naming::Argument,
     result: |arguments| {
         let [from, to] = arguments else { return None };
-        respelled(map_parts(&new_empty_array(from), to, prepare).ok()?.data_type(), to).ok()
+        respelled(map_parts(&new_empty_array(from), to, prepare_item).ok()?.data_type(), to).ok()
     },
     body: Arrays(|values, _| {
         let to = values[1].data_type();
-        let prepared = map_parts(&values[0], to, prepare)?;
+        let prepared = map_parts(&values[0], to, prepare_item)?;
         Ok(make_array(renamed(prepared.to_data(), &respelled(prepared.data_type(), to)?)?))
     }),
 };
+
+fn drops_zone(from: &DataType, to: &DataType) -> bool {
+    matches!((from, to), (DataType::Timestamp(_, Some(zone)), DataType::Timestamp(_, None)) if &**zone != UTC)
+}
+
+/// A time that loses its zone goes by that zone's clocks, as one that is not nested does.
+fn prepare_item(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    let (DataType::Timestamp(unit, _), true) = (values.data_type(), drops_zone(values.data_type(), to)) else {
+        return prepare(values, to);
+    };
+    let field = |data_type| Arc::new(Field::new("time", data_type, true));
+    let local = to_local_time().invoke_with_args(ScalarFunctionArgs {
+        args: vec![values.clone().into()],
+        arg_fields: vec![field(values.data_type().clone())],
+        number_rows: values.len(),
+        return_field: field(DataType::Timestamp(*unit, None)),
+        config_options: Arc::default(),
+    })?;
+    prepare(&local.into_array(values.len())?, to)
+}
 
 /// `from`, with each field named as its namesake in `to` is. The cast goes by exact names, and gives NULL for one that it misses.
 fn respelled(from: &DataType, to: &DataType) -> Result<DataType> {

@@ -7,42 +7,39 @@ use datafusion::arrow::datatypes::{DataType, Decimal128Type, Float64Type};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::{Result, exec_err};
 
-use crate::casts::scale;
+use crate::casts::{items_of, map_parts, scale};
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 3] = [AS_WRITTEN, AMONG_INTEGERS, FITS_FLOAT];
-
-/// A double that stands for a short decimal, without the error that arithmetic has added. The second argument is any value of
-/// that decimal's type.
-pub const AS_WRITTEN: Simple = Simple {
-    name: "as_written",
-    naming: Naming::Argument,
-    result: |arguments| matches!(arguments, [_, DataType::Decimal128(..)]).then_some(DataType::Float64),
-    body: Arrays(|values, doubles| {
-        let unit = 10_f64.powi(scale(values[1].data_type()).unwrap_or(0).into());
-        let nearest = |double: f64| (double * unit).round() / unit;
-        Ok(Arc::new(cast(&values[0], doubles)?.as_primitive::<Float64Type>().unary::<_, Float64Type>(nearest)))
-    }),
-};
+pub(crate) const ALL: [Simple; 2] = [AMONG_INTEGERS, FITS_FLOAT];
 
 /// It holds every integer, and a number between any two.
 pub const HALVES: DataType = DataType::Decimal128(21, 1);
 
-/// A decimal that compares with every integer as the float does. NaN is the greatest, as everywhere.
+/// A decimal that compares with every integer as the float does, or a list of such. NaN is the greatest, as everywhere.
 pub const AMONG_INTEGERS: Simple = Simple {
     name: "among_integers",
     naming: Naming::Argument,
-    result: |_| Some(HALVES),
-    body: Arrays(|values, _| {
-        const BEYOND_INTEGERS: f64 = 2e19;
-        let tenths = |float: f64| {
-            let float = if float.is_nan() { BEYOND_INTEGERS } else { float.clamp(-BEYOND_INTEGERS, BEYOND_INTEGERS) };
-            float.floor() as i128 * 10 + if float.fract() == 0.0 { 0 } else { 5 }
-        };
-        let doubles = cast(&values[0], &DataType::Float64)?;
-        Ok(Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Decimal128Type>(tenths).with_data_type(HALVES)))
-    }),
+    result: |arguments| Some(in_halves(arguments.first()?)),
+    body: Arrays(|values, halves| map_parts(&values[0], halves, among_integers)),
 };
+
+/// The type of a number, or of a list of them, as [`HALVES`].
+pub fn in_halves(given: &DataType) -> DataType {
+    let mut list = given.clone();
+    let Some(items) = items_of(&mut list) else { return HALVES };
+    *items = (**items).clone().with_data_type(in_halves(items.data_type())).into();
+    list
+}
+
+fn among_integers(values: &ArrayRef, _: &DataType) -> Result<ArrayRef> {
+    const BEYOND_INTEGERS: f64 = 2e19;
+    let tenths = |float: f64| {
+        let float = if float.is_nan() { BEYOND_INTEGERS } else { float.clamp(-BEYOND_INTEGERS, BEYOND_INTEGERS) };
+        float.floor() as i128 * 10 + if float.fract() == 0.0 { 0 } else { 5 }
+    };
+    let doubles = cast(values, &DataType::Float64)?;
+    Ok(Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Decimal128Type>(tenths).with_data_type(HALVES)))
+}
 
 /// An exact number, which fails the job if a FLOAT would change any of its digits.
 pub const FITS_FLOAT: Simple =

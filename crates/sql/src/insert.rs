@@ -96,6 +96,7 @@ fn partition_value(words: &mut Words) -> Result<(Ident, Option<Value>)> {
 fn constant(words: &mut Words) -> Result<Value> {
     let is_bracketed = words.eat("(");
     let is_typed = is_bracketed && words.eat("arrow_cast (");
+    let is_date = is_bracketed && words.eat("CAST (");
     let (_, is_negative) = (words.eat("DATE"), words.eat("-"));
     let value = match words.parse(|it| it.parse_value())?.value {
         Value::Number(digits, _) => Value::Number(if is_negative { format!("-{digits}") } else { digits }, false),
@@ -107,6 +108,9 @@ fn constant(words: &mut Words) -> Result<Value> {
         words.expect(",")?;
         words.parse(|it| it.parse_literal_string())?;
         words.expect(")")?;
+    }
+    if is_date {
+        words.expect("AS DATE )")?;
     }
     if is_bracketed {
         words.expect(")")?;

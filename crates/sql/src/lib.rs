@@ -209,7 +209,7 @@ pub async fn prepare(
     if let Some(destination) = &destination {
         failed_downloads::refuse(&plan, destination, &state, stores).await?;
     }
-    let plan = stored::convert_for(plan, destination.as_ref(), &scope, &tables)?;
+    let plan = stored::convert_for(plan, destination.as_ref(), &scope)?;
     let (catalog, explain) = (catalog.script.source.clone(), script.query()?.explain);
     let (plan, written_name) = (Some(plan), warehouse.written_name(&script));
     Ok(Prepared { catalog, script: script.source, tables, now, destination, explain, excerpt, plan, written_name })
@@ -364,7 +364,7 @@ impl Prepared {
                 let catalog =
                     self.excerpt.apply(&Script::parse_declarations(self.catalog.clone())?.into(), &mut script)?;
                 let scope = Scope::new(&catalog, &script, &state);
-                stored::convert_for(optimized_plan(&scope, &self.tables)?, self.copy_target(), &scope, &self.tables)?
+                stored::convert_for(optimized_plan(&scope, &self.tables)?, self.copy_target(), &scope)?
             }
         };
         Ok((state, plan))

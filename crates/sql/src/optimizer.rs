@@ -16,7 +16,6 @@ use datafusion::optimizer::ApplyOrder::{self, BottomUp, TopDown};
 use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingFunction;
 use datafusion::optimizer::{AnalyzerRule, Optimizer, OptimizerConfig, OptimizerRule};
 
-use crate::dialect::coercion::RatesAs;
 use crate::plans::edit_expressions;
 use crate::{dialect, fixes, lookalikes, placeholders, rules, splitting, subqueries};
 
@@ -137,16 +136,12 @@ const TIDY: &[Step] = &[
 
 /// Coerces types, after which they are final.
 pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
-    let plan = apply(BETWEEN_COERCIONS, coerce(plan, RatesAs::Decimals, state)?, state)?;
+    let plan = apply(BEFORE_COERCION, subqueries::correlated_ctes::mark(plan)?, state)?;
+    let plan = dialect::coercion::coerce(ResolveGroupingFunction::new().analyze(plan, state.config_options())?)?;
+    let plan = apply(BETWEEN_COERCIONS, plan, state)?;
     subqueries::refuse_leftovers(&plan)?;
     let plan = lookalikes::check(plan, state)?;
     state.analyzer().execute_and_check(plan, state.config_options(), |_, _| {})
-}
-
-/// The first part of [`analyze`].
-pub fn coerce(plan: LogicalPlan, rates_as: RatesAs, state: &SessionState) -> Result<LogicalPlan> {
-    let plan = apply(BEFORE_COERCION, subqueries::correlated_ctes::mark(plan)?, state)?;
-    dialect::coercion::coerce(ResolveGroupingFunction::new().analyze(plan, state.config_options())?, rates_as)
 }
 
 pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {

@@ -20,11 +20,22 @@ pub fn split(text: &str) -> (Vec<&str>, &str) {
     // Only an open quote or comment keeps text from being tokens.
     let Ok(tokens) = Source::new(masked(text)).tokens() else { return (Vec::new(), text) };
     let (mut statements, mut start) = (Vec::new(), None);
+    // The tokens come in order, so the text is passed over once.
+    let (mut rest, mut here) = (text.chars(), Location::new(1, 1));
+    let mut reach = |place: Location| {
+        while here < place
+            && let Some(next) = rest.next()
+        {
+            here =
+                if next == '\n' { Location::new(here.line + 1, 1) } else { Location::new(here.line, here.column + 1) };
+        }
+        text.len() - rest.as_str().len()
+    };
     // A comment that hides a line is kept, so that it is refused.
     for token in tokens.iter().filter(|it| !matches!(it.token, Token::Whitespace(_)) || hides_a_line(&it.token)) {
         match token.token {
-            Token::SemiColon => statements.extend(start.take().map(|start| &text[start..offset(text, token.span.end)])),
-            _ => start = start.or_else(|| Some(offset(text, token.span.start))),
+            Token::SemiColon => statements.extend(start.take().map(|start| &text[start..reach(token.span.end)])),
+            _ => start = start.or_else(|| Some(reach(token.span.start))),
         }
     }
     (statements, start.map_or("", |start| &text[start..]))

@@ -3,7 +3,6 @@
 //! Invariant: a value is stored exactly, or fails the job. The writer checks the casts that it makes, and each made here is
 //! checked as well.
 
-use std::cell::LazyCell;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, FieldRef};
@@ -12,14 +11,11 @@ use datafusion::common::{Column, Result};
 use datafusion::functions::datetime::expr_fn::to_local_time;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast, lit};
 use reweave_functions::casts::{NEAREST_FLOAT, WHOLE_MICROSECONDS, checked, items_of};
-use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
 use reweave_functions::times::TIMESTAMP;
 use reweave_tables::{Clause, Destination};
 
-use crate::dialect::coercion::RatesAs;
 use crate::dialect::quotients::has_fraction;
 use crate::dialect::typing::has_own_zone;
-use crate::optimizer::coerce;
 use crate::plans::{columns_of, project_as};
 use crate::scan::Pinned;
 use crate::scope::Scope;
@@ -99,27 +95,15 @@ fn pairs_of(plan: &LogicalPlan, to: &Destination, scope: &Scope) -> Vec<(usize, 
     }
 }
 
-/// Converts the values of the optimized `plan` for which the writer would need to know more than their types:
-///
-/// - A time in a named zone goes by that zone's clocks where the column has no zone, as in a cast.
-/// - What is a decimal only because a [rate](crate::dialect::rates) is exact becomes the nearest double for a DOUBLE column.
-pub fn convert_for(
-    plan: LogicalPlan,
-    to: Option<&Destination>,
-    scope: &Scope,
-    tables: &Pinned,
-) -> crate::Result<LogicalPlan> {
+/// A time in a named zone goes by that zone's clocks where the column has no zone, as in a cast. `plan` is optimized.
+pub fn convert_for(plan: LogicalPlan, to: Option<&Destination>, scope: &Scope) -> crate::Result<LogicalPlan> {
     let Some(to) = to else { return Ok(plan) };
-    let with_doubles = LazyCell::new(|| coerce(scope.plan_query(tables).ok()?, RatesAs::Doubles, scope.state).ok());
-    let would_be_double =
-        |at: usize| with_doubles.as_ref().is_some_and(|it| it.schema().field(at).data_type() == &DataType::Float64);
     let schema = plan.schema().clone();
     let mut values: Vec<_> = columns_of(&schema).collect();
     for (column, at) in pairs_of(&plan, to, scope) {
         let (value, given) = (Expr::Column(schema.qualified_field(at).into()), schema.field(at).data_type());
         values[at] = match to.schema.field(column).data_type() {
             DataType::Timestamp(_, None) | DataType::Date32 if has_own_zone(given) => to_local_time(vec![value]),
-            DataType::Float64 if given.is_decimal() && would_be_double(at) => DECIMAL_AS_DOUBLE.call([value]),
             _ => value,
         };
     }

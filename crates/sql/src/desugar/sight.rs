@@ -155,8 +155,8 @@ impl Sight {
             let table = level.table(&parts[..1], |it| !matches!(it.find(&written[1]), Ok(None))).ok()??;
             Some(in_full(table.reference.as_ref()?).schema)
         };
-        if schema_in(&self.levels[position]).is_some_and(|it| &*it != SCHEMA)
-            && self.levels[..position].iter().filter_map(schema_in).any(|it| &*it == SCHEMA)
+        if let Some(nearest) = schema_in(&self.levels[position]).filter(|it| &**it != SCHEMA)
+            && self.levels[..position].iter().filter_map(schema_in).any(|it| it != nearest)
         {
             return ambiguous(&parts[..2].join("."));
         }

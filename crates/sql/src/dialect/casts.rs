@@ -7,6 +7,7 @@ use datafusion::common::utils::base_type;
 use datafusion::common::{DFSchema, Result, ScalarValue, plan_err};
 use datafusion::functions::datetime::expr_fn::to_local_time;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, TryCast, cast, lit};
+use itertools::Itertools;
 use reweave_functions::casts;
 use reweave_functions::intervals::{AS_INTERVAL, INTERVAL_BETWEEN, INTERVAL_EPOCH, INTERVAL_TICKS};
 use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, ROOM_FOR_HALF};
@@ -87,22 +88,7 @@ fn part_of_span(mut arguments: Vec<Expr>) -> Option<Expr> {
 }
 
 fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
-    match (&mut value, to) {
-        (Expr::ScalarFunction(list), DataType::List(items))
-            if list.name() == "make_array"
-                && list.args.iter().all(|item| is_rounded_as_written(item, items.data_type())) =>
-        {
-            list.args.iter_mut().for_each(as_written)
-        }
-        // PostgreSQL and DuckDB read such escapes, each in its own way, and Arrow would keep them as they are.
-        (Expr::Literal(text, _), _)
-            if to.is_binary() && text.try_as_str().flatten().is_some_and(|it| it.contains(r"\x")) =>
-        {
-            return plan_err!(r"text has no escapes such as \x00\xFF; write bytes as X'00FF'");
-        }
-        (number, _) if is_rounded_as_written(number, to) => as_written(number),
-        _ => {}
-    }
+    prepare_constants(vec![&mut value], to)?;
     // Arrow would give the time in UTC, although the cast back, and those to a date or a text, go by the zone's clocks.
     if has_own_zone(&value.get_type(schema)?) && matches!(to, DataType::Timestamp(_, None)) {
         value = to_local_time(vec![value]);
@@ -121,6 +107,48 @@ fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
         return plan_err!("{from} cannot be cast to a list; write [x] for a list of one item, or split(text, ',')");
     }
     casts::prepared(value, &from, to)
+}
+
+/// Looks at the constants that are cast to one type, also inside lists and structs. They must keep a type in common.
+fn prepare_constants(values: Vec<&mut Expr>, to: &DataType) -> Result<()> {
+    let has_escapes = |value: &Expr| text_of(value).is_some_and(|it| it.contains(r"\x"));
+    match to {
+        DataType::List(items) => prepare_constants(
+            arguments_of_all(values, "make_array").into_iter().flatten().collect(),
+            items.data_type(),
+        )?,
+        DataType::Struct(fields) => {
+            let mut structs = arguments_of_all(values, "named_struct");
+            for field in fields {
+                let is_it = |name: &Expr| text_of(name).is_some_and(|it| it.eq_ignore_ascii_case(field.name()));
+                if fields.iter().filter(|it| it.name().eq_ignore_ascii_case(field.name())).count() == 1 {
+                    let parts = structs.iter_mut().flat_map(|it| it.iter_mut().tuples());
+                    let parts = parts.filter_map(|(name, part)| is_it(name).then_some(part));
+                    prepare_constants(parts.collect(), field.data_type())?
+                }
+            }
+        }
+        // PostgreSQL and DuckDB read such escapes, each in its own way, and Arrow would keep them as they are.
+        _ if to.is_binary() && values.iter().any(|it| has_escapes(it)) => {
+            return plan_err!(r"text has no escapes such as \x00\xFF; write bytes as X'00FF'");
+        }
+        _ if values.iter().all(|it| is_rounded_as_written(it, to)) => values.into_iter().for_each(as_written),
+        _ => {}
+    }
+    Ok(())
+}
+
+fn text_of(value: &Expr) -> Option<&str> {
+    value.as_literal()?.try_as_str()?
+}
+
+/// The arguments of each value, if all of them call the function.
+fn arguments_of_all<'a>(values: Vec<&'a mut Expr>, function: &str) -> Vec<&'a mut Vec<Expr>> {
+    let arguments = values.into_iter().map(|value| match value {
+        Expr::ScalarFunction(call) if call.name() == function => Some(&mut call.args),
+        _ => None,
+    });
+    arguments.collect::<Option<_>>().unwrap_or_default()
 }
 
 /// 1.005 rounds as it is written, not as the double just below it.

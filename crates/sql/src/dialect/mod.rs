@@ -10,7 +10,6 @@ pub mod error_context;
 pub mod json;
 pub mod patterns;
 pub mod quotients;
-pub mod rates;
 pub mod spark;
 pub mod spellings;
 pub mod subquery_order;

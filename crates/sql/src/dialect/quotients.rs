@@ -283,7 +283,20 @@ fn plain(value: &Expr) -> &Expr {
 
 /// Whether `value` is an integer only because a `/` has cut off a fraction, in it or in the `inputs`.
 fn is_cut(value: &Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> bool {
-    is_any_cut(vec![value], schema, inputs)
+    is_any_cut(vec![value], schema, inputs) || names_quotient(value, inputs)
+}
+
+/// Whether it is a column that only hands on a quotient, even through the keys of a GROUP BY.
+fn names_quotient(value: &Expr, inputs: &[&LogicalPlan]) -> bool {
+    if let Expr::Alias(named) = value {
+        return names_quotient(&named.expr, inputs);
+    }
+    place_of(value, inputs).is_some_and(|(rows, at)| {
+        rows.schema().field(at).data_type().is_integer()
+            && any_origin(rows, at, &|value, schema, inputs| {
+                is_cut(value, schema, &[]) || names_quotient(value, inputs)
+            })
+    })
 }
 
 /// All the columns of an input are followed at once, so that no operator is visited twice.
@@ -328,7 +341,7 @@ fn has_cut_column(rows: &LogicalPlan, positions: &[usize]) -> bool {
         }
         LogicalPlan::Projection(step) => &step.expr,
         LogicalPlan::Distinct(Distinct::On(step)) => &step.select_expr,
-        // A quotient that is a key is a bucket.
+        // A quotient that is a key is a bucket, with which one may compute.
         LogicalPlan::Aggregate(step) => &step.aggr_expr,
         LogicalPlan::Window(step) => &step.window_expr,
         _ => &[],

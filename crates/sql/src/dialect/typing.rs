@@ -234,15 +234,19 @@ pub fn finer_time(time: &DataType, span: &Expr, span_type: &DataType) -> Option<
 
 /// In `price * 0.07`, `price * (1 + 0.07)` and `items * 0.07` the constant is a decimal, so that the result is exact.
 pub fn make_exact(value: &mut Expr, value_type: &DataType, is_factor: bool, other: &Expr, other_type: &DataType) {
-    // `items * 1.0` asks for a double, as the start of a recursion that compounds it needs.
-    let is_one = is_factor && value.as_literal() == Some(&ScalarValue::from(1.0));
-    if other_type.is_integer() && (is_one || matches!(other, Expr::Literal(..))) {
-        return;
-    }
-    if let Some(digits @ (_, scale)) = digits_of(value)
-        && (value_type.is_floating() || value_type.is_integer() && scale > 0)
-        && let Some(exact) = decimal_beside(digits, is_factor, other_type)
-    {
+    let Some((whole, scale)) = digits_of(value) else { return };
+    let is_short = whole + scale <= DOUBLE_DIGITS;
+    let fits = match *other_type {
+        DataType::Decimal128(_, places) if is_factor => is_short && scale + places <= MOST_PLACES_OF_PRODUCT,
+        DataType::Decimal128(_, places) => scale <= places.max(DOUBLE_DIGITS),
+        // `items * 1.0` asks for a double, as the start of a recursion that compounds it needs.
+        _ if is_factor && value.as_literal() == Some(&ScalarValue::from(1.0)) => false,
+        _ => is_short && other_type.is_integer() && !matches!(other, Expr::Literal(..)),
+    };
+    if fits && value_type.is_numeric() && !value_type.is_decimal() && (value_type.is_floating() || scale > 0) {
+        // The zeros of `5.00` are lost by now, but beside an integer it must still show that it has a fraction.
+        let scale = if other_type.is_integer() { scale.max(1) } else { scale };
+        let exact = DataType::Decimal128((whole + scale) as u8, scale);
         *value = match std::mem::take(value) {
             Expr::Literal(float, _) if let Ok(decimal) = ScalarValue::try_from_string(float.to_string(), &exact) => {
                 lit(decimal)
@@ -252,44 +256,20 @@ pub fn make_exact(value: &mut Expr, value_type: &DataType, is_factor: bool, othe
     }
 }
 
-/// The decimal that a constant with these digits becomes beside an exact number, if there is room.
-pub fn decimal_beside((whole, scale): Digits, is_factor: bool, other: &DataType) -> Option<DataType> {
-    let is_short = whole + scale <= DOUBLE_DIGITS;
-    let (fits, scale) = match *other {
-        DataType::Decimal128(_, places) if is_factor => (is_short && scale + places <= MOST_PLACES_OF_PRODUCT, scale),
-        DataType::Decimal128(_, places) => (scale <= places.max(DOUBLE_DIGITS), scale),
-        // The zeros of `5.00` are lost by now, but beside an integer it must still show that it has a fraction.
-        _ => (is_short && other.is_integer(), scale.max(1)),
-    };
-    fits.then_some(DataType::Decimal128((whole + scale) as u8, scale))
-}
-
-/// How many a number has before and after its point.
-pub type Digits = (i8, i8);
-
-/// Those that hold each of these numbers, if all are known.
-pub fn widest(mut numbers: impl Iterator<Item = Option<Digits>>) -> Option<Digits> {
-    let first = numbers.next()??;
-    numbers.try_fold(first, |most, own| Some((most.0.max(own?.0), most.1.max(own?.1))))
-}
-
-/// The most digits of a number that is made of constants or chosen from them. A literal that is a double has the digits that
-/// were written. What is computed from literals has them only if they are few.
-pub fn digits_of(value: &Expr) -> Option<Digits> {
-    digits_with(value, &|_| None)
-}
-
-/// The same, where `of_other` may know those of other parts, such as columns.
-pub fn digits_with(value: &Expr, of_other: &dyn Fn(&Expr) -> Option<Digits>) -> Option<Digits> {
+/// The most digits before and after the point, of a number that is made of constants or chosen from them. A literal
+/// that is a double has the digits that were written. What is computed from literals has them only if they are few.
+pub fn digits_of(value: &Expr) -> Option<(i8, i8)> {
     // Coercion has made doubles of the integers among them.
     let of_part = |part: &Expr| match part {
         Expr::Cast(cast) if cast.field.data_type() == &DataType::Float64 => {
-            digits_of(&cast.expr).filter(|it| it.1 == 0).or_else(|| of_other(part))
+            digits_of(&cast.expr).filter(|it| it.1 == 0)
         }
-        other => digits_with(other, of_other),
+        other => digits_of(other),
     };
-    let of_choice = |results: Vec<&Expr>| {
-        widest(results.into_iter().filter(|it| !it.as_literal().is_some_and(ScalarValue::is_null)).map(of_part))
+    let of_choice = |mut results: Vec<&Expr>| {
+        results.retain(|it| !it.as_literal().is_some_and(ScalarValue::is_null));
+        let digits = results.into_iter().map(of_part).collect::<Option<Vec<_>>>()?;
+        digits.into_iter().reduce(|most, own| (own.0.max(most.0), own.1.max(most.1)))
     };
     let (whole, scale) = match value {
         Expr::Literal(number @ (ScalarValue::Float64(Some(_)) | ScalarValue::Int64(Some(_))), _) => {
@@ -300,7 +280,7 @@ pub fn digits_with(value: &Expr, of_other: &dyn Fn(&Expr) -> Option<Digits>) -> 
             let fits = whole <= DOUBLE_DIGITS as usize && whole + scale <= DECIMAL128_MAX_PRECISION.into();
             return (is_finite && fits).then_some((whole as i8, scale as i8));
         }
-        Expr::Negative(operand) => digits_with(operand, of_other)?,
+        Expr::Negative(operand) => digits_of(operand)?,
         Expr::BinaryExpr(BinaryExpr { left, op, right }) => match (op, of_part(right)?, of_part(left)?) {
             (Operator::Multiply, one, other) => (one.0 + other.0, one.1 + other.1),
             (Operator::Plus | Operator::Minus, one, other) => (one.0.max(other.0) + 1, one.1.max(other.1)),
@@ -312,7 +292,7 @@ pub fn digits_with(value: &Expr, of_other: &dyn Fn(&Expr) -> Option<Digits>) -> 
         Expr::ScalarFunction(call) if matches!(call.name(), "coalesce" | "nullif" | "greatest" | "least") => {
             of_choice(call.args.iter().collect())?
         }
-        other => of_other(other)?,
+        _ => return None,
     };
     (whole <= DOUBLE_DIGITS - scale).then_some((whole, scale))
 }

@@ -78,17 +78,24 @@ fn without_source(mut words: Words, verb: Verb) -> Result<Query> {
     }
     let whens = vec![When { rows: Rows::All, condition: None, action }];
     let actions = Actions { whens, start_of_source: list.0.len() };
-    // A table that keeps its name may be called by its schema too.
-    let is_renamed = normalized(&alias) != table.table();
-    let rows = if is_renamed { TARGET.into() } else { format!("{}.{TARGET}", quoted(&in_full(&table).schema)) };
+    let rows = name_of_rows(&table, &alias);
     let rows = Select { projection: list.0, selection: condition_to_end(words)?, ..select_as(&rows, alias) };
     Ok(statement(table, verb, needs, Intent::Edit(actions), rows))
+}
+
+/// A table that keeps its name may be called by its schema too.
+fn name_of_rows(table: &TableReference, alias: &Ident) -> String {
+    let is_renamed = normalized(alias) != table.table();
+    if is_renamed { TARGET.into() } else { format!("{}.{TARGET}", quoted(&in_full(table).schema)) }
 }
 
 fn merge(mut words: Words) -> Result<Query> {
     let (table, alias) = target(&mut words)?;
     words.expect("USING")?;
     let (relation, source_alias) = source(&mut words)?;
+    // A source of the same name must clash with it, since a `*` could not tell them apart.
+    let is_namesake = normalized(&alias) == normalized(&source_alias);
+    let name = if is_namesake { TARGET.into() } else { name_of_rows(&table, &alias) };
     words.expect("ON")?;
     let on = JoinConstraint::On(expression(&mut words)?);
 
@@ -112,7 +119,7 @@ fn merge(mut words: Words) -> Result<Query> {
             [false, true] => JoinOperator::Right(on),
             [false, false] => JoinOperator::Inner(on),
         };
-    let mut rows = Select { projection, ..select_as(TARGET, alias) };
+    let mut rows = Select { projection, ..select_as(&name, alias) };
     rows.from[0].joins.push(Join { relation, global: false, join_operator });
 
     let needs = needs_of(&whens);

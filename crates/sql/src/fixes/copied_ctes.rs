@@ -14,7 +14,6 @@ use datafusion::logical_expr::utils::{conjunction, disjunction, find_out_referen
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
 use itertools::Itertools;
 
-use crate::dialect::rates::{as_written, digits_of_rate};
 use crate::lookalikes;
 use crate::plans::{columns_of, find_node, fresh_column, is_materialized, is_wanted_once, project_as};
 use crate::rules::failures::{lenient, may_fail};
@@ -42,11 +41,7 @@ pub fn optimize_apart(
         .map(|(field, position)| field.as_ref().clone().with_name(numbered(position)).with_nullable(true));
     let table = Arc::new(PinnedTable(lookalikes::stand_in(fields.collect(), typed, state)?.into()));
     let table = LogicalPlanBuilder::scan(name.as_str(), table, None)?;
-    let shown = columns_of(table.schema()).enumerate().map(|(at, column)| match digits_of_rate(typed, at) {
-        Some(digits) => as_written(column, digits),
-        None => column,
-    });
-    let stand_in = project_as(table.clone(), shown.collect(), part.schema())?.data;
+    let stand_in = project_as(table.clone(), columns_of(table.schema()).collect(), part.schema())?.data;
 
     let hide = |node| Ok(if node == *part { Transformed::yes(stand_in.clone()) } else { Transformed::no(node) });
     let rest = optimize(plan.transform_up_with_subqueries(hide).data()?, state)?;

@@ -12,8 +12,8 @@ use crate::dialect::typing::is_date;
 
 pub fn refuse(part: &mut Expr, schema: &DFSchema) -> Result<()> {
     if let Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) = part
-        && is_date(field.data_type())
-        && expr.get_type(schema)?.is_integer()
+        && (is_date(field.data_type()) || field.data_type().is_nested())
+        && has_part(&expr.get_type(schema)?, field.data_type(), |from, to| from.is_integer() && is_date(to))
     {
         let number = expr.human_display();
         return plan_err!(

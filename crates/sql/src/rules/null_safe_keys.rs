@@ -8,6 +8,7 @@ use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjuncti
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, Filter, Join, LogicalPlan, Operator, binary_expr};
 use datafusion::optimizer::OptimizerConfig;
 use reweave_functions::casts::UNCHANGED_BY_CAST;
+use reweave_functions::floats::AMONG_INTEGERS;
 
 use super::failures::may_fail_for_a_row;
 
@@ -58,7 +59,9 @@ fn spelled_out(equality: &Expr, nulls: &Expr) -> Option<Expr> {
 fn without_casts(value: &Expr) -> &Expr {
     match value {
         Expr::Cast(cast) => without_casts(&cast.expr),
-        Expr::ScalarFunction(check) if UNCHANGED_BY_CAST.is_called_by(value) => without_casts(&check.args[0]),
+        Expr::ScalarFunction(check) if UNCHANGED_BY_CAST.is_called_by(value) || AMONG_INTEGERS.is_called_by(value) => {
+            without_casts(&check.args[0])
+        }
         _ => value,
     }
 }

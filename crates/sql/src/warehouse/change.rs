@@ -241,6 +241,13 @@ impl Reader<'_> {
         };
         let mut edit = edit(action.clone())?;
         lifted_for(catalog.add_expired(&mut edit, self.stores)).await?;
+        // A view must not read the table that it replaces.
+        if let Action::Rename { to, replaces_other_kind: true, .. } = &action
+            && catalog.get(key)?.is_some_and(|it| it.kind == Kind::View)
+        {
+            let mut after = Reader { snapshot: Some(catalog.after(&edit)?), ..*self };
+            after.columns_of(format!("SELECT * FROM {}", spelled(to))).await?;
+        }
         if let Action::Create(entry, _) = action
             && entry.kind != Kind::Schema
         {

@@ -25,8 +25,7 @@ use reweave_functions::precision::digits_and_scale;
 use reweave_functions::texts::without_exponent;
 use reweave_functions::times::TIMESTAMP;
 
-use crate::dialect::rates::digits_of_rate;
-use crate::dialect::typing::{DOUBLE_DIGITS, digits_of, is_date, is_span, widest};
+use crate::dialect::typing::{DOUBLE_DIGITS, digits_of, is_date, is_span};
 use crate::rules::simplify::Simplifier;
 
 const MOST_DIGITS: i8 = DECIMAL128_MAX_PRECISION as i8;
@@ -101,13 +100,21 @@ impl Operand {
                 operand = Operand { digits, data_type: operand.data_type, ..it };
             }
             LogicalPlan::Union(union) => {
-                let most = widest(union.inputs.iter().map(|rows| Operand::in_rows(rows, position).digits));
+                let all = union.inputs.iter().map(|rows| Operand::in_rows(rows, position).digits);
+                let most = all.reduce(|most, own| Some((most?.0.max(own?.0), most?.1.max(own?.1)))).flatten();
                 operand.digits = most.filter(|(whole, scale)| whole + scale <= DOUBLE_DIGITS);
             }
             _ => {}
         }
-        operand.digits = operand.digits.or_else(|| digits_of_rate(rows, position));
         operand
+    }
+
+    fn innermost_type(&self) -> DataType {
+        let mut given = self.data_type.clone();
+        while let Some(items) = items_of(&mut given) {
+            given = items.data_type().clone();
+        }
+        given
     }
 
     fn text(&self) -> Option<&str> {
@@ -161,16 +168,27 @@ fn folded(constant: &Expr, to: &DataType) -> Option<ScalarValue> {
 }
 
 /// Whether the first is compared with the others as an integer with floats, or the reverse, and doubles could make equals of
-/// numbers that differ. They cannot if one side is a constant of few digits.
+/// numbers that differ. They cannot if one side is a constant of few digits. A list counts as its items.
 pub fn may_round_to_equal(operands: &[Operand]) -> bool {
     let Some((value, others)) = operands.split_first() else { return false };
     let is_long_integer = |it: &Operand| {
-        matches!(it.data_type, DataType::Int64 | DataType::UInt64) && it.digits.is_none() && !it.is_short_constant()
+        matches!(it.innermost_type(), DataType::Int64 | DataType::UInt64)
+            && it.digits.is_none()
+            && !it.is_short_constant()
     };
-    let is_long_float = |it: &Operand| it.data_type.is_floating() && it.digits.is_none() && !it.is_short_constant();
-    let is_whole = |it: &Operand| it.data_type.is_integer() || it.data_type.is_null();
+    // A constant such as 1.700000000123e18 has been rounded, so the integer that it spells must be rounded alike.
+    let is_written =
+        |it: &Operand| matches!(it.constant, Some(Expr::Literal(..) | Expr::BinaryExpr(_) | Expr::Negative(_)));
+    let is_long_float = |it: &Operand| {
+        it.innermost_type().is_floating() && !is_written(it) && it.digits.is_none() && !it.is_short_constant()
+    };
+    let is_whole =
+        |it: &Operand| it.innermost_type().is_integer() || it.data_type.is_null() && !value.data_type.is_nested();
     match is_long_integer(value) {
-        true => others.iter().any(is_long_float) && others.iter().all(|it| is_whole(it) || it.data_type.is_floating()),
+        true => {
+            others.iter().any(is_long_float)
+                && others.iter().all(|it| is_whole(it) || it.innermost_type().is_floating())
+        }
         false => is_long_float(value) && others.iter().any(is_long_integer) && others.iter().all(is_whole),
     }
 }

@@ -27,7 +27,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use itertools::Itertools;
 use reweave_functions::casts::{checked, scale};
-use reweave_functions::floats::{AMONG_INTEGERS, FITS_FLOAT, HALVES};
+use reweave_functions::floats::{AMONG_INTEGERS, FITS_FLOAT, in_halves};
 use reweave_functions::intervals::{AS_INTERVAL, INTERVAL, SCALE_INTERVAL};
 use reweave_functions::numbers::NOT_NEGATIVE;
 use reweave_functions::times::{IN_CALENDAR, NANOSECONDS, TIMESTAMP, UTC};
@@ -35,7 +35,6 @@ use reweave_functions::times::{IN_CALENDAR, NANOSECONDS, TIMESTAMP, UTC};
 pub use self::common::types_of_columns;
 use self::common::{Meeting, Operand, choose_types, in_microseconds, may_round_to_equal, narrow_constants};
 use super::quotients;
-use super::rates::Rates;
 use super::typing::{
     DOUBLE_DIGITS, computed_as_written, digits_of, finer_time, has_own_zone, is_date, make_exact, may_have_hours,
 };
@@ -43,23 +42,12 @@ use crate::plans::{
     branches_of, columns_of, compared_parts, compares, is_set_operation, project_as, rewrite_expressions,
 };
 
-/// What becomes of a [rate](super::rates) in arithmetic with an exact number, and where one of the two is chosen.
-#[derive(Clone, Copy, PartialEq)]
-pub enum RatesAs {
-    Decimals,
-    Doubles,
-}
-
-pub fn coerce(plan: LogicalPlan, rates_as: RatesAs) -> Result<LogicalPlan> {
-    coerce_within(plan, &[], rates_as).data()
+pub fn coerce(plan: LogicalPlan) -> Result<LogicalPlan> {
+    coerce_within(plan, &[]).data()
 }
 
 /// `outer` has the rows of the queries around this one, the nearest last.
-fn coerce_within(
-    mut node: LogicalPlan,
-    outer: &[Arc<LogicalPlan>],
-    rates_as: RatesAs,
-) -> Result<Transformed<LogicalPlan>> {
+fn coerce_within(mut node: LogicalPlan, outer: &[Arc<LogicalPlan>]) -> Result<Transformed<LogicalPlan>> {
     // All branches of a UNION ALL meet at once. In pairs, a count would become a decimal on its way to text.
     if let LogicalPlan::Union(_) = node {
         let (inputs, schema) = (branches_of(&node).into_iter().cloned().map(Arc::new).collect(), node.schema().clone());
@@ -67,7 +55,7 @@ fn coerce_within(
     }
     let (is_join, mut visible) = (matches!(node, LogicalPlan::Join(_)), outer.to_vec());
     let node = node.map_children(|input| {
-        let input = coerce_within(input, &visible, rates_as)?;
+        let input = coerce_within(input, &visible)?;
         // A LATERAL subquery sees the left side.
         visible.extend(is_join.then(|| Arc::new(input.data.clone())));
         Ok(input)
@@ -75,7 +63,7 @@ fn coerce_within(
     let schema = merge_schema(&node.data.inputs());
     let inputs = node.data.inputs().into_iter().cloned().map(Arc::new).collect_vec();
     let visible = [outer, &inputs].concat();
-    let mut node = node.data.map_subqueries(|subquery| coerce_within(subquery, &visible, rates_as))?.data;
+    let mut node = node.data.map_subqueries(|subquery| coerce_within(subquery, &visible))?.data;
     match &mut node {
         LogicalPlan::Subquery(subquery) => subquery.outer_ref_columns.iter_mut().for_each(|it| update_type(it, outer)),
         LogicalPlan::Values(rows) => remove_implied_casts(rows),
@@ -84,17 +72,13 @@ fn coerce_within(
     }
     let mut stock = TypeCoercionRewriter::new(&schema);
     let inputs = inputs.iter().map(Arc::as_ref).collect_vec();
-    let rates = Rates::new(&inputs, outer);
     let node = rewrite_expressions(node, |mut part, schema| {
         update_type(&mut part, outer);
         let around = outer.iter().map(Arc::as_ref).filter(|rows| uses_as_outer(&part, rows));
         let seen = inputs.iter().copied().chain(around).collect_vec();
         quotients::check_use(&mut part, schema, &seen)?;
-        if rates_as == RatesAs::Decimals {
-            rates.make_exact(&mut part, schema)?;
-        }
         in_expression(&mut part, schema)?;
-        Ok(Transformed::yes(rates.without_error(with_usual_type(stock.f_up(part)?.data, schema)?, schema)))
+        Ok(Transformed::yes(with_usual_type(stock.f_up(part)?.data, schema)?))
     })?;
     quotients::check_operator(&node.data)?;
     stock.coerce_plan(in_operator(node.data)?)?.recompute_schema().map(Transformed::yes)
@@ -639,10 +623,10 @@ impl ExactKey {
                 }
                 *value = NANOSECONDS.call([std::mem::take(value)])
             }
-            Self::Halves if value.get_type(schema)?.is_floating() => {
+            Self::Halves if base_type(&value.get_type(schema)?).is_floating() => {
                 *value = AMONG_INTEGERS.call([std::mem::take(value)])
             }
-            Self::Halves => convert(value, &HALVES, schema)?,
+            Self::Halves => convert(value, &in_halves(&value.get_type(schema)?), schema)?,
         }
         Ok(())
     }

@@ -7,20 +7,35 @@
   {{ return(is_enforced) }}
 {% endmacro %}
 
-{# The query, which fails at a row that breaks a constraint. SQL has no way to raise an error but a cast of its message. #}
+{# The query, which fails at a row that breaks a constraint. #}
 {% macro reweave_under_contract(sql) %}
   {% if not reweave_check_contract(sql) %}{{ return(sql) }}{% endif %}
   {% set cases %}
-    {%- for column in model.columns.values() %}{% for constraint in column.constraints %}
-      {{- reweave_when_broken(constraint, [adapter.quote(column.name) if column.quote else column.name]) }}
-    {%- endfor %}{% endfor %}
+    {%- for column in model.columns.values() %}
+      {%- set name = adapter.quote(column.name) if column.quote else column.name %}
+      {{- reweave_when_too_long(name, column.data_type) }}
+      {%- for constraint in column.constraints %}{{ reweave_when_broken(constraint, [name]) }}{% endfor %}
+    {%- endfor %}
     {%- for constraint in model.constraints %}{{ reweave_when_broken(constraint, constraint.columns or []) }}{% endfor -%}
   {% endset %}
+  {{ return(get_select_subquery(reweave_failing(sql, cases))) }}
+{% endmacro %}
+
+{# The query, which fails at a row for which one of the `cases` gives a message. SQL has no way to raise an error but a cast. #}
+{% macro reweave_failing(sql, cases) %}
   {% set checked %}
-    select * from (select *, case {{ cases }} end as dbt_breach from {{ adapter.subquery(sql) }})
+    select * exclude (dbt_breach) from (select *, case {{ cases }} end as dbt_breach from {{ adapter.subquery(sql) }})
     where cast(dbt_breach as boolean) is null
   {% endset %}
-  {{ return(get_select_subquery(checked if cases | trim else sql)) }}
+  {{ return(checked if cases | trim else sql) }}
+{% endmacro %}
+
+{# A cast ignores the length of a `varchar(n)`. #}
+{% macro reweave_when_too_long(column, type) %}
+  {% set sized = modules.re.fullmatch('(?i)(?:var)?char[a-z ]*[(] *([0-9]+) *[)]', (type or '') | trim) %}
+  {% if not sized %}{{ return('') }}{% endif %}
+  {% set message = 'a value of ' ~ column ~ ' is too long for ' ~ type %}
+  {{ return(' when length(' ~ column ~ ') > ' ~ sized.group(1) ~ " then '" ~ escape_single_quotes(message) ~ "'") }}
 {% endmacro %}
 
 {% macro reweave_when_broken(constraint, columns) %}

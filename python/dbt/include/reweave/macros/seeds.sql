@@ -19,7 +19,12 @@
     {% endfor %}
     from dbt_seed
   {% endset %}
-  {% set sql = get_create_table_as_sql(false, relation, rows) %}
+  {% set cases %}
+    {%- for name in seed.column_names %}
+      {{- reweave_when_too_long(adapter.quote_seed_column(name, config.get('quote_columns')), types[loop.index0]) }}
+    {%- endfor -%}
+  {% endset %}
+  {% set sql = get_create_table_as_sql(false, relation, reweave_failing(rows, cases)) %}
   {% do adapter.give_next_job_id(build.job_id) %}
   {% do adapter.add_query(sql, bindings={'dbt_seed': frame}) %}
 
