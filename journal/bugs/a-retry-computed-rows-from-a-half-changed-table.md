@@ -11,6 +11,10 @@ until the hooks have run. The first fix went on with the stored rows whenever th
 had an old stamp, were older than a later run's, lacked what a repeated hook had staged, had been dropped, or were named by a file that
 had been edited.
 
+The check at first came after the model's `DESCRIBE`. Independent testing showed that a model which reads a column that it drops then
+failed with "no column named", and no word of the job or of `RESTORE`. The check now comes first, except under a project's own strategy
+(`test_a_retry_names_the_job_that_dropped_a_column_which_the_model_reads`).
+
 **Cost.** Such a node needs `dbt run`.
 
 **Tests.** `tests/dbt_adapter/test_retried_like_calm.py` and `test_changes_between_tries.py`.

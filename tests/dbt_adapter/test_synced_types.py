@@ -1,7 +1,11 @@
 """`sync_all_columns` keeps the stored values where a model's type differs only in its spelling, or is not stated."""
 
+import pytest
 from harness.dbt import Project
+from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
+
+SYNCED = {"materialized": "incremental", "on_schema_change": "sync_all_columns"}
 
 
 def synced(folder, cases):
@@ -11,7 +15,7 @@ def synced(folder, cases):
         sql(cluster, "create schema shop")
         for at, (stored, model, _) in enumerate(cases):
             sql(cluster, f"create table shop.m{at} as select {stored} from range(9, 11) t (n)")
-            project.model(f"m{at}", f"select {model}", materialized="incremental", on_schema_change="sync_all_columns")
+            project.model(f"m{at}", f"select {model}", **SYNCED)
         project.ok("run")
         return [sql(cluster, f"select count(*), {it[2]} from shop.m{at}")[0] for at, it in enumerate(cases)]
 
@@ -36,3 +40,49 @@ def test_sync_all_columns_does_not_make_text_of_numbers_for_a_bare_null(tmp_path
 
 def test_sync_all_columns_keeps_the_type_of_a_map(tmp_path):
     assert synced(tmp_path, [("map {'a': n} as m", "map {'a': 1::int} as m", "sum(m['a'])")]) == ["3,20"]
+
+
+def test_a_bare_null_takes_the_type_of_a_map(tmp_path):
+    assert synced(tmp_path, [("n, map {'a': n} as v", "2 as n, null as v", "sum(v['a'])")]) == ["3,19"]
+
+
+@pytest.mark.parametrize("source", ["file", "table"])
+def test_a_column_without_values_does_not_make_text_of_stored_numbers(tmp_path, source):
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create table shop.m as select 1 as k, n from range(9, 11) t (n)")
+        project = Project(cluster)
+        if source == "file":
+            (tmp_path / "day.json").write_text('{"k": 2, "n": null}\n')
+            project.model("stage", f"select * from '{tmp_path}/day.json'", materialized="view")
+        else:
+            project.model("stage", "select 2 as k, null as n", materialized="table")
+        project.model("m", "select * from {{ ref('stage') }}", unique_key="k", **SYNCED)
+        project.ok("run")
+        assert sql(cluster, "select count(*), max(n) from shop.m") == ["3,10"]
+
+
+def test_a_column_becomes_text_only_with_a_value(tmp_path):
+    cases = [("n", "'1x' as n", "max(n)"), ("n", "null::text as n, 1 as added", "max(n), max(added)")]
+    assert synced(tmp_path, cases) == ["3,9", "3,10,1"]
+
+
+def test_a_retry_names_the_job_that_dropped_a_column_which_the_model_reads(tmp_path):
+    """The model turns `cents` into `euros`. Its MERGE fails for want of a function, which is then made."""
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create table shop.m as select 1 as id, 500 as cents")
+        project = Project(cluster)
+        query = "select id, cents / 100 as euros from {{ this }}"
+        project.model("m", query, unique_key="id", incremental_predicates=["gate()"], **SYNCED)
+        assert project.dbt("run").returncode == 1
+        sql(cluster, "create function gate() returns boolean return true")
+        retry = project.dbt("retry")
+        assert retry.returncode == 1 and "half changed, by job" in retry.stdout, retry.stdout
+        sql(cluster, "restore table shop.m to version as of 0")
+        project.ok("run")
+        assert sql(cluster, "from shop.m") == ["1,5"]
+
+
+@open_bug("wrong", shows="the numbers are text")
+def test_a_field_without_values_does_not_make_text_of_stored_numbers(tmp_path):
+    cases = [("{'n': n} as s", "{'n': null::text} as s", "max(s.n)")]
+    assert synced(tmp_path, cases) == ["3,10"], "the numbers are text"
