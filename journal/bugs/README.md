@@ -60,14 +60,19 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A `VACUUM` during the commit left the table unreadable, with exit 0](a-vacuum-broke-a-commit.md)
 - [A `VACUUM` exited with 0 and left rows that it was to erase](a-vacuum-left-erased-rows.md)
 - [A `VACUUM` misread the retention](a-retention-was-read-in-two-ways.md)
+- [A `VACUUM` of a full disk had no room to amend the log](a-vacuum-had-no-room-to-amend-the-log.md)
 - [A `VARCHAR(n)` with an inch mark in its name took no rows](a-varchar-with-an-inch-mark-took-no-rows.md)
 - [A `VARCHAR(n)` within a list, a map or a struct took texts of any length](a-nested-varchar-took-any-length.md)
 - [A backup brought a marker back, and a cancelled job committed](a-backup-brought-a-marker-back.md)
 - [A backup had a commit, and not its files](a-backup-missed-the-files-of-a-commit.md)
+- [A backup had part of a new table's files, and no log](a-backup-had-part-of-a-new-table.md)
 - [A backup lacked a file that an export had replaced](a-backup-lacked-a-replaced-export.md)
 - [A batch's bounds had no zone](a-batchs-bounds-had-no-zone.md)
 - [A batch's bounds were text](a-batchs-bounds-were-text.md)
+- [A BIGINT beside a double tried every pair](a-bigint-beside-a-double-tried-every-pair.md)
+- [A blank id stopped every merge](a-blank-id-stopped-every-merge.md)
 - [A block of another output passed its checksum](a-block-of-another-output-passed.md)
+- [A bound in nanoseconds lost its row](a-bound-in-nanoseconds-lost-its-row.md)
 - [A bound that had wrapped round hid rows](a-wrapped-bound-hid-rows.md)
 - [A bound UUID matched no ingested one](a-bound-uuid-matched-nothing.md)
 - [A broken table named `range` failed everybody's `range()`](a-table-named-range.md)
@@ -77,12 +82,14 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A cancel on a restored `--state` denied a commit, and deleted its files](a-cancel-denied-a-commit-that-the-state-had-forgotten.md)
 - [A cancelled `VACUUM` had deleted files](a-cancelled-vacuum-had-deleted-files.md)
 - [A cancelled task keeps its slot while the worker's disk hangs](a-cancelled-task-on-a-hung-disk.md)
+- [A cast of a struct lost a field with a capital](a-cast-lost-a-field-with-a-capital.md)
 - [A cast saw the rows that a later IN excludes](a-cast-came-before-a-later-in.md)
 - [A chain of `WITH` queries or views doubled the plan at each step](a-chain-of-steps-doubled-the-plan.md)
 - [A change ignored the columns that its table was declared with](a-change-ignored-the-declared-columns.md)
 - [A check for NULLs found none in a column that was declared NOT NULL](not-null-was-trusted.md)
 - [A check of inferred text made an inner join of an outer one](a-check-made-an-inner-join-of-an-outer-one.md)
 - [A checkpoint and a `VACUUM` reached the folder that had taken their table's place](upkeep-went-by-the-path.md)
+- [A checkpoint hid another program's vacuum](a-checkpoint-hid-anothers-vacuum.md)
 - [A clause without a match used the side that it lacked](a-clause-used-the-side-that-it-lacked.md)
 - [A client could never fetch rows from a slow `--state`](a-slow-state-never-sent-its-rows.md)
 - [A client could print the rows of two runs of one query](rows-of-two-runs-were-mixed.md)
@@ -93,6 +100,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A cluster began a second warehouse on a bare mount point](a-second-catalog-on-a-bare-mount-point.md)
 - [A cluster without the `--warehouse` ignored its owners](another-cluster-ignored-owners.md)
 - [A column keeps the readings of its first file](a-column-keeps-the-readings-of-its-first-file.md)
+- [A column of lists with bars lost its first row](lists-with-bars-passed-for-a-table.md)
 - [A column that was renamed outright was NULL](a-renamed-column-was-null.md)
 - [A column was NULL although its value was there, or held another column's](columns-were-matched-wrongly.md)
 - [A comma too many moved a CSV line's values into an empty last column](a-comma-too-many.md)
@@ -118,6 +126,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A coordinator that stopped as it accepted a `COPY` left its marker behind](a-marker-outlived-its-job.md)
 - [A coordinator's lack of threads was blamed on the script](a-lack-of-threads-was-blamed-on-the-script.md)
 - [A COPY changed values, or left a table that others misread](writes-changed-values.md)
+- [A copy of a warehouse passed for the one that had marked a table](a-copy-of-a-warehouse-passed-for-the-original.md)
 - [A correlated subquery failed for outer rows that did not need it](subqueries-of-excluded-rows.md)
 - [A correlated subquery gave one result to outer rows that only looked alike](outer-rows-that-looked-alike.md)
 - [A cross join was hidden from the table that links its sides](a-cross-join-was-hidden-from-its-keys.md)
@@ -128,7 +137,10 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A Delta table in a bucket could not be used if its name had a space](a-hint-was-sought-in-another-folder.md)
 - [A download from a slow store was begun again and again](a-slow-download-began-again.md)
 - [A drain came back after `undrain`](a-drain-came-back.md)
+- [A driver's rollback gives no error](a-rollback-gives-no-error.md)
 - [A driver's script stored only its last view](a-drivers-script-stored-only-its-last-view.md)
+- [A driver's view before a new table was not stored](a-view-before-a-new-table-was-not-stored.md)
+- [A dump of INSERTs froze the coordinator](a-dump-of-inserts-froze-the-coordinator.md)
 - [A failed `RESTORE` kept rows from being erased](a-failed-restore-left-its-notice.md)
 - [A failed download emptied a table](a-failed-download-emptied-a-table.md)
 - [A failed export's rows stayed in the bucket, and nothing said so](a-draft-that-stayed-was-not-logged.md)
@@ -138,6 +150,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A file of dates took the zone from a folder's timestamps](dates-took-the-zone-from-timestamps.md)
 - [A file with a link to it was read twice if its permissions changed during the listing](a-linked-file-was-read-twice.md)
 - [A filter skipped a Parquet file by statistics that had been rounded](rounded-statistics-skipped-rows.md)
+- [A Flight query ends when nobody waits for it](a-flight-query-needs-its-waiter.md)
 - [A flipped bit in a Parquet file changed the answer, although the file had checksums](parquet-damage-went-unnoticed.md)
 - [A flipped bit in a Parquet footer's statistics skipped rows that matched](damaged-statistics-cost-rows.md)
 - [A folder that was missing from one of several buckets gave a short answer](a-bucket-without-its-folder.md)
@@ -166,6 +179,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A job hung if one task wrote very many files](a-report-that-was-too-large-to-send.md)
 - [A job made a commit that no reading could confirm](a-commit-that-could-not-be-read.md)
 - [A job of lower priority took every slot from a more urgent one](a-lower-priority-took-every-slot.md)
+- [A job over inferred text did not outlast a takeover](inferred-text-did-not-outlast-a-takeover.md)
 - [A job stayed `unknown` for days, since its table had gained a feature](an-unknown-feature-left-a-job-unknown.md)
 - [A job that had read the partition of 0 missed another writer's rows in that of -0.0](a-negative-zero-hid-a-conflict.md)
 - [A job that read its table by another path overwrote others' commits](second-mount-hid-a-conflict.md)
@@ -178,6 +192,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A key that may fail either failed for excluded rows, or was no key](keys-that-may-fail.md)
 - [A key with a dot was held to the sample of a field](a-key-with-a-dot-was-held-to-a-field.md)
 - [A killed export's draft made queries wait on a folder that another program had filled](a-dead-draft-closed-a-folder.md)
+- [A killed Spark's draft failed an append](a-killed-sparks-draft-failed-an-append.md)
 - [A killed VACUUM blocked backups for a week](a-killed-vacuum-blocked-backups.md)
 - [A large export never succeeded with `SlowDown` in its name](slowdown-in-the-name-of-an-export.md)
 - [A last line feed hides a file of returns](a-last-line-feed-hides-a-file-of-returns.md)
@@ -191,12 +206,15 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A link out of the allowed prefixes revealed the name of a file beyond it](a-link-revealed-names.md)
 - [A link that changed after its check led out of the allowed prefixes](a-link-that-changed-after-its-check.md)
 - [A list of a few distinct values failed for the size of its key](a-short-list-did-not-fit.md)
+- [A list of structs could not be united with NULL](a-list-of-structs-could-not-be-united-with-null.md)
 - [A load that was sent again after a restore gave 0, and wrote nothing](a-success-was-repeated-from-memory.md)
 - [A local run with too few descriptors waited for ever](a-local-run-without-descriptors.md)
 - [A location gave files that were not its own](a-location-gave-files-that-were-not-its-own.md)
 - [A location in quotes meant a named table](a-location-in-quotes-meant-a-named-table.md)
 - [A location stood for too few files, too many, or the wrong ones](locations-named-other-files.md)
+- [A lone coordinator forgot its drain](a-lone-coordinator-forgot-its-drain.md)
 - [A long chain of operators ended the shell](the-shell-overflowed-its-stack.md)
+- [A long integer among floats is rounded](a-long-integer-among-floats-is-rounded.md)
 - [A long integer equalled its neighbour's double](a-long-integer-equalled-its-neighbours-double.md)
 - [A long parameter raised a bare `OSError` in Python](a-long-parameter-raised-an-oserror.md)
 - [A long query's rows expired before the query did](rows-expired-before-their-query.md)
@@ -206,6 +224,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A misspelt column of a Delta table was NULL](a-misspelt-delta-column-was-null.md)
 - [A model read its own table after its columns had changed](a-model-read-its-table-after-the-change.md)
 - [A model wrote into the source that its hook declared](a-model-wrote-into-its-declared-source.md)
+- [A model's bare NULL made text of a column of numbers](a-bare-null-made-text-of-numbers.md)
 - [A model's text was taken for a parameter](dbt-took-text-for-a-parameter.md)
 - [A mount that hung kept a job `preparing`, and its client with it](a-hung-mount-kept-a-job-preparing.md)
 - [A name in another case hides the note of an export](another-case-hides-the-note-of-an-export.md)
@@ -218,6 +237,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A new process was measured as its parent](a-new-process-was-measured-as-its-parent.md)
 - [A new table took in an export](a-new-table-took-in-an-export.md)
 - [A new VARCHAR(n) column failed a running INSERT](a-new-varchar-column-failed-a-running-insert.md)
+- [A note made edits of other partitions conflict](a-note-made-edits-of-other-partitions-conflict.md)
 - [A note that a column gained widened a DELETE](a-gained-note-widened-a-delete.md)
 - [A NULL struct hid a field that was NOT NULL](a-null-struct-hid-a-required-field.md)
 - [A null-safe join failed on a cast without having a pair](a-null-safe-join-failed-without-a-pair.md)
@@ -229,8 +249,10 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A partitioned table broke another's registered files](a-partitioned-table-broke-registered-files.md)
 - [A pattern saw other files than its folder](a-pattern-saw-other-files-than-its-folder.md)
 - [A placeholder became the name of a partition](a-placeholder-became-a-partition.md)
+- [A plain `VACUUM` failed another program's reader of the newest version](a-vacuum-failed-a-reader-of-the-newest-version.md)
 - [A plan that took over 3 s to arrive never did](a-slow-plan-never-arrived.md)
 - [A point that may mark thousands escaped its check](points-escaped-their-check.md)
+- [A pre-hook's DELETE stays when its model fails](a-pre-hooks-delete-outlasts-its-model.md)
 - [A project's own `dispatch` hid the adapter's `deduplicate`](a-projects-dispatch-hid-deduplicate.md)
 - [A project's own materialization ran only once](an-own-materialization-ran-only-once.md)
 - [A Python parameter could add any SQL](a-python-parameter-was-sql.md)
@@ -238,6 +260,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A query counted half of an exported folder on a disk](a-slow-listing-saw-half-an-export.md)
 - [A query read some of the parts of an exported folder](a-query-read-half-of-an-exported-folder.md)
 - [A query's rows filled --state, and its tasks never ended](rows-that-filled-the-state.md)
+- [A query's stored rows were never deleted](renamed-parts-were-never-deleted.md)
 - [A queued `INSERT` waited for ever for a registered table that had moved with its warehouse](an-insert-waited-for-a-moved-registered-table.md)
 - [A queued job committed to the place that its warehouse was copied from](a-queued-job-wrote-to-the-old-warehouse.md)
 - [A quoted name changed its line end](a-quoted-name-changed-its-line-end.md)
@@ -307,6 +330,8 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A store's false answer was believed](false-answers-of-a-store-were-believed.md)
 - [A stored function named `rollup` changed others' sums](a-function-named-rollup.md)
 - [A stored time of day could not be compared with a constant in a select list](times-of-day-were-not-compared.md)
+- [A stray return was fatal if lines ended in a delimiter](a-last-delimiter-made-a-return-fatal.md)
+- [A struck user's open ingest went on](a-struck-users-ingest-went-on.md)
 - [A struct could not gain a field under `sync_all_columns`](a-struct-could-not-gain-a-field.md)
 - [A stuck worker's work waited for a free slot, which other jobs never left](a-stuck-workers-work-waited-for-a-free-slot.md)
 - [A subquery in a LEFT JOIN's ON, and three other valid forms, were refused](valid-queries-that-were-refused.md)
@@ -323,6 +348,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A table that was registered by a link kept the link's first target](a-registered-link-kept-its-first-target.md)
 - [A table was made over a folder of another table's files](a-table-was-made-over-an-archive.md)
 - [A table's name or its log led out of the allowed prefixes](ways-out-of-the-prefixes.md)
+- [A table's new partition breaks another's registered files](a-new-partition-broke-anothers-registered-files.md)
 - [A table's old job overwrote its retry](a-tables-old-job-outlived-its-retry.md)
 - [A task could be held up for ever by a worker that no rule called sick](a-task-was-held-up-for-ever.md)
 - [A task that a small worker had handed back got no slot](a-handed-back-task-starved.md)
@@ -332,6 +358,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A time in a named zone was stored unlike its cast](a-zoned-time-was-stored-unlike-its-cast.md)
 - [A time in text lost its last digits as it was stored](a-time-in-text-lost-its-last-digits.md)
 - [A time with a zone after the sample was shifted twice](a-late-zone-was-applied-twice.md)
+- [A title over a header that repeats a name was refused](a-title-over-a-repeated-name-was-refused.md)
 - [A title straight over a table of tabs was refused](a-title-over-tabs-was-refused.md)
 - [A token that was struck from the users file went on working](a-struck-token-went-on-working.md)
 - [A UNION that began with a bare NULL had no type](a-union-that-began-with-null-had-no-type.md)
@@ -341,12 +368,16 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A VACUUM emptied an inner table whose log was a link](a-vacuum-emptied-an-inner-table.md)
 - [A VACUUM needs a free inode](a-vacuum-needs-a-free-inode.md)
 - [A VACUUM without its mount gave 0](a-vacuum-without-its-mount-gave-0.md)
+- [A version could not get its partition](a-version-could-not-get-its-partition.md)
 - [A version whose first commits were gone was read in part](a-log-without-its-start-was-read-in-part.md)
 - [A view kept a function that had been replaced](a-view-kept-what-was-replaced.md)
+- [A view replaced the table that it read](a-view-replaced-the-table-that-it-read.md)
+- [A view was missing while dbt made a table of it](a-view-was-missing-as-it-became-a-table.md)
 - [A view's column failed for rows that a join excludes](a-views-column-failed-before-its-join.md)
 - [A window frame was measured along another call's order](windows-that-shared-an-order.md)
 - [A window split a day that had two spellings](a-window-split-a-day-with-two-spellings.md)
 - [A WITH query with an `unnest` or a LATERAL was computed anew for each use](a-with-query-with-a-lateral-was-computed-twice.md)
+- [A word hid the order of two added values](a-word-hid-the-order-of-two-added-values.md)
 - [A worker failed every task once its empty folder had been cleaned away](a-cleaner-broke-idle-workers.md)
 - [A worker of an older build was refused without a reason](a-hello-that-cannot-be-read.md)
 - [A worker that waited for a route did not end on SIGTERM](a-worker-without-a-route-did-not-drain.md)
@@ -354,26 +385,33 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A worker whose disk hung was called slow, or readmitted, or not noticed](a-hung-disk-was-called-slow.md)
 - [A worker without the output's mount wrote to its own disk, and failed the job](a-worker-wrote-the-table-to-its-own-disk.md)
 - [A worker's own pause was taken for a hang of `--overflow`](a-pause-lost-saved-outputs.md)
+- [A zoned time in a list is stored by UTC](a-zoned-time-in-a-list-is-stored-by-utc.md)
+- [Added text that was gone still refused queries](added-text-that-was-gone-still-refused-queries.md)
 - [After an upgrade no coordinator would start, although all jobs had ended](an-upgrade-refused-an-idle-state.md)
 - [After one try with a syntax error, `--retry-failed` never ran the id again](a-typing-error-stopped-retry-failed.md)
 - [After the job log is lost, a failed query kept its rows](a-lost-log-keeps-a-failed-querys-rows.md)
-- [An export of 31fb1c37 gave 0, and its file kept older rows](an-older-turn-overtook-an-export.md)
 - [An `INSERT` was confirmed into a table that had been dropped](an-insert-went-into-a-dropped-table.md)
 - [An `UPDATE` held all its wide values at once](an-update-held-all-its-wide-values.md)
 - [An `UPDATE` missed the rows that a `MERGE` had inserted](an-update-missed-a-merges-rows.md)
 - [An ADBC cursor appended its last values again](adbc-appended-the-last-values-again.md)
+- [An ADBC cursor remembers the schema of its last ingest](adbc-remembers-the-last-schema.md)
+- [An address passed for a price](an-address-passed-for-a-price.md)
 - [An aggregate of a float that was also its key saw 0.0 for -0.0](a-key-lost-its-sign.md)
 - [An alias hid an outer column](an-alias-hid-an-outer-column.md)
 - [An alias named `from` was refused](an-alias-named-from-was-refused.md)
 - [An append was undone although a later commit was made from its rows](an-undo-took-back-rows-that-others-had-read.md)
 - [An average of integers or long decimals added doubles](averages-added-doubles.md)
 - [An edit reported only the rows of its new files](an-edit-reported-the-rows-of-its-files.md)
+- [An edit that was sent as a query counted the rewritten rows](a-drivers-query-counted-rewritten-rows.md)
+- [An empty object outside the partitions failed a query](an-empty-object-failed-a-query.md)
+- [An empty object satisfied a pattern, and an overwrite lost its rows](an-empty-object-satisfied-a-pattern.md)
 - [An empty sample lost its note](an-empty-sample-lost-its-note.md)
 - [An error page or a first row passed for a CSV header](anything-passed-for-a-header.md)
 - [An escape of JDBC had our function's meaning](an-escape-of-jdbc-had-our-meaning.md)
 - [An estimate came after its job's end](an-estimate-came-after-the-end.md)
 - [An export gave 0, and its files never appeared](a-late-mark-swallowed-the-next-export.md)
 - [An export never ended if its copy took over 30 s](a-slow-copy-never-ended.md)
+- [An export of 31fb1c37 gave 0, and its file kept older rows](an-older-turn-overtook-an-export.md)
 - [An export over a file of mode 600 left one that anybody could read](an-export-widened-its-files-mode.md)
 - [An export ran again if its id looked generated](a-chosen-id-was-taken-for-a-generated-one.md)
 - [An export that had delivered its rows gave 1](a-collected-export-gave-1.md)
@@ -390,6 +428,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An id that had expired gave its former job's rows](an-expired-id-gave-anothers-rows.md)
 - [An id that no cluster remembers is not refused for another table](an-id-for-another-table.md)
 - [An id that was cancelled while `preparing` committed elsewhere without `--retry`](a-cancel-while-preparing-had-no-abort.md)
+- [An id was confirmed while Spark could still replace its commit](an-id-was-confirmed-while-spark-could-replace-it.md)
 - [An inch mark hides a file of returns](an-inch-mark-hides-a-file-of-returns.md)
 - [An inequality across a cross join failed on rows that a later join excludes](an-inequality-of-a-cross-join-saw-excluded-rows.md)
 - [An ingest lost an index of evenly spaced ids](an-ingest-lost-an-even-index.md)
@@ -427,6 +466,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Ctrl-C started the job that it was to cancel](ctrl-c-started-its-job.md)
 - [Damaged rows in `--state` were given as a query's answer](stored-rows-without-a-checksum.md)
 - [Dates that Spark wrote in the Julian calendar were days off](julian-dates-were-days-off.md)
+- [dbt ignored the length of a varchar](dbt-ignored-the-length-of-a-varchar.md)
 - [dbt's first build replaced a table that had been made meanwhile](a-first-build-replaced-a-table.md)
 - [Declared types and options of CSV changed values in ways that nobody asked for](readers-bent-values.md)
 - [Declaring only a folder's column gave all the others too](only-a-folders-column-gave-all-columns.md)
@@ -438,6 +478,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Durations outside the sample mixed their units](unsampled-durations-mixed-their-units.md)
 - [Each damaged output in the store cost its reader a round trip](each-damaged-output-cost-a-round-trip.md)
 - [Each job that committed to a large table took its own gigabytes of the coordinator](logs-that-added-up.md)
+- [Each missing saved output was doubted by itself](each-missing-save-was-doubted-by-itself.md)
 - [Each result of the Python package kept a descriptor](each-python-result-kept-a-descriptor.md)
 - [Each round of a recursion drew a `WITH` query anew](each-round-drew-a-with-query-anew.md)
 - [Each window that needs its whole key copied all those before it](windows-copied-those-before-them.md)
@@ -456,6 +497,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Functions differed from their namesakes in other systems](functions-differed-from-every-other-system.md)
 - [Functions of texts, lists and numbers gave wrong values in corners](functions-gave-wrong-values-in-corners.md)
 - [Functions of times lost hours and years, and took numbers for times](functions-of-times-lost-hours-and-years.md)
+- [Going back lost a column's note](going-back-lost-a-columns-note.md)
 - [HAVING missed the alias of a key](having-missed-the-alias-of-a-key.md)
 - [IGNORE NULLS went to an inner call](ignore-nulls-went-to-an-inner-call.md)
 - [Inferred times lost their zone, or were compared as text](inferred-times-lost-their-zone.md)
@@ -465,17 +507,20 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [JDBC ran each UPDATE, DELETE and MERGE twice](jdbc-ran-each-edit-twice.md)
 - [JDBC read unsigned integers as negative](jdbc-read-unsigned-integers-as-negative.md)
 - [JDBC shifted a time in a named zone](jdbc-shifted-a-time-in-a-named-zone.md)
+- [JDBC shifts times by Java's zone](jdbc-shifts-times-by-javas-zone.md)
 - [JSON output refused maps whose keys are not text](json-output-refused-maps.md)
 - [Lines of returns under a line feed become one value](returns-under-a-line-feed-become-one-value.md)
 - [Lines that end in a carriage return were refused](lines-that-end-in-returns-were-refused.md)
 - [Many branches filled the disks](many-branches-filled-the-disks.md)
 - [Mixed Python objects were forced into one type](mixed-objects-were-forced-into-one-type.md)
 - [More everyday keys and clauses were refused](keys-and-clauses-that-were-refused.md)
+- [More namesakes emptied a table](more-namesakes-emptied-a-table.md)
 - [More numbers went by the alphabet](more-numbers-went-by-the-alphabet.md)
 - [More quotients passed for fractions](outer-and-quoted-quotients-passed-for-fractions.md)
 - [More zones went by their clocks](more-zones-went-by-their-clocks.md)
 - [Most workers were excluded when all were short of CPU](overload-excluded-most-workers.md)
 - [Nanoseconds could not meet the year 9999](nanoseconds-beside-the-year-9999.md)
+- [Nested casts had other rules](nested-casts-had-other-rules.md)
 - [Nested expressions and LATERALs doubled the plan with each level](plans-that-doubled.md)
 - [Nested NOT IN and a median with a subquery could not be planned](subqueries-that-could-not-be-planned.md)
 - [Nested text was grouped by its spelling](nested-text-was-grouped-by-its-spelling.md)
@@ -512,14 +557,17 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Our own `VACUUM` elsewhere broke a confirmed commit](a-vacuum-elsewhere-took-a-confirmed-file.md)
 - [Outputs that 31fb1c37 had saved read as empty](saved-outputs-of-another-layout.md)
 - [Overwriting partitions ignores the table's note](overwriting-partitions-ignores-the-tables-note.md)
+- [pandas' to_sql drops a table before it uploads](to-sql-drops-before-it-uploads.md)
 - [Partition columns were NULL because of one other file](partition-values-were-lost.md)
 - [Plain windows were refused, and a sort of no rows could panic](windows-that-were-refused-or-panicked.md)
+- [Polars' objects were stored as their addresses](polars-objects-were-stored-as-addresses.md)
 - [Queries with small answers took the square of their rows, and in effect never ended](small-answers-that-took-the-square.md)
 - [Quotients of integers passed as fractions](quotients-passed-as-fractions.md)
 - [Quotients that had been made whole were refused](whole-quotients-were-refused.md)
 - [Quotients were compared with fractions](quotients-were-compared-with-fractions.md)
 - [Quotients were stored as fractions beside other rows, or nested](quotients-were-stored-beside-fractions.md)
 - [Readings of Delta logs took every thread, and the coordinator stood by for good](log-readings-took-every-thread.md)
+- [REPLACE WHERE refused a bound date](replace-where-refused-a-bound-date.md)
 - [Rights were judged by a statement's verbs, and only as it began](rights-were-judged-only-at-the-start.md)
 - [Rows that the query had excluded failed the job](excluded-rows-failed-jobs.md)
 - [Rows, requests and lists of files piled up in the coordinator](requests-that-added-up.md)
@@ -529,9 +577,12 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Skipping made rows of lines that were no records, and hid how many it left out](skipping-made-rows-of-inner-lines.md)
 - [Small queries kept the last worker for themselves](small-queries-kept-the-last-worker.md)
 - [Small results filled `--state`, and no coordinator could come back](small-results-filled-the-state.md)
+- [Some added values gained no note](some-added-values-gained-no-note.md)
+- [Some failed downloads got past their check](failed-downloads-got-past-their-check.md)
 - [Some joins of three tables paired nearly all rows](joins-that-lacked-a-key.md)
 - [Some uses of intervals, and some standard forms, were refused](intervals-and-standard-forms-were-refused.md)
 - [Some window frames remembered rows that had left them](frames-that-subtract.md)
+- [Sound files were refused as having renamed a column](sound-files-passed-for-renamed.md)
 - [Sound readers were called partitioned, one after another, when several sources were cut off](sound-readers-were-blamed-for-a-cut-rack.md)
 - [Spark wrote over a confirmed commit](spark-wrote-over-a-commit.md)
 - [Stored text lost its note in three ways](stored-text-lost-its-note.md)
@@ -561,8 +612,10 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [The machine's other users could use a cluster, and read its state](other-users-of-the-machine.md)
 - [The name of a new folder was not always synced](folders-whose-names-were-not-synced.md)
 - [The name of a series meant an outer column](a-series-name-meant-an-outer-column.md)
+- [The note of UTC outlived its rows](the-note-of-utc-outlived-its-rows.md)
 - [The offset of a RANGE frame was bent to its key's type](range-offsets-that-were-changed.md)
 - [The optimizer's rewrites changed answers](unsound-rewrites.md)
+- [The package stored the addresses of objects](the-package-stored-addresses-of-objects.md)
 - [The plans of many jobs filled the coordinator and its log](plans-that-added-up.md)
 - [The Python package raised an error for a COPY that had committed](python-raised-after-a-commit.md)
 - [The retry of an uploaded stream emptied its table](a-spent-stream-emptied-a-table.md)
@@ -579,11 +632,11 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Times of day were united with text as times](times-of-day-were-united-with-text-as-times.md)
 - [Times with a zone's name went by the alphabet](times-with-a-zones-name-went-by-the-alphabet.md)
 - [Times with offsets from GMT went by their clocks](offsets-from-gmt-went-by-their-clocks.md)
+- [Two `reweave jobs` during an outage held up that user's drivers](listings-held-up-drivers.md)
 - [Two jobs that overlapped made one table inside the other](two-new-tables-were-nested.md)
 - [Two kinds of path led to another table than was meant](a-path-led-to-another-table.md)
 - [Two more joins tried every pair](two-more-joins-tried-every-pair.md)
 - [Two registered patterns share a file](crossing-patterns-share-a-file.md)
-- [Two `reweave jobs` during an outage held up that user's drivers](listings-held-up-drivers.md)
 - [Two slips in its settings opened a cluster](slips-in-settings-opened-a-cluster.md)
 - [Two tables of one name were taken for one](tables-that-shared-a-name.md)
 - [Two views that were replaced at once made a circle](two-views-made-a-circle.md)
@@ -595,3 +648,4 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [With `truncated_rows`, a CSV column that only the folders had was NULL](truncated-rows-hid-a-folders-value.md)
 - [With most workers broken, the diagnoses went round in a circle](diagnoses-went-round-in-a-circle.md)
 - [Words in a path changed an exit code](errors-were-sorted-by-the-users-path.md)
+- [Writes that lost no row were refused for an empty input](writes-that-lost-nothing-were-refused.md)

@@ -61,7 +61,10 @@ fn encoded(lookalikes: &[Lookalike]) -> Option<String> {
 fn decoded(note: &str) -> Option<Vec<Lookalike>> {
     let mut entries: Vec<Entry> = serde_json::from_str(note).ok()?;
     let in_full = entries.first_mut().and_then(|it| it.in_full.take());
-    Some(in_full.unwrap_or_else(|| entries.into_iter().map(|it| it.lookalike).collect()))
+    let all = in_full.unwrap_or_else(|| entries.into_iter().map(|it| it.lookalike).collect());
+    Some(
+        all.into_iter().update(|it| it.spares_digits = it.origin == Origin::Added && it.kind == Kind::Unseen).collect(),
+    )
 }
 
 /// What a write has stored in a column.
