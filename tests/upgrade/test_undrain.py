@@ -5,7 +5,8 @@ import time
 
 from faults.gateway import Bucket
 from harness import REWEAVE
-from harness.command_line import both, command, made, rows
+from harness.command_line import SMALL, both, command, made, rows
+from harness.open_bugs import open_bug
 from harness.site import Site, kill, output_of, role, wait_until, wait_until_prepared
 
 
@@ -54,3 +55,30 @@ def test_a_lone_coordinator_keeps_its_drain_through_an_outage_of_its_state(tmp_p
             site.refuse(lambda it: False)
             wait_until(lambda: role(site.addresses[0]) == "active", "the next term")
             assert site.run("SELECT 1").returncode == 75, "the drained cluster took a job"
+
+
+@open_bug("promise", shows="triggered: True")
+def test_an_ended_drain_does_not_come_back_after_a_takeover_that_took_two_tries(tmp_path):
+    for folder, is_on in both(tmp_path):
+        with Bucket(folder) as site:
+            first = site.coordinator(state="s3://lake/state")
+            wait_until(lambda: role(site.addresses[0]) == "active", "the first coordinator")
+            second = site.coordinator(state="s3://lake/state")
+            site.workers(1, *SMALL)
+            assert command("drain", *site.target).returncode == 0
+            first.send_signal(signal.SIGSTOP)
+            wait_until(lambda: role(site.addresses[1]) == "active", "the takeover")
+            first.send_signal(signal.SIGCONT)
+            wait_until(lambda: role(site.addresses[0]) == "standby", "the first to stand by")
+            assert command("undrain", *site.target).returncode == 0
+            assert rows(site.run("SELECT 1")) == ["1"]
+            ended = output_of(site, "coordinator").count("standing by:")
+            second.send_signal(signal.SIGSTOP)
+            site.refuse(lambda it: is_on and it.puts("state/log-copy"))
+            second.kill()
+            if is_on:
+                wait_until(lambda: output_of(site, "coordinator").count("standing by:") > ended, "a failed try", 100)
+            site.refuse(lambda it: False)
+            wait_until(lambda: role(site.addresses[0]) == "active", "the second takeover")
+            done = site.run("SELECT 1")
+            assert done.returncode == 0, f"triggered: {is_on} {done.stderr}"

@@ -51,7 +51,7 @@ pub struct Lookalike {
     #[serde(skip)]
     pub expects_hidden: bool,
     /// Whether it was added to a column with no sample to show amounts, so that bare digits are ordinary text.
-    /// The job log holds lookalikes by the order of their fields, so it is worked out from a note and not stored.
+    /// The job log holds lookalikes by the order of their fields, so only a note has it.
     #[serde(skip)]
     spares_digits: bool,
     /// One sampled text of each spelling.

@@ -36,6 +36,11 @@ class StartTime(datetime):
         self._note(lambda it: int(it.timestamp()))
         return super().timestamp()
 
+    def replace(self, *parts: Any, **named: Any) -> Any:
+        """A time that is cut, as to midnight, no longer lies as far from the first try's."""
+        time = super().replace(*parts, **named)
+        return datetime.combine(time, time.timetz()) if parts or named.keys() - {"tzinfo", "microsecond"} else time
+
     def date(self) -> date:
         self._note(datetime.date)
         return super().date()
