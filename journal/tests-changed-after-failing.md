@@ -983,3 +983,6 @@ Most of these pinned a bug. Independent testing read the changes that are marked
 | The refusals in `test_named_tables.py` | Two meet a driver's earlier refusal | As strict |
 | Quoted integers in a declared column | The expected failure became its opposite: [ids stay text](text-added-to-a-column.md) | |
 | `audit/warehouse.py` | A `CREATE OR REPLACE` may fail if its table is dropped meanwhile. Seed 15001 met that, and `test_a_replacement_fails_if_its_table_is_dropped_meanwhile` repeats it | |
+| `test_a_new_name_is_noticed_outside_the_sample` | Its JSON case is an expected failure, since that check was undone | |
+| Two tests of erasure and of Spark's commit in a folder | One uses `FORCE`. The other lets Spark's rename fail | |
+| Two unit tests, of a damaged record and of a folder that is made anew | Their jobs have different names, and the old data files go too | |

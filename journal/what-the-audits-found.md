@@ -334,3 +334,9 @@ Most campaigns lasted only 2 minutes, and those with `edits` 3 to 5, so they may
 
 Not checked: P87, real machines, registered tables under faults, `--tamper`, and the other kinds of fault with `--lasting`. Nor did we show that a campaign met the cases of the second mend,
 which are another program's `RESTORE` and its overwrite of an empty partition.
+
+## A short check of dce223c8
+
+Five campaigns of two minutes (seeds 15001 to 15005) ran 2,519 jobs beside faults, and struck 476. They aimed at a warehouse, cancels and retries on S3,
+`--overflow` on small disks, reruns that differ, and most faults together. The one complaint was a `CREATE OR REPLACE` that failed because its table had been dropped
+meanwhile. `test_a_replacement_fails_if_its_table_is_dropped_meanwhile` repeats that. It is meant, since the rows would otherwise be confirmed into a dropped table, so the judge now accepts it.

@@ -43,7 +43,7 @@ Release builds took turns on a quiet 32-core EPYC, three times each after a warm
 | An `INSERT` of one row | 122 (119 to 125) | 128 (127 to 142) | 1.05 |
 | An export of 10M rows to one CSV file | 1103 (1085 to 1105) | 1253 (1197 to 1272) | 1.14 |
 
-Only the last two differ by more than their ranges.
+Only the last two differ by more than their ranges. Later fixes have not been timed.
 
 ## Formats and protocols
 

@@ -103,6 +103,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A column of lists with bars lost its first row](lists-with-bars-passed-for-a-table.md)
 - [A column that was renamed outright was NULL](a-renamed-column-was-null.md)
 - [A column was NULL although its value was there, or held another column's](columns-were-matched-wrongly.md)
+- [A column without values made text of stored numbers](an-empty-column-made-text-of-numbers.md)
 - [A comma too many moved a CSV line's values into an empty last column](a-comma-too-many.md)
 - [A comment in a value hid the rest of its line](a-values-comment-hid-its-line.md)
 - [A comment was run as SQL, or hid the lines after it](comments-were-run.md)
@@ -290,6 +291,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A retry left out most batches of a first build](a-retry-left-out-a-first-builds-batches.md)
 - [A retry looked for staged rows by its own invocation](a-retry-looked-for-its-own-invocation.md)
 - [A retry missed some changes to its stage](a-retry-missed-some-changes-to-its-stage.md)
+- [A retry misses what Jinja computes](a-retry-misses-what-jinja-computes.md)
 - [A retry of a full refresh dropped the batches that had succeeded](a-retry-refreshed-away-good-batches.md)
 - [A retry on another cluster deleted the day's rows](a-retry-elsewhere-deleted-the-days-rows.md)
 - [A retry overtook a cancel during its upload, or across a restart](a-retry-asked-its-table-too-late.md)
@@ -386,6 +388,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A worker without the output's mount wrote to its own disk, and failed the job](a-worker-wrote-the-table-to-its-own-disk.md)
 - [A worker's own pause was taken for a hang of `--overflow`](a-pause-lost-saved-outputs.md)
 - [A zoned time in a list is stored by UTC](a-zoned-time-in-a-list-is-stored-by-utc.md)
+- [Added amounts pass for ids](added-amounts-pass-for-ids.md)
 - [Added text that was gone still refused queries](added-text-that-was-gone-still-refused-queries.md)
 - [After an upgrade no coordinator would start, although all jobs had ended](an-upgrade-refused-an-idle-state.md)
 - [After one try with a syntax error, `--retry-failed` never ran the id again](a-typing-error-stopped-retry-failed.md)
