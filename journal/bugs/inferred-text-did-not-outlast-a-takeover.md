@@ -5,7 +5,7 @@
 **Cause.** A lookalike gained a field that was left out when false. That suits its note in JSON, but the job log goes by the order of
 fields.
 
-**Fix.** Only the note has the field. Working it out from the note's origin and kind was tried first, and refused some ids.
+**Fix.** Only JSON has the field, and a successor works it out. Skipping it everywhere was tried first, and refused some ids, since tasks get it as JSON too.
 
 **Tests.** `test_a_load_of_inferred_text_outlasts_its_coordinator`.
 

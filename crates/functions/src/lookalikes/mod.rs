@@ -10,6 +10,7 @@
 
 mod advice;
 pub mod checks;
+pub mod logged;
 mod measures;
 mod nested;
 mod reading;
@@ -51,8 +52,7 @@ pub struct Lookalike {
     #[serde(skip)]
     pub expects_hidden: bool,
     /// Whether it was added to a column with no sample to show amounts, so that bare digits are ordinary text.
-    /// The job log holds lookalikes by the order of their fields, so only a note has it.
-    #[serde(skip)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not", with = "logged::only_in_json")]
     spares_digits: bool,
     /// One sampled text of each spelling.
     examples: Vec<String>,

@@ -43,14 +43,7 @@ struct Entry {
     #[serde(flatten)]
     lookalike: Lookalike,
     #[serde(skip_serializing_if = "Option::is_none")]
-    in_full: Option<Vec<Entry>>,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    spares_digits: bool,
-}
-
-fn entries_of(lookalikes: &[Lookalike]) -> Vec<Entry> {
-    let entry = |it: &Lookalike| Entry { lookalike: it.clone(), in_full: None, spares_digits: it.spares_digits };
-    lookalikes.iter().map(entry).collect()
+    in_full: Option<Vec<Lookalike>>,
 }
 
 fn encoded(lookalikes: &[Lookalike]) -> Option<String> {
@@ -60,16 +53,15 @@ fn encoded(lookalikes: &[Lookalike]) -> Option<String> {
     });
     let known = known.collect_vec();
     let listed = if known.is_empty() { lookalikes } else { &known };
-    let mut entries = entries_of(listed);
-    entries.first_mut()?.in_full = (listed != lookalikes).then(|| entries_of(lookalikes));
+    let mut entries = listed.iter().map(|it| Entry { lookalike: it.clone(), in_full: None }).collect_vec();
+    entries.first_mut()?.in_full = (listed != lookalikes).then(|| lookalikes.to_vec());
     Some(serde_json::to_string(&entries).expect("a lookalike is plain data"))
 }
 
 fn decoded(note: &str) -> Option<Vec<Lookalike>> {
     let mut entries: Vec<Entry> = serde_json::from_str(note).ok()?;
     let in_full = entries.first_mut().and_then(|it| it.in_full.take());
-    let whole = |Entry { lookalike, spares_digits, .. }| Lookalike { spares_digits, ..lookalike };
-    Some(in_full.unwrap_or(entries).into_iter().map(whole).collect())
+    Some(in_full.unwrap_or_else(|| entries.into_iter().map(|it| it.lookalike).collect()))
 }
 
 /// What a write has stored in a column.
