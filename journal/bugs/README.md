@@ -112,6 +112,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A committed id gave 1 while a gateway answered 404, 405, 407 or 409](a-refused-listing-meant-no-commit.md)
 - [A committed id gave 75 after a `RESTORE` and a `VACUUM`](a-restore-passed-for-a-repair.md)
 - [A compressed file without bytes passed for one without rows](compressed-files-without-bytes.md)
+- [A computed bound drops its row](a-computed-bound-drops-its-row.md)
 - [A computed or stored time in UTC passed for a local one](a-computed-time-in-utc-passed-for-a-local-one.md)
 - [A condition left its clause of a `MERGE`](a-condition-left-its-clause-of-a-merge.md)
 - [A condition on partitions could kill each coordinator in turn](conditions-killed-the-coordinator.md)
@@ -130,6 +131,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A copy of a warehouse passed for the one that had marked a table](a-copy-of-a-warehouse-passed-for-the-original.md)
 - [A correlated subquery failed for outer rows that did not need it](subqueries-of-excluded-rows.md)
 - [A correlated subquery gave one result to outer rows that only looked alike](outer-rows-that-looked-alike.md)
+- [A crash keeps a failure from its retry](a-crash-keeps-a-failure-from-its-retry.md)
 - [A cross join was hidden from the table that links its sides](a-cross-join-was-hidden-from-its-keys.md)
 - [A crowd of planner processes could fill the coordinator's machine](planners-that-added-up.md)
 - [A decimal could not be cast to a boolean](a-decimal-was-no-boolean.md)
@@ -232,12 +234,14 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A name that a file repeats is numbered otherwise than in DuckDB](repeated-names-in-a-file.md)
 - [A name was read from the wrong table, or from the outer row](names-bound-to-the-wrong-table.md)
 - [A namesake in another schema emptied a table](a-namesake-in-another-schema-emptied-a-table.md)
+- [A namesake refuses a sound subquery](a-namesake-refuses-a-sound-subquery.md)
 - [A new `TIMESTAMP` column closed its table to every reader](a-new-column-made-an-invalid-protocol.md)
 - [A new certificate locked the workers out](a-new-certificate-locked-workers-out.md)
 - [A new coordinator withdrew a rerun, and then started it anew](a-new-coordinator-withdrew-a-rerun.md)
 - [A new process was measured as its parent](a-new-process-was-measured-as-its-parent.md)
 - [A new table took in an export](a-new-table-took-in-an-export.md)
 - [A new VARCHAR(n) column failed a running INSERT](a-new-varchar-column-failed-a-running-insert.md)
+- [A new warehouse answers for a moved one](a-new-warehouse-answers-for-a-moved-one.md)
 - [A note made edits of other partitions conflict](a-note-made-edits-of-other-partitions-conflict.md)
 - [A note that a column gained widened a DELETE](a-gained-note-widened-a-delete.md)
 - [A NULL struct hid a field that was NOT NULL](a-null-struct-hid-a-required-field.md)
@@ -281,6 +285,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A restart forgot the cancel of a job that had yet to find its table](a-restart-forgot-an-unconfirmed-cancel.md)
 - [A restarted RESTORE left a notice](a-restarted-restore-left-a-notice.md)
 - [A result whose rows shared their values killed the coordinator, and pandas could not read it](shared-values-were-multiplied.md)
+- [A resumed `DESCRIBE` forgets `NOT NULL`](a-resumed-describe-forgets-not-null.md)
 - [A resumed job erased rows that came after a restore](a-version-was-known-by-its-number-alone.md)
 - [A retry called a dropped table built](a-retry-called-a-dropped-table-built.md)
 - [A retry committed after a later `cancel` had given 0](a-retry-overtook-a-cancel.md)
@@ -374,6 +379,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A version whose first commits were gone was read in part](a-log-without-its-start-was-read-in-part.md)
 - [A view kept a function that had been replaced](a-view-kept-what-was-replaced.md)
 - [A view replaced the table that it read](a-view-replaced-the-table-that-it-read.md)
+- [A view replaces the table that it has come to read](a-view-replaces-the-table-that-it-came-to-read.md)
 - [A view was missing while dbt made a table of it](a-view-was-missing-as-it-became-a-table.md)
 - [A view's column failed for rows that a join excludes](a-views-column-failed-before-its-join.md)
 - [A window frame was measured along another call's order](windows-that-shared-an-order.md)
@@ -406,6 +412,8 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An average of integers or long decimals added doubles](averages-added-doubles.md)
 - [An edit reported only the rows of its new files](an-edit-reported-the-rows-of-its-files.md)
 - [An edit that was sent as a query counted the rewritten rows](a-drivers-query-counted-rewritten-rows.md)
+- [An empty download hides in a subquery](an-empty-download-hides-in-a-subquery.md)
+- [An empty list makes text of numbers](an-empty-list-makes-text-of-numbers.md)
 - [An empty object outside the partitions failed a query](an-empty-object-failed-a-query.md)
 - [An empty object satisfied a pattern, and an overwrite lost its rows](an-empty-object-satisfied-a-pattern.md)
 - [An empty sample lost its note](an-empty-sample-lost-its-note.md)
@@ -524,6 +532,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Most workers were excluded when all were short of CPU](overload-excluded-most-workers.md)
 - [Nanoseconds could not meet the year 9999](nanoseconds-beside-the-year-9999.md)
 - [Nested casts had other rules](nested-casts-had-other-rules.md)
+- [Nested casts miss two rules](nested-casts-miss-two-rules.md)
 - [Nested expressions and LATERALs doubled the plan with each level](plans-that-doubled.md)
 - [Nested NOT IN and a median with a subquery could not be planned](subqueries-that-could-not-be-planned.md)
 - [Nested text was grouped by its spelling](nested-text-was-grouped-by-its-spelling.md)

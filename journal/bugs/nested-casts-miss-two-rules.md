@@ -1,0 +1,13 @@
+# Nested casts miss two rules
+
+**Showed.** A quotient of integers passes for a fraction if a cast changes the case of its field's name. `1.005` rounds down in a list
+with a NULL or an integer, or of structs.
+
+**Cause.** One rule finds fields by their exact names, and the other wants every item to be a fraction.
+
+**Fix.** None was tried.
+
+**Tests.** Expected to fail: `test_a_quotient_in_a_field_with_a_capital_does_not_pass_for_a_fraction`,
+`test_a_nested_constant_rounds_as_written`.
+
+**Found by** independent testing of the second fixes, at 65ace717.

@@ -1,0 +1,21 @@
+"""A list without items has no say in its column's type."""
+
+import json
+
+from harness.command_line import both
+from harness.dbt import Project
+from harness.open_bugs import open_bug
+from harness.site import sql, warehouse
+
+
+@open_bug("wrong", shows=r"\['9'\] ==")
+def test_an_empty_list_in_a_file_does_not_make_text_of_stored_numbers(tmp_path):
+    for folder, is_empty in both(tmp_path):
+        with warehouse(folder) as cluster:
+            sql(cluster, "create schema shop", "create table shop.m as select 1 as k, [9, 10] as n")
+            (folder / "day.json").write_text(json.dumps({"k": 2, "n": [] if is_empty else [1]}) + "\n")
+            project = Project(cluster)
+            synced = {"materialized": "incremental", "on_schema_change": "sync_all_columns"}
+            project.model("m", f"select * from '{folder}/day.json'", **synced)
+            project.dbt("run")
+            assert sql(cluster, "select array_max(n) from shop.m where k = 1") == ["10"]

@@ -1,0 +1,57 @@
+"""A constant or a name means the same wherever it stands."""
+
+import pytest
+from harness.command_line import alone, answer, in_warehouse, right_or_refused, rows
+from harness.open_bugs import open_bug
+
+TICKS = "(VALUES (1700000000123000000, 2e18::DOUBLE), (5, 2e18::DOUBLE)) t (ns, latest)"
+BOUND = "1700000000123 * 1e6"
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"WITH p AS (SELECT {BOUND} AS since) SELECT count(*) FROM {TICKS}, p WHERE ns >= since",
+        f"SELECT count(*) FROM {TICKS} WHERE ns >= (SELECT {BOUND})",
+        f"SELECT count(*) FROM {TICKS} WHERE ns >= round(1700000000.123 * 1e9)",
+        f"SELECT count(*) FROM {TICKS} WHERE ns BETWEEN {BOUND} AND latest",
+        f"SELECT count(*) FROM {TICKS} WHERE list_contains([1.700000000123e18], ns)",
+    ],
+    ids=["with", "subquery", "round", "between", "list"],
+)
+@open_bug("wrong", shows=r"the row on the bound is lost")
+def test_any_bound_in_nanoseconds_keeps_the_row_that_lies_on_it(tmp_path, query):
+    assert answer(tmp_path, f"SELECT count(*) FROM {TICKS} WHERE ns >= {BOUND} AND ns <= latest") == ["1"]
+    assert answer(tmp_path, query) == ["1"], "the row on the bound is lost"
+
+
+@open_bug("promise", shows=r"Ambiguous")
+def test_a_subquery_may_name_its_own_table_under_a_namesake(tmp_path):
+    for schema in "sales", "raw":
+        rows(in_warehouse(tmp_path, f"CREATE SCHEMA {schema}"))
+        rows(in_warehouse(tmp_path, f"CREATE TABLE {schema}.orders AS SELECT 1 AS id"))
+    for column in "id", "orders.id":
+        query = f"SELECT id FROM raw.orders WHERE id >= (SELECT max({column}) FROM sales.orders)"
+        assert rows(in_warehouse(tmp_path, query)) == ["1"]
+
+
+@open_bug("wrong", shows=r"0\.0")
+def test_a_quotient_in_a_field_with_a_capital_does_not_pass_for_a_fraction(tmp_path):
+    for name in "share", "Share":
+        query = f"SELECT s.share FROM (SELECT {{'{name}': a / 4}}::STRUCT<share DOUBLE> AS s FROM (VALUES (1)) v (a))"
+        right_or_refused(alone(tmp_path, query), ["0.25"], "error")
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        "([1.005, NULL]::DECIMAL(5, 2)[])[1]",
+        "([1.005, 2]::DECIMAL(5, 2)[])[1]",
+        "([{a: 1.005}]::STRUCT<a DECIMAL(5, 2)>[])[1]['a']",
+    ],
+    ids=["null", "whole", "struct"],
+)
+@open_bug("wrong", shows=r"\['1\.00'\]")
+def test_a_nested_constant_rounds_as_written(tmp_path, value):
+    for cast in "([1.005]::DECIMAL(5, 2)[])[1]", value:
+        assert answer(tmp_path, f"SELECT {cast}") == ["1.01"], cast
