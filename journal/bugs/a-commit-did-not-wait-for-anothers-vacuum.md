@@ -8,14 +8,14 @@
 
 **Cost.** After such a vacuum was killed, these jobs wait for up to 10 minutes.
 
-**Still open** for a vacuum that chooses before our commit and starts after it, for [nothing shows that](a-vacuum-broke-a-commit.md). So too for one that writes no such commits, deletes for over 10 minutes, or
-has [a checkpoint of a version after its start](a-checkpoint-hid-anothers-vacuum.md). Two more designs fell on paper:
+**Still open** for a vacuum that chooses before our commit and starts after it, for [nothing shows that](a-vacuum-broke-a-commit.md). So too for one that writes no such commits, or deletes for over 10 minutes.
+Two more designs fell on paper:
 
 - A `RESTORE` that copies its files would rewrite the table, and a vacuum without a retention could still take the copies.
 - A `--retry` that replaces a broken commit's files would compute from other inputs than the first run, after readers and later edits have seen that one's rows. The id would have committed twice.
 
 **Shallow clones** stay open too. Making one writes nothing to its source, so no vacuum can tell a table that has one from a table that has none.
 
-**Tests.** `tests/commit/test_other_vacuums.py`, whose last two are expected to fail.
+**Tests.** `tests/commit/test_other_vacuums.py`, two of which are expected to fail.
 
 **Found by** writing the first guarantees, and for `RESTORE` by the outside check.

@@ -92,7 +92,7 @@ def test_a_vacuum_does_not_break_a_shallow_clone(tmp_path):
     assert alone(tmp_path, "FROM './clone'").stdout.split() == ["who", "other"], "the clone is broken"
 
 
-@pytest.mark.parametrize("appends", [0, pytest.param(1, marks=open_bug("loss", shows="the RESTORE did not wait"))])
+@pytest.mark.parametrize("appends", [0, 1, 30])
 def test_a_restore_waits_for_a_vacuum_whose_start_has_a_checkpoint(tmp_path, appends):
     """Spark writes one for each tenth version, be that the vacuum's own or a later one."""
     append_as_another_program(table := tmp_path / "t")
@@ -107,3 +107,32 @@ def test_a_restore_waits_for_a_vacuum_whose_start_has_a_checkpoint(tmp_path, app
         finish_vacuum_once_it_is_awaited(cluster, job, table, doomed)
         assert job.wait(None).code == 1, "the RESTORE did not wait"
     assert who_is_in(table) == ["job"] + ["other"] * appends
+
+
+def test_an_append_waits_for_a_vacuum_that_started_before_the_last_checkpoint(tmp_path):
+    append_as_another_program(table := tmp_path / "t")
+    calls = FailingCalls(tmp_path, hold=f"sync */t/_delta_log/*{1:020}.json*")
+    with Cluster(tmp_path, workers=1, coordinator_env=calls.env) as cluster:
+        job = cluster.submit(append(table))
+        job.client.wait_until(lambda: calls.struck, "the commit")
+        doomed = doomed_files(table)
+        commit_step(table, "VACUUM START")
+        append_as_another_program(table)
+        DeltaTable(table).create_checkpoint()
+        calls.heal()
+        finish_vacuum_once_it_is_awaited(cluster, job, table, doomed)
+        assert (job.wait(None).code, who_is_in(table)) == (1, ["other"] * 2)
+
+
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_vacuum_that_was_over_before_the_last_checkpoint_holds_up_nothing(tmp_path, is_killed):
+    append_as_another_program(table := tmp_path / "t")
+    rows(alone(tmp_path, overwrite(table)))
+    start = commit_step(table, "VACUUM START")
+    if is_killed:
+        os.utime(start, (0, 0))
+    else:
+        commit_step(table, "VACUUM END")
+    append_as_another_program(table)
+    DeltaTable(table).create_checkpoint()
+    rows(alone(tmp_path, f"RESTORE '{table}' TO VERSION AS OF 0"))

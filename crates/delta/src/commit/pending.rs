@@ -45,6 +45,8 @@ pub struct PendingCommit<'a> {
     /// The latest time that the store has shown. This machine's clock is behind if it shows an earlier one.
     store_ms: i64,
     is_checkpoint_due: bool,
+    /// No version before this one has begun another program's vacuum of the job's files.
+    searched_to: u64,
 }
 
 struct Base {
@@ -95,7 +97,17 @@ impl Base {
 impl<'a> PendingCommit<'a> {
     pub fn new(site: Site<'a>, job: &'a JobIdentity, change: Change<'a>, stores: &'a Stores) -> Self {
         let (base, is_known_to_decode, is_checkpoint_due) = (None, false, false);
-        PendingCommit { site, job, change, stores, base, is_known_to_decode, store_ms: 0, is_checkpoint_due }
+        PendingCommit {
+            site,
+            job,
+            change,
+            stores,
+            base,
+            is_known_to_decode,
+            store_ms: 0,
+            is_checkpoint_due,
+            searched_to: 0,
+        }
     }
 
     /// Reads the table afresh, and makes every check that the wish needs. What it shows of a verdict is durable.
@@ -215,9 +227,9 @@ impl<'a> PendingCommit<'a> {
         }
         let restored = self.change.restored_files();
         if let Some(newest) = newest {
-            base.log
-                .await_other_vacuum(newest, if restored.is_empty() { self.change.added } else { &restored })
-                .await?;
+            let files = if restored.is_empty() { self.change.added } else { &restored };
+            base.log.await_other_vacuum(self.searched_to, newest, files).await?;
+            self.searched_to = end;
         }
         if let Some(file) = look_for(&base.log, &restored).await?.0.first() {
             return Ok(Some(format!("the file {}, which was to be restored, is gone, as after a VACUUM", file.path)));
