@@ -6,9 +6,10 @@ TLS.
 **Cause.** Nothing was asked before that request.
 
 **Fix.** Unless the address is a number on loopback, they first ask for `/health` without the token. A server with TLS does not answer
-that. It is no defence against someone who can answer in the server's place, and others' drivers do as they are told.
+that. A proxy with TLS may, by a refusal or a redirection in plain HTTP, which the first fix took for an answer. Now only a success counts.
+It is no defence against someone who can answer in the server's place, and others' drivers do as they are told.
 
-**Cost.** One more request for each command, on a cluster with `--insecure` and tokens.
+**Cost.** One more request for each command, on a cluster with `--insecure` and tokens. A proxy without TLS must pass `/health` on.
 
 **Tests.** `tests/sharing/test_forgotten_tls.py`.
 

@@ -43,6 +43,8 @@ pub enum Error {
     Full,
     #[error("it answered {0}")]
     Status(StatusCode),
+    #[error("it answered {0} for /health, so it is sent no token; if it uses TLS, give --tls-ca")]
+    NoCoordinator(StatusCode),
     #[error("{}", if .0.is_parse() { NOT_HTTP.to_owned() } else { .0.to_string() })]
     Http(#[from] hyper::Error),
     #[error(transparent)]
@@ -53,6 +55,7 @@ impl Error {
     /// Whether the two ends disagree about TLS, which no wait will mend.
     pub(crate) fn is_mismatch(&self) -> bool {
         matches!(self, Error::Http(error) if error.is_parse())
+            || matches!(self, Error::NoCoordinator(StatusCode::BAD_REQUEST))
             || matches!(self, Error::Io(error) if error.kind() == io::ErrorKind::InvalidData)
     }
 }
@@ -105,7 +108,11 @@ pub fn token(headers: &HeaderMap) -> Option<String> {
 /// Whoever has forgotten `--tls-ca` must learn of it before a token has crossed the network. So this asks without one.
 pub(crate) async fn check_lacks_tls(gate: &Gate, address: &str) -> Result<(), Error> {
     if !gate.uses_tls() && !address.parse().is_ok_and(|address: SocketAddr| address.ip().is_loopback()) {
-        exchange(gate, address, Request::get("/health"), Bytes::new()).await?;
+        let status = exchange(gate, address, Request::get("/health"), Bytes::new()).await?.status();
+        // A proxy that ends TLS may refuse or redirect in plain HTTP.
+        if !status.is_success() {
+            return Err(Error::NoCoordinator(status));
+        }
     }
     Ok(())
 }
