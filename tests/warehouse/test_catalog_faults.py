@@ -4,6 +4,8 @@ import contextlib
 import os
 import shutil
 import threading
+from concurrent.futures import ThreadPoolExecutor
+from fnmatch import fnmatch
 from pathlib import Path
 
 import pytest
@@ -316,6 +318,48 @@ def test_an_abort_that_came_before_the_catalog_is_repeated_there(store, is_retry
     store.run(statement, RETRY * is_retry, id=job.id, code=0 if is_retry else 1)
     assert [it["operation"] for it in commits_of(store.folder / "_catalog")] == ["CREATE", "ABORT"]
     assert store.column("FROM t") == [1 if is_retry else 0]
+
+
+class HeldWrites:
+    """For a proxy. It holds the writes whose paths match, until `go_on` is set."""
+
+    def __init__(self, pattern):
+        self.pattern, self.reached, self.go_on = pattern, threading.Event(), threading.Event()
+
+    def __call__(self, method, path, _):
+        if method == "PUT" and fnmatch(path, self.pattern):
+            self.reached.set()
+            self.go_on.wait(120)
+
+
+@pytest.mark.parametrize("is_retry", [False, True], ids=["again", "retry"])
+def test_an_abort_whose_gate_lands_after_the_catalog_stops_a_twin_that_passed_no_gate(tmp_path, s3, is_retry):
+    """The cancel's coordinator dies with its gate on the way, so only a third sender can repeat the abort."""
+    store, statement = Store(tmp_path, s3), "CREATE OR REPLACE TABLE t AS SELECT 1 AS n"
+    gate, commit = HeldWrites("*/gate-*"), HeldWrites("*/_catalog/*.json")
+    with (
+        proxy_before(s3, gate) as before_gate,
+        proxy_before(s3, commit) as before_commit,
+        store.cluster("first", workers=0, env=before_gate) as first,
+        store.cluster("second", env=before_commit) as second,
+        store.cluster("third") as third,
+        ThreadPoolExecutor() as pool,
+    ):
+        wait_for_state(first, first.submit(statement, id="x"), "queued")
+        pool.submit(first.command, "cancel", "x", check=False)
+        wait_for(gate.reached.is_set, "the gate")
+        first.coordinator.process.kill()
+        third.run("CREATE SCHEMA s")
+        twin = second.submit(statement, id="x", arguments=RETRY)
+        twin.client.wait_until(commit.reached.is_set, "the twin's commit")
+        gate.go_on.set()
+        wait_for(lambda: any(store.folder.glob("_catalog/_reweave/gate-*")), "the gate to land")
+        third.run("CREATE TABLE t AS SELECT 0 AS n")
+        third.run(statement, id="x", arguments=RETRY * is_retry, code=0 if is_retry else 1)
+        third.run("ALTER TABLE t RENAME TO u")
+        commit.go_on.set()
+        code = twin.wait(None).code
+    assert (code, store.column(NAMES), store.column("FROM u")) == (int(not is_retry), ["u"], [int(is_retry)])
 
 
 def test_a_run_finds_its_venue_after_the_warehouse_has_moved(tmp_path):
