@@ -4,10 +4,11 @@
 
 **Cause.** A catalog with the mark's id was taken for the mark's own, moved. A copy has that id too.
 
-**Fix, in part.** The warehouse that the mark names is asked first.
+**Fix.** The warehouse that the mark names is asked first. If that cannot be read, a catalog with the same id answers only if it has the table, or has dropped it since the mark was written.
+We had first thought that a copy could not be told from a move. It need not be: only a copy can be ignorant of the registration.
 
-**Still open** where the copy's cluster may not read the original. It then cannot tell a copy from a move, and to refuse would close the tables that a moved warehouse has dropped.
+**Cost.** A moved warehouse forgets a table 7 days or more after it has dropped it. The mark from before the move then leaves that table to admins, until the file that the error names is deleted.
 
-**Test.** `test_a_cluster_on_an_older_copy_of_the_warehouse_respects_the_owner_of_a_registered_table`, whose second case is expected to fail.
+**Tests.** `test_a_cluster_on_an_older_copy_of_the_warehouse_respects_the_owner_of_a_registered_table` and the two after it.
 
 **Found by** independent testing of the fixes to tables, after 50d8d599.

@@ -1,6 +1,8 @@
 """A registration of plain files takes only a place that was nobody's, and then keeps it."""
 
-from harness.command_line import both
+import re
+
+from harness.command_line import both, is_refused
 from harness.open_bugs import open_bug
 from harness.users import Shared
 
@@ -53,7 +55,6 @@ def test_a_queued_registration_does_not_take_what_another_has_registered_meanwhi
             assert [it.wait(60) for it in clients].count(0) == 1
 
 
-@open_bug("security", shows="belongs to bo")
 def test_a_crossing_pattern_does_not_take_anothers_registered_file(tmp_path):
     for folder, crosses in both(tmp_path):
         with Shared(folder) as cluster:
@@ -63,7 +64,6 @@ def test_a_crossing_pattern_does_not_take_anothers_registered_file(tmp_path):
             cluster.do("ada", export(2, "output/east-2027.csv"))
 
 
-@open_bug("security", shows="her table is broken")
 def test_a_user_without_a_grant_does_not_break_registered_files_in_two_steps(tmp_path):
     """His table's first partition is one that her pattern does not match."""
     export = "COPY (SELECT 1 AS n) TO 'output/feeds/a/year=2027/x.parquet' STORED AS PARQUET"
@@ -75,3 +75,59 @@ def test_a_user_without_a_grant_does_not_break_registered_files_in_two_steps(tmp
             for year in [2026] * has_two_steps + [2027]:
                 cluster.by("bo", f"COPY (SELECT 666 AS n, {year} AS year) {to}")
             assert cluster.by("ada", "SELECT n FROM feeds").stdout.split()[1:] == ["1"], "her table is broken"
+
+
+def register(name, pattern):
+    return f"CREATE OR REPLACE TABLE {name} (n INT) USING CSV LOCATION 'output/{pattern}'"
+
+
+def test_only_a_pattern_that_reaches_into_anothers_is_refused(tmp_path):
+    hers_his_and_whether_they_cross = [
+        ("*-2027.csv", "east-*.csv", True),
+        ("{east,eas}*.csv", "*{2027,27}.csv", True),
+        ("east/", "*/2027.csv", True),
+        ("east/*/a*.csv", "**/*z.csv", True),
+        ("east-*.csv", "west-*.csv", False),
+        ("*-2026.csv", "*-2027.csv", False),
+        ("east-*.csv", "*/2027.csv", False),
+        ("*/orders/", "*/returns/", False),
+        ("**/orders.csv", "**/returns.csv", False),
+        ("**/orders.csv", "bo/", False),
+    ]
+    with Shared(tmp_path) as cluster:
+        cluster.up()
+        for case, (hers, his, cross) in enumerate(hers_his_and_whether_they_cross):
+            for pattern in hers, his:
+                name = re.sub(r"\{(\w+).*?\}", r"\1", pattern).replace("*", "x") + "x.csv" * pattern.endswith("/")
+                file = tmp_path / f"output/all/{case}/{name}"
+                file.parent.mkdir(parents=True, exist_ok=True)
+                file.write_text("n\n1\n")
+            cluster.do("ada", first := register(f"hers{case}", f"all/{case}/{hers}"))
+            second = cluster.by("bo", register(f"his{case}", f"all/{case}/{his}"))
+            assert is_refused(second, "ada's table") if cross else second.returncode == 0, (hers, his, second.stderr)
+            cluster.do("ada", first)
+
+
+@open_bug("security", shows="belongs to bo")
+def test_a_registered_folder_does_not_take_a_file_of_anothers_wider_pattern(tmp_path):
+    with Shared(tmp_path) as cluster:
+        (tmp_path / "output/east").mkdir()
+        (tmp_path / "output/east/orders.csv").write_text("n\n1\n")
+        cluster.up().do("ada", register("hers", "*/orders.csv"))
+        cluster.by("bo", register("his", "east/"))
+        cluster.do("ada", export(2, "output/east/orders.csv"))
+
+
+def test_a_pattern_closes_no_partition_of_an_older_table_nor_to_a_user_with_a_grant(tmp_path):
+    def load(table, year):
+        to = f"TO 'output/feeds/{table}' STORED AS DELTA PARTITIONED BY (year) OPTIONS ('mode' 'append')"
+        return f"COPY (SELECT 2 AS n, {year} AS year) {to}"
+
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("bo", load("older", 2026))
+        feeds = "CREATE TABLE feeds USING PARQUET LOCATION 'output/feeds/*/year=2027/*.parquet'"
+        cluster.do("ada", export(1, "output/feeds/a/year=2027/x.parquet", "PARQUET"), feeds)
+        cluster.do("bo", load("older", 2027), load("newer", 2025), load("newer", 2026))
+        assert "belongs to ada" in cluster.by("bo", load("newer", 2027)).stderr
+        cluster.do("ada", "GRANT INSERT ON feeds TO bo")
+        cluster.do("bo", load("newer", 2027))

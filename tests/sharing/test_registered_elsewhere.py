@@ -82,7 +82,7 @@ def test_another_cluster_respects_the_owner_of_registered_plain_files(tmp_path):
     assert rows(in_warehouse(tmp_path, "FROM t")) == ["1"], "overwritten"
 
 
-@pytest.mark.parametrize("may_read", [True, pytest.param(False, marks=open_bug("security", shows="is overwritten"))])
+@pytest.mark.parametrize("may_read", [True, False])
 def test_a_cluster_on_an_older_copy_of_the_warehouse_respects_the_owner_of_a_registered_table(tmp_path, may_read):
     """In the control it has a warehouse that is no copy."""
     for folder, is_copy in both(tmp_path):
@@ -98,3 +98,21 @@ def test_a_cluster_on_an_older_copy_of_the_warehouse_respects_the_owner_of_a_reg
             staging.up(*["--allow-read", folder / "warehouse"] * may_read, write=f"{table.parent},warehouse")
             staging.by("bo", overwrite(table, "bo"))
         assert who_is_in(table) == ["ada"], "her table is overwritten"
+
+
+def test_a_copy_from_between_two_registrations_does_not_free_the_table(tmp_path, table):
+    rows(in_warehouse(tmp_path, "DROP TABLE t"))
+    shutil.copytree(tmp_path / "warehouse", tmp_path / "staging/warehouse")
+    rows(in_warehouse(tmp_path, "CREATE TABLE t LOCATION 'files/t'"))
+    with SharedFiles(tmp_path / "staging") as staging:
+        staging.up(write=f"{table.parent},warehouse")
+        assert is_refused(staging.by("bo", overwrite(table)), "only an admin")
+
+
+def test_a_moved_warehouse_frees_the_table_that_it_drops(tmp_path, table):
+    (tmp_path / "warehouse").rename(tmp_path / "moved")
+    with SharedFiles(tmp_path) as cluster:
+        cluster.up(warehouse=["--warehouse", "moved"], write="files,moved")
+        assert is_refused(cluster.by("bo", append(table)), "belongs to ada")
+        cluster.do("ada", append(table), "DROP TABLE t")
+        cluster.do("bo", append(table))

@@ -26,7 +26,7 @@ pub struct Edit {
     /// The same for those whose folders still have files. Each keeps a bare entry, so that a deletion which fails is tried again.
     #[serde(default)]
     pub(crate) doomed: BTreeMap<String, String>,
-    /// A hash of each view and function that its new one was tried with, by key.
+    /// The names that its view or function was tried with, each with the hash of its definition, or 0 if it had none.
     #[serde(default)]
     pub(crate) premises: BTreeMap<String, u64>,
 }
@@ -122,19 +122,20 @@ impl Edit {
         self.expired.values().flatten().chain(self.doomed.values()).map(String::as_str)
     }
 
-    pub fn rest_on(&mut self, key: &Key, entry: &Entry) {
-        self.premises.extend(hash_of_definition(entry).filter(|_| *key != self.key).map(|hash| (key.stored(), hash)));
+    pub fn rest_on(&mut self, key: &Key, entry: Option<&Entry>) {
+        self.premises.insert(key.stored(), entry.and_then(hash_of_definition).unwrap_or(0));
     }
 
-    /// Two definitions that are each sound may together make a circle. That takes one which uses this one's name.
+    /// Two definitions that are each sound may together make a circle. That takes one which uses this one's new name.
     fn check_premises(&self, entries: &Entries) -> Result<(), String> {
-        let (Key::Schema(name) | Key::Relation(_, name) | Key::Function(name)) = &self.key;
+        let new_key = if let Action::Rename { to, .. } = &self.action { to } else { &self.key };
+        let (Key::Schema(name) | Key::Relation(_, name) | Key::Function(name)) = new_key;
         let name = name.replace('"', "").to_lowercase();
         let may_use_name =
             |entry: &Entry| entry.sql.as_ref().is_some_and(|sql| sql.replace('"', "").to_lowercase().contains(&name));
         for (key, then) in &self.premises {
             if get(entries, key)?.as_ref().and_then(hash_of_definition).is_some_and(|now| now != *then)
-                && under(entries, "")?.iter().any(|(other, entry)| *other != self.key.stored() && may_use_name(entry))
+                && under(entries, "")?.iter().any(|(other, entry)| *other != new_key.stored() && may_use_name(entry))
             {
                 return Err(format!("{key}, which {} uses, was changed while the job ran; run it again", self.key));
             }
@@ -147,8 +148,11 @@ impl Edit {
         let place_of = |entry: &Entry| entry.files().filter(|_| entry.claimed).map(|it| Place::as_spelled(&it.1));
         let Action::Create(new, _) = &self.action else { return Ok(()) };
         let Some(wanted) = place_of(new).filter(|_| !self.user.is_admin) else { return Ok(()) };
-        let overlaps = |entry: &Entry| place_of(entry).is_some_and(|it| it.matches(&wanted) || wanted.matches(&it));
-        match under(entries, RELATIONS)?.iter().find(|(_, it)| it.owner != self.user.name && overlaps(it)) {
+        let (own, others): (Vec<_>, Vec<_>) =
+            under(entries, RELATIONS)?.into_iter().partition(|(_, it)| it.owner == self.user.name);
+        let is_new = !own.iter().filter_map(|(_, it)| place_of(it)).any(|it| it.matches(&wanted));
+        let overlaps = |it: Place| wanted.nests_with(&it) || (is_new && wanted.crosses(&it));
+        match others.iter().find(|(_, it)| place_of(it).is_some_and(overlaps)) {
             Some((_, other)) => Err(refuse_claim(&format!("files that {} has registered", other.owner)).to_string()),
             None => Ok(()),
         }

@@ -61,6 +61,9 @@ pub struct Entry {
     /// Whether its files were found to be nobody else's as they were registered. 31fb1c37 did not ask.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub claimed: bool,
+    /// When that was. Delta tables that are made later may not grow into its pattern.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub claimed_ms: Option<i64>,
     /// What follows the name in the CREATE of a view, a function or any other external table.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sql: Option<String>,

@@ -6,8 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::TryStreamExt;
-use object_store::ObjectStoreExt;
-use object_store::path::Path;
+use object_store::{ObjectMeta, ObjectStoreExt};
 use reweave_delta::log::Log;
 use reweave_delta::{Error, Result};
 use reweave_storage::{Access, Stores, delete_if_present, get_if_present, parse_location, show_location, url_of};
@@ -15,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 use url::Url;
 
-use crate::entry::DROPPED;
+use crate::entry::{DROPPED, RELATIONS};
 use crate::{Edit, Entry, Place, Snapshot, Warehouse};
 
 /// No script may write under a name that begins so.
@@ -75,6 +74,16 @@ impl Snapshot {
     fn registered_table(&self, entry: &Entry) -> Option<Url> {
         parse_location(&self.registered_location(entry).filter(|_| entry.is_delta())?).ok()
     }
+
+    /// Whether this catalog has the registration that made the mark, or has ended it. A copy from before has neither.
+    fn knows_of(&self, mark: &Mark, written_ms: i64) -> Result<bool> {
+        let mut entries = self.under(RELATIONS)?.into_iter().chain(self.under(DROPPED)?).map(|(_, entry)| entry);
+        let is_marked = |entry: Entry| {
+            entry.location.is_some_and(|it| parse_location(&it).is_ok_and(|table| table == mark.table))
+                && entry.dropped_ms.is_none_or(|ms| ms >= written_ms)
+        };
+        Ok(self.table_id() == Some(&mark.catalog_id) && entries.any(is_marked))
+    }
 }
 
 /// The catalogs that have marked the table at this location, each with the place under which it knows the table.
@@ -89,7 +98,7 @@ pub(crate) async fn catalogs_of(
         marks => marks?,
     };
     let (mut found, mut missed) = (Vec::new(), BTreeMap::new());
-    for (file, mark) in marks {
+    for (file, written_ms, mark) in marks {
         let registered = Place::unless_hung(&mark.table).await;
         if !registered.is_same_folder(&Place::at(table).await).await {
             continue;
@@ -99,10 +108,12 @@ pub(crate) async fn catalogs_of(
             None => Warehouse::at(mark.warehouse.clone()).read(stores).await,
         };
         match catalog {
-            Ok(catalog) if catalog.table_id().is_some() => found.push((catalog, registered)),
+            Ok(catalog) if catalog.table_id() == Some(&mark.catalog_id) => found.push((catalog, registered)),
             Err(error) if error.is_transient() => return Err(error),
             // A copy has the same id as a warehouse that was moved, so the original is asked first.
-            _ if let Some(own) = own.filter(|own| own.table_id() == Some(&mark.catalog_id)) => {
+            _ if let Some(own) = own
+                && own.knows_of(&mark, written_ms)? =>
+            {
                 found.push((own.clone(), registered))
             }
             _ => drop(missed.insert(mark.catalog_id, (mark.warehouse, file))),
@@ -112,17 +123,20 @@ pub(crate) async fn catalogs_of(
     let Some((warehouse, file)) = missed.into_values().next() else { return Ok(found) };
     let [table, warehouse, file] = [table, &warehouse, &file].map(show_location);
     Err(Error::Script(format!(
-        "{table}: it belongs to the warehouse {warehouse}, which this cluster cannot read, so here only an admin may write it; \
-         if that warehouse is no more, delete {file}"
+        "{table}: it belongs to a warehouse that this cluster cannot read at {warehouse}, so here only an admin may \
+         write it; if that warehouse is no more, delete {file}"
     )))
 }
 
-async fn marks_in(table: &Url, stores: &Stores) -> Result<Vec<(Url, Mark)>> {
+/// Each comes with its file, and the time at which that was written.
+async fn marks_in(table: &Url, stores: &Stores) -> Result<Vec<(Url, i64, Mark)>> {
     let (log, mut marks) = (Log::open(table, Access::Write, stores).await?, Vec::new());
-    let listing = log.store.list(Some(&log.root.clone().join(FOLDER))).map_ok(|file| file.location);
-    for file in listing.try_collect::<Vec<Path>>().await.map_err(|error| log.explain(error))? {
-        let text = get_if_present(&log.store, &file).await.map_err(|error| log.explain(error))?;
-        marks.extend(text.and_then(|text| serde_json::from_slice(&text).ok()).map(|mark| (url_of(table, &file), mark)));
+    let listing = log.store.list(Some(&log.root.clone().join(FOLDER)));
+    for file in listing.try_collect::<Vec<ObjectMeta>>().await.map_err(|error| log.explain(error))? {
+        let text = get_if_present(&log.store, &file.location).await.map_err(|error| log.explain(error))?;
+        if let Some(mark) = text.and_then(|text| serde_json::from_slice(&text).ok()) {
+            marks.push((url_of(table, &file.location), file.last_modified.timestamp_millis(), mark));
+        }
     }
     Ok(marks)
 }

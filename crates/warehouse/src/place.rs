@@ -6,6 +6,8 @@ use std::time::Duration;
 use reweave_storage::{expand_braces, parse_location, patterns_reached, show_location, wildcard};
 use url::Url;
 
+use crate::{MOST_CLAIMED_NAMES, crossing};
+
 /// A mount that hangs under one registered table must not stop all writes elsewhere.
 const LINK_PATIENCE: Duration = Duration::from_secs(5);
 
@@ -97,17 +99,32 @@ impl Place {
         self.reach(other).any(|reached| reached.last() == Some(&true))
     }
 
+    pub(crate) fn nests_with(&self, other: &Place) -> bool {
+        self.matches(other) || other.matches(self)
+    }
+
+    /// See [`crossing::crosses`]. This is the new pattern, which is refused anyway if it stands for too many names.
+    pub(crate) fn crosses(&self, old: &Place) -> bool {
+        self.texts_beside(old).any(|(new, old)| {
+            let [new, old] = [new, old].map(|pattern| expand_braces(pattern).unwrap_or_default());
+            new.iter().take(MOST_CLAIMED_NAMES).any(|new| old.iter().any(|old| crossing::crosses(new, old)))
+        })
+    }
+
     /// Whether it could read anything there.
     pub(crate) fn enters(&self, other: &Place) -> bool {
         self.reach(other).any(|reached| reached.contains(&true))
     }
 
-    fn reach(&self, other: &Place) -> impl Iterator<Item = Vec<bool>> {
-        let pairs = [(&self.spelled, &other.spelled), (&self.real, &other.real)].into_iter();
+    fn texts_beside<'a>(&'a self, other: &'a Place) -> impl Iterator<Item = (&'a String, &'a String)> {
+        [(&self.spelled, &other.spelled), (&self.real, &other.real)].into_iter()
+    }
+
+    fn reach<'a>(&'a self, other: &'a Place) -> impl Iterator<Item = Vec<bool>> {
         let start_alike = |(pattern, path): &(&String, &String)| {
             pattern.chars().take_while(|it| !"{*".contains(*it)).zip(path.chars()).all(|(one, other)| one == other)
         };
-        pairs.filter(start_alike).flat_map(|(pattern, path)| {
+        self.texts_beside(other).filter(start_alike).flat_map(|(pattern, path)| {
             expand_braces(pattern).unwrap_or_default().into_iter().map(|pattern| {
                 let pattern = Vec::from_iter(pattern.trim_end_matches('/').split('/').map(wildcard));
                 patterns_reached(&pattern, &Vec::from_iter(path.split('/')))

@@ -3,11 +3,14 @@
 use futures::future::join_all;
 use reweave_delta::log::Log;
 use reweave_delta::{Error, Result};
-use reweave_storage::{Access, Stores, parse_location};
+use reweave_storage::{Access, Stores, parse_location, show_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
 use crate::{Entry, Key, Place, Privilege, Snapshot, Warehouse, marks};
+
+/// Each write near a registered table is compared with all the names that its braces stand for.
+pub const MOST_CLAIMED_NAMES: usize = 100;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct User {
@@ -87,6 +90,28 @@ impl Write<'_> {
             }
         }
         Ok(is_named)
+    }
+
+    /// Refuses the files that would bring a Delta table under another's pattern. One that is older than the pattern, or has such
+    /// files already, is spared, since anybody could otherwise close a table by registering its partitions.
+    pub async fn check_growth(&self, added: &[String], catalog: &Snapshot, stores: &Stores) -> Result<()> {
+        let place = Place::at(self.location).await;
+        let mut entered = catalog.registered(self.user).await?;
+        entered
+            .retain(|it| it.table.claimed_ms.is_some() && self.user.check_has(self.needs, &it.key, &it.table).is_err());
+        entered.retain(|it| it.place.enters(&place) && added.iter().any(|file| it.place.matches(&place.join(file))));
+        if entered.is_empty() {
+            return Ok(());
+        }
+        let log = Log::open(self.location, Access::Read, stores).await?;
+        let Some(newest) = log.load(None).await? else { return Ok(()) };
+        entered.retain(|it| it.table.claimed_ms < newest.header.metadata["createdTime"].as_i64());
+        for file in log.files(&newest).await? {
+            if let Some(path) = place.spelled_path_to(&show_location(&log.resolve(&file.path)?)) {
+                entered.retain(|it| !it.place.matches(&place.join(path)));
+            }
+        }
+        self.check_granted(&entered)
     }
 
     async fn check_in(&self, catalog: &Snapshot, place: &Place, stores: &Stores) -> Result<bool> {
@@ -181,8 +206,11 @@ impl Snapshot {
         if shared.iter().any(takes_all) {
             return Err(refuse_claim("all of a place where everybody writes"));
         }
-        let mut others = self.registered(user).await?.into_iter().filter(|it| it.table.owner != user.name);
-        match others.find(|it| it.place.matches(&pattern) || pattern.matches(&it.place)) {
+        let (own, others): (Vec<_>, Vec<_>) =
+            self.registered(user).await?.into_iter().partition(|it| it.table.owner == user.name);
+        let is_new = !own.iter().any(|it| it.table.claimed && it.place.matches(&pattern));
+        let crosses = |it: &Holding| is_new && it.table.claimed && pattern.crosses(&it.place);
+        match others.iter().find(|it| pattern.nests_with(&it.place) || crosses(it)) {
             Some(other) => Err(refuse_claim(&format!("files of {}'s table {}", other.table.owner, other.key))),
             None => Ok(true),
         }

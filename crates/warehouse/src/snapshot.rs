@@ -227,8 +227,11 @@ impl Snapshot {
     }
 
     /// Fails if the edit could not be made to this version.
-    pub fn edit(&self, user: &User, key: Key, action: Action) -> Result<Edit> {
+    pub fn edit(&self, user: &User, key: Key, mut action: Action) -> Result<Edit> {
         let time_ms = chrono::Utc::now().timestamp_millis().max(self.store_ms());
+        if let Action::Create(entry, _) = &mut action {
+            entry.claimed_ms = entry.claimed.then_some(time_ms);
+        }
         let (expired, doomed, premises) = Default::default();
         let edit = Edit { key, action, user: user.clone(), time_ms, expired, doomed, premises };
         self.changes(&edit).map(|_| edit)

@@ -67,14 +67,18 @@ async fn check(process: &Process, job: &Job, table: &Destination, needs: &[Privi
     }
     let catalog = OptionFuture::from(warehouse.as_ref().map(|it| it.read(stores))).await.transpose()?;
     let is_admin = &|other: &str| gate.is_admin(other);
-    // A registered pattern may match only some partitions of a new table.
-    let written = match table.had_table() || table.export().is_some() {
-        true => Vec::new(),
-        false => job.borrow().results().flat_map(|report| &report.files).map(|file| file.path.clone()).collect(),
+    // A registered pattern may match only some partitions of a table.
+    let written = match table.export() {
+        Some(_) => Vec::new(),
+        None => job.borrow().results().flat_map(|report| &report.files).map(|file| file.path.clone()).collect(),
     };
-    let files = Destination::file_names(table.export()).iter().copied().chain(written.iter().map(String::as_str));
-    let write = Write { user, needs, location, files: &Vec::from_iter(files), is_admin };
+    let of_new_table = written.iter().map(String::as_str).filter(|_| !table.had_table());
+    let files = Vec::from_iter(Destination::file_names(table.export()).iter().copied().chain(of_new_table));
+    let write = Write { user, needs, location, files: &files, is_admin };
     let is_named = write.check(catalog.as_ref(), stores).await?;
+    if let Some(catalog) = catalog.filter(|_| !is_named && !written.is_empty()) {
+        write.check_growth(&written, &catalog, stores).await?;
+    }
     if is_by_name && !is_named { Err(stray("a table")) } else { Ok(()) }
 }
 

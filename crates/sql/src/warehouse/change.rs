@@ -242,17 +242,25 @@ impl Reader<'_> {
         let mut edit = edit(action.clone())?;
         lifted_for(catalog.add_expired(&mut edit, self.stores)).await?;
         // A view must not read the table that it replaces.
-        if let Action::Rename { to, replaces_other_kind: true, .. } = &action
-            && catalog.get(key)?.is_some_and(|it| it.kind == Kind::View)
-        {
-            let mut after = Reader { snapshot: Some(catalog.after(&edit)?), ..*self };
-            after.columns_of(format!("SELECT * FROM {}", spelled(to))).await?;
+        if let Action::Rename { to, replaces_other_kind: true, is_of_view: true, .. } = &action {
+            let view = catalog.get(key)?;
+            edit.rest_on(key, view.as_ref());
+            if let Some(view) = view {
+                let mut after = Reader { snapshot: Some(catalog.after(&edit)?), ..*self };
+                after.columns_of(format!("SELECT * FROM {}", spelled(to))).await?;
+                let declared = Script::parse_declarations(Source::new(declaration(to, &view, catalog)?))?;
+                for used in after.declarations_for(&declared).await?.sought {
+                    edit.rest_on(&used, catalog.get(&used)?.as_ref());
+                }
+            }
         }
         if let Action::Create(entry, _) = action
             && entry.kind != Kind::Schema
         {
             for used in self.check_usable(key, &entry, catalog.after(&edit)?, script).await? {
-                catalog.get(&used)?.inspect(|entry| edit.rest_on(&used, entry));
+                if used != *key {
+                    edit.rest_on(&used, catalog.get(&used)?.as_ref());
+                }
             }
         }
         Ok(Definition::without_rows(catalog, edit))

@@ -15,6 +15,7 @@ use crate::syntax::normalized;
 use crate::words::Words;
 
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a script has one, in a box")]
 pub enum Ddl {
     /// Its rows, if any, and its columns are the query's.
     CreateTable {

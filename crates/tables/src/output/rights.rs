@@ -6,7 +6,7 @@ use object_store::path::Path;
 use reweave_delta::commit::SITE_FOLDER;
 use reweave_storage::{Access, Stores, expand_braces, list_folder, parse_location, show_location, url_of};
 use reweave_warehouse::Privilege::{self, Delete, Insert, Update};
-use reweave_warehouse::{Place, User, Write, refuse_claim};
+use reweave_warehouse::{MOST_CLAIMED_NAMES, Place, User, Write, refuse_claim};
 
 use super::export::{Export, check_site, is_site, shown_output};
 use super::options::Mode;
@@ -16,8 +16,6 @@ use crate::{Error, Format, Result};
 
 /// A file under one of these names changes what the folder above it is, to everybody who reads or writes there.
 const SIGNS: [&str; 4] = [LOG_FOLDER, SITE_FOLDER, "_spark_metadata", ".hoodie"];
-/// Each write near a registered table is compared with all the names that its braces stand for.
-const MOST_CLAIMED_NAMES: usize = 100;
 const VERDICTS_READ_AT_ONCE: usize = 32;
 
 impl Destination {
