@@ -131,3 +131,10 @@ def test_a_pattern_closes_no_partition_of_an_older_table_nor_to_a_user_with_a_gr
         assert "belongs to ada" in cluster.by("bo", load("newer", 2027)).stderr
         cluster.do("ada", "GRANT INSERT ON feeds TO bo")
         cluster.do("bo", load("newer", 2027))
+
+
+@open_bug("security", shows="belongs to bo")
+def test_a_registration_does_not_take_the_place_of_anothers_first_export(tmp_path):
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("bo", export(1, "output/nightly/his.csv"), register("his", "nightly/"))
+        cluster.do("ada", export(2, "output/nightly/report.csv"))

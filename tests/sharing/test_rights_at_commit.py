@@ -3,7 +3,9 @@
 import signal
 
 import pytest
+from faults import FailingCalls
 from harness.command_line import in_warehouse, rows
+from harness.open_bugs import open_bug
 from harness.samples import TWO_ROWS, write_to
 from harness.site import wait_until
 from harness.users import TOKENS, Shared, SharedFiles
@@ -66,3 +68,17 @@ def test_a_user_cannot_cancel_anothers_job_from_a_second_cluster(tmp_path, hers,
         bo.wait(100)
         one.add_workers(1)
         assert ada.wait(100) == 0
+
+
+@open_bug("security", shows="his row came after the REVOKE")
+def test_a_revoke_stops_a_commit_that_is_on_its_way(tmp_path):
+    for statement in "CREATE TABLE t AS SELECT 1 AS n", "GRANT INSERT ON t TO bo":
+        rows(in_warehouse(tmp_path, statement))
+    calls = FailingCalls(tmp_path, hold=f"sync */tables/*/_delta_log/*{1:020}.json*")
+    with Shared(tmp_path) as cluster:
+        job = cluster.up(env=calls.env).submit("his", "INSERT INTO t VALUES (2)", "--token", TOKENS["bo"])
+        wait_until(lambda: calls.struck, "the commit")
+        cluster.do("root", "REVOKE INSERT ON t FROM bo")
+        calls.heal()
+        job.wait(60)
+        assert cluster.do("root", "FROM t") == ["1"], "his row came after the REVOKE"
