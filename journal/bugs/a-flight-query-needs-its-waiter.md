@@ -6,6 +6,6 @@
 
 **Cause.** A driver cancels by going away, so a job that nobody waits for counts as cancelled. And it knows one address, and does not ask again when its stream breaks.
 
-**Not tried.** A longer wait would let more cancelled writes commit. A ticket could name the standbys, but a coordinator does not know at which addresses a client reaches them.
+**Not tried.** A longer wait would let more cancelled writes commit, and one for queries alone would keep abandoned ones running, which another test forbids. A ticket could name the standbys, but a coordinator does not know at which addresses a client reaches them.
 
 **Tests.** `test_a_query_whose_rows_are_asked_for_late_is_not_cancelled` and `test_a_drivers_query_outlasts_a_takeover` are expected to fail.

@@ -369,7 +369,6 @@ def test_a_copy_without_an_id_says_that_its_mount_hangs(tmp_path, is_confined):
 @pytest.mark.long
 @mounts
 @pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
-@open_bug("hang", shows="for the client to be let go")
 def test_a_copy_without_an_id_lets_its_client_go_while_its_mount_hangs(tmp_path):
     """One with an id does so after 90 s."""
     hung, script = tmp_path / "hung", tmp_path / "copy.sql"
@@ -378,6 +377,8 @@ def test_a_copy_without_an_id_lets_its_client_go_while_its_mount_hangs(tmp_path)
         command = [REWEAVE, "run", script, "--coordinator", cluster.address]
         cluster.processes.append(client := Process(command, tmp_path / "client.log", env=cluster.env))
         wait_for(lambda: not client.running, "the client to be let go", patience_s=100)
+        assert client.wait() == 1 and "which does not answer" in client.output()
+    assert not (hung / "t").exists()
 
 
 @mounts
@@ -441,7 +442,6 @@ def test_a_job_names_the_hung_mount_that_its_path_is_compared_with(tmp_path, pat
 
 @mounts
 @pytest.mark.skipif(not os.path.exists("/dev/fuse"), reason="this needs FUSE")
-@open_bug("hang", shows="which does not answer")
 def test_an_allowed_prefix_that_hangs_does_not_hold_a_job_that_is_to_be_refused(tmp_path):
     hung = tmp_path / "hung"
     with cluster_with_a_hung_mount(tmp_path, hung, {"REWEAVE_ALLOW_READ": f"{hung}/data"}) as cluster:

@@ -3,6 +3,7 @@
 //! A location is a `file:` URL or a bucket's and nothing else, so a script cannot make the cluster call a server
 //! that the operator did not name. `..` is resolved when the text is parsed, and links when a prefix is checked.
 
+use std::collections::HashMap;
 use std::fs::File;
 use std::io;
 use std::os::fd::AsRawFd;
@@ -14,7 +15,8 @@ use percent_encoding::percent_decode_str;
 use tokio::runtime::{Handle, RuntimeFlavor};
 use url::Url;
 
-use crate::mounts::watched;
+use crate::followed::FollowedPath;
+use crate::mounts::{HUNG, watched};
 use crate::overflow::{is_in_overflow, refusal};
 use crate::private::{self, Private};
 use crate::{Error, Result};
@@ -178,6 +180,8 @@ pub(crate) enum Allowed {
     AllBut(Private),
     Under {
         prefixes: Vec<Url>,
+        /// Those of them that are on a disk.
+        followed: HashMap<Path, FollowedPath>,
         verb: &'static str,
         private: Private,
     },
@@ -194,6 +198,12 @@ fn name_of(opened: &File) -> PathBuf {
 }
 
 impl Allowed {
+    pub fn under(prefixes: Vec<Url>, verb: &'static str, private: Private) -> Self {
+        let on_disks = prefixes.iter().filter(|url| bucket_of(url).is_none()).filter_map(|url| path_of(url).ok());
+        let followed = on_disks.map(|prefix| (prefix.clone(), FollowedPath::new(on_disk(&prefix)))).collect();
+        Allowed::Under { prefixes, followed, verb, private }
+    }
+
     pub fn check(&self, bucket: Option<&str>, path: &Path) -> Result<()> {
         self.check_hidden(bucket, path, path.as_ref())?;
         self.check_where(bucket, path, || resolve_links(&on_disk(path)))
@@ -251,8 +261,10 @@ impl Allowed {
     }
 
     fn check_where(&self, bucket: Option<&str>, path: &Path, real: impl FnOnce() -> Option<PathBuf>) -> Result<()> {
-        let Allowed::Under { prefixes, verb, .. } = self else { return Ok(()) };
-        let listed = || prefixes.iter().map(show_location).reduce(|a, b| format!("{a}, {b}")).unwrap_or("none".into());
+        let Allowed::Under { prefixes, followed, verb, .. } = self else { return Ok(()) };
+        let hangs = |url: &Url| !url.has_host() && path_of(url).is_ok_and(|prefix| followed[&prefix].hangs());
+        let shown = |url| show_location(url) + if hangs(url) { HUNG } else { "" };
+        let listed = || prefixes.iter().map(shown).reduce(|a, b| format!("{a}, {b}")).unwrap_or("none".into());
         let prefixes = || prefixes.iter().filter(|url| bucket_of(url) == bucket).filter_map(|url| path_of(url).ok());
         let is_allowed = match bucket {
             Some(_) => prefixes().any(|prefix| path.prefix_matches(&prefix)),
@@ -264,6 +276,10 @@ impl Allowed {
                 // Another prefix may be on a mount that hangs, so those that the path names or leads to are looked at first.
                 let is_named = |prefix: &Path| path.prefix_matches(prefix) || real.starts_with(on_disk(prefix));
                 let (named, others): (Vec<_>, Vec<_>) = prefixes().partition(is_named);
+                // Of the rest, one that hangs is waited for only if it last led there.
+                let led_there =
+                    |prefix: &Path| followed[prefix].target().is_some_and(|it| real.starts_with(on_disk(&it)));
+                let others = others.into_iter().filter(led_there);
                 Ok::<_, Error>(named.into_iter().chain(others).any(leads_there))
             })?,
         };

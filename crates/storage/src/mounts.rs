@@ -9,6 +9,9 @@ use parking_lot::Mutex;
 /// How often a watched mount is asked, and how long a call may take before its mount counts as hung.
 pub(crate) const MOUNT_CHECK: Duration = Duration::from_secs(3);
 
+/// Follows the name of a place whose mount hangs.
+pub const HUNG: &str = ", which does not answer";
+
 /// This process's calls that have not returned, the oldest first.
 static CALLS: Mutex<BTreeSet<(Instant, PathBuf)>> = Mutex::new(BTreeSet::new());
 
@@ -24,5 +27,5 @@ pub(crate) fn watched<T>(place: &Path, calls: impl FnOnce() -> T) -> T {
 /// The place on a mount that this process is waiting for, if any.
 pub fn hung_mount() -> Option<String> {
     let (began, place) = CALLS.lock().first()?.clone();
-    (began.elapsed() >= MOUNT_CHECK).then(|| format!("{}, which does not answer", place.display()))
+    (began.elapsed() >= MOUNT_CHECK).then(|| format!("{}{HUNG}", place.display()))
 }

@@ -67,7 +67,7 @@ impl StorageOptions {
         }
         let writable = prefixes(&self.allow_write)?;
         let readable = [prefixes(&self.allow_read)?, writable.clone()].concat();
-        let under = |prefixes, verb| Allowed::Under { prefixes, verb, private: private.clone() };
+        let under = |prefixes, verb| Allowed::under(prefixes, verb, private.clone());
         Ok((under(readable, "read"), under(writable, "write")))
     }
 

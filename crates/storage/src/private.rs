@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use object_store::path::Path;
 
+use crate::followed::FollowedPath;
 use crate::location::{bucket_of, may_hang, on_disk, path_of};
-use crate::secret_file::SecretFile;
 use crate::{Error, Result, parse_location, resolve_links};
 
 /// A worker's folder has this name, and then a number.
@@ -27,7 +27,7 @@ pub(crate) const CREDENTIAL_FILES: [&str; 6] = [
 pub(crate) struct Private {
     /// Files and folders, each with its bucket.
     places: Vec<(Option<String>, Path)>,
-    files: Arc<[SecretFile]>,
+    files: Arc<[FollowedPath]>,
 }
 
 impl Private {
@@ -37,7 +37,7 @@ impl Private {
             Ok((bucket_of(&url).map(String::from), path_of(&url)?))
         };
         let places = locations.iter().map(place).collect::<Result<_>>()?;
-        Ok(Private { places, files: files.iter().map(|file| SecretFile::new(file.into())).collect() })
+        Ok(Private { places, files: files.iter().map(|file| FollowedPath::new(file.into())).collect() })
     }
 
     pub fn is_empty(&self) -> bool {
@@ -58,7 +58,7 @@ impl Private {
             let real = may_hang(|| resolve_links(&whole()).zip(resolve_links(&on_disk(place))));
             real.is_some_and(|(path, place)| path.starts_with(place))
         };
-        let targets = Vec::from_iter(self.files.iter().filter_map(SecretFile::target));
+        let targets = Vec::from_iter(self.files.iter().filter_map(FollowedPath::target));
         path.split('/').any(is_worker_folder) || places.chain(&targets).filter(is_named).any(leads_there)
     }
 }

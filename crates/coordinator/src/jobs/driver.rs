@@ -17,7 +17,7 @@ use reweave_planner::Settings;
 use reweave_protocol::User;
 use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission, TABLE_NOT_ASKED};
 use reweave_scheduler::{JobId, StageId};
-use reweave_storage::{parse_location, show_location};
+use reweave_storage::{HUNG, parse_location, show_location};
 use reweave_tables::{Destination, WrittenFile};
 use reweave_warehouse::Warehouse;
 use serde::de::DeserializeOwned;
@@ -46,6 +46,8 @@ const ROOM_PAUSE: Duration = Duration::from_millis(100);
 /// Errors of storage fail a job that is being prepared only once they are this many, over this long, as they do a task.
 const STORAGE_ERRORS: u32 = 8;
 pub const STORAGE_PATIENCE: Duration = Duration::from_secs(60);
+/// With the time that it takes to notice a hung mount, this is about as long as a table's outage keeps a client.
+const MOUNT_PATIENCE: Duration = Duration::from_secs(80);
 /// The coordinator, its log and the workers keep a job's plans until it ends. Jobs whose plans are large share a budget.
 const LARGE_PLANS_BYTES: usize = 16 << 20;
 const SHARED_PLANS_BYTES: usize = 384 << 20;
@@ -297,8 +299,8 @@ impl Driver {
         if !submission.may_commit() {
             return Ok(Output::default());
         }
-        let (output, _) =
-            self.ask::<Output>(Question::Output(submission.clone()), submission, STORAGE_PATIENCE).await?;
+        let naming = self.ask::<Output>(Question::Output(submission.clone()), submission, STORAGE_PATIENCE);
+        let (output, _) = self.unless_a_mount_hangs(naming).await?;
         let Output { table, name, .. } = output.clone();
         let records = [table.map(|it| Record::Output(self.id, it)), name.map(|it| Record::TableName(self.id, it))];
         self.decide(|state| records.into_iter().flatten().for_each(|record| state.record(record)));
@@ -424,6 +426,29 @@ impl Driver {
         ask.retry(commit::PAUSES).when(may_pass).notify(tell).await
     }
 
+    /// A mount that hangs gives no error, so it would otherwise keep the job's clients for ever, as no store does.
+    async fn unless_a_mount_hangs<T>(&self, asking: impl Future<Output = Result<T, Problem>>) -> Result<T, Problem> {
+        let hang = async {
+            // Counting, unlike a clock, leaves out a pause of this process.
+            let mut seconds = 0;
+            loop {
+                sleep(Duration::from_secs(1)).await;
+                match self.job.borrow().status.waiting_for.as_ref().filter(|it| it.ends_with(HUNG)) {
+                    Some(mount) if seconds >= MOUNT_PATIENCE.as_secs() => {
+                        return format!("gave up waiting for {mount}");
+                    }
+                    Some(_) => seconds += 1,
+                    None => seconds = 0,
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            answer = asking => answer,
+            why = hang => Err(Problem::new(ProblemKind::Unavailable, why)),
+        }
+    }
+
     /// Prepares the script, and puts the job in the queue.
     async fn enqueue(&self, submission: Submission, run: u32) -> Result<Enqueued, Problem> {
         let (priority, options) = read_options(&submission)?;
@@ -432,6 +457,7 @@ impl Driver {
         let frames = self.active.uploads.files_of(&self.active.process, &submission, &user.name)?;
         let question = Question::Prepare { submission: submission.clone(), run, may_have_successor, user, frames };
         let prepare = || self.ask::<PreparedScript>(question.clone(), &submission, STORAGE_PATIENCE);
+        let prepare = || self.unless_a_mount_hangs(prepare());
         let mut answer = prepare().await?;
         let room = loop {
             let bytes = answer.1.len();

@@ -1,4 +1,4 @@
-//! Follows a secret's file to where it leads. It may be replaced by a link at any time, and its mount may hang.
+//! Follows a secret's file or an allowed prefix to where it leads. It may be replaced by a link at any time, and its mount may hang.
 
 use std::path::PathBuf;
 use std::sync::mpsc::{Receiver, RecvTimeoutError, channel};
@@ -16,7 +16,7 @@ const FRESH_FOR: Duration = Duration::from_millis(10);
 const MOST_LINKS: usize = 40;
 
 #[derive(Debug)]
-pub(crate) struct SecretFile {
+pub(crate) struct FollowedPath {
     name: PathBuf,
     seen: Mutex<Seen>,
 }
@@ -29,7 +29,7 @@ struct Seen {
     hung: Option<Receiver<Option<Path>>>,
 }
 
-impl SecretFile {
+impl FollowedPath {
     pub fn new(name: PathBuf) -> Self {
         Self { name, seen: Mutex::default() }
     }
@@ -49,6 +49,10 @@ impl SecretFile {
             }
             seen.target.clone()
         })
+    }
+
+    pub fn hangs(&self) -> bool {
+        self.seen.try_lock().is_some_and(|seen| seen.hung.is_some())
     }
 
     fn look(&self) -> Receiver<Option<Path>> {
