@@ -156,7 +156,6 @@ def test_listing_jobs_while_a_store_hangs_holds_up_no_driver(tmp_path, s3):
     assert is_answered
 
 
-@open_bug("promise", shows="'unknown' == 'failed'")
 def test_jobs_tells_a_failure_on_a_disk_while_the_store_of_other_failures_hangs(tmp_path, s3):
     append_as_another_program(s3.bucket("out") / "t")
     bad = "COPY (SELECT ('x' || value)::INT::TEXT AS who FROM range(2)) TO '{}' STORED AS DELTA"

@@ -13,6 +13,7 @@ use super::handle::Coordinator;
 use crate::jobs::{commit, lookups};
 use crate::log::record::JobRequest;
 use crate::planning::{Output, Question, Table};
+use crate::rations::listings::bucket_of;
 
 /// A client takes a coordinator for stalled if its request is not answered within a little more than this.
 pub(super) const TABLE_PATIENCE: Duration = Duration::from_secs(4);
@@ -75,7 +76,10 @@ impl Coordinator {
         let (coordinator, user, is_for_listing) = (self.clone(), user.clone(), purpose.0 == LISTING);
         let lookup = async move {
             let listings = &coordinator.process.lookups.listings;
-            let _place = if is_for_listing { Some(listings.take(user.name.clone(), 1).await) } else { None };
+            let _place = match &table {
+                Table::Recorded(output) if is_for_listing => Some(listings.take(&user.name, bucket_of(output)).await),
+                _ => None,
+            };
             // An outage is told at once, and is not waited out while the client is kept.
             let (outages, mut outage) = tokio::sync::mpsc::unbounded_channel();
             let waiting_for = |server: Option<String>| drop(server.map(|server| outages.send(server)));

@@ -1,9 +1,11 @@
 //! What `status`, `jobs` and `events` tell. People act on these, so the cluster's record is first checked against the job log and the
 //! tables. Pages and clients that poll do without that.
 
+use std::collections::HashMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use reweave_protocol::User;
 use reweave_protocol::api::{JobState, JobStatus, Problem, is_generated_id};
@@ -13,8 +15,8 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::handle::Coordinator;
 use super::ids::{LISTING, TABLE_PATIENCE, Told, in_doubt, output_of, table_to_ask};
 use crate::jobs::event::{Event, EventKind};
-use crate::jobs::lookups::LISTED_AT_ONCE;
 use crate::planning::Table;
+use crate::rations::listings::{LISTED_AT_ONCE, bucket_of};
 
 const LOG_PATIENCE: Duration = Duration::from_millis(500);
 
@@ -60,8 +62,13 @@ impl Coordinator {
                 *run = shown;
             }
         };
-        let checks: Vec<_> = failures.into_iter().map(check).collect();
-        stream::iter(checks).buffer_unordered(LISTED_AT_ONCE as usize).collect::<()>().await;
+        let mut by_store = HashMap::<_, Vec<_>>::new();
+        for run in failures {
+            by_store.entry(table_to_ask(run).as_ref().and_then(bucket_of)).or_default().push(check(run));
+        }
+        let in_turns = |checks| stream::iter(checks).buffer_unordered(LISTED_AT_ONCE as usize).collect::<()>();
+        let stores: Vec<_> = by_store.into_values().map(in_turns).collect();
+        join_all(stores).await;
         jobs
     }
 

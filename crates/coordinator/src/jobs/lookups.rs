@@ -12,14 +12,12 @@ use tokio::time::{Instant, timeout};
 
 use crate::jobs::submission::failed;
 use crate::planning::{Question, Table};
-use crate::rations::budgets::Budgets;
+use crate::rations::listings::Listings;
 
 /// An answer that came between two requests is kept for the second, but not until it may be stale.
 const ANSWER_LASTS: Duration = Duration::from_secs(5);
 /// A lookup that hangs must not keep one of its user's planner processes for ever.
 const LONGEST_LOOKUP: Duration = Duration::from_secs(300);
-/// Fewer than a user may have planner processes, so that listings hold up none of that user's drivers.
-pub const LISTED_AT_ONCE: u32 = 4;
 
 /// A job's id and fingerprint, and the submission's nonce. A lookup that another client began may be older than a commit that
 /// this one knows of.
@@ -53,16 +51,11 @@ pub async fn find_commit<F: Future<Output = Answer>>(
     }
 }
 
+#[derive(Default)]
 pub struct Lookups {
     begun: Mutex<HashMap<Key, Lookup>>,
     /// Each user's places for the lookups of `jobs`. A lookup holds its own, since it may outlive the listing.
-    pub listings: Budgets<String>,
-}
-
-impl Default for Lookups {
-    fn default() -> Self {
-        Self { begun: Mutex::default(), listings: Budgets::new(LISTED_AT_ONCE) }
-    }
+    pub listings: Listings,
 }
 
 impl Lookups {

@@ -4,5 +4,6 @@ pub(crate) mod budgets;
 pub(crate) mod descriptors;
 pub(crate) mod file_lists;
 pub(crate) mod intake;
+pub(crate) mod listings;
 pub(crate) mod room;
 pub(crate) mod turns;
