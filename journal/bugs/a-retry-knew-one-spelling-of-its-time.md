@@ -10,7 +10,7 @@ searched the templates and their macros for the name instead. That missed a `var
 for stamps, and hid edits. Giving a retry the first try's id and time was not built, since `on-run-start` and `run_query` run in every
 try, and rows that they tag would be found twice.
 
-**Cost.** A stamp of under eight characters, or one that is put together from `.year` and the like, is still not seen.
+**Cost.** A stamp of under eight characters is not seen. One that is put together from `.year` and the like took [another fix](a-retry-misses-what-jinja-computes.md).
 
 **Tests.** `tests/dbt_adapter/test_retried_like_calm.py` and `test_changes_between_tries.py`.
 

@@ -12,7 +12,8 @@ No `CAST` can name a map, so that NULL was stored as text among the new rows.
 
 **Cost.** One query for each column that would become text. A model that means to make text of a column does so only with its first value.
 
-**Open.** A struct's field without values still does it (`test_a_field_without_values_does_not_make_text_of_stored_numbers`). No fix was tried. By the code, so do
-a list's items, and a column under a project's own strategy, which is given the stored table itself.
+Fields and items took [another fix](an-empty-list-makes-text-of-numbers.md).
+
+**Open.** By the code, a column still does it under a project's own strategy, which is given the stored table itself.
 
 **Tests.** `test_a_column_without_values_does_not_make_text_of_stored_numbers`, `test_a_column_becomes_text_only_with_a_value`, `test_a_bare_null_takes_the_type_of_a_map`.

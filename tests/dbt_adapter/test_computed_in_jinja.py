@@ -43,7 +43,6 @@ def test_a_retry_goes_on_where_a_model_and_its_hook_name_midnight(tmp_path):
 
 
 @pytest.mark.parametrize("stamp", ["invocation_id | replace('-', '')", "run_started_at | string | replace(':', '')"])
-@open_bug("loss", shows="triggered: True")
 def test_a_retrys_post_hook_keeps_rows_whose_stamp_went_through_a_filter(tmp_path, stamp):
     for folder, is_on in both(tmp_path):
         with warehouse(folder) as cluster:
@@ -57,7 +56,6 @@ def test_a_retrys_post_hook_keeps_rows_whose_stamp_went_through_a_filter(tmp_pat
             assert "2" in sql(cluster, "select n from shop.m"), f"triggered: {is_on}"
 
 
-@open_bug("wrong", shows="triggered: True")
 def test_a_retry_does_not_double_the_hook_of_a_table_stamped_in_milliseconds(tmp_path):
     for folder, is_on in both(tmp_path):
         with warehouse(folder) as cluster:
@@ -71,7 +69,6 @@ def test_a_retry_does_not_double_the_hook_of_a_table_stamped_in_milliseconds(tmp
             assert sql(cluster, "from archive") == ["2"], f"triggered: {is_on}"
 
 
-@open_bug("loss", shows="triggered: True")
 def test_a_retry_of_an_own_strategy_does_not_undo_a_later_run(tmp_path):
     for folder, is_on in both(tmp_path):
         with warehouse(folder) as cluster:
@@ -87,7 +84,6 @@ def test_a_retry_of_an_own_strategy_does_not_undo_a_later_run(tmp_path):
             assert sql(cluster, "select n from shop.m") == ["3"], f"triggered: {is_on}"
 
 
-@open_bug("loss", shows="triggered: True")
 def test_a_retry_of_an_own_strategy_loads_what_its_pre_hooks_took_from_the_inbox(tmp_path):
     for folder, is_on in both(tmp_path):
         stamp = "{{ run_started_at.strftime('%Y%m%d%H%M%S') }}" if is_on else "{{ run_started_at }}"
@@ -105,7 +101,6 @@ def test_a_retry_of_an_own_strategy_loads_what_its_pre_hooks_took_from_the_inbox
 
 
 @pytest.mark.parametrize("way", ["own strategy", "run_query"])
-@open_bug("loss", shows="triggered: True")
 def test_a_retry_does_not_compute_rows_from_a_table_whose_columns_it_has_changed(tmp_path, way):
     """The model renames a column, and so sends all rows again if the table still has the old one."""
     for folder, fails in both(tmp_path):
@@ -121,3 +116,62 @@ def test_a_retry_does_not_compute_rows_from_a_table_whose_columns_it_has_changed
             sql(cluster, GATE, "create function is_open() returns boolean return true")
             done = project.dbt("retry" if fails else "run")
             assert fails and done.returncode or sql(cluster, "from shop.m") == ["1,5"], f"triggered: {fails}"
+
+
+def test_a_retry_does_not_skip_the_backfill_of_a_column_that_it_has_added(tmp_path):
+    """`plain` also asks its table, which tells it the same as before."""
+    config = {"materialized": "incremental", "on_schema_change": "append_new_columns", "unique_key": "id"}
+    config["incremental_predicates"] = ["is_open()"]
+    backfill = """from source {% if 'n' in adapter.get_columns_in_relation(this) | map(attribute='name') %}
+        where id > 1 {% endif %}"""
+    plain = "from source where id >= {{ run_query('select max(id) from shop.plain')[0][0] if execute }}"
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create table source as select 1 as id, 5 as n")
+        project = Project(cluster)
+        for name, query in ("m", backfill), ("plain", plain):
+            sql(cluster, f"create table shop.{name} as select 1 as id")
+            project.model(name, query, **config)
+        assert "ERROR=2" in project.dbt("run").stdout
+        sql(cluster, "create function is_open() returns boolean return true")
+        assert '"m" half changed' in project.dbt("retry").stdout
+        assert sql(cluster, "from shop.plain") == ["1,5"]
+
+
+def test_a_retry_with_new_rows_does_not_double_what_an_own_strategy_has_archived(tmp_path):
+    archiving = UPSERT.replace("merge into", "insert into archive select id from {{ it.temp_relation }}; merge into")
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create table shop.m as select 1 as id, 1 as n")
+        sql(cluster, "create table archive (id bigint)")
+        (project := Project(cluster)).write("macros/all.sql", archiving)
+        project.model("m", "select 2 as id, 2 as n", **CUSTOM)
+        assert "no table named gate" in project.dbt("run").stdout
+        sql(cluster, GATE, "update shop.m set n = 3")
+        project.dbt("retry")
+        assert sql(cluster, "from archive") == ["2"]
+
+
+def test_a_retry_finds_a_stamp_beside_queries_and_sends_none_of_them_twice(tmp_path):
+    """The hook spells the stamp in another way than the model."""
+    count = "{% if execute %}{% do run_query('insert into calls values (1)') %}{% do print('counted') %}{% endif %}"
+    two = "{{ run_query('select 2')[0][0] if execute }}"
+    hook = f"delete from shop.m where n <= {two}" + " and lower(left(run, 13)) <> '{{ invocation_id[:13] }}'"
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create table calls (n bigint)")
+        project, query = Project(cluster), f"{count} select {two} as n," + " '{{ invocation_id[:18] | upper }}' as run"
+        project.model("m", query, materialized="incremental", post_hook=["from gate", count, hook])
+        assert "no table named gate" in project.dbt("run").stdout
+        sql(cluster, GATE)
+        assert project.dbt("retry").stdout.count("counted") == 2
+        assert sql(cluster, "select n, (select count(*) from calls) from shop.m") == ["2,3"]
+
+
+@open_bug("loss", shows="the rows are gone")
+def test_a_retrys_post_hook_keeps_rows_that_another_model_has_stamped(tmp_path):
+    with warehouse(tmp_path) as cluster:
+        project, hooks = Project(cluster), ["from gate", "delete from shop.m where run <> '{{ invocation_id }}'"]
+        project.model("stage", "select 2 as n, '{{ invocation_id }}' as run", materialized="table")
+        project.model("m", "from {{ ref('stage') }}", materialized="incremental", post_hook=hooks)
+        assert "no table named gate" in project.dbt("run").stdout
+        sql(cluster, GATE)
+        project.dbt("retry")
+        assert sql(cluster, "select n from shop.m") == ["2"], "the rows are gone"

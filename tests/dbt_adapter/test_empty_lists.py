@@ -4,11 +4,9 @@ import json
 
 from harness.command_line import both
 from harness.dbt import Project
-from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 
-@open_bug("wrong", shows=r"\['9'\] ==")
 def test_an_empty_list_in_a_file_does_not_make_text_of_stored_numbers(tmp_path):
     for folder, is_empty in both(tmp_path):
         with warehouse(folder) as cluster:

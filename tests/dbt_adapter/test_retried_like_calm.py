@@ -3,7 +3,6 @@
 import pytest
 from harness.command_line import both
 from harness.dbt import Project
-from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 
@@ -81,7 +80,6 @@ def test_a_retrys_post_hook_does_not_read_the_stage_of_another_model(tmp_path):
         'astimezone(modules.pytz.timezone("Asia/Tokyo"))',
         pytest.param(
             'year ~ "%02d%02d%02d%02d%02d" % run_started_at.timetuple()[1:6]',
-            marks=open_bug("loss", shows=r"assert '2' in \[\]"),
             id="parts",
         ),
     ],

@@ -2,7 +2,6 @@
 
 import pytest
 from harness.dbt import Project
-from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 SYNCED = {"materialized": "incremental", "on_schema_change": "sync_all_columns"}
@@ -82,7 +81,12 @@ def test_a_retry_names_the_job_that_dropped_a_column_which_the_model_reads(tmp_p
         assert sql(cluster, "from shop.m") == ["1,5"]
 
 
-@open_bug("wrong", shows="the numbers are text")
 def test_a_field_without_values_does_not_make_text_of_stored_numbers(tmp_path):
-    cases = [("{'n': n} as s", "{'n': null::text} as s", "max(s.n)")]
-    assert synced(tmp_path, cases) == ["3,10"], "the numbers are text"
+    cases = [
+        ("{'n': n} as s", "{'n': null::text} as s", "max(s.n)"),
+        ("{'V v': n, 'v': 'a'} as v", "{'V v': null::text, 'v': 'b', 'added': 1} as v", 'max(v."V v")'),
+        ("[{'n': n, 'k': 1}] as l", "[{'n': null::text, 'k': 2}] as l", "max(l[1].n)"),
+        ("{'l': [[n]]} as s", "{'l': [[null::text], []]} as s", "max(s.l[1][1])"),
+        ("[{'n': n}] as l", "[{'n': null::text}, {'n': '1x'}] as l", "max(l[1].n)"),
+    ]
+    assert synced(tmp_path, cases) == ["3,10"] * 4 + ["3,9"], "the numbers are text"

@@ -16,10 +16,10 @@ from dbt_common.contracts.metadata import CatalogTable, ColumnMetadata, TableMet
 from dbt_common.exceptions import DbtDatabaseError
 
 from . import grants, retries, seeds
-from .columns import ReweaveColumn, has_map, sql_type, with_nulls_as_in, without_other_fields
+from .columns import ReweaveColumn, has_map, sql_type, with_empty_texts_as_in, with_nulls_as_in, without_other_fields
 from .connections import ReweaveConnectionManager
 from .session import Session
-from .start_time import with_first_times
+from .stamps import render_with
 from .statements import split
 
 if TYPE_CHECKING:
@@ -73,13 +73,53 @@ class ReweaveAdapter(SQLAdapter):
         return session
 
     @available
+    def watch_for_stamps(self, context: dict[str, Any]) -> None:
+        """In a retry, finds those in the node's text, and from now on those in each hook once dbt has rendered it."""
+        session = self._session
+
+        def learn(template: str, text: str | None = None) -> None:
+            session.is_replaying = True
+            text = render_with({}, template, context) if text is None else text
+            in_first_try = render_with(session.command.values_of_first_try, template, context)
+            session.is_replaying = False
+            session.node.stamps.learn(text, in_first_try, lambda word: retries.as_in_any_try(word) != word)
+
+        def render(string: str) -> str:
+            text: str = context["builtins"]["render"](string)
+            learn(string, str(text))
+            return text
+
+        if session.command.is_retry and (context["pre_hooks"] or context["post_hooks"]):
+            learn(context["model"].get("raw_code") or "")
+            context["render"] = render
+
+    @available
+    def cache_added(self, relation: BaseRelation | None) -> str:
+        """A template that is replayed changes no table, and so must not change dbt's list of them."""
+        return "" if self._is_replaying else super().cache_added(relation)
+
+    @available
+    def cache_dropped(self, relation: BaseRelation | None) -> str:
+        return "" if self._is_replaying else super().cache_dropped(relation)
+
+    @available
+    def cache_renamed(self, from_relation: BaseRelation | None, to_relation: BaseRelation | None) -> str:
+        return "" if self._is_replaying else super().cache_renamed(from_relation, to_relation)
+
+    @property
+    def _is_replaying(self) -> bool:
+        connection = self.connections.get_if_exists()
+        return bool(connection and connection.handle and connection.handle.is_replaying)
+
+    @available
     def begin_build(self, relation: BaseRelation, batch: str, version: str | None) -> str:
         """Returns the id of the job that writes the rows. It is the same in all tries that have the same `version`."""
         session = self._session
         session.relation = relation.render()
         job_id = self._id_of_batch(batch)
         if version is not None:
-            digest = session.command.digest(f"{session.relation} {with_first_times(retries.as_in_any_try(version))}")
+            version = session.node.stamps.as_in_first_try(retries.as_in_any_try(version))
+            digest = session.command.digest(f"{session.relation} {version}")
             job_id = session.prefix_of_versions + digest[:16]
         session.node.main_ids.add(job_id)
         return job_id
@@ -97,10 +137,19 @@ class ReweaveAdapter(SQLAdapter):
         self._session.skips_writes = skips_writes
 
     @available
-    def check_unchanged_by(self, phase: str, unless_for: str | None = None) -> None:
+    def check_unchanged_by(self, phase: str, unless_for: str | None = None, counts_new_columns: bool = False) -> None:
         """A model may read its own table, so it is not computed again from one that an earlier try has half changed."""
         with self.connections.exception_handler(phase):
-            self._session.check_unchanged_by(phase, unless_for)
+            self._session.check_unchanged_by(phase, unless_for, counts_new_columns)
+
+    @available
+    def answers_about(self, relation: BaseRelation) -> str:
+        return self._session.answers_about(relation.render())
+
+    @available
+    def basis_of(self, query: str, own_phases: list[str]) -> str:
+        with self.connections.exception_handler(query):
+            return self._session.basis_of(query, own_phases)
 
     @available
     def run_header(self, header: str | None) -> None:
@@ -124,7 +173,7 @@ class ReweaveAdapter(SQLAdapter):
     def reach_model(self, sql: str, is_done: bool) -> None:
         """Fails if the model has yet to run, and may not find what an earlier try's pre-hooks had prepared."""
         node, relation = self._session.node, self._session.relation
-        is_stamped = retries.shows_stamp(sql)
+        is_stamped = node.shows_stamp(sql)
         with self.connections.exception_handler(sql):
             if not is_done:
                 # Through views it may read any table.
@@ -193,6 +242,23 @@ class ReweaveAdapter(SQLAdapter):
         types = {self.quote(name): with_nulls_as_in(it, stored.get(name.lower(), "")) for name, it in untyped.items()}
         casts = ", ".join(f"cast({name} as {it}) as {name}" for name, it in types.items() if not has_map(it))
         return f"select * replace ({casts}) from {self.subquery(sql).render()}" if casts else sql
+
+    @available
+    def with_empty_texts_typed(self, rows: BaseRelation, table: BaseRelation) -> BaseRelation:
+        """What has no values is text in a file or a new table. That is no reason to make text of the table's."""
+
+        def is_empty(values: str) -> bool:
+            return not self.connections.add_select_query(f"from ({values}) where v is not null limit 1")[1].fetchall()
+
+        stored, typed = {it.name.lower(): it.data_type for it in self.get_columns_in_relation(table)}, []
+        for column in self.get_columns_in_relation(rows):
+            name, old = self.quote(column.name), column.data_type
+            values = f"select {name} as v from {rows.render()}"
+            new = with_empty_texts_as_in(old, stored.get(column.name.lower(), ""), values, is_empty)
+            if new != old:
+                typed.append(f"null as {name}" if old == "text" else f"cast({name} as {new}) as {name}")
+        query = f"select * replace ({', '.join(typed)}) from {rows.render()}"
+        return self.subquery(self.with_typed_nulls(query, table)) if typed else rows
 
     @available
     def cast_changes(self, column: str, old: str, new: str) -> str:

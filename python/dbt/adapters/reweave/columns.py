@@ -1,6 +1,7 @@
 """The engine describes a column by its Arrow type, and dbt writes what it is told into a `CAST`."""
 
 import re
+from collections.abc import Callable
 from dataclasses import dataclass
 from typing import ClassVar
 
@@ -88,6 +89,26 @@ def with_nulls_as_in(sql: str, other: str) -> str:
     if kind == "struct":
         return f"struct<{', '.join(f'{name} {with_nulls_as_in(it, to)}' for name, it, to in _paired(parts, others))}>"
     return f"array<{with_nulls_as_in(parts[0], ''.join(others))}>" if kind == "array" else sql
+
+
+def with_empty_texts_as_in(sql: str, other: str, values: str, is_empty: Callable[[str], bool]) -> str:
+    """The type, with what the `other` has in the place of each text that has no value. `values` selects them as `v`."""
+
+    def of_part(it: str, to: str, value: str) -> str:
+        # No cast leads from text to a list or a struct.
+        is_uncastable = it == "text" and "<" in to
+        return it if is_uncastable else with_empty_texts_as_in(it, to, f"select {value} as v from ({values})", is_empty)
+
+    if sql == "text":
+        return other if other not in ("", "text") and is_empty(values) else sql
+    (kind, _, inside), (other_kind, _, other_inside) = sql.partition("<"), other.partition("<")
+    if kind != other_kind or not inside or has_map(sql):
+        return sql
+    parts, others = _parts(inside[:-1]), _parts(other_inside[:-1])
+    if kind == "struct":
+        fields = (f"{name} {of_part(it, to, f'v.{name}')}" for name, it, to in _paired(parts, others))
+        return f"struct<{', '.join(fields)}>"
+    return f"array<{of_part(parts[0], others[0], 'unnest(v)')}>"
 
 
 def has_map(sql: str) -> bool:

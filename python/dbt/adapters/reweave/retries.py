@@ -22,6 +22,7 @@ from dbt_common.invocation import get_invocation_id, get_invocation_started_at
 
 import reweave
 
+from .stamps import Stamps
 from .start_time import StartTime, with_first_times
 
 _FIRST_INVOCATION = "reweave_first_invocation_id"
@@ -44,6 +45,10 @@ class Node:
     undoers: dict[str, str] = field(default_factory=dict)
     # The tables into which such a statement has written the id or the time of an earlier try.
     marked: set[str] = field(default_factory=set)
+    stamps: Stamps = field(default_factory=Stamps)
+
+    def shows_stamp(self, sql: str) -> bool:
+        return with_first_times(as_in_any_try(sql)) != sql or self.stamps.are_in(sql)
 
     def check_may_run(self, stamped_sources: Iterable[str]) -> None:
         """A statement may need the effects of those before it. To run them again might double or lose rows."""
@@ -62,6 +67,8 @@ class Command:
         # The models of which dbt runs only the batches that had failed.
         self.partly_built: set[str] = set()
         self._first = get_invocation_id()
+        # Those of Jinja's variables that a retry has other values for.
+        self.values_of_first_try: dict[str, Any] = {}
         # dbt writes these into each of its artifacts, as `metadata.env`.
         passed_on, context = get_metadata_vars(), click.get_current_context(silent=True)
         passed_on.pop(_FIRST_INVOCATION, None)
@@ -75,10 +82,12 @@ class Command:
             path = Path(project.project_root, context.obj["flags"].state or project.target_path, "run_results.json")
             earlier = json.loads(path.read_bytes())
             self._first = earlier["metadata"]["env"].get(_FIRST_INVOCATION, earlier["metadata"]["invocation_id"])
-            passed_on[_FIRST_INVOCATION] = self._first
+            passed_on[_FIRST_INVOCATION] = self.values_of_first_try["invocation_id"] = self._first
             if user and (start := earlier["metadata"]["env"].get(_FIRST_START)):
                 passed_on[_FIRST_START] = start
-                user.run_started_at = StartTime.of_retry(user.run_started_at, datetime.fromisoformat(start))
+                first = datetime.fromisoformat(start).astimezone(user.run_started_at.tzinfo)
+                self.values_of_first_try["run_started_at"] = first
+                user.run_started_at = StartTime.of_retry(user.run_started_at, first)
             batches = {it["unique_id"]: it.get("batch_results") or {} for it in earlier["results"]}
             self.partly_built = {node for node, results in batches.items() if results.get("successful")}
         self.is_retry = self._may_have_live_jobs = _FIRST_INVOCATION in passed_on
@@ -109,10 +118,6 @@ def end_job(cluster: reweave.Connection, job_id: str) -> bool:
         if "there is no job" not in str(error):
             raise
     return False
-
-
-def shows_stamp(sql: str) -> bool:
-    return with_first_times(as_in_any_try(sql)) != sql
 
 
 def as_in_any_try(sql: str) -> str:

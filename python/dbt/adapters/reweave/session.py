@@ -9,6 +9,7 @@ import re
 import secrets
 import time
 from dataclasses import dataclass, field
+from itertools import takewhile
 from typing import Any, NamedTuple
 
 import pyarrow
@@ -16,7 +17,7 @@ from dbt.adapters.events.logging import AdapterLogger
 
 import reweave
 
-from .retries import Command, Node, as_in_any_try, end_job, shows_stamp
+from .retries import Command, Node, as_in_any_try, end_job
 from .statements import Effect, Statement, split
 
 _LOG = AdapterLogger("Reweave")
@@ -31,6 +32,8 @@ _COMMITTED_OTHERWISE = re.compile(r"job \S+ (has already committed to|was alread
 class _Change(NamedTuple):
     job: str
     effect: Effect
+    # Its version and job, if a history has told of it.
+    commit: str = ""
 
 
 @dataclass
@@ -38,6 +41,7 @@ class _Phase:
     """A run of statements, such as a model's post-hooks, that a retry takes up where the earlier try left it."""
 
     id_prefix: str
+    prefix_for_any_text: str
     # Each id is a digest of the one before. So once a statement differs from the earlier try's, the rest are new.
     chain: str
     passed_over: set[str] = field(default_factory=set)
@@ -65,6 +69,13 @@ class Session:
         # The name of what the node builds.
         self.relation: str | None = None
         self.skips_writes = self.has_run_header = False
+        # The latest rows of each query that the node's templates have sent.
+        self._answers: dict[Statement, pyarrow.Table] = {}
+        self._keeps_answers = name.startswith(("model.", "snapshot.", "seed."))
+        # While a template is rendered once more, nothing is sent, and queries get those answers.
+        self.is_replaying = False
+        # The ids of the node's writes so far, whether they ran in this try or were passed over.
+        self._writes: list[str] = []
 
     def cursor(self) -> "Session":
         return self
@@ -75,20 +86,30 @@ class Session:
     def begin_phase(self, name: str | None, text: str = "") -> None:
         """The writes that follow get lasting ids, which depend on `text` too. Without a name they run in every try."""
         digest = self.command.digest(as_in_any_try(f"{self.relation} {name}"))
-        self._phase = _Phase(self._prefix_of(name, text), digest) if name else None
+        self._phase = _Phase(self._prefix_of(name, text), self._prefix_of(name), digest) if name else None
 
     def _prefix_of(self, phase: str, text: str = "") -> str:
         digests = (self.command.digest(as_in_any_try(f"{self.relation} {it}")) for it in (phase, text) if it)
         return self.id_prefix + self.command.mark + "".join(f"{it[:8]}-" for it in digests)
 
-    def check_unchanged_by(self, phase: str, unless_for: str | None) -> None:
-        """`unless_for` is the text of a model whose rows are still stored."""
+    def check_unchanged_by(self, phase: str, unless_for: str | None, counts_new_columns: bool) -> None:
+        """A change is harmless if it was made for the text `unless_for`."""
         changes = self._commits(self.relation or "") if self.command.is_retry else []
-        for job in (it.job for it in changes if it.effect is not Effect.KEEPS):
+        for job in (it.job for it in changes if counts_new_columns or it.effect is not Effect.KEEPS):
             is_resumed = unless_for and job.startswith(self._prefix_of(phase, unless_for))
             if job.startswith(self._prefix_of(phase)) and not is_resumed:
-                advice = "Restore the version before that job if the model needs it, and use `dbt run`"
-                raise reweave.Error(f"an earlier try has left {self.relation} half changed, by job {job}. {advice}")
+                raise _half_changed(self.relation, job)
+
+    def answers_about(self, table: str) -> str:
+        """A digest of what the node's queries of the table have returned. It is empty if there were none."""
+        answers = [rows.to_pydict() for query, rows in self._answers.items() if query.may_read(table)]
+        return self.command.digest(repr(answers)) if answers else ""
+
+    def basis_of(self, query: str, own_phases: list[str]) -> str:
+        """What the model's rows stem from: its text, the writes that prepared it, and the last change by others."""
+        own = tuple(map(self._prefix_of, own_phases))
+        changes = (it for it in self._commits(self.relation or "") if it.effect is not Effect.KEEPS)
+        return " ".join([query, *self._writes, next((it.commit for it in changes if not it.job.startswith(own)), "")])
 
     def execute(self, sql: str, bindings: object = None) -> None:
         """`bindings` can only map names to data frames, which the statements then read as tables."""
@@ -97,6 +118,10 @@ class Session:
         self._rows, self.job_id = pyarrow.table({}), None
         # dbt sends a COMMIT before some hooks. Every statement has committed already.
         statements = [it for it in split(sql) if it.words.upper() != "COMMIT"]
+        if self.is_replaying:
+            if statements and not (statements[-1].writes or statements[-1].is_declaration):
+                self._rows = self._answers[statements[-1]]
+            return
         writes = [it for it in statements if it.writes]
         if self._phase and writes:
             self._phase.chain += as_in_any_try(";".join([*self.node.declarations, *(it.words for it in writes)]))
@@ -116,6 +141,10 @@ class Session:
                 self._run_once(self._phase, script, bindings, statement)
             else:
                 self._run(script, bindings)
+                if statement.writes:
+                    self._writes.append(self.job_id or "")
+                elif self._keeps_answers:
+                    self._answers[statement] = self._rows
 
     def _script(self, last: str) -> str:
         return "\n;".join([*self.node.declarations.values(), last])
@@ -138,6 +167,7 @@ class Session:
 
     def _run_once(self, phase: _Phase, script: str, frames: object, statement: Statement) -> None:
         job_id = phase.next_id(self.command)
+        self._writes.append(job_id)
         changes = self._history_of(statement)
         history = [it.job for it in changes]
         earlier = {it for it in history if it.startswith(phase.id_prefix)} - self.node.other_ids
@@ -152,10 +182,15 @@ class Session:
         # Such as a DELETE that is as it was, and an INSERT that is not.
         if earlier & phase.passed_over and earlier - phase.passed_over:
             raise reweave.Error(f"an earlier try has changed {table} by another statement than this: use `dbt run`")
+        # A strategy may have put the earlier try's rows into a second table, where the new ones would double them.
+        if table != self.relation and not statement.words.upper().startswith(("CREATE ", "DROP ")):
+            for job in takewhile(lambda it: not it.startswith(phase.id_prefix), history):
+                if job.startswith(phase.prefix_for_any_text):
+                    raise _half_changed(table, job)
         if self.command.is_retry and end_job(self.cluster, job_id):
             self._pass_over(statement, job_id, changes)
         else:
-            is_stamped = shows_stamp(statement.words)
+            is_stamped = self.node.shows_stamp(statement.words)
             self.node.check_may_run(filter(statement.may_read, self.node.marked) if is_stamped else [])
         try:
             self._run(script, frames, job_id)
@@ -172,7 +207,7 @@ class Session:
         # Its text may differ by now.
         ours = [it.job for it in changes if it.job.startswith(phase.id_prefix)]
         is_same = job_id in ours or end_job(self.cluster, job_id)
-        if statement.target and shows_stamp(statement.words):
+        if statement.target and self.node.shows_stamp(statement.words):
             self.node.marked.add(statement.target)
         self.node.undoers.pop(job_id, None)
         if statement.target != self.relation and (is_same or ours):
@@ -187,14 +222,14 @@ class Session:
         self.node.undoers.pop(job_id, None)
         if not (table := statement.target):
             return
-        if shows_stamp(statement.words):
+        if self.node.shows_stamp(statement.words):
             self.node.marked.add(table)
         history = [it.job for it in changes]
         if job_id in history:
             later = changes[: history.index(job_id)]
         else:
             later = self._jobs_after(job_id, statement, table, has_history=bool(changes))
-        for job, effect in later:
+        for job, effect, _ in later:
             is_own_build = table == self.relation and job.startswith(self._prefix_of_build)
             if effect.may_undo(statement.effect) and not is_own_build:
                 self.node.undoers[job] = table
@@ -237,8 +272,12 @@ class Session:
                 return []
             raise
         return [
-            _Change(_RESTORE if operation == "RESTORE" else job or "", _effect(operation or "", parameters or ""))
-            for *_, operation, parameters, _, job in self.fetchall()
+            _Change(
+                _RESTORE if operation == "RESTORE" else job or "",
+                _effect(operation or "", parameters or ""),
+                f"{version} {job}",
+            )
+            for version, *_, operation, parameters, _, job in self.fetchall()
             if operation != "ABORT"
         ]
 
@@ -287,6 +326,11 @@ class Session:
 
     def fetchone(self) -> tuple[Any, ...] | None:
         return next(iter(self.fetchmany(1)), None)
+
+
+def _half_changed(table: str | None, job: str) -> reweave.Error:
+    advice = "Restore the version before that job if the model needs it, and use `dbt run`"
+    return reweave.Error(f"an earlier try has left {table} half changed, by job {job}. {advice}")
 
 
 def _effect(operation: str, parameters: str) -> Effect:

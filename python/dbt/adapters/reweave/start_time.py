@@ -5,7 +5,7 @@ from datetime import date, datetime, timedelta
 from typing import Any, ClassVar
 
 # A shorter text, such as an hour alone, would be found where it means something else.
-_SHORTEST_SPELLING = 8
+SHORTEST_SPELLING = 8
 
 
 class StartTime(datetime):
@@ -21,7 +21,7 @@ class StartTime(datetime):
 
     def _note(self, spell: Callable[[datetime], object]) -> None:
         time = datetime.combine(self, self.timetz())
-        if len(text := str(spell(time))) >= _SHORTEST_SPELLING:
+        if len(text := str(spell(time))) >= SHORTEST_SPELLING:
             self.in_first_try[text] = str(spell(time - self._since_first))
 
     def strftime(self, format: str) -> str:

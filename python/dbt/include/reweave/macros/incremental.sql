@@ -8,6 +8,7 @@
     {% do exceptions.raise_compiler_error("insert_overwrite needs partition_by. To replace all rows, use materialized='table'") %}
   {% endif %}
 
+  {% set answers = adapter.answers_about(relation) %}
   {% set build = reweave_begin(relation) %}
   {% set existing = build.existing %}
   {# A retry keeps --full-refresh even where it runs only the batches that had failed. #}
@@ -25,24 +26,29 @@
   {% else %}
     {% set query = reweave_under_contract(sql) %}
     {% set on_schema_change = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
-    {% if not is_custom and on_schema_change == 'sync_all_columns' and adapter.may_read(query, relation) %}
-      {% do adapter.check_unchanged_by('columns ' ~ build.job_id) %}
-    {% endif %}
+    {% set of_columns = 'columns ' ~ build.job_id %}
+    {% set reads_synced_table = on_schema_change == 'sync_all_columns' and adapter.may_read(query, relation) %}
+    {% do adapter.check_unchanged_by(of_columns) if reads_synced_table and not is_custom %}
     {% set query = adapter.with_typed_nulls(query, existing) if is_custom or on_schema_change != 'ignore' else query %}
     {# So they are before a change of columns: the model may read its own table, or fail. #}
     {% set is_stored = is_custom or reweave_changes_columns(on_schema_change, adapter.subquery(query), existing) %}
     {% set rows = stored if is_stored else adapter.subquery(query) %}
     {% set phase = 'strategy ' ~ build.job_id if is_custom else none %}
-    {% do adapter.check_unchanged_by(phase, query) if is_custom %}
+    {# A retry goes on with a strategy's stored rows only if they have the same basis as new ones would. #}
+    {% set basis = adapter.basis_of(query, [phase, of_columns]) if is_custom else '' %}
+    {% do adapter.check_unchanged_by(phase, basis) if is_custom %}
+    {# What the model has learnt from its table must be as it was before any change of columns. #}
+    {% set learnt = basis if reads_synced_table and is_custom else answers %}
+    {% do adapter.check_unchanged_by(of_columns, learnt, answers != '') if learnt %}
     {% if is_stored %}
-      {% do adapter.begin_phase(phase and 'rows of ' ~ phase ~ query) %}
+      {% do adapter.begin_phase(phase and 'rows of ' ~ phase ~ basis) %}
       {% do run_query(get_create_table_as_sql(true, rows, query)) %}
-      {% set rows = rows if is_custom else reweave_with_empty_columns_typed(rows, existing) %}
+      {% set rows = rows if is_custom else adapter.with_empty_texts_typed(rows, existing) %}
     {% endif %}
 
-    {% do adapter.begin_phase('columns ' ~ build.job_id) %}
+    {% do adapter.begin_phase(of_columns, text=learnt) %}
     {% set columns = process_schema_changes(on_schema_change, rows, existing) or adapter.get_columns_in_relation(existing) %}
-    {% do adapter.begin_phase(phase, text=query) %}
+    {% do adapter.begin_phase(phase, text=basis) %}
     {% call statement('main') %}
       {{ strategy_sql({
         'target_relation': relation,
@@ -75,20 +81,6 @@
   {% if on_schema_change not in ['append_new_columns', 'sync_all_columns'] %}{{ return(false) }}{% endif %}
   {% set changes = check_for_schema_changes(rows, table) %}
   {{ return(changes.schema_changed if on_schema_change == 'sync_all_columns' else changes.source_not_in_target) }}
-{% endmacro %}
-
-{# A column without values is text in a file or a new table. That is no reason to make text of the table's. #}
-{% macro reweave_with_empty_columns_typed(rows, table) %}
-  {% set typed = adapter.get_columns_in_relation(table) | rejectattr('data_type', 'eq', 'text') | map(attribute='name') | map('lower') | list %}
-  {% set nulls = [] %}
-  {% for column in adapter.get_columns_in_relation(rows) if column.data_type == 'text' and column.name | lower in typed %}
-    {% if not run_query('select 1 from ' ~ rows.render() ~ ' where ' ~ column.quoted ~ ' is not null limit 1').rows %}
-      {% do nulls.append('null as ' ~ column.quoted) %}
-    {% endif %}
-  {% endfor %}
-  {% if not nulls %}{{ return(rows) }}{% endif %}
-  {% set query = 'select * replace (' ~ nulls | join(', ') ~ ') from ' ~ rows.render() %}
-  {{ return(adapter.subquery(adapter.with_typed_nulls(query, table))) }}
 {% endmacro %}
 
 {# dbt's begins with the header, which has run already. #}

@@ -27,6 +27,7 @@
   and whether an earlier try has done that. Then they only declare, since a hook may delete the rows to make room for them.
 #}
 {% macro reweave_begin(relation, version=none) %}
+  {% do adapter.watch_for_stamps(context) %}
   {% set job_id = adapter.begin_build(relation, model.batch.id if model.batch else '', version) %}
   {% set is_done = relation.is_table and adapter.settle_earlier_try(job_id) %}
   {# The hooks of a first build see no table, and `is_incremental()` must tell them the same in a retry. #}
