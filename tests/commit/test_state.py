@@ -585,7 +585,6 @@ def has_stood_by(cluster):
     return "standing by" in cluster.coordinator.process.output()
 
 
-@open_bug("hang", shows="True = has_stood_by")
 def test_the_log_of_one_long_job_does_not_take_the_last_bytes(tmp_path):
     """A COPY is accepted on this disk with 1 MiB free, and each entry of the log takes two blocks of 4 KiB."""
     with small_disk(tmp_path / "disk", "size=64m") as disk, Cluster(tmp_path, 1, state=disk / "state") as cluster:
@@ -603,29 +602,53 @@ def test_the_log_of_one_long_job_does_not_take_the_last_bytes(tmp_path):
         job.wait()
 
 
-@open_bug("hang", shows="True = has_stood_by")
-def test_the_log_does_not_outrun_a_slow_snapshot_to_the_last_inode(tmp_path):
-    """The snapshot's write hangs, so that the race always has the same winner."""
+@contextlib.contextmanager
+def behind_a_hung_snapshot(tmp_path):
+    """The snapshot's write hangs, so that the race always has the same winner. The job ends once it has healed."""
     script = long_copy(tmp_path, 2500)
     with small_disk(tmp_path / "disk", "size=256m,nr_inodes=16384") as disk:
         (disk / "others").mkdir()
-        for number in range(os.statvfs(disk).f_favail - 1000):
-            (disk / "others" / str(number)).touch()
+
+        def leave_inodes(count):
+            for number in range(os.statvfs(disk).f_favail - count):
+                (disk / "others" / f"{count}-{number}").touch()
+
+        leave_inodes(1000)
         slow = SickFiles(tmp_path, "write", "disk/state/snapshots*")
         with Cluster(tmp_path, 1, state=disk / "state", coordinator_env=slow.env("c1")) as cluster:
             # The job stays live, and each change of its priority takes an entry, which is two inodes.
             cluster.workers["w1"].process.pause()
             wait_for_state(cluster, job := cluster.submit(script, options={"task_bytes": 1}), "queued", "running")
-            for change in range(700):
-                cluster.command("priority", job.id, change % 2, "--patience", "5s", check=False)
-                if has_stood_by(cluster):
-                    break
+
+            def write_until(has_ended):
+                for change in range(700):
+                    if has_ended() or has_stood_by(cluster):
+                        break
+                    cluster.command("priority", job.id, change % 2, "--patience", "5s", check=False)
+
+            write_until(slow.struck)
             if not slow.struck():
                 raise RuntimeError("no snapshot began, so the log has not outrun one")
+            yield leave_inodes, write_until
             assert not has_stood_by(cluster)
+            shutil.rmtree(disk / "others")
             cluster.workers["w1"].process.resume()
             slow.heal()
             job.wait()
+
+
+def test_the_log_does_not_outrun_a_slow_snapshot_to_the_last_inode(tmp_path):
+    with behind_a_hung_snapshot(tmp_path) as (leave_inodes, write_until):
+        leave_inodes(100)
+        end = time.monotonic() + 20
+        write_until(lambda: time.monotonic() > end)
+
+
+@open_bug("hang", shows="True = has_stood_by")
+def test_a_snapshot_that_hangs_for_good_does_not_cost_the_last_inode(tmp_path):
+    with behind_a_hung_snapshot(tmp_path) as (leave_inodes, write_until):
+        leave_inodes(10)
+        write_until(lambda: False)
 
 
 def test_old_jobs_expire_although_the_state_is_too_full_for_any_coordinator_to_be_active(tmp_path):

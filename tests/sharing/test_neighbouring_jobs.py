@@ -84,7 +84,6 @@ def test_a_small_query_that_has_lost_its_worker_is_not_passed_over_for_ever(tmp_
         assert overtakers(tmp_path / f"trigger{turn}", True) < 300
 
 
-@open_bug("promise", shows="saved outputs were lost")
 def test_a_neighbour_does_not_delete_the_saved_outputs_of_a_live_job(tmp_path):
     def lost_outputs(folder, retention):
         script = work(folder / "t", 40, 300, "SELECT s, max(md5(repeat(s, 3000))) FROM t GROUP BY s")
@@ -102,6 +101,29 @@ def test_a_neighbour_does_not_delete_the_saved_outputs_of_a_live_job(tmp_path):
 
     assert lost_outputs(tmp_path / "control", "1h") == 0
     assert lost_outputs(tmp_path / "trigger", "2s") == 0, "saved outputs were lost"
+
+
+def test_a_neighbour_spares_a_live_job_that_has_saved_nothing_for_days(tmp_path):
+    script = work(tmp_path / "t", 40, 300, "SELECT s, max(md5(repeat(s, 3000))) FROM t GROUP BY s")
+    overflow = ["--overflow", saved := tmp_path / "overflow"]
+    with Cluster(tmp_path / "ours", 1, coordinator_arguments=overflow) as ours:
+        job = ours.submit(script, options={"task_bytes": 10_000})
+        wait_for(lambda: len(ours.events(job).of("task_finished")) > 5, "some outputs")
+        ours.workers["w1"].process.signal(15)
+        ours.workers["w1"].process.wait()
+        (abandoned := saved / "_reweave_overflow/1/1").mkdir(parents=True)
+        (abandoned / "0-0-0-0").touch()
+        long_ago = time.time() - 2 * 86400
+        for file in saved.glob("*/*/*/*-0"):
+            os.utime(file, (long_ago, long_ago))
+        # The end of any job brings the next sweep forward.
+        ours.run("SELECT missing", code=2)
+        wait_for(lambda: not abandoned.exists(), "a sweep")
+        wait_for(lambda: any(it.stat().st_mtime > long_ago + 1 for it in saved.glob("*/*/*/live-0")), "a sign of life")
+        with Cluster(tmp_path / "theirs", 0, coordinator_arguments=overflow):
+            time.sleep(3)
+        ours.add_worker()
+        assert not job.wait().events.of("saved_output_lost")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="small disks need root")

@@ -6,7 +6,6 @@ import time
 from faults.gateway import Bucket
 from harness import REWEAVE
 from harness.command_line import SMALL, both, command, made, rows
-from harness.open_bugs import open_bug
 from harness.site import Site, kill, output_of, role, wait_until, wait_until_prepared
 
 
@@ -57,7 +56,6 @@ def test_a_lone_coordinator_keeps_its_drain_through_an_outage_of_its_state(tmp_p
             assert site.run("SELECT 1").returncode == 75, "the drained cluster took a job"
 
 
-@open_bug("promise", shows="triggered: True")
 def test_an_ended_drain_does_not_come_back_after_a_takeover_that_took_two_tries(tmp_path):
     for folder, is_on in both(tmp_path):
         with Bucket(folder) as site:

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use bytes::Bytes;
-use futures::{FutureExt, Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, stream};
 use parking_lot::Mutex;
 use reweave_protocol::api::unix_ms;
 use reweave_scheduler::{JobId, TICK_MS, WorkerId};
@@ -23,9 +23,9 @@ use crate::jobs::history::History;
 use crate::jobs::ledger::Ledger;
 use crate::jobs::overflow;
 use crate::jobs::uploads::{self, Uploads};
+use crate::log::compaction::Compaction;
 use crate::log::record::{self, Outcome, Record, StoredBatch};
 use crate::log::replay;
-use crate::log::snapshot::Snapshot;
 use crate::log::{LEASE_INTERVAL, Log, TAKEOVER_AFTER};
 use crate::options::CommitStep;
 use crate::process::{Process, STATE_FOLDERS};
@@ -112,7 +112,7 @@ impl Active {
         }
         active.spawn(active.clone().tick());
         active.spawn(active.clone().expire_history());
-        active.spawn(active.clone().count_inodes());
+        active.spawn(active.clone().count_free());
         active.spawn(overflow::keep_sweeping(active.clone(), term));
         active.spawn(uploads::keep_sweeping(active.clone()));
         Ok(active)
@@ -120,7 +120,7 @@ impl Active {
 
     /// Appends each batch of records to the log, and then sends what waited for it. It returns only when the log is lost.
     pub async fn write_log(&self, log: &mut Log) -> Result<std::convert::Infallible> {
-        let mut compaction = Compaction::default();
+        let mut compaction = Compaction::new(&self.ledger.lock());
         loop {
             let lease_due = *self.last_write.lock() + LEASE_INTERVAL;
             let linger = (LINGER_PER_WORKER * self.peers.read().len() as u32).clamp(SHORTEST_LINGER, LONGEST_LINGER);
@@ -137,7 +137,7 @@ impl Active {
                 anyhow::bail!("--state is older than it has been, so the jobs that it held are set aside");
             }
             if !records.is_empty() || Instant::now() >= lease_due {
-                compaction.adopt_finished(log);
+                compaction.adopt_finished(log, lease_due).await;
                 let (began, batch) = (Instant::now(), record::encode(&records)?);
                 let (bytes, oldest_needed) = (batch.len(), self.ledger.lock().oldest_needed_entry());
                 let renew_lease = || *self.last_write.lock() = Instant::now();
@@ -155,7 +155,7 @@ impl Active {
                     }
                     ledger.apply(entry, time_ms, record)?;
                 }
-                compaction.begin_if_due(self, log, &ledger);
+                compaction.begin_if_due(&self.process, log, &ledger, bytes as u64);
             }
             for (connection, message) in messages {
                 let _ = connection.send(message);
@@ -237,9 +237,9 @@ impl Active {
         }
     }
 
-    async fn count_inodes(self: Arc<Self>) {
+    async fn count_free(self: Arc<Self>) {
         loop {
-            self.process.room.count_inodes().await;
+            self.process.room.count_free().await;
             sleep(LEASE_INTERVAL).await;
         }
     }
@@ -269,47 +269,7 @@ impl Active {
 }
 
 /// What a successor replays: the snapshot, and then the log.
-fn all_batches(process: &Process, log: &Log) -> impl Stream<Item = Result<StoredBatch>> + use<> {
+pub fn all_batches(process: &Process, log: &Log) -> impl Stream<Item = Result<StoredBatch>> + use<> {
     let snapshot = log.snapshot().map(|snapshot| snapshot.read(process.snapshots.clone()));
     stream::iter(snapshot).flatten().chain(log.history())
-}
-
-/// Takes a snapshot whenever the log has grown long, and deletes those that the log no longer names.
-#[derive(Default)]
-struct Compaction {
-    writing: Option<AbortOnDropHandle<Result<Snapshot>>>,
-    /// The log entry at which the last snapshot began, whether it succeeded or not.
-    began_at: u64,
-    /// When snapshots were last deleted: the one that the log named, and whether its floor had passed all of them.
-    swept_for: Option<(Option<Snapshot>, bool)>,
-}
-
-impl Compaction {
-    /// Call it just after an append, so that the log's header is durable and the ledger is level with it.
-    fn begin_if_due(&mut self, active: &Active, log: &Log, ledger: &Ledger) {
-        let (process, span) = (&active.process, log.span());
-        // A snapshot that the log never named, ours or a predecessor's, can be deleted only once the floor has passed
-        // it.
-        let state = (log.snapshot(), span.start > self.began_at.max(log.term().epoch));
-        if self.swept_for.replace(state) != Some(state) {
-            tokio::spawn(Snapshot::delete_before(process.snapshots.clone(), span.start));
-        }
-        let most_entries = process.options.snapshot_entries.min(process.room.most_log_entries());
-        if self.writing.is_none() && span.end - span.start.max(self.began_at) >= most_entries {
-            let live = ledger.jobs.keys().copied().collect();
-            let write = Snapshot::write(process.snapshots.clone(), span.end, all_batches(process, log), live);
-            (self.writing, self.began_at) = (Some(AbortOnDropHandle::new(tokio::spawn(write))), span.end);
-        }
-    }
-
-    fn adopt_finished(&mut self, log: &mut Log) {
-        let Some(Ok(written)) = self.writing.take_if(|it| it.is_finished()).and_then(FutureExt::now_or_never) else {
-            return;
-        };
-        match written {
-            Ok(snapshot) => log.use_snapshot(snapshot),
-            Err(error) => tracing::warn!("cannot take a snapshot of the job log: {error:#}"),
-        }
-        self.swept_for = None;
-    }
 }

@@ -100,11 +100,9 @@ impl Coordinator {
                 if !has_served {
                     probe_create_if_absent(&*state.store, &state.root.clone().join("log")).await?;
                 }
-                let mut log =
-                    Log::acquire(entries.clone(), me.clone(), was_fenced, || self.process.is_wanted()).await?;
-                if log.follows_another {
-                    *self.process.drain.lock() = Drain::NotAskedFor;
-                }
+                let (is_wanted, end_drain) =
+                    (|| self.process.is_wanted(), || *self.process.drain.lock() = Drain::NotAskedFor);
+                let mut log = Log::acquire(entries.clone(), me.clone(), was_fenced, is_wanted, end_drain).await?;
                 let active = Active::resume(self.process.clone(), &mut log).await?;
                 let _end_of_term = active.term_ended.clone().drop_guard();
                 let jobs = active.ledger.lock().jobs.clone();

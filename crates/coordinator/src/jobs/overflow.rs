@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use reweave_protocol::control::Term;
 use reweave_scheduler::JobId;
 use reweave_storage::{Overflow, Result};
@@ -21,6 +22,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(300);
 /// Another job log may be another cluster's, or one that was lost. Its files go when it has written none for this long, or
 /// for `--retention`. If they were still wanted, they are redone.
 const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// But never sooner than this. Each sweep writes a file beside a live job's outputs, and a few sweeps may fail.
+const SOONEST_ABANDONED: Duration = LONGEST_PAUSE.saturating_mul(3);
 const LAST_SWEEP: Duration = Duration::from_secs(10);
 
 pub async fn keep_sweeping(active: Arc<Active>, term: Term) {
@@ -56,15 +59,19 @@ async fn sweep(active: &Active, overflow: &Overflow, term: Term) -> Result<()> {
             })
     };
     let ours = overflow.folder(term.log);
-    for job in ours.folders().await?.into_iter().filter(has_ended) {
+    let (ended, live): (Vec<_>, Vec<_>) = ours.folders().await?.into_iter().partition(has_ended);
+    for job in ended {
         ours.folder(job).delete().await?;
     }
-    let patience = ABANDONED_AFTER.min(active.process.options.retention);
+    let patience = active.process.options.retention.clamp(SOONEST_ABANDONED, ABANDONED_AFTER);
     for log in overflow.folders::<u64>().await?.into_iter().filter(|&log| log != term.log) {
         let was_ours = active.process.logs.lock().contains(&log);
         if was_ours || overflow.folder(log).is_older_than(patience).await? {
             overflow.folder(log).delete().await?;
         }
+    }
+    for job in live {
+        ours.folder(job).put("live", 0, Bytes::new()).await?;
     }
     Ok(())
 }

@@ -9,6 +9,7 @@
 //! Every entry is [stored twice](crate::log::mirror). One that has no intact copy left is a *gap*, which does not stop the
 //! entries after it from being read. A [stray](crate::log::strays) entry counts for nothing.
 
+pub(crate) mod compaction;
 pub(crate) mod holder;
 pub(crate) mod mirror;
 pub(crate) mod record;
@@ -92,8 +93,6 @@ pub struct Fenced;
 pub struct Log {
     entries: Arc<Mirrored>,
     header: Entry,
-    /// Whether the term before was another coordinator's.
-    pub follows_another: bool,
     epoch: u64,
     next: u64,
     /// When the last write that succeeded began.
@@ -112,11 +111,13 @@ impl Log {
     /// other gone must not take turns for ever.
     ///
     /// It also replaces a holder that hears no worker, once it `is_wanted` by workers that can reach this coordinator.
+    /// It calls `follows_another` before it claims another's log, since its next try may find only its own claim.
     pub async fn acquire(
         entries: Arc<Mirrored>,
         me: Holder,
         mut patient: bool,
         is_wanted: impl Fn() -> bool,
+        follows_another: impl Fn(),
     ) -> Result<Log> {
         loop {
             let stored = entries.list().await?;
@@ -156,8 +157,11 @@ impl Log {
                         || encode(&Entry { content: Content::Claim(0), follows: entry.claim(), ..entry.clone() });
                     entries.complete(*last, if is_intact(&bytes) { bytes } else { void()? }).await;
                     let end = strays::true_end(&entries, *last, entry.clone()).await?;
+                    if entry.holder != me {
+                        follows_another();
+                    }
                     match Self::claim(&entries, *last + 1, &me, end.log, end.floor, end.snapshot, end.claim()).await? {
-                        Some(log) => return Ok(Log { follows_another: entry.holder != me, ..log }),
+                        Some(log) => return Ok(log),
                         None => break,
                     }
                 }
@@ -200,7 +204,6 @@ impl Log {
         let mut log = Log {
             entries: entries.clone(),
             header,
-            follows_another: false,
             epoch: number,
             next: number + 1,
             last_write,

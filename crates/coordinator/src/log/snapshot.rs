@@ -31,12 +31,14 @@ pub struct Snapshot {
 
 impl Snapshot {
     /// Keeps the records of the `live` jobs, and those about workers. It fails if the log has a gap.
+    /// Returns its size too.
     pub async fn write(
         store: Arc<Mirrored>,
         end: u64,
         history: impl Stream<Item = Result<StoredBatch>>,
         live: HashSet<JobId>,
-    ) -> Result<Self> {
+    ) -> Result<(Self, u64)> {
+        let mut size = 0;
         let (mut history, mut filter) = (std::pin::pin!(history.fuse()), Filter { live, workers: HashSet::new() });
         for parts in 0..MAX_PARTS {
             let (mut batches, mut bytes) = (Vec::new(), 0);
@@ -48,11 +50,13 @@ impl Snapshot {
                 batches.push(batch);
             }
             if batches.is_empty() {
-                return Ok(Self { end, parts });
+                return Ok((Self { end, parts }, size));
             }
             let part;
             (part, filter) = spawn_blocking(move || (filter.apply(&batches), filter)).await?;
-            ensure!(store.create(end * MAX_PARTS + parts, part?).await?, "a part of the snapshot exists already");
+            let part = part?;
+            size += part.len() as u64;
+            ensure!(store.create(end * MAX_PARTS + parts, part).await?, "a part of the snapshot exists already");
         }
         anyhow::bail!("the job log is too large")
     }

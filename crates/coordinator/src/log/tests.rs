@@ -15,7 +15,7 @@ fn holder(host: &str) -> Holder {
 }
 
 async fn acquire(entries: &Arc<Mirrored>, host: &str) -> Log {
-    Log::acquire(entries.clone(), holder(host), false, || false).await.unwrap()
+    Log::acquire(entries.clone(), holder(host), false, || false, || {}).await.unwrap()
 }
 
 async fn batches(log: &Log) -> Vec<Vec<u8>> {
@@ -35,7 +35,7 @@ async fn a_standby_waits_while_the_lease_is_renewed_and_then_fences_the_holder()
     let entries = store();
     let mut first = acquire(&entries, "a").await;
     let start = first.append("job".into(), None).await.unwrap();
-    let standby = tokio::spawn(Log::acquire(entries.clone(), holder("b"), false, || false));
+    let standby = tokio::spawn(Log::acquire(entries.clone(), holder("b"), false, || false, || {}));
     for _ in 0..20 {
         sleep(LEASE_INTERVAL).await;
         first.append(Bytes::new(), Some(start)).await.unwrap();
@@ -52,7 +52,7 @@ async fn a_standby_waits_while_the_lease_is_renewed_and_then_fences_the_holder()
 async fn a_standby_keeps_up_with_a_busy_holder_whose_entries_vanish_behind_it() {
     let entries = store();
     let mut first = acquire(&entries, "a").await;
-    let standby = tokio::spawn(Log::acquire(entries.clone(), holder("b"), false, || false));
+    let standby = tokio::spawn(Log::acquire(entries.clone(), holder("b"), false, || false, || {}));
     for batches in [0, 200, 5, 31, 200, 23].repeat(4) {
         write_and_forget(&mut first, batches).await;
         sleep(WATCH_INTERVAL).await;
@@ -70,7 +70,7 @@ async fn no_listing_is_so_slow_that_it_costs_the_lease() {
     let entries = Arc::new(Mirrored::new(Arc::new(ThrottledStore::new(InMemory::new(), slow)), &"state".into(), "log"));
     acquire(&entries, "a").await;
     let [one, other] =
-        ["b", "c"].map(|host| tokio::spawn(Log::acquire(entries.clone(), holder(host), false, || false)));
+        ["b", "c"].map(|host| tokio::spawn(Log::acquire(entries.clone(), holder(host), false, || false, || {})));
     let (winner, standby) = futures::future::select(one, other).await.into_inner();
     let mut log = winner.unwrap().unwrap();
     let start = log.append("job".into(), None).await.unwrap();
@@ -152,7 +152,7 @@ async fn another_versions_log_is_taken_over_only_if_it_was_idle() {
             assert!(entries.create(old.next, encode(&claim).unwrap()).await.unwrap());
             old.next += 1;
         }
-        match Log::acquire(entries.clone(), holder("b"), false, || false).await {
+        match Log::acquire(entries.clone(), holder("b"), false, || false, || {}).await {
             Ok(new) => assert!(is_idle && batches(&new).await.concat().is_empty()),
             Err(error) => assert!(!is_idle && error.is::<Unreadable>() && !entries.is_taken(old.next).await.unwrap()),
         }
@@ -182,8 +182,8 @@ async fn a_deposed_holder_believes_a_refusal_once_it_has_seen_the_port_open() {
     let entries = store();
     let port = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
     let successor = Holder { addresses: port.local_addr().unwrap().to_string(), ..holder("a") };
-    let mut log = Log::acquire(entries.clone(), successor, false, || false).await.unwrap();
-    let deposed = tokio::spawn(Log::acquire(entries.clone(), holder("a"), true, || false));
+    let mut log = Log::acquire(entries.clone(), successor, false, || false, || {}).await.unwrap();
+    let deposed = tokio::spawn(Log::acquire(entries.clone(), holder("a"), true, || false, || {}));
     let _knock = timeout(TAKEOVER_AFTER, port.accept()).await.expect("it never tried the port");
     drop(port);
     // The lease is renewed, so only the refusal can end it.

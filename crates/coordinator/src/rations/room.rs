@@ -26,7 +26,9 @@ const MAX_FLOOR_BYTES: u64 = 128 << 20;
 /// Rows that come in a report are in both copies of the job log, and then in the history.
 const COPIES_OF_INLINE_ROWS: u64 = 3;
 /// An entry has two files, and the log goes on growing while a snapshot is taken.
-const INODES_PER_LOG_ENTRY: u64 = 8;
+const FILES_PER_LOG_ENTRY: u64 = 8;
+/// What the smallest file takes. A network's file system may report a much larger block.
+const BLOCK_BYTES: u64 = 4 << 10;
 const FEWEST_LOG_ENTRIES: u64 = 16;
 
 pub struct Room {
@@ -42,8 +44,8 @@ pub struct Room {
     promised_inline: Arc<AtomicU64>,
     /// The queries that wait for such room, in the order in which they get it.
     waiting: Mutex<BTreeSet<(Reverse<i32>, JobId)>>,
-    /// As last counted by [`Room::count_inodes`].
-    free_inodes: AtomicU64,
+    /// The free inodes and bytes, as last counted by [`Room::count_free`].
+    free: Mutex<(u64, u64)>,
 }
 
 #[derive(Default)]
@@ -110,7 +112,7 @@ impl Disk {
 impl Room {
     pub fn new(folder: Option<PathBuf>, is_throwaway: bool) -> Self {
         let (taken, promised, promised_inline, waiting) = Default::default();
-        Self { folder, is_throwaway, taken, promised, promised_inline, waiting, free_inodes: u64::MAX.into() }
+        Self { folder, is_throwaway, taken, promised, promised_inline, waiting, free: (u64::MAX, u64::MAX).into() }
     }
 
     /// Counts rows that are about to be written, or says why the job must fail.
@@ -181,13 +183,21 @@ impl Room {
         ))
     }
 
-    pub async fn count_inodes(&self) {
-        self.free_inodes.store(self.disk().await.and_then(|disk| disk.free_inodes).unwrap_or(u64::MAX), Relaxed);
+    pub async fn count_free(&self) {
+        let free = self.disk().await.map(|disk| (disk.free_inodes.unwrap_or(u64::MAX), disk.free));
+        *self.free.lock() = free.unwrap_or((u64::MAX, u64::MAX));
     }
 
     /// How long the job log may grow before a snapshot lets its files be deleted. One live job keeps them all until then.
-    pub fn most_log_entries(&self) -> u64 {
-        (self.free_inodes.load(Relaxed) / INODES_PER_LOG_ENTRY).max(FEWEST_LOG_ENTRIES)
+    ///
+    /// A snapshot takes bytes before it frees any. So a lack of those counts only while its two copies would leave a third.
+    pub fn most_log_entries(&self, snapshot_bytes: u64) -> u64 {
+        let (inodes, bytes) = *self.free.lock();
+        let files = match snapshot_bytes < bytes / 3 {
+            true => inodes.min((bytes - 2 * snapshot_bytes) / BLOCK_BYTES),
+            false => inodes,
+        };
+        (files / FILES_PER_LOG_ENTRY).max(FEWEST_LOG_ENTRIES)
     }
 
     /// The folder's own clock, in Unix milliseconds. It is read by touching the folder, which takes no room.
