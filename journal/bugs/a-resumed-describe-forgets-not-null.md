@@ -4,8 +4,9 @@
 
 **Cause.** Which columns are required is not in the job log.
 
-**Fix.** None was tried.
+**Fix.** A table that the job does not scan has them put among its declared `NOT NULL` columns, which the log has always held. So the log's layout
+is the same, and no reader checks more than it did.
 
-**Tests.** Expected to fail: `test_describe_shows_not_null_after_a_restart`.
+**Tests.** `test_describe_shows_not_null_after_a_restart`.
 
 **Found by** independent testing of the second fixes, at 65ace717.

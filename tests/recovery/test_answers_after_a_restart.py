@@ -6,7 +6,6 @@ from faults.proxy import proxy_before
 from harness import Cluster
 from harness.command_line import SMALL, both, in_warehouse, rows
 from harness.commits import append_as_another_program, wait_for_state, who_is_in
-from harness.open_bugs import open_bug
 from harness.site import Site, kill, output_of, wait_until_prepared
 
 
@@ -41,7 +40,6 @@ def test_retry_failed_runs_a_failure_whose_coordinator_died_while_it_wrote_the_a
         assert who_is_in(table) == ["late"]
 
 
-@open_bug("wrong", shows=r"n,Int32,YES")
 def test_describe_shows_not_null_after_a_restart(tmp_path):
     for folder, restarts in both(tmp_path):
         do(folder, "CREATE TABLE t (n INT NOT NULL)")

@@ -19,13 +19,33 @@ BOUND = "1700000000123 * 1e6"
     ],
     ids=["with", "subquery", "round", "between", "list"],
 )
-@open_bug("wrong", shows=r"the row on the bound is lost")
 def test_any_bound_in_nanoseconds_keeps_the_row_that_lies_on_it(tmp_path, query):
     assert answer(tmp_path, f"SELECT count(*) FROM {TICKS} WHERE ns >= {BOUND} AND ns <= latest") == ["1"]
     assert answer(tmp_path, query) == ["1"], "the row on the bound is lost"
 
 
-@open_bug("promise", shows=r"Ambiguous")
+@open_bug("wrong", shows=r"the row on the bound is lost")
+def test_a_stored_bound_in_nanoseconds_keeps_the_row_that_lies_on_it(tmp_path):
+    for how in "", "MATERIALIZED":
+        query = f"WITH p AS {how} (SELECT {BOUND} AS since) SELECT count(*) FROM {TICKS}, p, p q WHERE ns >= p.since"
+        assert answer(tmp_path, query) == ["1"], "the row on the bound is lost"
+
+
+@pytest.mark.parametrize(
+    "double, integer",
+    [
+        (BOUND, 1700000000123000000),
+        ("-1.700000000123456e18", -1700000000123456000),
+        ("pow(2.0, 60)", 2**60),
+        ("1700000000123000064::DOUBLE", 1700000000123000064),
+    ],
+)
+def test_a_computed_double_equals_just_one_integer(tmp_path, double, integer):
+    tables = f"WITH p AS (SELECT {double} AS x), t AS (SELECT {integer} + value AS n FROM range(-300, 300))"
+    for rest in "JOIN p ON n = x", "WHERE n IN (SELECT x FROM p)":
+        assert answer(tmp_path, f"{tables} SELECT n FROM t {rest}") == [str(integer)]
+
+
 def test_a_subquery_may_name_its_own_table_under_a_namesake(tmp_path):
     for schema in "sales", "raw":
         rows(in_warehouse(tmp_path, f"CREATE SCHEMA {schema}"))
@@ -33,9 +53,12 @@ def test_a_subquery_may_name_its_own_table_under_a_namesake(tmp_path):
     for column in "id", "orders.id":
         query = f"SELECT id FROM raw.orders WHERE id >= (SELECT max({column}) FROM sales.orders)"
         assert rows(in_warehouse(tmp_path, query)) == ["1"]
+    query = "SELECT id FROM raw.orders WHERE id IN (SELECT orders.id FROM sales.orders WHERE {})"
+    assert rows(in_warehouse(tmp_path, query.format("orders.id > 0 AND orders.id IN (1, 2)"))) == ["1"]
+    for link in "orders.id = id", "orders.id = orders.id", "orders.id = 1 AND sales.orders.id = 1":
+        assert "Ambiguous" in in_warehouse(tmp_path, query.format(link)).stderr
 
 
-@open_bug("wrong", shows=r"0\.0")
 def test_a_quotient_in_a_field_with_a_capital_does_not_pass_for_a_fraction(tmp_path):
     for name in "share", "Share":
         query = f"SELECT s.share FROM (SELECT {{'{name}': a / 4}}::STRUCT<share DOUBLE> AS s FROM (VALUES (1)) v (a))"
@@ -48,10 +71,11 @@ def test_a_quotient_in_a_field_with_a_capital_does_not_pass_for_a_fraction(tmp_p
         "([1.005, NULL]::DECIMAL(5, 2)[])[1]",
         "([1.005, 2]::DECIMAL(5, 2)[])[1]",
         "([{a: 1.005}]::STRUCT<a DECIMAL(5, 2)>[])[1]['a']",
+        "([NULL, {a: 1.005, b: 1}, {a: 2, b: 0.5}]::STRUCT<a DECIMAL(5, 2), b DOUBLE>[])[2]['a']",
+        "([[1.005], [2], []]::DECIMAL(5, 2)[][])[1][1]",
     ],
-    ids=["null", "whole", "struct"],
+    ids=["null", "whole", "struct", "mixed_structs", "lists"],
 )
-@open_bug("wrong", shows=r"\['1\.00'\]")
 def test_a_nested_constant_rounds_as_written(tmp_path, value):
     for cast in "([1.005]::DECIMAL(5, 2)[])[1]", value:
         assert answer(tmp_path, f"SELECT {cast}") == ["1.01"], cast

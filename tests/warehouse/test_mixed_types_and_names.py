@@ -2,7 +2,6 @@
 
 import pytest
 from harness.command_line import answer, both, in_warehouse, rows
-from harness.open_bugs import open_bug
 from harness.site import exit_code, sql, warehouse
 
 
@@ -95,7 +94,6 @@ def test_a_namesake_in_another_schema_does_not_empty_the_table(tmp_path, table, 
         assert each(folder, f"SELECT id FROM {table} WHERE id <> 2 ORDER BY id") == ["1", "3"], "rows are gone"
 
 
-@open_bug("wrong", shows="went by UTC")
 def test_a_zoned_time_in_a_list_is_stored_as_its_cast_is(tmp_path):
     for folder, is_triggered in both(tmp_path):
         times = "[from_unixtime(0, 'Asia/Tokyo')" + ("]" if is_triggered else "::TIMESTAMP]")
@@ -103,7 +101,6 @@ def test_a_zoned_time_in_a_list_is_stored_as_its_cast_is(tmp_path):
         assert each(folder, "SELECT hour(clocks[1]) FROM t") == ["9"], "it went by UTC"
 
 
-@open_bug("wrong", shows="was rounded")
 @pytest.mark.parametrize(
     "control, triggered", [("x = id OR x = 0.5", "x IN (id, 0.5)"), ("x >= id AND x <= 1e40", "x BETWEEN id AND 1e40")]
 )

@@ -130,7 +130,7 @@ fn respelled(from: &DataType, to: &DataType) -> Result<DataType> {
 }
 
 /// The field that one of the `given` is cast to: that of its very name, or else one in another case that has no such source.
-fn namesake<'a>(field: &FieldRef, given: &Fields, wanted: &'a Fields) -> Option<&'a FieldRef> {
+pub fn namesake<'a>(field: &FieldRef, given: &Fields, wanted: &'a Fields) -> Option<&'a FieldRef> {
     let is_alike = |it: &&FieldRef| it.name().to_lowercase() == field.name().to_lowercase();
     let in_other_case = || wanted.iter().filter(is_alike).find(|it| given.find(it.name()).is_none());
     wanted.find(field.name()).map(|(_, found)| found).or_else(in_other_case)

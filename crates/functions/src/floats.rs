@@ -10,17 +10,41 @@ use datafusion::common::{Result, exec_err};
 use crate::casts::{items_of, map_parts, scale};
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 2] = [AMONG_INTEGERS, FITS_FLOAT];
+pub(crate) const ALL: [Simple; 3] = [AMONG_INTEGERS, AMONG_NUMBERS, FITS_FLOAT];
 
 /// It holds every integer, and a number between any two.
 pub const HALVES: DataType = DataType::Decimal128(21, 1);
 
 /// A decimal that compares with every integer as the float does, or a list of such. NaN is the greatest, as everywhere.
+/// With a second argument, a float beyond 2^53 counts as the integer that it is written as.
 pub const AMONG_INTEGERS: Simple = Simple {
     name: "among_integers",
     naming: Naming::Argument,
     result: |arguments| Some(in_halves(arguments.first()?)),
-    body: Arrays(|values, halves| map_parts(&values[0], halves, among_integers)),
+    body: Arrays(|values, halves| match values {
+        [floats] => map_parts(floats, halves, |floats, _| among_integers(floats, |whole| whole as i128)),
+        _ => map_parts(&values[0], halves, |floats, _| among_integers(floats, as_written)),
+    }),
+};
+
+/// A key that orders integers and floats exactly, each among their like too: the nearest double's rank, and then the distance from it.
+pub const AMONG_NUMBERS: Simple = Simple {
+    name: "among_numbers",
+    naming: Naming::Argument,
+    result: |_| Some(DataType::Decimal128(38, 0)),
+    body: Arrays(|values, keys| {
+        let rank = |double: f64| match double {
+            _ if double.is_nan() => 1 << 80,
+            _ => double.signum() as i128 * (i128::from(double.abs().to_bits()) << 16),
+        };
+        let ranks = if values[0].data_type().is_integer() {
+            let rank = |whole: i128| rank(whole as f64) + (whole - whole as f64 as i128);
+            cast(&values[0], keys)?.as_primitive::<Decimal128Type>().unary::<_, Decimal128Type>(rank)
+        } else {
+            cast(&values[0], &DataType::Float64)?.as_primitive::<Float64Type>().unary(rank)
+        };
+        Ok(Arc::new(ranks.with_data_type(keys.clone())))
+    }),
 };
 
 /// The type of a number, or of a list of them, as [`HALVES`].
@@ -31,11 +55,17 @@ pub fn in_halves(given: &DataType) -> DataType {
     list
 }
 
-fn among_integers(values: &ArrayRef, _: &DataType) -> Result<ArrayRef> {
+fn as_written(whole: f64) -> i128 {
+    // One with as few bits as `pow(2.0, 60)` has not been rounded.
+    let is_exact = whole.abs() < 9e15 || f64::from(whole as f32) == whole;
+    if is_exact { whole as i128 } else { whole.to_string().parse().unwrap_or(whole as i128) }
+}
+
+fn among_integers(values: &ArrayRef, integer: impl Fn(f64) -> i128) -> Result<ArrayRef> {
     const BEYOND_INTEGERS: f64 = 2e19;
     let tenths = |float: f64| {
         let float = if float.is_nan() { BEYOND_INTEGERS } else { float.clamp(-BEYOND_INTEGERS, BEYOND_INTEGERS) };
-        float.floor() as i128 * 10 + if float.fract() == 0.0 { 0 } else { 5 }
+        integer(float.floor()) * 10 + if float.fract() == 0.0 { 0 } else { 5 }
     };
     let doubles = cast(values, &DataType::Float64)?;
     Ok(Arc::new(doubles.as_primitive::<Float64Type>().unary::<_, Decimal128Type>(tenths).with_data_type(HALVES)))

@@ -58,6 +58,7 @@ const BETWEEN_COERCIONS: &[Pass] = &[
     Operators(rules::null_safe_keys::in_operator),
     Operators(subqueries::guards::filter_outer_rows),
     Operators(subqueries::to_joins),
+    Operators(dialect::written_bounds::mark),
     Expressions(fixes::empty_scalar_subqueries::make_nullable),
 ];
 

@@ -77,7 +77,11 @@ pub async fn narrow(
             // The planner will report a filter that cannot be planned.
             predicates.extend(is_this(scanned).then(|| predicate_of(table, filters, state).ok().flatten()))
         });
-        let narrowed = Arc::new(lifted_for(table.narrow(&predicates, |name| keys.contains(name), stores)).await?);
+        let mut narrowed = lifted_for(table.narrow(&predicates, |name| keys.contains(name), stores)).await?;
+        if predicates.is_empty() {
+            narrowed.keep_declared_schema();
+        }
+        let narrowed = Arc::new(narrowed);
         let replaced = plan.transform_with_subqueries(|node| match node {
             LogicalPlan::TableScan(scan) if scanned_table(&scan).is_some_and(is_this) => {
                 let source = Arc::new(PinnedTable(narrowed.clone()));

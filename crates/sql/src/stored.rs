@@ -10,7 +10,7 @@ use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, Result};
 use datafusion::functions::datetime::expr_fn::to_local_time;
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast, lit};
-use reweave_functions::casts::{NEAREST_FLOAT, WHOLE_MICROSECONDS, checked, items_of};
+use reweave_functions::casts::{NEAREST_FLOAT, WHOLE_MICROSECONDS, checked, items_of, prepared};
 use reweave_functions::times::TIMESTAMP;
 use reweave_tables::{Clause, Destination};
 
@@ -104,6 +104,11 @@ pub fn convert_for(plan: LogicalPlan, to: Option<&Destination>, scope: &Scope) -
         let (value, given) = (Expr::Column(schema.qualified_field(at).into()), schema.field(at).data_type());
         values[at] = match to.schema.field(column).data_type() {
             DataType::Timestamp(_, None) | DataType::Date32 if has_own_zone(given) => to_local_time(vec![value]),
+            to if let local = with_clocks_of(to, given)
+                && local != *given =>
+            {
+                prepared(value, given, &local).map_err(|error| scope.diagnose(&error))?
+            }
             _ => value,
         };
     }
@@ -134,8 +139,23 @@ pub fn refuse_cut_quotients(plan: &LogicalPlan, to: &Destination, scope: &Scope,
 
 /// The `given` type, with a double for each integer, nested or not, in whose place the `column` has fractions.
 fn with_fractions_of(column: &DataType, given: &DataType) -> DataType {
+    with_parts(column, given, |column, given| (given.is_integer() && has_fraction(column)).then_some(DataType::Float64))
+}
+
+/// The `given` type, without each named zone in whose place the `column` has none.
+fn with_clocks_of(column: &DataType, given: &DataType) -> DataType {
+    with_parts(column, given, |column, given| match (column, given) {
+        (DataType::Timestamp(_, None) | DataType::Date32, DataType::Timestamp(unit, _)) if has_own_zone(given) => {
+            Some(DataType::Timestamp(*unit, None))
+        }
+        _ => None,
+    })
+}
+
+/// The `given` type, with what `change` makes of each innermost part, beside the part of the `column` that it goes to.
+fn with_parts(column: &DataType, given: &DataType, change: fn(&DataType, &DataType) -> Option<DataType>) -> DataType {
     let widen = |field: &FieldRef, to: &FieldRef| {
-        Arc::new((**field).clone().with_data_type(with_fractions_of(to.data_type(), field.data_type())))
+        Arc::new((**field).clone().with_data_type(with_parts(to.data_type(), field.data_type(), change)))
     };
     let mut result = given.clone();
     if let (DataType::Struct(wanted), DataType::Struct(fields)) = (column, given) {
@@ -143,8 +163,8 @@ fn with_fractions_of(column: &DataType, given: &DataType) -> DataType {
         result = DataType::Struct(fields.iter().map(|it| widen(it, namesake(it).unwrap_or(it))).collect());
     } else if let Some((items, to)) = items_of(&mut result).zip(items_of(&mut column.clone())) {
         *items = widen(items, to);
-    } else if given.is_integer() && has_fraction(column) {
-        result = DataType::Float64;
+    } else if let Some(changed) = change(column, given) {
+        result = changed;
     }
     result
 }

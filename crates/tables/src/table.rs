@@ -96,6 +96,12 @@ impl Table {
         Arc::new(Schema::new(fields.collect::<Vec<_>>()))
     }
 
+    /// Puts all that [`Table::declared_schema`] shows where the job log keeps it. Readers would check that, so it is for a table that has none.
+    pub fn keep_declared_schema(&mut self) {
+        let columns = self.declared_schema();
+        self.layout.not_null = (0..columns.fields().len()).filter(|&at| !columns.field(at).is_nullable()).collect();
+    }
+
     /// The table with one more partition column, which has the location of each file.
     pub fn with_file_names(&self) -> Table {
         let (mut table, column) =

@@ -10,7 +10,7 @@ use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::utils::split_conjunction;
 use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator};
 use itertools::Itertools;
-use reweave_functions::floats::AMONG_INTEGERS;
+use reweave_functions::floats::{AMONG_INTEGERS, AMONG_NUMBERS};
 use reweave_functions::numbers::{CANONICAL_FLOAT, DECIMAL_AS_DOUBLE};
 use reweave_functions::times::{NANOSECONDS, UTC};
 use reweave_operators::{Aggregate, Argument, Call, Emit, Feed, Function, Join, Node};
@@ -97,7 +97,7 @@ fn rising_with<'a>(value: &'a Expr, schema: &DFSchema) -> Option<&'a Expr> {
                 .filter(|_| given.is_numeric() && result.is_numeric() || is_time(&given) && is_time(&result))
         }
         Expr::ScalarFunction(call)
-            if [AMONG_INTEGERS, CANONICAL_FLOAT, DECIMAL_AS_DOUBLE, NANOSECONDS]
+            if [AMONG_INTEGERS, AMONG_NUMBERS, CANONICAL_FLOAT, DECIMAL_AS_DOUBLE, NANOSECONDS]
                 .iter()
                 .any(|it| it.is_called_by(value)) =>
         {

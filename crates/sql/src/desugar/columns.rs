@@ -15,6 +15,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
+use super::links::may_link_rows;
 use super::sight::{Level, Sight, Table, field};
 use crate::edits;
 use crate::fixes::duplicate_names::{self, Branch, Item};
@@ -424,6 +425,7 @@ impl Walk<'_> {
 
     /// Binds the names in `tree`, and walks its subqueries.
     fn expressions(&mut self, tree: &mut impl VisitMut, level: &mut Level) -> Result<()> {
+        level.may_link = !self.sight.levels.is_empty() && may_link_rows(tree);
         self.sight.levels.push(std::mem::take(level));
         let mut outcome = Ok(());
         each_own_expression(tree, |part| {

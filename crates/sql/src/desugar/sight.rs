@@ -55,6 +55,8 @@ pub struct Level {
     pub early_names: Vec<String>,
     /// Whether any name has been found here.
     pub is_used: bool,
+    /// Whether the clause [may link](super::links::may_link_rows) its rows to those of an outer query.
+    pub may_link: bool,
 }
 
 impl Level {
@@ -155,8 +157,13 @@ impl Sight {
             let table = level.table(&parts[..1], |it| !matches!(it.find(&written[1]), Ok(None))).ok()??;
             Some(in_full(table.reference.as_ref()?).schema)
         };
+        // That of a third schema can only be meant where rows are linked.
+        let may_link = self.levels[position].may_link || position + 1 < self.levels.len();
         if let Some(nearest) = schema_in(&self.levels[position]).filter(|it| &**it != SCHEMA)
-            && self.levels[..position].iter().filter_map(schema_in).any(|it| it != nearest)
+            && self.levels[..position]
+                .iter()
+                .filter_map(schema_in)
+                .any(|it| it != nearest && (may_link || &*it == SCHEMA))
         {
             return ambiguous(&parts[..2].join("."));
         }

@@ -10,11 +10,12 @@ use datafusion::logical_expr::{BinaryExpr, Cast, Expr, ExprSchemable, Operator, 
 use itertools::Itertools;
 use reweave_functions::casts;
 use reweave_functions::intervals::{AS_INTERVAL, INTERVAL_BETWEEN, INTERVAL_EPOCH, INTERVAL_TICKS};
+use reweave_functions::nested::WITHOUT_HIDDEN_VALUES;
 use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, ROOM_FOR_HALF};
 use reweave_functions::texts::WITHOUT_EXPONENT;
 use reweave_functions::times::NANOSECONDS;
 
-use super::typing::{has_own_zone, is_date, is_span, may_have_hours};
+use super::typing::{DOUBLE_DIGITS, digits_of, has_own_zone, is_date, is_span, may_have_hours};
 
 pub fn prepare_values(part: &mut Expr, schema: &DFSchema) -> Result<()> {
     // No hash is UTF-8, so every one would be NULL. In DuckDB and PostgreSQL no bytes are.
@@ -88,7 +89,7 @@ fn part_of_span(mut arguments: Vec<Expr>) -> Option<Expr> {
 }
 
 fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
-    prepare_constants(vec![&mut value], to)?;
+    prepare_constants(vec![&mut value], to, true, schema)?;
     // Arrow would give the time in UTC, although the cast back, and those to a date or a text, go by the zone's clocks.
     if has_own_zone(&value.get_type(schema)?) && matches!(to, DataType::Timestamp(_, None)) {
         value = to_local_time(vec![value]);
@@ -109,22 +110,24 @@ fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
     casts::prepared(value, &from, to)
 }
 
-/// Looks at the constants that are cast to one type, also inside lists and structs. They must keep a type in common.
-fn prepare_constants(values: Vec<&mut Expr>, to: &DataType) -> Result<()> {
+/// Looks at the constants that are cast to one type, also inside lists and structs. They must keep a type in common, and
+/// so their own unless they `are_all` that have it.
+fn prepare_constants(values: Vec<&mut Expr>, to: &DataType, mut are_all: bool, schema: &DFSchema) -> Result<()> {
     let has_escapes = |value: &Expr| text_of(value).is_some_and(|it| it.contains(r"\x"));
     match to {
-        DataType::List(items) => prepare_constants(
-            arguments_of_all(values, "make_array").into_iter().flatten().collect(),
-            items.data_type(),
-        )?,
+        DataType::List(items) => {
+            let lists = arguments_of(values, "make_array", &mut are_all).into_iter().flatten();
+            let values = lists.map(|item| as_listed(item, &mut are_all, schema)).collect();
+            prepare_constants(values, items.data_type(), are_all, schema)?
+        }
         DataType::Struct(fields) => {
-            let mut structs = arguments_of_all(values, "named_struct");
+            let mut structs = arguments_of(values, "named_struct", &mut are_all);
             for field in fields {
                 let is_it = |name: &Expr| text_of(name).is_some_and(|it| it.eq_ignore_ascii_case(field.name()));
                 if fields.iter().filter(|it| it.name().eq_ignore_ascii_case(field.name())).count() == 1 {
                     let parts = structs.iter_mut().flat_map(|it| it.iter_mut().tuples());
                     let parts = parts.filter_map(|(name, part)| is_it(name).then_some(part));
-                    prepare_constants(parts.collect(), field.data_type())?
+                    prepare_constants(parts.collect(), field.data_type(), are_all, schema)?
                 }
             }
         }
@@ -132,8 +135,13 @@ fn prepare_constants(values: Vec<&mut Expr>, to: &DataType) -> Result<()> {
         _ if to.is_binary() && values.iter().any(|it| has_escapes(it)) => {
             return plan_err!(r"text has no escapes such as \x00\xFF; write bytes as X'00FF'");
         }
-        _ if values.iter().all(|it| is_rounded_as_written(it, to)) => values.into_iter().for_each(as_written),
-        _ => {}
+        _ if are_all
+            && values.iter().any(|it| is_rounded_as_written(it, to))
+            && values.iter().all(|it| is_number_or_null(it)) =>
+        {
+            values.into_iter().for_each(as_written)
+        }
+        _ => values.into_iter().for_each(|value| round_beforehand(value, to)),
     }
     Ok(())
 }
@@ -142,13 +150,61 @@ fn text_of(value: &Expr) -> Option<&str> {
     value.as_literal()?.try_as_str()?
 }
 
-/// The arguments of each value, if all of them call the function.
-fn arguments_of_all<'a>(values: Vec<&'a mut Expr>, function: &str) -> Vec<&'a mut Vec<Expr>> {
-    let arguments = values.into_iter().map(|value| match value {
+/// The arguments of those values that call the function.
+fn arguments_of<'a>(values: Vec<&'a mut Expr>, function: &str, are_all: &mut bool) -> Vec<&'a mut Vec<Expr>> {
+    *are_all &= values.iter().all(|it| matches!(it, Expr::ScalarFunction(call) if call.name() == function));
+    let arguments = values.into_iter().filter_map(|value| match value {
         Expr::ScalarFunction(call) if call.name() == function => Some(&mut call.args),
         _ => None,
     });
-    arguments.collect::<Option<_>>().unwrap_or_default()
+    arguments.collect()
+}
+
+/// Without the calls that planning has added, which hand it on as it is.
+fn unwrapped(value: &mut Expr) -> &mut Expr {
+    match ([WITHOUT_HIDDEN_VALUES, casts::UNCHANGED_BY_CAST].iter().any(|it| it.is_called_by(value)), value) {
+        (true, Expr::ScalarFunction(call)) => unwrapped(&mut call.args[0]),
+        (_, value) => value,
+    }
+}
+
+/// A nested item without the cast that gives it the type of its neighbours, which leaves its doubles as they are.
+fn as_listed<'a>(item: &'a mut Expr, are_all: &mut bool, schema: &DFSchema) -> &'a mut Expr {
+    let item = unwrapped(item);
+    let changes_doubles = |from: &DataType, to: &DataType| from.is_floating() && from != to;
+    let widens = |Cast { expr, field }: &Cast| {
+        expr.get_type(schema)
+            .is_ok_and(|it| it.is_nested() && !casts::has_part(&it, field.data_type(), changes_doubles))
+    };
+    match (matches!(item, Expr::Cast(it) if widens(it)), item) {
+        (true, Expr::Cast(widened)) => {
+            *are_all = false;
+            as_listed(&mut widened.expr, are_all, schema)
+        }
+        (_, item) => item,
+    }
+}
+
+/// Whether it is a constant that its text gives in full, although coercion may have made a double of it.
+fn is_number_or_null(value: &Expr) -> bool {
+    match value {
+        Expr::Cast(Cast { expr, .. }) => {
+            digits_of(expr).is_some_and(|(_, places)| places == 0) || **expr == lit(ScalarValue::Null)
+        }
+        _ => value.as_literal().is_some(),
+    }
+}
+
+/// The constant stays a double, but one of so few digits that the cast does not change it.
+fn round_beforehand(value: &mut Expr, to: &DataType) {
+    if is_rounded_as_written(value, to)
+        && let Some(((whole, places), kept)) = digits_of(value).zip(casts::scale(to))
+        && (0..places).contains(&kept)
+        && whole + kept <= DOUBLE_DIGITS
+    {
+        as_written(value);
+        *value = DECIMAL_AS_DOUBLE.call([cast(std::mem::take(value), DataType::Decimal128(38, kept))]);
+    }
 }
 
 /// 1.005 rounds as it is written, not as the double just below it.

@@ -16,3 +16,4 @@ pub mod subquery_order;
 pub mod substrings;
 pub mod typing;
 pub mod weekdays;
+pub mod written_bounds;

@@ -20,7 +20,7 @@ use datafusion::logical_expr::expr::{InSubquery, SetComparison};
 use datafusion::logical_expr::utils::merge_schema;
 use datafusion::logical_expr::{BinaryExpr, Cast, Distinct, Expr, ExprSchemable, LogicalPlan, TryCast, lit};
 use itertools::Itertools;
-use reweave_functions::casts::{UNCHANGED_BY_CAST, items_of, scale};
+use reweave_functions::casts::{UNCHANGED_BY_CAST, items_of, namesake, scale};
 use reweave_functions::numbers::DECIMAL_AS_DOUBLE;
 use reweave_functions::quotients::FLOOR_DIVIDE;
 
@@ -180,10 +180,10 @@ fn is_cut_for(to: &DataType, value: &Expr, schema: &DFSchema, inputs: &[&Logical
     }
     if let (DataType::Struct(fields), Expr::ScalarFunction(call)) = (to, value)
         && call.name() == "named_struct"
+        && let Ok(DataType::Struct(given)) = value.get_type(schema)
     {
-        let field = |name: &Expr| fields.find(name.as_literal()?.try_as_str()??);
-        return call.args.iter().tuples().any(|(name, part)| {
-            field(name).is_some_and(|(_, field)| is_cut_for(field.data_type(), part, schema, inputs))
+        return call.args.iter().tuples().zip(&given).any(|((_, part), field)| {
+            namesake(field, &given, fields).is_some_and(|to| is_cut_for(to.data_type(), part, schema, inputs))
         });
     }
     let items = |mut list: DataType| items_of(&mut list).map(|it| it.data_type().clone());
@@ -199,7 +199,7 @@ fn as_column(value: &Expr) -> Option<&Column> {
 }
 
 /// The input that has the value as a column, and its position there.
-fn place_of<'a>(value: &Expr, inputs: &[&'a LogicalPlan]) -> Option<(&'a LogicalPlan, usize)> {
+pub fn place_of<'a>(value: &Expr, inputs: &[&'a LogicalPlan]) -> Option<(&'a LogicalPlan, usize)> {
     inputs.iter().find_map(|&rows| Some((rows, rows.schema().maybe_index_of_column(as_column(value)?)?)))
 }
 
@@ -207,7 +207,7 @@ fn place_of<'a>(value: &Expr, inputs: &[&'a LogicalPlan]) -> Option<(&'a Logical
 type Test<'a> = &'a dyn Fn(&Expr, &DFSchema, &[&LogicalPlan]) -> bool;
 
 /// Whether the test holds for any of the values from which this one operator makes a column.
-fn any_origin(rows: &LogicalPlan, at: usize, test: Test) -> bool {
+pub fn any_origin(rows: &LogicalPlan, at: usize, test: Test) -> bool {
     let (inputs, column) = (rows.inputs(), Expr::Column(rows.schema().qualified_field(at).into()));
     let value = match rows {
         LogicalPlan::SubqueryAlias(_) | LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) => {

@@ -21,7 +21,7 @@ const TOTAL_FUNCTIONS: &str = "array_has array_has_all array_has_any ascii btrim
     interval_length isnan iszero least left lower ltrim md5 nanvl nullable nullif nvl octet_length random replace \
     reverse right rtrim sealed signum spelled_out starts_with strpos translate upper uuid without_hidden_values \
     as_nanoseconds exact_mean plain_capital_i length_of_bytes first_known float_bits from_float_bits is_between \
-    loose_key whole as_written among_integers";
+    loose_key whole as_written among_integers among_numbers";
 /// These can fail only for a bad pattern, path or position, so with constant ones they fail for every row or for none.
 const TOTAL_WITH_CONSTANTS: &str = "array_length json_array_length json_extract json_extract_string regexp_extract \
     regexp_like regexp_match regexp_replace split split_part substr substr_from_end";

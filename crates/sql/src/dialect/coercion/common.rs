@@ -152,6 +152,18 @@ impl Operand {
         double.is_some_and(|it| it.abs() < 10_f64.powi(DOUBLE_DIGITS.into()))
     }
 
+    fn is_long_integer(&self) -> bool {
+        matches!(self.innermost_type(), DataType::Int64 | DataType::UInt64)
+            && self.digits.is_none()
+            && !self.is_short_constant()
+    }
+
+    fn is_long_float(&self) -> bool {
+        // A constant such as 1.700000000123e18 has been rounded, so the integer that it spells must be rounded alike.
+        let is_written = matches!(self.constant, Some(Expr::Literal(..) | Expr::BinaryExpr(_) | Expr::Negative(_)));
+        self.innermost_type().is_floating() && !is_written && self.digits.is_none() && !self.is_short_constant()
+    }
+
     pub fn may_be_far(&self) -> bool {
         self.is_far() || self.is_column && !self.is_in_nanoseconds() && !self.data_type.is_null()
     }
@@ -167,29 +179,27 @@ fn folded(constant: &Expr, to: &DataType) -> Option<ScalarValue> {
     simplifier.simplify(constant.clone()).ok()?.as_literal()?.cast_to(to).ok()
 }
 
+/// Whether the first is a float, which is compared both with an integer that a double could round and with other numbers.
+pub fn is_float_among_mixed(operands: &[Operand]) -> bool {
+    let is_plain = |it: &Operand| it.data_type.is_numeric() || it.data_type.is_string() || it.data_type.is_null();
+    operands.len() > 2
+        && operands.iter().all(is_plain)
+        && operands[0].is_long_float()
+        && operands.iter().any(Operand::is_long_integer)
+}
+
 /// Whether the first is compared with the others as an integer with floats, or the reverse, and doubles could make equals of
 /// numbers that differ. They cannot if one side is a constant of few digits. A list counts as its items.
 pub fn may_round_to_equal(operands: &[Operand]) -> bool {
     let Some((value, others)) = operands.split_first() else { return false };
-    let is_long_integer = |it: &Operand| {
-        matches!(it.innermost_type(), DataType::Int64 | DataType::UInt64)
-            && it.digits.is_none()
-            && !it.is_short_constant()
-    };
-    // A constant such as 1.700000000123e18 has been rounded, so the integer that it spells must be rounded alike.
-    let is_written =
-        |it: &Operand| matches!(it.constant, Some(Expr::Literal(..) | Expr::BinaryExpr(_) | Expr::Negative(_)));
-    let is_long_float = |it: &Operand| {
-        it.innermost_type().is_floating() && !is_written(it) && it.digits.is_none() && !it.is_short_constant()
-    };
     let is_whole =
         |it: &Operand| it.innermost_type().is_integer() || it.data_type.is_null() && !value.data_type.is_nested();
-    match is_long_integer(value) {
+    match value.is_long_integer() {
         true => {
-            others.iter().any(is_long_float)
+            others.iter().any(Operand::is_long_float)
                 && others.iter().all(|it| is_whole(it) || it.innermost_type().is_floating())
         }
-        false => is_long_float(value) && others.iter().any(is_long_integer) && others.iter().all(is_whole),
+        false => value.is_long_float() && others.iter().any(Operand::is_long_integer) && others.iter().all(is_whole),
     }
 }
 

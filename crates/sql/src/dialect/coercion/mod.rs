@@ -27,13 +27,15 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::analyzer::type_coercion::TypeCoercionRewriter;
 use itertools::Itertools;
 use reweave_functions::casts::{checked, scale};
-use reweave_functions::floats::{AMONG_INTEGERS, FITS_FLOAT, in_halves};
+use reweave_functions::floats::{AMONG_INTEGERS, AMONG_NUMBERS, FITS_FLOAT, in_halves};
 use reweave_functions::intervals::{AS_INTERVAL, INTERVAL, SCALE_INTERVAL};
 use reweave_functions::numbers::NOT_NEGATIVE;
 use reweave_functions::times::{IN_CALENDAR, NANOSECONDS, TIMESTAMP, UTC};
 
 pub use self::common::types_of_columns;
-use self::common::{Meeting, Operand, choose_types, in_microseconds, may_round_to_equal, narrow_constants};
+use self::common::{
+    Meeting, Operand, choose_types, in_microseconds, is_float_among_mixed, may_round_to_equal, narrow_constants,
+};
 use super::quotients;
 use super::typing::{
     DOUBLE_DIGITS, computed_as_written, digits_of, finer_time, has_own_zone, is_date, make_exact, may_have_hours,
@@ -585,10 +587,16 @@ fn with_known_offset(time: Expr, schema: &DFSchema) -> Expr {
     if is_zoned { IN_CALENDAR.call([time]) } else { time }
 }
 
-fn compare(values: Vec<&mut Expr>, schema: &DFSchema) -> Result<()> {
+fn compare(mut values: Vec<&mut Expr>, schema: &DFSchema) -> Result<()> {
     let operands: Vec<_> = values.iter().map(|value| Operand::of(value, schema)).try_collect()?;
     match ExactKey::of(&operands) {
         Some(key) => values.into_iter().try_for_each(|value| key.replace(value, schema)),
+        None if is_float_among_mixed(&operands) => {
+            // This leaves integers as they are, and makes doubles of the rest.
+            unify(values.iter_mut().map(|value| &mut **value).collect(), Meeting::Compared, schema)?;
+            values.into_iter().for_each(|value| *value = AMONG_NUMBERS.call([std::mem::take(value)]));
+            Ok(())
+        }
         None => unify(values, Meeting::Compared, schema),
     }
 }
