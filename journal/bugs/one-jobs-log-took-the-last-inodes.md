@@ -6,15 +6,21 @@
 
 **Fix.** The coordinator counts the free inodes as often as it renews its lease, and takes a snapshot once the log has an entry for every eight of them.
 
-Bytes do not bring a snapshot forward, since a snapshot needs more of them before it frees any. A job that outgrows the room that was left still stops the log until room is made.
+At first bytes did not bring a snapshot forward, since a snapshot needs more of them before it frees any.
 
 3faa19f let free blocks count as inodes do, while all that had been logged would fit four times. Its test passed alone, and failed in the whole suite under load, at the log's 854th entry.
 Probably the tasks' reports had passed that quarter, so that snapshots stopped, and how many entries then follow depends on the machine. That is half a mend, so we took it out again.
 
-The log is not held back for a snapshot. With 1,100 inodes left just after they were counted, and hundreds of entries a second, it has once outrun one.
+That try summed all that had ever been logged, though a snapshot compresses it again, and it let the log run on while the snapshot was written. With 1,100 inodes
+left, and hundreds of entries a second, the log had outrun one too. Now the estimate starts from the last snapshot's real size, and while an early snapshot is written the log
+takes only one entry for each lease. The unchanged test of bytes passed 12 of 12 times, at a load of 30 on 32 cores.
 
-**Cost.** A `statvfs` with each lease, and more snapshots while under 32,768 inodes are free.
+**Still open.** A job whose snapshot takes a third of what is free gets no early one, nor does one that was inherited, before its first. Leases alone use up the room if
+a snapshot hangs for good. The log then stops until room is made.
 
-**Tests.** `test_the_log_of_one_long_job_does_not_take_the_last_inodes`.
+**Cost.** A `statvfs` with each lease. While under 32,768 inodes or 128 MiB are free there are more snapshots, and a write of the log may wait 1.5 s for one.
+
+**Tests.** `test_the_log_of_one_long_job_does_not_take_the_last_inodes`, `test_the_log_of_one_long_job_does_not_take_the_last_bytes` and
+`test_the_log_does_not_outrun_a_slow_snapshot_to_the_last_inode`. `test_a_snapshot_that_hangs_for_good_does_not_cost_the_last_inode` is expected to fail.
 
 **Found by** the testing of operations.
