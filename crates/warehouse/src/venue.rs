@@ -5,10 +5,10 @@
 
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use reweave_delta::commit::{JobIdentity, Verdict, find_commit, run_name};
+use reweave_delta::commit::{JobIdentity, Verdict, find_commit, open_to_ask, run_name};
 use reweave_delta::log::Log;
 use reweave_delta::{Error, Result};
-use reweave_storage::{Access, Stores, create_if_absent, show_location};
+use reweave_storage::{Access, Stores, create_if_absent, parse_location, show_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -121,6 +121,30 @@ impl Warehouse {
         if !logs.iter().all(is_kept) {
             let venues = self.venues(name, job_id, stores).await?;
             logs.retain(|log| is_kept(log) || venues.iter().any(|venue| show_location(venue) == *log));
+        }
+        Ok(())
+    }
+
+    /// Takes from `logs` the former tables that are gone, unless the id has run there. [`JobIdentity::had_table`] does not speak of those.
+    pub async fn leave_out_deleted(
+        &self,
+        logs: &mut Vec<String>,
+        present: Option<&String>,
+        name: &Key,
+        job: &JobIdentity,
+        stores: &Stores,
+    ) -> Result<()> {
+        let catalog = show_location(&self.root.catalog());
+        let former: Vec<_> = logs.iter().filter(|&log| Some(log) != present && *log != catalog).cloned().collect();
+        if !job.had_table || former.is_empty() {
+            return Ok(());
+        }
+        let venues: Vec<_> = self.venues(name, &job.id, stores).await?.iter().map(show_location).collect();
+        // Without a venue, any of them may be the run's own.
+        for table in former.into_iter().filter(|table| !venues.is_empty() && !venues.contains(table)) {
+            if open_to_ask(&parse_location(&table)?, stores).await?.load(None).await.is_ok_and(|it| it.is_none()) {
+                logs.retain(|log| *log != table);
+            }
         }
         Ok(())
     }

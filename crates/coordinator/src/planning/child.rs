@@ -154,6 +154,7 @@ impl Server {
                 warehouse.leave_out_strangers(all, present.as_ref(), name, &it.id, stores).await?;
                 if let Some(job) = job {
                     warehouse.leave_out_others_statement(all, present.as_ref(), name, job, stores).await?;
+                    limits::lifted_for(warehouse.leave_out_deleted(all, present.as_ref(), name, job, stores)).await?;
                 }
             }
             reweave_sql::Result::Ok(outputs)
@@ -172,6 +173,8 @@ impl Server {
                         all = all.into_iter().chain(others.iter().map(show_location)).unique().collect();
                         warehouse.leave_out_strangers(&mut all, table.as_ref(), name, &job.id, stores).await?;
                         warehouse.leave_out_others_statement(&mut all, table.as_ref(), name, job, stores).await?;
+                        limits::lifted_for(warehouse.leave_out_deleted(&mut all, table.as_ref(), name, job, stores))
+                            .await?;
                     }
                     Ok(all)
                 }
