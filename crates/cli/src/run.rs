@@ -254,8 +254,10 @@ async fn announce_retry(client: &Client, submission: &Submission) -> Result<(), 
 async fn retry_failure_on_record(client: &Client, submission: &Submission) -> Result<Submission, Problem> {
     announce_retry(client, submission).await?;
     let failed = match client.status(&submission.id, Duration::ZERO).await {
-        Ok(run) => Some(run).filter(|run| run.state == JobState::Failed && !run.has_found_abort()),
-        Err(Problem { kind: ProblemKind::NotFound, .. }) => None,
+        Ok(run) => Some(run).filter(JobStatus::has_failed_by_itself),
+        Err(Problem { kind: ProblemKind::NotFound, .. }) => {
+            return Ok(Submission { resumes_lost_retry: true, ..submission.clone() });
+        }
         Err(problem) => return Err(problem),
     };
     let (retry, aborted_runs) = failed.map(|run| (run.submitted_ms, run.runs)).unzip();

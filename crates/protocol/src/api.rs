@@ -56,6 +56,8 @@ pub struct Submission {
     /// How many aborted runs the id's table showed before a retry was first sent. It starts no run after any later one, so its
     /// repeats are harmless even on a cluster that has forgotten it.
     pub aborted_runs: Option<u32>,
+    /// Make it a retry if the id has no job only because the retry of a failure was lost before it was prepared.
+    pub resumes_lost_retry: bool,
     /// Its client has been interrupted. A job that this request opens is cancelled from the start, so that an earlier request
     /// which is still on its way finds that one, and starts none.
     pub is_withdrawn: bool,
@@ -255,6 +257,11 @@ impl JobStatus {
     /// Whether the job has failed only because its table had the abort of another run.
     pub fn has_found_abort(&self) -> bool {
         self.error.as_ref().is_some_and(|error| error.contains(&format!(" of job {} {FOUND_ABORT}", self.id)))
+    }
+
+    /// Whether it has failed, and no cancel may be the cause.
+    pub fn has_failed_by_itself(&self) -> bool {
+        self.state == JobState::Failed && !self.has_found_abort()
     }
 
     /// Fails if waiting for the job would not tell its outcome.

@@ -219,6 +219,12 @@ impl Driver {
         if let Some(folder) = submission.folder.clone() {
             self.decide(|state| state.record(Record::Folder(self.id, folder)));
         }
+        if submission.resumes_lost_retry
+            && let Ok(Some(runs)) = self.active.history.runs_before_lost_retry(&submission.id, &self.user().name).await
+        {
+            (submission.retry, submission.aborted_runs) = (Some(0), Some(runs));
+            self.job.send_modify(|it| it.status.runs = runs);
+        }
         let mut named = self.name_output(&submission).await;
         // A retry waits for no run elsewhere, since it is how a user says that one is dead.
         let table = if submission.retry.is_some() { Table::Of } else { Table::Awaited };

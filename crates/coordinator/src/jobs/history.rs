@@ -264,14 +264,27 @@ impl History {
         self.latest(name).time_ms.saturating_add(1)
     }
 
-    /// Keeps the run that was submitted then from ever answering for its id again. This comes before the next run is accepted,
+    /// Keeps the run from ever answering for its id again. This comes before the next run is accepted,
     /// so an id whose next run is lost has no job, just as one whose first is.
     pub async fn retire(&self, name: &str, submitted_ms: u64) -> Result<()> {
         let next = Run { id: name.into(), time_ms: submitted_ms + 1 };
-        let preparing = JobStatus { id: name.into(), ..JobStatus::default() };
+        let retired = self.summary(name).await.ok().filter(|it| it.submitted_ms == submitted_ms);
+        let JobStatus { user, runs, .. } = retired.filter(JobStatus::has_failed_by_itself).unwrap_or_default();
+        let preparing = JobStatus { id: name.into(), user, runs, ..JobStatus::default() };
         self.state.put_unless_foreign("jobs", &next.file(), serde_json::to_vec(&preparing)?).await?;
         self.known.lock().insert(next, Entry { archived_ms: unix_ms(), is_void: true, summary: None });
         Ok(())
+    }
+
+    /// How many runs the id has had, if the last was a failure of this user's that was retired, and no other has ended since.
+    pub async fn runs_before_lost_retry(&self, name: &str, user: &str) -> Result<Option<u32>> {
+        let next = self.latest(name);
+        if next.time_ms == 0 {
+            return Ok(None);
+        }
+        let stored = get_if_present(&self.state.store, &self.state.path("jobs", &next.file())).await?;
+        let status = stored.and_then(|bytes| serde_json::from_slice::<JobStatus>(&bytes).ok());
+        Ok(status.filter(|it| !it.state.has_ended() && it.user == user && it.runs > 0).map(|it| it.runs))
     }
 
     /// Writes the copy of a failure or a cancel ahead of the rest, which waits for the job's clean-up.
