@@ -41,7 +41,7 @@ Two cases need more than that.
 
 - **An abort that has only won a gate**, in a warehouse whose catalog was made just then, does not stop a twin that saw the catalog first. On one table the next run races
   that twin, but here it may have another venue. So the abort is repeated in the catalog first. We found this on paper.
-  `test_an_abort_whose_gate_lands_after_the_catalog_stops_a_twin_that_passed_no_gate` forces the race.
+  `test_an_abort_whose_gate_lands_after_the_catalog_stops_a_twin_that_passed_no_gate` forces the race, and without the repeat its id commits twice.
 - **A venue that has been dropped and forgotten**, after 7 days, can give no verdict. Its run's number is passed over. Its rows went with the table, and the id was never
   promised to be known for longer.
 

@@ -10,6 +10,10 @@ about a success too, and says if the commit is gone.
 
 **Not chosen.** Another state for such a success. The job did commit, and a table that was rightly rebuilt lacks that commit too.
 
+**Tried, and undone.** `jobs` asked about each success, as `status` does. With 200 appends to 10 tables, it then took 1.2 s on a disk, where it had taken 0.02 s. In a bucket that
+answers after 20 ms, each listing made about 1,800 requests and ran into its limit of 4 s. Those are three listings each, on a busy machine and with a development build.
+`test_jobs_tells_of_a_commit_that_went_with_a_restored_backup` is expected to fail.
+
 **Cost.** One listing for each command. `jobs` may take 4 s, after which the failures that it has not asked about are `unknown`. The web page's list is not
 checked, and `jobs` checks no success.
 

@@ -46,6 +46,17 @@ def test_status_tells_of_a_commit_that_went_with_a_restored_backup(tmp_path):
         assert "no longer has the job's commit" in cluster.command("status", "monday").stdout
 
 
+@open_bug("wrong", shows="no longer")
+def test_jobs_tells_of_a_commit_that_went_with_a_restored_backup(tmp_path):
+    append_as_another_program(table := tmp_path / "table")
+    shutil.copytree(table, tmp_path / "backup")
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.run(append(table), id="monday")
+        shutil.rmtree(table)
+        (tmp_path / "backup").rename(table)
+        assert "no longer" in cluster.command("jobs", "--json").stdout
+
+
 def test_status_calls_no_commit_lost_that_is_there(tmp_path):
     statements = [
         "CREATE TABLE t AS SELECT 1 AS n",
