@@ -108,6 +108,15 @@ def test_no_export_fills_the_place_of_a_linked_users_file_that_is_missing(tmp_pa
 
 
 @open_bug("security", shows="token-of-root")
+def test_a_former_users_file_stays_secret_after_a_restart(tmp_path):
+    with Shared(tmp_path) as cluster:
+        for number in range(2):
+            cluster.write_users(f"input/users{number}.csv", "root", "ada", "bo")
+            point_users_at(cluster, f"input/users{number}.csv")
+            assert "token-of-root" not in cluster.up().by("bo", "FROM 'input/users0.csv'").stdout
+            cluster.down()
+
+
 def test_a_users_file_stays_secret_after_its_link_has_moved_on_twice(tmp_path):
     with Shared(tmp_path) as cluster:
         for number in range(3):

@@ -23,6 +23,7 @@ mod overflow;
 mod private;
 mod reads;
 mod region;
+mod secret_trail;
 mod staged;
 #[cfg(test)]
 mod tests;
@@ -51,6 +52,7 @@ pub use options::StorageOptions;
 pub use overflow::{OVERFLOW_PART_BYTES, Overflow, refuse_link_into_overflow};
 pub use private::WORKER_FOLDER;
 pub use reads::{Reach, read_onto};
+pub use secret_trail::SecretTrail;
 pub use staged::{StagedUpload, Uploads};
 pub use waiting::{observe_waits, wait_for};
 pub use wildcards::{patterns_reached, wildcard};

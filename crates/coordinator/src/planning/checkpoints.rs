@@ -54,7 +54,7 @@ impl Guard {
         let unavailable = |why: String| Error::Transient(format!("no process could try a file of its log: {why}"));
         let mut decoding = Decoding::Light;
         loop {
-            let mut planner = self.planners.start().await.map_err(|error| unavailable(error.to_string()))?;
+            let mut planner = self.planners.start(&[]).await.map_err(|error| unavailable(error.to_string()))?;
             planner.sender.send_with(&Request::TryLogFile(decoding), vec![file.clone()]);
             let reply = planner.receive().await;
             planner.kill().await;

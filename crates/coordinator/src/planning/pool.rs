@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 use reweave_child::{Child, Exit, exceeds, private_bytes};
 use reweave_protocol::api::{Problem, ProblemKind, StageOutline, Submission};
 use reweave_scheduler::JobId;
+use reweave_storage::SecretTrail;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -45,6 +46,8 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 const FATAL_TRIALS_REMEMBERED: usize = 4096;
 
 pub type Planner = Child<Reply, Request>;
+/// The [`SecretTrail`] as a process was told it. One that lacks a part is not used again.
+type Secrets = Arc<Vec<String>>;
 
 /// Why a request did not succeed.
 pub enum PlannerError {
@@ -72,6 +75,7 @@ impl From<Exit> for PlannerError {
 
 pub struct Planners {
     options: PlannerOptions,
+    secrets: SecretTrail,
     /// The last one is taken first, since it has the warmest caches.
     idle: Mutex<Vec<Idle>>,
     busy: Mutex<Vec<Weak<Busy>>>,
@@ -118,6 +122,7 @@ impl Busy {
 
 struct Idle {
     planner: Planner,
+    secrets: Secrets,
     since: Instant,
     /// The job whose optimized plan it still holds.
     prepared_job: Option<JobId>,
@@ -126,6 +131,7 @@ struct Idle {
 impl Planners {
     pub fn new(options: PlannerOptions) -> Self {
         Self {
+            secrets: SecretTrail::new(&options.storage),
             options,
             idle: Mutex::default(),
             busy: Mutex::default(),
@@ -136,10 +142,11 @@ impl Planners {
 
     /// Starts a process unless one is idle, so that the next query need not wait for one.
     pub async fn keep_one_ready(&self) {
+        let secrets = self.secrets.follow();
         let is_empty = self.idle.lock().is_empty();
-        if is_empty && let Ok(planner) = self.start().await {
+        if is_empty && let Ok(planner) = self.start(&secrets).await {
             // Another may have become idle meanwhile. That one is warm, and must stay the next to be taken.
-            self.idle.lock().insert(0, Idle { planner, since: Instant::now(), prepared_job: None });
+            self.idle.lock().insert(0, Idle { planner, secrets, since: Instant::now(), prepared_job: None });
         }
     }
 
@@ -276,8 +283,9 @@ impl Planners {
         }
     }
 
-    fn take_idle(&self, job: Option<JobId>) -> Option<Planner> {
+    fn take_idle(&self, job: Option<JobId>, secrets: &Secrets) -> Option<Planner> {
         let mut idle = self.idle.lock();
+        idle.retain(|it| it.secrets == *secrets);
         loop {
             let own = idle.iter().position(|it| job.is_some() && it.prepared_job == job);
             let position = own.or(idle.len().checked_sub(1))?;
@@ -289,8 +297,10 @@ impl Planners {
         }
     }
 
-    pub(super) async fn start(&self) -> std::io::Result<Planner> {
-        let arguments = self.options.to_args();
+    pub(super) async fn start(&self, secrets: &[String]) -> std::io::Result<Planner> {
+        let mut options = self.options.clone();
+        options.storage.private.extend_from_slice(secrets);
+        let arguments = options.to_args();
         let arguments: Vec<_> = ["planner"].into_iter().chain(arguments.iter().map(String::as_str)).collect();
         Child::start(&arguments, self.options.most_bytes(), None).await
     }
@@ -301,7 +311,7 @@ pub struct Lease<'a> {
     pool: &'a Planners,
     asker: Asker,
     since: Instant,
-    planner: Option<(Planner, Instant)>,
+    planner: Option<(Planner, Secrets, Instant)>,
     kills: u32,
     evicted_at_bytes: Option<u64>,
     /// Since when each of its processes has ended without being able to start its work.
@@ -317,12 +327,12 @@ impl Lease<'_> {
         if self.unstarted_since.is_some() {
             sleep(RESTART_PAUSE).await;
         }
-        let began = Instant::now();
+        let (began, secrets) = (Instant::now(), self.pool.secrets.follow());
         let planner = loop {
-            if let Some(planner) = self.pool.take_idle(self.asker.job_id()) {
+            if let Some(planner) = self.pool.take_idle(self.asker.job_id(), &secrets) {
                 break planner;
             }
-            match self.pool.start().await {
+            match self.pool.start(&secrets).await {
                 Ok(planner) => break planner,
                 // A crowd of queries may have used up the processes or the memory for a moment.
                 Err(_) if began.elapsed() < START_TIMEOUT => sleep(Duration::from_millis(200)).await,
@@ -338,7 +348,7 @@ impl Lease<'_> {
         let mut all = self.pool.busy.lock();
         all.retain(|it| it.strong_count() > 0);
         all.push(Arc::downgrade(&busy));
-        Ok((&mut self.planner.insert((planner, Instant::now())).0, busy))
+        Ok((&mut self.planner.insert((planner, secrets, Instant::now())).0, busy))
     }
 
     /// Ends a try. It gives `None` if the request should be tried again.
@@ -347,7 +357,7 @@ impl Lease<'_> {
         outcome: Result<T, PlannerError>,
         prepared_job: Option<JobId>,
     ) -> Result<Option<T>, Problem> {
-        let (planner, taken_at) = self.planner.take().expect("each try has a process");
+        let (planner, secrets, taken_at) = self.planner.take().expect("each try has a process");
         let unstarted_since = self.unstarted_since.take().unwrap_or_else(Instant::now);
         let outcome = match outcome {
             Ok(done) => Ok(Some(done)),
@@ -386,7 +396,7 @@ impl Lease<'_> {
             let mut idle = self.pool.idle.lock();
             // One that holds a prepared job is the last that others would take.
             let position = if prepared_job.is_some() { 0 } else { idle.len() };
-            idle.insert(position, Idle { planner, since: Instant::now(), prepared_job });
+            idle.insert(position, Idle { planner, secrets, since: Instant::now(), prepared_job });
         }
         outcome
     }
