@@ -12,8 +12,8 @@ a struct, a list or a map is too, by its path.
 That first failed a job that read any field of the column, even if the table declared only another. Now a nested duration is compared only if
 the table's type has it, and the query uses it or a value that holds it.
 
-**Cost.** Such files must be read as separate tables. A struct that gets another name, or passes through a union, counts as used in full, and so
-does a list or a map of which an item is taken. There, declare only the fields that you need. A pinned table has one more field
+**Cost.** Such files must be read as separate tables. A use is traced through other names, tests for NULL and a list's item at a constant position. A struct that passes through
+a union counts as used in full, and so does a map or an unnested list. There, declare only the fields that you need. A pinned table has one more field
 in the job log, which is empty in older logs.
 
 **Tests.** `test_durations_of_different_units_are_not_mixed`, in `tests/sql/test_corners.py`, and

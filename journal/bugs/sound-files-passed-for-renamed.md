@@ -8,10 +8,10 @@
 
 **Cost.** A JSON key that was renamed outright is NULL again (`test_a_renamed_json_key_is_noticed`).
 
-**Still open.** The check sees whole columns, so a struct's field that the query does not use can fail it (`test_a_changed_field_that_the_query_does_not_use_fails_nothing`).
-It goes by the declared kind, so it misses a rename of text that is declared as a number (`test_a_renamed_column_is_noticed_if_its_declared_type_is_a_cast`).
-The plan would have to hold the used fields and the sampled kinds. Neither was tried.
+The check also saw whole columns, so a struct's field that the query did not use could fail it, and so could an unused declared column of a Delta table. A scan's plan now names the unused
+fields, and a Delta table's misspelling fails the task that reads it, and no longer the job's preparation. It went by the declared kind too, and so missed a rename of text that is
+declared as a number. The sampled kinds now count as well.
 
-**Tests.** `test_a_column_that_nobody_renamed_is_null`.
+**Tests.** `tests/input/test_renamed_columns.py`.
 
 **Found by** independent testing of the readers' fixes, after 50d8d599.

@@ -12,7 +12,6 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness.open_bugs import open_bug
 
 FAILED = 1
 SKIP = {"on_malformed": "skip"}
@@ -649,7 +648,6 @@ def test_durations_in_a_field_that_is_not_read_may_have_different_units(rows, tm
     assert rows(table + "SELECT * FROM t") == [({"hub": 2}, [{"hub": 2}])] * 2
 
 
-@open_bug("promise", shows="counts nanoseconds here|counts microseconds here")
 @pytest.mark.parametrize(
     "hubs",
     [
@@ -675,6 +673,10 @@ def test_durations_in_an_unread_field_of_an_item_or_a_renamed_struct_may_have_di
         "SELECT unnest(leg) FROM t",
         'SELECT legs[1]."Took" FROM t',
         "SELECT named['a'] FROM t",
+        "SELECT legs[1] FROM t",
+        'SELECT x."Took" FROM (SELECT legs[1] AS x FROM t LIMIT 5) WHERE x.hub > 0',
+        'SELECT trip."Took" FROM (SELECT leg AS trip, trip AS leg FROM t LIMIT 5) WHERE leg IS NOT NULL',
+        "SELECT (SELECT leg AS x FROM t ORDER BY leg.hub LIMIT 1) AS y",
         'SELECT sum(x."Took") FROM (SELECT trip.last AS x FROM t UNION ALL SELECT trip.last FROM t)',
         'SELECT sum(x."Took") FROM (SELECT leg FROM t LIMIT 5) AS u (x)',
         "SELECT count(*) FROM t JOIN t AS u USING (leg)",

@@ -4,7 +4,7 @@ import json
 
 import pyarrow as pa
 import pytest
-from harness.command_line import alone, answer, both, folder_of, right_or_refused
+from harness.command_line import alone, answer, both, folder_of, is_refused, right_or_refused
 from harness.open_bugs import open_bug
 
 
@@ -54,7 +54,6 @@ def test_a_column_that_nobody_renamed_is_null(tmp_path, format, first, plain, ot
         assert answer(folder, create + "SELECT sum(kg) FROM t") == ["5"]
 
 
-@open_bug("promise", shows="it has no s.b, but s.c")
 def test_a_changed_field_that_the_query_does_not_use_fails_nothing(tmp_path):
     query = "CREATE EXTERNAL TABLE t (s STRUCT<a INT, b INT>) STORED AS PARQUET LOCATION 'in'; SELECT sum(s.a) FROM t"
     for folder, has_new in both(tmp_path):
@@ -63,8 +62,28 @@ def test_a_changed_field_that_the_query_does_not_use_fails_nothing(tmp_path):
         assert answer(folder, query) == ["2"]
 
 
-@open_bug("wrong", shows=r"\['5'\] in place of")
-@pytest.mark.parametrize("format", ["PARQUET", "JSON"])
+@pytest.mark.parametrize("new", ["kg", "weigth_kg"], ids=["renamed", "misspelled"])
+def test_a_changed_field_fails_only_the_queries_that_see_it(tmp_path, new):
+    values = {"a": {"n": 1, "weight_kg": 2}, "b": {"n": 1, new: 2}}
+    folder_of(tmp_path, "in", {name: pa.table({"s": [it], "l": [[it]]}) for name, it in values.items()})
+    struct = "STRUCT<n INT, weight_kg INT>"
+    create = f"CREATE EXTERNAL TABLE t (s {struct}, l ARRAY<{struct}>) STORED AS PARQUET LOCATION 'in';"
+    assert answer(tmp_path, create + "SELECT sum(s.n + l[1].n) FROM t WHERE s IS NOT NULL") == ["4"]
+    for value in "s", "s.weight_kg", "l", "l[1]", "l[1].weight_kg", "l[s.n].weight_kg", "unnest(l)":
+        assert is_refused(alone(tmp_path, f"{create} SELECT {value} AS x FROM t"), "it has no"), value
+
+
+def test_a_misspelled_column_of_a_delta_table_fails_only_the_queries_that_use_it(tmp_path):
+    answer(tmp_path, "COPY (SELECT 1 AS n, 5 AS amount) TO 'd' STORED AS DELTA")
+    create = "CREATE EXTERNAL TABLE t (n INT, ammount INT) STORED AS DELTA LOCATION 'd';"
+    assert answer(tmp_path, create + "SELECT n FROM t") == ["1"]
+    for query in "FROM t", "SELECT count(ammount) FROM t", "SELECT n FROM t WHERE ammount = 5":
+        assert is_refused(alone(tmp_path, create + query), "but it has amount"), query
+
+
+@pytest.mark.parametrize(
+    "format", ["PARQUET", pytest.param("JSON", marks=open_bug("wrong", shows=r"\['5'\] in place of"))]
+)
 def test_a_renamed_column_is_noticed_if_its_declared_type_is_a_cast(tmp_path, format):
     create = table_of(tmp_path, format, [[{"id": 1, "kg": "5"}], [{"id": 2, "weight": "7"}]])
     right_or_refused(alone(tmp_path, create + "SELECT sum(kg) FROM t"), ["12"], "weight")

@@ -1,6 +1,6 @@
 //! Tells a declared column that a file has under another name from one that it merely lacks, and which is NULL.
 //!
-//! A name may be the new one if it is not declared, has values of the same kind, and no sampled file has it beside the old
+//! A name may be the new one if it is not declared, has values of the declared kind or of the old name's, and no sampled file has it beside the old
 //! one. So a column that was only added, or only dropped, raises no doubt.
 
 use std::collections::HashSet;
@@ -15,7 +15,7 @@ const PANDAS_INDEX: &str = "__index_level_";
 /// The path of a column or of a struct's field, in lower case, and the kind of its values.
 pub(crate) type Name = (String, Kind);
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Kind {
     Number,
     Boolean,
@@ -50,9 +50,13 @@ pub(crate) fn names<'a>(fields: impl IntoIterator<Item = &'a FieldRef>) -> Vec<N
     found
 }
 
-/// The names of one sampled file, as a table's options hold them.
+/// The names of one sampled file, alone and with their kinds, as a table's options hold them.
 pub(crate) fn noted<'a>(names: impl IntoIterator<Item = &'a Name>) -> String {
-    names.into_iter().map(|(name, _)| name).unique().join(SEPARATOR)
+    names.into_iter().flat_map(|(name, kind)| [name.clone(), with_kind(name, *kind)]).unique().join(SEPARATOR)
+}
+
+fn with_kind(name: &str, kind: Kind) -> String {
+    format!("{name}\u{1}{kind:?}")
 }
 
 /// Refuses a file that lacks the `missing` names, if one of those that it has `stored` may stand for one of them.
@@ -63,7 +67,8 @@ pub(crate) fn check(missing: &[Name], stored: &[Name], declared: &[Name], sample
     for (name, kind) in missing {
         let with_name = sampled.iter().filter(|file| file.contains(name.as_str())).collect_vec();
         let may_replace = |(other, other_kind): &&Name| {
-            other_kind == kind
+            let as_stored = with_kind(name, *other_kind);
+            (other_kind == kind || *other_kind != Kind::Null && with_name.iter().any(|it| it.contains(&*as_stored)))
                 && !other.starts_with(PANDAS_INDEX)
                 && !declared.contains(other.as_str())
                 && parent(other) == parent(name)

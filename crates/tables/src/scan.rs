@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::column_mapping::ColumnMapping;
 use crate::text_options::TextOptions;
 use crate::types::find;
-use crate::{Format, Result};
+use crate::{Format, Result, renames};
 
 pub(crate) const BATCH_ROWS: usize = 8192;
 /// A batch of wide rows ends at this size, and so has fewer rows.
@@ -39,7 +39,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// It stands for the unit of a duration that need not be checked.
+    /// It stands for the unit of a nested part that the query does not use, whether or not that is a duration.
     pub(crate) const ANY_UNIT: &str = "any";
 
     /// A schema in which every column may be NULL, and the columns that are declared otherwise. The readers check those.
@@ -55,11 +55,15 @@ impl Layout {
         (0..self.schema.fields().len()).filter(|column| !self.partition_columns.contains(column))
     }
 
-    /// The layout for a query that uses these paths. The unit of a nested duration that it cannot see need not be checked.
+    /// The layout for a query that uses these paths. A nested part that it cannot see may have any unit, and may seem renamed.
     pub fn for_reading<E>(&self, used_paths: impl FnOnce() -> Result<HashSet<String>, E>) -> Result<Layout, E> {
         let (mut layout, columns) = (self.clone(), self.schema.fields());
         let is_column = |path: &String| find(columns, path).is_some();
-        if !self.options.duration_units.keys().all(is_column) {
+        // Only declared columns have names to compare.
+        let has_names = matches!(self.format, Format::Parquet | Format::Delta) && !self.options.header.is_empty();
+        let declared = renames::names(columns.iter().filter(|_| has_names)).into_iter().map(|(path, _)| path);
+        let mut declared = declared.filter(|path| !is_column(path)).collect_vec();
+        if !declared.is_empty() || !self.options.duration_units.keys().all(is_column) {
             let used = used_paths()?;
             let leaves = columns.iter().flat_map(|it| used_leaves(it, it.name().to_lowercase(), &used, false));
             let leaves = leaves.collect_vec();
@@ -68,8 +72,16 @@ impl Layout {
             let unseen =
                 layout.options.duration_units.iter_mut().filter(|(path, _)| !is_column(path) && !is_seen(path));
             unseen.for_each(|(_, unit)| *unit = Self::ANY_UNIT.into());
+            let leaves = leaves.iter().flat_map(|leaf| [leaf.replace("[]", ""), leaf.clone()]).collect_vec();
+            declared.retain(|path| !leaves.iter().any(|leaf| is_within(leaf, path) || is_within(path, leaf)));
+            layout.options.duration_units.extend(declared.into_iter().map(|path| (path, Self::ANY_UNIT.into())));
         }
         Ok(layout)
+    }
+
+    /// Whether the query is known not to use the declared field with this path, which leaves out lists.
+    pub(crate) fn is_unused(&self, path: &str) -> bool {
+        self.options.duration_units.get(path).is_some_and(|unit| unit == Self::ANY_UNIT)
     }
 }
 
@@ -79,6 +91,7 @@ fn used_leaves(field: &Field, path: String, used: &HashSet<String>, is_in_used: 
     let is_used = is_in_used
         || match field.data_type() {
             DataType::Struct(_) => used.contains(&path),
+            DataType::List(_) => used.iter().any(|it| is_within(it, &path) && !is_within(it, &format!("{path}[]"))),
             _ => used.iter().any(|other| is_within(other, &path)),
         };
     let inner = |field: &Field, step: &str| used_leaves(field, format!("{path}{step}"), used, is_used);
@@ -94,7 +107,7 @@ fn used_leaves(field: &Field, path: String, used: &HashSet<String>, is_in_used: 
     }
 }
 
-fn is_within(path: &str, outer: &str) -> bool {
+pub(crate) fn is_within(path: &str, outer: &str) -> bool {
     path.strip_prefix(outer).is_some_and(|rest| rest.is_empty() || rest.starts_with(['.', '[']))
 }
 

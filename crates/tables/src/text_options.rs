@@ -22,7 +22,8 @@ pub(crate) struct TextOptions {
     /// Whether the columns were inferred from a sample. Then every header must be the same, and no value may be cut to fit its type.
     pub is_inferred: bool,
     /// The header of the first file that was sampled, which the others are compared with. For declared Parquet,
-    /// the [names](crate::renames::noted) of each sampled file.
+    /// the [names](crate::renames::noted) of each sampled file. For Delta, the path and then the problem of each
+    /// [misspelling](crate::types::misspellings).
     #[serde(default)]
     pub header: Vec<String>,
     /// The unit of each column of durations in the sampled Parquet files, which the others are compared with.

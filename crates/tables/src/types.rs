@@ -94,21 +94,27 @@ pub(crate) fn is_respelled(first: &str, second: &str) -> bool {
     ours.eq(theirs)
 }
 
-/// If the file lacks this one of the `declared` fields, or a part of it: that name, and an undeclared one that is nearly the same.
-pub(crate) fn misspelling<'a>(field: &'a Field, declared: &Fields, stored: &'a Fields) -> Option<[&'a str; 2]> {
-    fn within<'a>(declared: &'a DataType, stored: &'a DataType) -> Option<[&'a str; 2]> {
+/// Where the file lacks this one of the `declared` fields, or a part of it, and has an undeclared name that is nearly the same.
+/// Each is a path, in lower case and without lists, and the words for its problem.
+pub(crate) fn misspellings(field: &Field, declared: &Fields, stored: &Fields) -> Vec<(String, String)> {
+    fn within(declared: &DataType, stored: &DataType) -> Vec<(String, String)> {
         use DataType::*;
         match (declared, stored) {
-            (Struct(declared), Struct(stored)) => declared.iter().find_map(|it| misspelling(it, declared, stored)),
+            (Struct(declared), Struct(stored)) => {
+                declared.iter().flat_map(|it| misspellings(it, declared, stored)).collect()
+            }
             (List(declared), List(stored) | LargeList(stored)) => within(declared.data_type(), stored.data_type()),
-            _ => None,
+            _ => Vec::new(),
         }
     }
-    if let Some(at) = find(stored, field.name()) {
-        return within(field.data_type(), stored[at].data_type());
+    let name = field.name();
+    if let Some(at) = find(stored, name) {
+        let inner = within(field.data_type(), stored[at].data_type()).into_iter();
+        return inner.map(|(path, problem)| (format!("{}.{path}", name.to_lowercase()), problem)).collect();
     }
-    let mut others = stored.iter().map(|other| other.name());
-    Some([field.name(), others.find(|other| is_near_name(field.name(), other) && find(declared, other).is_none())?])
+    let remedy = "declare that in its place, or beside it if they are two columns";
+    let other = stored.iter().map(|it| it.name()).find(|it| is_near_name(name, it) && find(declared, it).is_none());
+    Vec::from_iter(other.map(|other| (name.to_lowercase(), format!("it has no {name}, but it has {other}: {remedy}"))))
 }
 
 /// As `user_id` and `userId` are, or `amount` and `ammount`. But `line1` and `line2` are two columns.

@@ -34,8 +34,8 @@ use crate::delta::DeletedRows;
 use crate::fetch::{REQUESTS_AHEAD, ReadAhead, Source, without_small_gaps};
 use crate::pruning::Pruner;
 use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
-use crate::scan::{DecodedStream, Sections};
-use crate::types::{find, merge, misspelling, unknown_field, with_missing_types};
+use crate::scan::{DecodedStream, Sections, is_within};
+use crate::types::{find, merge, misspellings, unknown_field, with_missing_types};
 use crate::{Error, File, FilePart, Format, Result, Scan, ValueRange, renames};
 use footer::{Footer, Tail, with_leaf_types};
 pub(crate) use julian::FIRST_GREGORIAN_DAY;
@@ -129,18 +129,27 @@ fn has_part(data_type: &DataType, path: &str) -> bool {
 /// A declared column that the file lacks is NULL, unless the file seems to have it under another spelling or name.
 fn check_missing_columns(scan: &Scan, footer: &Footer) -> Result<(), String> {
     let (layout, declared) = (&scan.layout, scan.layout.schema.fields());
-    if layout.format == Format::Delta || layout.options.is_inferred {
+    if layout.options.is_inferred {
         return Ok(());
     }
     let is_wanted = |column: &usize| scan.projection.contains(column) && !layout.repeated_columns.contains(column);
     let wanted = layout.stored_columns().filter(is_wanted).map(|column| &declared[column]).collect_vec();
-    if let Some([name, other]) = wanted.iter().find_map(|field| misspelling(field, declared, &footer.fields)) {
-        let remedy = "declare that in its place, or beside it if they are two columns";
-        return Err(format!("it has no {name}, but it has {other}: {remedy}"));
+    let (mut misspelled, is_delta) = (Vec::new(), layout.format == Format::Delta);
+    if is_delta {
+        let columns = wanted.iter().map(|it| it.name().to_lowercase());
+        let noted = layout.options.header.iter().cloned().tuples::<(_, _)>();
+        misspelled.extend(noted.filter(|(path, _)| columns.clone().any(|column| is_within(path, &column))));
+    } else {
+        misspelled.extend(wanted.iter().flat_map(|field| misspellings(field, declared, &footer.fields)));
+    }
+    match misspelled.into_iter().find(|(path, _)| !layout.is_unused(path)) {
+        Some((_, problem)) => return Err(problem),
+        None if is_delta => return Ok(()),
+        None => {}
     }
     let (mut missing, stored) = (renames::names(wanted), renames::names(&footer.fields));
     let present: HashSet<&String> = stored.iter().map(|(name, _)| name).collect();
-    missing.retain(|(name, _)| !present.contains(name));
+    missing.retain(|(name, _)| !present.contains(name) && !layout.is_unused(name));
     if missing.is_empty() || footer.metadata.row_groups().iter().all(|group| group.num_rows() == 0) {
         return Ok(());
     }

@@ -18,7 +18,7 @@ use crate::file::DeletionVector;
 use crate::places::{self, PLACE};
 use crate::sample::Inferred;
 use crate::text_options::TextOptions;
-use crate::types::{find, misspelling, plain};
+use crate::types::{find, misspellings, plain};
 use crate::{Definition, Error, File, Format, Layout, Result, Table};
 
 /// We read the Parquet files ourselves, so a feature that may change what they mean is refused unless it is one of these.
@@ -62,10 +62,9 @@ pub(super) async fn pin(
 
     let (columns, partition_by) = (version.snapshot.arrow_schema(), version.header.partition_columns());
     let declared = fields.clone().into();
-    if let Some([name, other]) = fields.iter().find_map(|field| misspelling(field, &declared, columns.fields())) {
-        let remedy = "declare that in its place, or beside it if they are two columns";
-        return Err(Error::about(location, format!("it has no {name}, but it has {other}: {remedy}")));
-    }
+    let mut options = TextOptions::parse(Format::Delta, &BTreeMap::new())?;
+    let misspelled = fields.iter().flat_map(|field| misspellings(field, &declared, columns.fields()));
+    options.header = misspelled.flat_map(<[String; 2]>::from).collect();
     let mut lookalikes = Vec::new();
     if fields.is_empty() {
         lookalikes.extend(columns.fields().iter().flat_map(|column| noted_in(column)));
@@ -110,7 +109,7 @@ pub(super) async fn pin(
         not_null,
         repeated_columns: Vec::new(),
         partition_columns,
-        options: TextOptions::parse(Format::Delta, &BTreeMap::new())?,
+        options,
         column_mapping: version.header.column_mapping(),
     };
     let required = columns.fields().iter().filter(|it| !it.is_nullable()).map(|it| it.name().clone()).collect();
