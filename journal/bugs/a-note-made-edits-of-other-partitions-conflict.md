@@ -6,7 +6,8 @@
 
 **Fix.** Added text can give only the text's answer, so that answer says which partitions were read.
 
-**Still open.** A column that was made from its file may take the values' answer. Its edits still conflict, as they did before (`test_edits_of_other_partitions_commit_in_a_table_that_a_file_made`). No fix was tried.
+A column that was made from its file may take the values' answer, so there the commit evaluates the check itself for the partitions that have changed. If that fails, they count as read
+(`test_edits_of_other_partitions_commit_in_a_table_that_a_file_made`).
 
 **Tests.** `test_edits_of_other_partitions_commit_after_a_load_from_a_file` in `tests/input/test_added_text.py`.
 

@@ -37,7 +37,6 @@ def test_edits_of_other_partitions_commit_after_a_load_from_a_file(tmp_path, edi
         edit_both_months(folder, edit)
 
 
-@open_bug("promise", shows="conflicts with the rows that the job read")
 def test_edits_of_other_partitions_commit_in_a_table_that_a_file_made(tmp_path):
     (tmp_path / "a.csv").write_text("n,v\n1,2027-01\n2,2027-02\n")
     do(tmp_path, "CREATE TABLE t PARTITIONED BY (v) AS FROM 'a.csv'")
@@ -211,6 +210,48 @@ def test_a_list_of_structs_is_united_with_null(tmp_path):
         save(tmp_path, "a.json", [{"day": day}])
         answers.append(rows(alone(tmp_path, "SELECT n, array_length(array_union(v, NULL)) FROM 'a.json'")))
     assert answers[0] == answers[1]
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        ["MERGE INTO t USING 'a.csv' s ON t.n = s.n WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"],
+        ["CREATE TABLE staged AS FROM 'a.csv'", "INSERT INTO t FROM staged"],
+    ],
+    ids=["merge", "staged"],
+)
+@pytest.mark.parametrize("lines", ["1,\n2,\n", ""], ids=["column", "header"])
+def test_a_column_without_values_can_be_added_by_any_statement(tmp_path, steps, lines):
+    (tmp_path / "a.csv").write_text("n,refund\n" + lines)
+    assert (
+        do(tmp_path, "CREATE TABLE t (n BIGINT, refund DECIMAL(10, 2))", *steps, "FROM t ORDER BY n") == lines.split()
+    )
+
+
+def test_text_that_a_column_without_values_has_gained_is_stored_exactly_or_refused(tmp_path):
+    (tmp_path / "a.csv").write_text("n,v\n1,\n")
+    do(tmp_path, "CREATE TABLE staged AS FROM 'a.csv'", "INSERT INTO staged VALUES (2, '007')")
+    assert do(tmp_path, "CREATE TABLE copied AS FROM staged", "SELECT max(v) FROM copied") == ["007"]
+    for kind in "INT", "INT[]", "STRUCT<a INT>":
+        do(tmp_path, f"CREATE OR REPLACE TABLE t (n INT, v {kind})")
+        assert is_refused(in_warehouse(tmp_path, "INSERT INTO t FROM staged"), "cast it"), kind
+
+
+@pytest.mark.parametrize("source", ["t", "'a.json'"])
+def test_a_list_with_amounts_in_quotes_can_be_unnested_in_a_subquery(tmp_path, source):
+    save(tmp_path, "a.json", [{"sku": "a", "price": "9.50"}, {"sku": "b", "price": "10.00"}], [])
+    do(tmp_path, "CREATE TABLE t (n BIGINT, v STRUCT<sku TEXT, price TEXT>[])", "INSERT INTO t FROM 'a.json'")
+    joined = f"SELECT n, i.sku FROM {source} o LEFT JOIN unnest(o.v) u(i) ON true ORDER BY 1, 2"
+    assert do(tmp_path, joined) == ["0,a", "0,b", "1,"]
+    greatest = f"SELECT n, (SELECT max(i.{{}}) FROM unnest(o.v) u(i)) FROM {source} o ORDER BY n"
+    assert do(tmp_path, greatest.format("sku")) == ["0,b", "1,"]
+    right_or_refused(in_warehouse(tmp_path, greatest.format("price")), ["0,10.00", "1,"], INFERRED)
+
+
+@open_bug("promise", shows="inferred as text")
+def test_codes_like_quantities_that_are_added_to_a_text_column_can_be_sorted(tmp_path):
+    save(tmp_path, "a.json", *(codes := ["20GP", "20RF", "40GP", "40HC", "45HC"]))
+    assert do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'", "SELECT v FROM t ORDER BY v") == codes
 
 
 @open_bug("promise", shows="looks like a date")

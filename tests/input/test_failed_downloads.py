@@ -4,7 +4,6 @@ import gzip
 
 import pytest
 from harness.command_line import alone, answer, both, folder_of, in_warehouse, is_refused, rows
-from harness.open_bugs import open_bug
 from harness.site import Site
 
 CSV, JSON = "n,kg\n1,5\n2,7\n", '{"n":1,"kg":5}\n{"n":2,"kg":7}\n'
@@ -96,7 +95,7 @@ def test_only_a_statement_that_would_remove_rows_is_refused(tmp_path, statement,
     assert rows(in_warehouse(tmp_path, "FROM kept")) == ["1,5"]
 
 
-@pytest.mark.parametrize("format", ["JSON", pytest.param("CSV", marks=open_bug("loss", shows="the total has changed"))])
+@pytest.mark.parametrize("format", ["JSON", "CSV"])
 def test_a_failed_download_does_not_overwrite_a_partition(tmp_path, format):
     good, bad, query = {
         "JSON": (JSON, '{"error":"token expired"}', "FROM t"),
@@ -115,7 +114,7 @@ def test_a_failed_download_does_not_overwrite_a_partition(tmp_path, format):
     [
         "orders-2027-01-09",
         "orders_completed.txt",
-        pytest.param("orders.csv.gz", marks=open_bug("loss", shows="the total has changed")),
+        "orders.csv.gz",
     ],
 )
 def test_an_empty_download_of_any_name_does_not_empty_a_table(tmp_path, name):
@@ -162,14 +161,15 @@ def test_any_delete_of_the_rows_that_an_empty_download_lacks_is_refused(tmp_path
         assert rows(in_warehouse(folder, "FROM kept")) == ["1,5"]
 
 
-@open_bug("loss", shows="the rows are gone")
 @pytest.mark.parametrize(
     "write, output",
     [
         ("INSERT OVERWRITE kept SELECT * FROM {}", "kept"),
         ("COPY (FROM {}) TO 'out.parquet' STORED AS PARQUET", "'out.parquet'"),
+        ("COPY (FROM {}) TO 'out.csv' STORED AS CSV", "'out.csv'"),
+        ("COPY (FROM {}) TO 'out.json' STORED AS JSON", "'out.json'"),
     ],
-    ids=["insert overwrite", "export"],
+    ids=["insert overwrite", "export", "csv", "json"],
 )
 def test_a_message_whose_columns_are_inferred_replaces_no_rows(tmp_path, write, output):
     for folder, is_inferred in both(tmp_path):
@@ -220,3 +220,44 @@ def test_an_empty_object_outside_a_partition_fails_no_query(tmp_path, s3, empty,
     for files in {"a/day=1/hub=x/a.csv": CSV, "b/_SUCCESS": ""}, {empty: ""}:
         folder_of(s3.bucket("lake"), ".", files)
         assert answer(tmp_path, query, env=s3.env) == ["12"]
+
+
+@pytest.mark.parametrize("name, text", [("a.txt", "\n"), ("a.txt", "\r\n"), ("orders-2027-01-09", "")])
+@pytest.mark.parametrize("format", ["CSV", "JSON"])
+def test_a_blank_download_in_a_folder_needs_a_receipt(tmp_path, format, name, text):
+    answer(folder_of(tmp_path, ".", {f"in/{name}": GOOD[format]}), table(format) + OVERWRITE)
+    folder_of(tmp_path, "in", {name: text, "all.done": ""})
+    assert is_refused(alone(tmp_path, table(format) + OVERWRITE), "failed download")
+    answer(folder_of(tmp_path, ".", {"in/_SUCCESS": ""}), table(format) + OVERWRITE)
+
+
+def test_a_placeholder_is_no_file_of_a_partitioned_table(tmp_path):
+    folder_of(tmp_path, "in", {"placeholder": ""})
+    assert answer(tmp_path, table(more=BY_DAY) + "SELECT count(*) FROM t") == ["0"]
+
+
+def test_the_total_of_an_empty_file_may_start_a_partition_but_not_replace_one(cluster, tmp_path):
+    def load(day, code=0):
+        copy = f"COPY (SELECT {day} AS day, sum(kg) AS kg FROM t) TO './out' STORED AS DELTA {BY_DAY}"
+        return cluster.run(f"{table()} {copy} OPTIONS ('mode' 'overwrite_partitions')", cwd=tmp_path, code=code)
+
+    for day, text in (1, CSV), (2, ""):
+        folder_of(tmp_path, "in", {"a.csv": text})
+        load(day)
+    assert "a.csv: it has no bytes" in load(1, code=1).stderr
+    assert answer(tmp_path, "SELECT count(*), sum(kg) FROM './out'") == ["2,12"]
+
+
+@pytest.mark.parametrize(
+    "header, write",
+    [
+        ("N,weight", "INSERT OVERWRITE kept FROM 'a.csv'"),
+        ("id,weight", "INSERT OVERWRITE kept SELECT id, weight FROM 'a.csv'"),
+        *[("Order No.,kg/m", f"COPY (FROM 'a.csv') TO 'out.{it}' STORED AS {it}") for it in ["parquet", "csv", "json"]],
+    ],
+)
+def test_an_inferred_header_without_rows_may_replace_rows_if_its_names_are_known(tmp_path, header, write):
+    rows(in_warehouse(tmp_path, KEPT))
+    for lines in "1,5\n", "":
+        (tmp_path / "a.csv").write_text(f"{header}\n{lines}")
+        rows(in_warehouse(tmp_path, write))

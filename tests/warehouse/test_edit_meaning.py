@@ -9,7 +9,6 @@ import pytest
 from adbc_driver_manager import Error as DriverError
 from faults.imitation import Imitation
 from harness.command_line import alone, in_warehouse, made, rows, run, sorted_answer
-from harness.open_bugs import open_bug
 from harness.site import Site
 
 
@@ -239,9 +238,7 @@ def test_a_delete_of_orphans_keeps_a_line_whose_bill_was_published_first(tmp_pat
             assert sql("FROM lines ORDER BY bill") == ["1", "2"], (name, done.returncode)
 
 
-@pytest.mark.parametrize(
-    "other", ["moves/*.json", pytest.param("*/*.json", marks=open_bug("wrong", shows=r"other files as \*/"))]
-)
+@pytest.mark.parametrize("other", ["moves/*.json", "*/*.json"])
 def test_a_query_sees_the_same_files_by_a_folder_and_by_a_pattern(tmp_path, other):
     """Before each listing, a file arrives."""
     with Site(tmp_path) as site:

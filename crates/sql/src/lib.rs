@@ -152,7 +152,7 @@ pub async fn prepare(
     let plan = scan::narrow(plan, &mut tables, &state, stores).await?;
     let location = scope.output_location(folder)?.as_deref().map(parse_unambiguous).transpose()?;
     let location = location.or(definition.as_ref().map(|it| it.location.clone()));
-    let destination = match script.query()?.output.as_ref().zip(location) {
+    let mut destination = match script.query()?.output.as_ref().zip(location) {
         None => None,
         Some((output, location)) if let Some(export) = output.export => {
             warehouse.check_write(output, &location, None).await?;
@@ -206,8 +206,8 @@ pub async fn prepare(
             Some(destination)
         }
     };
-    if let Some(destination) = &destination {
-        failed_downloads::refuse(&plan, destination, &state, stores).await?;
+    if let Some(destination) = &mut destination {
+        failed_downloads::refuse(&plan, [&script, &declared], destination, &state, stores).await?;
     }
     let plan = stored::convert_for(plan, destination.as_ref(), &scope)?;
     let (catalog, explain) = (catalog.script.source.clone(), script.query()?.explain);

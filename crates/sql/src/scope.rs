@@ -140,6 +140,8 @@ impl<'a> Scope<'a> {
         // An edit counts as made before the appends that it has not seen. So no other table may be older than its own.
         let target = self.pin_target(folder, &moment).await?;
         let mut pinned = if lists_columns { self.pin_readable(folder, stores).await? } else { Pinned::new() };
+        let locations = reached.iter().flat_map(|it| self.locations_of(it, folder)).flatten().collect_vec();
+        lifted_for(moment.expect(&locations)).await;
         for (key, table) in self.pin_all(reached, folder, &moment).await {
             pinned.insert(key, table?);
         }
@@ -178,12 +180,15 @@ impl<'a> Scope<'a> {
         let (QueryKind::Rows(query) | QueryKind::Columns(query)) = &self.script.query()?.kind;
         let mut reached = BTreeSet::new();
         self.reach(query, self.declarations.len(), &mut reached);
-        let locations = |meaning| match meaning {
-            Resolved::Table(index) => self.definition(index, folder).map(|table| table.locations),
-            Resolved::Path(location) => Ok(vec![locate(&location, folder)]),
+        reached.iter().map(|it| self.locations_of(it, folder)).flatten_ok().collect()
+    }
+
+    fn locations_of(&self, meaning: &Resolved, folder: Option<&Path>) -> Result<Vec<String>> {
+        match meaning {
+            Resolved::Table(index) => self.definition(*index, folder).map(|table| table.locations),
+            Resolved::Path(location) => Ok(vec![locate(location, folder)]),
             _ => Ok(Vec::new()),
-        };
-        reached.into_iter().map(locations).flatten_ok().collect()
+        }
     }
 
     fn calls_for_file_names(&self) -> bool {

@@ -95,10 +95,12 @@ impl Intent {
         Ok(match self {
             Intent::Edit(_) => {
                 let clauses = scope.clauses.get().expect("the query has been planned").clone();
+                let offered =
+                    crate::lookalikes::offered_columns(plan, scope.state).map_err(|it| scope.diagnose(&it))?;
                 for clause in &clauses {
                     let Clause::Assign(pairs) = clause else { continue };
                     for &(column, value) in pairs {
-                        let (column, value) = (tables[TARGET].schema.field(column), plan.schema().field(value));
+                        let (column, value) = (tables[TARGET].schema.field(column), offered.field(value));
                         check_assignment(column, value.data_type()).map_err(refuse)?;
                     }
                 }

@@ -13,17 +13,17 @@ use reweave_storage::{
     Access, MAX_FILES, NOT_A_FILE, Stores, expand_braces, inode_in, is_hidden, is_named_as_upload, is_transient,
     list_folder, parse_unambiguous, patterns_reached, show_location, url_of, wildcard,
 };
-use tokio::sync::{Mutex, OnceCell};
 use url::Url;
 
 use crate::delta::LOG_FOLDER;
 use crate::output::export::UnfinishedFolders;
+use crate::pin::Folders;
 use crate::stream_log::{self, drop_uncommitted};
 use crate::text_options::Compression;
 use crate::types::is_same_name;
 use crate::{Error, File, Format, Result, links, other_tables, partitions};
 
-const LISTINGS_AT_ONCE: usize = 64;
+pub(crate) const LISTINGS_AT_ONCE: usize = 64;
 /// What a job or a stream leaves in its folder even if it has no rows.
 const RECEIPTS: [&str; 2] = ["_SUCCESS", "_spark_metadata"];
 /// This bounds the text of all of a table's locations, once their braces are expanded.
@@ -50,21 +50,15 @@ impl Listed {
         &self.labels[self.labels_in_location..]
     }
 
+    /// Whether it has no bytes and no ending, and lies outside these partitions.
+    pub fn is_placeholder_among(&self, columns: &[String]) -> bool {
+        self.file.size == 0
+            && Path::from(self.file.url.path()).extension().is_none()
+            && columns.iter().any(|it| self.label(it).is_none())
+    }
+
     pub fn label(&self, column: &str) -> Option<&Option<String>> {
         self.labels.iter().rev().find(|(name, _)| is_same_name(name, column)).map(|(_, value)| value)
-    }
-}
-
-/// The folders that one statement has listed. Each is listed once, whichever patterns and formats choose among its files.
-#[derive(Default)]
-pub(crate) struct Folders(Mutex<HashMap<Url, Arc<OnceCell<Option<Objects>>>>>);
-
-type Objects = Arc<Vec<ObjectMeta>>;
-
-impl Folders {
-    async fn objects_at(&self, store: &Arc<dyn ObjectStore>, url: &Url, path: &Path) -> Result<Option<Objects>> {
-        let listing = self.0.lock().await.entry(url_of(url, path)).or_default().clone();
-        listing.get_or_try_init(|| async { Ok(objects_at(store, url, path).await?.map(Arc::new)) }).await.cloned()
     }
 }
 
@@ -182,7 +176,7 @@ async fn list_one(
     stores: &Stores,
 ) -> Result<Option<(Vec<Listed>, Vec<String>)>> {
     let (store, whole) = stores.open_async(location, Access::Read).await?;
-    let folder: Path = whole.parts().take_while(|name| !name.as_ref().contains('*')).collect();
+    let folder = above_patterns(&whole);
     let location_depth = folder.parts().count();
     let patterns: Vec<_> = whole.parts().skip(location_depth).map(|name| wildcard(name.as_ref())).collect();
 
@@ -195,7 +189,7 @@ async fn list_one(
             _ => Ok((None, Vec::new())),
         }
     };
-    let (found, tables_above) = try_join(folders.objects_at(&store, location, &folder), tables_above).await?;
+    let (found, tables_above) = try_join(folders.objects_at(&store, location, &folder, stores), tables_above).await?;
     let Some(mut found) = found else { return Ok(None) };
     // A single file that is asked for by name means just its own rows.
     let is_named_file = found.iter().any(|file| file.location == whole && file.size > 0);
@@ -207,7 +201,7 @@ async fn list_one(
     let mut whole_stream = None;
     if !is_named_file && let Some(stream) = enclosing_stream(&folder_url, stores).await? {
         let (store, root) = stores.open_async(&stream, Access::Read).await?;
-        let all = folders.objects_at(&store, &stream, &root).await?.unwrap_or_default();
+        let all = folders.objects_at(&store, &stream, &root, stores).await?.unwrap_or_default();
         found = Arc::new(all.iter().filter(|file| file.location.prefix_matches(&folder)).cloned().collect());
         whole_stream = Some((store, root, all));
     }
@@ -268,9 +262,11 @@ async fn list_one(
     let mut chosen = Vec::new();
     for at in matching {
         let ObjectMeta { location: path, size, .. } = &found[at];
-        let is_named_text = *path == whole && !location.has_host() && format != Format::Parquet;
+        // A copy of a bucket may have the marker of an empty partition as a file.
+        let may_be_download = may_be_alone(path) && !path.filename().is_some_and(|name| name.contains('='));
+        let is_text = (*path == whole || may_be_download) && !location.has_host() && format != Format::Parquet;
         if *size > 0
-            || is_named_text
+            || is_text
             || !is_marker(&found[at..], &url_of(location, path), matters(path), is_compressed_data(path), &store)
                 .await?
         {
@@ -301,6 +297,10 @@ async fn list_one(
         Listed::new(File::new(url_of(location, path), *size, e_tag.clone()), path, location_depth)
     };
     Ok(Some((chosen.into_iter().map(listed).collect(), notices)))
+}
+
+pub(crate) fn above_patterns(location: &Path) -> Path {
+    location.parts().take_while(|name| !name.as_ref().contains('*')).collect()
 }
 
 fn folder_of(file: &Path) -> &str {

@@ -106,6 +106,14 @@ pub fn sure_answer(check: &Expr) -> Option<&Expr> {
     call.args.first().filter(|_| lookalike.origin.has_added())
 }
 
+/// Whether it is a call that only asks a question of values, or compares the answers. Its cost is bounded by its texts.
+pub fn is_plain_check(part: &Expr) -> bool {
+    let Expr::ScalarFunction(call) = part else { return false };
+    // A key of a key may be twice as long.
+    let is_of_leaf = matches!(call.args.first(), Some(Expr::Column(_) | Expr::Literal(..)));
+    AGREED.is_called_by(part) || VALUE_KEY.is_called_by(part) && is_of_leaf
+}
+
 /// The cast, which fails where it would give NULL for a value of its type that is only spelled in another way.
 pub fn read_in_full(cast: &TryCast, lookalike: &Lookalike) -> Expr {
     let (to, result) = (cast.field.data_type(), Expr::TryCast(cast.clone()));
@@ -146,10 +154,11 @@ const UNLESS_MISSING: Simple = Simple {
 };
 
 /// For each of the lookalike's readings, keys that are equal for two of the texts if those spell one value.
-pub fn keys_by_reading(texts: &ArrayRef, lookalike: &Lookalike) -> Result<Vec<(Reading, ArrayRef)>> {
+/// With `only_times`, a number is equal only as text.
+pub fn keys_by_reading(texts: &ArrayRef, lookalike: &Lookalike, only_times: bool) -> Result<Vec<(Reading, ArrayRef)>> {
     let keys_in = |reading: Reading| {
         map_texts(texts, &|text, key| {
-            match reading.prefer(text) {
+            match reading.prefer(text).filter(|it| !only_times || !matches!(it, Value::Number { .. })) {
                 Some(value) => value.write_key(key),
                 None => key.extend([" ", text]),
             }

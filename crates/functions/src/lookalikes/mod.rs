@@ -196,6 +196,11 @@ impl Lookalike {
         edited
     }
 
+    /// Whether it is text only because a sample had no value, even if that was the sample of the file that its table was made of.
+    pub fn is_untyped(&self) -> bool {
+        self.is_empty || self.origin == Origin::Table && self.kind == Kind::Unseen && self.examples == [""]
+    }
+
     /// Whether it is text whose values can be asked.
     pub fn is_readable(&self) -> bool {
         self.kind >= Kind::Unseen

@@ -67,7 +67,8 @@ fn decoded(note: &str) -> Option<Vec<Lookalike>> {
 /// What a write has stored in a column.
 pub struct Addition<'a> {
     pub note: Option<&'a str>,
-    /// The least and the greatest text of each file, or `None` where those are not known.
+    /// The least and the greatest text of each file, or `None` where those are not known. A file with a
+    /// [fraction](is_fraction) that its sample [may have missed](may_hide_fractions) adds one.
     pub bounds: &'a dyn Fn() -> Vec<Option<String>>,
     /// Whether none of the earlier rows is left.
     pub is_whole: bool,
@@ -84,7 +85,7 @@ impl Addition<'_> {
         let mut kept = old.clone();
         let goes_with_rows = |it: &Lookalike| it.origin == Origin::Added || it.kind == Kind::InUtc;
         kept.retain(|it| !self.is_whole || !goes_with_rows(it) || new.iter().any(|new| covers(it, new)));
-        for new in new.into_iter().filter(|it| self.has_text && it.is_readable() && !has_only_digits(it)) {
+        for new in new.into_iter().filter(|it| self.has_text && it.is_readable()) {
             if !kept.iter().any(|it| covers(it, &new)) && self.may_have_values(&new) {
                 // Plain times would be sorted by their values.
                 let kind = if new.kind == Kind::PlainTimes { Kind::Dates } else { new.kind };
@@ -103,8 +104,21 @@ impl Addition<'_> {
             Some(text) => matches!(Constant::of(text), Constant::Number | Constant::OtherTime) || is_measure(text),
             None => new.examples.is_empty(),
         };
+        if has_only_digits(new) {
+            return (self.bounds)().iter().flatten().any(|it| is_fraction(it));
+        }
         new.kind != Kind::Unseen || (self.bounds)().iter().any(is_sign)
     }
+}
+
+/// Whether only its rows can tell if it holds amounts or ids.
+pub fn may_hide_fractions(lookalike: &Lookalike) -> bool {
+    lookalike.kind == Kind::Unseen || has_only_digits(lookalike)
+}
+
+/// Whether it is a number with a point or a comma, as no id is.
+pub fn is_fraction(text: &str) -> bool {
+    text.contains(['.', ',']) && !text.contains(char::is_alphabetic) && Constant::of(text) == Constant::Number
 }
 
 /// Whether its sample has no values but bare digits, which in a column of text are ids.

@@ -127,7 +127,7 @@ impl Checker<'_> {
             return Ok(agreed(vec![expr.clone(), of_values], vec![(**text).clone()], &lookalike, used_as));
         }
         let mut marks: Marks = operands(&mut expr).into_iter().flat_map(|it| self.lineage.marks(it)).collect();
-        if marks.is_empty() {
+        if marks.is_empty() || self.lineage.meets_own_copy(&expr) {
             return Ok(expr);
         }
         let texts = operands(&mut expr).into_iter().map(|it| it.clone()).collect_vec();

@@ -68,6 +68,14 @@ impl Lineage {
         self.marks(leaf).into_iter().filter(|it| !it.path.is_empty() && it.kind > Kind::Unseen)
     }
 
+    /// Whether it is the test by which a nested column finds the results of a correlated subquery, which has its very bytes.
+    pub fn meets_own_copy(&self, test: &Expr) -> bool {
+        let Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsNotDistinctFrom, right }) = test else { return false };
+        let (Some(one), Some(other)) = (left.try_as_col(), right.try_as_col()) else { return false };
+        [one, other].iter().any(|it| it.name.starts_with("__domain"))
+            && self.hidden(left).is_some_and(|mark| Some(mark) == self.hidden(right))
+    }
+
     pub fn refuse_hidden(&self, leaf: &Expr) -> Result<()> {
         match self.hidden(leaf) {
             Some(Lookalike { name, .. }) => plan_err!(

@@ -59,7 +59,7 @@ pub fn stand_in(fields: Vec<Field>, rows: &LogicalPlan, state: &SessionState) ->
 /// does. Should it have a value after all, that is stored exactly or fails the job.
 pub fn offered_columns(plan: &LogicalPlan, state: &SessionState) -> Result<Schema> {
     let columns = plan.schema().fields().iter().zip(in_columns(plan, state)?).map(|(field, marks)| match &marks[..] {
-        [only] if only.is_empty && field.data_type().is_string() => Field::new(field.name(), DataType::Null, true),
+        [only] if only.is_untyped() && field.data_type().is_string() => Field::new(field.name(), DataType::Null, true),
         _ => (**field).clone(),
     });
     Ok(Schema::new(columns.collect_vec()))

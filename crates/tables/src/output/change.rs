@@ -20,6 +20,7 @@ use serde_json::{Value, json};
 
 use super::condition::Condition;
 use super::options::Mode;
+use super::statistics::FRACTIONS;
 use super::{Destination, Work, WrittenFile, header, nesting};
 use crate::delta::{Header, LiveFile, Log};
 use crate::types::find;
@@ -75,9 +76,11 @@ impl Destination {
         }
         let statistics = files.iter().map(|file| file.statistics.parse::<Value>().unwrap_or_default());
         let with_texts = statistics.filter(|it| it["nullCount"][column] != it["numRecords"]);
-        with_texts
-            .flat_map(|it| ["minValues", "maxValues"].map(|end| it[end][column].as_str().map(String::from)))
-            .collect()
+        let of_file = |file: Value| {
+            let text = |key: &str| file[key][column].as_str().map(String::from);
+            [text("minValues"), text("maxValues")].into_iter().chain(text(FRACTIONS).map(Some))
+        };
+        with_texts.flat_map(of_file).collect()
     }
 
     fn partitions_of_live(&self, files: &[&LiveFile]) -> datafusion::error::Result<RecordBatch> {
@@ -136,11 +139,19 @@ impl Rules for Destination {
         let is_whole = self.options.mode == Mode::Overwrite && self.replace_where.is_none();
         let table = header::with_added_notes(table, &self.schema, is_whole, |name| self.bounds_of(name, written));
         if self.options.mode == Mode::OverwritePartitions {
+            if let Some(refusal) = self.refusal_to_replace()
+                && self.replaces(live, written)?.count_set_bits() > 0
+            {
+                return Err(refusal);
+            }
             let columns = header::as_noted(&header::schema(&table)?, &table);
-            let mut noted = columns.fields().iter().flat_map(|it| stored::noted_in(it)).collect_vec();
             // Numbers that name the partitions of a declared column may be versions. Only the rows' own note questions those.
-            noted.retain(|it| it.origin != Origin::Added || it.kind == Kind::Dates);
-            noted.extend(header::noted_in_rows(&self.schema));
+            let noted = columns.fields().iter().flat_map(|it| stored::noted_in(it)).map(|it| {
+                let only_times = it.origin == Origin::Added && it.kind != Kind::Dates;
+                (it, only_times)
+            });
+            let noted =
+                noted.chain(header::noted_in_rows(&self.schema).into_iter().map(|it| (it, false))).collect_vec();
             let ours = self.partitions(written, |file, column| file.partition_values[column].clone());
             ours.and_then(|ours| refuse_respelled(&ours, &self.partitions_of_live(live)?, &noted))
                 .map_err(|it| describe(&it))?;
@@ -183,14 +194,23 @@ impl Rules for Destination {
 }
 
 /// Fails if a `new` partition differs from an `old` one only in how it spells noted text, and so would not replace it.
-fn refuse_respelled(new: &RecordBatch, old: &RecordBatch, noted: &[Lookalike]) -> datafusion::common::Result<()> {
+/// Each note comes with whether it counts only for dates and times.
+fn refuse_respelled(
+    new: &RecordBatch,
+    old: &RecordBatch,
+    noted: &[(Lookalike, bool)],
+) -> datafusion::common::Result<()> {
     let all = concat_batches(new.schema_ref(), [new, old])?;
     let columns = all.columns().iter().map(with_plain_floats).collect_vec();
     let mut keys = Vec::new();
-    for (at, noted) in noted.iter().filter_map(|it| Some((find(all.schema_ref().fields(), &it.path[0])?, it))) {
+    for (at, (noted, only_times)) in
+        noted.iter().filter_map(|it| Some((find(all.schema_ref().fields(), &it.0.path[0])?, it)))
+    {
         if columns[at].data_type().is_string() {
             keys.extend(
-                checks::keys_by_reading(&columns[at], noted)?.into_iter().map(|(reading, keys)| (reading, at, keys)),
+                checks::keys_by_reading(&columns[at], noted, *only_times)?
+                    .into_iter()
+                    .map(|(reading, keys)| (reading, at, keys)),
             );
         }
     }

@@ -18,7 +18,7 @@ use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Operator, ident, lit};
 use datafusion_proto::bytes::Serializeable;
 use itertools::Itertools;
-use reweave_functions::lookalikes::checks::sure_answer;
+use reweave_functions::lookalikes::checks::{is_plain_check, sure_answer};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -162,7 +162,8 @@ fn may_be_costly(part: &Expr) -> bool {
         }
         Expr::Cast(cast) => cast.field.data_type().is_nested(),
         Expr::TryCast(cast) => cast.field.data_type().is_nested(),
-        _ => matches!(part, Expr::ScalarFunction(_) | Expr::HigherOrderFunction(_) | Expr::SimilarTo(_)),
+        Expr::ScalarFunction(_) => !is_plain_check(part),
+        _ => matches!(part, Expr::HigherOrderFunction(_) | Expr::SimilarTo(_)),
     }
 }
 

@@ -5,6 +5,7 @@
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
+use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaDataReader;
 use reweave_delta::commit::Rules;
 use reweave_storage::{Access, Stores, is_transient};
@@ -14,12 +15,32 @@ use super::options::Mode;
 use super::{Destination, Run, header};
 use crate::delta::Log;
 use crate::listing::{enclosing_stream, is_named_as_flag};
-use crate::text::failed_download;
-use crate::types::find;
+use crate::text::{Sign, failed_download};
+use crate::types::{find, letters};
 use crate::{Error, File, Format, Layout, Result};
 
 /// A larger exported file is taken to have rows.
 const LONGEST_EMPTY_EXPORT_BYTES: u64 = 256 << 10;
+const LONGEST_FOOTER_BYTES: u64 = 16 << 20;
+
+/// The key of a refusal among the notes of the rows' columns. No column has this name.
+const REFUSAL_NOTE: &str = "\0";
+
+/// An input that may be a failed download.
+pub struct Suspect {
+    file: url::Url,
+    sign: &'static str,
+    /// A message in JSON is.
+    pub is_read_as_row: bool,
+}
+
+impl Suspect {
+    pub fn refusal(&self) -> Error {
+        let remedy = "if it is meant to be so, declare its table with OPTIONS ('may_be_empty' 'true')";
+        let problem = format!("{}, as after a failed download, and stored rows would be lost: {remedy}", self.sign);
+        Error::about(&self.file, problem)
+    }
+}
 
 impl Layout {
     /// Parquet files are not, since they fail any query then.
@@ -39,47 +60,72 @@ impl Destination {
         self.options.mode == Mode::OverwritePartitions
     }
 
-    /// The `files` are all that some scan reads, and stored rows may go if they have none.
-    pub async fn refuse_failed_download(&self, layout: &Layout, files: &[&File], stores: &Stores) -> Result<()> {
+    /// The `files` are all that some scan reads. They are suspect only if there are stored rows to lose.
+    /// If the statement fills the table's columns `by_position`, that has its text, and that of its views.
+    pub async fn find_failed_download(
+        &self,
+        layout: &Layout,
+        files: &[&File],
+        by_position: Option<[&str; 2]>,
+        stores: &Stores,
+    ) -> Result<Option<Suspect>> {
         let is_flag = |it: Path| is_named_as_flag(&it) && !layout.location.ends_with(it.filename().unwrap_or_default());
         let mut suspect = None;
         for file in files {
-            if file.size > 0 || !Path::from_url_path(file.url.path()).is_ok_and(is_flag) {
-                let Some(sign) = failed_download(file, layout, stores).await? else { return Ok(()) };
-                suspect = suspect.filter(|_| file.size == 0).or(Some((file, sign)));
+            let Some(sign) = failed_download(file, layout, stores).await? else { return Ok(None) };
+            if sign != Sign::Blank || !Path::from_url_path(file.url.path()).is_ok_and(is_flag) {
+                suspect = suspect.filter(|_| sign == Sign::Blank).or(Some((file, sign)));
             }
         }
-        let Some((file, sign)) = suspect else { return Ok(()) };
-        // Only a message in JSON is read as a row, and so has a partition to replace.
-        if self.overwrites_partitions() && (file.size == 0 || layout.format != Format::Json) {
-            return Ok(());
-        }
-        // Nothing vouches for an inferred header but the query's use of its names, or a table that has them already.
-        let inferred_header = (file.size > 0 && layout.options.is_inferred).then_some(layout);
-        if file.size == 0 && has_receipt(file, stores).await? || !self.has_rows_to_lose(inferred_header, stores).await?
+        let Some((file, sign)) = suspect else { return Ok(None) };
+        // Nothing vouches for an inferred header but the query's use of its names, or an output that has them already.
+        let names = layout.stored_columns().map(|at| layout.schema.field(at).name().as_str()).collect_vec();
+        let inferred_header = (sign == Sign::Message && layout.options.is_inferred).then_some(&names[..]);
+        let is_passed_on = |name: &&str| {
+            find(self.schema.fields(), name).is_some()
+                || by_position.is_some_and(|texts| !texts.iter().any(|text| has_words(text, name)))
+        };
+        if inferred_header.is_some_and(|names| !names.iter().all(is_passed_on))
+            || sign == Sign::Blank && has_receipt(file, stores).await?
+            || !self.has_rows_to_lose(inferred_header, stores).await?
         {
-            return Ok(());
+            return Ok(None);
         }
-        let remedy = "if it is meant to be so, declare its table with OPTIONS ('may_be_empty' 'true')";
-        Err(Error::about(
-            &file.url,
-            format!("{sign}, as after a failed download, and stored rows would be lost: {remedy}"),
-        ))
+        let is_read_as_row = sign == Sign::Message && layout.format == Format::Json;
+        let sign = match sign {
+            Sign::Blank if file.size == 0 => "it has no bytes",
+            Sign::Blank => "it has no text",
+            Sign::Message => "its only line names none of the columns",
+        };
+        Ok(Some(Suspect { file: file.url.clone(), sign, is_read_as_row }))
     }
 
-    /// With an `inferred_header`, they count only if all its names would become new columns of the table.
-    async fn has_rows_to_lose(&self, inferred_header: Option<&Layout>, stores: &Stores) -> Result<bool> {
+    /// Has the commit fail if it would replace a partition, since only then is that known.
+    pub fn forbid_replacing(&mut self, suspect: &Suspect) {
+        let mut notes = header::notes_of(&self.schema);
+        notes.insert(REFUSAL_NOTE.into(), suspect.refusal().to_string());
+        self.schema = header::with_notes((*self.schema).clone(), &notes).into();
+    }
+
+    pub(super) fn refusal_to_replace(&self) -> Option<String> {
+        header::notes_of(&self.schema).remove(REFUSAL_NOTE)
+    }
+
+    /// With an `inferred_header`, they count only if the old output has none of its names.
+    async fn has_rows_to_lose(&self, inferred_header: Option<&[&str]>, stores: &Stores) -> Result<bool> {
         let log = Log::open(&self.location, Access::Write, stores).await?;
         if let Run::Export(_, export) = self.run {
             let output = Path::parse(shown_output(&format!("/{}", log.root))).map_err(|error| log.explain(error))?;
-            let may_replace = export.is_one_file && inferred_header.is_none();
-            return Ok(may_replace && has_exported_rows(&log, &output, export).await?);
+            let has_rows = export.is_one_file && has_exported_rows(&log, &output, export).await?;
+            let Some(names) = inferred_header.filter(|_| has_rows) else { return Ok(has_rows) };
+            let old = exported_names(&log, &output, export).await.map_err(|error| log.explain(error))?;
+            return Ok(old.is_some_and(|old| !names.iter().any(|name| has_words(&old, name))));
         }
         let Some(table) = log.load(None).await? else { return Ok(false) };
         let refuse = |problem: String| Error::about(&self.location, problem);
         let old = header::schema(&table.header).map_err(refuse)?;
-        let is_new = |name: &str| find(self.schema.fields(), name).is_some() && find(old.fields(), name).is_none();
-        if inferred_header.is_some_and(|it| !it.stored_columns().all(|at| is_new(it.schema.field(at).name()))) {
+        let is_old = |name: &&str| old.fields().iter().any(|it| letters(it.name()) == letters(name));
+        if inferred_header.is_some_and(|names| names.iter().any(is_old)) {
             return Ok(false);
         }
         let live = log.files(&table).await?;
@@ -102,6 +148,35 @@ async fn has_exported_rows(log: &Log, output: &Path, export: Export) -> Result<b
         }
         _ => !export.has_header || bytes[..bytes.len().saturating_sub(1)].contains(&b'\n'),
     })
+}
+
+/// A text that has the names of an exported file's columns, if the file has those.
+async fn exported_names(log: &Log, output: &Path, export: Export) -> object_store::Result<Option<String>> {
+    let size = log.store.head(output).await?.size;
+    let mut length = size.min(LONGEST_EMPTY_EXPORT_BYTES);
+    if export.format != Format::Parquet {
+        let start = log.store.get_range(output, 0..length).await?;
+        let line = start.split(|&byte| byte == b'\n').next().and_then(|it| str::from_utf8(it).ok());
+        return Ok(line.filter(|_| export.format == Format::Json || export.has_header).map(String::from));
+    }
+    let mut reader = ParquetMetaDataReader::new();
+    while let Err(ParquetError::NeedMoreData(needed)) =
+        reader.try_parse_sized(&log.store.get_range(output, size - length..size).await?, size)
+        && (length + 1..=size.min(LONGEST_FOOTER_BYTES)).contains(&(needed as u64))
+    {
+        length = needed as u64;
+    }
+    let footer = reader.finish().ok();
+    Ok(footer.map(|it| it.file_metadata().schema().get_fields().iter().map(|it| it.name()).join(",")))
+}
+
+/// Whether the text has the name, in any case, and not only as a part of a longer word.
+fn has_words(text: &str, name: &str) -> bool {
+    let words = |text: &str| {
+        let words = text.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|it| !it.is_empty());
+        format!(" {} ", words.format(" ")).to_lowercase()
+    };
+    words(text).contains(&words(name))
 }
 
 /// Whether a writer has said that it finished the file's folder, or the table of which that is a partition.

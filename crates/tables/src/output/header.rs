@@ -167,7 +167,7 @@ pub fn with_notes(rows: Schema, notes: &BTreeMap<String, String>) -> Schema {
     )
 }
 
-fn notes_of(rows: &Schema) -> BTreeMap<String, String> {
+pub(super) fn notes_of(rows: &Schema) -> BTreeMap<String, String> {
     rows.metadata().get(stored::KEY).and_then(|it| serde_json::from_str(it).ok()).unwrap_or_default()
 }
 

@@ -112,6 +112,9 @@ pub fn cast_exactly(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
         return Ok(new_null_array(to, column.len()));
     }
     let mut column = adapt(column, &plain(column.data_type()), false)?;
+    if column.data_type().is_string() && to.is_nested() {
+        return exec_err!("it has text, which is no {to}: cast it");
+    }
     if matches!(to, List(_) | Map(..)) {
         // This drops the items that no row has, such as those beyond a slice, which must not fail the job.
         column = take(&column, &UInt64Array::from_iter_values(0..column.len() as u64), None)?;

@@ -4,6 +4,7 @@
 
 mod cache;
 mod delta;
+mod folders;
 mod moment;
 
 use arrow::array::{Array, ArrayRef, AsArray};
@@ -17,6 +18,7 @@ use url::Url;
 
 use self::cache::Listing;
 pub(crate) use self::delta::chosen_version;
+pub(crate) use self::folders::Folders;
 pub use self::moment::Moment;
 use crate::fetch::note_checksums;
 use crate::listing::{self, Listed};
@@ -56,8 +58,9 @@ impl Moment<'_> {
 
         let options = TextOptions::parse(format, &definition.options)?;
         let is_compressed = options.compression.is_some_and(|compression| compression != Compression::Plain);
-        let (found, notices) = self.files(&locations, format, is_compressed).await?;
+        let (mut found, notices) = self.files(&locations, format, is_compressed).await?;
         let partition_names = partition_names(definition, &fields, &found);
+        found.retain(|it| !it.is_placeholder_among(&partition_names));
         let listing = Listing { definition: definition.clone(), fields, partition_names, found };
         let mut table = match cache::recall(&listing) {
             Some(table) => table,

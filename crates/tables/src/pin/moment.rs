@@ -7,8 +7,9 @@ use reweave_storage::Stores;
 use tokio::sync::Mutex;
 use url::Url;
 
+use super::Folders;
 use crate::delta::{Log, PinnedVersion, Version};
-use crate::listing::{self, Folders, Listed};
+use crate::listing::{self, Listed};
 use crate::{Error, Format, Result};
 
 /// Two commits of one size are compared by this much of their start, which has their time and their first files.
@@ -26,6 +27,13 @@ type Found = (Vec<Listed>, Vec<String>);
 impl<'a> Moment<'a> {
     pub fn new(stores: &'a Stores) -> Self {
         Moment { stores, versions: Mutex::default(), folders: Folders::default() }
+    }
+
+    /// Tells of all the statement's locations before any is listed, since one may lie in another.
+    pub async fn expect(&self, locations: &[String]) {
+        if locations.len() > 1 {
+            self.folders.expect(&listing::expand(locations).unwrap_or_default(), self.stores).await;
+        }
     }
 
     pub(super) async fn files(&self, locations: &[Url], format: Format, is_compressed: bool) -> Result<Found> {

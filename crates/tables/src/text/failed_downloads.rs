@@ -1,4 +1,4 @@
-//! Tells whether a file has only what a failed download leaves: no bytes, or a server's message.
+//! Tells whether a file has only what a failed download leaves: no text, or a server's message.
 
 use arrow::datatypes::Field;
 use itertools::Itertools;
@@ -13,10 +13,16 @@ use crate::{File, FilePart, Format, Layout, Result};
 
 const LONGEST_MESSAGE_BYTES: u64 = 4 << 10;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Sign {
+    Blank,
+    Message,
+}
+
 /// Says what makes the file look so. A header or an object that has a declared name is no message.
-pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Stores) -> Result<Option<&'static str>> {
+pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Stores) -> Result<Option<Sign>> {
     if file.size == 0 {
-        return Ok(Some("it has no bytes"));
+        return Ok(Some(Sign::Blank));
     } else if file.size > LONGEST_MESSAGE_BYTES {
         return Ok(None);
     }
@@ -24,6 +30,7 @@ pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Store
     let start = lines.read_until(|text| text.len() as u64 > LONGEST_MESSAGE_BYTES).await?;
     let names = match layout.format {
         _ if !start.is_last => return Ok(None),
+        _ if start.text.trim_ascii().is_empty() => return Ok(Some(Sign::Blank)),
         Format::Json => match start.text.split(|&byte| byte == b'\n').flat_map(keys_of).exactly_one() {
             Ok(keys) if !layout.options.is_inferred => keys,
             _ => Vec::new(),
@@ -37,7 +44,7 @@ pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Store
     let is_known = |name: &String| {
         !layout.options.is_inferred && layout.schema.fields().iter().any(|it| letters(it.name()) == letters(name))
     };
-    Ok((!names.is_empty() && !names.iter().any(is_known)).then_some("its only line names none of the columns"))
+    Ok((!names.is_empty() && !names.iter().any(is_known)).then_some(Sign::Message))
 }
 
 fn keys_of(line: &[u8]) -> Result<Vec<String>, JiterError> {

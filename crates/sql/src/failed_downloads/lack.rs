@@ -1,0 +1,340 @@
+//! How a plan's result may differ from the right one if some scans wrongly give no rows.
+//!
+//! Invariant: an operator or an expression that is not listed here may change in any way once one of its inputs does.
+
+use std::ops::BitOr;
+
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchemaRef, ScalarValue};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::JoinType::*;
+use datafusion::logical_expr::utils::merge_schema;
+use datafusion::logical_expr::{
+    Aggregate, Case, Expr, ExprSchemable, Join, LogicalPlan, Operator, TableScan, WindowFunctionDefinition, lit,
+};
+use itertools::Itertools;
+
+use crate::rules::simplify::Simplifier;
+use crate::scan::for_each_scan;
+
+/// Whether rows may be missing, and whether there may be wrong ones. For a condition, those are the rows that pass it.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Change {
+    fewer: bool,
+    more: bool,
+}
+
+const NONE: Change = Change { fewer: false, more: false };
+const FEWER: Change = Change { fewer: true, more: false };
+const MORE: Change = Change { fewer: false, more: true };
+const ANY: Change = Change { fewer: true, more: true };
+
+impl Change {
+    fn negated(self) -> Change {
+        Change { fewer: self.more, more: self.fewer }
+    }
+
+    fn only_if(self, holds: bool) -> Change {
+        if holds { self } else { NONE }
+    }
+}
+
+impl BitOr for Change {
+    type Output = Change;
+
+    fn bitor(self, other: Change) -> Change {
+        Change { fewer: self.fewer || other.fewer, more: self.more || other.more }
+    }
+}
+
+#[derive(Clone, PartialEq)]
+enum Value {
+    /// It has become this in every row, as a count has become 0.
+    Stuck(ScalarValue),
+    Varying(Change),
+}
+
+const SAME: Value = Value::Varying(NONE);
+
+impl Value {
+    fn as_condition(&self) -> Change {
+        match self {
+            Value::Stuck(ScalarValue::Boolean(Some(true))) => MORE,
+            Value::Stuck(_) => FEWER,
+            Value::Varying(change) => *change,
+        }
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Rows {
+    change: Change,
+    is_empty: bool,
+    /// Whether some stem from a total over no rows.
+    pub has_empty_total: bool,
+    /// The columns that are not the [`SAME`].
+    columns: Vec<(Column, Value)>,
+}
+
+impl Rows {
+    fn empty() -> Rows {
+        Rows { change: FEWER, is_empty: true, ..Rows::default() }
+    }
+
+    pub fn may_be_fewer(&self) -> bool {
+        self.change.fewer
+    }
+
+    /// Whether there may be one that the right result lacks.
+    pub fn may_be_new(&self) -> bool {
+        self.change.more || !self.columns.is_empty()
+    }
+
+    fn is_changed(&self) -> bool {
+        self.may_be_fewer() || self.may_be_new()
+    }
+
+    fn value(&self, column: &Column) -> Value {
+        self.columns.iter().find(|(it, _)| is_same_column(it, column)).map_or(SAME, |(_, value)| value.clone())
+    }
+
+    fn together(inputs: &[Rows]) -> Rows {
+        Rows {
+            change: inputs.iter().fold(NONE, |change, it| change | it.change),
+            is_empty: false,
+            has_empty_total: inputs.iter().any(|it| it.has_empty_total),
+            columns: inputs.iter().flat_map(|it| it.columns.clone()).collect(),
+        }
+    }
+
+    fn with(self, change: Change) -> Rows {
+        Rows { change: self.change | change, ..self }
+    }
+
+    /// Gives the last columns of the `step` these values.
+    fn ending_in(mut self, step: &LogicalPlan, values: Vec<Value>) -> Rows {
+        for (column, value) in step.schema().columns().into_iter().rev().zip(values.into_iter().rev()) {
+            self.columns.retain(|(other, _)| *other != column);
+            self.columns.extend((value != SAME).then_some((column, value)));
+        }
+        self
+    }
+
+    fn with_only(self, step: &LogicalPlan, values: Vec<Value>) -> Rows {
+        Rows { columns: Vec::new(), ..self }.ending_in(step, values)
+    }
+}
+
+fn is_same_column(one: &Column, other: &Column) -> bool {
+    one.name == other.name && one.relation.iter().zip(&other.relation).all(|(one, other)| one.resolved_eq(other))
+}
+
+fn any_values(step: &LogicalPlan) -> Vec<Value> {
+    vec![Value::Varying(ANY); step.schema().fields().len()]
+}
+
+pub fn has_edited_table(plan: &LogicalPlan) -> bool {
+    let mut is_found = false;
+    for_each_scan(plan, |table, _| is_found |= table.layout.place_column().is_some());
+    is_found
+}
+
+pub struct Lack<'a> {
+    pub is_empty: &'a dyn Fn(&TableScan) -> bool,
+    pub overwrites: bool,
+    /// Whether the statement may delete rows.
+    pub deletes: bool,
+    pub state: &'a SessionState,
+}
+
+impl Lack<'_> {
+    pub fn rows(&self, step: &LogicalPlan) -> Rows {
+        use LogicalPlan as Step;
+        let inputs = step.inputs().into_iter().map(|it| self.rows(it)).collect_vec();
+        let (seen, schema) = (Rows::together(&inputs), merge_schema(&step.inputs()).into());
+        let value = |it: &Expr| self.value(it, &seen, &schema);
+        let column_of =
+            |input: usize, at| inputs[input].value(&step.inputs()[input].schema().qualified_field(at).into());
+        let is_used = || step.expressions().iter().any(|it| value(it) != SAME);
+        let rows = seen.clone();
+        match step {
+            Step::TableScan(scan) if (self.is_empty)(scan) => Rows::empty(),
+            Step::Aggregate(groups) if looks_for_nulls(groups) => Rows::default(),
+            Step::Aggregate(groups) => aggregated(step, groups, &inputs[0], value),
+            _ if !inputs.is_empty() && inputs.iter().all(|it| it.is_empty) => Rows::empty(),
+            Step::Join(join) => {
+                let keys = ANY.only_if(join.on.iter().any(|(left, right)| value(left) != SAME || value(right) != SAME));
+                self.joined(step, join, inputs, keys | join.filter.as_ref().map_or(SAME, value).as_condition())
+            }
+            Step::Filter(filter) => match value(&filter.predicate) {
+                Value::Stuck(verdict) if verdict != true.into() => Rows::empty(),
+                other => rows.with(other.as_condition()),
+            },
+            Step::Projection(list) => {
+                let values = list.expr.iter().map(value).collect_vec();
+                // As a rate that all amounts are multiplied by.
+                let is_lost = |(it, value): (&Expr, &Value)| it.contains_scalar_subquery() && *value != SAME;
+                rows.with(FEWER.only_if(list.expr.iter().zip(&values).any(is_lost))).with_only(step, values)
+            }
+            Step::SubqueryAlias(_) => {
+                rows.with_only(step, (0..step.schema().fields().len()).map(|at| column_of(0, at)).collect())
+            }
+            Step::Union(_) => {
+                let is_changed = |at| (0..inputs.len()).any(|input| column_of(input, at) != SAME);
+                let values = (0..step.schema().fields().len()).map(|at| Value::Varying(ANY.only_if(is_changed(at))));
+                rows.with_only(step, values.collect())
+            }
+            Step::Window(window) => {
+                // The newest row of several feeds is a sound one, even if one feed is missing.
+                let of_call = |it: &Expr| match it.clone().unalias() {
+                    Expr::WindowFunction(call) if let WindowFunctionDefinition::WindowUDF(_) = call.fun => {
+                        let order = call.params.order_by.iter().map(|it| &it.expr).filter(|_| !self.overwrites);
+                        let mut used = call.params.args.iter().chain(&call.params.partition_by).chain(order);
+                        Value::Varying(ANY.only_if(used.any(|it| value(it) != SAME)))
+                    }
+                    _ => Value::Varying(ANY.only_if(value(it) != SAME || seen.change.fewer)),
+                };
+                rows.ending_in(step, window.window_expr.iter().map(of_call).collect())
+            }
+            Step::Sort(sort) if sort.fetch.is_none() => rows,
+            Step::Sort(_) | Step::Limit(_) => rows.with(MORE.only_if(seen.change.fewer || is_used())),
+            Step::Unnest(_) if !is_used() => rows,
+            _ if rows.is_changed() || is_used() => rows.with(ANY).with_only(step, any_values(step)),
+            _ => rows,
+        }
+    }
+
+    fn joined(&self, step: &LogicalPlan, join: &Join, mut inputs: Vec<Rows>, condition: Change) -> Rows {
+        let mut sides = [&*join.left, &*join.right];
+        if matches!(join.join_type, Right | RightSemi | RightAnti | RightMark) {
+            sides.reverse();
+            inputs.reverse();
+        }
+        // A MERGE that inserts the rows which it does not find, and deletes none, only passes on what its source says.
+        let is_source = !matches!(join.join_type, Inner | Full | LeftSemi | RightSemi) && has_edited_table(sides[1]);
+        if is_source && !self.deletes {
+            inputs[0] = Rows::default();
+        }
+        let padded = |rows: Rows, side: usize| {
+            let nulls = sides[side].schema().fields().iter().map(|it| ScalarValue::try_new_null(it.data_type()));
+            match nulls.map_ok(Value::Stuck).collect() {
+                Ok(nulls) if inputs[side].is_empty && !has_edited_table(step) => rows.ending_in(sides[side], nulls),
+                _ if inputs[side].change | condition == NONE => rows,
+                _ => rows.ending_in(sides[side], any_values(sides[side])),
+            }
+        };
+        let (kept, both, matches) = (inputs[0].clone(), Rows::together(&inputs), inputs[1].change | condition);
+        match join.join_type {
+            Full => padded(padded(both.with(condition), 0), 1),
+            _ if kept.is_empty => kept,
+            Inner | LeftSemi | RightSemi if inputs[1].is_empty => Rows::empty(),
+            Inner => both.with(condition),
+            LeftSemi | RightSemi => kept.with(matches),
+            LeftAnti | RightAnti => kept.with(matches.negated()),
+            LeftMark | RightMark if inputs[1].is_empty => kept.ending_in(step, vec![Value::Stuck(false.into())]),
+            LeftMark | RightMark => kept.ending_in(step, vec![Value::Varying(matches)]),
+            Left | Right => padded(Rows { change: kept.change, ..both }, 1),
+        }
+    }
+
+    fn value(&self, expression: &Expr, rows: &Rows, schema: &DFSchemaRef) -> Value {
+        let mut parts = Vec::new();
+        let visited = expression.apply_children(|part| {
+            parts.push(self.value(part, rows, schema));
+            Ok(TreeNodeRecursion::Continue)
+        });
+        visited.expect("no visit fails");
+        let has_null = parts.iter().any(|it| matches!(it, Value::Stuck(value) if value.is_null()));
+        match expression {
+            Expr::Column(column) => rows.value(column),
+            Expr::ScalarSubquery(query) => match (self.rows(&query.subquery), null_for(expression, schema)) {
+                (rows, Some(null)) if rows.is_empty => null,
+                (ref rows, _) if let [(_, total @ Value::Stuck(_))] = &rows.columns[..] => total.clone(),
+                (rows, _) => Value::Varying(ANY.only_if(rows.is_changed())),
+            },
+            _ if parts.iter().all(|it| *it == SAME) => SAME,
+            Expr::Alias(_) => parts.remove(0),
+            _ if let Some(constant) = self.folded(expression, &parts, schema) => Value::Stuck(constant),
+            Expr::BinaryExpr(it) if matches!(it.op, Operator::And | Operator::Or) => {
+                Value::Varying(parts[0].as_condition() | parts[1].as_condition())
+            }
+            Expr::BinaryExpr(it) if has_null && it.op.returns_null_on_null() => {
+                null_for(expression, schema).unwrap_or(Value::Varying(ANY))
+            }
+            // A correction may be missing, as in `kg - coalesce(returns.kg, 0)`.
+            _ if adds_zero(expression, &parts) => SAME,
+            Expr::Not(mark) if mark.try_as_col().is_some() => Value::Varying(parts[0].as_condition().negated()),
+            Expr::Case(case) if let Some(value) = chosen(case, &parts) => value,
+            _ => Value::Varying(ANY),
+        }
+    }
+
+    /// The constant that an expression is, if any, when its operands have these values.
+    fn folded(&self, expression: &Expr, parts: &[Value], schema: &DFSchemaRef) -> Option<ScalarValue> {
+        let mut parts = parts.iter();
+        let filled = expression.clone().map_children(|part| match parts.next() {
+            Some(Value::Stuck(value)) => Ok(Transformed::yes(lit(value.clone()))),
+            _ => Ok(Transformed::no(part)),
+        });
+        Simplifier::new(schema.clone(), self.state).simplify(filled.ok()?.data).ok()?.as_literal().cloned()
+    }
+}
+
+fn null_for(expression: &Expr, schema: &DFSchemaRef) -> Option<Value> {
+    ScalarValue::try_new_null(&expression.get_type(schema).ok()?).ok().map(Value::Stuck)
+}
+
+fn adds_zero(expression: &Expr, parts: &[Value]) -> bool {
+    let is_sum = match expression {
+        Expr::BinaryExpr(it) => matches!(it.op, Operator::Plus | Operator::Minus),
+        Expr::ScalarFunction(call) => matches!(call.name(), "checked_add" | "checked_subtract"),
+        _ => false,
+    };
+    let [SAME, Value::Stuck(term)] = parts else { return false };
+    is_sum && ScalarValue::new_zero(&term.data_type()).is_ok_and(|zero| zero == *term)
+}
+
+/// The value of a CASE that takes one branch in every row. A correction, as in `coalesce(fixes.kg, scans.kg)`, may be missing.
+fn chosen(case: &Case, parts: &[Value]) -> Option<Value> {
+    let results = case.when_then_expr.iter().map(|(_, result)| result).chain([case.else_expr.as_ref()?]);
+    let mut branches = parts.chunks(2).zip(results).filter(|_| case.expr.is_none());
+    let is_passed_over = |branch: &[Value]| matches!(branch, [Value::Stuck(test), _] if *test != true.into());
+    let (branch, result) = branches.find(|(branch, _)| !is_passed_over(branch))?;
+    let ([Value::Stuck(_), value] | [value]) = branch else { return None };
+    let is_correction = parts.chunks(2).filter(|branch| branch.ends_with(&[SAME])).count() == 1;
+    match (result.as_literal(), value) {
+        (Some(constant), _) | (_, Value::Stuck(constant)) => Some(Value::Stuck(constant.clone())),
+        _ => (*value == SAME && is_correction).then_some(SAME),
+    }
+}
+
+/// Whether it is the second look that `NOT IN` takes at its list. The first one, a join, speaks for both.
+fn looks_for_nulls(total: &Aggregate) -> bool {
+    let ([], [call]) = (&total.group_expr[..], &total.aggr_expr[..]) else { return false };
+    let Expr::AggregateFunction(call) = call.clone().unalias() else { return false };
+    call.func.name() == "bool_or" && matches!(call.params.args[..], [Expr::IsNull(_)])
+}
+
+fn aggregated(step: &LogicalPlan, groups: &Aggregate, input: &Rows, value: impl Fn(&Expr) -> Value) -> Rows {
+    let (keys, calls) = (groups.group_expr.iter().unique().map(&value).collect_vec(), groups.aggr_expr.iter());
+    let is_grouping_set = matches!(groups.group_expr[..], [Expr::GroupingSet(_)]);
+    let rows = Rows { is_empty: false, has_empty_total: input.has_empty_total || input.is_empty, ..input.clone() };
+    let of_call = |call: &Expr| match call.clone().unalias() {
+        Expr::AggregateFunction(total)
+            if input.is_empty
+                && let Ok(value) =
+                    call.get_type(groups.input.schema()).and_then(|it| total.func.default_value(&it)) =>
+        {
+            Value::Stuck(value)
+        }
+        _ => Value::Varying(ANY.only_if(input.change.fewer || value(call) != SAME)),
+    };
+    if input.is_empty && !keys.is_empty() && !is_grouping_set {
+        Rows::empty()
+    } else if is_grouping_set && keys != [SAME] {
+        rows.with(ANY).with_only(step, any_values(step))
+    } else {
+        let are_merged = !keys.is_empty() && keys.iter().all(|it| matches!(it, Value::Stuck(_)));
+        rows.with(FEWER.only_if(are_merged)).with_only(step, keys.into_iter().chain(calls.map(of_call)).collect())
+    }
+}
