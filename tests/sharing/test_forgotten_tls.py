@@ -5,7 +5,7 @@ import socket
 
 import pytest
 from harness import REWEAVE
-from harness.site import Site
+from harness.site import Site, kill, wait_until_prepared
 
 TOKEN = "a-token-that-nobody-may-overhear"
 TLS_ALERT = bytes([21, 3, 3, 0, 2, 2, 50])
@@ -38,3 +38,16 @@ def test_a_proxy_with_tls_that_answers_in_plain_http_is_sent_no_token(tmp_path, 
                     heard += connection.recv(65_536)
                     connection.sendall(answer)
     assert heard and TOKEN.encode() not in heard
+
+
+def test_a_standby_with_tls_is_sent_no_token_after_a_coordinator_without(tmp_path):
+    with Site(tmp_path) as site, socket.create_server(("127.0.0.1", 0)) as standby:
+        standby.settimeout(60)
+        coordinator = site.coordinator()
+        site.addresses.append(f"localhost:{standby.getsockname()[1]}")
+        site.submit("load", "COPY (SELECT 1 AS n) TO 't' STORED AS DELTA", "--token", TOKEN)
+        site.addresses.pop()
+        wait_until_prepared(site, "load")
+        kill(coordinator)
+        with standby.accept()[0] as connection:
+            assert TOKEN.encode() not in connection.recv(65_536)

@@ -251,7 +251,8 @@ impl Client {
         request: Request<Full<Bytes>>,
         wait: Duration,
     ) -> Result<Result<Vec<u8>, Problem>, NoAnswer> {
-        if self.token.is_some() && !self.was_answered.load(Relaxed) {
+        let has_answered = self.was_answered.load(Relaxed) && address == self.addresses[self.active.load(Relaxed)];
+        if self.token.is_some() && !has_answered {
             within(SILENCE, http::check_lacks_tls(&self.gate, address)).await?;
         }
         let stream = TokioIo::new(within(CONNECT_TIME, self.gate.connect(address)).await?);
