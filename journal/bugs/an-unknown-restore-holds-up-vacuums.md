@@ -1,0 +1,11 @@
+# An `unknown` RESTORE holds up each VACUUM of its path
+
+**Showed.** A table was deleted and made anew under a queued `RESTORE`. A `VACUUM` of the new one then did not end, and gave no reason.
+
+**Cause.** A `RESTORE` keeps its path's turn to clean up during its whole decision, also while it only waits.
+
+**Fix.** None was tried.
+
+**Tests.** Expected to fail: `test_a_restore_whose_table_was_made_anew_does_not_hold_up_its_vacuum`.
+
+**Found by** independent testing of the core, at 5706267c.

@@ -1,0 +1,51 @@
+"""A VACUUM waits only for jobs that may use its table's files."""
+
+import shutil
+import time
+
+from harness import Cluster, wait_for
+from harness.commits import status, wait_for_state
+from harness.open_bugs import open_bug
+from harness.warehouse import with_warehouse
+
+ENDLESS = """
+    WITH RECURSIVE r AS (
+        SELECT 0 AS n UNION ALL
+        SELECT max(n) + 1 FROM r, range(3000000) v WHERE n < 3900 AND md5((n + v.value)::VARCHAR) > '' GROUP BY n)
+    SELECT * FROM r"""
+
+
+@open_bug("hang", shows="the VACUUM")
+def test_a_restore_whose_table_was_made_anew_does_not_hold_up_its_vacuum(tmp_path):
+    table = f"'{tmp_path}/t'"
+    load = f"COPY (SELECT 1 AS n) TO {table} STORED AS DELTA"
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.run(load)
+        cluster.run(load)
+        cluster.workers["w1"].process.kill()
+        job = cluster.submit(f"RESTORE {table} TO VERSION AS OF 0")
+        wait_for(lambda: cluster.events(job), "the job to be queued")
+        shutil.rmtree(tmp_path / "t")
+        cluster.workers["w1"].start()
+        job.wait(75)
+        cluster.run(load)
+        vacuum = cluster.submit(f"VACUUM {table}")
+        deadline = time.monotonic() + 15
+        wait_for(lambda: not vacuum.client.running or time.monotonic() > deadline, "its time")
+        assert not vacuum.client.running, "the VACUUM hangs"
+
+
+@open_bug("promise", shows="it waits")
+def test_a_vacuum_does_not_wait_for_the_making_of_another_table(tmp_path):
+    def reason(job):
+        return status(cluster, job).get("waiting_for") or ""
+
+    with with_warehouse(tmp_path, workers=2) as cluster:
+        cluster.run("CREATE TABLE t AS SELECT 1 AS n")
+        make = f"CREATE OR APPEND TABLE other AS {ENDLESS}"
+        wait_for_state(cluster, first := cluster.submit(make), "running")
+        second = cluster.submit(make)
+        wait_for(lambda: first.id in reason(second), "the second maker")
+        vacuum = cluster.submit("VACUUM t RETAIN 0 HOURS FORCE")
+        wait_for(lambda: not vacuum.client.running or second.id in reason(vacuum), "the VACUUM")
+        assert not vacuum.client.running, "it waits"
