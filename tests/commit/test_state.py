@@ -760,25 +760,3 @@ def test_a_coordinator_keeps_its_lease_while_it_writes_a_long_record(tmp_path, s
             assert urllib.request.urlopen(f"http://{cluster.address}/api/workers", timeout=5).status == 200
         finally:
             is_asked.set()
-
-
-def test_one_coordinator_is_active_after_the_state_was_emptied_under_both(tmp_path):
-    with Cluster(tmp_path, workers=1, coordinators=2) as cluster:
-
-        def count_active():
-            return sum("\nreweave_active 1" in cluster.get("/metrics", nodes=[it]) for it in cluster.coordinators)
-
-        first, second = cluster.coordinators
-        for _ in range(40):
-            cluster.run("SELECT 1")
-        first.process.kill()
-        cluster.run("SELECT 1")
-        first.start()  # Clients try this one first, and it now stands by.
-        time.sleep(2)
-        second.process.pause()  # This only makes sure of what happens three times in four without it.
-        cluster.state.rename(tmp_path / "lost")
-        time.sleep(1.5)
-        second.process.resume()
-        time.sleep(1)
-        wait_for(lambda: count_active() == 1, "one of the two to stand by", 45)
-        cluster.submit("SELECT 1").wait(0, 60)

@@ -50,7 +50,7 @@ const MAX_ENTRY_BYTES: usize = 4 << 20;
 const ENTRY_TIME: Duration = Duration::from_secs(3);
 /// The newest entries outlive the floor, so that a listing made during deletions still finds some.
 const ENTRIES_SPARED: u64 = 32;
-/// While the first holder of a log hears no worker, it looks for another's entries this often.
+/// While a holder hears no worker, it looks for another's entries this often.
 const ENTRIES_PER_LOOK: u64 = 4;
 const PARALLEL_REQUESTS: usize = 64;
 /// This must be raised whenever an older coordinator could not read our records, or we could not go on with its stages and
@@ -331,8 +331,8 @@ impl Log {
             let took = self.write(Content::Part { bytes, last: batch.is_empty() }).await?;
             // A holder that was away for long may have been replaced, and must not rest on the claim being intact.
             let was_away = write_before.elapsed() >= TAKEOVER_AFTER;
-            // If `--state` was emptied under an earlier holder, that one keeps the workers, and writes on far ahead.
-            let may_have_rival = self.epoch == 0 && self.header.is_alone && self.next.is_multiple_of(ENTRIES_PER_LOOK);
+            // If `--state` was emptied or put back under an earlier holder, that one keeps the workers, and writes on far ahead.
+            let may_have_rival = self.header.is_alone && self.next.is_multiple_of(ENTRIES_PER_LOOK);
             if was_away || may_have_rival {
                 self.ensure_none_is_later(batch.is_empty()).await?;
             }

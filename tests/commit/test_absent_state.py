@@ -1,0 +1,73 @@
+"""A `--state` that is away, or is replaced under running coordinators, leaves one of them active."""
+
+import os
+import subprocess
+import time
+
+import pytest
+from harness import Cluster, wait_for
+from harness.open_bugs import open_bug
+
+mounts = pytest.mark.skipif(
+    os.geteuid() != 0 or subprocess.run(["unshare", "-m", "true"], check=False).returncode != 0, reason="it mounts"
+)
+
+
+def count_active(cluster):
+    return sum("\nreweave_active 1" in (cluster.get("/metrics", nodes=[it]) or "") for it in cluster.coordinators)
+
+
+def run_beside(node, *command):
+    subprocess.run(["nsenter", "-m", "-t", str(node.process.pid), *command], check=True)
+
+
+def test_one_coordinator_is_active_after_the_state_was_emptied_under_both(tmp_path):
+    with Cluster(tmp_path, workers=1, coordinators=2) as cluster:
+        first, second = cluster.coordinators
+        for _ in range(40):
+            cluster.run("SELECT 1")
+        first.process.kill()
+        cluster.run("SELECT 1")
+        first.start()  # Clients try this one first, and it now stands by.
+        time.sleep(2)
+        second.process.pause()  # This only makes sure of what happens three times in four without it.
+        cluster.state.rename(tmp_path / "lost")
+        time.sleep(1.5)
+        second.process.resume()
+        time.sleep(1)
+        wait_for(lambda: count_active(cluster) == 1, "one of the two to stand by", 45)
+        cluster.submit("SELECT 1").wait(0, 60)
+
+
+@mounts
+def test_a_coordinator_whose_state_is_mounted_late_stands_by(tmp_path):
+    with Cluster(tmp_path, workers=1, coordinators=2) as cluster:
+        first = cluster.coordinator
+        for _ in range(60):
+            cluster.run("SELECT 1")
+        first.process.kill()
+        cluster.run("SELECT 1")
+        first.prefix = ["unshare", "-m", "sh", "-c", f'mount -t tmpfs none {cluster.state}; exec "$@"', "-"]
+        first.start()
+        wait_for(lambda: count_active(cluster) == 2, "it to begin a log in the bare folder")
+        run_beside(first, "umount", "-l", cluster.state)
+        wait_for(lambda: count_active(cluster) == 1, "one of the two to stand by", 45)
+        cluster.submit("SELECT 1").wait(0, 60)
+
+
+@mounts
+@open_bug("promise", shows="records in the job log were damaged or missing")
+def test_a_job_outlasts_a_short_absence_of_the_states_mount_and_a_later_restart(tmp_path):
+    cluster = Cluster(tmp_path, workers=0)
+    cluster.coordinator.prefix = ["unshare", "-m"]
+    with cluster:
+        job = cluster.submit(f"COPY (SELECT 1 AS n) TO '{tmp_path}/out' STORED AS DELTA")
+        wait_for(lambda: cluster.events(job), "the job to be queued")
+        run_beside(cluster.coordinator, "mount", "-t", "tmpfs", "none", cluster.state)
+        time.sleep(4)
+        run_beside(cluster.coordinator, "umount", "-l", cluster.state)
+        time.sleep(4)
+        cluster.coordinator.process.kill()
+        cluster.coordinator.start()
+        cluster.add_worker()
+        job.wait(0, 60)
