@@ -8,7 +8,11 @@ So did a cross join below a right or a full join.
 **Fix.** If each side has a key with another table, the steps above the cross join are divided between its sides, which then join that
 tree (`hidden_sides` in `rules/filters.rs`). An outer join whose padding those keys drop counts as an inner or a left one.
 
-**Open.** A step that uses both sides at once, or may fail, cannot be divided. That is a known issue.
+A column that may fail goes to its side too. It would then see rows that had no pair, if the other side is empty. So a subquery first looks for a row of that side
+which meets its conditions, at the cost of a second scan. At first it left out the conditions that may fail, and `WHERE s * 2 > 100` failed a query that had passed
+(`test_the_key_of_a_cross_join_does_not_fail_on_rows_without_a_pair`). It still leaves out those that only a third table's key implies.
+
+**Open.** A step that uses both sides at once cannot be divided. Nor can a condition that may fail, or such a column if the sides are generated, may vary or share a condition. That is a known issue.
 
 **What failed.** Such steps were written out in terms of the sides' columns, and put after the joins. That also took apart a subquery
 that joins two small tables by `BETWEEN`. A million rows then met 100 rows of each side before the range was tested, and a job of half a

@@ -10,8 +10,9 @@ such a use.
 vary, and is used twice, was at first refused, and with it plain queries such as the range of each customer's last three orders. Now
 `subqueries/correlated_ctes.rs` separates it into rows and conditions once, and all uses read those rows.
 
-**Cost.** Those rows are stored, as are those of a query with a LATERAL. It is still refused if it is sorted, if it depends on a query
+**Cost.** Those rows are stored, as are those of a query with a LATERAL. It is still refused if its sort is seen, if it depends on a query
 further out, or if its copies have come to differ, as a draw, a subquery of its own or a use of its order makes them.
+Any sort was refused at first. That check now comes after the unseen ones are dropped (`test_a_with_query_whose_order_is_not_seen_may_be_used_twice`).
 
 **Tests.** In `tests/sql/test_computed_once.py`: `test_a_with_query_that_has_a_lateral_draws_once` and the five after it.
 

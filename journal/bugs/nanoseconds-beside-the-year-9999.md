@@ -13,6 +13,7 @@ now evaluated. A difference that is wanted as an interval, as by `epoch`, `extra
 
 **Open.** A difference of two columns that is itself a column still fails beyond 292 years. It needs one type before any row is read. Microseconds
 would fail for each time with a part of one, and an interval cannot be grouped by, so either would break queries that are answered now.
+Microseconds were tried: the year 9999 then passed, but `00:00:00.000000001` taken from a day in 2030 failed, which has an exact answer now. That was not kept.
 
 **Cost.** No type holds both, and the type is chosen before any row is read. So a value with a part of a microsecond now fails the job
 if it shares a result with a coarser column, where it passed before. Cast that column to `TIMESTAMP(9)`. A join by `USING` of the two

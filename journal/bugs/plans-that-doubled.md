@@ -8,10 +8,10 @@ function's second name with its arguments and their names. Each LATERAL's domain
 
 **Fix.** An operand of more than 64 parts stays in one call of `first_known` or `is_between`. A task evaluates the former lazily.
 Nested calls use a function's first name. A domain is taken from below the left joins that cannot change it. A domain that only
-guards against failures is left out once it would copy 31 others.
+guards against failures is left out once it would copy 31 others. A `> ALL (list)` or its like around another is one comparison with the list's extreme.
 
 **Cost.** A worker must be as new as its coordinator. Of 73 forms that were nested 22 deep, these still double, and are refused at
-the planning limits: ANY and ALL of a list, which double inside DataFusion's SQL planner, before any rewrite of ours, and
+the planning limits: ANY and ALL of a list by `=` or `<>`, which double inside DataFusion's SQL planner, before any rewrite of ours, and
 `array_has_all`. So does a macro that uses its parameter twice.
 
 **What failed.** Wrapping an inner WHEN in a function, which DataFusion does not look into, got 32 nested CASEs through the SQL planner.

@@ -10,6 +10,7 @@ rows.
 **What failed.** Making a key of every such equality failed rows that another condition excludes
 (`test_an_equality_that_spells_out_its_nulls_fails_for_no_excluded_row`). So beside other conditions, or in a `WHERE`, it is still no key.
 
-**Tests.** `test_a_join_does_not_try_every_pair`, in `tests/sql/test_planned_meaning.py`.
+**Tests.** `test_a_join_does_not_try_every_pair`, in `tests/sql/test_planned_meaning.py`. It allowed 45 s at first. It now reads the plan, which calls a
+range join so, and then checks the count.
 
 **Found by** independent testing of the queries, at 31fb1c37.

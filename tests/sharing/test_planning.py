@@ -78,11 +78,7 @@ def test_deeply_nested_calls_of_coalesce_are_quick_to_plan(tmp_path):
     "step",
     [
         pytest.param("CASE WHEN @ > 1 THEN x ELSE 1 END", id="case"),
-        pytest.param(
-            "(@ > ALL([1, 2]))::INT",
-            id="all",
-            marks=open_bug("promise", shows="takes too much (memory|time) to plan"),
-        ),
+        pytest.param("(@ > ALL([1, 2]))::INT", id="all"),
     ],
 )
 def test_any_deeply_nested_expression_is_quick_to_plan(tmp_path, step):

@@ -4,6 +4,7 @@ import pytest
 from answers import Tables
 from answers.cases import each_case
 from deltalake import DeltaTable
+from harness.open_bugs import open_bug
 
 
 @pytest.fixture(scope="module")
@@ -72,6 +73,15 @@ def test_partitioned_by(cluster, tmp_path, name):
 
 def test_a_name_does_not_pass_over_the_column_that_is_spelled_just_so(cluster):
     tables = """(SELECT 1 AS id, 10 AS "Amount") u JOIN (SELECT 1 AS id, 100 AS amount) v USING (id)"""
-    assert "Ambiguous" in cluster.run(f"SELECT sum(Amount) FROM {tables}", code=2).stderr
-    rows = cluster.query(f"SELECT u.Amount AS a, amount AS b FROM {tables}").rows
+    for name in "Amount", "amount":
+        assert "Ambiguous" in cluster.run(f"SELECT sum({name}) FROM {tables}", code=2).stderr
+    rows = cluster.query(f'SELECT u.Amount AS a, "amount" AS b FROM {tables}').rows
     assert rows.to_pylist() == [{"a": 10, "b": 100}]
+
+
+@open_bug("wrong", shows="it went by the alias")
+def test_an_alias_does_not_hide_a_column_with_a_capital(cluster):
+    for name in "amount", "Amount":
+        table = f'(VALUES (1, 9, 1), (2, 1, 9)) t (id, "{name}", rate)'
+        rows = cluster.query(f"SELECT id, rate AS amount FROM {table} QUALIFY rank() OVER (ORDER BY amount) = 1").rows
+        assert rows["id"].to_pylist() == [2], "it went by the alias"

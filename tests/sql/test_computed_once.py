@@ -133,6 +133,12 @@ def test_the_top_rows_for_an_outer_row_may_be_used_twice(cluster, query):
     assert answer(cluster, query.format(top, "range(3, 7) t(i)")) == [(3,)] * 4
 
 
+def test_a_with_query_whose_order_is_not_seen_may_be_used_twice(cluster):
+    named = "WITH w AS (SELECT j, sum(j::DOUBLE) AS total FROM range(9) s(j) WHERE j < i GROUP BY j ORDER BY j)"
+    query = f"SELECT ({named} SELECT count(*) FROM w a, w b WHERE a.j = b.j) FROM (VALUES (5)) t(i)"
+    assert answer(cluster, query) == [(5,)]
+
+
 @open_bug("promise", shows="would be read twice|w uses the outer")
 @each_case("rows, use")
 def test_any_with_query_that_uses_the_outer_row_may_be_used_twice(cluster, rows, use):

@@ -182,6 +182,32 @@ def test_a_cast_in_a_view_does_not_fail_on_rows_that_a_join_excludes(cluster, tm
 
 
 @open_bug("promise", shows="in a cast of amount")
+def test_any_column_of_a_view_spares_the_rows_that_a_join_excludes(cluster, tmp_path):
+    query = f"SELECT n FROM (SELECT id, trim(amount)::INT AS n FROM raw) typed JOIN {GOOD} USING (id)"
+    assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(12,), (70,)]
+
+
+def test_a_subquery_after_or_fails_the_job_only_if_a_row_needs_it(cluster, tmp_path):
+    query = csv_table(tmp_path, "raw", RAW) + "SELECT count(*) FROM raw WHERE id > (SELECT max(amount::INT) FROM raw)"
+    assert answer(cluster, f"{query} OR id < 5") == [(3,)]
+    assert "n/a" in cluster.run(f"{query} OR id < 3", code=1).stderr
+
+
+@cases("condition, count", [("s > 100", 0), ("s * 2 > 100", 0), ("i <> 2", 2), ("i = s * 2 + 1", 1)])
+def test_the_key_of_a_cross_join_does_not_fail_on_rows_without_a_pair(cluster, tmp_path, condition, count):
+    tables = csv_table(tmp_path, "raw", RAW) + csv_table(tmp_path, "links", ["k,j", "12,3", "70,1"])
+    pairs = "(SELECT amount::INT AS b, id AS i, j AS s FROM raw CROSS JOIN links)"
+    query = f"SELECT count(*) FROM {pairs} JOIN links ON k = b AND j = s WHERE {condition}"
+    assert answer(cluster, tables + query) == [(count,)]
+
+
+def test_a_column_that_is_computed_after_its_join_keeps_its_padding_and_its_errors(cluster, tmp_path):
+    view = "CREATE VIEW typed AS SELECT id, nullif(coalesce(amount::INT, 5), 0) AS n FROM raw;"
+    query = csv_table(tmp_path, "raw", RAW) + view + "SELECT n FROM typed RIGHT JOIN "
+    assert answer(cluster, query + "(VALUES (9)) v (id) USING (id)") == [(None,)]
+    assert "in a cast of amount" in cluster.run(query + "(VALUES (2)) v (id) USING (id)", code=1).stderr
+
+
 def test_a_column_of_a_view_does_not_fail_on_rows_that_a_join_excludes(cluster, tmp_path):
     query = f"SELECT n FROM (SELECT id, amount::INT + id AS n FROM raw) typed JOIN {GOOD} USING (id)"
     assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(13,), (73,)]

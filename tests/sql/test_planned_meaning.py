@@ -1,12 +1,10 @@
 """Planning keeps the meaning of WITH, recursion, ordered aggregates and joins."""
 
-from contextlib import suppress
-from subprocess import TimeoutExpired
+import re
 
 import duckdb
 import pytest
 from harness.command_line import in_warehouse, is_refused, rows, run
-from harness.site import Site
 
 WALK = """
 WITH draws AS MATERIALIZED (SELECT id, random() AS luck FROM 'hubs.parquet')
@@ -107,24 +105,23 @@ def test_a_thinned_cross_join_makes_up_no_row_that_fails(tmp_path):
         assert rows(run(tmp_path, script)) == ["300", "500", "1500"]
 
 
-def count_pairs(cluster, job, condition):
-    """The number of pairs, or None if it takes over 45 s. With a key or a range it takes under a second."""
-    table = f"'{cluster.folder}/slots.parquet'"
-    client = cluster.submit(job, f"SELECT count(*) FROM {table} a JOIN {table} b ON {condition}")
-    with suppress(TimeoutExpired):
-        client.wait(45)
-        return next(int(line) for line in (cluster.folder / f"{job}.log").read_text().splitlines() if line.isdigit())
-
-
 @pytest.mark.parametrize(
-    "quick, slow",
+    "plain, rare, join",
     [
-        ("a.opens BETWEEN b.opens AND b.closes", "a.opens_at BETWEEN b.opens_at AND b.closes_at"),
-        ("a.id = b.code", "a.id = b.code OR (a.id IS NULL AND b.code IS NULL)"),
+        (
+            "a.opens BETWEEN b.opens AND b.closes",
+            "a.opens_at BETWEEN b.opens_at AND b.closes_at",
+            "inner range join on .*",
+        ),
+        (
+            "a.id = b.code",
+            "a.id = b.code OR (a.id IS NULL AND b.code IS NULL)",
+            r"inner join on ((?! OR |CASE).)*a\.id[^=]* = \(*b\.code\)*",
+        ),
     ],
     ids=["times_of_day", "null_safe_number_and_text"],
 )
-def test_a_join_does_not_try_every_pair(tmp_path, quick, slow):
+def test_a_join_does_not_try_every_pair(tmp_path, plain, rare, join):
     write(
         tmp_path,
         "slots.parquet",
@@ -133,11 +130,11 @@ def test_a_join_does_not_try_every_pair(tmp_path, quick, slow):
             opens + to_milliseconds(99) AS closes, opens::TIME AS opens_at, closes::TIME AS closes_at
                 FROM range(500000)""",
     )
-    with Site(tmp_path) as cluster:
-        cluster.coordinator()
-        cluster.workers(1, "--memory", "1GiB")
-        assert count_pairs(cluster, "quick", quick) == 500000
-        assert count_pairs(cluster, "slow", slow) == 500000
+    for condition in plain, rare:
+        query = f"SELECT count(*) FROM 'slots.parquet' a JOIN 'slots.parquet' b ON {condition}"
+        plan = rows(run(tmp_path, f"EXPLAIN {query}"))
+        assert any(re.search(f'{join}"?$', line) for line in plan), "\n".join(plan)
+        assert rows(run(tmp_path, query)) == ["500000"]
 
 
 def test_a_null_safe_join_casts_no_text_if_its_other_side_has_no_rows(tmp_path):

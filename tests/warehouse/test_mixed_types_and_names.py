@@ -2,6 +2,7 @@
 
 import pytest
 from harness.command_line import answer, both, in_warehouse, rows
+from harness.open_bugs import open_bug
 from harness.site import exit_code, sql, warehouse
 
 
@@ -92,6 +93,35 @@ def test_a_namesake_in_another_schema_does_not_empty_the_table(tmp_path, table, 
         inner = "archive.orders WHERE archive.orders.id" if is_triggered else "archive.orders a WHERE a.id"
         in_warehouse(folder, statement.format(f"EXISTS (SELECT 1 FROM {inner} = orders.id)"))
         assert each(folder, f"SELECT id FROM {table} WHERE id <> 2 ORDER BY id") == ["1", "3"], "rows are gone"
+
+
+def test_a_merge_does_not_delete_every_row_for_a_name_that_both_sides_have(tmp_path):
+    each(tmp_path, "CREATE TABLE orders AS FROM (VALUES (1), (2), (3)) v (id)")
+    merge = 'MERGE INTO orders o USING (SELECT 2 AS "ID") c ON o.id = id WHEN MATCHED THEN DELETE'
+    assert "Ambiguous" in in_warehouse(tmp_path, merge).stderr
+
+
+@pytest.mark.parametrize("change", ["UPDATE fees SET amount = {}", "INSERT OVERWRITE fees SELECT {}, 0 FROM fees"])
+def test_a_quotient_that_is_added_to_an_amount_is_not_stored_without_its_cents(tmp_path, change):
+    each(tmp_path, "CREATE TABLE fees AS SELECT 10.50::DECIMAL(12, 2) AS amount, 275 AS cents")
+    assert "quotient of integers" in in_warehouse(tmp_path, change.format("amount + cents / 100")).stderr
+    assert each(tmp_path, change.format("amount + cents // 100"), "SELECT amount FROM fees") == ["12.50"]
+
+
+def test_a_load_of_only_the_new_files_loads_none_twice(tmp_path):
+    (tmp_path / "monday.csv").write_text("id,hub\n1,Leeds\n")
+    load = "INSERT INTO loaded SELECT id, input_file_name() FROM 'monday.csv' WHERE "
+    sound = load + "input_file_name() NOT IN (SELECT source FROM loaded)"
+    each(tmp_path, "CREATE TABLE loaded (id BIGINT, source TEXT)", sound)
+    in_warehouse(tmp_path, load + "NOT EXISTS (SELECT 1 FROM loaded WHERE source = input_file_name())")
+    assert each(tmp_path, "SELECT id FROM loaded") == ["1"]
+
+
+@open_bug("wrong", shows="the share was cut off")
+def test_a_share_from_a_with_query_is_no_percentage_of_zero(tmp_path):
+    for factor in "100", "100.0":
+        query = f"WITH h AS (SELECT n / 4 AS share FROM (VALUES (3)) v (n)) SELECT round(share * {factor}, 1) FROM h"
+        assert "0.0" not in in_warehouse(tmp_path, query).stdout.splitlines(), "the share was cut off"
 
 
 def test_a_zoned_time_in_a_list_is_stored_as_its_cast_is(tmp_path):

@@ -53,6 +53,7 @@ fn label_of(operator: &Operator, plan: Option<&LogicalPlan>) -> String {
         Operator::Filter(_) => "filter",
         Operator::Limit { .. } => "limit",
         Operator::Sort { .. } => "sort",
+        Operator::Join(it) if it.is_range_join() => "range join",
         Operator::Join(_) => "join",
         Operator::BuildBloomFilter(_) => "build a Bloom filter",
         Operator::TestBloomFilter(_) => "test a Bloom filter",

@@ -43,6 +43,7 @@ const BEFORE_COERCION: &[Pass] = &[
     Operators(dialect::subquery_order::drop_unseen),
     // This finds those that had a sort in their way.
     Operators(subqueries::unnest::apply_to_rows),
+    Operators(subqueries::correlated_ctes::refuse_sorted),
     Operators(fixes::copied_random_calls::refuse_copied_aliases),
     Operators(fixes::copied_random_calls::draw_after_unnest),
     Expressions(fixes::range_frames::check_keys),

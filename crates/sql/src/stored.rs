@@ -16,9 +16,10 @@ use reweave_tables::{Clause, Destination};
 
 use crate::dialect::quotients::has_fraction;
 use crate::dialect::typing::has_own_zone;
-use crate::plans::{columns_of, project_as};
+use crate::edits;
+use crate::plans::{columns_of, divisor, find_node, project_as};
 use crate::scan::Pinned;
-use crate::scope::Scope;
+use crate::scope::{self, Scope};
 use crate::syntax::differ_only_in_case;
 
 /// A time is commonly given as text, and a constant such as 0.1 is no more a DOUBLE than a FLOAT.
@@ -122,9 +123,20 @@ pub fn convert_for(plan: LogicalPlan, to: Option<&Destination>, scope: &Scope) -
 /// optimized query, whose types are final.
 pub fn refuse_cut_quotients(plan: &LogicalPlan, to: &Destination, scope: &Scope, tables: &Pinned) -> crate::Result<()> {
     let (columns, values, mut pairs) = (to.schema.fields(), plan.schema().fields(), pairs_of(plan, to, scope));
-    let stored =
-        |(column, value): (usize, usize)| with_fractions_of(columns[column].data_type(), values[value].data_type());
-    pairs.retain(|&pair| stored(pair) != *values[pair.1].data_type());
+    // A sum with an amount has a fraction already. A COPY may have made its table from that very sum, and must be able to run again.
+    let divides = |step: &LogicalPlan| {
+        Ok(step.expressions().iter().any(|it| it.exists(|part| Ok(divisor(part).is_some())).unwrap_or(true)))
+    };
+    let checks_sums = [edits::TARGET, scope::TARGET].iter().any(|it| tables.contains_key(*it))
+        && find_node(plan, divides).is_ok_and(|it| it.is_some());
+    let may_be_sum = |(column, value): (usize, usize)| {
+        checks_sums && has_fraction(columns[column].data_type()) && values[value].data_type().is_numeric()
+    };
+    let stored = |(column, value): (usize, usize)| match may_be_sum((column, value)) {
+        true => DataType::Float64,
+        false => with_fractions_of(columns[column].data_type(), values[value].data_type()),
+    };
+    pairs.retain(|&pair| may_be_sum(pair) || stored(pair) != *values[pair.1].data_type());
     if pairs.is_empty() {
         return Ok(());
     }

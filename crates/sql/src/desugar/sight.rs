@@ -48,6 +48,8 @@ pub struct Level {
     pub tables: Vec<Table>,
     /// The value of each bare name of the input. An ambiguous name has none.
     pub inputs: HashMap<String, Option<Expr>>,
+    /// Those that mean something else in quotes, since another table has them in another case.
+    pub in_quotes: HashMap<String, Option<Expr>>,
     /// The names of the output, which come after those of the input.
     pub aliases: Vec<String>,
     /// The aliases and the columns that this clause cannot use yet. DuckDB would take them before an outer column, and
@@ -97,19 +99,11 @@ impl Level {
         if needs_table {
             return Ok(None);
         }
-        // `Amount` is folded to `amount`, but was hardly meant so if another table has an `Amount`.
-        let table_with = |name: &String| match self.inputs.get(name) {
-            Some(Some(Expr::CompoundIdentifier(names))) => Some(&names[0]),
-            _ => None,
-        };
-        if table_with(&written[0].value).zip(table_with(&parts[0])).is_some_and(|(spelled, folded)| spelled != folded) {
-            return ambiguous(&written[0].value);
-        }
         let name = match self.inputs.contains_key(&parts[0]) || self.aliases.contains(&parts[0]) {
             true => parts[0].clone(),
             false => name_among(&written[0], self.inputs.keys())?,
         };
-        match self.inputs.get(&name) {
+        match written[0].quote_style.and(self.in_quotes.get(&name)).or(self.inputs.get(&name)) {
             Some(Some(value)) => Ok(Some((value.clone(), 1))),
             Some(None) => ambiguous(&name),
             None => {

@@ -3,13 +3,16 @@
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::Result;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, lit};
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 use reweave_functions::blame;
 
 use crate::plans::{divisor, rewrite_expressions};
+
+/// It starts the name of a field that holds a column, whose own name follows.
+pub const CARRIED: &str = "__carried_";
 
 pub fn name_columns(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     if node.inputs().is_empty() {
@@ -41,6 +44,18 @@ fn may_fail(from: &DataType, to: &DataType) -> bool {
 
 /// The names of the columns that `value` uses, without those that planning has added.
 pub fn names_in(value: &Expr) -> Option<String> {
-    let names = value.column_refs().into_iter().map(|column| &column.name).filter(|name| !name.starts_with("__"));
+    let mut names = Vec::new();
+    let visited = value.apply(|part| {
+        if let Expr::ScalarFunction(call) = part
+            && let Some(name) = call.args.get(1).and_then(|it| it.as_literal()?.try_as_str()??.strip_prefix(CARRIED))
+        {
+            names.push(name);
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        names.extend(part.try_as_col().map(|column| column.name.as_str()));
+        Ok(TreeNodeRecursion::Continue)
+    });
+    visited.ok()?;
+    let names = names.into_iter().filter(|name| !name.starts_with("__"));
     Some(names.sorted().dedup().join(" and ")).filter(|names| !names.is_empty())
 }

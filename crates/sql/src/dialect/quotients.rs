@@ -45,6 +45,7 @@ pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) ->
     let is_lost = match part {
         Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
             is_cut_for(field.data_type(), expr, schema, inputs)
+                || has_fraction(field.data_type()) && names_cut_sum(expr, inputs)
         }
         Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
             ("floor", [value]) => {
@@ -296,6 +297,17 @@ fn names_quotient(value: &Expr, inputs: &[&LogicalPlan]) -> bool {
             && any_origin(rows, at, &|value, schema, inputs| {
                 is_cut(value, schema, &[]) || names_quotient(value, inputs)
             })
+    })
+}
+
+/// Whether it is a column that hands on a value such as `amount + cents / 100`, which is no integer.
+fn names_cut_sum(value: &Expr, inputs: &[&LogicalPlan]) -> bool {
+    if let Expr::Alias(named) = value {
+        return names_cut_sum(&named.expr, inputs);
+    }
+    place_of(value, inputs).is_some_and(|(rows, at)| {
+        rows.schema().field(at).data_type().is_numeric()
+            && any_origin(rows, at, &|value, schema, inputs| is_cut(value, schema, &[]) || names_cut_sum(value, inputs))
     })
 }
 

@@ -15,8 +15,8 @@ use itertools::Itertools;
 use reweave_functions::texts::{as_to_char_reads, with_units};
 
 use crate::syntax::{
-    each_expression, fill, has_draw, is_call_of, is_draw, last_name, name_of_call, number, plain_arguments, position,
-    select_from, take, text_of,
+    each_expression, fill, has_draw, has_part, is_call_of, is_draw, last_name, name_of_call, number, plain_arguments,
+    position, select_from, take, text_of,
 };
 
 pub fn in_query(query: &mut Query) {
@@ -220,7 +220,25 @@ pub fn in_expression(expr: &mut Expr) {
                 && let Some(compare_op) = opposite(compare_op) =>
         {
             let mut all = Expr::AllOp { left: take(left).into(), compare_op, right: take(right).into() };
+            in_expression(&mut all);
             *expr = fill("(NOT ($1))", [&mut all])
+        }
+        // DataFusion's ALL writes its operand twice, which would double with each level.
+        Expr::AllOp {
+            left,
+            compare_op: op @ (BinaryOperator::Gt | BinaryOperator::GtEq | BinaryOperator::Lt | BinaryOperator::LtEq),
+            right,
+        } if !matches!(**right, Expr::Subquery(_))
+            && has_part(&mut left.clone(), |it| matches!(it, Expr::AllOp { .. })) =>
+        {
+            let extreme =
+                if matches!(op, BinaryOperator::Gt | BinaryOperator::GtEq) { "array_max" } else { "array_min" };
+            let holds = format!("($1) {op} {extreme}($2) AND (array_position($3, NULL) IS NULL OR NULL)");
+            let [mut one, mut other] = [right.clone(), right.clone()];
+            *expr = fill(
+                &format!("CASE WHEN cardinality($4) = 0 THEN true ELSE {holds} END"),
+                [&mut **left, right, &mut one, &mut other],
+            )
         }
         // Once it is a double, the price `1.00` could not be told from the `1.0` that asks for one.
         Expr::BinaryOp { left, op: BinaryOperator::Multiply, right } => {

@@ -21,9 +21,9 @@ use super::duplicate_names::UNNEST;
 use super::group_by_keys::is_aggregate;
 use crate::desugar::Level;
 use crate::syntax::{
-    Naming, Output, ambiguous, bare_name, column_name, each_own_expression, has_part, has_subquery, identifier,
-    is_by_name, is_call_of, is_draw, name_among, normalized, number, parser, position, query_of, take, text_of,
-    unbracketed, with_subquery,
+    Naming, Output, ambiguous, bare_name, column_name, differ_only_in_case, each_own_expression, has_part,
+    has_subquery, identifier, is_by_name, is_call_of, is_draw, name_among, normalized, number, parser, position,
+    query_of, take, text_of, unbracketed, with_subquery,
 };
 
 pub fn keys(order: &mut Option<OrderBy>) -> &mut [OrderByExpr] {
@@ -58,7 +58,22 @@ pub fn output_named<'a>(key: &mut Expr, inputs: &Level, outputs: &'a [Output]) -
     let has_alias = |name: &String| outputs.iter().any(|it| it.naming == Naming::Alias && it.name == *name);
     let is_input = inputs.inputs.contains_key(&normalized(written));
     let aliases = outputs.iter().filter(|it| it.naming == Naming::Alias && !(it.is_field && is_input));
-    let name = in_any_case(written, &aliases.map(|it| &it.name).collect_vec())?;
+    let mut name = in_any_case(written, &aliases.map(|it| &it.name).collect_vec())?;
+    // A selected column keeps its table's spelling. The key means it, unless that table has the very name too.
+    if written.quote_style.is_none()
+        && !has_alias(&name)
+        && outputs.iter().all(|it| it.lost_alias.as_ref() != Some(&name))
+    {
+        let has_twin = |own: &String| {
+            *own != name && inputs.tables.iter().any(|it| it.columns.contains(own) && it.columns.contains(&name))
+        };
+        let columns = outputs.iter().filter(|it| it.naming == Naming::Column).map(|it| &it.name);
+        match columns.filter(|it| differ_only_in_case(it, &name) && !has_twin(it)).unique().collect_vec()[..] {
+            [] => {}
+            [own] => name = own.clone(),
+            _ => return Ok(None),
+        }
+    }
     // As in DuckDB, an alias comes before a column of its name.
     let has_lost = |output: &Output| output.lost_alias.as_ref() == Some(&name);
     let is_hidden = |output: &Output| output.naming == Naming::Column && outputs.iter().any(has_lost);

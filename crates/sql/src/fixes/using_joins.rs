@@ -131,7 +131,7 @@ impl Sides {
     /// unless one of them is shared too.
     pub fn level(&self, first: usize) -> Level {
         let columns = self.columns.iter().filter(|column| column.table >= first);
-        let by_name = columns.into_group_map_by(|column| column.name.clone()).into_iter();
+        let by_name = columns.clone().into_group_map_by(|column| column.name.clone()).into_iter();
         let value = |namesakes: Vec<&Column>| {
             let nearest = namesakes.into_iter().min_set_by_key(|column| column.shared.is_empty());
             Some(first_of(self.sources(nearest.into_iter().exactly_one().ok()?)))
@@ -141,9 +141,17 @@ impl Sides {
         });
         let synonyms =
             synonyms.into_group_map().into_iter().map(|(name, all)| (name, all.into_iter().exactly_one().ok()));
-        let inputs = synonyms.chain(by_name.map(|(name, namesakes)| (name, value(namesakes)))).collect();
+        let mut inputs: HashMap<_, _> =
+            synonyms.chain(by_name.map(|(name, namesakes)| (name, value(namesakes)))).collect();
+        // Without quotes, the columns of different tables are namesakes in any case.
+        let mut in_quotes = HashMap::new();
+        for (name, alike) in columns.into_group_map_by(|column| column.name.to_ascii_lowercase()) {
+            if !alike.iter().map(|it| it.table).all_equal() && !alike.iter().map(|it| &it.name).all_equal() {
+                in_quotes.extend(inputs.insert(name.clone(), value(alike)).map(|exact| (name, exact)));
+            }
+        }
         let early_names = self.columns.iter().filter(|it| it.table < first).map(|it| it.name.clone()).collect();
-        Level { tables: self.tables[first..].to_vec(), inputs, early_names, ..Level::default() }
+        Level { tables: self.tables[first..].to_vec(), inputs, in_quotes, early_names, ..Level::default() }
     }
 
     /// Joins the tables from `left` on with those from `right` on, and leaves a constraint that shares no column.

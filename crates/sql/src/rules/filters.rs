@@ -13,10 +13,11 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Column, DFSchema, DFSchemaRef, HashMap, NullEquality, Result, ScalarValue};
+use datafusion::functions_aggregate::expr_fn::count;
 use datafusion::logical_expr::utils::{conjunction, merge_schema, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{
     BinaryExpr, Case, EmptyRelation, Expr, ExprSchemable, Filter, Join, JoinConstraint, JoinType, LogicalPlan,
-    Operator, Projection, binary_expr, lit,
+    LogicalPlanBuilder, Operator, Projection, binary_expr, lit,
 };
 use datafusion::optimizer::eliminate_outer_join::EliminateOuterJoin;
 use datafusion::optimizer::{OptimizerConfig, OptimizerRule};
@@ -26,7 +27,9 @@ use reweave_functions::uncopied::FIRST_KNOWN;
 use super::failures::{lenient, may_fail, original_of_lenient, without_overflow};
 use super::simplify::Simplifier;
 use super::unmatched_rows;
-use crate::plans::{columns_of, is_materialized, named_as, size_of};
+use crate::plans::{columns_of, is_materialized, may_vary, named_as, size_of};
+use crate::scan::scanned_table;
+use crate::subqueries::total_of;
 
 /// A condition that uses a computed column several times gets a copy of the computation for each. It may grow by this
 /// many parts at one operator, or else a chain of projections would make it grow exponentially.
@@ -163,7 +166,9 @@ impl Pusher<'_> {
                     has_comma = true;
                     open.extend([second, first]);
                 }
-                _ if let Some([first, second]) = self.linked_sides(&plan, &safe)? => open.extend([second, first]),
+                _ if let Some([first, second]) = self.linked_sides(&plan, &safe, &risky)? => {
+                    open.extend([second, first])
+                }
                 _ => tables.push(plan),
             }
         }
@@ -204,7 +209,13 @@ impl Pusher<'_> {
 
     /// The sides of a cross join that is hidden in a subquery or below an outer join, if the conditions give each a key
     /// with another table.
-    fn linked_sides(&self, table: &LogicalPlan, conditions: &[Expr]) -> Result<Option<[Arc<LogicalPlan>; 2]>> {
+    fn linked_sides(
+        &self,
+        table: &LogicalPlan,
+        safe: &[Expr],
+        risky: &[Expr],
+    ) -> Result<Option<[Arc<LogicalPlan>; 2]>> {
+        let conditions = &safe.iter().cloned().chain(risky.iter().map(lenient)).collect_vec();
         let is_linked = |side: &Arc<LogicalPlan>| {
             let is_own = |value: &Expr| value.any_column_refs() && reads(value, side.schema());
             let is_foreign = |value: &Expr| {
@@ -217,12 +228,39 @@ impl Pusher<'_> {
                 _ => false,
             })
         };
-        Ok(self.hidden_sides(table, conditions)?.filter(|sides| sides.iter().all(is_linked)))
+        if let Some(sides) = self.hidden_sides(table, conditions, false)? {
+            return Ok(Some(sides).filter(|sides| sides.iter().all(is_linked)));
+        }
+        // A column that may fail must see no row that had no pair.
+        let Some(sides) = self.hidden_sides(table, conditions, true)? else { return Ok(None) };
+        let drops_pairs = |part: &Expr| spans(part, [sides[0].schema(), sides[1].schema()]);
+        let is_generated =
+            |step: &LogicalPlan| Ok(matches!(step, LogicalPlan::TableScan(it) if scanned_table(it).is_none()));
+        if !sides.iter().all(is_linked)
+            || conditions.iter().any(drops_pairs)
+            || may_vary(table)?
+            || table.exists(is_generated)?
+        {
+            return Ok(None);
+        }
+        Ok(Some([self.if_any(&sides[0], &sides[1], conditions)?, self.if_any(&sides[1], &sides[0], conditions)?]))
+    }
+
+    /// The `rows`, or none unless one of the `others` meets its own conditions.
+    fn if_any(&self, rows: &LogicalPlan, others: &LogicalPlan, conditions: &[Expr]) -> Result<Arc<LogicalPlan>> {
+        let own = conditions.iter().filter(|part| reads(part, others.schema())).cloned().collect();
+        let first = LogicalPlanBuilder::new(self.push(others.clone(), own)?).limit(0, Some(1))?;
+        filtered(rows.clone(), vec![total_of(first, count(lit(1)))?.gt(lit(0_i64))]).map(Arc::new)
     }
 
     /// Two plans whose cross join has those of this one's rows that meet the conditions. A step above a cross join is
     /// divided between its sides if each of its expressions uses only one, and gives the same whatever rows it sees.
-    fn hidden_sides(&self, plan: &LogicalPlan, conditions: &[Expr]) -> Result<Option<[Arc<LogicalPlan>; 2]>> {
+    fn hidden_sides(
+        &self,
+        plan: &LogicalPlan,
+        conditions: &[Expr],
+        takes_risks: bool,
+    ) -> Result<Option<[Arc<LogicalPlan>; 2]>> {
         let (input, parts) = match plan {
             LogicalPlan::SubqueryAlias(alias) if !is_materialized(plan) => {
                 (&alias.input, named_as(columns_of(alias.input.schema()).collect(), plan.schema()))
@@ -236,17 +274,18 @@ impl Pusher<'_> {
                 return match join.join_type {
                     JoinType::Inner if conditions_of(&join).is_empty() => Ok(Some([join.left, join.right])),
                     JoinType::Inner | JoinType::Left => {
-                        with_one_side(&join, self.hidden_sides(&join.left, conditions)?)
+                        with_one_side(&join, self.hidden_sides(&join.left, conditions, takes_risks)?)
                     }
                     _ => Ok(None),
                 };
             }
             _ => return Ok(None),
         };
-        let Some(sides) = self.hidden_sides(input, &[])? else { return Ok(None) };
+        let Some(sides) = self.hidden_sides(input, &[], takes_risks)? else { return Ok(None) };
         let mut own = [Vec::new(), Vec::new()];
         for part in parts {
-            let is_safe = !part.is_volatile() && !may_fail(&part, input.schema());
+            let is_safe = !part.is_volatile()
+                && (takes_risks && matches!(plan, LogicalPlan::Projection(_)) || !may_fail(&part, input.schema()));
             let Some(side) = sides.iter().position(|it| is_safe && reads(&part, it.schema())) else { return Ok(None) };
             own[side].push(part);
         }

@@ -1,17 +1,22 @@
 //! A view's cast of text would fail for rows that a join above it excludes. So it is made after the joins, if none needs it.
+//! So is what is computed from such a cast, or by a division, whose operands go through the joins in a struct.
 //!
 //! This comes once conditions have found their places, and adds no operator between two joins, so their order is as free as before.
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result};
-use datafusion::logical_expr::{Expr, ExprSchemable, JoinType, LogicalPlan, Projection};
+use datafusion::functions::core::expr_ext::FieldAccessor;
+use datafusion::functions::core::expr_fn::named_struct;
+use datafusion::logical_expr::{Expr, ExprSchemable, JoinType, LogicalPlan, Projection, lit, when};
+use itertools::Itertools;
 use reweave_functions::casts::prepared;
 
 use super::failures::may_fail;
 use super::filters::substituted;
-use crate::plans::{columns_of, is_materialized, is_wanted_once, project_as};
+use crate::dialect::error_context::CARRIED;
+use crate::plans::{columns_of, divisor, is_materialized, is_wanted_once, project_as};
 
 pub fn move_above_joins(plan: LogicalPlan) -> Result<LogicalPlan> {
     let above_join = |mut rows: LogicalPlan| {
@@ -51,8 +56,9 @@ fn uncast(rows: &LogicalPlan, at: usize) -> Result<Option<Uncast>> {
         LogicalPlan::Projection(step) => match step.expr[at].clone().unalias_nested().data {
             Expr::Column(source) => step.input.schema().maybe_index_of_column(&source).map(|at| (0, at)),
             // Copies of rows that are wanted once must stay equal.
-            cast if let Some(text) = text_in(&cast, &step.input)
-                && !is_wanted_once(rows)? =>
+            value
+                if let Some((text, cast)) = taken_apart(&value, &step.input)?
+                    && !is_wanted_once(rows)? =>
             {
                 let mut values = step.expr.clone();
                 let (table, field) = rows.schema().qualified_field(at);
@@ -78,6 +84,42 @@ fn uncast(rows: &LogicalPlan, at: usize) -> Result<Option<Uncast>> {
     changed[side] = below.rows;
     let spares_rows = below.spares_rows || drops_rows_of(rows, side);
     Ok(Some(Uncast { rows: rows.with_new_exprs(rows.expressions(), changed)?, cast: below.cast, spares_rows }))
+}
+
+/// What the joins carry in place of a value that is to be computed after them, and the value in terms of one column that has that.
+fn taken_apart(value: &Expr, rows: &LogicalPlan) -> Result<Option<(Expr, Expr)>> {
+    if let Some(text) = text_in(value, rows) {
+        return Ok(Some((text, value.clone())));
+    }
+    // Other text than what is cast may be long, and would be copied for each joined row.
+    let (mut is_risky, mut is_small) = (false, true);
+    value.apply(|part| {
+        if text_in(part, rows).is_some() {
+            is_risky = true;
+            return Ok(TreeNodeRecursion::Jump);
+        }
+        is_risky |= divisor(part).is_some_and(Expr::any_column_refs) && !part.get_type(rows.schema())?.is_floating();
+        is_small &= part.try_as_col().is_none() || part.get_type(rows.schema())?.is_primitive();
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if !is_risky
+        || !is_small
+        || value.is_volatile()
+        || value.contains_scalar_subquery()
+        || !value.nullable(rows.schema())?
+    {
+        return Ok(None);
+    }
+    let operands = value.column_refs().into_iter().sorted().collect_vec();
+    let carried = Expr::Column(operands[0].clone());
+    let name_of = |column: &Column| format!("{CARRIED}{}", column.name);
+    if !operands.iter().map(|it| &it.name).all_unique() {
+        return Ok(None);
+    }
+    // The struct is NULL where an outer join has padded the row.
+    let later = substituted(value, |column| Some(carried.clone().field(name_of(column))))?;
+    let fields = operands.into_iter().flat_map(|it| [lit(name_of(it)), Expr::Column(it.clone())]);
+    Ok(Some((named_struct(fields.collect()), when(carried.is_not_null(), later).end()?)))
 }
 
 /// The column of text, if the value is no more than a cast of one that may fail. Such a cast keeps an outer join's NULLs.

@@ -9,6 +9,7 @@ use std::collections::HashSet;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNodeRecursion};
 use datafusion::common::{Result, plan_err};
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
 use super::VARYING_ITEMS;
@@ -51,16 +52,20 @@ fn mark_in(subquery: LogicalPlan) -> Result<Transformed<LogicalPlan>> {
     })?;
     subquery.transform_down_with_subqueries(|part| match &part {
         LogicalPlan::SubqueryAlias(named) if repeated.contains(&part) => {
-            // A subquery further in would take a sorted one apart, and its mark would be lost.
-            if is_sorted(&part) {
-                return refuse(named.alias.table());
-            }
             let rows = LogicalPlanBuilder::from(named.input.clone())
                 .alias(format!("{MARK}{}", named.alias.table()).as_str())?;
             rows.alias(named.alias.clone())?.build().map(Transformed::yes)
         }
         _ => Ok(Transformed::no(part)),
     })
+}
+
+/// A subquery further in would take a sorted one apart, and its mark would be lost. So this comes once the sorts that nothing sees are gone.
+pub fn refuse_sorted(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+    match marked_name(&node) {
+        Some(name) if is_sorted(&node) => refuse(name),
+        _ => Ok(Transformed::no(node)),
+    }
 }
 
 fn marked_name(step: &LogicalPlan) -> Option<&str> {

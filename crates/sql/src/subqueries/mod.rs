@@ -474,7 +474,7 @@ impl<'a> Joins<'a> {
 }
 
 /// An aggregate of all of `rows`, as a subquery.
-fn total_of(rows: LogicalPlanBuilder, call: Expr) -> Result<Expr> {
+pub fn total_of(rows: LogicalPlanBuilder, call: Expr) -> Result<Expr> {
     let subquery = Arc::new(rows.aggregate(Vec::<Expr>::new(), [call])?.build()?);
     Ok(Expr::ScalarSubquery(Subquery { subquery, outer_ref_columns: Vec::new(), spans: Default::default() }))
 }

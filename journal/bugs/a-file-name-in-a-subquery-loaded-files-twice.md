@@ -1,0 +1,13 @@
+# A file name in a subquery loaded files twice
+
+**Showed.** A load with `WHERE NOT EXISTS (SELECT 1 FROM loaded WHERE source = input_file_name())` stored every file again each night.
+
+**Cause.** The call meant the nearest table, and so gave the name of a Parquet file of `loaded`.
+
+**Fix.** In a subquery's condition, it is refused as ambiguous where it meets one of that subquery's columns.
+
+**Cost.** A subquery that does mean its own file there must first select it as a column.
+
+**Tests.** `test_a_load_of_only_the_new_files_loads_none_twice`.
+
+**Found by** independent testing of SQL, at 5706267c.

@@ -1,0 +1,14 @@
+# A sum was stored without its cents
+
+**Showed.** `UPDATE ... SET amount = amount + cents / 100` made 12.50 of 10.50 and 275 cents, where the guide promises an error.
+
+**Cause.** Only values that are integers were checked, and the check followed only such columns.
+
+**Fix.** An `INSERT` or an edit that divides has every number checked that goes to a column of fractions. A cast follows a column of any number that only hands a value on.
+
+**Cost.** Such a statement is planned twice, and the same sum is refused under a cast in an outer query. A `COPY` is not checked for it, since its first run may have
+made the table from that very sum, and its second would fail.
+
+**Tests.** `test_a_quotient_that_is_added_to_an_amount_is_not_stored_without_its_cents`.
+
+**Found by** independent testing of SQL, at 5706267c.
