@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from answers import Tables
 from answers.cases import each_case
+from harness.open_bugs import open_bug
 
 
 @pytest.fixture(scope="module")
@@ -251,7 +252,14 @@ def test_left_joins_over_a_cross_join_keep_their_rows(cluster, tables, on, where
     tables.check(cluster, query)
 
 
-@each_case("pairs")
+@each_case(
+    "pairs",
+    pytest.param(
+        "(SELECT b.id AS b, s.id AS s FROM buyers b CROSS JOIN sellers s WHERE b.id::TEXT::BIGINT >= 0) pairs",
+        marks=open_bug("hang", shows="< 20000"),
+        id="fallible_condition",
+    ),
+)
 @pytest.mark.parametrize("columns", ["count(*) AS n", "sales.id, b, s"], ids=["counted", "listed"])
 def test_a_cross_join_in_a_subquery_is_not_made_in_full(cluster, tables, pairs, columns):
     query = f"SELECT {columns} FROM {pairs} JOIN sales ON buyer = b AND seller = s"

@@ -125,6 +125,7 @@ impl Table {
             delta_version,
             bounds,
             lookalikes,
+            required: self.required.clone(),
             ..Table::new(self.layout.clone(), files, &inferred)
         })
     }
