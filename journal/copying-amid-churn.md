@@ -55,6 +55,24 @@ copy from a silent worker hold its receiver's place, together took the simulated
 **Built later: [saving to a store](saving-to-a-store.md).** A copy on a worker dies as fast as the original. With a loss every 2.5 s, the nightly job copied
 927 MiB for 160 MiB of shuffles, on the links that it needed for its work. Only a place that outlives the workers ends that.
 
+## Without a store
+
+We tried five more rules, to make the simulated chain end without a store. Each cell is how many of six seeds ended within 15 times the calm time.
+
+| Rule | A loss every 2 s | Every 3 s |
+|---|---|---|
+| **As it is** | 0 | 4 |
+| Three copies of each output | 0 | 4 |
+| Three copies, of small stages only | 0 | 3 |
+| Every checkpoint is kept whole, and not the last three | 0 | 3 |
+| Stages that one loss would have read again are copied too | 0 | 5 |
+| Scans are not copied | 0 | 6 |
+
+None helps at 2 s, and none was kept. The last is a lead, but this job's scans are cheap to redo, and the nightly job's are not.
+
+We also weighed a default for `--overflow` under `--state`, and did not build it. Workers need not reach that folder. Where they do, whole shuffles would go to the disk of
+the job log, and a full `--state` stops every job, where churn holds up only those that it strikes.
+
 ## One large task
 
 At half a turnover, one seed of six took 3.05 times the calm nightly job. One of its 47 scans takes 15 s, and the usual one 3 s. Slow runs showed two things.

@@ -17,6 +17,8 @@ of its stage, with no pause between them (`one_sound_worker_among_hundreds_is_fo
 
 **Still open.** Two minutes do not reach all, if each failure takes seconds. Without the limit, a job that must fail would take hours on 600 workers.
 To ask all at once would set every worker to a task that may kill it (`one_sound_worker_among_hundreds_that_are_slow_to_fail_is_found`).
+We tried both, the second only after 16 refusals, which kill nobody. Without the limit, that test's job had not ended by the simulator's deadline. Asking every idle worker at once reached
+the sound one after 322 s, but then doubled its attempt, which guarantee 4 forbids. Both were taken back.
 
 **Cost.** A job that must fail may wait for its stage's first tasks to finish. On more than 16 workers it may take two minutes longer, and at
 worst 8 more, if the last untried workers have meanwhile become busy.

@@ -19,6 +19,9 @@ Of 760 simulated clusters with three clients and up to four sick workers of five
 (`a_lone_task_does_not_wait_for_each_hung_mount_in_turn`). A job that has the cluster to itself may also meet a stall first and cuts afterwards, and wait for both.
 With one client, 141 of those 760 clusters keep a job for over 45 s, where 375 did.
 
+We tried giving each further attempt only 5 s, while an earlier one still waits and some worker has not had the task. The lone task then ended within the grace. But an outage or a slow
+store, which is far commoner, looks the same, and would have an attempt stopped and begun again every 5 s. It also changed the transcript "The oldest attempt that stays is not one on a vanished worker". We took it back.
+
 The outside check's `most_sick` can exceed its 45 s on a loaded machine without any wait. Its jobs of 1,600 tiny tasks take a minute on the one slot that is left, since
 each task costs a write of the job log.
 
