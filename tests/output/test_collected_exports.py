@@ -1,9 +1,11 @@
 """A reader may take an exported folder away as soon as it has its `_SUCCESS`."""
 
+import subprocess
 import time
 
 import pytest
 from faults.gateway import Bucket
+from harness import Cluster
 from harness.command_line import SMALL, both
 from harness.site import (
     Site,
@@ -56,3 +58,26 @@ def test_an_export_that_is_collected_as_soon_as_it_has_its_success_gives_0(tmp_p
                 outbox.rename(folder / job)
                 assert shown(folder / job) == ["_SUCCESS", "part-000000.csv"]
                 assert exit_code(client, 100) == 0, output_of(site, job)
+
+
+def test_a_folder_whose_mount_has_gone_is_not_taken_for_one_that_was_collected(tmp_path):
+    if subprocess.run(["unshare", "--mount", "true"], check=False).returncode:
+        pytest.skip("it mounts")
+    (volume := tmp_path / "volume").mkdir()
+    cluster = Cluster(tmp_path, workers=1)
+    cluster.coordinator.prefix = ["unshare", "--mount"]
+    with cluster:
+        head = cluster.coordinator.process
+        there = ["nsenter", "--mount", "--target", str(head.pid)]
+        for number in range(40):
+            out = volume / str(number)
+            job = cluster.submit(export(1, f"{out}/"))
+            while not (out / "part-000000.csv").exists() and job.client.running:
+                pass
+            time.sleep(number * 0.00005)
+            head.pause()
+            subprocess.run([*there, "mount", "-t", "tmpfs", "none", volume], check=True)
+            head.resume()
+            time.sleep(0.2)
+            subprocess.run([*there, "umount", "-l", volume], check=True)
+            assert job.wait(None).code != 0 or (out / "_SUCCESS").exists()

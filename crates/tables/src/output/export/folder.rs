@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use reweave_delta::commit::discard;
-use reweave_storage::get_if_present;
+use reweave_storage::{HeldFolder, Stores, get_if_present, url_of};
 use url::Url;
 
 use super::record::{DONE, Record, VERDICT};
@@ -46,7 +46,7 @@ impl UnfinishedFolders {
         let Some(folder) = is_part.then(|| file.parent()).flatten().filter(|it| self.0.contains(it)) else {
             return Ok(());
         };
-        let folder = reweave_storage::show_location(&reweave_storage::url_of(location, &folder));
+        let folder = reweave_storage::show_location(&url_of(location, &folder));
         Err(Error::Transient(format!(
             "{folder} has only some parts of its export; if that job has died, send its id again"
         )))
@@ -121,10 +121,17 @@ async fn has_unlisted_part(
 }
 
 /// Returns a part that is neither a draft nor in its place, if there is one.
-pub(super) async fn publish(site: &Log, commit: &Record) -> Result<Option<Path>> {
+pub(super) async fn publish(site: &Log, commit: &Record, stores: &Stores) -> Result<Option<Path>> {
     if commit.is_published(site).await? {
         return Ok(None);
     }
+    // By its path, a folder whose mount has gone looks like one that a reader has taken away.
+    let held = match site.folder() {
+        Some(_) => {
+            Some(HeldFolder::open(&url_of(&site.location, &site.root.parent().unwrap_or_default()), stores).await)
+        }
+        None => None,
+    };
     let files = || commit.files.iter().flatten().map(|(draft, name)| (site.root.clone().join(&**draft), name));
     let moves: Vec<_> =
         files().enumerate().map(|(index, (draft, name))| place(site, commit, index, draft, name)).collect();
@@ -132,8 +139,13 @@ pub(super) async fn publish(site: &Log, commit: &Record) -> Result<Option<Path>>
     if let Some(lost) = lost.into_iter().flatten().next() {
         return Ok((!commit.is_published(site).await?).then_some(lost));
     }
+    if let Some(folder) = held {
+        folder?.flag(SUCCESS).await?;
+    }
     let finishing = async {
-        site.store.put(&beside(site, SUCCESS)?, "".into()).await.map_err(|error| site.explain(error))?;
+        if site.folder().is_none() {
+            site.store.put(&beside(site, SUCCESS)?, "".into()).await.map_err(|error| site.explain(error))?;
+        }
         commit.mark_published(site).await
     };
     // A reader may take the folder away as soon as it sees `_SUCCESS`.

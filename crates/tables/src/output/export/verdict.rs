@@ -62,7 +62,7 @@ impl<'a> Records<'a> {
         let lost = match ExportedFile::of(&self.site, self.stores)? {
             Some(file) if file.publish(commit).await? => None,
             Some(_) => one_file_of(&self.site).map(|name| beside(&self.site, name)).transpose()?,
-            None => folder::publish(&self.site, commit).await?,
+            None => folder::publish(&self.site, commit, self.stores).await?,
         };
         if let Some(lost) = lost {
             let id = &self.job.id;
