@@ -147,6 +147,7 @@ pub fn analyze(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
 }
 
 pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> {
+    let plan = apply(&[Operators(fixes::unselected_sort_columns::put_in_order)], plan, state)?;
     // The copies of a WITH query are found by comparing them, so they must not differ in their unique keys.
     let plan = apply(&[Operators(fixes::unique_keys::forget_in_rule)], plan, state)?;
     if let Some(part) = fixes::copied_ctes::varying_and_used_twice(&plan)? {

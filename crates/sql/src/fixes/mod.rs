@@ -46,6 +46,7 @@ pub mod type_of_round;
 pub mod unique_keys;
 pub mod unnamed_subqueries;
 pub mod unnested_structs;
+pub mod unselected_sort_columns;
 pub mod using_joins;
 pub mod values_under_nulls;
 pub mod window_arguments;
