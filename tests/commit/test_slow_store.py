@@ -1,7 +1,10 @@
 """A store that is slow, but answers, keeps no outcome from being told."""
 
+import threading
+
+from faults.imitation import Imitation
 from harness.open_bugs import open_bug
-from harness.warehouse import with_warehouse
+from harness.warehouse import Session, with_warehouse
 
 
 @open_bug("promise", shows="it is slow to answer")
@@ -13,3 +16,41 @@ def test_a_cancel_is_confirmed_on_a_slow_store(tmp_path, s3):
         s3.misbehave(delay_ms=500)
         cancel = cluster.command("cancel", "load", check=False)
         assert cancel.returncode == 0, cancel.stderr
+
+
+@open_bug("promise", shows="it is slow to answer")
+def test_a_cancel_is_confirmed_on_a_name_that_many_tables_have_had(tmp_path, s3):
+    s3.bucket("bucket")
+    with with_warehouse(tmp_path, "s3://bucket/wh", workers=1, env=s3.env) as cluster, Session(cluster) as sql:
+        sql("CREATE TABLE t (n BIGINT)", *["DROP TABLE t", "CREATE TABLE t (n BIGINT)"] * 100)
+        failed = cluster.run("INSERT INTO t SELECT 1 // value FROM range(2)", code=1)
+        s3.misbehave(delay_ms=40)
+        cancel = cluster.command("cancel", failed.id, check=False)
+        assert cancel.returncode == 0, cancel.stderr
+
+
+def test_the_former_tables_of_a_name_are_asked_side_by_side(tmp_path, s3):
+    def meet_another(request):
+        if request.command == "HEAD" and "stake-" in request.key and any(it in request.key for it in former):
+            try:
+                pair.wait(3)
+            except threading.BrokenBarrierError:
+                pair.reset()
+            else:
+                met.set()
+
+    bucket, pair, met = s3.bucket("bucket"), threading.Barrier(2), threading.Event()
+    with (
+        Imitation(s3.address) as store,
+        with_warehouse(tmp_path, "s3://bucket/wh", workers=1, env=store.env) as cluster,
+    ):
+        for statement in ["CREATE TABLE t (n BIGINT)", "DROP TABLE t"] * 2:
+            cluster.run(statement)
+        former = [it.name for it in (bucket / "wh/tables").iterdir()]
+        cluster.run("CREATE TABLE t (n BIGINT)")
+        store.rule = meet_another
+        cluster.run("INSERT INTO t SELECT 1 // value FROM range(2)", id="load", code=1)
+        assert met.is_set()
+        met.clear()
+        cluster.command("cancel", "load", "--patience", "60s")
+        assert met.is_set()

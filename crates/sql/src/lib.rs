@@ -81,7 +81,7 @@ pub use warehouse::browse::Wanted;
 pub use warehouse::change::{NOT_STORED, Outputs};
 use warehouse::excerpt::{Excerpt, Reader};
 
-const TABLES_ASKED_AT_ONCE: usize = 16;
+pub const TABLES_ASKED_AT_ONCE: usize = 16;
 
 /// A script with everything that could change fixed: its parameters, its tables' files, and the time.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -218,22 +218,24 @@ pub async fn prepare(
 /// As [`find_verdict`], but the id is in doubt while a cluster's run of it has its stake at a table that has lost the name.
 /// That only spares the run, which a job that went on would abort at its [venue](reweave_warehouse::Run).
 pub async fn await_verdict(outputs: &Outputs, job: &JobIdentity, stores: &Stores) -> Result<Option<(String, Verdict)>> {
-    let mut others = outputs.all.iter().filter(|&table| Some(table) != outputs.present.as_ref()).peekable();
+    let others: Vec<_> = outputs.all.iter().filter(|&table| Some(table) != outputs.present.as_ref()).collect();
     let next_run = match find_verdict(&outputs.all, job, stores).await? {
-        found if others.peek().is_none() => return Ok(found),
+        found if others.is_empty() => return Ok(found),
         found @ Some((_, Verdict::Committed(_) | Verdict::IdTaken)) => return Ok(found),
         Some((_, Verdict::Aborted(runs) | Verdict::Barred(runs))) => runs.saturating_add(1),
         None => 1,
     };
     let stake = reweave_delta::commit::stake_name(&job.id, next_run);
-    for table in others {
+    let check = async |table: &String| -> Result<()> {
         let log = reweave_delta::log::Log::open(&parse_location(table)?, reweave_storage::Access::Read, stores).await?;
         if log.head(&log.root.clone().join(&*stake)).await?.is_some() {
             let remedy = "to take its place, cancel this job and send it with --retry";
             let doubt = format!("another run of job {} may yet commit to {table}; {remedy}", job.id);
             return Err(reweave_tables::Error::InDoubt(doubt).into());
         }
-    }
+        Ok(())
+    };
+    stream::iter(others).map(check).buffered(TABLES_ASKED_AT_ONCE).try_collect::<()>().await?;
     // A stake goes only after its verdict.
     find_verdict(&outputs.all, job, stores).await
 }

@@ -3,6 +3,7 @@
 //!
 //! Invariant: a run's commit and its abort are sent only to its venue, which never changes.
 
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use reweave_delta::commit::{JobIdentity, Verdict, find_commit, open_to_ask, run_name};
@@ -13,6 +14,8 @@ use serde::{Deserialize, Serialize};
 use url::Url;
 
 use crate::{Key, User, Warehouse};
+
+const LOGS_OPENED_AT_ONCE: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Venue {
@@ -141,11 +144,15 @@ impl Warehouse {
         }
         let venues: Vec<_> = self.venues(name, &job.id, stores).await?.iter().map(show_location).collect();
         // Without a venue, any of them may be the run's own.
-        for table in former.into_iter().filter(|table| !venues.is_empty() && !venues.contains(table)) {
-            if open_to_ask(&parse_location(&table)?, stores).await?.load(None).await.is_ok_and(|it| it.is_none()) {
-                logs.retain(|log| *log != table);
-            }
-        }
+        let unvisited: Vec<_> =
+            former.into_iter().filter(|table| !venues.is_empty() && !venues.contains(table)).collect();
+        let if_deleted = async |table: String| -> Result<Option<String>> {
+            let log = open_to_ask(&parse_location(&table)?, stores).await?;
+            Ok(log.load(None).await.is_ok_and(|it| it.is_none()).then_some(table))
+        };
+        let deleted: Vec<_> =
+            stream::iter(unvisited).map(if_deleted).buffered(LOGS_OPENED_AT_ONCE).try_collect().await?;
+        logs.retain(|log| deleted.iter().flatten().all(|table| table != log));
         Ok(())
     }
 

@@ -1,9 +1,10 @@
 //! Writes a cancel to the id's table, where no prepared run of this cluster's is there to do so.
 
+use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use reweave_delta::commit::check_writable;
 use reweave_delta::log::Log;
-use reweave_sql::{Result, find_verdict};
+use reweave_sql::{Result, TABLES_ASKED_AT_ONCE, find_verdict};
 use reweave_storage::{Access, Stores, parse_location, show_location};
 use reweave_tables::{Destination, Error, JobIdentity, Verdict};
 use reweave_warehouse::{Key, Privilege, Run, User, Warehouse, Write};
@@ -33,12 +34,9 @@ impl Cancelling<'_> {
             None => 1,
         };
         let is_due = self.cancel.has_retry || Some(run) <= self.cancel.cancelled_run;
-        let mut venue = None;
-        for table in tables {
-            if has_begun(&parse_location(table)?, &self.job.id, run, self.stores).await? {
-                venue = Some(table);
-            }
-        }
+        let ask = async |table: &String| has_begun(&parse_location(table)?, &self.job.id, run, self.stores).await;
+        let answers: Vec<_> = stream::iter(tables).map(ask).buffered(TABLES_ASKED_AT_ONCE).try_collect().await?;
+        let mut venue = tables.iter().zip(answers).rfind(|&(_, has_begun)| has_begun).map(|(table, _)| table);
         if let Some(table) = self.output.table.as_ref().filter(|_| is_due && venue.is_none())
             && self.could_take_run(table).await?
         {
