@@ -4,8 +4,10 @@
 
 **Cause.** A job that has asked its table counts as choosing its files, and it asks before it waits for the maker.
 
-**Fix.** None was tried.
+**Fix.** It counts only once that wait is over.
 
-**Tests.** Expected to fail: `test_a_vacuum_does_not_wait_for_the_making_of_another_table`.
+**Cost.** None.
+
+**Tests.** `test_a_vacuum_does_not_wait_for_the_making_of_another_table`.
 
 **Found by** independent testing of the core, at 5706267c.

@@ -1,11 +1,9 @@
 """A VACUUM waits only for jobs that may use its table's files."""
 
 import shutil
-import time
 
 from harness import Cluster, wait_for
 from harness.commits import status, wait_for_state
-from harness.open_bugs import open_bug
 from harness.warehouse import with_warehouse
 
 ENDLESS = """
@@ -15,7 +13,6 @@ ENDLESS = """
     SELECT * FROM r"""
 
 
-@open_bug("hang", shows="the VACUUM")
 def test_a_restore_whose_table_was_made_anew_does_not_hold_up_its_vacuum(tmp_path):
     table = f"'{tmp_path}/t'"
     load = f"COPY (SELECT 1 AS n) TO {table} STORED AS DELTA"
@@ -29,13 +26,9 @@ def test_a_restore_whose_table_was_made_anew_does_not_hold_up_its_vacuum(tmp_pat
         cluster.workers["w1"].start()
         job.wait(75)
         cluster.run(load)
-        vacuum = cluster.submit(f"VACUUM {table}")
-        deadline = time.monotonic() + 15
-        wait_for(lambda: not vacuum.client.running or time.monotonic() > deadline, "its time")
-        assert not vacuum.client.running, "the VACUUM hangs"
+        cluster.submit(f"VACUUM {table}").wait(0, 15)
 
 
-@open_bug("promise", shows="it waits")
 def test_a_vacuum_does_not_wait_for_the_making_of_another_table(tmp_path):
     def reason(job):
         return status(cluster, job).get("waiting_for") or ""

@@ -164,6 +164,11 @@ impl Process {
     /// Runs one step of a clean-up at a time for each table. Each may list and replay all of it, and those of hundreds of
     /// failed jobs would stand before every commit in the queue for heavy logs.
     pub async fn clean_alone<T>(&self, table: &Url, step: impl Future<Output = T>) -> T {
+        let _alone = self.turn_to_clean(table).await;
+        step.await
+    }
+
+    pub async fn turn_to_clean(&self, table: &Url) -> tokio::sync::OwnedMutexGuard<()> {
         let lock = {
             let mut locks = self.clean_ups.lock();
             locks.retain(|_, lock| lock.strong_count() > 0);
@@ -171,8 +176,7 @@ impl Process {
             locks.insert(table.clone(), Arc::downgrade(&lock));
             lock
         };
-        let _alone = lock.lock().await;
-        step.await
+        lock.lock_owned().await
     }
 
     /// How often ended jobs are looked through for those that are past `--retention`.

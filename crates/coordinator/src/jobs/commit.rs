@@ -18,6 +18,7 @@ use reweave_scheduler::JobId;
 use reweave_storage::{Access, Stores, show_location};
 use reweave_tables::{self as tables, Destination, Pending, shown_output};
 use rustix::fs::{Timespec, Timestamps, UTIME_NOW};
+use tokio::sync::OwnedMutexGuard;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep, timeout};
 use url::Url;
@@ -61,14 +62,7 @@ pub async fn decide(
     wish: Wish,
     role: Role,
 ) -> Option<Ending> {
-    let mut deciding = pin!(async {
-        let decision = run_decision(active, id, job, table, wish, role);
-        match table.restoration() {
-            // A VACUUM that began before this job may be deleting the very files that it brings back.
-            Some(_) => active.process.clean_alone(&table.location, Box::pin(decision)).await,
-            None => decision.await,
-        }
-    });
+    let mut deciding = pin!(run_decision(active, id, job, table, wish, role));
     let end = match timeout(PLACE_PATIENCE, &mut deciding).await {
         Ok(end) => end,
         Err(_) => {
@@ -122,7 +116,16 @@ pub async fn decide(
     }))
 }
 
+/// A VACUUM that began before a RESTORE may be deleting the very files that it brings back.
+async fn exclude_vacuums(active: &Active, table: &Destination, turn: &mut Option<OwnedMutexGuard<()>>) {
+    if table.restoration().is_some() && turn.is_none() {
+        *turn = Some(active.process.turn_to_clean(&table.location).await);
+    }
+}
+
 async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination, wish: Wish, role: Role) -> End {
+    let mut turn = None;
+    exclude_vacuums(active, table, &mut turn).await;
     let (options, stores, began) = (&active.process.options, &active.process.stores, Instant::now());
     let identity = job.borrow().request().identity();
     let nudge = job.borrow().nudge.clone();
@@ -136,10 +139,14 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let mut watching = pin!(watch_storage(table.site().location, stores, silences));
     let (mut command, mut pauses) = (Command::Read, PAUSES.build());
     let mut outage: Option<String> = None;
-    let mut has_met_gate = false;
+    let (mut has_met_gate, mut is_missing) = (false, false);
     // A run that is alone may end without any.
     let mut aborts_that_may_land = u32::from(role == Role::Alone || job.borrow().may_have_sent_abort);
     loop {
+        // Another table may have the path for good. Should this one come back, its files must be looked for again.
+        if is_missing && turn.take().is_some() {
+            pending = Pending::new(table, &identity, &files, &rewritten, stores);
+        }
         let wish = decision.wish();
         let is_abort = matches!(command, Command::CreateGate(Side::Abort) | Command::CreateVersion(Side::Abort));
         if is_abort && aborts_that_may_land == 0 && !has_met_gate {
@@ -155,11 +162,13 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
             match &command {
                 Command::Read => {
                     crash_if_at(CommitStep::BeforeIntent);
+                    exclude_vacuums(active, table, &mut turn).await;
                     answer(read(&mut pending), Event::Read).await
                 }
                 Command::Wait(_) | Command::Doubt(_) => {
                     let pause = sleep(pauses.next().expect("they never end"));
                     futures::future::select(pin!(pause), pin!(nudge.notified())).await;
+                    exclude_vacuums(active, table, &mut turn).await;
                     answer(read(&mut pending), Event::Read).await
                 }
                 &Command::CreateGate(side) => {
@@ -196,6 +205,7 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
                     u32::from(is_abort && matches!(event, Event::Raced(Race::Lost | Race::LostInCrowd)));
                 has_met_gate |= aborts_that_may_land == 0
                     && matches!(&event, Event::Read(Reading::Uncommitted(it)) if it.gate == Some(Side::Abort));
+                is_missing = matches!(event, Event::Read(Reading::Missing(_)));
                 let next = decision.step(began.elapsed(), event);
                 match &next {
                     Command::End(end) => {

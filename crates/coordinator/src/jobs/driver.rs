@@ -267,13 +267,14 @@ impl Driver {
             if let Some(cancel) = withdrawn.or_else(|| self.active.process.retries.outcome_of(&submission)) {
                 return Ok(Some(cancel));
             }
-            self.job.send_modify(|it| (it.has_asked_table, it.status.runs) = (true, run.saturating_sub(1)));
+            self.job.send_modify(|it| it.status.runs = run.saturating_sub(1));
             if let Some(table) = output.clone().filter(|_| run > 1 && failure.is_none()) {
                 self.leave_sign(Sign { table, name: Sign::name(&submission.id, run) }, &submission).await?;
             }
             if let Some(name) = absent_table.take() {
                 makers::take_turn(&self.active, &self.job, name).await;
             }
+            self.job.send_modify(|it| it.may_have_chosen_files = true);
             match self.enqueue(submission.clone(), run).await {
                 Ok(Enqueued::Here) => {
                     if let Some(failure) = failure {

@@ -93,8 +93,8 @@ pub struct JobProgress {
     pub computed: Option<(StageId, Bytes)>,
     pub end: End,
     pub naming: Naming,
-    /// Whether the table has answered about earlier runs of the id, which is asked before a job is prepared.
-    pub has_asked_table: bool,
+    /// A job chooses none while it asks about earlier runs of its id, or waits for another job to make its table.
+    pub may_have_chosen_files: bool,
     /// Whether its table had its run's abort before it had sent any. It is not logged.
     pub has_met_abort: bool,
     /// See [`Record::Aborting`].

@@ -122,7 +122,7 @@ async fn await_preparing_jobs(active: &Active, job: &Job, before_ms: i64) {
     let deadline = Instant::now() + LATE_JOB_PATIENCE;
     for other in jobs(active) {
         let status = other.borrow().status.summary();
-        if status.state != JobState::Preparing || !other.borrow().has_asked_table {
+        if status.state != JobState::Preparing || !other.borrow().may_have_chosen_files {
             continue;
         }
         job.send_modify(|it| it.status.waiting_for = Some(format!("job {} to choose its files", status.id)));
