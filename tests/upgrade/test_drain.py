@@ -61,3 +61,16 @@ def test_only_an_admin_begins_or_ends_a_drain(tmp_path):
         cluster.run("SELECT 1", code=75)
         cluster.command("undrain")
         cluster.run("SELECT 1")
+
+
+def test_a_drain_does_not_wait_for_ever_for_a_job_whose_folder_has_gone(tmp_path):
+    with Cluster(tmp_path, workers=0) as cluster:
+        job = cluster.submit(f"COPY (SELECT 1 AS n) TO '{tmp_path}/out' STORED AS DELTA")
+        wait_for(lambda: cluster.events(job), "the job to be queued")
+        (tmp_path / "out").rename(tmp_path / "aside")
+        cluster.command("cancel", job.id, check=False)
+        drain = cluster.command("drain", check=False, timeout=40)
+        assert drain.returncode == 75 and job.id in drain.stderr, drain.stderr
+        cluster.run("SELECT 1", code=75)
+        (tmp_path / "aside").rename(tmp_path / "out")
+        cluster.command("drain")

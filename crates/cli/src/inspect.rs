@@ -1,12 +1,12 @@
 //! The commands that ask a cluster one question.
 
 use std::io::Write;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use bytesize::ByteSize;
 use reweave_protocol::Client;
-use reweave_protocol::api::{self, JobStatus, WorkerStatus, duration, unix_ms};
+use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, WorkerStatus, duration, unix_ms};
 use serde::Serialize;
 
 use crate::credentials::Credentials;
@@ -14,6 +14,8 @@ use crate::progress::{elapsed_ms, stage_line, summary};
 
 /// Long enough for a standby to take over.
 const TAKEOVER: Duration = Duration::from_secs(30);
+/// How often a drain checks that it waits for something which ends by itself.
+const DRAIN_CHECK: Duration = Duration::from_secs(10);
 
 #[derive(clap::Args)]
 pub struct Cluster {
@@ -129,7 +131,12 @@ pub async fn events(Job { job, cluster }: Job) -> Result<()> {
 pub async fn drain(cluster: Cluster) -> Result<()> {
     let (client, mut told) = (cluster.credentials.client(&cluster.coordinator, cluster.patience.max(TAKEOVER))?, 0);
     let mut jobs = client.set_draining(true).await?;
+    let mut checked = Instant::now();
     while jobs > 0 {
+        if checked.elapsed() > DRAIN_CHECK {
+            check_drain_can_end(&client, jobs).await?;
+            checked = Instant::now();
+        }
         if std::mem::replace(&mut told, jobs) != jobs {
             say!("new jobs are refused; waiting for {} to end and be put away", api::plural(jobs, "job"));
         }
@@ -138,6 +145,21 @@ pub async fn drain(cluster: Cluster) -> Result<()> {
     }
     say!("drained: stop the cluster now, or let it take jobs again with `reweave undrain`");
     Ok(())
+}
+
+/// A job whose outcome is unknown may stay so until somebody mends its table.
+async fn check_drain_can_end(client: &Client, jobs: u64) -> Result<(), Problem> {
+    let mut live = client.jobs_on_record().await.unwrap_or_default();
+    live.retain(|job| job.state == JobState::Unknown || !job.state.has_ended());
+    if (live.len() as u64) < jobs || live.iter().any(|job| job.state != JobState::Unknown) {
+        return Ok(());
+    }
+    let mut lines = vec!["new jobs stay refused, but only jobs whose outcome is unknown are left".to_owned()];
+    lines.extend(live.iter().map(|job| {
+        let awaited = job.waiting_for.as_deref().unwrap_or("its table");
+        format!("job {} waits for {awaited}", job.id).replace(char::is_control, "\u{fffd}")
+    }));
+    Err(Problem::new(ProblemKind::Unavailable, lines.join("\n")))
 }
 
 pub async fn undrain(cluster: Cluster) -> Result<()> {

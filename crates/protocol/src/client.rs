@@ -140,6 +140,11 @@ impl Client {
         parse(self.get_checked("jobs").await?)
     }
 
+    /// As [`Self::jobs`], but no table is asked.
+    pub async fn jobs_on_record(&self) -> Result<Vec<JobStatus>, Problem> {
+        parse(self.get("jobs").await?)
+    }
+
     pub async fn workers(&self) -> Result<Vec<WorkerStatus>, Problem> {
         parse(self.get("workers").await?)
     }
