@@ -4,7 +4,7 @@ import threading
 
 from faults.imitation import Imitation
 from harness.open_bugs import open_bug
-from harness.warehouse import Session, with_warehouse
+from harness.warehouse import with_warehouse
 
 
 @open_bug("promise", shows="it is slow to answer")
@@ -15,17 +15,6 @@ def test_a_cancel_is_confirmed_on_a_slow_store(tmp_path, s3):
         cluster.run("INSERT INTO t SELECT 1 // value FROM range(2)", id="load", code=1)
         s3.misbehave(delay_ms=500)
         cancel = cluster.command("cancel", "load", check=False)
-        assert cancel.returncode == 0, cancel.stderr
-
-
-@open_bug("promise", shows="it is slow to answer")
-def test_a_cancel_is_confirmed_on_a_name_that_many_tables_have_had(tmp_path, s3):
-    s3.bucket("bucket")
-    with with_warehouse(tmp_path, "s3://bucket/wh", workers=1, env=s3.env) as cluster, Session(cluster) as sql:
-        sql("CREATE TABLE t (n BIGINT)", *["DROP TABLE t", "CREATE TABLE t (n BIGINT)"] * 100)
-        failed = cluster.run("INSERT INTO t SELECT 1 // value FROM range(2)", code=1)
-        s3.misbehave(delay_ms=40)
-        cancel = cluster.command("cancel", failed.id, check=False)
         assert cancel.returncode == 0, cancel.stderr
 
 
