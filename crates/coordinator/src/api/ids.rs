@@ -157,7 +157,11 @@ impl Coordinator {
         };
         let ask_present = || ask(Table::Of(submission.clone()), false, "repeat");
         let relative = match submission.folder.is_some() && !commit.location.contains("://") {
-            true => self.read_script(Question::RelativeOutput(submission.clone()), user).await?,
+            true => match self.read_script(Question::RelativeOutput(submission.clone()), user).await {
+                // An earlier release may have run a script that this one refuses.
+                Err(Problem { kind: ProblemKind::BadRequest, .. }) => None,
+                table => table?,
+            },
             false => None,
         };
         // Links give a table several paths, and the first may be gone by now. So the table says whether it has the commit.
@@ -195,11 +199,10 @@ impl Coordinator {
     }
 
     async fn read_script(&self, question: Question, user: &User) -> Result<Option<String>, Problem> {
-        let asked = timeout(TABLE_PATIENCE, self.preview(question, user)).await;
-        asked
-            .ok()
-            .and_then(Result::ok)
-            .ok_or_else(|| Problem::new(ProblemKind::Unavailable, "the script has not been read yet"))
+        match timeout(TABLE_PATIENCE, self.preview(question, user)).await {
+            Ok(answer @ (Ok(_) | Err(Problem { kind: ProblemKind::BadRequest, .. }))) => answer,
+            _ => Err(Problem::new(ProblemKind::Unavailable, "the script has not been read yet")),
+        }
     }
 
     /// The status of an id, given that of its latest run here. A failure speaks only of that run, so the table is asked.
