@@ -13,3 +13,5 @@
 **Tests.** `test_a_newcomer_of_a_far_lower_priority_does_not_take_every_slot`.
 
 **Found by** independent testing of jobs that share a cluster.
+
+**Taken back.** Any fix and new test above are in 84725905, which [was undone as a whole](../a-scheduler-change-taken-back.md).

@@ -13,3 +13,5 @@ Disks that all [stay full for the grace](full-disks-held-or-failed-the-wrong-job
 **Tests.** `test_an_urgent_task_that_no_disk_can_hold_fails_alone`, and the simulator's `a_job_that_made_room_goes_on_whether_or_not_the_urgent_task_then_fits`.
 
 **Found by** independent testing of jobs that share a cluster.
+
+**Taken back.** Any fix and new test above are in 84725905, which [was undone as a whole](../a-scheduler-change-taken-back.md).

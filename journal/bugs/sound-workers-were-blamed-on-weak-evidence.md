@@ -21,3 +21,5 @@ Counting an old cut as a mere wait everywhere mended the latter. It was dropped,
 and `the_only_worker_that_can_be_reached_is_not_called_partitioned`.
 
 **Found by** running more seeds of the simulator than its tests do.
+
+**Taken back.** Any fix and new test above are in 84725905, which [was undone as a whole](../a-scheduler-change-taken-back.md).

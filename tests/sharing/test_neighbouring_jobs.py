@@ -8,6 +8,7 @@ import pytest
 from faults import disks
 from harness import Cluster, wait_for
 from harness.clients import as_user, guarded_cluster
+from harness.open_bugs import open_bug
 from harness.samples import work
 from harness.warehouse import Session
 
@@ -16,8 +17,9 @@ def at(priority):
     return {"priority": priority, "task_bytes": 1}
 
 
+@open_bug("promise", shows="the newcomer took every slot")
 def test_a_newcomer_of_a_far_lower_priority_does_not_take_every_slot(tmp_path):
-    """Until one of its tasks has finished, nobody knows what a job's tasks cost."""
+    """Until one of its tasks has finished, `estimates::expected_ms` takes a job's tasks to cost nothing."""
     urgent, idle = work(tmp_path / "urgent", 2000, 300), work(tmp_path / "idle", 12, 100_000)
     with Cluster(tmp_path, 1, slots=4, memory="2GiB") as cluster:
         job = cluster.submit(urgent, options=at(1))
@@ -125,6 +127,7 @@ def test_a_neighbour_spares_a_live_job_that_has_saved_nothing_for_days(tmp_path)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="small disks need root")
+@open_bug("promise", shows="higher priority needs room")
 def test_an_urgent_task_that_no_disk_can_hold_fails_alone(tmp_path):
     def codes(folder, priority):
         sound = work(

@@ -8,7 +8,7 @@ use crate::config::{HEARTBEAT_MS, MAX_DEATHS};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
-use crate::{deaths, disks, fallback, ledger, overflow, retries};
+use crate::{deaths, fallback, ledger, overflow, retries};
 
 /// A task fails its job when it has met this many errors of storage or disk, over this long. A new coordinator counts
 /// the time from its own start.
@@ -120,7 +120,8 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
             }
             let is_less_urgent = |other: &JobId| state.jobs[other].priority < state.jobs[&id.task.job].priority;
             if let Some(other) = state.job_that_makes_room().filter(is_less_urgent) {
-                return disks::set_aside(state, other, id.task);
+                return state
+                    .fail_job(other, "the workers' disks are full, and a job of higher priority needs room".into());
             }
             "fills every disk that it is given".into()
         }

@@ -9,7 +9,7 @@
 //!
 //! If there is a store, the outputs that are still in use and take too much room are saved there, and then go as well.
 //!
-//! Invariant: no task that is computing, or that could start, loses the last copy of an input here, unless its job is set aside.
+//! Invariant: no task that is computing, or that could start, loses the last copy of an input here.
 
 use crate::api::Ending;
 use crate::copies::drop_copy;
@@ -146,36 +146,9 @@ fn stage_being_redone(job: &Job) -> Option<StageId> {
     (0..).zip(&job.stages).find(|(_, stage)| stage.is_evicted && stage.must_run > 0).map(|(id, _)| id)
 }
 
-/// Whether the task must leave the queue until [`give_next_turn`] comes to its stage, or its job is no longer set aside.
+/// Whether the task must leave the queue until [`give_next_turn`] comes to its stage.
 pub(crate) fn awaits_its_turn(state: &State, task: TaskId) -> bool {
-    let job = &state.jobs[&task.job];
-    job.makes_room_for.is_some()
-        || (state.stage(task).is_evicted && stage_being_redone(job).is_some_and(|first| first < task.stage))
-}
-
-/// Gives an urgent task all the room that this job takes. Nobody knows whether that will be enough, so the job does not fail
-/// for it. It waits until the task has ended, either way, and then redoes what it needs.
-pub(crate) fn set_aside(state: &mut State, job: JobId, urgent: TaskId) {
-    state.job_mut(job).makes_room_for = Some(urgent);
-    for task in state.jobs[&job].tasks(job).map(|(id, _)| id).collect::<Vec<_>>() {
-        state.attempts_of(task).into_iter().for_each(|attempt| attempts::withdraw(state, attempt));
-        for holder in state.task(task).holders.clone() {
-            state.stage_mut(task).is_evicted |= !state.task(task).is_saved;
-            drop_copy(state, task, holder);
-        }
-        state.set_home(task, None);
-        state.task_mut(task).failures.excused = 0;
-    }
-    (0..state.jobs[&job].stages.len() as StageId).for_each(|stage| homes::release_stage(state, job, stage));
-}
-
-pub(crate) fn resume_jobs_that_made_room(state: &mut State) {
-    let has_ended = |task| state.find_task(task).is_none_or(|it| !it.must_run);
-    let due = state.jobs.iter().filter(|(_, job)| job.makes_room_for.is_some_and(has_ended));
-    for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
-        state.job_mut(id).makes_room_for = None;
-        state.stale_tasks.extend(state.jobs[&id].tasks(id).map(|(task, _)| task));
-    }
+    state.stage(task).is_evicted && stage_being_redone(&state.jobs[&task.job]).is_some_and(|first| first < task.stage)
 }
 
 /// Called when an evicted stage has no task left that must run.

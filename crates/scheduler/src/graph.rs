@@ -41,8 +41,6 @@ pub(crate) struct Job {
     /// How many of its stages had finished when `overflow` last kept full disks from failing it.
     pub outgrew_disks_at: Option<usize>,
     pub doubt: Option<Doubt>,
-    /// The more urgent task for which `disks` has set it aside.
-    pub makes_room_for: Option<TaskId>,
 }
 
 pub(crate) struct Stage {

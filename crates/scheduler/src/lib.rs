@@ -267,7 +267,6 @@ impl Scheduler {
         self.stagnation.handle_tick(state);
         state.workers.values_mut().filter(|it| it.is_schedulable()).for_each(|it| it.last_schedulable = state.now);
         self.backoff.handle_tick(state);
-        disks::resume_jobs_that_made_room(state);
         disks::fail_a_job_if_all_disks_stay_full(state);
         self.churn.handle_tick(state);
         copier.handle_tick(state);

@@ -33,8 +33,6 @@ struct Peers {
     count: usize,
     /// Whether one of them reads from it, and has nothing else to do.
     has_idle_reader: bool,
-    /// Whether one of them also waits for another source, which is not stalled.
-    has_slow_reader: bool,
 }
 
 impl Limps {
@@ -47,9 +45,8 @@ impl Limps {
             let is_faltering = worker.is_quiet(state.now) || worker.vitals.hears_no_orders();
             let lag = if is_heard { usual.transfer_lag(&worker.vitals.heartbeat) } else { 1.0 };
             let lost_ms = (elapsed_ms * lag) as i64;
-            // One pause beside one slow reader may be chance. So may several, if that reader is slow with other sources too.
-            let is_telling =
-                old.spells > 0 && old.spells + peers.count > 2 && (peers.count > 1 || !peers.has_slow_reader);
+            // One pause beside one slow reader may be chance.
+            let is_telling = old.spells > 0 && old.spells + peers.count > 2;
             let limp = Limp {
                 peers,
                 spells: old.spells + usize::from(is_faltering && !old.is_faltering),
@@ -80,12 +77,9 @@ fn overdue_ends(state: &State) -> BTreeMap<WorkerId, Peers> {
     for (&id, reader) in &state.workers {
         let sources = &reader.vitals.heartbeat.overdue_sources;
         let is_credible = reader.exclusion.is_none() && !reader.is_quiet(state.now);
-        let gets_on =
-            |it: &&WorkerId| **it != id && state.workers.get(it).is_some_and(|it| it.stall_ms(state.now) == 0);
         for &source in sources.iter().filter(|&&source| is_credible && source != id) {
             let peers = ends.entry(source).or_default();
             peers.count += 1;
-            peers.has_slow_reader |= sources.iter().filter(gets_on).any(|&other| other != source);
             // A blocked attempt counts, since each spell of the source's silence blocks its readers.
             peers.has_idle_reader |= reader.has_idle_slot() && reader.attempts.values().any(|it| !it.has_started());
         }

@@ -85,13 +85,7 @@ impl Shares {
                 .for_each(|(lead, served)| *lead = (*lead - served).max(-CREDIT_MS));
         }
         self.charges.insert((worker, attempt), 0);
-        // Until a task of the job has finished, any may be long. At no cost, a low priority's credit would buy every slot.
-        let job = &state.jobs[&attempt.task.job];
-        let is_untried = job.priority < state.jobs[&top].priority
-            && job.active_attempts > 1
-            && job.stages.iter().all(|it| it.totals.attempts == 0);
-        let ms = if is_untried { CREDIT_MS as Millis } else { expected_ms(state, attempt.task).max(1) };
-        self.set_charge(state, worker, attempt, ms);
+        self.set_charge(state, worker, attempt, expected_ms(state, attempt.task).max(1));
     }
 
     /// Corrects an attempt's charge to the time that it took.

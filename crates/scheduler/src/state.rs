@@ -226,8 +226,7 @@ impl State {
     pub fn job_that_makes_room(&self) -> Option<JobId> {
         let bytes = |task: &Task| task.output_bytes() * task.holders.len() as u64;
         let held = |(&id, job): (&JobId, &Job)| (job.tasks(id).map(|(_, task)| bytes(task)).sum::<u64>(), id);
-        let held: Vec<(u64, JobId)> =
-            self.jobs.iter().filter(|(_, job)| job.makes_room_for.is_none()).map(held).collect();
+        let held: Vec<(u64, JobId)> = self.jobs.iter().map(held).collect();
         let most = held.iter().max()?.0;
         let large = held.into_iter().filter(|&(bytes, _)| bytes >= most / NEGLIGIBLE_ONE_IN);
         large.max_by_key(|&(bytes, id)| (Reverse(self.jobs[&id].priority), bytes)).map(|(_, id)| id)

@@ -52,8 +52,6 @@ struct Blame {
     has_proved_slow: bool,
     /// One counts as none, since trouble with one peer may as well be that peer's fault.
     troubled_peers: usize,
-    /// When most workers are cut off, the sound one has trouble with as many as they do, but only in one direction.
-    is_cut_both_ways: bool,
 }
 
 /// After an absence, fetches that are backing off need time to find out that it is over.
@@ -63,28 +61,6 @@ fn is_steady(state: &State, id: WorkerId) -> bool {
 
 fn is_in_use(state: &State, id: WorkerId) -> bool {
     state.workers.get(&id).is_some_and(|it| it.liveness.reachability != Reachability::Unreachable)
-}
-
-/// The excluded workers that are overdue for an idle reader, in a job of which no other worker computes anything.
-pub(crate) fn excluded_sources_of_standstills(state: &State) -> BTreeSet<WorkerId> {
-    let symptom =
-        |(&id, it): (&WorkerId, &Worker)| Some((id, it.exclusion.as_ref().filter(|it| !it.is_bypassed)?.symptom));
-    let excluded: BTreeMap<WorkerId, Symptom> = state.workers.iter().filter_map(symptom).collect();
-    if excluded.is_empty() {
-        return BTreeSet::new();
-    }
-    let others = || state.workers.iter().filter(|(_, it)| it.exclusion.is_none() && !it.is_quiet(state.now));
-    let attempts = others().flat_map(|(_, it)| it.attempts.values());
-    let moving: BTreeSet<JobId> = attempts.filter(|it| state.gets_on(it)).map(|it| it.id.task.job).collect();
-    let stands_still = |it: &Attempt| !(it.has_started() || it.is_ready || moving.contains(&it.id.task.job));
-    let readers = others().filter(|(_, it)| it.has_idle_slot() && it.attempts.values().any(stands_still));
-    let waits =
-        readers.flat_map(|(&id, it)| it.vitals.heartbeat.overdue_sources.iter().map(move |&source| (id, source)));
-    // A worker that was only asked to make way for this very reader may well be the sound end of their link.
-    let counts = |&(reader, source): &(WorkerId, WorkerId)| {
-        excluded.get(&source).is_some_and(|&it| !matches!(it, Symptom::Fetching { source, .. } if source == reader))
-    };
-    waits.filter(counts).map(|(_, source)| source).collect()
 }
 
 impl Waits {
@@ -191,9 +167,6 @@ impl Waits {
                     || state.workers[&id].vitals.hears_no_orders(),
                 can_make_way: !state.is_last(id) && fallback::worker(state) != Some(id),
                 troubled_peers: peers.len().max(1),
-                is_cut_both_ways: peers.len() > 1
-                    && peers.keys().any(|&peer| self.cuts.contains_key(&(peer, id)))
-                    && peers.keys().any(|&peer| self.cuts.contains_key(&(id, peer))),
                 has_proved_slow: state.workers[&id].speed.has_proved_slow_to_transfer(),
             };
             (id, blame)
@@ -218,7 +191,7 @@ impl Waits {
 
     /// Whether it would be no cure to move the reader's task. Counting peers would blame each reader in turn, when a
     /// whole rack is cut off and only one task reads from it.
-    fn clears_reader(&self, state: &State, Wait { reader, source, .. }: Wait, against_source: &Blame) -> bool {
+    fn clears_reader(&self, state: &State, Wait { reader, is_cut, .. }: Wait, source: &Blame) -> bool {
         let Some(task) = state.workers[&reader].next_to_start().map(|it| it.id.task) else { return false };
         let reaches_most = || {
             let cuts = self.cuts.range((reader, 0)..=(reader, WorkerId::MAX));
@@ -227,11 +200,6 @@ impl Waits {
             cuts.clone().count() * 2 + 1 < estimates::sources(state, task)
                 && cuts.all(|(_, &since)| state.now >= since + QUIET_MS)
         };
-        // A cut from the time of the source's absence is taken back only once an answer arrives, which a slow reader's link delays.
-        let is_cut = self
-            .cuts
-            .get(&(reader, source))
-            .is_some_and(|&since| since >= state.workers[&source].liveness.steady_since);
-        (is_cut && against_source.troubled_peers > 1 && reaches_most()) || retries::has_been_everywhere(state, task)
+        (is_cut && source.troubled_peers > 1 && reaches_most()) || retries::has_been_everywhere(state, task)
     }
 }

@@ -160,80 +160,6 @@ w2 hangs on its mount in map/2#3, w1 hangs, wait 45s"
     assert!(dropped.contains("w3 is back"), "the sound worker stayed excluded: {dropped}");
 }
 
-/// The source moves plenty of bytes, though not to this reader, so no diagnosis holds the wait against it.
-fn standstill(map_time: &str, wait: &str) -> String {
-    play(&format!(
-        "= The only task of a job waits for an excluded source
-given 3 workers, stage map 3, finish map/0#1, finish map/1#1, finish map/2#1 in {map_time} with 1000000 KB
-given stage out 1 reads map durable, w3 moves 100 MB/s, w3 hears nothing, w1 waits for w3, w2 waits for w3
-wait {wait}"
-    ))
-}
-
-#[test]
-fn a_job_stands_still_for_an_excluded_source_no_longer_than_for_a_stuck_one() {
-    assert!(!standstill("1s", "25s").contains("launch map/2#2"));
-    let transcript = standstill("1s", "35s");
-    assert!(transcript.contains("launch map/2#2"), "{transcript}");
-}
-
-#[test]
-fn a_job_stands_still_for_a_dear_output_for_as_long_as_redoing_it_takes() {
-    assert!(!standstill("100s", "95s").contains("launch map/2#2"));
-    let transcript = standstill("100s", "135s");
-    assert!(transcript.contains("launch map/2#2"), "{transcript}");
-}
-
-#[test]
-fn a_limping_source_that_falls_silent_is_waited_out_if_silence_is() {
-    let transcript = play(
-        "= A source limps, and then its machine freezes
-given option wait_out_silence, 4 workers, stage map 4, finish map/3#1 in 13s with 1000000 KB, finish all of map
-given stage out 3 reads map durable, w1 waits for w4, w2 waits for w4, w3 waits for w4
-w4 stalls, wait 2s, w4 returns, wait 4s, w4 goes dark, wait 40s",
-    );
-    assert!(!transcript.contains("launch map/3#2"), "{transcript}");
-}
-
-/// The first report is of a prefetch, so no task moves whose success could clear the store.
-#[test]
-fn an_old_doubt_of_the_store_does_not_make_one_reader_believed() {
-    for reader in ["w2", "w3"] {
-        let script = format!(
-            "= A worker fails to read from the store, and one does so again much later
-given option overflow, 3 workers, stage map 1, finish all of map, w1 has saved map/0, w1 is killed
-given w2 cannot read saved map/0, wait 60s, stage out 2 reads map durable
-{reader} cannot read saved map/0"
-        );
-        assert!(!play(&script).contains("launch map/0#2"), "{}", play(&script));
-        let confirmed = play(&format!("{script}, w2 cannot read saved map/0, w3 cannot read saved map/0"));
-        assert!(confirmed.contains("launch map/0#2"), "{confirmed}");
-    }
-}
-
-/// Returns what follows once a less urgent job has had to make room for `out/0`.
-fn after_making_room(next: &str) -> String {
-    let transcript = play(&format!(
-        "= The input of an urgent task keeps filling the disk
-given 1 workers, job ann priority -1, stage other 1, finish all of other
-given job bo, stage map 1, finish all of map, stage out 1 reads map durable, {}
-w1 is full, w1 recovers, wait 2s
-{next}",
-        ["w1 is full, w1 recovers"; 23].join(", ")
-    ));
-    let (before, after) = transcript.rsplit_once(next).unwrap();
-    assert!(before.contains("drop other/0") && !before.contains("launch other"), "{transcript}");
-    after.into()
-}
-
-#[test]
-fn a_job_that_made_room_goes_on_whether_or_not_the_urgent_task_then_fits() {
-    let fits = after_making_room("finish out/0#25, wait 1s");
-    assert!(fits.contains("launch other/0#2") && !fits.contains("fails"), "{fits}");
-    let fails = after_making_room("w1 is full, w1 recovers, wait 1s");
-    assert!(fails.contains("launch other/0#2") && fails.contains("fills every disk"), "{fails}");
-}
-
 fn play(script: &str) -> String {
     let (mut player, mut transcript) = (Player::default(), String::new());
     for line in script.lines().filter(|line| !line.starts_with(' ')) {
@@ -294,10 +220,6 @@ impl Player {
         match action.split(' ').collect::<Vec<_>>()[..] {
             ["option", "wait_out_silence"] => {
                 self.config.wait_out_silence = true;
-                self.act("coordinator restarts");
-            }
-            ["option", "overflow"] => {
-                self.config.has_overflow = true;
                 self.act("coordinator restarts");
             }
             ["show", "locations"] => self.shows_locations = true,
@@ -424,13 +346,6 @@ impl Player {
             ["recovers"] => self.change_heartbeat(id, |it| *it = Heartbeat::default()),
             ["finds", task, "bad", "on", holder] => {
                 Event::News(id, News::OutputBad { task: self.task(task), holder: worker(holder) })
-            }
-            ["has", "saved", task] => Event::News(
-                id,
-                News::SaveEnded { task: self.task(task), digest: Some(self.versions[&self.task(task)]) },
-            ),
-            ["cannot", "read", "saved", task] => {
-                Event::News(id, News::OutputBad { task: self.task(task), holder: STORE })
             }
             ["has", "copied", task] => {
                 Event::News(id, News::Copied { task: self.task(task), digest: self.versions[&self.task(task)] })
