@@ -50,6 +50,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A `LIMIT` gave a line from inside a quoted value](a-limit-tried-the-middle-of-a-quoted-value.md)
 - [A `MERGE` cast the text of a row that it deleted](a-merge-cast-the-text-of-a-deleted-row.md)
 - [A `MERGE` chose a row's clause several times](a-merge-chose-a-clause-several-times.md)
+- [A `MERGE` refused a column without values](a-merge-refused-a-column-without-values.md)
 - [A `MERGE` that 31fb1c37 queued needed every grant](an-old-queued-merge-needed-every-grant.md)
 - [A `NOT NULL` column was called nullable](a-not-null-column-was-called-nullable.md)
 - [A `PARTITION` clause refused a date without dashes](a-partition-refused-a-date-without-dashes.md)
@@ -111,6 +112,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A commit file without bytes was read as a commit that changes nothing](an-empty-commit-file-was-passed-over.md)
 - [A committed id gave 1 while a gateway answered 404, 405, 407 or 409](a-refused-listing-meant-no-commit.md)
 - [A committed id gave 75 after a `RESTORE` and a `VACUUM`](a-restore-passed-for-a-repair.md)
+- [A committed id had no outcome once its script was refused](a-committed-script-that-is-now-refused.md)
 - [A compressed file without bytes passed for one without rows](compressed-files-without-bytes.md)
 - [A computed bound drops its row](a-computed-bound-drops-its-row.md)
 - [A computed or stored time in UTC passed for a local one](a-computed-time-in-utc-passed-for-a-local-one.md)
@@ -138,17 +140,22 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A declared `BOOLEAN` refused `Y` and `yes`, which a cast takes](declared-booleans-refused-yes.md)
 - [A Delta file was skipped by a bound whose offset from UTC lacked its seconds](bounds-with-cut-offsets.md)
 - [A Delta table in a bucket could not be used if its name had a space](a-hint-was-sought-in-another-folder.md)
+- [A doubt of the store never lapsed](a-doubt-of-the-store-never-lapsed.md)
 - [A download from a slow store was begun again and again](a-slow-download-began-again.md)
 - [A drain came back after `undrain`](a-drain-came-back.md)
+- [A drain waited for an `unknown` job](a-drain-waited-for-an-unknown-job.md)
 - [A driver's rollback gives no error](a-rollback-gives-no-error.md)
 - [A driver's script stored only its last view](a-drivers-script-stored-only-its-last-view.md)
 - [A driver's view before a new table was not stored](a-view-before-a-new-table-was-not-stored.md)
+- [A dropped table that was deleted by hand left its successor's failures unknown](a-deleted-namesake-left-a-failure-unknown.md)
 - [A dump of INSERTs froze the coordinator](a-dump-of-inserts-froze-the-coordinator.md)
 - [A failed `RESTORE` kept rows from being erased](a-failed-restore-left-its-notice.md)
+- [A failed COPY keeps its folder from another kind of format](a-failed-copy-keeps-its-folder-from-another-format.md)
 - [A failed download emptied a table](a-failed-download-emptied-a-table.md)
 - [A failed export's rows stayed in the bucket, and nothing said so](a-draft-that-stayed-was-not-logged.md)
 - [A fast clock deleted a neighbour's upload](a-fast-clock-deleted-a-neighbours-upload.md)
 - [A few seconds of a store's errors failed a job for good](the-coordinator-gave-up-on-an-outage.md)
+- [A file name in a subquery loaded files twice](a-file-name-in-a-subquery-loaded-files-twice.md)
 - [A file of a stream's log was read whole, however large](a-streams-log-was-read-whole.md)
 - [A file of dates took the zone from a folder's timestamps](dates-took-the-zone-from-timestamps.md)
 - [A file with a link to it was read twice if its permissions changed during the listing](a-linked-file-was-read-twice.md)
@@ -156,6 +163,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A Flight query ends when nobody waits for it](a-flight-query-needs-its-waiter.md)
 - [A flipped bit in a Parquet file changed the answer, although the file had checksums](parquet-damage-went-unnoticed.md)
 - [A flipped bit in a Parquet footer's statistics skipped rows that matched](damaged-statistics-cost-rows.md)
+- [A folder export gave 0 without its `_SUCCESS`](an-export-gave-0-without-its-success-file.md)
 - [A folder that was missing from one of several buckets gave a short answer](a-bucket-without-its-folder.md)
 - [A folder's listing left out what it could not look at, and a pipe was an empty file](short-listings.md)
 - [A forced `RESTORE` brought back a file that was being deleted](a-forced-restore-ignored-a-running-vacuum.md)
@@ -184,6 +192,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A job of lower priority took every slot from a more urgent one](a-lower-priority-took-every-slot.md)
 - [A job over inferred text did not outlast a takeover](inferred-text-did-not-outlast-a-takeover.md)
 - [A job stayed `unknown` for days, since its table had gained a feature](an-unknown-feature-left-a-job-unknown.md)
+- [A job stood still for an excluded source](a-job-stood-still-for-an-excluded-source.md)
 - [A job that had read the partition of 0 missed another writer's rows in that of -0.0](a-negative-zero-hid-a-conflict.md)
 - [A job that read its table by another path overwrote others' commits](second-mount-hid-a-conflict.md)
 - [A job that waited for its table kept all others in the queue](a-job-that-waited-for-its-table-kept-its-place.md)
@@ -210,6 +219,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A link that changed after its check led out of the allowed prefixes](a-link-that-changed-after-its-check.md)
 - [A list of a few distinct values failed for the size of its key](a-short-list-did-not-fit.md)
 - [A list of structs could not be united with NULL](a-list-of-structs-could-not-be-united-with-null.md)
+- [A list with quoted amounts could not be unnested](a-list-with-quoted-amounts-could-not-be-unnested.md)
 - [A load that was sent again after a restore gave 0, and wrote nothing](a-success-was-repeated-from-memory.md)
 - [A local run with too few descriptors waited for ever](a-local-run-without-descriptors.md)
 - [A location gave files that were not its own](a-location-gave-files-that-were-not-its-own.md)
@@ -232,9 +242,12 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A mount that hung kept a job `preparing`, and its client with it](a-hung-mount-kept-a-job-preparing.md)
 - [A name in another case hides the note of an export](another-case-hides-the-note-of-an-export.md)
 - [A name that a file repeats is numbered otherwise than in DuckDB](repeated-names-in-a-file.md)
+- [A name took another table's column for its case](a-name-took-another-tables-column-for-its-case.md)
 - [A name was read from the wrong table, or from the outer row](names-bound-to-the-wrong-table.md)
+- [A name's former tables were asked one by one](former-tables-were-asked-one-by-one.md)
 - [A namesake in another schema emptied a table](a-namesake-in-another-schema-emptied-a-table.md)
 - [A namesake refuses a sound subquery](a-namesake-refuses-a-sound-subquery.md)
+- [A neighbour deleted the saved outputs of a live job](a-neighbour-deleted-saved-outputs.md)
 - [A new `TIMESTAMP` column closed its table to every reader](a-new-column-made-an-invalid-protocol.md)
 - [A new certificate locked the workers out](a-new-certificate-locked-workers-out.md)
 - [A new coordinator withdrew a rerun, and then started it anew](a-new-coordinator-withdrew-a-rerun.md)
@@ -242,6 +255,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A new table took in an export](a-new-table-took-in-an-export.md)
 - [A new VARCHAR(n) column failed a running INSERT](a-new-varchar-column-failed-a-running-insert.md)
 - [A new warehouse answers for a moved one](a-new-warehouse-answers-for-a-moved-one.md)
+- [A newcomer of low priority took every free slot](a-newcomer-of-low-priority-took-every-slot.md)
 - [A note made edits of other partitions conflict](a-note-made-edits-of-other-partitions-conflict.md)
 - [A note that a column gained widened a DELETE](a-gained-note-widened-a-delete.md)
 - [A NULL struct hid a field that was NOT NULL](a-null-struct-hid-a-required-field.md)
@@ -321,8 +335,10 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A seed's column was not widened](a-seeds-column-was-not-widened.md)
 - [A series in capitals was unknown](a-series-in-capitals-was-unknown.md)
 - [A series of dates dropped the hours of its step](a-series-of-dates-dropped-hours.md)
+- [A share from a `WITH` query is zero](a-share-from-a-with-query-is-zero.md)
 - [A short pause cost a worker its address](a-pause-cost-a-worker-its-address.md)
 - [A slow clock cost a dropped table its seven days](a-slow-clock-shortened-seven-days.md)
+- [A slow store kept a cancel from being confirmed](a-slow-store-kept-a-cancel-unconfirmed.md)
 - [A small query that had lost its worker was passed over for ever](a-small-querys-rerun-starved.md)
 - [A small round looked for the users of a subquery in the wrong rows](a-small-round-looked-at-other-rows.md)
 - [A snapshot cut times to their days](a-snapshot-cut-times-to-days.md)
@@ -348,6 +364,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A subquery's order was lost in a join, a UNION ALL or an unnest](a-join-or-a-union-dropped-an-order.md)
 - [A successor could not tell a new table's folder from a bare mount point](a-bare-mount-point-passed-for-a-new-tables-folder.md)
 - [A successor made a reported failure `unknown` again, and an outage kept a job for ever](a-successor-doubted-a-reported-failure.md)
+- [A sum was stored without its cents](a-sum-was-stored-without-its-cents.md)
 - [A table feature that came and went let a failed job commit](a-passing-feature-let-a-failed-job-commit.md)
 - [A table that 31fb1c37 registered `USING DELTATABLE` could not be written](an-old-deltatable-could-not-be-written.md)
 - [A table that is made anew during a commit's write gets that commit](a-table-made-anew-during-a-commit.md), which is still open
@@ -357,6 +374,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A table's name or its log led out of the allowed prefixes](ways-out-of-the-prefixes.md)
 - [A table's new partition breaks another's registered files](a-new-partition-broke-anothers-registered-files.md)
 - [A table's old job overwrote its retry](a-tables-old-job-outlived-its-retry.md)
+- [A takeover planned a sort anew](a-takeover-planned-a-sort-anew.md)
 - [A task could be held up for ever by a worker that no rule called sick](a-task-was-held-up-for-ever.md)
 - [A task that a small worker had handed back got no slot](a-handed-back-task-starved.md)
 - [A task that small workers could finish went to a large one that could not](a-large-worker-was-sought-too-soon.md)
@@ -368,12 +386,14 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A title over a header that repeats a name was refused](a-title-over-a-repeated-name-was-refused.md)
 - [A title straight over a table of tabs was refused](a-title-over-tabs-was-refused.md)
 - [A token that was struck from the users file went on working](a-struck-token-went-on-working.md)
+- [A trial scan that was passed over was redone](a-trial-that-was-passed-over-was-redone.md)
 - [A UNION that began with a bare NULL had no type](a-union-that-began-with-null-had-no-type.md)
 - [A unit in the singular, or a short one, counted days](a-singular-unit-counted-days.md)
 - [A unit of time became an alias](a-unit-became-an-alias.md)
 - [A user could abort another's statement from a second cluster](a-user-aborted-anothers-run.md)
 - [A VACUUM emptied an inner table whose log was a link](a-vacuum-emptied-an-inner-table.md)
 - [A VACUUM needs a free inode](a-vacuum-needs-a-free-inode.md)
+- [A VACUUM waits for the making of another table](a-vacuum-waits-for-another-tables-maker.md)
 - [A VACUUM without its mount gave 0](a-vacuum-without-its-mount-gave-0.md)
 - [A version could not get its partition](a-version-could-not-get-its-partition.md)
 - [A version whose first commits were gone was read in part](a-log-without-its-start-was-read-in-part.md)
@@ -392,14 +412,18 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A worker that was short of threads failed jobs, or lost a slot for good](a-worker-short-of-threads.md)
 - [A worker whose disk hung was called slow, or readmitted, or not noticed](a-hung-disk-was-called-slow.md)
 - [A worker without the output's mount wrote to its own disk, and failed the job](a-worker-wrote-the-table-to-its-own-disk.md)
+- [A worker's outputs were redone in a silence that was to be waited out](a-silence-that-was-waited-out-had-work-redone.md)
 - [A worker's own pause was taken for a hang of `--overflow`](a-pause-lost-saved-outputs.md)
 - [A zoned time in a list is stored by UTC](a-zoned-time-in-a-list-is-stored-by-utc.md)
 - [Added amounts pass for ids](added-amounts-pass-for-ids.md)
+- [Added codes pass for quantities](added-codes-pass-for-quantities.md)
 - [Added text that was gone still refused queries](added-text-that-was-gone-still-refused-queries.md)
+- [After a retry was lost with its coordinator, `--retry-failed` never ran the id again](a-lost-retry-stopped-retry-failed.md)
 - [After an upgrade no coordinator would start, although all jobs had ended](an-upgrade-refused-an-idle-state.md)
 - [After one try with a syntax error, `--retry-failed` never ran the id again](a-typing-error-stopped-retry-failed.md)
 - [After the job log is lost, a failed query kept its rows](a-lost-log-keeps-a-failed-querys-rows.md)
 - [An `INSERT` was confirmed into a table that had been dropped](an-insert-went-into-a-dropped-table.md)
+- [An `unknown` RESTORE holds up each VACUUM of its path](an-unknown-restore-holds-up-vacuums.md)
 - [An `UPDATE` held all its wide values at once](an-update-held-all-its-wide-values.md)
 - [An `UPDATE` missed the rows that a `MERGE` had inserted](an-update-missed-a-merges-rows.md)
 - [An ADBC cursor appended its last values again](adbc-appended-the-last-values-again.md)
@@ -420,6 +444,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An error page or a first row passed for a CSV header](anything-passed-for-a-header.md)
 - [An escape of JDBC had our function's meaning](an-escape-of-jdbc-had-our-meaning.md)
 - [An estimate came after its job's end](an-estimate-came-after-the-end.md)
+- [An eviction ran ahead of the job log](an-eviction-ran-ahead-of-the-log.md)
 - [An export gave 0, and its files never appeared](a-late-mark-swallowed-the-next-export.md)
 - [An export never ended if its copy took over 30 s](a-slow-copy-never-ended.md)
 - [An export of 31fb1c37 gave 0, and its file kept older rows](an-older-turn-overtook-an-export.md)
@@ -428,6 +453,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An export that had delivered its rows gave 1](a-collected-export-gave-1.md)
 - [An export trusted a copy that the store had not made](a-copy-was-trusted-by-its-status.md)
 - [An export whose draft was lost exited with 0, and left yesterday's file](a-lost-draft-passed-off-the-old-file.md)
+- [An export whose upload was ended is never published](an-ended-upload-leaves-an-export-unpublished.md)
 - [An id committed again once its dropped table had been deleted](an-id-outlived-its-deleted-table.md)
 - [An id could commit twice, since only the job log knew of its commit](once-rested-on-the-job-log.md)
 - [An id from another folder gave 0, though its relative input was another file](a-relative-input-from-another-folder-gave-0.md)
@@ -452,6 +478,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An unmount just before a new table's commit gave a false end, then and later](an-unmount-at-the-intent-gave-a-false-end.md)
 - [An unpublished export of 31fb1c37 replaced a newer one](an-old-verdict-replaced-a-newer-export.md)
 - [An upload began after its Python had died](an-orphan-submitted-its-upload.md)
+- [An urgent task that no disk could hold failed other jobs](an-urgent-task-that-fitted-nowhere-failed-other-jobs.md)
 - [Another file passed for the one that a job had pinned](other-contents-passed-for-the-pinned-ones.md)
 - [Another shop's spelling refused a load](another-shops-spelling-refused-a-load.md)
 - [Any user could replace the files of another's registered table](an-export-replaced-a-registered-file.md)
@@ -596,6 +623,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Some window frames remembered rows that had left them](frames-that-subtract.md)
 - [Sound files were refused as having renamed a column](sound-files-passed-for-renamed.md)
 - [Sound readers were called partitioned, one after another, when several sources were cut off](sound-readers-were-blamed-for-a-cut-rack.md)
+- [Sound workers were blamed for their peers' links](sound-workers-were-blamed-on-weak-evidence.md)
 - [Spark wrote over a confirmed commit](spark-wrote-over-a-commit.md)
 - [Stored text lost its note in three ways](stored-text-lost-its-note.md)
 - [Stored views were refused for their aliases](stored-views-lost-their-aliases.md)
@@ -619,6 +647,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [The header and first rows of one column passed for a title](rows-of-one-column-passed-for-a-title.md)
 - [The history and `RESTORE` gave one version different times](a-version-had-several-times.md)
 - [The items of a list lost their order](a-lists-items-lost-their-order.md)
+- [The job log went to a bare mount point](the-log-went-to-a-bare-mount-point.md)
 - [The length of a `VARCHAR` was accepted and dropped](a-varchar-had-no-length.md)
 - [The list of jobs dropped the records that it could not read](the-list-of-jobs-dropped-unreadable-records.md)
 - [The machine's other users could use a cluster, and read its state](other-users-of-the-machine.md)
@@ -645,6 +674,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Times with a zone's name went by the alphabet](times-with-a-zones-name-went-by-the-alphabet.md)
 - [Times with offsets from GMT went by their clocks](offsets-from-gmt-went-by-their-clocks.md)
 - [Two `reweave jobs` during an outage held up that user's drivers](listings-held-up-drivers.md)
+- [Two coordinators stayed active after `--state` was emptied](two-coordinators-after-an-emptied-state.md)
 - [Two jobs that overlapped made one table inside the other](two-new-tables-were-nested.md)
 - [Two kinds of path led to another table than was meant](a-path-led-to-another-table.md)
 - [Two more joins tried every pair](two-more-joins-tried-every-pair.md)
