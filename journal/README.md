@@ -169,6 +169,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Oracles that need no other engine](oracles.md)
 - [Fault tests move the job in lockstep](fault-tests-in-lockstep.md)
 - [The bugs that were mended](bugs/README.md), and [what the fixes cost](what-the-fixes-cost.md)
+- [A change to the scheduler that was taken back](a-scheduler-change-taken-back.md)
 - [What the audits found](what-the-audits-found.md)
 - [Tests that were changed after they failed](tests-changed-after-failing.md)
 - [Where CI's time went](where-cis-time-went.md)
