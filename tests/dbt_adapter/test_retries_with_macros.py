@@ -1,0 +1,83 @@
+"""A retry keeps the rows of a model whose macros keep state or make queries."""
+
+import pytest
+from harness.dbt import Project
+from harness.open_bugs import open_bug
+from harness.site import sql, warehouse
+
+GATE = "create table gate as select 1 as one"
+
+
+OPEN = "create function is_open() returns boolean return true"
+
+
+MARKING = """{% macro get_incremental_marking_sql(it) %}
+    create or replace table mark as select max(id) as id
+    from (select id from {{ it.temp_relation }} union all from mark);
+    insert into {{ it.target_relation }} select new.* from {{ it.temp_relation }} new, gate
+{% endmacro %}"""
+
+
+@open_bug("loss", shows="the row is lost")
+@pytest.mark.parametrize("is_on", [True])
+def test_a_retry_loads_the_rows_that_an_own_strategy_has_moved_its_mark_past(tmp_path, is_on):
+    with warehouse(tmp_path) as cluster:
+        sql(
+            cluster,
+            "create schema shop",
+            "create table shop.m as select 1 as id",
+            "create table mark as select 1 as id",
+        )
+        sql(cluster, "create table source as select 2 as id", "create table log (began text)")
+        (project := Project(cluster)).write("macros/all.sql", MARKING)
+        stamp = "{{ run_started_at.strftime('%Y%m%d%H%M%S') }}" if is_on else "{{ run_started_at }}"
+        config = {"materialized": "incremental", "incremental_strategy": "marking"}
+        project.model(
+            "m", "from source where id > (from mark)", pre_hook=f"insert into log values ('{stamp}')", **config
+        )
+        assert "no table named gate" in project.dbt("run").stdout
+        sql(cluster, GATE)
+        assert project.dbt("retry").returncode or sql(cluster, "from shop.m order by id") == ["1", "2"], (
+            "the row is lost"
+        )
+
+
+@open_bug("promise", shows="half changed")
+@pytest.mark.parametrize("source", ["orders"])
+def test_a_retry_goes_on_where_a_model_has_asked_its_sources_namesake(tmp_path, source):
+    """The model never reads its own table."""
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create schema raw", "create table shop.orders as select 1 as id")
+        sql(cluster, f"create table raw.{source} as select 2 as id, 5 as n")
+        query = (
+            f"from raw.{source} where id <= {{{{ run_query('select max(id) from raw.{source}')[0][0] if execute }}}}"
+        )
+        config = {"on_schema_change": "append_new_columns", "unique_key": "id", "incremental_predicates": ["is_open()"]}
+        (project := Project(cluster)).model("orders", query, materialized="incremental", **config)
+        assert "is_open" in project.dbt("run").stdout
+        sql(cluster, OPEN, f"insert into raw.{source} values (3, 6)")
+        project.ok("retry")
+        assert sql(cluster, "select count(*) from shop.orders") == ["3"]
+
+
+STAMP = "{{ invocation_id | replace('-', '') }}"
+
+
+ASK = "{% set _ = adapter.get_columns_in_relation(api.Relation.create(schema='shop', identifier='TABLE')) %}"
+
+
+@open_bug("loss", shows="the rows are gone")
+@pytest.mark.parametrize("way", ["missing table", "ephemeral"])
+def test_a_retrys_post_hook_keeps_rows_whose_model_cannot_be_replayed(tmp_path, way):
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create table shop.there (n bigint)")
+        project, query = Project(cluster), f"select 2 as n, '{STAMP}' as run"
+        project.model("stage", query, materialized="ephemeral")
+        query = ASK.replace("TABLE", "optional") + query
+        hooks = ["from gate", f"delete from shop.m where run <> '{STAMP}'"]
+        query = "select * from {{ ref('stage') }}" if way == "ephemeral" else query
+        project.model("m", query, materialized="incremental", post_hook=hooks)
+        assert "no table named gate" in project.dbt("run").stdout
+        sql(cluster, GATE)
+        project.dbt("retry")
+        assert sql(cluster, "select n from shop.m") == ["2"], "the rows are gone"
