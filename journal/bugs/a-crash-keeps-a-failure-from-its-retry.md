@@ -12,3 +12,6 @@ undo a cancel that came before it. The record takes the place of one of format 9
 **Tests.** `test_retry_failed_runs_a_failure_whose_coordinator_died_while_it_wrote_the_abort`.
 
 **Found by** independent testing of the second fixes, at 65ace717.
+
+**Undone.** Independent testing showed that a successor then took another cluster's abort for its own, so `--retry-failed` undid a confirmed cancel. That is worse than the bug, which is
+open again. A nonce in both the record and the abort could tell them apart.

@@ -13,6 +13,7 @@ def do(folder, *statements, **how):
     return [rows(in_warehouse(folder, statement, **how)) for statement in statements][-1]
 
 
+@open_bug("promise", shows=r"has failed or been cancelled")
 def test_retry_failed_runs_a_failure_whose_coordinator_died_while_it_wrote_the_abort(tmp_path, s3):
     for folder, dies in both(tmp_path):
         append_as_another_program(table := s3.bucket(folder.name) / "t")

@@ -27,7 +27,7 @@ use crate::active::Active;
 use crate::jobs::ledger::{self, Job, JobProgress, wait_for};
 use crate::jobs::rights;
 use crate::jobs::vacuum::{NOTICE_PATIENCE, withdraw_notice};
-use crate::log::record::{Outcome, Record};
+use crate::log::record::Outcome;
 use crate::options::CommitStep;
 
 /// The pauses between tries of storage. Each is lengthened at random, up to twice.
@@ -42,8 +42,6 @@ const ORPHAN_WAIT: Duration = Duration::from_secs(10);
 const PLACE_PATIENCE: Duration = Duration::from_secs(5);
 /// How often a decision that takes long checks that its table's storage still answers.
 const STORAGE_CHECK: Duration = Duration::from_secs(2);
-/// How long an abort waits for its record. Without that, a successor only leaves the failure to `--retry`.
-const LOG_PATIENCE: Duration = Duration::from_secs(2);
 
 pub enum Ending {
     Outcome(Outcome),
@@ -140,8 +138,8 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let (mut command, mut pauses) = (Command::Read, PAUSES.build());
     let mut outage: Option<String> = None;
     let (mut has_met_gate, mut is_missing) = (false, false);
-    // A run that is alone may end without any.
-    let mut aborts_that_may_land = u32::from(role == Role::Alone || job.borrow().may_have_sent_abort);
+    // A run that is alone may end without any. A predecessor's is not counted, since a cancel from elsewhere looks the same.
+    let mut aborts_that_may_land = u32::from(role == Role::Alone);
     loop {
         // Another table may have the path for good. Should this one come back, its files must be looked for again.
         if is_missing && turn.take().is_some() {
@@ -149,9 +147,6 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
         }
         let wish = decision.wish();
         let is_abort = matches!(command, Command::CreateGate(Side::Abort) | Command::CreateVersion(Side::Abort));
-        if is_abort && aborts_that_may_land == 0 && !has_met_gate {
-            announce_abort(active, id, job).await;
-        }
         aborts_that_may_land += u32::from(is_abort);
         let crash_if_at = |step| (wish == Wish::Commit).then(|| options.crash_if_at(step));
         let read = async |pending: &mut Pending<'_>| match pending.read(wish).await? {
@@ -223,14 +218,6 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
                 }
             }
         };
-    }
-}
-
-async fn announce_abort(active: &Active, id: JobId, job: &Job) {
-    let has_failed = matches!(job.borrow().cause_to_stop(), Some(Outcome::Failed { .. }));
-    if has_failed && !job.borrow().may_have_sent_abort {
-        active.decide_about(Some(id), |state| state.record(Record::Aborting(id)));
-        let _ = timeout(LOG_PATIENCE, wait_for(job, |it| it.may_have_sent_abort.then_some(()))).await;
     }
 }
 

@@ -97,8 +97,6 @@ pub struct JobProgress {
     pub may_have_chosen_files: bool,
     /// Whether its table had its run's abort before it had sent any. It is not logged.
     pub has_met_abort: bool,
-    /// See [`Record::Aborting`].
-    pub may_have_sent_abort: bool,
     /// See [`Submission::has_new_id`]. It is not logged, since a job that outlives its coordinator may be asked for again.
     pub has_new_id: bool,
     /// The named table that it has [set out to make](super::makers). It is not logged, and counts only while the job is preparing.
@@ -236,8 +234,7 @@ impl Ledger {
     fn try_apply(&mut self, entry: u64, time_ms: u64, record: Record) -> Result<()> {
         let is_damaged = record.job().and_then(|job| self.jobs.get(&job)).is_some_and(|job| job.borrow().is_damaged);
         match record {
-            Record::Intent(_) | Record::Marking(..) => {}
-            Record::Aborting(job) => self.change(job, |progress| progress.may_have_sent_abort = true),
+            Record::Intent(_) | Record::Marking(..) | Record::Barred(_) => {}
             Record::Target(job, request, table) => {
                 self.try_apply(entry, time_ms, Record::Ending(job, request, Some(table)))?
             }

@@ -68,8 +68,8 @@ pub enum Record {
     Ending(JobId, JobRequest, Option<Arc<Destination>>),
     /// Format 9 only: `Stopping`, for a cancel.
     Cancelling(JobId, String),
-    /// The abort of the job's failure may be on its way, so a successor does not take it for another cluster's cancel.
-    Aborting(JobId),
+    /// Format 9 only.
+    Barred(JobId),
     /// The job runs nothing more. This is its outcome if its abort wins in its table, which cannot tell a successor the cause.
     Stopping(JobId, Outcome),
     /// The term with this epoch took over every live job.
@@ -94,7 +94,7 @@ impl Record {
             }
             Computed(job, ..) | Intent(job) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
             Stopped(job, _) | Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
-            Marking(job, _) | Ending(job, ..) | Cancelling(job, _) | Aborting(job) | Stopping(job, _) => Some(*job),
+            Marking(job, _) | Ending(job, ..) | Cancelling(job, _) | Barred(job) | Stopping(job, _) => Some(*job),
             Output(job, _) | Adopted(job) | TableName(job, _) | Folder(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | Resumed | ResumedIn(_) => None,
