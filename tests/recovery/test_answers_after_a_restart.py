@@ -6,6 +6,7 @@ from faults.proxy import proxy_before
 from harness import Cluster
 from harness.command_line import SMALL, both, in_warehouse, rows
 from harness.commits import append_as_another_program, wait_for_state, who_is_in
+from harness.open_bugs import open_bug
 from harness.site import Site, kill, output_of, wait_until_prepared
 
 
