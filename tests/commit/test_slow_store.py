@@ -2,12 +2,12 @@
 
 import threading
 
+import psutil
 from faults.imitation import Imitation
-from harness.open_bugs import open_bug
+from harness.processes import wait_for
 from harness.warehouse import with_warehouse
 
 
-@open_bug("promise", shows="it is slow to answer")
 def test_a_cancel_is_confirmed_on_a_slow_store(tmp_path, s3):
     s3.bucket("bucket")
     with with_warehouse(tmp_path, "s3://bucket/wh", workers=1, env=s3.env) as cluster:
@@ -16,6 +16,36 @@ def test_a_cancel_is_confirmed_on_a_slow_store(tmp_path, s3):
         s3.misbehave(delay_ms=500)
         cancel = cluster.command("cancel", "load", check=False)
         assert cancel.returncode == 0, cancel.stderr
+
+
+def test_a_cancel_waits_for_a_script_that_is_slow_to_be_read(tmp_path):
+    with with_warehouse(tmp_path, tmp_path / "wh", workers=1) as cluster:
+        cluster.run("CREATE TABLE t (n BIGINT)")
+        planners = psutil.Process(cluster.coordinator.process.pid).children()
+        for planner in planners:
+            planner.suspend()
+        try:
+            job = cluster.submit("INSERT INTO t VALUES (1)", id="load")
+            wait_for(lambda: any(it["id"] == "load" for it in cluster.records("jobs")), "the job")
+            threading.Timer(8, lambda: [planner.resume() for planner in planners]).start()
+            cancel = cluster.command("cancel", "load", check=False)
+        finally:
+            for planner in filter(psutil.Process.is_running, planners):
+                planner.resume()
+        assert cancel.returncode == 0, cancel.stderr
+        job.wait(1)
+
+
+def test_a_cancel_gives_up_on_a_store_that_hangs(tmp_path, s3):
+    s3.bucket("bucket")
+    with with_warehouse(tmp_path, "s3://bucket/wh", workers=1, env=s3.env) as cluster:
+        cluster.run("CREATE TABLE t (n BIGINT)")
+        cluster.run("INSERT INTO t SELECT 1 // value FROM range(2)", id="load", code=1)
+        s3.process.pause()
+        try:
+            assert cluster.command("cancel", "load", check=False).returncode == 75
+        finally:
+            s3.process.resume()
 
 
 def test_the_former_tables_of_a_name_are_asked_side_by_side(tmp_path, s3):

@@ -233,7 +233,8 @@ impl Call {
         let Command::TicketStatementQuery(job) = unpack(&ticket.ticket)? else {
             return Err(Status::not_found("the ticket names no job"));
         };
-        match self.coordinator.cancel(str::from_utf8(&job.statement_handle).map_err(invalid)?, &self.user).await {
+        match self.coordinator.cancel(str::from_utf8(&job.statement_handle).map_err(invalid)?, &self.user, false).await
+        {
             Ok(_) => Ok(CancelStatus::Cancelled),
             Err(too_late) if too_late.kind == ProblemKind::Failed => Ok(CancelStatus::NotCancellable),
             Err(problem) => Err(status(problem)),
@@ -255,7 +256,7 @@ impl Call {
         let (coordinator, user, name) = (self.coordinator.clone(), self.user.clone(), job.id.clone());
         tokio::spawn(async move {
             if abandoned.await.is_err() {
-                let _ = coordinator.cancel(&name, &user).await;
+                let _ = coordinator.cancel(&name, &user, false).await;
             }
         });
         let waited = async {

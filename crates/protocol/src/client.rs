@@ -26,6 +26,8 @@ const CONNECT_TIME: Duration = Duration::from_secs(3);
 const EXPLAIN_TIME: Duration = Duration::from_secs(600);
 /// A coordinator may look at its job log for this long before it asks a table.
 const CHECK_TIME: Duration = Duration::from_secs(1);
+/// A cancel waits this long for a slow script or store, since one that hangs looks the same.
+const CANCEL_TIME: Duration = Duration::from_secs(20);
 /// The user is not told of a wait for a coordinator that is shorter than this.
 const NOTICEABLE_WAIT: Duration = Duration::from_secs(2);
 /// Room for an answer is made beforehand, up to this much. A usual part of a result fits.
@@ -115,8 +117,10 @@ impl Client {
 
     /// Goes on asking while the cancel is about to be final. The coordinator limits how long that lasts.
     pub async fn cancel(&self, job: &str) -> Result<JobStatus, Problem> {
+        let began = Instant::now();
         loop {
-            match self.request(Method::POST, &format!("jobs/{job}/cancel"), Duration::ZERO, Bytes::new()).await {
+            let path = format!("jobs/{job}/cancel?patient={}", began.elapsed() < CANCEL_TIME);
+            match self.request(Method::POST, &path, Duration::ZERO, Bytes::new()).await {
                 Err(Problem { kind: ProblemKind::Busy, .. }) => sleep(Duration::from_millis(200)).await,
                 answer => return parse(answer?),
             }

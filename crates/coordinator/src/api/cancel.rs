@@ -11,7 +11,7 @@ use reweave_scheduler::JobId;
 use tokio::time::{Instant, timeout};
 
 use super::handle::{Coordinator, Found, find};
-use super::ids::was_prepared;
+use super::ids::{as_slow, was_prepared};
 use crate::active::Active;
 use crate::jobs::ledger::{End, Job, JobProgress, Naming, wait_for};
 use crate::log::record::{Outcome, Record};
@@ -22,7 +22,9 @@ const WAIT_FOR_JOB: Duration = Duration::from_secs(3);
 
 impl Coordinator {
     /// Returns once the job is cancelled for good. Cancelling twice, or cancelling a failed job, is no error.
-    pub async fn cancel(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
+    ///
+    /// A script or a table may be slow to read, in no known outage. A client that `is_patient` is then told to ask again.
+    pub async fn cancel(&self, name: &str, user: &User, is_patient: bool) -> Result<JobStatus, Problem> {
         let (active, began) = (self.active()?, Instant::now());
         self.own_status(name, user).await?;
         // A retry is accepted either before this, and is then found below, or after it, and is then cancelled as it comes.
@@ -31,15 +33,20 @@ impl Coordinator {
         if let Found::Live(id, job) = find(&active, name)?
             && !job.borrow().status.state.has_ended()
         {
-            stop(&active, id, &job, user).await?;
+            stop(&active, id, &job, user, is_patient).await?;
             let progress = job.borrow();
             // Whoever has aborted the same run first may have begun the next.
             is_settled = (progress.target().is_some() || progress.has_new_id) && !progress.has_met_abort;
         }
         let mut status = self.status(name).await?;
+        let slow = || Problem::new(ProblemKind::Busy, "the output's storage is slow to confirm the cancel");
         let is_late = !is_settled && began.elapsed() > WAIT_FOR_JOB;
         if !is_settled && !is_late {
-            status = self.tell_table(status, has_retry, user).await;
+            status = match self.tell_table(status.clone(), has_retry, user).await {
+                Some(shown) => shown,
+                None if is_patient => return Err(slow()),
+                None => as_slow(status),
+            };
         }
         match status.state {
             JobState::Succeeded => {
@@ -51,13 +58,13 @@ impl Coordinator {
             }
             _ => {
                 status.check_outcome_is_knowable()?;
-                Err(Problem::new(ProblemKind::Busy, "the output's storage is slow to confirm the cancel"))
+                Err(slow())
             }
         }
     }
 
-    /// Writes the aborts that a cancel of this ended run needs, and returns the status that its table shows.
-    pub(super) async fn tell_table(&self, run: JobStatus, has_retry: bool, user: &User) -> JobStatus {
+    /// Writes the aborts that a cancel of this ended run needs, and returns the status that its table shows, unless that is slow.
+    pub(super) async fn tell_table(&self, run: JobStatus, has_retry: bool, user: &User) -> Option<JobStatus> {
         let by = reweave_warehouse::User { name: user.name.clone(), is_admin: user.admin };
         let number = run.runs.saturating_add((!was_prepared(&run)).into()).max(1);
         let cancelled_run = (run.state == JobState::Cancelled).then_some(number);
@@ -69,7 +76,7 @@ impl Coordinator {
     }
 }
 
-async fn stop(active: &Active, id: JobId, job: &Job, user: &User) -> Result<(), Problem> {
+async fn stop(active: &Active, id: JobId, job: &Job, user: &User, is_patient: bool) -> Result<(), Problem> {
     let cancelled = Outcome::Cancelled { by: user.name.clone() };
     // A job that ended before it had named its table would leave nobody able to ask that about its id.
     let is_deferred = job.send_if_modified(|progress| match &mut progress.naming {
@@ -85,7 +92,10 @@ async fn stop(active: &Active, id: JobId, job: &Job, user: &User) -> Result<(), 
         let named =
             wait_for(job, |it| (matches!(it.naming, Naming::Done) || it.status.state.has_ended()).then_some(()));
         let unnamed = "the cancel is not confirmed, since the job has yet to find its table: cancel it again";
-        timeout(WAIT_FOR_JOB, named).await.map_err(|_| Problem::new(ProblemKind::Unavailable, unnamed))?;
+        if timeout(WAIT_FOR_JOB, named).await.is_err() {
+            let asks_on = is_patient && job.borrow().status.waiting_for.is_none();
+            return Err(Problem::new(if asks_on { ProblemKind::Busy } else { ProblemKind::Unavailable }, unnamed));
+        }
     } else if is_open(&job.borrow()) {
         active.decide(|state| state.stop(id, cancelled));
     }

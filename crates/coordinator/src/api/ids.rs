@@ -64,7 +64,11 @@ pub(super) fn was_prepared(run: &JobStatus) -> bool {
     !run.script.is_empty()
 }
 
-pub(super) fn in_doubt(run: JobStatus, why: &str) -> JobStatus {
+pub(super) fn as_slow(run: JobStatus) -> JobStatus {
+    in_doubt(run, "it is slow to answer")
+}
+
+fn in_doubt(run: JobStatus, why: &str) -> JobStatus {
     let waiting_for = Some(format!("its table to say whether another run of that id has committed: {why}"));
     JobStatus { state: JobState::Unknown, waiting_for, ..run }
 }
@@ -127,7 +131,7 @@ impl Coordinator {
             Told::IdTaken => !known.id_was_taken,
             // Whoever cancelled it may have given up before the table could be told.
             Told::Uncommitted { aborted_runs } if repeats_early_cancel && aborted_runs <= known.runs => {
-                let shown = self.tell_table(known.clone(), false, user).await;
+                let shown = self.tell_table(known.clone(), false, user).await.unwrap_or_else(|| as_slow(known.clone()));
                 shown.check_outcome_is_knowable().map_err(|doubt| Problem::new(ProblemKind::Busy, doubt))?;
                 shown.commit.is_some()
             }
@@ -207,17 +211,18 @@ impl Coordinator {
 
     /// The status of an id, given that of its latest run here. A failure speaks only of that run, so the table is asked.
     pub async fn as_its_table_shows(&self, run: JobStatus, user: &User) -> JobStatus {
-        self.as_shown_by(Table::Recorded, "status", run, user).await
+        self.as_shown_by(Table::Recorded, "status", run.clone(), user).await.unwrap_or_else(|| as_slow(run))
     }
 
+    /// It gives `None` while the table is slow to answer, but in no known outage.
     pub(super) async fn as_shown_by(
         &self,
         table: impl FnOnce(Output) -> Table,
         purpose: &str,
         mut run: JobStatus,
         user: &User,
-    ) -> JobStatus {
-        let Some(output) = table_to_ask(&run) else { return run };
+    ) -> Option<JobStatus> {
+        let Some(output) = table_to_ask(&run) else { return Some(run) };
         let (id, fingerprint) = (run.id.clone(), JobIdentity::ANY_SCRIPT);
         let job = JobIdentity { id, fingerprint, had_table: run.had_table, user: run.user.clone() };
         let why = match self.ask_table(table(output), job, (purpose, run.submitted_ms), user).await {
@@ -227,14 +232,14 @@ impl Coordinator {
                     .push(format!("another run of job {id} has committed, and the one on record here is {state}"));
                 (run.state, run.commit, run.error, run.bad_script) = (JobState::Succeeded, Some(commit), None, false);
                 // That run may have had another script.
-                return JobStatus { script: String::new(), script_hash: String::new(), ..run };
+                return Some(JobStatus { script: String::new(), script_hash: String::new(), ..run });
             }
             // A table outside this cluster's prefixes has no run of this cluster's.
-            Told::IdTaken | Told::Uncommitted { .. } | Told::NoTable | Told::OutOfReach(_) => return run,
-            Told::NotYet => "it is slow to answer".into(),
+            Told::IdTaken | Told::Uncommitted { .. } | Told::NoTable | Told::OutOfReach(_) => return Some(run),
+            Told::NotYet => return None,
             Told::Unasked(why) => why,
         };
-        in_doubt(run, &why)
+        Some(in_doubt(run, &why))
     }
 
     /// See [`Submission::aborted_runs`]. Whatever keeps the table from telling is left for the submission itself to meet.

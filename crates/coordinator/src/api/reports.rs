@@ -13,7 +13,7 @@ use reweave_tables::JobIdentity;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::handle::Coordinator;
-use super::ids::{LISTING, TABLE_PATIENCE, Told, in_doubt, output_of, table_to_ask};
+use super::ids::{LISTING, TABLE_PATIENCE, Told, as_slow, output_of, table_to_ask};
 use crate::jobs::event::{Event, EventKind};
 use crate::planning::Table;
 use crate::rations::listings::{LISTED_AT_ONCE, bucket_of};
@@ -56,8 +56,8 @@ impl Coordinator {
         failures.sort_by_key(|run| is_generated_id(&run.id));
         let check = async |run: &mut JobStatus| {
             let asking = timeout_at(deadline, self.as_shown_by(Table::Recorded, LISTING, run.clone(), user));
-            let shown = if Instant::now() < deadline { asking.await.ok() } else { None };
-            let shown = shown.unwrap_or_else(|| in_doubt(run.clone(), "it is slow to answer"));
+            let shown = if Instant::now() < deadline { asking.await.ok().flatten() } else { None };
+            let shown = shown.unwrap_or_else(|| as_slow(run.clone()));
             if shown.state != JobState::Unknown || !is_generated_id(&run.id) {
                 *run = shown;
             }

@@ -59,10 +59,18 @@ pub struct Peer {
     pub closed: CancellationToken,
 }
 
+#[derive(Deserialize)]
+struct Patience {
+    #[serde(default)]
+    patient: bool,
+}
+
 pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
     let submit =
         async |here: Here, user: Asker, Json(submission)| shown(&here, &user, here.submit(submission, &user).await);
-    let cancel = async |here: Here, user: Asker, job: Path<String>| shown(&here, &user, here.cancel(&job, &user).await);
+    let cancel = async |here: Here, user: Asker, job: Path<String>, Query(Patience { patient })| {
+        shown(&here, &user, here.cancel(&job, &user, patient).await)
+    };
     let aborted_runs =
         async |here: Here, user: Asker, Json(submission)| json(here.aborted_runs(submission, &user).await);
     let workers = async |here: Here| json(here.workers());
