@@ -631,7 +631,6 @@ def behind_a_hung_snapshot(tmp_path):
                 raise RuntimeError("no snapshot began, so the log has not outrun one")
             yield leave_inodes, write_until
             assert not has_stood_by(cluster)
-            shutil.rmtree(disk / "others")
             cluster.workers["w1"].process.resume()
             slow.heal()
             job.wait()
