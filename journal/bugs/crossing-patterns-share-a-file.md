@@ -14,6 +14,9 @@
 
 **Cost.** Two users cannot register `*orders*.csv` and `*returns*.csv` in one folder that scripts may write. The second needs a view, or an admin.
 
+Nor can they have `**/orders/` and `**/returns/`, even while those share no file. That was reported as a needless refusal, and stays: both read `orders/returns/`. To go by the files
+that exist would let `**/2027/` stop her next export to `east/orders/2027/`, which is this bug again. To give that file to either owner would put rows into the other's table.
+
 **Tests.** `test_a_crossing_pattern_does_not_take_anothers_registered_file`, `test_only_a_pattern_that_reaches_into_anothers_is_refused`.
 `test_a_registered_folder_does_not_take_a_file_of_anothers_wider_pattern` is expected to fail.
 

@@ -2,7 +2,8 @@
 
 import re
 
-from harness.command_line import both, is_refused
+import pytest
+from harness.command_line import both, is_refused, made
 from harness.open_bugs import open_bug
 from harness.users import Shared
 
@@ -87,6 +88,8 @@ def test_only_a_pattern_that_reaches_into_anothers_is_refused(tmp_path):
         ("{east,eas}*.csv", "*{2027,27}.csv", True),
         ("east/", "*/2027.csv", True),
         ("east/*/a*.csv", "**/*z.csv", True),
+        # Both would read `orders/returns/`.
+        ("**/orders/", "**/returns/", True),
         ("east-*.csv", "west-*.csv", False),
         ("*-2026.csv", "*-2027.csv", False),
         ("east-*.csv", "*/2027.csv", False),
@@ -108,6 +111,26 @@ def test_only_a_pattern_that_reaches_into_anothers_is_refused(tmp_path):
             cluster.do("ada", first)
 
 
+@pytest.mark.parametrize("hers", ["east.v2/", "east.v2", "east.v*/", "{east.v2,west.v2}"])
+def test_a_pattern_does_not_reach_into_anothers_folder_that_has_a_dot(tmp_path, hers):
+    for name in "east.v2/2027.csv", "west.v2/2026.csv", "rates.v2":
+        made((tmp_path / "output" / name).parent)
+        (tmp_path / "output" / name).write_text("n\n1\n")
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("ada", register("file", "rates.v2"), register("folder", hers))
+        assert is_refused(cluster.by("bo", register("his", "*/2027.csv")), "ada's table folder")
+        cluster.do("ada", export(2, "output/east.v2/2027.csv"), "DROP TABLE folder")
+        cluster.do("bo", register("his", "*/2026.csv"))
+
+
+def test_an_owner_may_register_her_braces_again_after_another_has_taken_a_deeper_folder(tmp_path):
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("ada", export(1, "output/east/a.csv"), export(1, "output/east/b.csv"))
+        cluster.do("ada", hers := register("hers", "*/{a,b}.csv"))
+        cluster.do("bo", export(2, "output/west/c.csv"), register("his", "west/"))
+        cluster.do("ada", hers)
+
+
 @open_bug("security", shows="belongs to bo")
 def test_a_registered_folder_does_not_take_a_file_of_anothers_wider_pattern(tmp_path):
     with Shared(tmp_path) as cluster:
@@ -118,11 +141,58 @@ def test_a_registered_folder_does_not_take_a_file_of_anothers_wider_pattern(tmp_
         cluster.do("ada", export(2, "output/east/orders.csv"))
 
 
-def test_a_pattern_closes_no_partition_of_an_older_table_nor_to_a_user_with_a_grant(tmp_path):
-    def load(table, year):
-        to = f"TO 'output/feeds/{table}' STORED AS DELTA PARTITIONED BY (year) OPTIONS ('mode' 'append')"
-        return f"COPY (SELECT 2 AS n, {year} AS year) {to}"
+def load(table, year):
+    to = f"TO 'output/feeds/{table}' STORED AS DELTA PARTITIONED BY (year) OPTIONS ('mode' 'append')"
+    return f"COPY (SELECT 2 AS n, {year} AS year) {to}"
 
+
+def register_years(name, years):
+    return f"CREATE OR REPLACE TABLE {name} USING PARQUET LOCATION 'output/feeds/*/year={years}/*.parquet'"
+
+
+def export_years(*years):
+    return [export(1, f"output/feeds/a/year={year}/x.parquet", "PARQUET") for year in years]
+
+
+@pytest.mark.parametrize(
+    ("user", "statements"),
+    [
+        ("ada", [register_years("feeds", "{2027,2028}")]),
+        ("ada", [register_years("feeds", "2027")]),
+        ("root", [register_years("feeds", "{2028,2027}")]),
+        ("ada", [register_years("next", "2027"), "DROP TABLE feeds", "ALTER TABLE next RENAME TO feeds"]),
+    ],
+    ids=["same", "narrower", "by an admin", "under another name"],
+)
+def test_files_that_are_registered_again_stay_closed_to_a_table_that_was_made_meanwhile(tmp_path, user, statements):
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("ada", *export_years(2027, 2028), register_years("feeds", "{2027,2028}"))
+        cluster.do("bo", load("his", 2026))
+        cluster.do(user, *statements)
+        assert "belongs to ada" in cluster.by("bo", load("his", 2027)).stderr
+        assert set(cluster.do("ada", "SELECT n FROM feeds")) == {"1"}
+
+
+def test_files_that_are_registered_again_on_a_cluster_that_only_reads_keep_their_owner(tmp_path):
+    with Shared(tmp_path) as nightly, Shared(tmp_path) as analysts:
+        hers = "CREATE OR REPLACE TABLE reports USING CSV LOCATION 'input/a/'"
+        nightly.up(write="input").do("ada", export(1, "input/a/x.csv"), hers)
+        analysts.up(state=tmp_path / "other-state", workers=0).worker("other", "--memory", "1GiB")
+        analysts.do("ada", hers)
+        assert is_refused(nightly.by("bo", export(2, "input/a/y.csv")), "belongs to ada")
+
+
+@pytest.mark.parametrize(("old", "new"), [("*/year=2027/", "*/year={2027,2028}/"), ("a/", "a/../*/year=2028/")])
+def test_an_old_pattern_that_is_changed_closes_no_further_partition_of_an_older_table(tmp_path, old, new):
+    feeds = "CREATE OR REPLACE TABLE feeds USING PARQUET LOCATION 'output/feeds/{}'"
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("ada", *export_years(2027, 2028), feeds.format(old))
+        cluster.do("bo", load("his", 2026))
+        cluster.do("ada", feeds.format(new))
+        cluster.do("bo", load("his", 2028))
+
+
+def test_a_pattern_closes_no_partition_of_an_older_table_nor_to_a_user_with_a_grant(tmp_path):
     with Shared(tmp_path) as cluster:
         cluster.up().do("bo", load("older", 2026))
         feeds = "CREATE TABLE feeds USING PARQUET LOCATION 'output/feeds/*/year=2027/*.parquet'"

@@ -10,7 +10,11 @@ import adbc_driver_manager as adbc
 import deltalake
 import pyarrow as pa
 import pytest
+from faults.calls import make_older
 from harness import read_delta, reweave, run_local, wait_for
+from harness.command_line import alone, in_warehouse
+from harness.commits import append
+from harness.users import SharedFiles
 from harness.warehouse import Session, commits_of, with_warehouse
 
 
@@ -234,6 +238,29 @@ def test_registered_files_are_never_deleted(sql, cluster, tmp_path):
     assert len([key for key in entries_of(tmp_path / "warehouse") if key.startswith("dropped/")]) == 1
     assert sql(f"CREATE TABLE back AS FROM '{recent}'", "FROM back ORDER BY n") == [(1,), (2,)]
     assert read_delta(tmp_path / "theirs").num_rows == 2 and (tmp_path / "in.csv").exists()
+
+
+def test_a_table_that_a_moved_warehouse_has_dropped_stays_free_after_a_week(tmp_path):
+    """Its mark still leads to the old place. One entry is enough to answer for that, and none once it is gone."""
+
+    def forget_old_drops():
+        age_dropped_tables(moved, days=8)
+        cluster.do("root", "DROP TABLE IF EXISTS other")
+        return len(entries_of(moved))
+
+    table, moved, register = tmp_path / "files/t", tmp_path / "moved", "CREATE TABLE t LOCATION 'files/t'"
+    assert alone(tmp_path, append(table)).returncode == 0
+    assert in_warehouse(tmp_path, register).returncode == 0
+    (mark,) = table.glob("_reweave.warehouses/*")
+    make_older(mark.parent, days=30)
+    (tmp_path / "warehouse").rename(moved)
+    with SharedFiles(tmp_path) as cluster:
+        cluster.up(warehouse=["--warehouse", "moved"], write="files,moved")
+        cluster.do("root", "DROP TABLE t", register, "DROP TABLE t")
+        left = forget_old_drops()
+        cluster.do("bo", append(table))
+        mark.unlink()
+        assert (left, forget_old_drops()) == (1, 0)
 
 
 def entries_of(warehouse):

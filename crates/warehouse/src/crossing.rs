@@ -11,10 +11,10 @@ pub(crate) fn crosses(new: &str, old: &str) -> bool {
     depth(&new) <= depth(&old) && share_a_path(&new, &old)
 }
 
-/// A last name without an ending is taken for a folder's.
+/// A last name is taken for a folder's if a slash follows it, or it has no ending.
 fn names_of(pattern: &str) -> Vec<&str> {
     let mut names = Vec::from_iter(pattern.trim_end_matches('/').split('/'));
-    names.extend(names.last().filter(|name| !name.contains('.')).map(|_| ANY_FOLDERS));
+    names.extend(names.last().filter(|name| pattern.ends_with('/') || !name.contains('.')).map(|_| ANY_FOLDERS));
     names
 }
 

@@ -145,12 +145,13 @@ impl Edit {
 
     /// Another user may have registered the same files since the job was prepared.
     fn check_claim(&self, entries: &Entries) -> Result<(), String> {
-        let place_of = |entry: &Entry| entry.files().filter(|_| entry.claimed).map(|it| Place::as_spelled(&it.1));
+        let place_of = |entry: &Entry| entry.files().filter(|_| entry.claimed).map(|it| Place::of_text(&it.1));
         let Action::Create(new, _) = &self.action else { return Ok(()) };
         let Some(wanted) = place_of(new).filter(|_| !self.user.is_admin) else { return Ok(()) };
         let (own, others): (Vec<_>, Vec<_>) =
             under(entries, RELATIONS)?.into_iter().partition(|(_, it)| it.owner == self.user.name);
-        let is_new = !own.iter().filter_map(|(_, it)| place_of(it)).any(|it| it.matches(&wanted));
+        let covers = wanted.is_covered_by();
+        let is_new = !own.iter().filter_map(|(_, it)| place_of(it)).any(|it| covers(&it));
         let overlaps = |it: Place| wanted.nests_with(&it) || (is_new && wanted.crosses(&it));
         match others.iter().find(|(_, it)| place_of(it).is_some_and(overlaps)) {
             Some((_, other)) => Err(refuse_claim(&format!("files that {} has registered", other.owner)).to_string()),
@@ -163,7 +164,8 @@ impl Edit {
         let Some(mut entry) = find(entries, key)? else {
             return match &self.action {
                 Action::Create(new, _) => {
-                    check_schema_of(entries, key).map(|()| only(Entry { owner: self.user.name.clone(), ..new.clone() }))
+                    check_schema_of(entries, key)?;
+                    with_earlier_claim(entries, Entry { owner: self.user.name.clone(), ..new.clone() }).map(only)
                 }
                 Action::Drop { if_exists: true, .. } | Action::Rename { if_exists: true, .. } | Action::Nothing => {
                     Ok(Changes::new())
@@ -187,7 +189,7 @@ impl Edit {
                     return Err(format!("the table {key} already exists: it was made while the job ran; run it again"));
                 }
                 let new = Entry { owner: entry.owner.clone(), grants: entry.grants.clone(), ..new.clone() };
-                Ok(self.removal(key, entry).chain(only(new)).collect())
+                Ok(self.removal(key, entry).chain(only(with_earlier_claim(entries, new)?)).collect())
             }
             &Action::Drop { kind, cascades, .. } => {
                 check_own(kind)?;
@@ -246,6 +248,24 @@ impl Edit {
         let kept = entry.is_delta().then(|| (format!("{DROPPED}{}", uuid::Uuid::new_v4().simple()), Some(entry)));
         kept.into_iter().chain([(key.stored(), None)])
     }
+}
+
+/// Files that their owner has registered already are hers since then. Any others are not, or an old entry could be widened to close
+/// the partitions of older tables.
+fn with_earlier_claim(entries: &Entries, mut new: Entry) -> Result<Entry, String> {
+    // A path inside the warehouse stays the same when that is moved.
+    let place_of = |entry: &Entry| {
+        entry.files().map(|it| entry.inside.as_deref().map_or_else(|| Place::of_text(&it.1), Place::as_spelled))
+    };
+    let Some(wanted) = place_of(&new) else { return Ok(new) };
+    let covers = wanted.is_covered_by();
+    for (_, old) in under(entries, RELATIONS)? {
+        let is_alike = old.claimed && old.owner == new.owner && old.inside.is_some() == new.inside.is_some();
+        if is_alike && place_of(&old).is_some_and(|it| covers(&it)) {
+            (new.claimed, new.claimed_ms) = (true, new.claimed_ms.into_iter().chain(old.claimed_ms).min());
+        }
+    }
+    Ok(new)
 }
 
 fn hash_of_definition(entry: &Entry) -> Option<u64> {

@@ -4,6 +4,7 @@
 //! copied with its table, neither gives nor takes a right. See journal/whose-place-it-is.md.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStoreExt};
@@ -11,6 +12,7 @@ use reweave_delta::log::Log;
 use reweave_delta::{Error, Result};
 use reweave_storage::{Access, Stores, delete_if_present, get_if_present, parse_location, show_location, url_of};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 use twox_hash::XxHash3_64;
 use url::Url;
 
@@ -19,6 +21,7 @@ use crate::{Edit, Entry, Place, Snapshot, Warehouse};
 
 /// No script may write under a name that begins so.
 const FOLDER: &str = "_reweave.warehouses";
+const STORE_PATIENCE: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 struct Mark {
@@ -83,6 +86,24 @@ impl Snapshot {
                 && entry.dropped_ms.is_none_or(|ms| ms >= written_ms)
         };
         Ok(self.table_id() == Some(&mark.catalog_id) && entries.any(is_marked))
+    }
+
+    /// Whether a dropped table's entry is the last that can answer for a mark from before the warehouse was moved. That mark is
+    /// never deleted, since this may be a copy. A store that does not tell counts as gone, so that it holds up one DROP at most.
+    pub(crate) async fn answers_for_old_mark(&self, dropped: &Entry, stores: &Stores) -> Result<bool> {
+        let Some(table) = self.registered_table(dropped) else { return Ok(false) };
+        let is_later = |entry: &Entry| entry.dropped_ms.is_none() || entry.dropped_ms > dropped.dropped_ms;
+        let mut entries = self.under(RELATIONS)?.into_iter().chain(self.under(DROPPED)?);
+        if entries.any(|(_, entry)| entry.location == dropped.location && is_later(&entry)) {
+            return Ok(false);
+        }
+        let Ok(Ok(marks)) = timeout(STORE_PATIENCE, marks_in(&table, stores)).await else { return Ok(false) };
+        for (_, written_ms, mark) in marks {
+            if mark.table == table && self.knows_of(&mark, written_ms)? && mark.warehouse != self.root.0 {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 

@@ -208,12 +208,16 @@ impl Snapshot {
         }
         let (own, others): (Vec<_>, Vec<_>) =
             self.registered(user).await?.into_iter().partition(|it| it.table.owner == user.name);
-        let is_new = !own.iter().any(|it| it.table.claimed && it.place.matches(&pattern));
-        let crosses = |it: &Holding| is_new && it.table.claimed && pattern.crosses(&it.place);
-        match others.iter().find(|it| pattern.nests_with(&it.place) || crosses(it)) {
-            Some(other) => Err(refuse_claim(&format!("files of {}'s table {}", other.table.owner, other.key))),
-            None => Ok(true),
+        let covers = pattern.is_covered_by();
+        let is_new = !own.iter().any(|it| it.table.claimed && covers(&it.place));
+        for other in others {
+            if pattern.nests_with(&other.place)
+                || is_new && other.table.claimed && pattern.crosses_in(&other.place, stores).await?
+            {
+                return Err(refuse_claim(&format!("files of {}'s table {}", other.table.owner, other.key)));
+            }
         }
+        Ok(true)
     }
 
     async fn check_outside(&self, location: &Url, place: &Place) -> Result<()> {

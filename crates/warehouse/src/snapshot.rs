@@ -281,7 +281,9 @@ impl Snapshot {
                 return Ok(Remains::Kept);
             }
         }
-        let Some(folder) = &dropped.folder else { return Ok(Remains::Gone) };
+        let Some(folder) = &dropped.folder else {
+            return Ok(if self.answers_for_old_mark(dropped, stores).await? { Remains::Kept } else { Remains::Gone });
+        };
         let table = Log::open(&self.root.table(folder)?, Access::Write, stores).await?;
         let is_empty = matches!(table.store.list(Some(&table.root)).try_next().await, Ok(None));
         Ok(if is_empty { Remains::Gone } else { Remains::Expired(folder.clone()) })
