@@ -187,10 +187,12 @@ def test_any_column_of_a_view_spares_the_rows_that_a_join_excludes(cluster, tmp_
     assert answer(cluster, csv_table(tmp_path, "raw", RAW) + query) == [(12,), (70,)]
 
 
-def test_a_subquery_after_or_fails_the_job_only_if_a_row_needs_it(cluster, tmp_path):
-    query = csv_table(tmp_path, "raw", RAW) + "SELECT count(*) FROM raw WHERE id > (SELECT max(amount::INT) FROM raw)"
-    assert answer(cluster, f"{query} OR id < 5") == [(3,)]
-    assert "n/a" in cluster.run(f"{query} OR id < 3", code=1).stderr
+@cases("either", ["{plain} OR {subquery}", "{subquery} OR {plain}"], ids=["after_or", "before_or"])
+def test_a_subquery_after_or_fails_the_job_only_if_a_row_needs_it(cluster, tmp_path, either):
+    query, subquery = csv_table(tmp_path, "raw", RAW), "id > (SELECT max(amount::INT) FROM raw)"
+    query += "SELECT count(*) FROM raw WHERE "
+    assert answer(cluster, query + either.format(plain="id < 5", subquery=subquery)) == [(3,)]
+    assert "n/a" in cluster.run(query + either.format(plain="id < 3", subquery=subquery), code=1).stderr
 
 
 @cases("condition, count", [("s > 100", 0), ("s * 2 > 100", 0), ("i <> 2", 2), ("i = s * 2 + 1", 1)])
