@@ -30,7 +30,6 @@ def test_a_float_finds_its_constant_in_a_list_with_an_integer_column(tmp_path):
     assert answer(tmp_path, query + "f IN (id, 0.15)") == ["1"], "the row is lost"
 
 
-@open_bug("wrong", shows="the cents are gone")
 def test_a_quotient_from_a_subquery_is_not_stored_without_its_cents(tmp_path):
     rows(in_warehouse(tmp_path, "CREATE TABLE fees AS SELECT 10.50::DECIMAL(12, 2) AS amount, 275 AS cents"))
     load = "INSERT INTO fees SELECT amount + fee, 0 FROM (SELECT amount, cents / 100 AS fee FROM fees)"

@@ -2,6 +2,7 @@
 
 import pytest
 from harness.command_line import alone, answer, both, in_warehouse, is_refused, right_or_refused, rows
+from harness.open_bugs import open_bug
 
 LOADS = "(VALUES (1, 4, 0.25::DOUBLE)) AS loads (late, total, rate)"
 
@@ -100,3 +101,51 @@ def test_more_quotients_do_not_pass_for_fractions(tmp_path, control, triggered, 
 def test_a_quotient_that_is_a_key_does_not_pass_for_a_fraction(tmp_path):
     done = alone(tmp_path, "SELECT round(a / b, 2) FROM (VALUES (1, 4)) v (a, b) GROUP BY a / b")
     assert "a quotient" in done.stderr or "0.25" in done.stdout, "the fraction was cut off"
+
+
+NAMED = """WITH t AS (FROM (VALUES (3, 4, 275, 10.50::DECIMAL(12, 2), 0.5::DOUBLE)) v (late, total, n, amount, rate)),
+    q AS (SELECT *, late / total AS share, n / 100 AS hundreds, n / 60 AS hours FROM t) """
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT round(100.0 * share) FROM q",
+        "SELECT ceil(share * 100.0) FROM q",
+        "SELECT CAST(share * 100.0 AS DECIMAL(5, 1)) FROM q",
+        "SELECT round(1.0 - share, 2) FROM q",
+        "SELECT round((1 - coalesce(share, 0)) * 100.0, 2) FROM q",
+        "SELECT round(avg(share * 100.0), 1) FROM q",
+        "SELECT round(percent, 1) FROM (SELECT share * 100.0 AS percent FROM q)",
+        "SELECT round(sum(amount + hundreds), 2) FROM q",
+        "SELECT (rate - hundreds)::DECIMAL(9, 2) FROM q",
+        ", m AS MATERIALIZED (FROM q) SELECT round(a.share * 100.0, 1) FROM m a, m b",
+    ],
+)
+def test_a_named_quotient_is_not_rounded_or_cast_as_a_percentage_or_a_term(tmp_path, query):
+    assert is_refused(alone(tmp_path, NAMED + query), "quotient of integers")
+    answer(tmp_path, NAMED.replace("/", "//") + query)
+
+
+@pytest.mark.parametrize(
+    "query, expected",
+    [
+        ("SELECT round(hours * rate, 2) FROM q", 2),
+        ("SELECT round(hours * 25.0, 2) FROM q", 100),
+        ("SELECT round(amount + hours * 100, 2) FROM q", 410.5),
+        ("SELECT round(100.0 * hours / total, 1) FROM q", 100),
+        ("SELECT (hundreds * 100.0)::DOUBLE FROM q", 200),
+        ("SELECT ((hundreds + 1) * 100.0)::DOUBLE FROM q", 300),
+        ("SELECT (hours + 0.5)::DOUBLE FROM q", 4.5),
+        ("SELECT round(amount + hours::INT, 2) FROM q", 14.5),
+        ("SELECT round(n / 60 + max(rate), 1) FROM t GROUP BY n / 60", 4.5),
+    ],
+)
+def test_one_may_compute_with_named_buckets_and_whole_hours(tmp_path, query, expected):
+    assert list(map(float, answer(tmp_path, NAMED + query))) == [expected]
+
+
+@open_bug("wrong", shows="the share was cut off")
+def test_a_named_share_of_an_amount_is_not_zero(tmp_path):
+    done = alone(tmp_path, NAMED + "SELECT round(amount * share, 2) FROM q")
+    assert is_refused(done, "quotient of integers") or rows(done) == ["7.88"], "the share was cut off"

@@ -127,8 +127,14 @@ pub fn refuse_cut_quotients(plan: &LogicalPlan, to: &Destination, scope: &Scope,
     let divides = |step: &LogicalPlan| {
         Ok(step.expressions().iter().any(|it| it.exists(|part| Ok(divisor(part).is_some())).unwrap_or(true)))
     };
+    let has =
+        |plan: &LogicalPlan, test: &dyn Fn(&LogicalPlan) -> Result<bool>| matches!(find_node(plan, test), Ok(Some(_)));
+    // The optimizer has folded a quotient of constants. A load of VALUES alone is not planned again to find one.
     let checks_sums = [edits::TARGET, scope::TARGET].iter().any(|it| tables.contains_key(*it))
-        && find_node(plan, divides).is_ok_and(|it| it.is_some());
+        && pairs.iter().any(|it| has_fraction(columns[it.0].data_type()))
+        && (has(plan, &divides)
+            || has(plan, &|it| Ok(matches!(it, LogicalPlan::TableScan(_))))
+                && has(&scope.plan_query(tables)?, &divides));
     let may_be_sum = |(column, value): (usize, usize)| {
         checks_sums && has_fraction(columns[column].data_type()) && values[value].data_type().is_numeric()
     };
@@ -142,10 +148,17 @@ pub fn refuse_cut_quotients(plan: &LogicalPlan, to: &Destination, scope: &Scope,
     }
     let rows = scope.plan_query(tables)?;
     let given = rows.schema().columns();
-    let casts = pairs.iter().zip(0..).map(|(&pair, number)| {
-        cast(Expr::Column(given[pair.1].clone()), stored(pair)).alias(format!("fraction_{number}"))
+    // The error names the table's column, which several clauses may assign.
+    let name = |number: usize| Column::new(Some(format!("value_{number}")), columns[pairs[number].0].name());
+    let named = pairs.iter().zip(0..).map(|(pair, number)| {
+        let Column { relation, name, .. } = name(number);
+        Expr::Column(given[pair.1].clone()).alias_qualified(relation, name)
     });
-    let as_fractions = LogicalPlanBuilder::from(rows).project(casts).and_then(LogicalPlanBuilder::build);
+    let casts = pairs
+        .iter()
+        .zip(0..)
+        .map(|(&pair, number)| cast(Expr::Column(name(number)), stored(pair)).alias(format!("fraction_{number}")));
+    let as_fractions = LogicalPlanBuilder::from(rows).project(named).and_then(|it| it.project(casts)?.build());
     as_fractions.and_then(|it| scope.schema_of(it)).map(drop).map_err(|error| scope.diagnose(&error))
 }
 
