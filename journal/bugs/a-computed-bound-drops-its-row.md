@@ -12,9 +12,11 @@ integer that it is written as, so it keeps the row on the bound, and takes none 
 **Not chosen.** To round the integer, as DuckDB does, would match up to 255 neighbours. To read every double as written would make `x = x::BIGINT` false for
 some stored ones.
 
-**Open.** A `WITH` query that is stored, as one is that is `MATERIALIZED` and used twice, hides its constants as a table does. So does `unnest`.
+**Later.** A `WITH` query that is stored, as one is that is `MATERIALIZED` and used twice, hid its constants as a table does. So did `unnest`. The table
+that stands in for the query now shows them by its columns' names, and the trace goes on into an unnested list. At the first try, a stored chain of 26 steps
+over constants could not be planned, since each column was followed on every path. Now each is followed once.
 
-**Tests.** `test_any_bound_in_nanoseconds_keeps_the_row_that_lies_on_it`, `test_a_computed_double_equals_just_one_integer`. Expected to fail:
-`test_a_stored_bound_in_nanoseconds_keeps_the_row_that_lies_on_it`.
+**Tests.** `test_any_bound_in_nanoseconds_keeps_the_row_that_lies_on_it`, `test_a_computed_double_equals_just_one_integer`,
+`test_a_stored_bound_in_nanoseconds_keeps_the_row_that_lies_on_it`, `test_a_bound_is_traced_through_steps_that_each_use_two_columns_twice`.
 
 **Found by** independent testing of the second fixes, at 65ace717.

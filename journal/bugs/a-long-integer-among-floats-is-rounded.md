@@ -9,6 +9,10 @@ into comparisons, as was first thought, would compute `x` twice.
 
 **Cost.** No file is skipped by the constant in such a test. A worker must be as new as its coordinator.
 
-**Test.** `test_a_double_is_compared_exactly_with_a_long_integer_among_floats`.
+**What it broke.** The new key did not read [a computed bound](a-computed-bound-drops-its-row.md) as written, so such an `x` from a `WITH` lost its row, as independent
+testing of that fix found. Now it does. The other floats of the test are read as `x` is, or it would no longer equal its own double.
+
+**Tests.** `test_a_double_is_compared_exactly_with_a_long_integer_among_floats`, `test_a_bound_from_a_with_query_finds_its_integer_among_floats` and
+`test_a_bound_among_integers_still_equals_its_own_double`.
 
 **Found by** independent testing of the fixes in 0eefcb39.

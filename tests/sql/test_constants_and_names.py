@@ -2,7 +2,6 @@
 
 import pytest
 from harness.command_line import alone, answer, in_warehouse, right_or_refused, rows
-from harness.open_bugs import open_bug
 
 TICKS = "(VALUES (1700000000123000000, 2e18::DOUBLE), (5, 2e18::DOUBLE)) t (ns, latest)"
 BOUND = "1700000000123 * 1e6"
@@ -16,19 +15,26 @@ BOUND = "1700000000123 * 1e6"
         f"SELECT count(*) FROM {TICKS} WHERE ns >= round(1700000000.123 * 1e9)",
         f"SELECT count(*) FROM {TICKS} WHERE ns BETWEEN {BOUND} AND latest",
         f"SELECT count(*) FROM {TICKS} WHERE list_contains([1.700000000123e18], ns)",
+        f"SELECT count(*) FROM {TICKS}, (SELECT unnest([{BOUND}, 2e18]) AS since) WHERE ns >= since",
+        f"SELECT count(*) FROM {TICKS}, unnest([{BOUND}, 2e18]) p (since) WHERE ns >= since",
     ],
-    ids=["with", "subquery", "round", "between", "list"],
+    ids=["with", "subquery", "round", "between", "list", "unnest", "unnest_as_table"],
 )
 def test_any_bound_in_nanoseconds_keeps_the_row_that_lies_on_it(tmp_path, query):
     assert answer(tmp_path, f"SELECT count(*) FROM {TICKS} WHERE ns >= {BOUND} AND ns <= latest") == ["1"]
     assert answer(tmp_path, query) == ["1"], "the row on the bound is lost"
 
 
-@open_bug("wrong", shows=r"the row on the bound is lost")
 def test_a_stored_bound_in_nanoseconds_keeps_the_row_that_lies_on_it(tmp_path):
     for how in "", "MATERIALIZED":
         query = f"WITH p AS {how} (SELECT {BOUND} AS since) SELECT count(*) FROM {TICKS}, p, p q WHERE ns >= p.since"
         assert answer(tmp_path, query) == ["1"], "the row on the bound is lost"
+
+
+def test_a_bound_is_traced_through_steps_that_each_use_two_columns_twice(tmp_path):
+    steps = "".join(f", s{n + 1} AS (SELECT greatest(a, b) AS a, least(a, b) AS b FROM s{n})" for n in range(40))
+    query = f"WITH s0 AS (SELECT {BOUND} AS a, 0.5 AS b){steps}, p AS MATERIALIZED (FROM s40)"
+    assert answer(tmp_path, f"{query} SELECT count(*) FROM {TICKS}, p, p q WHERE ns >= p.a") == ["1"]
 
 
 @pytest.mark.parametrize(
@@ -42,8 +48,10 @@ def test_a_stored_bound_in_nanoseconds_keeps_the_row_that_lies_on_it(tmp_path):
 )
 def test_a_computed_double_equals_just_one_integer(tmp_path, double, integer):
     tables = f"WITH p AS (SELECT {double} AS x), t AS (SELECT {integer} + value AS n FROM range(-300, 300))"
-    for rest in "JOIN p ON n = x", "WHERE n IN (SELECT x FROM p)":
+    for rest in "JOIN p ON n = x", "WHERE n IN (SELECT x FROM p)", "JOIN p ON x IN (n, 0.5)":
         assert answer(tmp_path, f"{tables} SELECT n FROM t {rest}") == [str(integer)]
+    stored = tables.replace("p AS", "p AS MATERIALIZED")
+    assert answer(tmp_path, f"{stored} SELECT n FROM t, p, p q WHERE n = p.x") == [str(integer)]
 
 
 def test_a_subquery_may_name_its_own_table_under_a_namesake(tmp_path):

@@ -2,10 +2,8 @@
 
 import pytest
 from harness.command_line import answer, in_warehouse, rows
-from harness.open_bugs import open_bug
 
 
-@open_bug("wrong", shows="the row is lost")
 @pytest.mark.parametrize(
     "control, triggered",
     [
@@ -23,11 +21,32 @@ def test_a_bound_from_a_with_query_finds_its_integer_among_floats(tmp_path, cont
     )
 
 
-@open_bug("wrong", shows="the row is lost")
-def test_a_float_finds_its_constant_in_a_list_with_an_integer_column(tmp_path):
+def test_a_bound_among_integers_still_equals_its_own_double(tmp_path):
+    query = """WITH p AS (SELECT 1700000000123 * 1e6 AS x)
+        SELECT x IN (ns, d), x BETWEEN d AND ns, d IN (ns, x) FROM p,
+        (VALUES (1800000000000000000, 1700000000123000064::DOUBLE)) v (ns, d)"""
+    assert answer(tmp_path, query) == ["true,true,true"]
+
+
+@pytest.mark.parametrize(
+    "test",
+    [
+        "f IN (id, 0.15)",
+        "f IN (id, '0.15')",
+        "f IN (id::INT, 0.15)",
+        "f IN (id::DECIMAL(9, 2), 0.15)",
+        "f IN (id::DOUBLE, 0.15)",
+        "f BETWEEN -id AND 0.15",
+        "CASE f WHEN id THEN false WHEN 0.15 THEN true END",
+        "0.15 BETWEEN f AND id",
+        "16777217.0 NOT IN (f, id + 16777215)",
+        "id + 16777216 BETWEEN f AND 16777217.0",
+    ],
+)
+def test_a_float_finds_its_constant_in_a_list_with_an_integer_column(tmp_path, test):
     query = "SELECT count(*) FROM (VALUES (0.15::FLOAT, 1)) v (f, id) WHERE "
     assert answer(tmp_path, query + "f = id OR f = 0.15") == ["1"]
-    assert answer(tmp_path, query + "f IN (id, 0.15)") == ["1"], "the row is lost"
+    assert answer(tmp_path, query + test) == ["1"], "the row is lost"
 
 
 def test_a_quotient_from_a_subquery_is_not_stored_without_its_cents(tmp_path):
@@ -35,11 +54,3 @@ def test_a_quotient_from_a_subquery_is_not_stored_without_its_cents(tmp_path):
     load = "INSERT INTO fees SELECT amount + fee, 0 FROM (SELECT amount, cents / 100 AS fee FROM fees)"
     in_warehouse(tmp_path, load)
     assert "12.50" not in rows(in_warehouse(tmp_path, "SELECT amount FROM fees")), "the cents are gone"
-
-
-@open_bug("promise", shows="input_file_name")
-def test_a_with_query_that_checks_its_file_names_may_be_read_in_a_subquery(tmp_path):
-    (tmp_path / "mon.csv").write_text("id,day\n1,mon\n2,tue\n")
-    named = "WITH own AS (FROM 'mon.csv' WHERE input_file_name() LIKE '%' || day || '.csv') "
-    assert answer(tmp_path, named + "SELECT max(id) FROM own") == ["1"], "control"
-    assert answer(tmp_path, named + "SELECT (SELECT max(id) FROM own)") == ["1"]

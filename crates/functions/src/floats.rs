@@ -14,6 +14,7 @@ pub(crate) const ALL: [Simple; 3] = [AMONG_INTEGERS, AMONG_NUMBERS, FITS_FLOAT];
 
 /// It holds every integer, and a number between any two.
 pub const HALVES: DataType = DataType::Decimal128(21, 1);
+const BEYOND_INTEGERS: f64 = 2e19;
 
 /// A decimal that compares with every integer as the float does, or a list of such. NaN is the greatest, as everywhere.
 /// With a second argument, a float beyond 2^53 counts as the integer that it is written as.
@@ -28,6 +29,7 @@ pub const AMONG_INTEGERS: Simple = Simple {
 };
 
 /// A key that orders integers and floats exactly, each among their like too: the nearest double's rank, and then the distance from it.
+/// A second argument means what it does for [`AMONG_INTEGERS`].
 pub const AMONG_NUMBERS: Simple = Simple {
     name: "among_numbers",
     naming: Naming::Argument,
@@ -41,6 +43,8 @@ pub const AMONG_NUMBERS: Simple = Simple {
             let rank = |whole: i128| rank(whole as f64) + (whole - whole as f64 as i128);
             cast(&values[0], keys)?.as_primitive::<Decimal128Type>().unary::<_, Decimal128Type>(rank)
         } else {
+            let is_written = |double: f64| values.len() > 1 && double.abs() < BEYOND_INTEGERS;
+            let rank = |it: f64| rank(it) + if is_written(it) { as_written(it) - it as i128 } else { 0 };
             cast(&values[0], &DataType::Float64)?.as_primitive::<Float64Type>().unary(rank)
         };
         Ok(Arc::new(ranks.with_data_type(keys.clone())))
@@ -62,7 +66,6 @@ fn as_written(whole: f64) -> i128 {
 }
 
 fn among_integers(values: &ArrayRef, integer: impl Fn(f64) -> i128) -> Result<ArrayRef> {
-    const BEYOND_INTEGERS: f64 = 2e19;
     let tenths = |float: f64| {
         let float = if float.is_nan() { BEYOND_INTEGERS } else { float.clamp(-BEYOND_INTEGERS, BEYOND_INTEGERS) };
         integer(float.floor()) * 10 + if float.fract() == 0.0 { 0 } else { 5 }

@@ -14,6 +14,7 @@ use datafusion::logical_expr::utils::{conjunction, disjunction, find_out_referen
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
 use itertools::Itertools;
 
+use crate::dialect::written_bounds;
 use crate::lookalikes;
 use crate::plans::{columns_of, find_node, fresh_column, is_materialized, is_wanted_once, project_as};
 use crate::rules::failures::{lenient, may_fail};
@@ -32,7 +33,7 @@ pub fn optimize_apart(
 ) -> Result<LogicalPlan> {
     let name = fresh_column("once", state).name;
     // A table's columns need names that differ without their qualifiers.
-    let numbered = |position: usize| format!("{name}_{position}");
+    let numbered = |position: usize| format!("{name}_{position}{}", written_bounds::ending_for(typed, position));
     let fields = typed
         .schema()
         .fields()

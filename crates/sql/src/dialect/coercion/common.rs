@@ -45,6 +45,7 @@ pub enum Meeting {
     United,
 }
 
+#[derive(Clone)]
 pub struct Operand {
     pub data_type: DataType,
     /// The digits before and after the point, of a number that is made of constants.
@@ -424,6 +425,27 @@ pub fn narrow_constants(operands: &mut [Operand]) {
             (constant.data_type, constant.digits) = (DataType::Float32, None);
         }
     }
+}
+
+/// The positions of those that would become FLOATs if the first were compared with each of the others alone. They must be rounded
+/// so before a third makes doubles of all, as `id` does in `f IN (id, 0.15)`.
+pub fn floats_in_pairs(operands: &[Operand]) -> Result<Vec<usize>> {
+    let [first, others @ ..] = operands else { return Ok(Vec::new()) };
+    let is_float = |it: &Operand| it.data_type == DataType::Float32;
+    let mut positions = Vec::new();
+    if others.len() > 1 && is_float(first) {
+        for (other, at) in others.iter().zip(1..) {
+            let mut pair = [first.clone(), other.clone()];
+            choose_types(&mut pair, Meeting::Compared)?;
+            positions.extend(is_float(&pair[1]).then_some(at));
+        }
+    } else if let Some(ScalarValue::Float64(Some(constant))) = first.literal {
+        // While it keeps a fraction, it has passed no integer.
+        let stays_between = (constant as f32).is_normal() && (constant as f32).fract() != 0.0;
+        let applies = others.iter().any(is_float) && others.iter().all(|it| is_float(it) || it.data_type.is_integer());
+        positions.extend((others.len() > 1 && applies && stays_between).then_some(0));
+    }
+    Ok(positions)
 }
 
 fn for_numbers(operands: &mut [Operand], meeting: Meeting) {

@@ -34,7 +34,8 @@ use reweave_functions::times::{IN_CALENDAR, NANOSECONDS, TIMESTAMP, UTC};
 
 pub use self::common::types_of_columns;
 use self::common::{
-    Meeting, Operand, choose_types, in_microseconds, is_float_among_mixed, may_round_to_equal, narrow_constants,
+    Meeting, Operand, choose_types, floats_in_pairs, in_microseconds, is_float_among_mixed, may_round_to_equal,
+    narrow_constants,
 };
 use super::quotients;
 use super::typing::{
@@ -651,6 +652,12 @@ fn unify(mut values: Vec<&mut Expr>, meeting: Meeting, schema: &DFSchema) -> Res
     let mut operands: Vec<_> = values.iter().map(|value| Operand::of(value, schema)).try_collect()?;
     if meeting == Meeting::Compared && may_round_to_equal(&operands) {
         return values.into_iter().try_for_each(|value| ExactKey::Halves.replace(value, schema));
+    }
+    if meeting == Meeting::Compared {
+        for at in floats_in_pairs(&operands)? {
+            convert(values[at], &DataType::Float32, schema)?;
+            operands[at] = Operand::of(values[at], schema)?;
+        }
     }
     choose_types(&mut operands, meeting)?;
     values.into_iter().zip(operands).try_for_each(|(value, operand)| convert(value, &operand.data_type, schema))
