@@ -29,7 +29,7 @@ def test_an_empty_download_empties_no_table(tmp_path, write):
 
 
 def test_a_delete_may_consult_empty_corrections(tmp_path):
-    delete = "DELETE FROM kept WHERE n IN (SELECT coalesce(t.kg, g.n) FROM 'in/gone.csv' g LEFT JOIN t USING (n))"
+    delete = "DELETE FROM kept WHERE n IN (SELECT g.n FROM 'in/gone.csv' g LEFT JOIN t USING (n))"
     for folder, is_triggered in both(tmp_path):
         folder_of(folder, "in", {"a.csv": "" if is_triggered else "n,kg\n", "gone.csv": "n\n1\n"})
         rows(in_warehouse(folder, KEPT))
@@ -95,7 +95,7 @@ def test_a_use_that_is_not_known_to_be_harmless_is_refused(tmp_path, write):
         merge(f"FROM t {NEWEST}", CHANGES),
         merge(f"FROM {FEEDS} {NEWEST}", CHANGES),
         merge("SELECT n, max(kg) AS kg FROM t GROUP BY n HAVING count(*) = 1", CHANGES),
-        merge(f"SELECT s.n, coalesce(t.kg, s.kg) AS kg {BESIDE}", CHANGES),
+        merge(f"SELECT s.n, coalesce(t.kg, s.kg) AS kg {BESIDE}", CHANGES.replace("s.kg < 0", "s.n < 0")),
         merge(f"FROM {SOUND} EXCEPT FROM t", UPSERT),
         merge(f"FROM {SOUND} EXCEPT FROM t", "WHEN NOT MATCHED THEN INSERT *"),
         f"INSERT OVERWRITE kept SELECT s.* {BESIDE} WHERE t.kg IS NULL",

@@ -51,6 +51,8 @@ impl BitOr for Change {
 enum Value {
     /// It has become this in every row, as a count has become 0.
     Stuck(ScalarValue),
+    /// It lacks a correction, as `coalesce(fixes.kg, scans.kg)` does. It may be stored, but must choose no rows.
+    Uncorrected,
     Varying(Change),
 }
 
@@ -61,7 +63,17 @@ impl Value {
         match self {
             Value::Stuck(ScalarValue::Boolean(Some(true))) => MORE,
             Value::Stuck(_) => FEWER,
+            Value::Uncorrected => ANY,
             Value::Varying(change) => *change,
+        }
+    }
+
+    /// That of whatever is computed from these.
+    fn of_all(parts: impl IntoIterator<Item = Value>) -> Value {
+        match parts.into_iter().filter(|it| *it != SAME).all_equal_value() {
+            Ok(Value::Uncorrected) => Value::Uncorrected,
+            Err(None) => SAME,
+            _ => Value::Varying(ANY),
         }
     }
 }
@@ -87,11 +99,11 @@ impl Rows {
 
     /// Whether there may be one that the right result lacks.
     pub fn may_be_new(&self) -> bool {
-        self.change.more || !self.columns.is_empty()
+        self.change.more || self.columns.iter().any(|(_, value)| *value != Value::Uncorrected)
     }
 
     fn is_changed(&self) -> bool {
-        self.may_be_fewer() || self.may_be_new()
+        self.change != NONE || !self.columns.is_empty()
     }
 
     fn value(&self, column: &Column) -> Value {
@@ -142,8 +154,12 @@ pub fn has_edited_table(plan: &LogicalPlan) -> bool {
 pub struct Lack<'a> {
     pub is_empty: &'a dyn Fn(&TableScan) -> bool,
     pub overwrites: bool,
+    /// Whether an edit may insert rows.
+    pub inserts: bool,
     /// Whether the statement may delete rows.
     pub deletes: bool,
+    /// Whether it reads none of the rows that it replaces, so that another run mends what a missing correction did.
+    pub can_be_redone: bool,
     pub state: &'a SessionState,
 }
 
@@ -160,7 +176,7 @@ impl Lack<'_> {
         match step {
             Step::TableScan(scan) if (self.is_empty)(scan) => Rows::empty(),
             Step::Aggregate(groups) if looks_for_nulls(groups) => Rows::default(),
-            Step::Aggregate(groups) => aggregated(step, groups, &inputs[0], value),
+            Step::Aggregate(groups) => aggregated(step, groups, &inputs[0], self.total_of(&seen), value),
             _ if !inputs.is_empty() && inputs.iter().all(|it| it.is_empty) => Rows::empty(),
             Step::Join(join) => {
                 let keys = ANY.only_if(join.on.iter().any(|(left, right)| value(left) != SAME || value(right) != SAME));
@@ -173,35 +189,50 @@ impl Lack<'_> {
             Step::Projection(list) => {
                 let values = list.expr.iter().map(value).collect_vec();
                 // As a rate that all amounts are multiplied by.
-                let is_lost = |(it, value): (&Expr, &Value)| it.contains_scalar_subquery() && *value != SAME;
+                let is_lost = |(it, value): (&Expr, &Value)| {
+                    it.contains_scalar_subquery() && ![SAME, Value::Uncorrected].contains(value)
+                };
                 rows.with(FEWER.only_if(list.expr.iter().zip(&values).any(is_lost))).with_only(step, values)
             }
             Step::SubqueryAlias(_) => {
                 rows.with_only(step, (0..step.schema().fields().len()).map(|at| column_of(0, at)).collect())
             }
             Step::Union(_) => {
-                let is_changed = |at| (0..inputs.len()).any(|input| column_of(input, at) != SAME);
-                let values = (0..step.schema().fields().len()).map(|at| Value::Varying(ANY.only_if(is_changed(at))));
-                rows.with_only(step, values.collect())
+                let united = |at| Value::of_all((0..inputs.len()).map(|input| column_of(input, at)));
+                rows.with_only(step, (0..step.schema().fields().len()).map(united).collect())
             }
             Step::Window(window) => {
-                // The newest row of several feeds is a sound one, even if one feed is missing.
+                // The newest row of several feeds is a sound one to load, even if one feed is missing.
+                let loads = self.overwrites || self.inserts;
                 let of_call = |it: &Expr| match it.clone().unalias() {
+                    _ if !loads && seen.change.fewer => Value::Varying(ANY),
+                    _ if !loads && seen.change.more => Value::of_all([value(it), Value::Uncorrected]),
                     Expr::WindowFunction(call) if let WindowFunctionDefinition::WindowUDF(_) = call.fun => {
                         let order = call.params.order_by.iter().map(|it| &it.expr).filter(|_| !self.overwrites);
-                        let mut used = call.params.args.iter().chain(&call.params.partition_by).chain(order);
-                        Value::Varying(ANY.only_if(used.any(|it| value(it) != SAME)))
+                        Value::of_all(call.params.args.iter().chain(&call.params.partition_by).chain(order).map(value))
                     }
-                    _ => Value::Varying(ANY.only_if(value(it) != SAME || seen.change.fewer)),
+                    _ => Value::of_all([value(it), self.total_of(&seen)]),
                 };
                 rows.ending_in(step, window.window_expr.iter().map(of_call).collect())
             }
             Step::Sort(sort) if sort.fetch.is_none() => rows,
-            Step::Sort(_) | Step::Limit(_) => rows.with(MORE.only_if(seen.change.fewer || is_used())),
+            Step::Sort(_) | Step::Limit(_) => {
+                let are_displaced = !self.can_be_redone && (seen.change.more || is_used());
+                rows.with(MORE.only_if(seen.change.fewer || is_used()) | FEWER.only_if(are_displaced))
+            }
             Step::Unnest(_) if !is_used() => rows,
             _ if rows.is_changed() || is_used() => rows.with(ANY).with_only(step, any_values(step)),
             _ => rows,
         }
+    }
+
+    fn uncorrected(&self) -> Value {
+        if self.can_be_redone { SAME } else { Value::Uncorrected }
+    }
+
+    /// How a count of these rows differs. A blocklist that has kept none out is a missing correction too.
+    fn total_of(&self, rows: &Rows) -> Value {
+        if rows.change == MORE { self.uncorrected() } else { Value::Varying(ANY.only_if(rows.change.fewer)) }
     }
 
     fn joined(&self, step: &LogicalPlan, join: &Join, mut inputs: Vec<Rows>, condition: Change) -> Rows {
@@ -255,6 +286,7 @@ impl Lack<'_> {
             _ if parts.iter().all(|it| *it == SAME) => SAME,
             Expr::Alias(_) => parts.remove(0),
             _ if let Some(constant) = self.folded(expression, &parts, schema) => Value::Stuck(constant),
+            _ if Value::of_all(parts.clone()) == Value::Uncorrected => Value::Uncorrected,
             Expr::BinaryExpr(it) if matches!(it.op, Operator::And | Operator::Or) => {
                 Value::Varying(parts[0].as_condition() | parts[1].as_condition())
             }
@@ -262,9 +294,9 @@ impl Lack<'_> {
                 null_for(expression, schema).unwrap_or(Value::Varying(ANY))
             }
             // A correction may be missing, as in `kg - coalesce(returns.kg, 0)`.
-            _ if adds_zero(expression, &parts) => SAME,
+            _ if adds_zero(expression, &parts) => self.uncorrected(),
             Expr::Not(mark) if mark.try_as_col().is_some() => Value::Varying(parts[0].as_condition().negated()),
-            Expr::Case(case) if let Some(value) = chosen(case, &parts) => value,
+            Expr::Case(case) if let Some(value) = chosen(case, &parts, self.uncorrected()) => value,
             _ => Value::Varying(ANY),
         }
     }
@@ -290,21 +322,22 @@ fn adds_zero(expression: &Expr, parts: &[Value]) -> bool {
         Expr::ScalarFunction(call) => matches!(call.name(), "checked_add" | "checked_subtract"),
         _ => false,
     };
-    let [SAME, Value::Stuck(term)] = parts else { return false };
+    let [SAME | Value::Uncorrected, Value::Stuck(term)] = parts else { return false };
     is_sum && ScalarValue::new_zero(&term.data_type()).is_ok_and(|zero| zero == *term)
 }
 
 /// The value of a CASE that takes one branch in every row. A correction, as in `coalesce(fixes.kg, scans.kg)`, may be missing.
-fn chosen(case: &Case, parts: &[Value]) -> Option<Value> {
+fn chosen(case: &Case, parts: &[Value], uncorrected: Value) -> Option<Value> {
     let results = case.when_then_expr.iter().map(|(_, result)| result).chain([case.else_expr.as_ref()?]);
     let mut branches = parts.chunks(2).zip(results).filter(|_| case.expr.is_none());
     let is_passed_over = |branch: &[Value]| matches!(branch, [Value::Stuck(test), _] if *test != true.into());
     let (branch, result) = branches.find(|(branch, _)| !is_passed_over(branch))?;
     let ([Value::Stuck(_), value] | [value]) = branch else { return None };
-    let is_correction = parts.chunks(2).filter(|branch| branch.ends_with(&[SAME])).count() == 1;
+    let is_sound = |value: &Value| [SAME, Value::Uncorrected].contains(value);
+    let is_correction = parts.chunks(2).filter(|branch| branch.last().is_some_and(is_sound)).count() == 1;
     match (result.as_literal(), value) {
         (Some(constant), _) | (_, Value::Stuck(constant)) => Some(Value::Stuck(constant.clone())),
-        _ => (*value == SAME && is_correction).then_some(SAME),
+        _ => (is_sound(value) && is_correction).then_some(uncorrected),
     }
 }
 
@@ -315,19 +348,25 @@ fn looks_for_nulls(total: &Aggregate) -> bool {
     call.func.name() == "bool_or" && matches!(call.params.args[..], [Expr::IsNull(_)])
 }
 
-fn aggregated(step: &LogicalPlan, groups: &Aggregate, input: &Rows, value: impl Fn(&Expr) -> Value) -> Rows {
+fn aggregated(
+    step: &LogicalPlan,
+    groups: &Aggregate,
+    input: &Rows,
+    total: Value,
+    value: impl Fn(&Expr) -> Value,
+) -> Rows {
     let (keys, calls) = (groups.group_expr.iter().unique().map(&value).collect_vec(), groups.aggr_expr.iter());
     let is_grouping_set = matches!(groups.group_expr[..], [Expr::GroupingSet(_)]);
     let rows = Rows { is_empty: false, has_empty_total: input.has_empty_total || input.is_empty, ..input.clone() };
+    let regrouped = keys.contains(&Value::Uncorrected).then_some(Value::Uncorrected);
     let of_call = |call: &Expr| match call.clone().unalias() {
-        Expr::AggregateFunction(total)
+        Expr::AggregateFunction(own)
             if input.is_empty
-                && let Ok(value) =
-                    call.get_type(groups.input.schema()).and_then(|it| total.func.default_value(&it)) =>
+                && let Ok(value) = call.get_type(groups.input.schema()).and_then(|it| own.func.default_value(&it)) =>
         {
             Value::Stuck(value)
         }
-        _ => Value::Varying(ANY.only_if(input.change.fewer || value(call) != SAME)),
+        _ => Value::of_all([total.clone(), value(call)].into_iter().chain(regrouped.clone())),
     };
     if input.is_empty && !keys.is_empty() && !is_grouping_set {
         Rows::empty()

@@ -42,10 +42,11 @@ pub async fn refuse(
             scanned_table(scan).is_some_and(|it| std::ptr::eq(it, &**table))
                 && suspects.iter().any(|(other, filters, _)| Arc::ptr_eq(other, table) && *filters == scan.filters)
         };
-        let deletes = output.needs.contains(&Privilege::Delete);
-        let rows = Lack { is_empty: &is_empty, overwrites, deletes, state }.rows(plan);
+        let [inserts, deletes] = [Privilege::Insert, Privilege::Delete].map(|it| output.needs.contains(&it));
+        let can_be_redone = overwrites && !to.is_read();
+        let rows = Lack { is_empty: &is_empty, overwrites, inserts, deletes, can_be_redone, state }.rows(plan);
         if to.overwrites_partitions() && !suspect.is_read_as_row {
-            if rows.has_empty_total {
+            if rows.has_empty_total || rows.may_be_fewer() {
                 to.forbid_replacing(suspect);
             }
         } else if if overwrites { rows.may_be_fewer() } else { rows.may_be_new() } {

@@ -60,6 +60,11 @@ impl Destination {
         self.options.mode == Mode::OverwritePartitions
     }
 
+    /// Whether the query reads the table that it writes.
+    pub fn is_read(&self) -> bool {
+        self.read_version.is_some()
+    }
+
     /// The `files` are all that some scan reads. They are suspect only if there are stored rows to lose.
     /// If the statement fills the table's columns `by_position`, that has its text, and that of its views.
     pub async fn find_failed_download(
