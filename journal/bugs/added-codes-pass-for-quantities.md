@@ -4,9 +4,12 @@
 
 **Cause.** They have the form of `20 g`, `20 kg` and `40 t`, whose order the alphabet gets wrong, so the column gains a note.
 
-**Fix.** None was built. No unit is known, so any rule that spares the codes spares such quantities too. Sparing a sample whose numbers have one width would cover every reported
-case, but lets `DELETE ... WHERE weight < '50 g'` take `10 kg`. Undoing the note does so as well, and that loss is the worse bug. Declare the file's column, or load it with `CAST(code AS VARCHAR)`.
+**Fix.** Texts of one width that are a number and two capitals are codes, unless some pair of capitals is in a list of units, as `GB`, `KG` and `PM` are.
 
-**Tests.** `test_codes_like_quantities_that_are_added_to_a_text_column_can_be_sorted` is expected to fail.
+To spare every sample whose numbers have one width would let `DELETE ... WHERE weight < '50 g'` take `10 kg`. So would undoing the note.
+
+**Cost.** Two units that are both missing from the list go by the alphabet. Codes of other forms, or among which one is a unit, as in `20FT`, still need `CAST(code AS VARCHAR)`.
+
+**Tests.** `test_codes_like_quantities_that_are_added_to_a_text_column_can_be_sorted`, `test_added_quantities_that_look_like_such_codes_do_not_go_by_the_alphabet`.
 
 **Found by** independent testing of SQL and files, at 5706267c.

@@ -248,10 +248,18 @@ def test_a_list_with_amounts_in_quotes_can_be_unnested_in_a_subquery(tmp_path, s
     right_or_refused(in_warehouse(tmp_path, greatest.format("price")), ["0,10.00", "1,"], INFERRED)
 
 
-@open_bug("promise", shows="inferred as text")
 def test_codes_like_quantities_that_are_added_to_a_text_column_can_be_sorted(tmp_path):
     save(tmp_path, "a.json", *(codes := ["20GP", "20RF", "40GP", "40HC", "45HC"]))
     assert do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'", "SELECT v FROM t ORDER BY v") == codes
+    save(tmp_path, "a.json", "20GP", "40GP")
+    assert do(tmp_path, "INSERT INTO t FROM 'a.json'", "SELECT min(v), max(v) FROM t") == ["20GP,45HC"]
+
+
+@pytest.mark.parametrize("values", [("50MB", "10GB"), ("12OZ", "10LB"), ("50GM", "10KG"), ("11AM", "10PM")], ids=str)
+def test_added_quantities_that_look_like_such_codes_do_not_go_by_the_alphabet(tmp_path, values):
+    save(tmp_path, "a.json", *values)
+    do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'")
+    assert is_refused(in_warehouse(tmp_path, "SELECT max(v) FROM t"), "inferred as text")
 
 
 @open_bug("promise", shows="looks like a date")

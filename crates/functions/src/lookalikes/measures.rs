@@ -19,6 +19,10 @@ use super::reading::{ZONES, has_digit, in_ascii};
 /// A column has few units, where addresses and codes have many words.
 const MAX_UNITS: usize = 12;
 
+/// Two capitals that follow a number are most often a code, unless they are among these.
+const UNITS_OF_TWO_LETTERS: &str = "KB MB GB TB PB EB UG MG KG GM GR LB OZ ST MT TN KT CT UL ML CL DL HL KL LT CC PT QT GL NM UM MM CM DM \
+    KM IN FT YD MI SF HA AC AM PM NS US MS MN HR DY WK MO YR KW MW GW TW WH HP PS MV KV MA AH HZ KJ MJ GJ KN PF NF UF PX BN TH BC AD CE";
+
 /// A text as its numbers and the words between them.
 struct Measure<'a> {
     text: &'a str,
@@ -83,6 +87,14 @@ impl<'a> Measure<'a> {
         matches!(self.words[..], [letter] if letter.len() == 1 && !"kKMBGTsmhdwyglL%$'\"".contains(letter))
     }
 
+    /// As `20GP`, where `20GB` is a size.
+    fn is_code_of_width(&self, width: usize) -> bool {
+        let letters = self.text.trim_start_matches(|it: char| it.is_ascii_digit());
+        matches!(letters.as_bytes(), [b'A'..=b'Z', b'A'..=b'Z'])
+            && self.text.len() == width
+            && !self.has_word(UNITS_OF_TWO_LETTERS)
+    }
+
     /// Units are single words, short or in lower case, where a street or a title has capitals.
     fn has_plain_units(&self) -> bool {
         let is_unit = |word: &&str| word.chars().count() <= 3 || !word.contains(char::is_uppercase);
@@ -120,6 +132,7 @@ pub(super) fn readings_of(texts: &[&str]) -> Option<[Reading; 2]> {
         let units = quantities.iter().map(|it| &it.words).unique().count();
         // Hashes and plates have one width.
         let are_codes = quantities.iter().all(|it| it.text.len() == all[0].text.len().max(6) && !it.text.contains(' '))
+            || quantities.iter().all(|it| it.is_code_of_width(all[0].text.len()))
             || quantities.iter().any(|it| it.is_lettered());
         let are_units = units <= MAX_UNITS && !are_codes && quantities.iter().all(|it| it.has_plain_units());
         (prevail(quantities.len()) && (units == 1 || are_units)).then_some(())?;
