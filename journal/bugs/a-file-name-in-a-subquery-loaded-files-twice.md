@@ -4,10 +4,11 @@
 
 **Cause.** The call meant the nearest table, and so gave the name of a Parquet file of `loaded`.
 
-**Fix.** In a subquery's condition, it is refused as ambiguous where it meets one of that subquery's columns.
+**Fix.** In a subquery's condition, it is refused as ambiguous where it meets one of that subquery's columns. That was first looked for in the plan, where a view or a `WITH` query that a
+subquery reads is a part of it, so those were refused too. It is now looked for as names are bound, and only where an outer table is in sight.
 
 **Cost.** A subquery that does mean its own file there must first select it as a column.
 
-**Tests.** `test_a_load_of_only_the_new_files_loads_none_twice`.
+**Tests.** `test_a_load_of_only_the_new_files_loads_none_twice`, `test_a_with_query_that_checks_its_file_names_may_be_read_in_a_subquery`.
 
 **Found by** independent testing of SQL, at 5706267c.

@@ -11,8 +11,10 @@ a selected column in any case.
 **Cost.** A query or a stored view that relied on the lower-case one is refused, as in DuckDB. Write its table, or quotes. `test_a_name_does_not_pass_over_the_column_that_is_spelled_just_so`
 had asserted that choice, and now asserts the refusal.
 
-**Open.** An alias still comes before an input column with a capital that has not been named yet, as in `QUALIFY`. `EXCLUDE`, and an outer query, still take the lower-case one of two. No fix was tried.
+**Aliases.** `rate AS amount` also came before an input column `Amount`, as in `QUALIFY`. `EXCLUDE` over a join, and a query over `(SELECT *, upper(hub) AS hub ...)`, took the lower-case
+one of two. These are now refused as ambiguous. To give DuckDB's answer would have silently changed that of 31fb1c37, whose guide says that lower case comes first. For the same reason
+that rule stays for an alias that is computed from the column in quotes, for a view's columns, and where a grouping leaves only the alias.
 
-**Tests.** `test_in_every_clause`, `test_a_merge_does_not_delete_every_row_for_a_name_that_both_sides_have`. Expected to fail: `test_an_alias_does_not_hide_a_column_with_a_capital`.
+**Tests.** `test_in_every_clause`, `test_a_merge_does_not_delete_every_row_for_a_name_that_both_sides_have`, `test_an_alias_does_not_hide_a_column_with_a_capital`, `test_such_a_name_is_found_where_it_has_one_meaning`.
 
 **Found by** independent testing of SQL, at 5706267c.

@@ -3,6 +3,7 @@
 import deltalake
 import pytest
 from harness import assert_same_rows, connect
+from harness.command_line import answer, in_warehouse, rows
 
 QUERIES = [
     "SELECT *, {name} FROM t",
@@ -39,3 +40,24 @@ def test_rows_that_are_not_of_one_file_have_no_name(cluster, tmp_path, rows):
     (tmp_path / "a.csv").write_text("n\n1\n")
     script = f"CREATE VIEW t AS FROM '{tmp_path}/a.csv'; SELECT input_file_name() FROM {rows}"
     assert "one table of files" in cluster.run(script, code=2).stderr
+
+
+OWN_DAY = "FROM 'mon.csv' WHERE input_file_name() LIKE '%' || day || '.csv'"
+
+
+def test_a_with_query_that_checks_its_file_names_may_be_read_in_a_subquery(tmp_path):
+    (tmp_path / "mon.csv").write_text("id,day\n1,mon\n2,tue\n")
+    for named in f"WITH own AS ({OWN_DAY}) ", f"CREATE VIEW own AS {OWN_DAY}; ":
+        assert answer(tmp_path, named + "SELECT (SELECT max(id) FROM own)") == ["1"]
+        assert answer(tmp_path, named + "SELECT id FROM 'mon.csv' WHERE id NOT IN (SELECT id FROM own)") == ["2"]
+    inside = "SELECT id FROM 'mon.csv' WHERE NOT EXISTS (FROM (FROM './mon.csv' WHERE NOT (day = input_file_name())))"
+    assert "ambiguous" in in_warehouse(tmp_path, inside).stderr
+
+
+def test_a_view_that_asks_for_file_names_can_be_described(tmp_path):
+    rows(in_warehouse(tmp_path, "CREATE TABLE t AS SELECT 1 AS id, 'mon' AS day"))
+    view = "CREATE VIEW own AS FROM t WHERE input_file_name() LIKE '%' || day"
+    listed = "; SELECT column_name FROM information_schema.columns WHERE table_name = 'own' ORDER BY 1"
+    assert rows(in_warehouse(tmp_path, view + listed)) == ["day", "id"]
+    rows(in_warehouse(tmp_path, view))
+    assert [line.split(",")[0] for line in rows(in_warehouse(tmp_path, "DESCRIBE own"))] == ["id", "day"]

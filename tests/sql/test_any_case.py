@@ -4,7 +4,6 @@ import pytest
 from answers import Tables
 from answers.cases import each_case
 from deltalake import DeltaTable
-from harness.open_bugs import open_bug
 
 
 @pytest.fixture(scope="module")
@@ -79,9 +78,45 @@ def test_a_name_does_not_pass_over_the_column_that_is_spelled_just_so(cluster):
     assert rows.to_pylist() == [{"a": 10, "b": 100}]
 
 
-@open_bug("wrong", shows="it went by the alias")
-def test_an_alias_does_not_hide_a_column_with_a_capital(cluster):
-    for name in "amount", "Amount":
-        table = f'(VALUES (1, 9, 1), (2, 1, 9)) t (id, "{name}", rate)'
-        rows = cluster.query(f"SELECT id, rate AS amount FROM {table} QUALIFY rank() OVER (ORDER BY amount) = 1").rows
-        assert rows["id"].to_pylist() == [2], "it went by the alias"
+RATES = '(VALUES (1, 9, 1), (2, 1, 9)) t (id, "Amount", rate)'
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT id, rate AS amount FROM {} QUALIFY rank() OVER (ORDER BY amount) = 1",
+        "SELECT id, rate AS amount FROM {} ORDER BY -amount",
+        "SELECT rate AS amount FROM {} GROUP BY rate HAVING max(amount) > 1",
+        'SELECT sum(rate) AS amount FROM {} GROUP BY "Amount" HAVING amount > 1',
+        "SELECT rate AS amount, count(*) FROM {} GROUP BY rate, ROLLUP (amount)",
+        "SELECT rate AS amount FROM {} GROUP BY 1, amount % 2",
+        "SELECT 0 AS amount, count(*) FROM {} GROUP BY amount",
+        "SELECT amount FROM (SELECT *, -amount AS amount FROM {})",
+        "WITH a AS (SELECT *, -amount AS amount FROM {}), b AS (FROM a) SELECT id FROM b WHERE b.amount > 0",
+        "SELECT * EXCLUDE (amount) FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)",
+        "SELECT * REPLACE (0 AS amount) FROM {}, (SELECT 5 AS amount)",
+    ],
+)
+def test_an_alias_does_not_hide_a_column_with_a_capital(cluster, query):
+    assert 'amount is ambiguous; write "Amount"' in cluster.run(query.format(RATES), code=2).stderr
+
+
+@pytest.mark.parametrize(
+    "query, expected",
+    [
+        ('SELECT id, rate AS amount FROM {} QUALIFY rank() OVER (ORDER BY "amount") = 1', [1, 1]),
+        ('SELECT id, rate AS amount FROM {} QUALIFY rank() OVER (ORDER BY "Amount") = 1', [2, 9]),
+        ("SELECT id, rate AS amount FROM {} ORDER BY amount LIMIT 1", [1, 1]),
+        ('SELECT id, -"Amount" AS amount FROM {} QUALIFY rank() OVER (ORDER BY amount) = 1', [1, -9]),
+        ("SELECT rate * 2 AS amount, count(*) FROM {} GROUP BY amount HAVING amount > 2", [18, 1]),
+        ("SELECT rate AS amount FROM {} GROUP BY ROLLUP (amount) ORDER BY -amount LIMIT 1", [9]),
+        ("SELECT id, sum(rate) AS amount FROM {} GROUP BY id HAVING amount > 1 ORDER BY -amount", [2, 9]),
+        ('SELECT "Amount", "amount" FROM (SELECT *, -amount AS amount FROM {}) WHERE id = 1', [9, -9]),
+        ("SELECT amount FROM (SELECT id, -amount AS amount FROM {}) WHERE id = 1", [-9]),
+        ('SELECT * EXCLUDE ("Amount", "amount") FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)', [1, 1]),
+        ("SELECT * EXCLUDE (t.amount) FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)", [1, 1, 5]),
+    ],
+)
+def test_such_a_name_is_found_where_it_has_one_meaning(cluster, query, expected):
+    columns = cluster.query(query.format(RATES)).rows.columns
+    assert [column.to_pylist() for column in columns] == [[value] for value in expected]

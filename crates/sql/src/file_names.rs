@@ -10,10 +10,13 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, Result, TableReference, plan_err};
 use datafusion::logical_expr::expr_rewriter::NamePreserver;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, Projection};
+use datafusion::sql::sqlparser::ast;
 use reweave_tables::FILE_NAME;
 
-use crate::plans::{columns_of, find_node, is_wanted_once};
+use crate::fixes::using_joins::Sides;
+use crate::plans::{columns_of, is_wanted_once};
 use crate::scan::{Pinned, PinnedTable, scanned_table};
+use crate::syntax::{has_part, is_call_of};
 
 pub const FUNCTION: &str = "input_file_name";
 
@@ -31,24 +34,28 @@ fn is_call(expression: &Expr) -> bool {
     matches!(expression, Expr::ScalarFunction(call) if call.name() == FUNCTION)
 }
 
-/// In a subquery, `source = input_file_name()` most likely means the file of the outer row.
-fn compares_with_own_column(step: &LogicalPlan) -> Result<bool> {
-    let LogicalPlan::Filter(filter) = step else { return Ok(false) };
-    filter.predicate.exists(|test| {
-        let only_combines =
-            matches!(test, Expr::Not(_)) || matches!(test, Expr::BinaryExpr(it) if it.op.is_logic_operator());
-        Ok(!only_combines && test.exists(|part| Ok(is_call(part)))? && test.any_column_refs())
-    })
+/// In a subquery, `source = input_file_name()` most likely means the file of the outer row. The condition has been bound.
+pub fn refuse_beside_own_column(condition: &mut ast::Expr, sides: &Sides) -> Result<()> {
+    use ast::BinaryOperator::{And, Or};
+    let has_call = |test: &mut ast::Expr| has_part(test, |part| is_call_of(part, &[FUNCTION]));
+    if !has_call(condition) {
+        return Ok(());
+    }
+    match condition {
+        ast::Expr::BinaryOp { left, op: And | Or, right } => {
+            [left, right].into_iter().try_for_each(|it| refuse_beside_own_column(it, sides))
+        }
+        ast::Expr::Nested(inner) | ast::Expr::UnaryOp { expr: inner, .. } => refuse_beside_own_column(inner, sides),
+        test => match has_part(test, |part| sides.has_column(part)) {
+            true => plan_err!(
+                "{FUNCTION}() is ambiguous in this subquery; select it as a column of the table that you mean"
+            ),
+            false => Ok(()),
+        },
+    }
 }
 
 pub fn as_columns(plan: LogicalPlan, tables: &Pinned) -> Result<LogicalPlan> {
-    let is_doubtful =
-        |step: &LogicalPlan| Ok(matches!(step, LogicalPlan::Subquery(_)) && step.exists(compares_with_own_column)?);
-    if find_node(&plan, is_doubtful)?.is_some() {
-        return plan_err!(
-            "{FUNCTION}() is ambiguous in this subquery; select it as a column of the table that you mean"
-        );
-    }
     let rewritten = plan.transform_up_with_subqueries(|node| {
         let mut has_call = false;
         node.apply_expressions(|expression| {

@@ -15,9 +15,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
+use super::hiding_aliases;
 use super::links::may_link_rows;
 use super::sight::{Level, Sight, Table, field};
-use crate::edits;
 use crate::fixes::duplicate_names::{self, Branch, Item};
 use crate::fixes::using_joins::{self, Sides};
 use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries, unnested_structs};
@@ -25,6 +25,7 @@ use crate::syntax::{
     Naming, Output, bare_name, column_name, differ_only_in_case, each_own_expression, identifier, is_by_name,
     last_name, normalized, query_of, select_from, text_of, unbracketed, with_subquery,
 };
+use crate::{edits, file_names};
 
 /// What binding must be told about a statement's tables and views.
 pub trait Declared {
@@ -51,6 +52,7 @@ pub fn resolve(query: &mut Query, declared: &dyn Declared, is_result: bool) -> R
             renamed: 0,
             unnests: 0,
             numbered: HashMap::new(),
+            twins: HashSet::new(),
             is_result,
         };
         walk.query(query, None, Branch::Alone).map(|columns| (columns, walk.sight))
@@ -74,6 +76,8 @@ struct Walk<'a> {
     unnests: usize,
     /// By the name that a column was given, the one that it had to leave to a namesake.
     numbered: HashMap<String, String>,
+    /// The aliases that were selected [beside the column](hiding_aliases::beside_their_columns) that their name had meant.
+    twins: HashSet<String>,
     /// Whether the names of the columns are only shown. Otherwise a query may look for them.
     is_result: bool,
 }
@@ -214,7 +218,11 @@ impl Walk<'_> {
         for name in outputs.iter().filter_map(|output| output.lost_alias.clone()) {
             level.inputs.entry(name).or_default();
         }
+        self.twins.extend(hiding_aliases::beside_their_columns(&outputs, &level));
+        level.hidden_columns = hiding_aliases::over_unused_columns(&outputs, &level);
+        let mut written_keys = Vec::new();
         group_by_keys::each_key(&mut select.group_by, |key, is_in_set| {
+            written_keys.push(key.clone());
             match group_by_keys::as_output(key, is_in_set, &level, &outputs)? {
                 Some(output) => *key = output,
                 None if bare_name(key).is_some() => self.expressions(key, &mut level)?,
@@ -225,12 +233,17 @@ impl Walk<'_> {
             }
             Ok(())
         })?;
+        hiding_aliases::settle_by_keys(&written_keys, &mut select.group_by, &outputs, &mut level)?;
         group_by_keys::write_out_sets(&mut select.group_by);
         group_by_keys::bind_having(select, &outputs, &mut level, |condition, level| {
             self.expressions(condition, level)
         })?;
         self.expressions(&mut select.qualify, &mut level)?;
         self.expressions(&mut select.distribute_by, &mut level)?;
+        if self.sight.levels.iter().any(|outer| !outer.tables.is_empty()) {
+            let mut conditions = select.selection.iter_mut().chain(&mut select.qualify);
+            conditions.try_for_each(|it| file_names::refuse_beside_own_column(it, &sides))?;
+        }
 
         let moved = self.sort_keys(select, order, &outputs, &mut level)?;
         duplicate_names::tell_apart(select, order, &level);
@@ -252,7 +265,7 @@ impl Walk<'_> {
                 };
                 *name = table.alias.clone().into();
             }
-            star_options::respell(sides, &mut syntax)?;
+            star_options::respell(sides, level, &mut syntax)?;
             let narrowed = star_options::exclude_by_table(sides, level, &mut syntax)?;
             let sides = narrowed.as_ref().unwrap_or(sides);
             star_options::check(sides, &mut syntax)?;
@@ -419,7 +432,8 @@ impl Walk<'_> {
             let columns = alias.take().map(|alias| alias.columns).unwrap_or_default();
             *alias = Some(TableAlias { name: given.clone(), columns, ..table_alias(&name) });
         }
-        sides.add(Table { name, reference, alias: given, columns, synonyms });
+        let twins = columns.iter().filter(|it| self.twins.contains(*it)).cloned().collect();
+        sides.add(Table { name, reference, alias: given, columns, synonyms, twins });
         Ok(position)
     }
 

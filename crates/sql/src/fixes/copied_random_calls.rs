@@ -13,6 +13,7 @@ use datafusion::logical_expr::{Distinct, Expr, JoinType, LogicalPlan, LogicalPla
 use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 
+use crate::file_names;
 use crate::plans::{
     columns_of, compared_parts, edit_expressions, filtered, find_node, fresh_column, project_as, rewrite_expressions,
 };
@@ -137,7 +138,8 @@ pub fn compute_once(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result<T
     let mut columns: Vec<_> = columns_of(input.schema()).collect();
     let node = rewrite_expressions(node, |part, _| {
         let call = match part {
-            Expr::ScalarFunction(call) if part.is_volatile_node() => call,
+            // A plan that is only described still has that call.
+            Expr::ScalarFunction(call) if part.is_volatile_node() && call.name() != file_names::FUNCTION => call,
             other => return Ok(Transformed::no(other)),
         };
         let drawn = fresh_column("draw", config);

@@ -12,12 +12,14 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::using_joins::Sides;
-use crate::desugar::Level;
+use crate::desugar::{Level, Table};
 use crate::error::suggest;
-use crate::syntax::{excluded_by, excluded_names, identifier, last_name, name_among, normalized, star_without};
+use crate::syntax::{
+    differ_only_in_case, excluded_by, excluded_names, identifier, last_name, name_among, normalized, star_without,
+};
 
 /// Spells the names after a `*` as its columns do.
-pub fn respell(sides: &Sides, item: &mut SelectItem) -> Result<()> {
+pub fn respell(sides: &Sides, level: &Level, item: &mut SelectItem) -> Result<()> {
     let (whole, options) = match item {
         SelectItem::Wildcard(options) => (SelectItem::Wildcard(Default::default()), options),
         SelectItem::QualifiedWildcard(table, options) => {
@@ -29,15 +31,29 @@ pub fn respell(sides: &Sides, item: &mut SelectItem) -> Result<()> {
         ExcludeSelectItem::Single(name) => std::slice::from_mut(name),
         ExcludeSelectItem::Multiple(names) => names,
     });
-    let excluded = excluded.filter_map(|name| match name.0.last_mut() {
-        Some(ObjectNamePart::Identifier(name)) => Some(name),
-        _ => None,
-    });
+    let mut bare = Vec::new();
+    for written in excluded {
+        let Some((ObjectNamePart::Identifier(name), qualifier)) = written.0.split_last_mut() else { continue };
+        let qualifier: Vec<String> = qualifier.iter().filter_map(|part| part.as_ident()).map(normalized).collect();
+        let has_it = |table: &Table| table.columns.iter().any(|it| differ_only_in_case(it, &name.value));
+        match level.table(&qualifier, has_it)? {
+            Some(table) => *name = identifier(&name_among(name, &table.columns)?),
+            None => bare.push(name),
+        }
+    }
     let excepted = options.opt_except.iter_mut();
     let excepted = excepted.flat_map(|all| all.additional_elements.iter_mut().chain([&mut all.first_element]));
     let replaced = options.opt_replace.iter_mut().flat_map(|all| &mut all.items).map(|it| &mut it.column_name);
     let shown = LazyCell::new(|| sides.outputs(&whole, None));
-    for name in excluded.chain(excepted).chain(replaced) {
+    for name in bare.into_iter().chain(excepted).chain(replaced) {
+        let plain = normalized(name);
+        if name.quote_style.is_none()
+            && matches!(whole, SelectItem::Wildcard(_))
+            && level.in_quotes.contains_key(&plain)
+            && let Some(other) = shown.iter().find(|it| it.name != plain && differ_only_in_case(&it.name, &plain))
+        {
+            return plan_err!("{name} is ambiguous; write \"{}\", \"{plain}\" or both", other.name);
+        }
         *name = identifier(&name_among(name, shown.iter().map(|output| &output.name))?);
     }
     Ok(())
