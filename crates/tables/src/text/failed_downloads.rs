@@ -11,7 +11,10 @@ use crate::fetch::Source;
 use crate::types::letters;
 use crate::{File, FilePart, Format, Layout, Result};
 
-const LONGEST_MESSAGE_BYTES: u64 = 4 << 10;
+/// A message may have a stack trace.
+const LONGEST_MESSAGE_BYTES: u64 = 1 << 20;
+/// A longer one must be a single line.
+const SHORT_MESSAGE_BYTES: usize = 4 << 10;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Sign {
@@ -27,24 +30,32 @@ pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Store
         return Ok(None);
     }
     let mut lines = Lines::new(Source::open(file, stores)?, &FilePart::whole(file), layout.options.compression);
-    let start = lines.read_until(|text| text.len() as u64 > LONGEST_MESSAGE_BYTES).await?;
+    let is_one_line = |text: &[u8]| !text.trim_ascii().contains(&b'\n');
+    let is_too_long = |text: &[u8]| {
+        text.len() as u64 > LONGEST_MESSAGE_BYTES || text.len() > SHORT_MESSAGE_BYTES && !is_one_line(text)
+    };
+    let start = lines.read_until(is_too_long).await?;
     let names = match layout.format {
-        _ if !start.is_last => return Ok(None),
+        _ if !start.is_last || is_too_long(start.text) => return Ok(None),
         _ if start.text.trim_ascii().is_empty() => return Ok(Some(Sign::Blank)),
-        Format::Json => match start.text.split(|&byte| byte == b'\n').flat_map(keys_of).exactly_one() {
-            Ok(keys) if !layout.options.is_inferred => keys,
-            _ => Vec::new(),
-        },
+        Format::Json if layout.options.is_inferred => None,
+        Format::Json => start.text.split(|&byte| byte == b'\n').flat_map(keys_of).exactly_one().ok(),
         _ => {
             let fields: Vec<Field> = layout.stored_columns().map(|at| layout.schema.field(at).clone()).collect();
             let csv = CsvLayout::decide(start.text, start.line_end, &layout.options, &fields).ok();
-            csv.filter(|it| it.rows_start >= start.text.trim_ascii_end().len()).unwrap_or_default().header
+            csv.filter(|it| it.rows_start >= start.text.trim_ascii_end().len()).map(|it| it.header)
         }
     };
+    let Some(names) = names else { return Ok(None) };
+    if names.is_empty() {
+        // Without a header, a line that is skipped need name nothing.
+        let needs_names = !layout.options.is_inferred && layout.options.has_header != Some(false);
+        return Ok((needs_names && is_one_line(start.text)).then_some(Sign::Message));
+    }
     let is_known = |name: &String| {
         !layout.options.is_inferred && layout.schema.fields().iter().any(|it| letters(it.name()) == letters(name))
     };
-    Ok((!names.is_empty() && !names.iter().any(is_known)).then_some(Sign::Message))
+    Ok((!names.iter().any(is_known)).then_some(Sign::Message))
 }
 
 fn keys_of(line: &[u8]) -> Result<Vec<String>, JiterError> {
