@@ -21,9 +21,9 @@ Earlier, the tracing moved a time that is cut to midnight by the gap between the
 **Cost.** One more query for each model with a strategy of its own. A node keeps its queries' rows until it ends. A half-done strategy is no longer
 resumed after a pre-hook or a `run_query` that writes again, even to a log.
 
-**Open.** A stamp that the model takes from another model is not seen, nor is one of under eight characters, or one in a template that also puts a stamp into a query.
-Refusing each stamped post-hook that deletes rows would also refuse those that keep the last 30 days, and was not built.
+These left holes, each with its page: [stamps that no text shows](a-retry-pruned-rows-with-an-inherited-stamp.md), [a strategy's watermark](a-retry-went-by-a-moved-watermark.md)
+and [a source of the model's name](a-retry-took-a-source-for-its-model.md).
 
-**Tests.** `tests/dbt_adapter/test_computed_in_jinja.py`. The last is expected to fail.
+**Tests.** `tests/dbt_adapter/test_computed_in_jinja.py`.
 
 **Found by** independent testing of the second fixes, at be84561b.

@@ -6,8 +6,10 @@
 
 **Fix.** Each text inside a column is tested too, at any depth, if the table has another type in its place.
 
-**Cost.** One query for each such text. No cast leads from text to a list or a struct, so an empty list does not take the type of stored structs.
+No cast leads from text to a list or a struct, so beside stored structs an empty list at first failed its model. Such a value is now built anew, of NULLs.
 
-**Tests.** `test_an_empty_list_in_a_file_does_not_make_text_of_stored_numbers`, `test_a_field_without_values_does_not_make_text_of_stored_numbers`.
+**Cost.** One query for each such text. Inside a list of structs nothing can be built anew, for want of lambdas, and the model still fails (`test_an_empty_list_inside_a_list_of_structs_takes_the_stored_type`).
+
+**Tests.** `tests/dbt_adapter/test_empty_lists.py`, `test_a_field_without_values_does_not_make_text_of_stored_numbers`.
 
 **Found by** independent testing of the second fixes, at 65ace717.

@@ -3,7 +3,6 @@
 import pytest
 from harness.command_line import both
 from harness.dbt import Project
-from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 GATE = "create table gate as select 1 as one"
@@ -165,7 +164,6 @@ def test_a_retry_finds_a_stamp_beside_queries_and_sends_none_of_them_twice(tmp_p
         assert sql(cluster, "select n, (select count(*) from calls) from shop.m") == ["2,3"]
 
 
-@open_bug("loss", shows="the rows are gone")
 def test_a_retrys_post_hook_keeps_rows_that_another_model_has_stamped(tmp_path):
     with warehouse(tmp_path) as cluster:
         project, hooks = Project(cluster), ["from gate", "delete from shop.m where run <> '{{ invocation_id }}'"]

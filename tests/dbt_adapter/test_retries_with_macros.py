@@ -2,7 +2,6 @@
 
 import pytest
 from harness.dbt import Project
-from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 GATE = "create table gate as select 1 as one"
@@ -18,8 +17,7 @@ MARKING = """{% macro get_incremental_marking_sql(it) %}
 {% endmacro %}"""
 
 
-@open_bug("loss", shows="the row is lost")
-@pytest.mark.parametrize("is_on", [True])
+@pytest.mark.parametrize("is_on", [True, False])
 def test_a_retry_loads_the_rows_that_an_own_strategy_has_moved_its_mark_past(tmp_path, is_on):
     with warehouse(tmp_path) as cluster:
         sql(
@@ -37,12 +35,64 @@ def test_a_retry_loads_the_rows_that_an_own_strategy_has_moved_its_mark_past(tmp
         )
         assert "no table named gate" in project.dbt("run").stdout
         sql(cluster, GATE)
-        assert project.dbt("retry").returncode or sql(cluster, "from shop.m order by id") == ["1", "2"], (
-            "the row is lost"
-        )
+        is_refused = "half changed" in project.dbt("retry").stdout
+        assert is_on and is_refused or sql(cluster, "from shop.m order by id") == ["1", "2"], "the row is lost"
 
 
-@open_bug("promise", shows="half changed")
+@pytest.mark.parametrize("way", ["view", "rename", "forgotten"])
+def test_a_retry_with_other_rows_fails_wherever_an_own_strategy_has_put_its_mark(tmp_path, way):
+    """Only the list of jobs tells of the first two, and only the mark's history of the last."""
+    kind, moves = ("view" if way == "view" else "table"), "create or replace %s as select 2 as id;"
+    moves %= "table next" if way == "rename" else f"{kind} mark"
+    moves += "drop table mark; alter table next rename to mark;" if way == "rename" else ""
+    strategy = MARKING.splitlines()
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create table shop.m as select 1 as id")
+        sql(cluster, f"create {kind} mark as from shop.m")
+        (project := Project(cluster)).write("macros/all.sql", "\n".join([strategy[0], moves, *strategy[-2:]]))
+        query = "from (select 2 as id) where id > (from mark)"
+        project.model("m", query, materialized="incremental", incremental_strategy="marking")
+        assert "no table named gate" in project.dbt("run").stdout
+        sql(cluster, GATE)
+        project.write("macros/fill.sql", "{% macro fill() %}{% do run_query('select 1;' * 210) %}{% endmacro %}")
+        assert way != "forgotten" or project.ok("run-operation", "fill", "--target-path", "elsewhere")
+        project.model("m", query + " and true", materialized="incremental", incremental_strategy="marking")
+        assert "half changed" in project.dbt("retry").stdout
+
+
+def test_a_retry_finishes_an_own_strategy_that_ends_with_another_table(tmp_path):
+    """The run fails at the insert, and the first retry at the hook."""
+    first, *moves, insert, last = MARKING.splitlines()
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create table shop.m as select 1 as id", "create table mark as from shop.m")
+        (project := Project(cluster)).write("macros/all.sql", "\n".join([first, insert, ";", *moves, last]))
+        config = {"materialized": "incremental", "incremental_strategy": "marking", "post_hook": "select is_open()"}
+        project.model("m", "from (select 2 as id) where id > (from mark)", **config)
+        assert "no table named gate" in project.dbt("run").stdout
+        sql(cluster, GATE)
+        assert "is_open" in project.dbt("retry").stdout
+        sql(cluster, OPEN)
+        assert "OK, by an earlier try" in project.ok("retry")
+        assert sql(cluster, "select id, (from mark) from shop.m order by id") == ["1,2", "2,2"]
+
+
+def test_a_retry_of_an_own_strategy_does_not_load_what_another_model_has_staged(tmp_path):
+    strategy = """{% macro get_incremental_staging_sql(it) %}
+        create or replace table work as from {{ it.temp_relation }};
+        insert into {{ it.target_relation }} select work.* from work {{ ', gate' if this.name == 'east' }}
+    {% endmacro %}"""
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop")
+        (project := Project(cluster, threads=1)).write("macros/all.sql", strategy)
+        for name, n in ("east", 2), ("west", 3):
+            sql(cluster, f"create table shop.{name} as select 1 as n")
+            project.model(name, f"select {n} as n", materialized="incremental", incremental_strategy="staging")
+        assert "no table named gate" in project.dbt("run").stdout
+        sql(cluster, GATE)
+        said = project.dbt("retry").stdout
+        assert sql(cluster, "from shop.east") == ["1"] and "has been changed since an earlier try" in said
+
+
 @pytest.mark.parametrize("source", ["orders"])
 def test_a_retry_goes_on_where_a_model_has_asked_its_sources_namesake(tmp_path, source):
     """The model never reads its own table."""
@@ -66,7 +116,6 @@ STAMP = "{{ invocation_id | replace('-', '') }}"
 ASK = "{% set _ = adapter.get_columns_in_relation(api.Relation.create(schema='shop', identifier='TABLE')) %}"
 
 
-@open_bug("loss", shows="the rows are gone")
 @pytest.mark.parametrize("way", ["missing table", "ephemeral"])
 def test_a_retrys_post_hook_keeps_rows_whose_model_cannot_be_replayed(tmp_path, way):
     with warehouse(tmp_path) as cluster:

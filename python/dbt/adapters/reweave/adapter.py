@@ -1,8 +1,10 @@
 """What dbt asks of an adapter in Python. The statements that build models are in the macros."""
 
 import re
+from collections.abc import Iterator
 from dataclasses import dataclass
 from datetime import datetime, timezone
+from functools import cached_property
 from multiprocessing.context import SpawnContext
 from typing import TYPE_CHECKING, Any
 
@@ -16,11 +18,20 @@ from dbt_common.contracts.metadata import CatalogTable, ColumnMetadata, TableMet
 from dbt_common.exceptions import DbtDatabaseError
 
 from . import grants, retries, seeds
-from .columns import ReweaveColumn, has_map, sql_type, with_empty_texts_as_in, with_nulls_as_in, without_other_fields
+from .columns import (
+    ReweaveColumn,
+    has_map,
+    sql_type,
+    with_empty_texts_as_in,
+    with_empty_texts_nested,
+    with_nulls_as_in,
+    without_other_fields,
+)
 from .connections import ReweaveConnectionManager
+from .lineage import Lineage
 from .session import Session
 from .stamps import render_with
-from .statements import split
+from .statements import sought_texts, split
 
 if TYPE_CHECKING:
     import agate
@@ -75,23 +86,47 @@ class ReweaveAdapter(SQLAdapter):
     @available
     def watch_for_stamps(self, context: dict[str, Any]) -> None:
         """In a retry, finds those in the node's text, and from now on those in each hook once dbt has rendered it."""
-        session = self._session
+        session, node = self._session, context["model"]["unique_id"]
+        # These find rows of this command in the table.
+        late_hooks = context["post_hooks"] + (context["pre_hooks"] if self.is_partly_built(node) else [])
 
-        def learn(template: str, text: str | None = None) -> None:
+        def learn(template: str, text: str | None = None) -> set[str]:
+            """Returns the `logic` of the statements that the first try would have had."""
             session.is_replaying = True
             text = render_with({}, template, context) if text is None else text
             in_first_try = render_with(session.command.values_of_first_try, template, context)
             session.is_replaying = False
             session.node.stamps.learn(text, in_first_try, lambda word: retries.as_in_any_try(word) != word)
+            return {it.logic for it in split(in_first_try)}
 
         def render(string: str) -> str:
+            # It is still empty for a statement that the hook sends while it is rendered.
+            unstamped: set[str] = set()
+            if any(string == it["sql"] for it in late_hooks):
+                session.unstamped = unstamped if self._may_meet_old_stamp(node, string) else None
             text: str = context["builtins"]["render"](string)
-            learn(string, str(text))
+            unstamped |= learn(string, str(text))
             return text
 
         if session.command.is_retry and (context["pre_hooks"] or context["post_hooks"]):
             learn(context["model"].get("raw_code") or "")
             context["render"] = render
+
+    @cached_property
+    def _lineage(self) -> Lineage:
+        return Lineage(self.get_macro_resolver(), self.config)
+
+    def _may_meet_old_stamp(self, node: str, hook: str) -> bool:
+        """Whether the hook may have a stamp, and something else may have given the node's rows an earlier try's."""
+        if not (self._lineage.may_stamp(hook) or self._session.node.shows_stamp(hook)):
+            return False
+        return self._lineage.may_stamp(*set(self._lineage.hooks(node)) - {hook}, *self._old_models(node))
+
+    def _old_models(self, node: str) -> Iterator[str]:
+        command = self._session.command
+        begun = command.nodes | {node: self._session.node}
+        new = {name for name, it in begun.items() if it.main_ids and not it.is_resumed} - command.partly_built
+        return self._lineage.old_models(node, new.__contains__)
 
     @available
     def cache_added(self, relation: BaseRelation | None) -> str:
@@ -143,6 +178,11 @@ class ReweaveAdapter(SQLAdapter):
             self._session.check_unchanged_by(phase, unless_for, counts_new_columns)
 
     @available
+    def check_strategy_not_begun(self, phase: str, unless_for: str) -> None:
+        with self.connections.exception_handler(phase):
+            self._session.check_strategy_not_begun(phase, unless_for)
+
+    @available
     def answers_about(self, relation: BaseRelation) -> str:
         return self._session.answers_about(relation.render())
 
@@ -170,7 +210,7 @@ class ReweaveAdapter(SQLAdapter):
             return self._session.has_made_table(job_id)
 
     @available
-    def reach_model(self, sql: str, is_done: bool) -> None:
+    def reach_model(self, name: str, sql: str, is_done: bool) -> None:
         """Fails if the model has yet to run, and may not find what an earlier try's pre-hooks had prepared."""
         node, relation = self._session.node, self._session.relation
         is_stamped = node.shows_stamp(sql)
@@ -178,8 +218,12 @@ class ReweaveAdapter(SQLAdapter):
             if not is_done:
                 # Through views it may read any table.
                 node.check_may_run(node.marked if is_stamped else [])
+                is_sought = self._session.command.is_retry and any(map(node.shows_stamp, sought_texts(sql)))
+                if is_sought and self._lineage.may_stamp(*self._old_models(name)):
+                    raise retries.other_stamp("what the model reads")
             elif is_stamped and relation:
                 node.marked.add(relation)
+        node.is_resumed |= is_done
 
     @available
     def confirm_rows(self, job_id: str) -> None:
@@ -252,11 +296,12 @@ class ReweaveAdapter(SQLAdapter):
 
         stored, typed = {it.name.lower(): it.data_type for it in self.get_columns_in_relation(table)}, []
         for column in self.get_columns_in_relation(rows):
-            name, old = self.quote(column.name), column.data_type
-            values = f"select {name} as v from {rows.render()}"
-            new = with_empty_texts_as_in(old, stored.get(column.name.lower(), ""), values, is_empty)
-            if new != old:
-                typed.append(f"null as {name}" if old == "text" else f"cast({name} as {new}) as {name}")
+            name, old, other = self.quote(column.name), column.data_type, stored.get(column.name.lower(), "")
+            new = with_empty_texts_as_in(old, other, f"select {name} as v from {rows.render()}", is_empty)
+            value = name if new == old else "null" if old == "text" else f"cast({name} as {new})"
+            value = with_empty_texts_nested(value, new, other, lambda it: is_empty(f"select {it} as v from {rows}"))
+            if value != name:
+                typed.append(f"{value} as {name}")
         query = f"select * replace ({', '.join(typed)}) from {rows.render()}"
         return self.subquery(self.with_typed_nulls(query, table)) if typed else rows
 

@@ -46,6 +46,8 @@ class Node:
     # The tables into which such a statement has written the id or the time of an earlier try.
     marked: set[str] = field(default_factory=set)
     stamps: Stamps = field(default_factory=Stamps)
+    # Whether this try goes on from something that an earlier one has committed.
+    is_resumed: bool = False
 
     def shows_stamp(self, sql: str) -> bool:
         return with_first_times(as_in_any_try(sql)) != sql or self.stamps.are_in(sql)
@@ -106,6 +108,10 @@ class Command:
                     if self.mark in job["id"] and job["state"] not in ("succeeded", "failed", "cancelled"):
                         end_job(cluster, job["id"])
                 self._may_have_live_jobs = False
+
+
+def other_stamp(rows: str) -> reweave.Error:
+    return reweave.Error(f"{rows} may hold the invocation_id or time of an earlier try, not this one's. Use `dbt run`")
 
 
 def end_job(cluster: reweave.Connection, job_id: str) -> bool:

@@ -17,7 +17,7 @@ from dbt.adapters.events.logging import AdapterLogger
 
 import reweave
 
-from .retries import Command, Node, as_in_any_try, end_job
+from .retries import Command, Node, as_in_any_try, end_job, other_stamp
 from .statements import Effect, Statement, split
 
 _LOG = AdapterLogger("Reweave")
@@ -76,6 +76,9 @@ class Session:
         self.is_replaying = False
         # The ids of the node's writes so far, whether they ran in this try or were passed over.
         self._writes: list[str] = []
+        # Is set for a hook that may have this try's stamp, while the rows may have an earlier try's. Of its
+        # statements, only those that have one of these as their `logic` may change them.
+        self.unstamped: set[str] | None = None
 
     def cursor(self) -> "Session":
         return self
@@ -87,6 +90,7 @@ class Session:
         """The writes that follow get lasting ids, which depend on `text` too. Without a name they run in every try."""
         digest = self.command.digest(as_in_any_try(f"{self.relation} {name}"))
         self._phase = _Phase(self._prefix_of(name, text), self._prefix_of(name), digest) if name else None
+        self.unstamped = None
 
     def _prefix_of(self, phase: str, text: str = "") -> str:
         digests = (self.command.digest(as_in_any_try(f"{self.relation} {it}")) for it in (phase, text) if it)
@@ -99,6 +103,16 @@ class Session:
             is_resumed = unless_for and job.startswith(self._prefix_of(phase, unless_for))
             if job.startswith(self._prefix_of(phase)) and not is_resumed:
                 raise _half_changed(self.relation, job)
+
+    def check_strategy_not_begun(self, phase: str, unless_for: str) -> None:
+        """Whatever it has written may tell the model that its rows are loaded, as a watermark does, or hold them."""
+        self.check_unchanged_by(phase, unless_for, counts_new_columns=False)
+        begun, resumed = self._prefix_of(phase), self._prefix_of(phase, unless_for)
+        for job in self.cluster._jobs() if self.command.is_retry else []:
+            if job["state"] == "succeeded" and job["id"].startswith(begun) and not job["id"].startswith(resumed):
+                *_, statement = split(job["script"])
+                if statement.target not in (None, self.relation):
+                    raise _half_changed(statement.target, job["id"])
 
     def answers_about(self, table: str) -> str:
         """A digest of what the node's queries of the table have returned. It is empty if there were none."""
@@ -136,6 +150,9 @@ class Session:
             script = self._script(statement.text)
             if self.next_job_id and writes and statement is writes[-1]:
                 job_id, self.next_job_id = self.next_job_id, None
+                # It ends a project's strategy, and may need what that has prepared.
+                if self._phase:
+                    self.node.check_may_run([])
                 self._run(script, bindings, job_id)
             elif self._phase and statement.writes:
                 self._run_once(self._phase, script, bindings, statement)
@@ -182,8 +199,8 @@ class Session:
         # Such as a DELETE that is as it was, and an INSERT that is not.
         if earlier & phase.passed_over and earlier - phase.passed_over:
             raise reweave.Error(f"an earlier try has changed {table} by another statement than this: use `dbt run`")
-        # A strategy may have put the earlier try's rows into a second table, where the new ones would double them.
-        if table != self.relation and not statement.words.upper().startswith(("CREATE ", "DROP ")):
+        # As `check_strategy_not_begun`, for jobs that are no longer listed.
+        if table != self.relation:
             for job in takewhile(lambda it: not it.startswith(phase.id_prefix), history):
                 if job.startswith(phase.prefix_for_any_text):
                     raise _half_changed(table, job)
@@ -192,6 +209,9 @@ class Session:
         else:
             is_stamped = self.node.shows_stamp(statement.words)
             self.node.check_may_run(filter(statement.may_read, self.node.marked) if is_stamped else [])
+            is_in_doubt = self.unstamped is not None and statement.logic not in self.unstamped
+            if is_in_doubt and statement.effect is Effect.CHANGES and statement.may_change(self.relation or ""):
+                raise other_stamp(f"{self.relation}, which a hook would change,")
         try:
             self._run(script, frames, job_id)
         except reweave.Error as error:
@@ -220,6 +240,7 @@ class Session:
     def _pass_over(self, statement: Statement, job_id: str, changes: list[_Change]) -> None:
         """Notes why the statements that have yet to run might not find its effect. `changes` is its table's history."""
         self.node.undoers.pop(job_id, None)
+        self.node.is_resumed = True
         if not (table := statement.target):
             return
         if self.node.shows_stamp(statement.words):
@@ -288,7 +309,9 @@ class Session:
     def has_rows_of(self, job_id: str, is_expected: bool) -> bool:
         """Asks the table, since the cluster may have forgotten the job. It fails if the rows may be gone again."""
         history = [it.job for it in self._commits(self.relation or "")]
-        place = next((place for place, job in enumerate(history) if job.startswith(job_id)), None)
+        # A project's strategy may end with another table. Its earlier statements have then written the rows.
+        ids = (job_id, self._prefix_of(f"strategy {job_id}")) if is_expected else job_id
+        place = next((place for place, job in enumerate(history) if job.startswith(ids)), None)
         later = history[: place or 0]
         if place is None and is_expected:
             doubt = f"{self.relation} has no record of that"

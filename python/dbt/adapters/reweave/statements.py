@@ -68,6 +68,14 @@ class Statement(NamedTuple):
         return Effect.ADDS if adds else Effect.CHANGES
 
     @property
+    def logic(self) -> str:
+        """Its words without the texts that an `UPDATE` only stores, on which no row's fate depends."""
+        if not (head := re.match(r"UPDATE (?:(?! WHERE | FROM ).)*", self.words, re.IGNORECASE)):
+            return self.words
+        stored = rf"((?: SET| ,) (?:{_PART}) =(?: \w+| CAST \()?) '[^']*'"
+        return re.sub(stored, r"\1", head[0], flags=re.IGNORECASE) + self.words[head.end() :]
+
+    @property
     def leaves_history(self) -> bool:
         """Whether `DESCRIBE HISTORY` can be asked about its target. A `COPY` may write plain files."""
         return not re.match(r"COPY |(CREATE|DROP)( OR REPLACE)?( TEMP\w*)? (FUNCTION|MACRO) ", self.words.upper())
@@ -80,9 +88,11 @@ class Statement(NamedTuple):
         return self.target == target or words.startswith("ALTER ") and " RENAME TO " in words and self.may_read(target)
 
     def may_read(self, table: str) -> bool:
-        """Whether it has the last part of a `target`, other than to add rows to it."""
-        name = re.escape(table.rpartition('"."')[2].rstrip('"'))
-        count = len(re.findall(rf"(?<!\w){name}(?!\w)", self.words, re.IGNORECASE))
+        """Whether it has the last part of a `target`, other than to add rows to it or after another schema's name."""
+        schema, _, name = table.lower().rpartition('"."')
+        name = re.escape(name.rstrip('"'))
+        before = re.findall(rf"""(?:(?<!\w)(\w+)["`]? \. ["`]?)?(?<!\w){name}(?!\w)""", self.words.lower())
+        count = sum(it in ("", re.split(r"\W", schema)[-1]) for it in before)
         return count > (self.target == table and self.effect is Effect.ADDS)
 
     @property
@@ -116,6 +126,12 @@ def split(text: str) -> Iterator[Statement]:
             words.append(token[0])
     if words:
         yield Statement(text[start:], " ".join(words))
+
+
+def sought_texts(sql: str) -> list[str]:
+    """Those that it compares something with by `=` or `IN`."""
+    sought = r"(?:(?<![<>!] )=|(?<!NOT )\bIN \()(?: \w+| CAST \()? ('[^']*')"
+    return [text for it in split(sql) for text in re.findall(sought, it.words, re.IGNORECASE)]
 
 
 def _end_of_comment(text: str, inside: int) -> int | None:

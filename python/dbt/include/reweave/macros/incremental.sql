@@ -36,7 +36,7 @@
     {% set phase = 'strategy ' ~ build.job_id if is_custom else none %}
     {# A retry goes on with a strategy's stored rows only if they have the same basis as new ones would. #}
     {% set basis = adapter.basis_of(query, [phase, of_columns]) if is_custom else '' %}
-    {% do adapter.check_unchanged_by(phase, basis) if is_custom %}
+    {% do adapter.check_strategy_not_begun(phase, basis) if is_custom %}
     {# What the model has learnt from its table must be as it was before any change of columns. #}
     {% set learnt = basis if reads_synced_table and is_custom else answers %}
     {% do adapter.check_unchanged_by(of_columns, learnt, answers != '') if learnt %}

@@ -38,7 +38,7 @@
   {% do adapter.begin_phase('header ' ~ (model.batch.id if model.batch else ''), is_done) %}
   {% do adapter.run_header(config.get('sql_header')) %}
   {% do adapter.begin_phase(none) %}
-  {% do adapter.reach_model(model.compiled_code or '', is_done) %}
+  {% do adapter.reach_model(model.unique_id, model.compiled_code or '', is_done) %}
   {% if is_done %}
     {% call noop_statement('main', 'OK, by an earlier try', 'OK') %}{{ sql }}{% endcall %}
   {% endif %}

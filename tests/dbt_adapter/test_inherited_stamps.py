@@ -1,0 +1,121 @@
+"""A retry changes no rows by its own `invocation_id` or time while they may have an earlier try's."""
+
+import pytest
+from harness.dbt import DAYS, EVENTS, MICROBATCH, Project
+from harness.site import sql, warehouse
+
+ID, SHORT = "{{ invocation_id }}", "{{ invocation_id[:7] }}"
+TIME = "{{ run_started_at.strftime('%Y%m%d%H%M%S') }}"
+REFUSAL = "may hold the invocation_id or time of an earlier try"
+MACROS = """
+{% macro stamp() %}{{ return(adapter.dispatch('stamp')()) }}{% endmacro %}
+{% macro default__stamp() %}{{ var('batch') }}{% endmacro %}
+{% macro prune() %}
+    {% if execute %}{% do run_query("delete from " ~ this ~ " where run <> '" ~ invocation_id ~ "'") %}{% endif %}
+{% endmacro %}
+{% macro get_incremental_gated_sql(it) %}
+    insert into {{ it.target_relation }} select new.* from {{ it.temp_relation }} new, gate
+{% endmacro %}
+{% macro get_incremental_stamping_sql(it) %}
+    insert into {{ it.target_relation }} select n, '{{ invocation_id }}' from {{ it.temp_relation }}
+{% endmacro %}"""
+
+
+@pytest.fixture
+def project(tmp_path):
+    with warehouse(tmp_path) as cluster:
+        project = Project(cluster, settings={"vars": {"batch": TIME}})
+        project.write("macros/all.sql", MACROS)
+        sql(cluster, "create schema shop")
+        yield project
+
+
+def stamped(stamp):
+    return f"select 2 as n, '{stamp}' as run"
+
+
+def pruning(stamp):
+    return f"delete from {{{{ this }}}} where run <> '{stamp}'"
+
+
+def after(parent, *others):
+    return f"select n, run from {', '.join([f'{{{{ ref({parent!r}) }}}}', *others])}"
+
+
+def retried(project, models, *argv):
+    """Each incremental model has an old row. The run fails for want of the table `gate`."""
+    for name, (query, config) in models.items():
+        project.model(name, query, **{"materialized": "incremental"} | config)
+        if "materialized" not in config:
+            sql(project.cluster, f"create table shop.{name} as select 1 as n, '0' as run")
+    assert "no table named gate" in project.dbt("run", *argv).stdout
+    sql(project.cluster, "create table gate as select 1 as one")
+    return project.dbt("retry").stdout
+
+
+def test_a_retrys_post_hook_keeps_rows_whichever_way_they_were_stamped(project):
+    sql(project.cluster, "create table staged (n bigint, run text)", "create table inbox as select 2 as n")
+    staging = f"insert into staged select n, '{TIME}' from inbox; delete from inbox"
+    parents = {
+        "by_id": (stamped(ID), {"materialized": "table"}),
+        "between": (after("by_id"), {"materialized": "view"}),
+        "by_macro": (stamped("{{ stamp() }}"), {"materialized": "view"}),
+        "by_hook": (stamped(""), {"materialized": "table", "post_hook": f"update shop.by_hook set run = '{ID}'"}),
+    }
+    models = {
+        "unbuilt": (after("between", "gate"), {"post_hook": pruning(ID)}),
+        "of_macro": (after("by_macro"), {"post_hook": ["from gate", pruning("{{ stamp() }}")]}),
+        "of_hook": (after("by_hook", "gate"), {"post_hook": pruning(ID)}),
+        "of_pre_hook": ("select n, run from staged, gate", {"pre_hook": staging, "post_hook": pruning(TIME)}),
+        "short": (stamped(SHORT), {"post_hook": ["from gate", pruning(SHORT)]}),
+        "in_query": (after("by_id"), {"post_hook": ["from gate", "{{ prune() }}"]}),
+        "stored": (stamped(ID), {"incremental_strategy": "gated", "post_hook": pruning(ID)}),
+        "of_strategy": (stamped(""), {"incremental_strategy": "stamping", "post_hook": ["from gate", pruning(ID)]}),
+        "updated": (after("by_id", "gate"), {"post_hook": f"update shop.updated set n = 0 where run <> '{ID}'"}),
+    }
+    said = retried(project, parents | models)
+    assert [it for it in models if sql(project.cluster, f"select count(*) from shop.{it} where n = 2") != ["1"]] == []
+    assert [it for it in models if f'"{it}", which a hook would change, {REFUSAL}' not in said] == []
+
+
+def test_a_retrys_post_hook_keeps_the_batches_of_an_earlier_try(project):
+    gate = "{{ ', gate' if model.batch and model.batch.id == '20270104' }}"
+    project.model("events", EVENTS, materialized="table", event_time="seen")
+    query = f"select id, seen, '{ID}' as run from {{{{ ref('events') }}}} {gate}"
+    said = retried(project, {"m": (query, MICROBATCH | {"event_time": "seen", "post_hook": pruning(ID)})}, *DAYS)
+    assert sql(project.cluster, "select count(*) from shop.m") == ["4"]
+    assert REFUSAL in said
+
+
+def test_a_retry_does_not_seek_its_own_stamp_in_a_model_that_an_earlier_try_built(project):
+    sql(project.cluster, "create table shop.m as select 1 as n")
+    table, query = {"materialized": "table"}, after("stage", "gate") + f" where run = '{ID}'"
+    said = retried(project, {"stage": (stamped(ID), table), "m": (query, table)})
+    assert sql(project.cluster, "select n from shop.m") == ["1"]
+    assert REFUSAL in said
+
+
+def test_a_retry_goes_on_where_no_stamp_meets_another(project):
+    sql(project.cluster, "create table audit (run text)")
+    expiry = "delete from {{ this }} where n = 1 and '2020' < '{{ run_started_at - modules.datetime.timedelta(30) }}'"
+    audit = f"insert into audit values ('{ID}'); delete from shop.audited where n = 1"
+    parents = {
+        "plain": ("select 2 as n, 'invocation_id' as run", {"materialized": "table"}),
+        "old": (stamped(ID), {"materialized": "table"}),
+        "new": (stamped(ID) + " from gate", {"materialized": "table"}),
+        "part": (stamped(ID), {"materialized": "ephemeral"}),
+    }
+    models = {
+        "expiring": (after("plain"), {"post_hook": ["from gate", expiry]}),
+        "of_new": (after("new") + f" where run = '{ID}'", {"post_hook": pruning(ID)}),
+        "of_part": (after("part", "gate"), {"post_hook": "{{ prune() }}"}),
+        "audited": (after("old"), {"post_hook": ["from gate", audit]}),
+        "signed": (after("old", "gate"), {"post_hook": f"update shop.signed set n = 2, run = '{ID}' where n = 1"}),
+        "recording": (
+            f"{stamped(ID)} from {{{{ ref('old') }}}}, gate where '2020' <= '{TIME}'",
+            {"pre_hook": expiry},
+        ),
+    }
+    said = retried(project, parents | models)
+    assert "Completed successfully" in said, said
+    assert [it for it in models if sql(project.cluster, f"select distinct n from shop.{it}") != ["2"]] == []
