@@ -125,6 +125,13 @@ def test_jdbc_sends_nothing_for_a_transaction_or_its_rollback(tmp_path):
     assert sent_by_jdbc(tmp_path, undone) == sent_by_jdbc(tmp_path, write)
 
 
+@needs_java
+def test_jdbc_sends_nothing_for_a_connections_schema_or_for_being_read_only(tmp_path):
+    write = 's.setString(1, "York"); s.executeUpdate();'
+    settings = 'connection.setSchema("staging"); connection.setReadOnly(true);'
+    assert sent_by_jdbc(tmp_path, settings + write) == sent_by_jdbc(tmp_path, write)
+
+
 def test_adbc_warns_that_there_are_no_transactions_and_sends_nothing_for_a_rollback():
     with FlightRecorder(TYPES) as server:
         with pytest.warns(Warning, match="Cannot disable autocommit"):
@@ -161,6 +168,19 @@ def test_adbc_sends_the_schema_of_its_last_ingest_again_exactly_as_if_it_had_bee
         return server.put_commands
 
     assert commands(None) == commands("s") != commands("public")
+
+
+def test_adbc_sends_categorical_periods_with_the_schema_of_categorical_integers():
+    def calls(values):
+        with FlightRecorder(TYPES) as server:
+            address = f"grpc://127.0.0.1:{server.port}"
+            with dbapi.connect(address, autocommit=True) as link, link.cursor() as cursor:
+                cursor.adbc_ingest("@update", pd.DataFrame({"month": values}))
+        return server.calls
+
+    months, numbers = pd.period_range("2027-01", periods=2, freq="M"), [684, 685]
+    assert calls(months) != calls(numbers)
+    assert calls(pd.Categorical(months)) == calls(pd.Categorical(numbers))
 
 
 def test_pandas_drops_a_table_as_a_user_would_before_it_looks_at_the_frame(tmp_path):

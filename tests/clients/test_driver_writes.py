@@ -180,3 +180,84 @@ def test_jdbcs_rollback_undoes_a_write_or_fails(tmp_path):
         delete = 'connection.createStatement().executeUpdate("DELETE FROM t");'
         if jdbc(cluster, f"connection.setAutoCommit(false); {delete} connection.rollback();") == ["returned"]:
             assert query(cluster, "FROM t") == ["1"], "neither undone nor refused"
+
+
+@needs_java
+def test_a_jdbc_url_with_another_schema_is_refused(tmp_path):
+    delete = """DriverManager.getConnection("jdbc:arrow-flight-sql://" + words[0] + "/?useEncryption=false&%s")
+        .createStatement().executeUpdate("DELETE FROM t");"""
+    with warehouse(tmp_path) as cluster:
+        query(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        for setting in "schema=staging", "currentSchema=staging", "database=other":
+            said = jdbc(cluster, delete % setting)
+            assert query(cluster, "FROM t") == ["1"] and "cannot have the setting" in said[0], said
+        assert jdbc(cluster, delete % "schema=public&database=reweave") == ["returned"]
+        assert query(cluster, "FROM t") == []
+
+
+@needs_java
+@open_bug("loss", shows="public's table was emptied")
+def test_jdbcs_set_schema_is_obeyed_or_fails(tmp_path):
+    """The driver tells no server of it. See test_driver_limits.py."""
+    with warehouse(tmp_path) as cluster:
+        for statement in "CREATE SCHEMA staging", "CREATE TABLE staging.t (n INT)", "CREATE TABLE t AS SELECT 1 AS n":
+            query(cluster, statement)
+        jdbc(cluster, 'connection.setSchema("staging"); connection.createStatement().executeUpdate("DELETE FROM t");')
+        assert query(cluster, "FROM t") == ["1"], "public's table was emptied"
+
+
+@open_bug("wrong", shows="stored as numbers")
+def test_an_ingest_refuses_periods_that_are_categories(tmp_path):
+    """The driver sends them as integers. See test_driver_limits.py."""
+    months = pandas.Categorical(pandas.period_range("2027-01", periods=2, freq="M"))
+    with warehouse(tmp_path) as cluster, adbc(cluster) as link, link.cursor() as cursor, suppress(DriverError):
+        cursor.adbc_ingest("t", pandas.DataFrame({"month": months}))
+        assert query(cluster, "FROM t ORDER BY 1") != ["684", "685"], "stored as numbers"
+
+
+def prepared(statement, *setters):
+    """Java that runs it, and prints how many rows it has changed. A setter is such as `Int(7)`."""
+    values = "".join(f"s.set{it.replace('(', f'({at}, ', 1)};" for at, it in enumerate(setters, 1))
+    return f"""try {{ var s = connection.prepareStatement("{statement}"); {values}
+        System.out.println(s.executeUpdate()); }} catch (SQLException error) {{ System.out.println("refused"); }}"""
+
+
+@needs_java
+def test_jdbc_stores_bound_numbers_truths_and_bytes(tmp_path):
+    columns = "k BIGINT, n SMALLINT, x DOUBLE, f FLOAT, m DECIMAL(20, 2), b BOOLEAN, y BYTEA, s TEXT, d DATE"
+    amount = 'BigDecimal(new java.math.BigDecimal("123456789012345678.29"))'
+    values = ["Int(7)", "Double(0.1)", "Float(0.5f)", amount, "Boolean(true)", "Bytes(new byte[] {1})"]
+    texts = ['String("a")', 'String("2027-01-04")']
+    merge = """MERGE INTO t USING (SELECT ? AS k, ? AS n) s ON t.k = s.k WHEN MATCHED THEN UPDATE SET n = s.n, x = ?
+        WHEN NOT MATCHED THEN INSERT (k, n) VALUES (s.k, s.n)""".replace("\n", "")
+    statements = [
+        prepared(f"INSERT INTO t VALUES (?{', ?' * 8})", "Long(1L << 52)", *values, *texts),
+        prepared("INSERT INTO t (n, k) VALUES (?, ?), (?, ?)", "Null(Types.INTEGER)", "Int(2)", "Long(1)", "Int(3)"),
+        prepared("INSERT INTO t (k, x) SELECT ?, ?", "Int(4)", "Int(4)"),
+        prepared("UPDATE t SET n = ?, f = ? WHERE k = ?", "Int(-2)", "Double(0.1)", "Int(2)"),
+        prepared(merge, "Int(3)", "Int(30)", "Double(1.5)"),
+        prepared(merge, "Int(5)", "Int(50)", "Double(1.5)"),
+        prepared("INSERT INTO t (k) VALUES (CAST(? AS BIGINT))", f'String("{2**60 + 1}")'),
+    ]
+    with warehouse(tmp_path) as cluster:
+        query(cluster, f"CREATE TABLE t ({columns})")
+        assert jdbc(cluster, "".join(statements)) == [*"1211111", "returned"]
+        assert query(cluster, "SELECT k, n, x, f FROM t WHERE m IS NULL ORDER BY k") == [
+            "2,-2,,0.1",
+            "3,30,1.5,",
+            "4,,4.0,",
+            "5,50,,",
+            f"{2**60 + 1},,,",
+        ]
+        assert query(cluster, "FROM t WHERE b") == [f"{2**52},7,0.1,0.5,123456789012345678.29,true,01,a,2027-01-04"]
+
+
+@needs_java
+def test_jdbc_stores_no_number_that_is_only_close_to_the_bound_one(tmp_path):
+    changed = [("k", "Double(1.5)"), ("k", "Long((1L << 60) + 1)"), ("n", "Double(1.5)"), ("n", "Int(70000)")]
+    forms = "INSERT INTO t (%s) VALUES (?)", "UPDATE t SET %s = ?"
+    statements = [prepared(form % column, value) for form in forms for column, value in changed]
+    with warehouse(tmp_path) as cluster:
+        query(cluster, "CREATE TABLE t AS SELECT 0 AS k, 0::SMALLINT AS n")
+        assert jdbc(cluster, "".join(statements)) == ["refused"] * 8 + ["returned"]
+        assert query(cluster, "FROM t") == ["0,0"]

@@ -25,6 +25,7 @@ use arrow_flight::{
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Path, Request, State};
+use axum::http::HeaderMap;
 use axum::http::header::{AUTHORIZATION, USER_AGENT};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
@@ -33,6 +34,7 @@ use prost::Message;
 use reweave_coordinator::{Coordinator, Received};
 use reweave_protocol::User;
 use reweave_protocol::http::token;
+use reweave_sql::{DEFAULT_CATALOG, DEFAULT_SCHEMA};
 use tonic::server::Grpc;
 use tonic::{Status, Streaming};
 use tonic_prost::ProstCodec;
@@ -56,6 +58,10 @@ async fn answer(
     Path(method): Path<String>,
     request: Request,
 ) -> Response {
+    if let Some(setting) = other_namespace(request.headers()) {
+        let advice = "leave it out, and write each table's schema before its name";
+        return invalid(format!("a connection cannot have the setting {setting}: {advice}")).into_http();
+    }
     let user = request.extensions().get::<User>().expect("the coordinator has checked who is asking").clone();
     let options = request.headers().iter().filter_map(|(name, value)| {
         Some((name.as_str().strip_prefix(OPTION_HEADER)?.to_owned(), value.to_str().ok()?.to_owned()))
@@ -78,6 +84,21 @@ async fn answer(
         "DoAction" => serve(request, |action, _| call.act(action)).await,
         _ => unsupported(&method).into_http(),
     }
+}
+
+/// The JDBC driver sends the keys of its URL that it does not know as headers. If one that chooses a schema or a database
+/// elsewhere were ignored, statements would change the namesakes of the tables that were meant.
+fn other_namespace(headers: &HeaderMap) -> Option<&str> {
+    let mut others = headers.iter().filter(|(name, value)| {
+        let word = name.as_str().replace(['_', '-'], "");
+        let own = match word.trim_start_matches("current").trim_start_matches("default") {
+            "schema" | "dbschema" | "searchpath" => DEFAULT_SCHEMA,
+            "database" | "databasename" | "dbname" | "db" => DEFAULT_CATALOG,
+            _ => return false,
+        };
+        !value.is_empty() && !value.as_bytes().eq_ignore_ascii_case(own.as_bytes())
+    });
+    others.next().map(|(name, _)| name.as_str())
 }
 
 /// On the wire every kind of gRPC method is a stream each way. `method` gets the first message and the rest.

@@ -37,6 +37,7 @@ mod source;
 mod splitting;
 mod statements;
 mod stored;
+mod stored_parameters;
 mod subqueries;
 mod syntax;
 mod target;

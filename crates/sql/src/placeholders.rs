@@ -21,9 +21,11 @@ use reweave_storage::Stores;
 use serde::{Deserialize, Serialize};
 
 use crate::plans::{compared_parts, compares};
+use crate::scan::Pinned;
 use crate::scope::Scope;
 use crate::script::{Output, Query, Script, Target};
 use crate::source::{Source, SourceSpan, check_length};
+use crate::stored_parameters::stored_parameters;
 use crate::warehouse::excerpt::Reader;
 use crate::{Catalog, Result};
 
@@ -53,11 +55,11 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
     let scope = Scope::new(&declared, &script, &state);
     let tables = scope.pin(None, stores).await?;
     let planned = scope.plan_query(&tables);
-    let description = match planned.and_then(|plan| describe_plan(plan, &scope).map_err(|error| scope.diagnose(&error)))
-    {
-        Ok(description) => description,
-        Err(error) => undescribed(&script.source).ok_or(error)?,
-    };
+    let description =
+        match planned.and_then(|plan| describe_plan(plan, &scope, &tables).map_err(|error| scope.diagnose(&error))) {
+            Ok(description) => description,
+            Err(error) => undescribed(&script.source).ok_or(error)?,
+        };
     Ok(match script.query()? {
         Query { explain: Some(how), .. } => Description { rows: how.schema(), ..description },
         Query { output: Some(_), .. } => Description { rows: Arc::new(Schema::empty()), ..description },
@@ -78,12 +80,22 @@ fn number_of(token: &TokenWithSpan) -> Option<u16> {
     if let Token::Placeholder(name) = &token.token { name[1..].parse().ok() } else { None }
 }
 
-fn describe_plan(plan: LogicalPlan, scope: &Scope) -> DataFusionResult<Description> {
-    let types = plan.get_parameter_types()?;
+fn describe_plan(plan: LogicalPlan, scope: &Scope, tables: &Pinned) -> DataFusionResult<Description> {
+    let mut types = plan.get_parameter_types()?;
+    let mut quantities = quantities(&plan)?;
+    let is_untyped = |guess: &Option<DataType>| guess.as_ref().is_none_or(DataType::is_null);
+    if types.values().any(is_untyped) {
+        for (name, stored) in stored_parameters(&plan, scope, tables) {
+            if let Some(guess) = types.get_mut(&name).filter(|it| is_untyped(it)) {
+                *guess = Some(stored);
+                quantities.insert(name);
+            }
+        }
+    }
     let subtracted = operands(&plan, |it| Vec::from_iter((it.op == Operator::Minus).then_some(&*it.right)))?;
     let computed = operands(&plan, |it| vec![&it.left, &it.right])?;
     let names = (1..=types.len()).map(|number| format!("${number}"));
-    let (quantities, counts) = (quantities(&plan)?, counts_of_rows(&plan)?);
+    let counts = counts_of_rows(&plan)?;
     let describe = |name: String| {
         let unless_guessed = if counts.contains(&name) { DataType::Int64 } else { DataType::Null };
         let data_type = match types.get(&name).cloned().flatten() {
