@@ -7,6 +7,7 @@ import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 
+import pytest
 from faults.clocks import backdate_table
 from faults.gateway import Bucket
 from harness import REWEAVE
@@ -152,7 +153,7 @@ def test_a_vacuum_that_was_killed_long_ago_stops_no_backup(tmp_path):
 
 
 def test_a_bucket_is_backed_up_whole_while_jobs_commit(tmp_path, s3):
-    """An edit commits, and a table is made, before each of the script's steps."""
+    """An edit commits, and a table is made, before each of the script's steps. It has those before the first."""
     s3.bucket("lake")
     rows(in_warehouse(tmp_path, "CREATE TABLE t AS SELECT 0 AS n", warehouse="s3://lake/w", env=s3.env))
     run = f"> step.sql && {REWEAVE} run step.sql --workers 1 --memory 1GiB --warehouse s3://lake/w"
@@ -165,7 +166,7 @@ def test_a_bucket_is_backed_up_whole_while_jobs_commit(tmp_path, s3):
     subprocess.run(["bash", "-c", script, "backup.sh", "s3://lake/w", "copy"], cwd=tmp_path, env=env, check=True)
     listing = "SELECT table_name FROM information_schema.tables WHERE table_name ~ '^t[0-9]+$'"
     (new,) = rows(in_warehouse(tmp_path, listing, warehouse="copy"))
-    assert rows(in_warehouse(tmp_path, f"SELECT t.n, u.n AS m FROM t, {new} u", warehouse="copy")) == ["2,1"]
+    assert rows(in_warehouse(tmp_path, f"SELECT t.n, u.n AS m FROM t, {new} u", warehouse="copy")) == ["1,1"]
 
 
 def export(number, file):
@@ -280,7 +281,7 @@ def test_a_backup_has_all_of_a_new_table_or_none(tmp_path):
 
 
 def test_a_backup_of_a_bucket_has_a_new_table_with_its_log_or_not_at_all(tmp_path, s3):
-    """The table is made and overwritten before the script's first step, or before its last."""
+    """The table is made and overwritten before the script's first step, or before it copies the files."""
     s3.bucket("lake")
     _, script = blocks("docs/deploying.md", "bash")
     for folder, is_late in both(tmp_path):
@@ -288,10 +289,71 @@ def test_a_backup_of_a_bucket_has_a_new_table_with_its_log_or_not_at_all(tmp_pat
         for who in "old", "new":
             (folder / f"{who}.sql").write_text(overwrite(f"{lake}/t", who))
         load = f"for it in old new; do {REWEAVE} run $it.sql --workers 1 --memory 1GiB; done"
-        when = '"$6" = "*_delta_log/*"' if is_late else '"$7$8" = "--include_catalog/*"'
+        when = '"$2$4" = synccopy' if is_late else '"$2" = ls'
         real = f'exec {shutil.which("aws")} --endpoint-url {s3.endpoint} "$@"'
         tools = folder_of(folder, "tools", {"aws": f"#!/bin/sh\nif [ {when} ]; then {load}; fi\n{real}\n"})
         (tools / "aws").chmod(0o755)
         env = os.environ | s3.env | {"PATH": f"{tools}:{os.environ['PATH']}", "AWS_EC2_METADATA_DISABLED": "true"}
         if subprocess.run(["bash", "-c", script, "backup.sh", lake, "copy"], cwd=folder, env=env).returncode == 0:
             assert alone(folder, "FROM 'copy/t'").stdout.split()[1:] in [["new"], *[[]] * is_late]
+
+
+@pytest.mark.parametrize(
+    "jobs",
+    [
+        ["CREATE TABLE old AS FROM live WHERE year = 2026", "DELETE FROM live WHERE year = 2026"],
+        ["CREATE TABLE old (id BIGINT)", "INSERT INTO old VALUES (1), (2)", "DELETE FROM live WHERE year = 2026"],
+    ],
+    ids=["made with rows", "made and loaded"],
+)
+@pytest.mark.parametrize("step", [1, 2, 3])
+def test_a_buckets_backup_has_no_job_without_those_before_it(tmp_path, s3, jobs, step):
+    """The jobs move rows just before this step of the script. After the restore, a scheduler sends them again."""
+    s3.bucket("lake")
+    lake = "s3://lake/w"
+    live = "CREATE TABLE live AS FROM (VALUES (1, 2026), (2, 2026), (3, 2027)) v (id, year)"
+    rows(in_warehouse(tmp_path, live, warehouse=lake, env=s3.env))
+    folder_of(tmp_path, "jobs", {f"job{number}": job for number, job in enumerate(jobs)})
+    run = f"{REWEAVE} run jobs/$id --job-id $id --workers 1 --memory 1GiB --warehouse {lake}"
+    hook = f"echo >> steps; [ $(wc -l < steps) != {step} ] || for id in $(ls jobs); do {run} >&2 || exit; done"
+    aws = f"{shutil.which('aws')} --endpoint-url {s3.endpoint}"
+    tools = folder_of(tmp_path, "tools", {"aws": f'#!/bin/sh\n{hook}\nexec {aws} "$@"\n'})
+    (tools / "aws").chmod(0o755)
+    env = os.environ | s3.env | {"PATH": f"{tools}:{os.environ['PATH']}", "AWS_EC2_METADATA_DISABLED": "true"}
+    _, script = blocks("docs/deploying.md", "bash")
+    subprocess.run(["bash", "-c", script, "backup.sh", lake, "copy"], cwd=tmp_path, env=env, check=True)
+    restoring = f"{aws} s3 rm --recursive {lake} && {aws} s3 sync copy {lake}"
+    subprocess.run(restoring, shell=True, cwd=tmp_path, env=env, check=True)
+    for number, job in enumerate(jobs):
+        rows(in_warehouse(tmp_path, job, "--job-id", f"job{number}", warehouse=lake, env=s3.env))
+    query = "SELECT id FROM live UNION ALL SELECT id FROM old ORDER BY id"
+    assert rows(in_warehouse(tmp_path, query, warehouse=lake, env=s3.env)) == ["1", "2", "3"]
+
+
+def test_the_backup_of_a_folder_fails_for_a_link_that_leads_out_of_it(tmp_path):
+    rows(in_warehouse(tmp_path, TWO_ROWS))
+    shell(tmp_path, "ln -s tables warehouse/near && ln -s $PWD/warehouse/tables warehouse/far")
+    rows(back_up(tmp_path, "sound"))
+    assert (tmp_path / "sound/near").is_symlink() and (tmp_path / "sound/far").is_symlink()
+    shell(tmp_path, "rm warehouse/near warehouse/far")
+    shell(tmp_path, "mv warehouse/tables warehouse2 && ln -s ../warehouse2 warehouse/tables")
+    done = back_up(tmp_path, "hollow")
+    assert done.returncode == 1 and "The link tables leads out" in done.stderr
+
+
+def test_jobs_that_were_live_at_a_loss_run_on_the_restored_backup_with_an_empty_state(tmp_path):
+    jobs = {"insert": "INSERT INTO t VALUES (3, 30)", "make": overwrite("warehouse/new", "ada")}
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("root", TWO_ROWS)
+        rows(back_up(tmp_path, "copy"))
+        cluster.stop_workers()
+        for id, statement in jobs.items():
+            client = cluster.submit(id, statement)
+            cluster.wait_for(id, "queued", "running")
+            kill(client)
+        cluster.down()
+        restore(tmp_path, "warehouse")
+        cluster.up(state=tmp_path / "empty-state")
+        for id, statement in jobs.items():
+            rows(cluster.by("root", statement, "--job-id", id))
+        assert cluster.do("root", "SELECT count(*) FROM t, 'warehouse/new'") == ["3"]
