@@ -1,9 +1,11 @@
 """A failure is retried although something that has no say in its outcome is gone."""
 
+import json
 import shutil
 
 import pytest
 from harness import Cluster, wait_for
+from harness.command_line import in_warehouse, rows
 from harness.warehouse import with_warehouse
 
 
@@ -26,6 +28,29 @@ def test_a_failed_load_is_retried_although_a_dropped_namesake_was_deleted_by_han
         shutil.rmtree(next(tables.iterdir()))
         cluster.run("CREATE TABLE t (n BIGINT)")
         cluster.run(load, id="other", arguments=["--retry"], code=75)
+
+
+FUTURE = {"minReaderVersion": 3, "minWriterVersion": 7, "readerFeatures": ["future"], "writerFeatures": ["future"]}
+
+
+@pytest.mark.parametrize("riddance", ["DROP TABLE t", "ALTER TABLE t RENAME TO broken"])
+@pytest.mark.parametrize(
+    "commit", ["", '{"commitInfo":{"t', json.dumps({"protocol": FUTURE})], ids=["empty", "cut", "new"]
+)
+def test_a_table_that_cannot_be_read_does_not_close_its_former_name(tmp_path, commit, riddance):
+    with with_warehouse(tmp_path, workers=1) as cluster:
+        cluster.run("CREATE TABLE t (n BIGINT)")
+        cluster.run("INSERT INTO t VALUES (1)", id="earlier")
+        (log,) = tmp_path.glob("warehouse/tables/*/_delta_log")
+        (log / f"{2:020}.json").write_text(commit)
+        cluster.run(riddance)
+        cluster.run("CREATE TABLE t (n BIGINT)")
+        cluster.run("INSERT INTO t VALUES (2)")
+        cluster.run("INSERT INTO t SELECT 10 // value FROM range(1)", id="failing", code=1)
+        assert cluster.records("status", "failing")[0]["state"] == "failed"
+    # An id that has run on the broken table is not run again, even where no cluster remembers it.
+    assert in_warehouse(tmp_path, "INSERT INTO t VALUES (1)", "--job-id", "earlier").returncode == 75
+    assert rows(in_warehouse(tmp_path, "FROM t")) == ["2"]
 
 
 @pytest.mark.parametrize("was_cancelled", [False, True])

@@ -2,7 +2,7 @@
 
 import time
 
-from harness.command_line import SMALL, both
+from harness.command_line import SMALL, both, is_refused
 from harness.samples import TWO_ROWS, write_to
 from harness.site import sql, wait_until_prepared
 from harness.users import TOKENS, Shared, SharedFiles, as_bob, with_users
@@ -121,3 +121,13 @@ def test_a_former_admins_queued_statements_commit_only_if_they_take_no_admin(tmp
         cluster.add_workers(1)
         assert [client.wait(100) for client in clients] == [1] * len(refused) + [0]
         assert cluster.do("ada", "FROM t, own") == ["1,2"]
+
+
+def test_a_revoke_that_spells_its_user_in_another_case_does_not_pass_for_done(tmp_path):
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("ada", TWO_ROWS, "GRANT ALL ON t TO bo")
+        assert is_refused(cluster.by("ada", "REVOKE ALL ON T FROM Bo"), "but bo has")
+        cluster.do("ada", "GRANT ALL ON t TO Bo", "REVOKE ALL ON t FROM Bo")
+        cluster.do("bo", "DELETE FROM t")
+        cluster.do("ada", "REVOKE ALL ON t FROM Bo, bo", "REVOKE ALL ON t FROM Bo, bo")
+        assert is_refused(cluster.by("bo", "DELETE FROM t"), "belongs to ada")

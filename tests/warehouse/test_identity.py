@@ -167,3 +167,21 @@ def test_a_queued_insert_into_a_table_registered_inside_a_moved_warehouse_ends(t
         assert client.wait(60) == 1
         rows(cluster.by("root", "INSERT INTO t VALUES (2)", "--job-id", "load", "--retry"))
         assert cluster.do("root", "FROM t ORDER BY n") == ["1", "2"]
+
+
+@pytest.mark.parametrize("path", ["ext/t", "a:b"])
+def test_a_failed_id_of_a_table_inside_a_moved_warehouse_can_be_retried(tmp_path, path):
+    load = "INSERT INTO t SELECT CAST(n AS BIGINT) FROM 'input/n.csv'"
+    with Shared(tmp_path) as cluster:
+        cluster.up().do("root", f"COPY (SELECT 0 AS n) TO 'warehouse/{path}' STORED AS DELTA")
+        cluster.do("root", f"CREATE TABLE t LOCATION 'warehouse/{path}'")
+        rows(cluster.by("root", done := "INSERT INTO t VALUES (1)", "--job-id", "done"))
+        (tmp_path / "input/n.csv").write_text("n\ntwo\n")
+        assert cluster.by("root", load, "--job-id", "load").returncode == 1
+        cluster.down()
+        shell(tmp_path, "mv warehouse moved")
+        (tmp_path / "input/n.csv").write_text("n\n2\n")
+        cluster.up(warehouse="moved")
+        rows(cluster.by("root", load, "--job-id", "load", "--retry"))
+        rows(cluster.by("root", done, "--job-id", "done"))
+        assert cluster.do("root", "FROM t ORDER BY n") == ["0", "1", "2"]

@@ -217,6 +217,16 @@ impl Edit {
             }
             Action::Revoke { privileges, users } => {
                 check_own(Kind::Table)?;
+                // Every other name in the statement ignores case, so its author would take the grant for ended.
+                for user in users.iter().filter(|user| !entry.grants.contains_key(*user)) {
+                    let is_meant =
+                        |other: &&String| !users.contains(other) && other.to_lowercase() == user.to_lowercase();
+                    if let Some(other) = entry.grants.keys().find(is_meant) {
+                        return Err(format!(
+                            "{user} has no grant on {key}, but {other} has: a user's name minds its case"
+                        ));
+                    }
+                }
                 entry.grants.retain(|user, held| {
                     held.retain(|privilege| !(users.contains(user) && privileges.contains(privilege)));
                     !held.is_empty()

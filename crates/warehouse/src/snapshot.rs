@@ -177,6 +177,12 @@ impl Snapshot {
         Place::at(&self.root.0).await.spelled_path_to(&location).map(String::from)
     }
 
+    /// Whether a registered table goes with the warehouse when that is moved or copied.
+    pub(crate) fn takes_along(&self, table: &Url) -> Result<bool> {
+        let mut inside = self.under(RELATIONS)?.into_iter().filter(|(_, entry)| entry.inside.is_some());
+        Ok(inside.any(|(_, entry)| self.location_of(&entry).is_ok_and(|it| it.as_ref() == Some(table))))
+    }
+
     /// Where this warehouse has the table that another, of which it may be a copy, had at this location.
     pub async fn counterpart(&self, table: &Url, id: Option<&str>, stores: &Stores) -> Result<Option<Url>> {
         let folder = table.path().rsplit_once("/tables/").map_or("", |(_, folder)| folder);

@@ -19,7 +19,7 @@ const LOGS_OPENED_AT_ONCE: usize = 16;
 
 #[derive(Serialize, Deserialize)]
 struct Venue {
-    /// A URL. That of one of the warehouse's own logs is relative, since clusters may reach a warehouse by different paths.
+    /// A URL. That of a log which goes with the warehouse is relative, since clusters may reach a warehouse by different paths.
     log: String,
     user: String,
 }
@@ -37,7 +37,7 @@ impl Warehouse {
     pub async fn choose_venue(&self, run: Run<'_>, log: &Url, stores: &Stores) -> Result<Option<Url>> {
         let (Run { name, job_id, user, number }, catalog) = (run, self.root.catalog());
         let venues = Log::open(&self.root.venues(), Access::Write, stores).await?;
-        let wished = self.venue_text(log, user);
+        let wished = self.venue_text(log, user, stores).await?;
         // An earlier run may have named the table by its path. It has its abort, and must leave no gap among the venues.
         for earlier in 1..number {
             create_if_absent(&*venues.store, &path_in(&venues, name, job_id, earlier), wished.clone().into()).await?;
@@ -59,12 +59,19 @@ impl Warehouse {
         Err(Error::Script(format!("job {job_id} has run on an earlier table {name}, {gone}; use a new --job-id")))
     }
 
-    fn venue_text(&self, log: &Url, user: &User) -> String {
+    async fn venue_text(&self, log: &Url, user: &User, stores: &Stores) -> Result<String> {
         let catalog = self.root.catalog();
-        let is_own = *log == catalog || log.as_str().starts_with(&format!("{}/", self.root.tables()));
-        let relative = catalog.make_relative(log).filter(|_| is_own);
+        let is_in = |folder: &Url| log.as_str().starts_with(&format!("{folder}/"));
+        let is_own = *log == catalog
+            || is_in(&self.root.tables())
+            || is_in(&self.root.0) && self.read(stores).await?.takes_along(log)?;
+        // A name with a colon would read as a URL of its own.
+        let relative = catalog
+            .make_relative(log)
+            .filter(|_| is_own)
+            .map(|it| if it.contains(':') { format!("./{it}") } else { it });
         let venue = Venue { log: relative.unwrap_or_else(|| log.to_string()), user: user.name.clone() };
-        serde_json::to_string(&venue).expect("plain data always encodes")
+        Ok(serde_json::to_string(&venue).expect("plain data always encodes"))
     }
 
     /// Adds `log` to those that the user has sent the id to, and refuses it if the id has committed to any other of them. Each
@@ -76,7 +83,7 @@ impl Warehouse {
         for number in 1.. {
             let file = uses.root.clone().join(format!("_{}", run_name(&format!("{}/{job_id}", user.name), number)));
             if !is_listed {
-                create_if_absent(&*uses.store, &file, self.venue_text(log, user).into()).await?;
+                create_if_absent(&*uses.store, &file, self.venue_text(log, user, stores).await?.into()).await?;
             }
             let Some((used, _)) = self.read_venue(&uses, &file).await? else { break };
             is_listed |= used == *log;
@@ -128,7 +135,8 @@ impl Warehouse {
         Ok(())
     }
 
-    /// Takes from `logs` the former tables that are gone, unless the id has run there. [`JobIdentity::had_table`] does not speak of those.
+    /// Takes from `logs` the former tables that are gone or broken, unless the id has run there. [`JobIdentity::had_table`] does not
+    /// speak of those.
     pub async fn leave_out_deleted(
         &self,
         logs: &mut Vec<String>,
@@ -139,16 +147,23 @@ impl Warehouse {
     ) -> Result<()> {
         let catalog = show_location(&self.root.catalog());
         let former: Vec<_> = logs.iter().filter(|&log| Some(log) != present && *log != catalog).cloned().collect();
-        if !job.had_table || former.is_empty() {
+        if former.is_empty() {
             return Ok(());
         }
         let venues: Vec<_> = self.venues(name, &job.id, stores).await?.iter().map(show_location).collect();
-        // Without a venue, any of them may be the run's own.
-        let unvisited: Vec<_> =
-            former.into_iter().filter(|table| !venues.is_empty() && !venues.contains(table)).collect();
+        // If a run had a table but no venue, any of them may be its own.
+        if job.had_table && venues.is_empty() {
+            return Ok(());
+        }
+        let unvisited: Vec<_> = former.into_iter().filter(|table| !venues.contains(table)).collect();
         let if_deleted = async |table: String| -> Result<Option<String>> {
             let log = open_to_ask(&parse_location(&table)?, stores).await?;
-            Ok(log.load(None).await.is_ok_and(|it| it.is_none()).then_some(table))
+            Ok(match stores.watch_mount(&log.location, log.load(None)).await {
+                Ok(None) => job.had_table.then_some(table),
+                // The library reads nothing more of a table that has a feature which it lacks.
+                Ok(Some(newest)) => newest.snapshot.scan_builder().build().is_err().then_some(table),
+                Err(error) => matches!(error, Error::Data(_)).then_some(table),
+            })
         };
         let deleted: Vec<_> =
             stream::iter(unvisited).map(if_deleted).buffered(LOGS_OPENED_AT_ONCE).try_collect().await?;
