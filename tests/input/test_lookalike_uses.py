@@ -388,3 +388,24 @@ def test_zones_that_come_after_an_empty_sample_are_not_ordered_by_their_clocks(t
 @pytest.mark.parametrize("form", ["{}:00-{}:30", "25/01/2027 {}:00 - {}:30", "{}:00:00-{}:30:00", "2027-01-25 {} AM"])
 def test_ranges_and_mornings_that_are_in_order_are_sorted(tmp_path, form):
     assert rows(in_order(tmp_path, "in", form.format(11, 11), form.format(10, 10))) == ["1", "0"]
+
+
+@pytest.mark.parametrize("operator", ["EXCEPT", "EXCEPT ALL"])
+@pytest.mark.parametrize("before", ["", "4,,\n", "4,NA,NA\n"], ids=["no rows", "no values", "a word"])
+def test_except_inferred_text_leaves_numbers_and_times_in_their_order(tmp_path, operator, before):
+    today = "1,9,2027-01-04 09:00:00\n2,10,2027-01-04 10:00:00\n3,100,2027-01-05 00:00:00\n"
+    folder_of(tmp_path, ".", {"today.csv": f"id,amount,seen\n{today}", "before.csv": f"id,amount,seen\n{before}"})
+    new = f"(FROM 'today.csv' {operator} FROM 'before.csv')"
+    assert answer(tmp_path, f"SELECT count(*) FROM {new}") == ["3"]
+    rows(in_warehouse(tmp_path, f"CREATE TABLE new AS FROM {new}"))
+    for source in new, "new":
+        for query, expected in [
+            ("SELECT max(amount) FROM {}", ["100"]),
+            ("SELECT count(*) FROM {} WHERE seen > '2027-01-04T09:30'", ["2"]),
+        ]:
+            right_or_refused(in_warehouse(tmp_path, query.format(source)), expected, "inferred as text")
+
+
+def test_declared_text_keeps_the_alphabets_order_after_an_except(tmp_path):
+    (tmp_path / "before.csv").write_text("code\n")
+    assert answer(tmp_path, "FROM (VALUES ('9'), ('10')) EXCEPT FROM 'before.csv' ORDER BY 1") == ["10", "9"]

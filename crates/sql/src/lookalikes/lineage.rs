@@ -6,7 +6,7 @@ use std::collections::HashMap;
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::utils::base_type;
-use datafusion::common::{Column, DFSchema, Result, plan_err};
+use datafusion::common::{Column, DFSchema, ExprSchema, Result, plan_err};
 use datafusion::functions::core;
 use datafusion::functions::core::expr_fn::get_field;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_binary};
@@ -14,6 +14,7 @@ use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, ExprSchemable, Logica
 use itertools::Itertools;
 use reweave_functions::lookalikes::{Kind, Lookalike};
 
+use crate::plans::is_set_operation;
 use crate::scanned_table;
 use crate::syntax::differ_only_in_case;
 
@@ -228,6 +229,22 @@ impl Lineage {
                 let of_any = |at| inputs.iter().filter_map(|input| input.get(at)).flatten().unique().cloned().collect();
                 (0..fields.len()).map(of_any).collect()
             }
+            // Numbers and times become text to meet a lookalike, and are then one too, as in a UNION.
+            LogicalPlan::Join(join) if is_set_operation(join) => {
+                let mut marks = inputs[0].clone();
+                for (left, right) in &join.on {
+                    if let Some(at) = left.try_as_col().and_then(|it| join.left.schema().maybe_index_of_column(it))
+                        && let Some(theirs) =
+                            right.try_as_col().and_then(|it| join.right.schema().maybe_index_of_column(it))
+                        && at == theirs
+                        && join.right.schema().field(at).data_type().is_string()
+                        && was_no_text(&join.left, at)
+                    {
+                        marks[at].extend(inputs[1][at].iter().cloned());
+                    }
+                }
+                marks
+            }
             LogicalPlan::Unnest(step) => {
                 let columns = fields.iter().zip(&step.dependency_indices).map(|(field, &source)| {
                     let own_name = field.name().strip_prefix(&format!("{}.", step.input.schema().field(source).name()));
@@ -237,6 +254,21 @@ impl Lineage {
             }
             _ => node.schema().columns().iter().map(|it| self.columns.get(it).cloned().unwrap_or_default()).collect(),
         })
+    }
+}
+
+/// Whether the side of an EXCEPT or an INTERSECT has another type in this column, or had one before it was coerced.
+fn was_no_text(side: &LogicalPlan, at: usize) -> bool {
+    match side {
+        _ if !side.schema().field(at).data_type().is_string() => true,
+        LogicalPlan::Distinct(Distinct::All(rows)) => was_no_text(rows, at),
+        LogicalPlan::Window(step) if at < step.input.schema().fields().len() => was_no_text(&step.input, at),
+        LogicalPlan::Projection(step) => step.expr[at]
+            .column_refs()
+            .into_iter()
+            .all_equal_value()
+            .is_ok_and(|it| step.input.schema().data_type(it).is_ok_and(|it| it.is_numeric() || it.is_temporal())),
+        _ => false,
     }
 }
 
