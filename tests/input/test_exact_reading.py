@@ -12,6 +12,8 @@ import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from harness.command_line import answer
+from harness.open_bugs import open_bug
 
 FAILED = 1
 SKIP = {"on_malformed": "skip"}
@@ -660,6 +662,21 @@ def test_durations_in_a_field_that_is_not_read_may_have_different_units(rows, tm
 def test_durations_in_an_unread_field_of_an_item_or_a_renamed_struct_may_have_different_units(rows, tmp_path, hubs):
     write_legs(tmp_path)
     assert rows(hubs) == [(2,), (2,)]
+
+
+@open_bug("promise", shows="took counts")
+@pytest.mark.parametrize(
+    "hubs",
+    [
+        "SELECT DISTINCT leg.hub FROM (SELECT leg FROM 't/' UNION ALL SELECT leg FROM 't/')",
+        "SELECT DISTINCT named['a'].hub FROM 't/'",
+        "SELECT DISTINCT x.hub FROM (SELECT unnest(legs) AS x FROM 't/')",
+    ],
+    ids=["union", "map", "unnest"],
+)
+def test_an_unread_field_may_have_different_units_wherever_its_struct_goes(tmp_path, hubs):
+    write_legs(tmp_path)
+    assert answer(tmp_path, hubs) == ["2"]
 
 
 @pytest.mark.parametrize(

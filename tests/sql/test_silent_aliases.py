@@ -3,6 +3,7 @@
 import duckdb
 import pytest
 from harness.command_line import alone, command, in_warehouse, is_refused, rows, run
+from harness.open_bugs import open_bug
 
 
 def test_an_interval_of_two_quarters_is_not_two_seconds(tmp_path):
@@ -63,6 +64,14 @@ def test_a_unit_after_a_sum_does_not_count_days(tmp_path, span):
         assert is_refused(done, "alias") or rows(done) != ["2027-01-06"], text
 
 
+def read_view_without_as(folder, items):
+    """31fb1c37 stored a view as it was written, so the word is taken out of the catalog's log."""
+    rows(in_warehouse(folder, f"create view v as select {items.replace('@', 'aS')}"))
+    [commit] = [it for it in (folder / "warehouse/_catalog/_delta_log").glob("*.json") if " aS " in it.read_text()]
+    commit.write_text(commit.read_text().replace(" aS ", " "))
+    return in_warehouse(folder, "FROM v")
+
+
 @pytest.mark.parametrize(
     "items, expected",
     [
@@ -79,12 +88,14 @@ def test_a_unit_after_a_sum_does_not_count_days(tmp_path, span):
     ],
 )
 def test_a_view_that_was_stored_without_as_is_read_unless_its_answer_was_wrong(tmp_path, items, expected):
-    """31fb1c37 stored each of these as it was written, so the word is taken out of the catalog's log."""
-    rows(in_warehouse(tmp_path, f"create view v as select {items.replace('@', 'aS')}"))
-    [commit] = [it for it in (tmp_path / "warehouse/_catalog/_delta_log").glob("*.json") if " aS " in it.read_text()]
-    commit.write_text(commit.read_text().replace(" aS ", " "))
-    done = in_warehouse(tmp_path, "FROM v")
+    done = read_view_without_as(tmp_path, items)
     assert rows(done) == [expected] if expected else is_refused(done, "alias")
+
+
+@open_bug("promise", shows="adds days to a date")
+def test_a_stored_view_may_call_the_start_of_a_week_wk(tmp_path):
+    items = "day - n @ wk FROM (VALUES (DATE '2027-01-06', 2)) t (day, n)"
+    assert rows(read_view_without_as(tmp_path, items)) == ["2027-01-04"]
 
 
 @pytest.mark.parametrize("item", ["d + n MONTH", "'a' 'b'"])
