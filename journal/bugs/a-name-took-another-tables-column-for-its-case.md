@@ -11,7 +11,7 @@ a selected column in any case.
 **Cost.** A query or a stored view that relied on the lower-case one is refused, as in DuckDB. Write its table, or quotes. `test_a_name_does_not_pass_over_the_column_that_is_spelled_just_so`
 had asserted that choice, and now asserts the refusal.
 
-**Aliases.** `rate AS amount` also came before an input column `Amount`, as in `QUALIFY`. `EXCLUDE` over a join, and a query over `(SELECT *, upper(hub) AS hub ...)`, took the lower-case
+**Aliases.** `rate AS amount` also came before an input column `Amount`, as in `QUALIFY`. `EXCLUDE` over a join, and a query over `(SELECT *, upper(hub) AS hub ...)` or over a join's `*`, took the lower-case
 one of two. These are now refused as ambiguous. To give DuckDB's answer would have silently changed that of 31fb1c37, whose guide says that lower case comes first. For the same reason
 that rule stays for an alias that is computed from the column in quotes, for a view's columns, and where a grouping leaves only the alias.
 

@@ -94,6 +94,7 @@ RATES = '(VALUES (1, 9, 1), (2, 1, 9)) t (id, "Amount", rate)'
         "SELECT amount FROM (SELECT *, -amount AS amount FROM {})",
         "WITH a AS (SELECT *, -amount AS amount FROM {}), b AS (FROM a) SELECT id FROM b WHERE b.amount > 0",
         "SELECT * EXCLUDE (amount) FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)",
+        "SELECT amount FROM (SELECT t.*, u.* FROM {}, (SELECT 5 AS amount) u)",
         "SELECT * REPLACE (0 AS amount) FROM {}, (SELECT 5 AS amount)",
     ],
 )
@@ -114,6 +115,7 @@ def test_an_alias_does_not_hide_a_column_with_a_capital(cluster, query):
         ('SELECT "Amount", "amount" FROM (SELECT *, -amount AS amount FROM {}) WHERE id = 1', [9, -9]),
         ("SELECT amount FROM (SELECT id, -amount AS amount FROM {}) WHERE id = 1", [-9]),
         ('SELECT * EXCLUDE ("Amount", "amount") FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)', [1, 1]),
+        ("SELECT amount FROM (FROM (SELECT 5 AS amount) u, {}) WHERE id = 1", [5]),
         ("SELECT * EXCLUDE (t.amount) FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)", [1, 1, 5]),
     ],
 )

@@ -21,14 +21,20 @@ fn aliases(outputs: &[Output]) -> impl Iterator<Item = &Output> {
     outputs.iter().filter(|it| it.naming == Naming::Alias && it.name == it.name.to_lowercase())
 }
 
-/// The aliases such as that of `SELECT *, upper(hub) AS hub`, where `hub` has meant the column `Hub`.
+/// The names in lower case that follow a column which they could mean as well: `hub` in `SELECT *, upper(hub) AS hub` if the column
+/// is `Hub`, or in `SELECT *` if an earlier table has that.
 pub fn beside_their_columns(outputs: &[Output], level: &Level) -> Vec<String> {
     let follows_its_column = |alias: &&Output| {
         let earlier = outputs.iter().take_while(|it| it.name != alias.name);
         let mut twins = earlier.filter(|it| it.naming == Naming::Column && differ_only_in_case(&it.name, &alias.name));
-        twins.any(|it| it.value != alias.value && level.inputs.get(&alias.name) == Some(&Some(it.value.clone())))
+        let is_meant = |it: &Output| match level.inputs.get(&alias.name) {
+            Some(Some(value)) => *value == it.value,
+            _ => alias.naming == Naming::Column && level.in_quotes.contains_key(&alias.name),
+        };
+        twins.any(|it| it.value != alias.value && is_meant(it))
     };
-    aliases(outputs).filter(follows_its_column).map(|it| it.name.clone()).collect()
+    let known = outputs.iter().filter(|it| level.inputs.contains_key(&it.name) && it.name == it.name.to_lowercase());
+    known.filter(follows_its_column).map(|it| it.name.clone()).collect()
 }
 
 /// Each alias that hides a column which it is not computed from, with the name of that.
