@@ -17,6 +17,7 @@ use url::Url;
 
 use crate::delta::LOG_FOLDER;
 use crate::output::export::UnfinishedFolders;
+use crate::output::unmade;
 use crate::pin::Folders;
 use crate::stream_log::{self, drop_uncommitted};
 use crate::text_options::Compression;
@@ -279,6 +280,9 @@ async fn list_one(
     if chosen.is_empty() && !is_written {
         let remedy = "if it is meant to be empty, put an empty file named _SUCCESS in it";
         return Err(Error::about(location, format!("there are no files in this folder; {remedy}")));
+    }
+    if !is_named_file && format == Format::Parquet {
+        unmade::refuse_uncommitted(location, &chosen.iter().map(|file| &file.location).collect_vec(), stores).await?;
     }
     if !is_named_file && !location.has_host() {
         let files = chosen.iter().map(|file| url_of(location, &file.location)).collect();

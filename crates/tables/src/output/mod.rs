@@ -17,6 +17,7 @@ mod rights;
 mod schema;
 mod statement;
 mod statistics;
+pub(crate) mod unmade;
 mod upkeep;
 mod write;
 
