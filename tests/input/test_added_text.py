@@ -267,3 +267,36 @@ def test_a_name_like_a_foreign_date_is_sorted_once_added_dates_are_gone(tmp_path
     save(tmp_path, "a.json", "25/01/2027")
     do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'", "UPDATE t SET v = '12 Marine 20'")
     assert do(tmp_path, "SELECT max(v) FROM t") == ["12 Marine 20"]
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "INSERT INTO t FROM 'a.json'",
+        "MERGE INTO t USING 'a.json' a ON t.n = a.n + 9 WHEN NOT MATCHED THEN INSERT *",
+    ],
+    ids=["insert", "merge"],
+)
+def test_an_empty_list_or_a_null_field_of_a_json_file_fits_its_column(tmp_path, write):
+    save(tmp_path, "a.json", {"tags": [9], "legs": [{"km": 1}], "floor": 5, "name": "a"})
+    do(tmp_path, "CREATE TABLE t AS FROM 'a.json'")
+    save(tmp_path, "a.json", {"tags": [], "legs": [], "floor": None, "name": "b"})
+    query = "SELECT v.name, array_length(v.tags), v.tags[1] + v.legs[1].km + v.floor FROM t ORDER BY 1"
+    assert do(tmp_path, write, query) == ["a,1,15", "b,0,"]
+    save(tmp_path, "a.json", {"tags": ["x"], "legs": [], "floor": None, "name": "c"})
+    assert is_refused(in_warehouse(tmp_path, write), "cast")
+
+
+def test_a_table_that_was_made_of_an_empty_list_checks_the_numbers_that_it_gains(tmp_path):
+    save(tmp_path, "a.json", [])
+    do(tmp_path, "CREATE TABLE t AS FROM 'a.json'", "INSERT INTO t VALUES (1, ['9']), (2, ['10'])")
+    right_or_refused(in_warehouse(tmp_path, "SELECT max(v[1]) FROM t"), ["10"], INFERRED)
+
+
+@open_bug("wrong", shows="the types are gone")
+def test_a_union_with_a_file_without_rows_does_not_make_text_of_a_table(tmp_path):
+    do(tmp_path, "CREATE TABLE t AS SELECT 1 AS id, 9.5 AS kg")
+    for today in "2,0.5\n", "":
+        (tmp_path / "today.csv").write_text("id,kg\n" + today)
+        in_warehouse(tmp_path, "CREATE OR REPLACE TABLE t AS FROM t UNION ALL FROM 'today.csv'")
+        assert do(tmp_path, "DESCRIBE t") == ["id,Int64,YES", "kg,Float64,YES"], "the types are gone"

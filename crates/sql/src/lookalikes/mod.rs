@@ -22,8 +22,8 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::utils::{find_out_reference_exprs, merge_schema};
 use datafusion::logical_expr::{Expr, FetchType, LogicalPlan, RecursiveQuery, SkipType};
 use itertools::Itertools;
-use lineage::{Lineage, Marks, as_spelled_in, text_of, within};
-use reweave_functions::lookalikes::{is_hidden, stored};
+use lineage::{Lineage, Marks, as_spelled_in, inside, text_of, within};
+use reweave_functions::lookalikes::{Lookalike, is_hidden, stored};
 use reweave_tables::{Clause, Table};
 
 use crate::edits;
@@ -55,14 +55,27 @@ pub fn stand_in(fields: Vec<Field>, rows: &LogicalPlan, state: &SessionState) ->
     Ok(table)
 }
 
-/// The columns that a COPY offers to its table. One that is text only for want of any value fits every type, as NULL
+/// The columns that a COPY offers to its table. One, or a part of one, that is text only for want of any value fits every type, as NULL
 /// does. Should it have a value after all, that is stored exactly or fails the job.
 pub fn offered_columns(plan: &LogicalPlan, state: &SessionState) -> Result<Schema> {
-    let columns = plan.schema().fields().iter().zip(in_columns(plan, state)?).map(|(field, marks)| match &marks[..] {
-        [only] if only.is_untyped() && field.data_type().is_string() => Field::new(field.name(), DataType::Null, true),
-        _ => (**field).clone(),
+    let columns = plan.schema().fields().iter().zip(in_columns(plan, state)?).map(|(field, marks)| {
+        with_leaves(field, &marks, |own, marks| match marks {
+            [only] if only.is_untyped() && own.is_string() => Some(DataType::Null),
+            _ => None,
+        })
     });
     Ok(Schema::new(columns.collect_vec()))
+}
+
+/// The field with the types that `retype` gives to it, or to the values in its lists and structs, by their marks.
+fn with_leaves(field: &Field, marks: &[Lookalike], retype: fn(&DataType, &[Lookalike]) -> Option<DataType>) -> Field {
+    field.clone().with_data_type(match field.data_type() {
+        DataType::List(item) => DataType::List(with_leaves(item, marks, retype).into()),
+        DataType::Struct(fields) => {
+            DataType::Struct(fields.iter().map(|it| with_leaves(it, &inside(marks, it.name()), retype)).collect())
+        }
+        own => return retype(own, marks).map_or_else(|| field.clone(), |it| Field::new(field.name(), it, true)),
+    })
 }
 
 /// The columns that a statement writes, with the notes for [`stored`] lookalikes in their schema's metadata. Those are found
@@ -86,8 +99,8 @@ pub fn with_notes(columns: Schema, scope: &Scope, tables: &Pinned) -> crate::Res
         let field = columns.fields().get(column)?;
         let marks = values.iter().filter_map(|&at| marks.get(at)).flatten();
         // That is how text without any value is [offered](offered_columns).
-        let data_type = if field.data_type().is_null() { &DataType::Utf8 } else { field.data_type() };
-        let marks = marks.filter_map(|it| as_spelled_in(data_type, it.clone()));
+        let field = with_leaves(field, &[], |own, _| own.is_null().then_some(DataType::Utf8));
+        let marks = marks.filter_map(|it| as_spelled_in(field.data_type(), it.clone()));
         Some((field.name().clone(), stored::note(marks.collect())?))
     });
     let notes = notes.collect();
