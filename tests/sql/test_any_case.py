@@ -95,6 +95,7 @@ RATES = '(VALUES (1, 9, 1), (2, 1, 9)) t (id, "Amount", rate)'
         "WITH a AS (SELECT *, -amount AS amount FROM {}), b AS (FROM a) SELECT id FROM b WHERE b.amount > 0",
         "SELECT * EXCLUDE (amount) FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)",
         "SELECT amount FROM (SELECT t.*, u.* FROM {}, (SELECT 5 AS amount) u)",
+        "SELECT amount FROM (FROM {} LEFT JOIN (SELECT 9 AS amount) u ON t.amount = u.amount)",
         "SELECT * REPLACE (0 AS amount) FROM {}, (SELECT 5 AS amount)",
     ],
 )
@@ -116,6 +117,7 @@ def test_an_alias_does_not_hide_a_column_with_a_capital(cluster, query):
         ("SELECT amount FROM (SELECT id, -amount AS amount FROM {}) WHERE id = 1", [-9]),
         ('SELECT * EXCLUDE ("Amount", "amount") FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)', [1, 1]),
         ("SELECT amount FROM (FROM (SELECT 5 AS amount) u, {}) WHERE id = 1", [5]),
+        ("SELECT amount FROM (FROM {} JOIN (SELECT 9 AS amount) u ON id > 0 AND u.amount = t.amount)", [9]),
         ("SELECT * EXCLUDE (t.amount) FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)", [1, 1, 5]),
     ],
 )

@@ -218,7 +218,7 @@ impl Walk<'_> {
         for name in outputs.iter().filter_map(|output| output.lost_alias.clone()) {
             level.inputs.entry(name).or_default();
         }
-        self.twins.extend(hiding_aliases::beside_their_columns(&outputs, &level));
+        self.twins.extend(hiding_aliases::beside_their_columns(&outputs, &select.from, &level));
         level.hidden_columns = hiding_aliases::over_unused_columns(&outputs, &level);
         let mut written_keys = Vec::new();
         group_by_keys::each_key(&mut select.group_by, |key, is_in_set| {

@@ -7,7 +7,8 @@
 use std::collections::HashMap;
 
 use datafusion::common::{Result, plan_err};
-use datafusion::sql::sqlparser::ast::{Expr, GroupByExpr};
+use datafusion::sql::sqlparser::ast::JoinConstraint::On;
+use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, GroupByExpr, JoinOperator, TableWithJoins};
 
 use super::sight::Level;
 use crate::fixes::group_by_keys::{each_key, is_aggregate};
@@ -22,8 +23,8 @@ fn aliases(outputs: &[Output]) -> impl Iterator<Item = &Output> {
 }
 
 /// The names in lower case that follow a column which they could mean as well: `hub` in `SELECT *, upper(hub) AS hub` if the column
-/// is `Hub`, or in `SELECT *` if an earlier table has that.
-pub fn beside_their_columns(outputs: &[Output], level: &Level) -> Vec<String> {
+/// is `Hub`, or in `SELECT *` if an earlier table has that. The two keys of an inner join have one value.
+pub fn beside_their_columns(outputs: &[Output], from: &[TableWithJoins], level: &Level) -> Vec<String> {
     let follows_its_column = |alias: &&Output| {
         let earlier = outputs.iter().take_while(|it| it.name != alias.name);
         let mut twins = earlier.filter(|it| it.naming == Naming::Column && differ_only_in_case(&it.name, &alias.name));
@@ -31,10 +32,28 @@ pub fn beside_their_columns(outputs: &[Output], level: &Level) -> Vec<String> {
             Some(Some(value)) => *value == it.value,
             _ => alias.naming == Naming::Column && level.in_quotes.contains_key(&alias.name),
         };
-        twins.any(|it| it.value != alias.value && is_meant(it))
+        let is_joined = |it: &Output| {
+            from.iter().flat_map(|tables| &tables.joins).any(|join| match &join.join_operator {
+                JoinOperator::Join(On(test)) | JoinOperator::Inner(On(test)) => {
+                    equates(test, [&it.value, &alias.value])
+                }
+                _ => false,
+            })
+        };
+        twins.any(|it| it.value != alias.value && is_meant(it) && !is_joined(it))
     };
     let known = outputs.iter().filter(|it| level.inputs.contains_key(&it.name) && it.name == it.name.to_lowercase());
     known.filter(follows_its_column).map(|it| it.name.clone()).collect()
+}
+
+fn equates(test: &Expr, values @ [one, other]: [&Expr; 2]) -> bool {
+    match unbracketed(test) {
+        Expr::BinaryOp { left, op: BinaryOperator::And, right } => equates(left, values) || equates(right, values),
+        Expr::BinaryOp { left, op: BinaryOperator::Eq, right } => {
+            [values, [other, one]].contains(&[unbracketed(left), unbracketed(right)])
+        }
+        _ => false,
+    }
 }
 
 /// Each alias that hides a column which it is not computed from, with the name of that.
