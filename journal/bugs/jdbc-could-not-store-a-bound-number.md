@@ -11,4 +11,4 @@
 **Cost.** An integer of 2^53 or more still needs text in a cast. Dates and times stay text, as in 31fb1c37, so `setDate` and `setTimestamp` are still refused there: no type lets the driver take
 both kinds, and it would cut a time to milliseconds.
 
-**Tests.** `test_jdbc_stores_bound_numbers_truths_and_bytes`, `test_jdbc_stores_no_number_that_is_only_close_to_the_bound_one`.
+**Tests.** `test_jdbc_stores_bound_numbers_truths_and_bytes`, `test_jdbc_stores_no_number_that_is_only_close_to_the_bound_one`. `test_jdbc_stores_a_bound_date` is expected to fail.

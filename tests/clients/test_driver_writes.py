@@ -261,3 +261,14 @@ def test_jdbc_stores_no_number_that_is_only_close_to_the_bound_one(tmp_path):
         query(cluster, "CREATE TABLE t AS SELECT 0 AS k, 0::SMALLINT AS n")
         assert jdbc(cluster, "".join(statements)) == ["refused"] * 8 + ["returned"]
         assert query(cluster, "FROM t") == ["0,0"]
+
+
+@needs_java
+@open_bug("promise", shows="refused")
+def test_jdbc_stores_a_bound_date(tmp_path):
+    """No type lets the driver take both. See test_driver_limits.py."""
+    values = 'String("2027-01-04")', 'Date(java.sql.Date.valueOf("2027-01-04"))'
+    with warehouse(tmp_path) as cluster:
+        query(cluster, "CREATE TABLE t (day DATE)")
+        said = jdbc(cluster, "".join(prepared("INSERT INTO t VALUES (?)", it) for it in values))
+        assert said == ["1", "1", "returned"]
