@@ -11,7 +11,7 @@ as long as the shell runs. At first a paste with a command such as `.format` ran
 
 **Cost.** A paste needs an Enter. The cursor may be drawn in the wrong place
 after a tab. A Ctrl-C behind more than 4 KB of text that was typed ahead waits for the prompt. Text that the terminal does not mark as pasted,
-which includes any that comes while a statement runs, is still taken as typed: each line runs on its own, and a tab after a name completes it.
+which includes any that comes while a statement runs, is still taken as typed: each line runs on its own [until one fails](an-unmarked-paste-ran-on-after-an-error.md), and a tab after a name completes it.
 
 **Tests.** `test_pasted_text_keeps_its_tabs_and_stops_at_an_error`, `test_commands_may_be_pasted_with_statements` and `test_a_long_line_that_comes_while_a_statement_runs_is_not_cut` in
 `tests/clients/test_shell.py`.

@@ -5,11 +5,13 @@ Each call runs `reweave run`, so it outlasts the same faults, and the engine can
 
 import contextlib
 import errno
+import io
 import json
 import mmap
 import os
 import re
 import secrets
+import select
 import signal
 import subprocess
 import sys
@@ -164,16 +166,32 @@ def _start(command, job_id, **how):
         raise Error(f"cannot start reweave, so nothing new was run: {error}", 75, job_id) from error
 
 
+class _Interruptible(io.RawIOBase):
+    """Reads a pipe. Polars has the system go on with a `read` after Ctrl-C, which it never does with a `poll`."""
+
+    def __init__(self, descriptor: int) -> None:
+        self._descriptor, self._poll = descriptor, select.poll()
+        self._poll.register(descriptor, select.POLLIN)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: memoryview) -> int:
+        self._poll.poll()
+        return os.readv(self._descriptor, [buffer])
+
+
 def _run(command, given_id, progress, on_notice, **how):
     told, mark = {}, secrets.token_hex(16)
     command = [*command, f"--embedded={mark}"]
     with _start(command, given_id, **how) as program:
+        lines = io.BufferedReader(_Interruptible(program.stderr.fileno()))
         try:
-            error = _follow(program, progress, on_notice, mark, told)
+            error = _follow(lines, progress, on_notice, mark, told)
         except BaseException:
             program.send_signal(signal.SIGINT)
             try:
-                _follow(program, progress, on_notice, mark, told)
+                _follow(lines, progress, on_notice, mark, told)
             finally:
                 # After a second Ctrl-C, this stops the program waiting for the job to end.
                 program.send_signal(signal.SIGINT)
@@ -189,10 +207,10 @@ def _run(command, given_id, progress, on_notice, **how):
         raise Error(error or f"reweave ended with status {exit_code}", exit_code, job_id or given_id)
 
 
-def _follow(program, progress, on_notice, mark, told):
+def _follow(lines, progress, on_notice, mark, told):
     """Shows progress and passes notices on until the program ends. Fills in what it `told` us, and returns its error."""
     error = ""
-    for line in (line.decode(errors="replace") for line in program.stderr):
+    for line in (line.decode(errors="replace") for line in lines):
         # Notices and errors quote text, which can look like anything but the mark. The true error comes after the exit
         # code, which is lacking only if the command's flags were wrong.
         if marked := re.fullmatch(mark + r"({.*})\n", line):

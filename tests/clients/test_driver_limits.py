@@ -5,6 +5,7 @@ The server here is not ours, and only records. If a newer driver fails a test, t
 
 import itertools
 import subprocess
+import time
 from types import SimpleNamespace
 
 import pandas as pd
@@ -15,7 +16,7 @@ from harness import ROOT
 from harness.drivers import adbc, jdbc
 from harness.flight_recorder import FlightRecorder, TransactionRecorder
 from harness.jdbc import JAVA, fetch_driver, needs_java
-from harness.site import query, warehouse
+from harness.site import query, wait_until, warehouse
 
 # What a server could ask for.
 TYPES = {
@@ -130,6 +131,29 @@ def test_jdbc_sends_nothing_for_a_connections_schema_or_for_being_read_only(tmp_
     write = 's.setString(1, "York"); s.executeUpdate();'
     settings = 'connection.setSchema("staging"); connection.setReadOnly(true);'
     assert sent_by_jdbc(tmp_path, settings + write) == sent_by_jdbc(tmp_path, write)
+
+
+@needs_java
+def test_jdbc_neither_sends_a_cancel_for_a_write_nor_hangs_up(tmp_path):
+    class Slow(FlightRecorder):
+        def do_put(self, context, *rest):
+            (tmp_path / "jdbc/begun").touch()
+            wait_until((tmp_path / "jdbc/cancelling").exists, "the cancel")
+            time.sleep(3)
+            self.heard = context.is_cancelled(), list(self.actions)
+            super().do_put(context, *rest)
+
+    code = """var s = connection.prepareStatement("@update");
+        new Thread(() -> { try {
+            while (!new java.io.File("begun").exists()) Thread.sleep(10);
+            new java.io.File("cancelling").createNewFile();
+            s.cancel();
+        } catch (Exception error) { System.out.println(error); } }).start();
+        System.out.println(s.executeUpdate());"""
+    with Slow({"update": None}) as server:
+        site = SimpleNamespace(folder=tmp_path, addresses=[f"127.0.0.1:{server.port}"])
+        assert jdbc(site, code) == ["1", "returned"]
+    assert server.heard == (False, ["CreatePreparedStatement"])
 
 
 def test_adbc_warns_that_there_are_no_transactions_and_sends_nothing_for_a_rollback():

@@ -272,3 +272,28 @@ def test_jdbc_stores_a_bound_date(tmp_path):
         query(cluster, "CREATE TABLE t (day DATE)")
         said = jdbc(cluster, "".join(prepared("INSERT INTO t VALUES (?)", it) for it in values))
         assert said == ["1", "1", "returned"]
+
+
+@needs_java
+def test_jdbc_takes_no_number_like_20270105_for_a_date(tmp_path):
+    values = "Int(20270105)", 'Date(java.sql.Date.valueOf("9999-12-31"))'
+    with warehouse(tmp_path) as cluster:
+        query(cluster, "CREATE TABLE t AS SELECT DATE '2027-01-06' AS day")
+        said = jdbc(cluster, "".join(prepared("DELETE FROM t WHERE day < ?", it) for it in values))
+        assert said == ["refused", "1", "returned"]
+
+
+@needs_java
+@open_bug("promise", shows="still runs")
+def test_jdbc_cancels_a_write(tmp_path):
+    """The driver tells no server of it. See test_driver_limits.py."""
+    code = """var s = connection.createStatement();
+        var call = new Thread(() -> { try { s.execute("%s"); s.getResultSet().next(); } catch (Exception error) {} });
+        call.start();
+        for (int tries = 0; tries < %d && call.isAlive(); tries++) { call.join(1000); s.cancel(); }
+        System.out.println(call.isAlive() ? "still runs" : "stopped");"""
+    endless = "SELECT max(value * 3) FROM range(3000000000000)"
+    with warehouse(tmp_path) as cluster:
+        query(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        assert "stopped" in jdbc(cluster, code % (endless, 90)), "the control fails"
+        assert jdbc(cluster, code % (f"DELETE FROM t WHERE n < ({endless})", 8))[0] == "stopped"

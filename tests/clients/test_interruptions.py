@@ -3,10 +3,11 @@
 import os
 import signal
 import subprocess
+import sys
 import time
 
 from faults.imitation import Imitation, refusal
-from harness import REWEAVE
+from harness import REWEAVE, ROOT
 from harness.command_line import SMALL
 from harness.processes import environment
 from harness.site import Site, ends, query, wait_until, warehouse
@@ -107,3 +108,21 @@ def test_sigterm_ends_a_client_whose_pipe_fills_just_before_its_last_message(tmp
         client.terminate()
         assert ends(client, 30) and client.returncode == 1
         assert bytes(4096) in client.stderr.read()
+
+
+def test_ctrl_c_reaches_a_call_that_hears_nothing_although_polars_is_imported(tmp_path):
+    """A stand-in for the program says nothing until it is interrupted, as the real one does early in a job."""
+    program = tmp_path / "program"
+    waiting = "for _ in $(seq 600); do sleep 0.1; done"
+    program.write_text(f"#!/bin/sh\ntrap 'touch cancelled; exit' INT\ntouch started\n{waiting}")
+    program.chmod(0o755)
+    code = f"""import signal; signal.signal(signal.SIGINT, signal.default_int_handler)
+import polars; from harness.package import package
+package()._PROGRAM = "{program}"; package().sql("DELETE FROM t")"""
+    env = environment({"PYTHONPATH": str(ROOT / "tests")})
+    with subprocess.Popen([sys.executable, "-c", code], cwd=tmp_path, env=env, stderr=subprocess.PIPE) as python:
+        wait_until((tmp_path / "started").exists, "the program")
+        time.sleep(1)
+        python.send_signal(signal.SIGINT)
+        assert b"KeyboardInterrupt" in python.communicate()[1]
+    assert (tmp_path / "cancelled").exists()

@@ -165,6 +165,33 @@ def test_pasted_text_keeps_its_tabs_and_stops_at_an_error(cluster, tmp_path):
     assert not (tmp_path / "t").exists()
 
 
+@pytest.mark.parametrize("filler", [0, 2000])
+@pytest.mark.parametrize("ending", ["error", "Ctrl-C"])
+def test_a_paste_that_the_terminal_does_not_mark_stops_too(cluster, tmp_path, ending, filler):
+    first = "SELECT 1 / 0" if ending == "error" else ENDLESS
+    # Ctrl-C cannot pass more text than the terminal holds.
+    rest = "-- later\r" * (filler if ending == "error" else filler // 10)
+    with Terminal(tmp_path, "--coordinator", cluster.address) as terminal:
+        terminal.type("SELECT 70 + 7;\r", "| 77 ", "succeeded")
+        terminal.shell.send(f"{first};\r{rest}COPY (SELECT 1 AS n) TO 't' STORED AS DELTA;\r")
+        if ending == "Ctrl-C":
+            terminal.shell.expect(r"stage 0 +\d+/\d+ tasks")
+        terminal.type("\x03" * (ending == "Ctrl-C"), "error: ")
+        terminal.type("SELECT 40 + 2;\r", "| 42 ", "succeeded")
+        assert not (tmp_path / "t").exists()
+        terminal.type(UP * 3 + "\r", "| 77 ", "succeeded")
+
+
+def test_a_command_to_leave_does_not_run_half_a_statement(tmp_path):
+    with Terminal(tmp_path, "--workers", "1", "--warehouse", "warehouse") as terminal:
+        terminal.type("CREATE TABLE t AS SELECT 41 AS exit;\r", "succeeded")
+        for leaving in "quit;", "exit\r;", "help;":
+            terminal.shell.send(f"DELETE FROM t\r{leaving}\r")
+            assert terminal.shell.expect_exact(["nothing was run", "succeeded"]) == 0
+            terminal.type("")
+        terminal.type("SELECT 1 +\rexit\rFROM t ORDER BY\r  exit;\r", "| 42 ", "succeeded")
+
+
 def test_commands_may_be_pasted_with_statements(cluster, tmp_path):
     with Terminal(tmp_path, "--coordinator", cluster.address) as terminal:
         terminal.shell.send("\x1b[200~.format json\rSELECT 4 *\r.5 = 2 AS is_two;\r.quit\r\x1b[201~\r")

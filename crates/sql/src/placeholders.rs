@@ -32,6 +32,8 @@ use crate::{Catalog, Result};
 /// The key of the metadata that marks a parameter beside an integer for which a client may send a double.
 pub const MAY_BE_FRACTION: &str = "reweave.may_be_fraction";
 
+const LAST_DAY_OF_9999: i32 = 2_932_896;
+
 /// What a statement takes and gives. A parameter whose type the statement does not imply has the type Null.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Description {
@@ -412,6 +414,12 @@ fn literal(value: &ScalarValue) -> DataFusionResult<String> {
         DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => format!(" {} ", quoted(&text)),
         DataType::Binary | DataType::LargeBinary | DataType::BinaryView | DataType::FixedSizeBinary(_) => {
             format!("(X{})", quoted(&text))
+        }
+        // JDBC takes a number beside a date for its days since 1970.
+        _ if matches!(value, ScalarValue::Date32(Some(days)) if days > LAST_DAY_OF_9999) => {
+            return plan_err!(
+                "the bound date {text} may be a number such as 20270105: bind a date, or text to CAST(? AS DATE)"
+            );
         }
         DataType::Int64 => format!("({text})"),
         // A REPLACE WHERE may not call `arrow_cast`.

@@ -22,6 +22,7 @@ use super::names::is_in_name;
 const PROMPT: &str = "reweave> ";
 /// The library has the terminal mark pasted text while it reads, and cannot undo that if the program ends meanwhile.
 const PASTE_MODE_OFF: &str = "\x1b[?2004l";
+const END_OF_PASTE_MS: i32 = 200;
 const STATEMENTS_RECALLED: usize = 1000;
 
 /// Some text, and where to send the names that suit it.
@@ -38,6 +39,12 @@ pub struct Editor {
 
 impl Editor {
     pub fn open() -> Result<Self> {
+        let history = std::env::home_dir().map(|home| home.join(".reweave_history"));
+        let saved = history.iter().flat_map(std::fs::read_to_string).collect::<String>();
+        Self::new(history, saved.lines().flat_map(serde_json::from_str::<String>).collect())
+    }
+
+    fn new(history: Option<PathBuf>, entries: Vec<String>) -> Result<Self> {
         let config = Config::builder().completion_type(CompletionType::List).max_history_size(STATEMENTS_RECALLED)?;
         let mut lines = rustyline::Editor::with_config(config.build())?;
         let (ask, questions) = mpsc::channel(1);
@@ -45,12 +52,19 @@ impl Editor {
         // The library's Up and Down would first pass through each line of a statement.
         lines.bind_sequence(KeyEvent(KeyCode::Up, Modifiers::NONE), Cmd::PreviousHistory);
         lines.bind_sequence(KeyEvent(KeyCode::Down, Modifiers::NONE), Cmd::NextHistory);
-        let history = std::env::home_dir().map(|home| home.join(".reweave_history"));
-        let saved = history.iter().flat_map(std::fs::read_to_string).collect::<String>();
-        for entry in saved.lines().flat_map(serde_json::from_str::<String>) {
+        for entry in entries {
             lines.add_history_entry(entry)?;
         }
         Ok(Self { lines: Arc::new(lines.into()), questions, _unbuffered: Unbuffered::begin(), history })
+    }
+
+    /// Forgets what has been typed ahead, which is how a paste comes if the terminal does not mark it. The library has
+    /// read some of that already, and lets go of it only with its editor.
+    pub async fn without_waiting_input(mut self) -> Result<Self> {
+        let (history, entries) = (self.history.take(), self.lines.lock().await.history().iter().cloned().collect());
+        tokio::task::spawn_blocking(discard_input).await?;
+        drop(self);
+        Self::new(history, entries)
     }
 
     /// Enter starts another line until the text is whole. Returns `None` at the end of the input.
@@ -93,6 +107,20 @@ impl Editor {
         let line = format!("{}\n", serde_json::to_string(text)?);
         Ok(OpenOptions::new().append(true).create(true).mode(0o600).open(path)?.write_all(line.as_bytes())?)
     }
+}
+
+/// Reads until the terminal is quiet, since a long paste comes in pieces.
+fn discard_input() {
+    let (mut input, mut bytes) = (libc::pollfd { fd: libc::STDIN_FILENO, events: libc::POLLIN, revents: 0 }, [0; 4096]);
+    // SAFETY: each call writes only to the variable that it is given, within its size.
+    let mut step = || unsafe {
+        match libc::poll(&mut input, 1, END_OF_PASTE_MS) {
+            -1 => io::Error::last_os_error().kind() == io::ErrorKind::Interrupted,
+            0 => false,
+            _ => libc::read(input.fd, <[u8]>::as_mut_ptr(&mut bytes).cast(), bytes.len()) > 0,
+        }
+    };
+    while step() {}
 }
 
 /// What Tab and Enter do.

@@ -40,6 +40,8 @@ End each statement with a semicolon.
   Up, Down, Ctrl-R                    history
   Ctrl-C                              cancel the query, or clear the line
   Ctrl-D or .quit                     leave";
+/// Those that need no dot.
+const COMMANDS: [&str; 3] = ["quit", "exit", "help"];
 /// How many rows of a table are printed on a terminal.
 const MAX_ROWS_SHOWN: usize = 100;
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -162,8 +164,12 @@ impl Session<'_> {
             self.was_interrupted = false;
             // The listener is new, so that a Ctrl-C that was meant for earlier text cannot cancel this.
             let mut interrupts = Interrupts::listen()?;
+            let mut has_failed = false;
             for step in steps(&text) {
                 let outcome = match step.trim().trim_end_matches(';').split_whitespace().collect::<Vec<_>>()[..] {
+                    _ if let Some(word) = command_that_ends_a_statement(&step) => {
+                        Err(usage(format!("nothing was run, since {word} came before the end of a statement")))
+                    }
                     _ if !is_meta(&step) => self.run_all(&step, false, &mut interrupts).await,
                     [".quit" | ".exit" | "\\q" | "quit" | "exit"] => return Ok(()),
                     [".format", name] => Format::from_str(name, true).map(|it| self.format = it).map_err(usage),
@@ -173,8 +179,12 @@ impl Session<'_> {
                 };
                 if let Err(error) = outcome {
                     say!("error: {error:#}");
+                    has_failed = true;
                     break;
                 }
+            }
+            if has_failed || self.was_interrupted {
+                editor = editor.without_waiting_input().await?;
             }
         }
         Ok(())
@@ -280,6 +290,13 @@ fn steps(text: &str) -> Vec<String> {
     steps
 }
 
+/// One that has a line to itself was meant to get out of the statement, but would pass for its table's alias.
+fn command_that_ends_a_statement(sql: &str) -> Option<&str> {
+    let statements = reweave_sql::split(sql).0.into_iter();
+    let mut last_lines = statements.filter_map(|it| Some(it.trim_end_matches(';').trim().rsplit_once('\n')?.1));
+    last_lines.find(|line| COMMANDS.iter().any(|it| it.eq_ignore_ascii_case(line)))
+}
+
 fn is_whole(text: &str) -> bool {
     steps(text).last().is_none_or(|last| is_meta(last) || is_ended(last))
 }
@@ -290,5 +307,5 @@ fn is_ended(sql: &str) -> bool {
 
 /// Whether it is meant for the shell itself.
 fn is_meta(text: &str) -> bool {
-    text.trim().starts_with(['.', '\\']) || ["quit", "exit", "help"].contains(&text.trim().trim_end_matches(';'))
+    text.trim().starts_with(['.', '\\']) || COMMANDS.contains(&text.trim().trim_end_matches(';'))
 }
