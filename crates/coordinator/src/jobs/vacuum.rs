@@ -20,7 +20,8 @@ use crate::jobs::commit::{Ending, PAUSES};
 use crate::jobs::driver::STORAGE_PATIENCE;
 use crate::jobs::ledger::{Job, wait_for};
 use crate::jobs::submission::failed;
-use crate::log::record::{Outcome, decode_prepared};
+use crate::log::record::Outcome;
+use crate::planning::Question;
 
 /// How long clients wait while the storage refuses a deletion. The job itself goes on trying.
 const REFUSAL_PATIENCE: Duration = Duration::from_secs(10);
@@ -151,10 +152,11 @@ async fn files_in_use(active: &Active) -> Result<FilesInUse, Error> {
             progress.script.clone().filter(|_| is_live)
         };
         let Some(script) = script else { continue };
-        let prepared = tokio::task::spawn_blocking(move || decode_prepared(&script.prepared).ok()).await.ok().flatten();
+        let question = Question::InputFiles(script.prepared.clone());
+        let asking = active.process.planners.ask::<Vec<String>>(question, Default::default(), Default::default(), drop);
         let unknown =
-            || Error::Data(format!("the files of job {} are not known: let it end first", job.borrow().status.id));
-        in_use.inputs.extend(prepared.ok_or_else(unknown)?.input_files().map(String::from));
+            |_| Error::Data(format!("the files of job {} are not known: let it end first", job.borrow().status.id));
+        in_use.inputs.extend(asking.await.map_err(unknown)?.0);
     }
     Ok(in_use)
 }

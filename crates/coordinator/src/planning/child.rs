@@ -304,6 +304,10 @@ impl Server {
             }
             Question::ListTables(wanted) => json(catalog.list(&wanted, stores).await.map_err(rejected)?),
             Question::CheckCatalog => json(()),
+            Question::InputFiles(encoded) => {
+                self.limit_stages(encoded.len());
+                json(Vec::from_iter(decode_prepared(&encoded).map_err(failed)?.input_files()))
+            }
         };
         self.sender.send_with(&Reply::Answer(answer), payload);
         Ok(())

@@ -65,6 +65,8 @@ pub enum Question {
     CheckCatalog,
     /// The answer is an [`Output`]. The script is only parsed.
     Output(Submission),
+    /// The answer is the files that this prepared script needs. To decode it may take a deep stack.
+    InputFiles(Bytes),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
