@@ -26,6 +26,7 @@ mod folders;
 mod identity;
 mod limits;
 mod marks;
+mod mounts;
 mod place;
 mod rights;
 mod snapshot;

@@ -56,8 +56,13 @@ impl Place {
     }
 
     pub(crate) async fn unless_hung(location: &Url) -> Place {
-        let place = tokio::time::timeout(LINK_PATIENCE, Place::at(location)).await;
-        place.unwrap_or_else(|_| Place::as_spelled(&show_location(location)))
+        let path = location.to_file_path().ok().filter(|_| !location.has_host()).unwrap_or_default();
+        if crate::mounts::answer(&path, LINK_PATIENCE).await
+            && let Ok(place) = tokio::time::timeout(LINK_PATIENCE, Place::at(location)).await
+        {
+            return place;
+        }
+        Place::as_spelled(&show_location(location))
     }
 
     pub(crate) fn as_spelled(text: &str) -> Place {
