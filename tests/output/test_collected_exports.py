@@ -81,3 +81,13 @@ def test_a_folder_whose_mount_has_gone_is_not_taken_for_one_that_was_collected(t
             time.sleep(0.2)
             subprocess.run([*there, "umount", "-l", volume], check=True)
             assert job.wait(None).code != 0 or (out / "_SUCCESS").exists()
+
+
+def test_an_export_to_a_folder_that_keeps_an_earlier_record_is_refused_before_any_work(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.run(export(1, f"{tmp_path}/out/"))
+        for name in ("part-000000.csv", "_SUCCESS"):
+            (tmp_path / "out" / name).unlink()
+        refused = cluster.run(export(2, f"{tmp_path}/out/"), id="tonight", code=None)
+        assert refused.code in (1, 2) and "out/.reweave-export" in refused.stderr
+        assert "task_started" not in cluster.command("events", "tonight").stdout

@@ -147,6 +147,10 @@ impl Destination {
         let site = Log::open(&export.site_of(output)?, Access::Write, stores).await?;
         check_writable(&site).await?;
         check_site(output, &site, stores).await?;
+        if !export.is_one_file {
+            let records = record::read_all(&site, "").await?;
+            record::rival_in(&site, &records).map_or(Ok(()), |rival| Err(Error::about(output, rival)))?;
+        }
         let schema = match export.format {
             Format::Parquet => {
                 let as_for_parquet = |why: String| Error::Script(why.replace("a Delta table", "a Parquet export"));

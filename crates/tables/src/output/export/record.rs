@@ -3,12 +3,12 @@
 use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use reweave_storage::get_if_present;
+use reweave_storage::{get_if_present, show_location};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_128;
 
-use super::one_file_of;
+use super::{MUST_BE_NEW, one_file_of};
 use crate::Result;
 use crate::delta::Log;
 
@@ -66,6 +66,21 @@ pub(super) fn path_of(site: &Log, job: &str, name: impl std::fmt::Display) -> Pa
 pub(super) async fn read_json<T: DeserializeOwned>(site: &Log, file: &Path) -> Result<Option<T>> {
     let bytes = get_if_present(&site.store, file).await.map_err(|error| site.explain(error))?;
     bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose().map_err(|error| site.explain(error))
+}
+
+/// The records that a job shares, in their order.
+pub(super) async fn read_all(site: &Log, job: &str) -> Result<Vec<Record>> {
+    let mut all = Vec::new();
+    while let Some(record) = read_json(site, &path_of(site, job, all.len())).await? {
+        all.push(Record { number: all.len(), ..record });
+    }
+    Ok(all)
+}
+
+/// Why no other job can export to this folder, even if its files have been taken away.
+pub(super) fn rival_in(site: &Log, records: &[Record]) -> Option<String> {
+    let (job, site) = (&records.iter().find(|record| record.files.is_some())?.job, show_location(&site.location));
+    Some(format!("{MUST_BE_NEW}, but job {job} has exported to it, as {site} records; delete the whole folder"))
 }
 
 pub(super) fn as_json(value: &impl Serialize) -> bytes::Bytes {

@@ -13,8 +13,8 @@ use reweave_storage::{Stores, create_if_absent, delete_if_present, show_location
 use url::Url;
 
 use super::file::ExportedFile;
-use super::record::{Contents, Record, as_json, path_of, read_json};
-use super::{MUST_BE_NEW, beside, folder, is_site, obstacle_at, one_file_of, shown_output};
+use super::record::{Contents, Record, as_json, path_of, read_all, rival_in};
+use super::{beside, folder, is_site, obstacle_at, one_file_of, shown_output};
 use crate::delta::{LiveFile, Log};
 use crate::output::{Destination, WrittenFile};
 use crate::{Error, Result};
@@ -29,10 +29,8 @@ struct Records<'a> {
 
 impl<'a> Records<'a> {
     async fn read(site: &Url, job: &'a JobIdentity, stores: &'a Stores) -> Result<Self> {
-        let mut records = Records { site: open_to_ask(site, stores).await?, job, stores, all: Vec::new() };
-        while let Some(record) = read_json(&records.site, &records.next_path()).await? {
-            records.all.push(Record { number: records.all.len(), ..record });
-        }
+        let site = open_to_ask(site, stores).await?;
+        let records = Records { all: read_all(&site, &job.id).await?, site, job, stores };
         if !records.all.is_empty() {
             records.site.sync_folder("").await?;
         }
@@ -183,8 +181,7 @@ impl<'a> Pending<'a> {
             if let Some(file) = ExportedFile::of(site, self.stores)? {
                 self.turn = publication::next_turn(&file).await?;
             }
-            let rival = records.all.iter().find(|record| record.files.is_some());
-            let rival = rival.map(|it| format!("{MUST_BE_NEW}, but job {} has exported to it", it.job));
+            let rival = rival_in(site, &records.all);
             let lost = look_for(site, self.files).await?.0.first().map(|it| format!("its draft {} is lost", it.path));
             let obstacle = rival.or(lost).or(obstacle_at(site).await?);
             // Files that are in the way may be those of this very id, from another cluster.
