@@ -143,6 +143,14 @@ def test_a_retry_leaves_each_id_with_one_commit(tmp_path, s3, unpack, new_rows, 
     assert new_rows() == ROWS
 
 
+@pytest.mark.parametrize("scene", ["failed", "cancelled"])
+def test_retry_failed_runs_only_what_had_failed_before_the_upgrade(tmp_path, s3, unpack, new_rows, scene):
+    unpack(scene, "31fb1c37")
+    with Cluster(tmp_path, 1, env=s3.env) as cluster:
+        cluster.run(SCRIPT, id=ID, arguments=["--retry-failed"], code=0 if scene == "failed" else 1)
+    assert new_rows() == ROWS * (scene == "failed")
+
+
 def test_a_table_alone_knows_that_an_id_was_undone(tmp_path, s3, unpack, new_rows):
     unpack("undone")
     with Cluster(tmp_path / "another", 1, env=s3.env) as cluster:

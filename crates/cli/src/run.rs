@@ -260,7 +260,9 @@ async fn retry_failure_on_record(client: &Client, submission: &Submission) -> Re
         }
         Err(problem) => return Err(problem),
     };
-    let (retry, aborted_runs) = failed.map(|run| (run.submitted_ms, run.runs)).unzip();
+    // A job that was prepared has had a run, although the records of 31fb1c37 count none.
+    let runs = |run: &JobStatus| run.runs.max((!run.script.is_empty()).into());
+    let (retry, aborted_runs) = failed.map(|run| (run.submitted_ms, runs(&run))).unzip();
     Ok(Submission { retry, aborted_runs, ..submission.clone() })
 }
 
