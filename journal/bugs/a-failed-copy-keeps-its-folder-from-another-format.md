@@ -1,11 +1,12 @@
-# A failed COPY keeps its folder from another kind of format
+# A failed COPY kept its folder from another kind of format
 
 **Showed.** After an export to a new folder had failed on a cluster, a `COPY ... STORED AS DELTA` to it was refused as not empty, and the reverse too.
 
-**Cause.** An abort stays in the folder as a hidden file, and each kind of output spares only its own.
+**Cause.** An abort stays in the folder as a hidden file, and each kind of output spared only its own.
 
-**Still open.** No fix was tried. The same hidden files keep a live export and a live table out of one folder, so a fix must tell an ended run's from a live one's.
+**Fix.** The same hidden files keep a live export and a live table out of one folder, so only those are spared that prove an abort: an export's verdict that names no files, a gate that an abort has won,
+and the stake of either's run. They stay where they are, so the failed id keeps its outcome. The first try overlooked an export's stake, which outlasts its client's exit.
 
-**Tests.** Expected to fail: `test_a_failed_copy_does_not_keep_its_folder_from_another_format`.
+**Tests.** `test_a_failed_copy_does_not_keep_its_folder_from_another_format`, `test_a_live_table_and_a_committed_export_still_keep_their_folders`.
 
 **Found by** independent testing of the core, at 5706267c.

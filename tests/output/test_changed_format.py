@@ -1,20 +1,28 @@
 """A folder in which a COPY has failed takes one in any other format."""
 
 import pytest
-from harness.open_bugs import open_bug
+from harness.command_line import alone, is_refused, rows
+from harness.site import Site, wait_until_prepared
 
-IS_KEPT = open_bug("promise", shows="it holds")
 
-
-@pytest.mark.parametrize(
-    ("first", "second"),
-    [
-        ("CSV", "PARQUET"),
-        pytest.param("PARQUET", "DELTA", marks=IS_KEPT),
-        pytest.param("DELTA", "PARQUET", marks=IS_KEPT),
-    ],
-)
+@pytest.mark.parametrize(("first", "second"), [("CSV", "PARQUET"), ("PARQUET", "DELTA"), ("DELTA", "PARQUET")])
 def test_a_failed_copy_does_not_keep_its_folder_from_another_format(cluster, tmp_path, first, second):
     copy = f"COPY (SELECT 10 // (value - {{}}) AS n FROM range(3)) TO '{tmp_path}/out' STORED AS {{}}"
     cluster.run(copy.format(1, first), code=1)
     cluster.run(copy.format(9, second))
+    assert rows(alone(tmp_path, "SELECT count(*) FROM 'out/'")) == ["3"]
+
+
+def test_a_live_table_and_a_committed_export_still_keep_their_folders(tmp_path):
+    def copy(place, format):
+        return f"COPY (SELECT 1 AS n) TO '{place}' STORED AS {format}"
+
+    with Site(tmp_path) as site:
+        site.coordinator()
+        site.submit("load", copy("table", "DELTA"))
+        wait_until_prepared(site, "load")
+        assert is_refused(alone(tmp_path, copy("table", "PARQUET")), "must be new")
+    rows(alone(tmp_path, copy("export", "PARQUET"), "--job-id", "export"))
+    for file in tmp_path.glob("export/[!.]*"):
+        file.unlink()
+    assert is_refused(alone(tmp_path, copy("export", "DELTA")), "not empty")

@@ -12,7 +12,7 @@ use object_store::path::Path;
 use reweave_delta::commit::{SITE_FOLDER, gate_of_stake, is_passed_gate, tag_start};
 use reweave_storage::{Stores, is_hidden, list_folder, show_location};
 
-use super::cleanup;
+use super::{cleanup, export};
 use crate::delta::{LOG_FOLDER, Log};
 use crate::listing::{enclosing_folder, enclosing_table, objects_at};
 use crate::{Error, Result};
@@ -37,9 +37,13 @@ pub(super) async fn check_empty(log: &Log) -> Result<()> {
         (cleanup::job_of(name).is_none() && !is_hidden(name) && !is_commit && !is_marker)
             || is_of_inner_table(log, file)
     };
-    let Some(file) = files.iter().find(is_foreign) else { return check_no_archive(log, &files).await };
-    let problem = format!("it is not a Delta table, and not empty: it holds /{}; write to a new folder", file.location);
-    Err(Error::about(&log.location, problem))
+    for ObjectMeta { location: file, .. } in files.iter().filter(is_foreign) {
+        if export::aborted_stake(log, file).await?.is_none() {
+            let problem = format!("it is not a Delta table, and not empty: it holds /{file}; write to a new folder");
+            return Err(Error::about(&log.location, problem));
+        }
+    }
+    check_no_archive(log, &files).await
 }
 
 /// Files with our names may be a copy of a table's, or those of a table that has lost its log. They pass only beside the stake or the
@@ -82,10 +86,13 @@ pub(super) async fn find(log: &Log, stores: &Stores) -> Result<Option<String>> {
         )
     };
     let outer = outer.as_ref().map(show_location).map(made).or(begun.as_ref().map(show_location).map(unmade));
-    let files = files.unwrap_or_default();
+    let (files, mut spent) = (files.unwrap_or_default(), Vec::new());
+    for file in &files {
+        spent.extend(export::aborted_stake(log, &file.location).await?);
+    }
     let is_inner_stake = |file: &ObjectMeta| {
         let gate = gate_of_stake(&file.location).filter(|it| !it.prefix_matches(&log.root.clone().join(SITE_FOLDER)));
-        gate.is_some_and(|gate| files.iter().all(|it| it.location != gate))
+        gate.is_some_and(|gate| files.iter().all(|it| it.location != gate)) && !spent.contains(&file.location)
     };
     let inner =
         files.iter().find(|file| is_of_inner_table(log, file) || is_inner_stake(file)).map(|file| &file.location);

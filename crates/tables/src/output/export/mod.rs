@@ -16,9 +16,10 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use futures::TryStreamExt;
 use itertools::Itertools;
+use object_store::ObjectMeta;
 use object_store::path::{Path, PathPart};
-use reweave_delta::commit::check_writable;
-use reweave_storage::{Access, Stores, resolve_links, show_location, url_of};
+use reweave_delta::commit::{SITE_FOLDER, check_writable, gate_of_stake, is_aborted_gate, stake_name};
+use reweave_storage::{Access, Stores, get_if_present, resolve_links, show_location, url_of};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
@@ -26,6 +27,7 @@ pub(crate) use folder::UnfinishedFolders;
 pub use verdict::{Pending, abort_run, find_commit, may_have_committed};
 pub(super) use write::write;
 
+use self::record::{Record, VERDICT};
 use super::{Destination, Run, WriteOptions, schema};
 use crate::delta::Log;
 use crate::listing::enclosing_table;
@@ -111,12 +113,41 @@ async fn obstacle_at(site: &Log) -> Result<Option<String>> {
         *file != output && !file.prefix_matches(&site.root) && !name.starts_with(".probe-")
     };
     let mut files = site.store.list(Some(&output)).try_filter(|file| std::future::ready(is_foreign(&file.location)));
-    let held = if is_folder == Some(false) { None } else { files.try_next().await.map_err(|it| site.explain(it))? };
+    let mut held = None;
+    while is_folder != Some(false)
+        && held.is_none()
+        && let Some(file) = files.try_next().await.map_err(|it| site.explain(it))?
+    {
+        if one_file_of(site).is_some() || !is_of_aborted_table(site, &output, &file).await? {
+            held = Some(file);
+        }
+    }
     Ok(match (one_file_of(site), held) {
         (Some(_), held) if held.is_some() || is_folder == Some(true) => Some("it is a folder; end it with a /".into()),
         (None, Some(file)) => Some(format!("{MUST_BE_NEW}, but it holds /{}", file.location)),
         _ => None,
     })
+}
+
+/// Whether a file is the gate or the stake of a run that will never make a table of the folder.
+async fn is_of_aborted_table(site: &Log, folder: &Path, file: &ObjectMeta) -> Result<bool> {
+    let gate = match gate_of_stake(&file.location) {
+        Some(gate) => site.head(&gate).await?,
+        None => Some(file.clone()),
+    };
+    Ok(gate.is_some_and(|it| is_aborted_gate(&it) && it.location.parent() == Some(folder.clone().join(SITE_FOLDER))))
+}
+
+/// If a file is the abort of an export to this folder, which will never put anything there, gives the path of that run's stake.
+pub(super) async fn aborted_stake(folder: &Log, file: &Path) -> Result<Option<Path>> {
+    let is_verdict =
+        file.filename().and_then(|name| name.strip_prefix(VERDICT)).is_some_and(|it| it.parse::<usize>().is_ok());
+    if !is_verdict || file.parent() != Some(folder.root.clone().join(SITE)) {
+        return Ok(None);
+    }
+    let text = get_if_present(&folder.store, file).await.map_err(|error| folder.explain(error))?;
+    let abort = text.and_then(|text| serde_json::from_slice::<Record>(&text).ok()).filter(|it| it.files.is_none());
+    Ok(abort.map(|it| folder.root.clone().join(SITE).join(stake_name(&it.job, it.run))))
 }
 
 async fn refuse_site_in_table(output: &Url, site: &Log, stores: &Stores) -> Result<()> {
