@@ -19,8 +19,11 @@ Likewise, a model that selected its parent's rows by the stamp found none.
 
 Searching templates [did harm before](a-retry-knew-one-spelling-of-its-time.md), where it also decided whether a model was edited. Here it can only refuse, and it reads Jinja's tokens, so a column of that name does not count.
 
+A table that a hook fills from one whose old stamp the retry has seen now counts as stamped too.
+
 **Cost.** A post-hook that expires rows by `run_started_at` is refused in a retry if, say, an audit hook records the `invocation_id`.
 
-**Not covered.** A hook that prunes another table than its model's, or takes the stamp from a table, is judged only by what the retry has seen.
+**Open.** A hook that prunes another table than its model's, or takes the stamp from a table, is judged only by what the retry has seen
+(`test_a_retrys_post_hook_keeps_stamped_rows_that_it_reaches_indirectly`). Extending the rule to all tables would refuse each hook that updates or expires an audit log, and the second form shows no stamp at all.
 
 **Tests.** `tests/dbt_adapter/test_inherited_stamps.py`, `test_a_retrys_post_hook_keeps_rows_that_another_model_has_stamped`, `test_a_retrys_post_hook_keeps_rows_whose_model_cannot_be_replayed`.

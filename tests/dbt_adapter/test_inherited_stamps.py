@@ -2,6 +2,7 @@
 
 import pytest
 from harness.dbt import DAYS, EVENTS, MICROBATCH, Project
+from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 ID, SHORT = "{{ invocation_id }}", "{{ invocation_id[:7] }}"
@@ -76,6 +77,20 @@ def test_a_retrys_post_hook_keeps_rows_whichever_way_they_were_stamped(project):
     said = retried(project, parents | models)
     assert [it for it in models if sql(project.cluster, f"select count(*) from shop.{it} where n = 2") != ["1"]] == []
     assert [it for it in models if f'"{it}", which a hook would change, {REFUSAL}' not in said] == []
+
+
+@pytest.mark.parametrize(
+    "way", ["another table", pytest.param("stamp in a table", marks=open_bug("loss", shows="the row is gone"))]
+)
+def test_a_retrys_post_hook_keeps_stamped_rows_that_it_reaches_indirectly(project, way):
+    sql(project.cluster, "create table shop.copy (n bigint, run text)")
+    hook, kept = {
+        "another table": (f"delete from shop.copy where run <> '{ID}'", "copy"),
+        "stamp in a table": ("delete from shop.m where run <> (select run from this_run)", "m"),
+    }[way]
+    project = Project(project.cluster, settings={"on-run-start": f"create or replace table this_run as {stamped(ID)}"})
+    retried(project, {"m": (stamped(ID), {"post_hook": ["insert into shop.copy from shop.m", "from gate", hook]})})
+    assert "2" in sql(project.cluster, f"select n from shop.{kept}"), "the row is gone"
 
 
 def test_a_retrys_post_hook_keeps_the_batches_of_an_earlier_try(project):

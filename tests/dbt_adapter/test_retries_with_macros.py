@@ -2,6 +2,7 @@
 
 import pytest
 from harness.dbt import Project
+from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 GATE = "create table gate as select 1 as one"
@@ -39,10 +40,13 @@ def test_a_retry_loads_the_rows_that_an_own_strategy_has_moved_its_mark_past(tmp
         assert is_on and is_refused or sql(cluster, "from shop.m order by id") == ["1", "2"], "the row is lost"
 
 
-@pytest.mark.parametrize("way", ["view", "rename", "forgotten"])
+@pytest.mark.parametrize(
+    "way",
+    ["view", "rename", "forgotten", pytest.param("forgotten view", marks=open_bug("loss", shows="the row is lost"))],
+)
 def test_a_retry_with_other_rows_fails_wherever_an_own_strategy_has_put_its_mark(tmp_path, way):
-    """Only the list of jobs tells of the first two, and only the mark's history of the last."""
-    kind, moves = ("view" if way == "view" else "table"), "create or replace %s as select 2 as id;"
+    """Only the list of jobs tells of the first two, and only the mark's history of the third."""
+    kind, moves = ("view" if "view" in way else "table"), "create or replace %s as select 2 as id;"
     moves %= "table next" if way == "rename" else f"{kind} mark"
     moves += "drop table mark; alter table next rename to mark;" if way == "rename" else ""
     strategy = MARKING.splitlines()
@@ -55,9 +59,9 @@ def test_a_retry_with_other_rows_fails_wherever_an_own_strategy_has_put_its_mark
         assert "no table named gate" in project.dbt("run").stdout
         sql(cluster, GATE)
         project.write("macros/fill.sql", "{% macro fill() %}{% do run_query('select 1;' * 210) %}{% endmacro %}")
-        assert way != "forgotten" or project.ok("run-operation", "fill", "--target-path", "elsewhere")
+        assert "forgotten" not in way or project.ok("run-operation", "fill", "--target-path", "elsewhere")
         project.model("m", query + " and true", materialized="incremental", incremental_strategy="marking")
-        assert "half changed" in project.dbt("retry").stdout
+        assert "half changed" in project.dbt("retry").stdout, "the row is lost"
 
 
 def test_a_retry_finishes_an_own_strategy_that_ends_with_another_table(tmp_path):

@@ -189,6 +189,9 @@ class Session:
         history = [it.job for it in changes]
         earlier = {it for it in history if it.startswith(phase.id_prefix)} - self.node.other_ids
         table = statement.target
+        # A copy of stamped rows is stamped too.
+        if table and any(map(statement.may_read, self.node.marked)):
+            self.node.marked.add(table)
         if job_id in earlier:
             if _RESTORE in history[: history.index(job_id)]:
                 raise reweave.Error(f"{table} has been restored since an earlier try changed it: use `dbt run`")
