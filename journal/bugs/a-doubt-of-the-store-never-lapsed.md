@@ -12,5 +12,3 @@ for the rest of the job. We had feared a hang, but an open doubt only makes repo
 **Tests.** The simulator's `an_old_doubt_of_the_store_does_not_make_one_reader_believed`.
 
 **Found by** reading the code, at 5706267c.
-
-**Taken back.** Any fix and new test above are in 84725905, which [was undone as a whole](../a-scheduler-change-taken-back.md).

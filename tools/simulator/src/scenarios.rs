@@ -160,6 +160,22 @@ w2 hangs on its mount in map/2#3, w1 hangs, wait 45s"
     assert!(dropped.contains("w3 is back"), "the sound worker stayed excluded: {dropped}");
 }
 
+/// The first report is of a prefetch, so no task moves whose success could clear the store.
+#[test]
+fn an_old_doubt_of_the_store_does_not_make_one_reader_believed() {
+    for reader in ["w2", "w3"] {
+        let script = format!(
+            "= A worker fails to read from the store, and one does so again much later
+given option overflow, 3 workers, stage map 1, finish all of map, w1 has saved map/0, w1 is killed
+given w2 cannot read saved map/0, wait 60s, stage out 2 reads map durable
+{reader} cannot read saved map/0"
+        );
+        assert!(!play(&script).contains("launch map/0#2"), "{}", play(&script));
+        let confirmed = play(&format!("{script}, w2 cannot read saved map/0, w3 cannot read saved map/0"));
+        assert!(confirmed.contains("launch map/0#2"), "{confirmed}");
+    }
+}
+
 fn play(script: &str) -> String {
     let (mut player, mut transcript) = (Player::default(), String::new());
     for line in script.lines().filter(|line| !line.starts_with(' ')) {
@@ -220,6 +236,10 @@ impl Player {
         match action.split(' ').collect::<Vec<_>>()[..] {
             ["option", "wait_out_silence"] => {
                 self.config.wait_out_silence = true;
+                self.act("coordinator restarts");
+            }
+            ["option", "overflow"] => {
+                self.config.has_overflow = true;
                 self.act("coordinator restarts");
             }
             ["show", "locations"] => self.shows_locations = true,
@@ -346,6 +366,13 @@ impl Player {
             ["recovers"] => self.change_heartbeat(id, |it| *it = Heartbeat::default()),
             ["finds", task, "bad", "on", holder] => {
                 Event::News(id, News::OutputBad { task: self.task(task), holder: worker(holder) })
+            }
+            ["has", "saved", task] => Event::News(
+                id,
+                News::SaveEnded { task: self.task(task), digest: Some(self.versions[&self.task(task)]) },
+            ),
+            ["cannot", "read", "saved", task] => {
+                Event::News(id, News::OutputBad { task: self.task(task), holder: STORE })
             }
             ["has", "copied", task] => {
                 Event::News(id, News::Copied { task: self.task(task), digest: self.versions[&self.task(task)] })
