@@ -127,7 +127,6 @@ def test_a_neighbour_spares_a_live_job_that_has_saved_nothing_for_days(tmp_path)
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="small disks need root")
-@open_bug("promise", shows="higher priority needs room")
 def test_an_urgent_task_that_no_disk_can_hold_fails_alone(tmp_path):
     def codes(folder, priority):
         sound = work(

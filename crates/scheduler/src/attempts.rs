@@ -120,8 +120,8 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
             }
             let is_less_urgent = |other: &JobId| state.jobs[other].priority < state.jobs[&id.task.job].priority;
             if let Some(other) = state.job_that_makes_room().filter(is_less_urgent) {
-                return state
-                    .fail_job(other, "the workers' disks are full, and a job of higher priority needs room".into());
+                state.displaced_jobs.insert(other, id.task.job);
+                return;
             }
             "fills every disk that it is given".into()
         }

@@ -9,7 +9,7 @@
 //!
 //! If there is a store, the outputs that are still in use and take too much room are saved there, and then go as well.
 //!
-//! Invariant: no task that is computing, or that could start, loses the last copy of an input here.
+//! Invariant: no task that is computing, or that could start, loses the last copy of an input here, unless its job is set aside.
 
 use crate::api::Ending;
 use crate::copies::drop_copy;
@@ -186,6 +186,37 @@ fn room_of(worker: &Worker) -> Option<u64> {
 fn fits(state: &State, bytes: u64, room: Option<u64>) -> bool {
     let in_use = |job: &Job| -> u64 { job.stages.iter().filter(|it| job.is_in_use(it)).map(Stage::bytes).sum() };
     room.is_none_or(|room| bytes.saturating_add(state.jobs.values().map(in_use).sum()) <= room / 10 * 9)
+}
+
+/// Gives an urgent job all the room that this one takes. Nobody knows whether that will be enough, so this one does not fail
+/// for it. None of its tasks runs until it is resumed, and then it redoes what it needs.
+pub(crate) fn set_aside(state: &mut State, id: JobId, urgent: JobId) {
+    let Some(job) = state.jobs.get_mut(&id) else { return };
+    job.makes_room_for = Some(urgent);
+    for task in job.tasks(id).map(|(task, _)| task).collect::<Vec<_>>() {
+        state.attempts_of(task).into_iter().for_each(|attempt| attempts::withdraw(state, attempt));
+        for holder in state.task(task).holders.clone() {
+            state.stage_mut(task).is_evicted |= !state.task(task).is_saved;
+            drop_copy(state, task, holder);
+        }
+        state.set_home(task, None);
+        state.task_mut(task).failures.excused = 0;
+        state.stale_tasks.insert(task);
+    }
+    (0..state.jobs[&id].stages.len() as StageId).for_each(|stage| homes::release_stage(state, id, stage));
+}
+
+/// An urgent job without a task to run is not waited for, since it may itself wait for something that the other holds.
+pub(crate) fn resume_jobs_that_made_room(state: &mut State) {
+    let needs_room = |job: &Job| job.makes_room_for.is_some() || job.stages.iter().any(|stage| stage.must_run > 0);
+    let is_due = |job: &Job| {
+        let keeps_it_aside = |urgent: &Job| urgent.priority > job.priority && needs_room(urgent);
+        job.makes_room_for.is_some_and(|urgent| !state.jobs.get(&urgent).is_some_and(keeps_it_aside))
+    };
+    for id in state.jobs.iter().filter(|(_, job)| is_due(job)).map(|(&id, _)| id).collect::<Vec<_>>() {
+        state.job_mut(id).makes_room_for = None;
+        state.stale_tasks.extend(state.jobs[&id].tasks(id).map(|(task, _)| task));
+    }
 }
 
 /// When every disk stays full, but for those that hang, only ending a job can make room.

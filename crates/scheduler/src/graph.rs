@@ -41,6 +41,8 @@ pub(crate) struct Job {
     /// How many of its stages had finished when `overflow` last kept full disks from failing it.
     pub outgrew_disks_at: Option<usize>,
     pub doubt: Option<Doubt>,
+    /// The more urgent job for which `disks` has set it aside.
+    pub makes_room_for: Option<JobId>,
 }
 
 pub(crate) struct Stage {

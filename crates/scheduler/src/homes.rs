@@ -125,12 +125,17 @@ pub(crate) fn handle_task_finished(state: &mut State, worker: WorkerId, task: Ta
 /// Releases what was prefetched for the stage and for no other. Its reruns, if there are any, will read from the producers.
 pub(crate) fn handle_stage_finished(state: &mut State, job: JobId, reader: StageId) {
     for stage in 0..reader {
-        let stages = &mut state.job_mut(job).stages;
+        let stages = &state.jobs[&job].stages;
         if stages[stage as usize].readers.contains(&reader) && !will_be_read(stages, &stages[stage as usize]) {
-            for &home in std::mem::take(&mut stages[stage as usize].homes).workers() {
-                state.order(home, Order::Release { job, stage, buckets: None });
-            }
+            release_stage(state, job, stage);
         }
+    }
+}
+
+/// Has every home delete what it has prefetched of the stage's output.
+pub(crate) fn release_stage(state: &mut State, job: JobId, stage: StageId) {
+    for &home in std::mem::take(&mut state.job_mut(job).stages[stage as usize].homes).workers() {
+        state.order(home, Order::Release { job, stage, buckets: None });
     }
 }
 

@@ -188,6 +188,9 @@ impl Scheduler {
             self.end_job(job);
             self.state.commands.push(Command::JobFailed { job, error });
         }
+        while let Some((job, urgent)) = self.state.displaced_jobs.pop_first() {
+            disks::set_aside(&mut self.state, job, urgent);
+        }
         // Recovery needs no path of its own: a lost output is a missing output.
         match is_long {
             true => self.dispatcher.put_off(&mut self.state),
@@ -267,6 +270,7 @@ impl Scheduler {
         self.stagnation.handle_tick(state);
         state.workers.values_mut().filter(|it| it.is_schedulable()).for_each(|it| it.last_schedulable = state.now);
         self.backoff.handle_tick(state);
+        disks::resume_jobs_that_made_room(state);
         disks::fail_a_job_if_all_disks_stay_full(state);
         self.churn.handle_tick(state);
         copier.handle_tick(state);
@@ -291,6 +295,7 @@ impl Scheduler {
         ledger::record_stage(state, job, stage, *new, &reads);
         homes::handle_stage_planned(state, job, stage);
         need::review_new_stage(state, job, stage, &reads.producers, &order);
+        state.displaced_jobs.extend(state.jobs[&job].makes_room_for.map(|urgent| (job, urgent)));
         if state.is_finished(job, stage) {
             state.commands.push(Command::StageFinished { job, stage });
         }

@@ -86,7 +86,7 @@ fn review(state: &mut State, id: TaskId) {
         false => locate_output(state, id),
     };
     let is_missing = output == Reachability::Unreachable;
-    let must_run = is_missing && state.stage(id).needs(id.index);
+    let must_run = is_missing && state.stage(id).needs(id.index) && state.jobs[&id.job].makes_room_for.is_none();
     let attempts = state.attempts_of(id);
     let can_deliver = |it: &Attempt| !it.is_held_up && state.reachability(it.worker) != Reachability::Unreachable;
     let viable: Vec<Attempt> = attempts.iter().copied().filter(can_deliver).collect();

@@ -61,6 +61,8 @@ pub(crate) struct State {
 
     /// The jobs that will fail at the end of this step, with their errors.
     pub failed_jobs: BTreeMap<JobId, String>,
+    /// The jobs that `disks` will set aside then, and for which. Sooner, attempts would vanish under the code that is ending them.
+    pub displaced_jobs: BTreeMap<JobId, JobId>,
     pub commands: Vec<Command>,
     /// See [`Scheduler::take_remains`](crate::Scheduler::take_remains).
     pub remains: Vec<Job>,
@@ -221,12 +223,13 @@ impl State {
         self.seat(id).group(id.stage)
     }
 
-    /// The job to end when the disks are full: of those that hold enough to matter, the one of lowest priority, and
-    /// then the one that holds the most.
+    /// The job to end or set aside when the disks are full: of those that hold enough to matter, the one of lowest priority,
+    /// and then the one that holds the most.
     pub fn job_that_makes_room(&self) -> Option<JobId> {
         let bytes = |task: &Task| task.output_bytes() * task.holders.len() as u64;
         let held = |(&id, job): (&JobId, &Job)| (job.tasks(id).map(|(_, task)| bytes(task)).sum::<u64>(), id);
-        let held: Vec<(u64, JobId)> = self.jobs.iter().map(held).collect();
+        let held: Vec<(u64, JobId)> =
+            self.jobs.iter().filter(|(_, job)| job.makes_room_for.is_none()).map(held).collect();
         let most = held.iter().max()?.0;
         let large = held.into_iter().filter(|&(bytes, _)| bytes >= most / NEGLIGIBLE_ONE_IN);
         large.max_by_key(|&(bytes, id)| (Reverse(self.jobs[&id].priority), bytes)).map(|(_, id)| id)

@@ -176,6 +176,60 @@ given w2 cannot read saved map/0, wait 60s, stage out 2 reads map durable
     }
 }
 
+/// Returns what follows once job 2 has had to make room for `out/0` of job 3.
+fn after_making_room(next: &str) -> String {
+    let transcript = play(&format!(
+        "= The input of an urgent task keeps filling the disk
+given 1 workers, job ann priority -1, stage other 1, finish all of other
+given job bo, stage map 1, finish all of map, stage out 1 reads map durable, {}
+w1 is full, w1 recovers, wait 2s
+{next}",
+        ["w1 is full, w1 recovers"; 23].join(", ")
+    ));
+    let (before, after) = transcript.rsplit_once(next).unwrap();
+    assert!(before.contains("drop other/0") && !before.contains("launch other"), "{transcript}");
+    after.into()
+}
+
+#[test]
+fn a_job_that_made_room_goes_on_whether_or_not_the_urgent_task_then_fits() {
+    let fits = after_making_room("finish out/0#25, wait 1s");
+    assert!(fits.contains("launch other/0#2") && !fits.contains("fails"), "{fits}");
+    let fails = after_making_room("w1 is full, w1 recovers, wait 1s");
+    assert!(fails.contains("launch other/0#2") && fails.contains("fills every disk"), "{fails}");
+}
+
+#[test]
+fn a_job_that_made_room_goes_on_once_it_is_as_urgent_as_the_other() {
+    for (change, goes_on) in [("2 gets priority 0", true), ("3 gets priority -1", true), ("2 gets priority -2", false)]
+    {
+        let after = after_making_room(&format!("w2 joins, job {change}, wait 1s"));
+        assert_eq!(after.contains("launch other/0#2"), goes_on, "{change}: {after}");
+    }
+}
+
+#[test]
+fn a_stage_that_is_planned_for_a_job_that_made_room_waits_with_it() {
+    let plan = "w2 joins, in job 2, stage late 1, wait 1s";
+    assert!(!after_making_room(plan).contains("launch late"));
+    assert!(after_making_room(&format!("{plan}, finish out/0#25, wait 1s")).contains("launch late/0#1"));
+}
+
+/// The full disk ends the attempts of both jobs in one step, the urgent one's first.
+#[test]
+fn a_job_makes_room_while_it_fetches_on_the_same_full_disk() {
+    let transcript = play(&format!(
+        "= Two jobs fetch their input on one disk, which keeps filling
+given 1 workers, stage map 1, finish map/0#1 in 2s with 1000 KB, job ann priority -1
+given stage other 1, finish other/0#1 in 2s with 1000 KB, in job 1, stage out 1 reads map durable, {}
+in job 2, stage rest 1 reads other durable, wait 1s
+w1 is full, w1 recovers, wait 1s",
+        ["w1 is full, w1 recovers"; 23].join(", ")
+    ));
+    assert!(transcript.contains("abort rest/0#1") && transcript.contains("drop other/0"), "{transcript}");
+    assert!(!transcript.contains("fails"), "{transcript}");
+}
+
 fn play(script: &str) -> String {
     let (mut player, mut transcript) = (Player::default(), String::new());
     for line in script.lines().filter(|line| !line.starts_with(' ')) {
@@ -252,6 +306,12 @@ impl Player {
                     priority: priority.parse().unwrap(),
                 });
             }
+            ["job", number, "gets", "priority", priority] => self.tell(Event::JobSubmitted {
+                job: number.parse().unwrap(),
+                user: String::new(),
+                priority: priority.parse().unwrap(),
+            }),
+            ["in", "job", number] => self.job = number.parse().unwrap(),
             ["stage", name, tasks, ref rest @ ..] => self.plan(name, tasks.parse().unwrap(), rest),
             ["status"] => {
                 let (name, job, stage, _) = self.stages.last().unwrap();
