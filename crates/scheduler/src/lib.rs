@@ -252,7 +252,7 @@ impl Scheduler {
             }
             stragglers.handle_task_finished(state, health, worker, task, product.compute_ms);
             holdups::handle_task_finished(state, backoff, task, product.compute_ms);
-            dispatcher.shares.handle_attempt_ended(state, worker, attempt, product.compute_ms);
+            dispatcher.shares.handle_attempt_finished(state, worker, attempt, product.compute_ms);
             homes::handle_task_finished(state, worker, task);
             disks::make_room(state, worker);
             copier.handle_task_finished(state, worker, task, product);

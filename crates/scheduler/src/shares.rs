@@ -25,8 +25,16 @@ pub(crate) struct Shares {
     /// For each live job, the leads of its priority, of its user within that priority, and of the job itself. Jobs that
     /// have a priority or a user in common have equal copies of its lead. Each is in slot time, whatever the priority.
     leads: BTreeMap<JobId, [f64; 3]>,
-    /// What each attempt has been charged so far.
-    charges: BTreeMap<(WorkerId, AttemptId), Millis>,
+    charges: BTreeMap<(WorkerId, AttemptId), Charge>,
+}
+
+/// What an attempt has been charged so far.
+#[derive(Clone, Copy)]
+struct Charge {
+    ms: Millis,
+    /// What it was charged at its launch, if no other job wanted a slot then. The bound on their leads soon forgets such a
+    /// charge, so a refund for finishing early would put the job ahead of a more urgent one that has come meanwhile.
+    uncontended_ms: Millis,
 }
 
 /// How many of their three leads two jobs have in common.
@@ -84,12 +92,20 @@ impl Shares {
                 .take(tiers)
                 .for_each(|(lead, served)| *lead = (*lead - served).max(-CREDIT_MS));
         }
-        self.charges.insert((worker, attempt), 0);
-        self.set_charge(state, worker, attempt, expected_ms(state, attempt.task).max(1));
+        let ms = expected_ms(state, attempt.task).max(1);
+        let has_rival = state.jobs.iter().any(|(&id, job)| id != attempt.task.job && job.queue.first().is_some());
+        self.charges.insert((worker, attempt), Charge { ms: 0, uncontended_ms: if has_rival { 0 } else { ms } });
+        self.set_charge(state, worker, attempt, ms);
     }
 
     /// Corrects an attempt's charge to the time that it took.
-    pub fn handle_attempt_ended(&mut self, state: &State, worker: WorkerId, attempt: AttemptId, slot_ms: Millis) {
+    pub fn handle_attempt_finished(&mut self, state: &State, worker: WorkerId, attempt: AttemptId, slot_ms: Millis) {
+        let is_outranked = state.jobs.values().any(|job| job.priority > state.jobs[&attempt.task.job].priority);
+        let kept = self.charges.get(&(worker, attempt)).filter(|_| is_outranked);
+        self.settle(state, worker, attempt, slot_ms.max(kept.map_or(0, |charge| charge.uncontended_ms)));
+    }
+
+    fn settle(&mut self, state: &State, worker: WorkerId, attempt: AttemptId, slot_ms: Millis) {
         self.set_charge(state, worker, attempt, slot_ms);
         self.charges.remove(&(worker, attempt));
     }
@@ -99,20 +115,20 @@ impl Shares {
             // Time that nobody else wanted is not held against a job.
             self.leads.values_mut().for_each(|leads| *leads = [0.0; 3]);
         }
-        for ((worker, id), charged_ms) in self.charges.clone() {
+        for ((worker, id), charge) in self.charges.clone() {
             match state.workers.get(&worker).and_then(|_| state.find_attempt(worker, id)) {
                 // It may hang there for good, in a slot that no other job could have had.
                 Some(_) if state.workers[&worker].evidence().is_some() => self.set_charge(state, worker, id, 0),
-                Some(attempt) => self.set_charge(state, worker, id, charged_ms.max(attempt.running_ms(state.now))),
+                Some(attempt) => self.set_charge(state, worker, id, charge.ms.max(attempt.running_ms(state.now))),
                 // It was withdrawn or lost, and gave the job nothing.
-                None => self.handle_attempt_ended(state, worker, id, 0),
+                None => self.settle(state, worker, id, 0),
             }
         }
     }
 
     fn set_charge(&mut self, state: &State, worker: WorkerId, attempt: AttemptId, ms: Millis) {
-        let Some(charged_ms) = self.charges.get_mut(&(worker, attempt)).filter(|it| **it != ms) else { return };
-        let extra_ms = ms as f64 - std::mem::replace(charged_ms, ms) as f64;
+        let Some(charge) = self.charges.get_mut(&(worker, attempt)).filter(|it| it.ms != ms) else { return };
+        let extra_ms = ms as f64 - std::mem::replace(&mut charge.ms, ms) as f64;
         for (&job, leads) in &mut self.leads {
             let tiers = common_tiers(state, job, attempt.task.job);
             leads.iter_mut().take(tiers).for_each(|lead| *lead += extra_ms);

@@ -637,6 +637,22 @@ fn only_the_difference_of_two_priorities_matters() {
     }
 }
 
+/// The first tasks of new processes are slow, so the next ones are expected to take far longer than they do.
+#[test]
+fn a_job_earns_no_credit_by_tasks_that_were_overrated_while_it_was_alone() {
+    let job = |priority, submit_at, first_ms| {
+        let compute_ms = |index| if index < 12 { first_ms } else { 2 };
+        let work = |index| Work { compute_ms: compute_ms(index), ..Work::default() };
+        let task = |index| (TaskShape { dependencies: Vec::new(), input_bytes: 1 }, work(index));
+        Job { priority, submit_at, ..Job::new(vec![Stage::new(true, (0..1_050).map(task))]) }
+    };
+    for (first_ms, submit_at) in [10, 200].into_iter().flat_map(|ms| (1..250).step_by(3).map(move |at| (ms, at))) {
+        let jobs = vec![job(0, 0, first_ms), job(1, submit_at, 2)];
+        let wall_ms = run(&Setup { slots: 12, ..Setup::calm(1, jobs) }).unwrap().wall_ms;
+        assert!(submit_at + wall_ms[&1] < wall_ms[&0], "the urgent job came at {submit_at} ms, and ended last");
+    }
+}
+
 #[test]
 fn small_queries_of_a_third_priority_do_not_starve_the_middle_one() {
     for (workers, priority) in [2, 4, 16].into_iter().flat_map(|it| [0, -1, -30, 3].map(|priority| (it, priority))) {
