@@ -8,7 +8,6 @@ import pytest
 from faults import disks
 from harness import Cluster, wait_for
 from harness.clients import as_user, guarded_cluster
-from harness.open_bugs import open_bug
 from harness.samples import work
 from harness.warehouse import Session
 
@@ -17,9 +16,8 @@ def at(priority):
     return {"priority": priority, "task_bytes": 1}
 
 
-@open_bug("promise", shows="the newcomer took every slot")
 def test_a_newcomer_of_a_far_lower_priority_does_not_take_every_slot(tmp_path):
-    """Until one of its tasks has finished, `estimates::expected_ms` takes a job's tasks to cost nothing."""
+    """Until one of its tasks has finished, nobody knows what a job's tasks cost."""
     urgent, idle = work(tmp_path / "urgent", 2000, 300), work(tmp_path / "idle", 12, 100_000)
     with Cluster(tmp_path, 1, slots=4, memory="2GiB") as cluster:
         job = cluster.submit(urgent, options=at(1))

@@ -92,9 +92,15 @@ impl Shares {
                 .take(tiers)
                 .for_each(|(lead, served)| *lead = (*lead - served).max(-CREDIT_MS));
         }
-        let ms = expected_ms(state, attempt.task).max(1);
-        let has_rival = state.jobs.iter().any(|(&id, job)| id != attempt.task.job && job.queue.first().is_some());
-        self.charges.insert((worker, attempt), Charge { ms: 0, uncontended_ms: if has_rival { 0 } else { ms } });
+        let rivals = state.jobs.iter().filter(|(id, job)| **id != attempt.task.job && job.queue.first().is_some());
+        let (job, top_rival) = (&state.jobs[&attempt.task.job], rivals.map(|(_, job)| job.priority).max());
+        // Until a task of the job has finished, any may be long. At no cost, a low priority's credit would buy every slot.
+        let is_untried = top_rival > Some(job.priority)
+            && job.active_attempts > 1
+            && job.stages.iter().all(|stage| stage.totals.attempts == 0);
+        let ms = if is_untried { CREDIT_MS as Millis } else { expected_ms(state, attempt.task).max(1) };
+        self.charges
+            .insert((worker, attempt), Charge { ms: 0, uncontended_ms: if top_rival.is_some() { 0 } else { ms } });
         self.set_charge(state, worker, attempt, ms);
     }
 
