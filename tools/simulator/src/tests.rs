@@ -208,15 +208,29 @@ fn a_sound_source_is_not_blamed_for_a_sick_reader() {
     run(&seeds::setup(1_022_543)).unwrap();
 }
 
+fn spare_the_sound_one_of_two(sick: WorkerId) {
+    let faults = vec![(100, Fault::Break(sick, Defect::Sick(Sickness::SlowLink)))];
+    let outcome = run(&Setup { faults, ..Setup::calm(2, vec![fixed_nightly(20_000_000, 20, 10)]) }).unwrap();
+    assert!(!outcome.verdicts.contains_key(&(1 - sick)), "the sound worker was excluded");
+}
+
 /// A known issue, so this is expected to fail. Both ends of the link give the same heartbeats.
 #[test]
 #[should_panic(expected = "the sound worker was excluded")]
 fn the_sound_one_of_the_last_two_workers_is_not_blamed_for_their_slow_link() {
-    for sick in 0..2 {
-        let faults = vec![(100, Fault::Break(sick, Defect::Sick(Sickness::SlowLink)))];
-        let outcome = run(&Setup { faults, ..Setup::calm(2, vec![fixed_nightly(20_000_000, 20, 10)]) }).unwrap();
-        assert!(!outcome.verdicts.contains_key(&(1 - sick)), "the sound worker was excluded");
-    }
+    spare_the_sound_one_of_two(0);
+}
+
+#[test]
+fn the_sound_one_of_the_last_two_workers_is_not_blamed_if_it_joined_first() {
+    spare_the_sound_one_of_two(1);
+}
+
+/// The same known issue, where it also costs reruns.
+#[test]
+#[should_panic(expected = "precise: reran the output of a sound worker")]
+fn the_outputs_of_the_sound_one_of_the_last_two_workers_are_not_redone() {
+    run(&seeds::setup(1_017_361)).unwrap();
 }
 
 /// In each, a sound worker among two to four once had its outputs redone.
@@ -227,18 +241,37 @@ fn the_seeds_that_once_blamed_a_sound_worker_for_a_slow_link_keep_their_promises
     }
 }
 
-/// A known issue, so this is expected to fail. Each end of the slow link has had trouble with too few others to stand out.
+/// A known issue, so this is expected to fail. The slow reader has yet to take back what it reported while its source was stalled.
 #[test]
-#[should_panic(expected = "reran the output of a sound worker")]
+#[should_panic(expected = "precise: reran the output of a sound worker")]
 fn a_sound_worker_among_a_few_is_not_blamed_for_the_slow_link_of_another() {
-    [1_050_442, 1_056_887, 1_077_074].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
+    run(&seeds::setup(1_056_887)).unwrap();
+}
+
+/// A known issue, so this is expected to fail. A source that has paused is said to limp, on the word of one sick reader.
+#[test]
+#[should_panic(expected = "precise: reran the output of a sound worker")]
+fn the_outputs_of_a_source_that_has_paused_are_not_redone_for_one_sick_reader() {
+    run(&seeds::setup(1_004_416)).unwrap();
+}
+
+/// The same known issue, where the verdict is seen first.
+#[test]
+#[should_panic(expected = "no false alarms: a sound worker was excluded")]
+fn a_source_that_has_paused_is_not_said_to_limp_on_the_word_of_one_sick_reader() {
+    run(&seeds::setup(1_054_215)).unwrap();
 }
 
 /// A known issue, so this is expected to fail. The fallback worker's word counts against any source, or some jobs would never end.
 #[test]
-#[should_panic(expected = "a sound worker")]
+#[should_panic(expected = "precise: reran the output of a sound worker")]
 fn the_sources_of_a_sick_fallback_worker_are_not_blamed() {
-    [1_015_964, 2_000_015_710].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
+    run(&seeds::setup(2_000_015_710)).unwrap();
+}
+
+#[test]
+fn the_seeds_that_once_blamed_a_sound_worker_among_a_few_keep_their_promises() {
+    [1_015_964, 1_050_442, 1_077_074].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
 }
 
 /// A reader freezes while its source is stalled, and so cannot say that the stall has ended.
@@ -261,14 +294,22 @@ fn lost_input_may_be_redone_although_an_attempt_that_was_frozen_has_it() {
 
 /// A known issue, so this is expected to fail. The sound worker has trouble with every peer, and so looks like the one that is cut off.
 #[test]
-#[should_panic(expected = "the sound worker was excluded")]
+#[should_panic(expected = "the sound worker was excluded, with seed 2")]
 fn the_only_worker_that_can_be_reached_is_not_called_partitioned() {
-    (0..20).for_each(spare_the_only_reachable_worker);
+    spare_the_only_reachable_worker(2);
 }
 
+/// The same known issue, where the sound worker joined first.
+#[test]
+#[should_panic(expected = "the sound worker was excluded, with seed 4")]
+fn the_only_worker_that_can_be_reached_is_not_called_partitioned_if_it_joined_first() {
+    spare_the_only_reachable_worker(4);
+}
+
+/// The seeds that are left out have one of those two orders of workers.
 #[test]
 fn the_only_worker_that_can_be_reached_is_spared_in_the_case_that_first_showed_that_issue() {
-    spare_the_only_reachable_worker(0);
+    (0..20).filter(|seed| ![2, 4].contains(&(seed % 5))).for_each(spare_the_only_reachable_worker);
 }
 
 fn spare_the_only_reachable_worker(seed: u64) {
