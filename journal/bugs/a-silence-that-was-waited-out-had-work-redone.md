@@ -11,5 +11,3 @@
 **Tests.** The simulator's `no_verdict_is_passed_on_a_worker_whose_silence_is_waited_out` and `a_limping_source_that_falls_silent_is_waited_out_if_silence_is`.
 
 **Found by** running more seeds of the simulator than its tests do.
-
-**Taken back.** Any fix and new test above are in 84725905, which [was undone as a whole](../a-scheduler-change-taken-back.md).

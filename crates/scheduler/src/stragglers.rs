@@ -234,7 +234,10 @@ impl Stragglers {
 impl Stragglers {
     /// Excludes or bypasses the worker, if it has cost enough for that.
     fn judge(&mut self, state: &mut State, health: &Health, id: WorkerId, symptom: Symptom) {
-        let account = &self.accounts[&id];
+        let (account, worker) = (&self.accounts[&id], &state.workers[&id]);
+        if state.config.wait_out_silence && worker.is_quiet(state.now) {
+            return;
+        }
         let (waited_ms, least_ms) = match symptom {
             Symptom::Stalled => (account.stalled_ms, state.config.stall_ms()),
             // A shorter wait may be the beginning of a stall, which is not known for one until a heartbeat is missed.

@@ -230,6 +230,17 @@ w1 is full, w1 recovers, wait 1s",
     assert!(!transcript.contains("fails"), "{transcript}");
 }
 
+#[test]
+fn a_limping_source_that_falls_silent_is_waited_out_if_silence_is() {
+    let transcript = play(
+        "= A source limps, and then its machine freezes
+given option wait_out_silence, 4 workers, stage map 4, finish map/3#1 in 13s with 1000000 KB, finish all of map
+given stage out 3 reads map durable, w1 waits for w4, w2 waits for w4, w3 waits for w4
+w4 stalls, wait 2s, w4 returns, wait 4s, w4 goes dark, wait 40s",
+    );
+    assert!(!transcript.contains("launch map/3#2"), "{transcript}");
+}
+
 fn play(script: &str) -> String {
     let (mut player, mut transcript) = (Player::default(), String::new());
     for line in script.lines().filter(|line| !line.starts_with(' ')) {

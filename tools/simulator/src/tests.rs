@@ -274,6 +274,12 @@ fn the_seeds_that_once_blamed_a_sound_worker_among_a_few_keep_their_promises() {
     [1_015_964, 1_050_442, 1_077_074].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
 }
 
+/// In each, the cluster waits out silence, and a worker that limps falls silent.
+#[test]
+fn no_verdict_is_passed_on_a_worker_whose_silence_is_waited_out() {
+    [23_944, 1_026_040, 1_058_492].into_iter().for_each(|seed| _ = run(&seeds::setup(seed)).unwrap());
+}
+
 /// A reader freezes while its source is stalled, and so cannot say that the stall has ended.
 #[test]
 fn the_last_words_of_a_frozen_reader_are_not_held_against_its_source() {
