@@ -17,5 +17,3 @@ time does not fade, and needs no diagnosis. After 25 s and the time of redoing, 
 **Tests.** The simulator's `a_job_stands_still_for_an_excluded_source_no_longer_than_for_a_stuck_one` and its neighbour.
 
 **Found by** a run of the whole night with delayed links.
-
-**Taken back.** Any fix and new test above are in 84725905, which [was undone as a whole](../a-scheduler-change-taken-back.md).

@@ -48,6 +48,8 @@ pub(crate) enum Symptom {
     Serving { is_cut: bool },
     /// It is heard in spells, and its readers wait even then.
     Limping,
+    /// It is excluded for something else, and a job does nothing but wait for it.
+    Halting,
     /// It waits for this source, which serves others well.
     Fetching { is_cut: bool, source: WorkerId },
     /// It gets little of its cores, or its attempts are overtaken.

@@ -7,6 +7,8 @@
 //!    them takes. That costs at most twice the better choice, however the worker would have gone on. The same holds for
 //!    the whole cluster: all redoing is paid for from one *budget*, the slot time that waiting has cost.
 //! 3. When many workers look sick at once, the cause is a common one, and little of that time is held against any.
+//! 4. Each of those measures can miss a wait. So the time for which a job stands still for an excluded worker counts in
+//!    full, whatever that worker moves and whoever is blamed. It is waited for as long as a stall, and then as in 2.
 //!
 //! A worker that makes no progress at all may be about to go on at full speed. So a stall counts as delay only for its
 //! first moments, and is otherwise waited out until its worker's recent stalls outlast `Config::stall_ms`. `limps`
@@ -23,7 +25,7 @@ use crate::limps::Limps;
 use crate::speed::{Rates, SLOW_FACTOR};
 use crate::state::State;
 use crate::vocabulary::*;
-use crate::waits::{Wait, Waits};
+use crate::waits::{self, Wait, Waits};
 use crate::worker::Exclusion;
 use crate::zones::{Side, Zones};
 use crate::{Evidence, HEARTBEAT_MS, attempts, estimates, fallback, holdups, lateness, retries};
@@ -153,8 +155,21 @@ impl Stragglers {
         }
         self.limps.handle_check(state, self.peers, elapsed_ms as f64 * part);
         self.limps.all().into_iter().for_each(|id| self.judge(state, health, id, Symptom::Limping));
+        self.bound_standstills(state, health, elapsed_ms);
         if let Some(side) = side {
             self.judge_zone(state, health, side);
+        }
+    }
+
+    fn bound_standstills(&mut self, state: &mut State, health: &Health, elapsed_ms: Millis) {
+        for id in waits::excluded_sources_of_standstills(state) {
+            let counts = self.silence_counts(state) || !state.workers[&id].is_quiet(state.now);
+            if counts && let Some(exclusion) = &mut state.worker_mut(id).exclusion {
+                exclusion.standstill_ms += elapsed_ms;
+                if exclusion.standstill_ms >= state.config.stall_ms() {
+                    self.judge(state, health, id, Symptom::Halting);
+                }
+            }
         }
     }
 
@@ -247,6 +262,9 @@ impl Stragglers {
             // Its only reader may as well be the slow end.
             Symptom::Serving { .. } => (account.awaited_ms, state.config.stall_ms()),
             Symptom::Limping => (self.limps.awaited_ms(id), HEARTBEAT_MS),
+            Symptom::Halting => {
+                (worker.exclusion.as_ref().map_or(0, |it| it.standstill_ms).saturating_sub(state.config.stall_ms()), 0)
+            }
             _ => (0, 0),
         };
         let is_waited_out = waited_ms > 0 && (waited_ms >= least_ms || account.was_awaited_in_vain());
@@ -304,7 +322,7 @@ impl Stragglers {
         let detail = format!("{}, so {consequence}", self.describe(state, id, symptom));
         // Its readmission would stop the reruns that have not finished.
         let until = state.now + self.accounts[&id].exclusion_ms(symptom) + redo_ms.unwrap_or(0);
-        state.worker_mut(id).exclusion = Some(Exclusion { symptom, detail, until, is_bypassed });
+        state.worker_mut(id).exclusion = Some(Exclusion { symptom, detail, until, is_bypassed, standstill_ms: 0 });
         // The verdict may have hardened on the same evidence, which must be logged too.
         state.worker_mut(id).liveness.logged_evidence.take_if(|evidence| *evidence != Evidence::Silent);
         health.update(state, id);
@@ -369,6 +387,7 @@ impl Stragglers {
             Symptom::Serving { .. } => format!("it kept its readers waiting for {wait}, {moving}"),
             Symptom::Fetching { .. } => format!("it waited {delay} for its input, {moving}"),
             Symptom::Limping => format!("it is heard only in spells, {moving}"),
+            Symptom::Halting => format!("a job stood still while its readers waited for it, {moving}"),
             Symptom::Computing => {
                 let [own, usual] = [worker.speed.rates, self.peers].map(|rates| rates.cpu_fraction * 100.0);
                 format!("its tasks fell {delay} behind, with {own:.0}% of a core where its peers have {usual:.0}%")

@@ -63,6 +63,28 @@ fn is_in_use(state: &State, id: WorkerId) -> bool {
     state.workers.get(&id).is_some_and(|it| it.liveness.reachability != Reachability::Unreachable)
 }
 
+/// The excluded workers that are overdue for an idle reader, in a job of which no other worker computes anything.
+pub(crate) fn excluded_sources_of_standstills(state: &State) -> BTreeSet<WorkerId> {
+    let symptom =
+        |(&id, it): (&WorkerId, &Worker)| Some((id, it.exclusion.as_ref().filter(|it| !it.is_bypassed)?.symptom));
+    let excluded: BTreeMap<WorkerId, Symptom> = state.workers.iter().filter_map(symptom).collect();
+    if excluded.is_empty() {
+        return BTreeSet::new();
+    }
+    let others = || state.workers.iter().filter(|(_, it)| it.exclusion.is_none() && !it.is_quiet(state.now));
+    let attempts = others().flat_map(|(_, it)| it.attempts.values());
+    let moving: BTreeSet<JobId> = attempts.filter(|it| state.gets_on(it)).map(|it| it.id.task.job).collect();
+    let stands_still = |it: &Attempt| !(it.has_started() || it.is_ready || moving.contains(&it.id.task.job));
+    let readers = others().filter(|(_, it)| it.has_idle_slot() && it.attempts.values().any(stands_still));
+    let waits =
+        readers.flat_map(|(&id, it)| it.vitals.heartbeat.overdue_sources.iter().map(move |&source| (id, source)));
+    // A worker that was only asked to make way for this very reader may well be the sound end of their link.
+    let counts = |&(reader, source): &(WorkerId, WorkerId)| {
+        excluded.get(&source).is_some_and(|&it| !matches!(it, Symptom::Fetching { source, .. } if source == reader))
+    };
+    waits.filter(counts).map(|(_, source)| source).collect()
+}
+
 impl Waits {
     pub fn handle_heartbeat(&mut self, state: &mut State, reader: WorkerId, heartbeat: &Heartbeat) {
         self.record_lasting_cuts(state, reader);

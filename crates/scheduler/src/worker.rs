@@ -86,6 +86,8 @@ pub(crate) struct Exclusion {
     pub detail: String,
     /// Whether its outputs and its running attempts also count as unreachable.
     pub is_bypassed: bool,
+    /// For how long a job has since done nothing but wait for it. This does not fade.
+    pub standstill_ms: Millis,
 }
 
 /// How far a worker that has had notice of its reclaim is with handing over its outputs.

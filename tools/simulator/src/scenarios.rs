@@ -241,6 +241,30 @@ w4 stalls, wait 2s, w4 returns, wait 4s, w4 goes dark, wait 40s",
     assert!(!transcript.contains("launch map/3#2"), "{transcript}");
 }
 
+/// The source moves plenty of bytes, though not to this reader, so no diagnosis holds the wait against it.
+fn standstill(map_time: &str, wait: &str) -> String {
+    play(&format!(
+        "= The only task of a job waits for an excluded source
+given 3 workers, stage map 3, finish map/0#1, finish map/1#1, finish map/2#1 in {map_time} with 1000000 KB
+given stage out 1 reads map durable, w3 moves 100 MB/s, w3 hears nothing, w1 waits for w3, w2 waits for w3
+wait {wait}"
+    ))
+}
+
+#[test]
+fn a_job_stands_still_for_an_excluded_source_no_longer_than_for_a_stuck_one() {
+    assert!(!standstill("1s", "25s").contains("launch map/2#2"));
+    let transcript = standstill("1s", "35s");
+    assert!(transcript.contains("launch map/2#2"), "{transcript}");
+}
+
+#[test]
+fn a_job_stands_still_for_a_dear_output_for_as_long_as_redoing_it_takes() {
+    assert!(!standstill("100s", "95s").contains("launch map/2#2"));
+    let transcript = standstill("100s", "135s");
+    assert!(transcript.contains("launch map/2#2"), "{transcript}");
+}
+
 fn play(script: &str) -> String {
     let (mut player, mut transcript) = (Player::default(), String::new());
     for line in script.lines().filter(|line| !line.starts_with(' ')) {
