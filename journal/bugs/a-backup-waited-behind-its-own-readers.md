@@ -8,8 +8,8 @@ home: then it stays until its home has room. So the readers of the slow rerun hi
 
 **Fix.** When the job's first task lacks an input, and none of its ordinary tasks can be launched, a free slot goes to its first speculative attempt.
 
-**Still open.** The waits for several sick workers add up. Guarantee 5 allows that. A sound worker that has trouble with every peer could also be called
-`partitioned`, which was [mended later](sound-workers-were-blamed-on-weak-evidence.md).
+**Still open.** The waits for several sick workers add up. And a sound worker that has trouble with every peer looks like one that is cut off, so
+it [may be called `partitioned`](sound-workers-were-blamed-on-weak-evidence.md). Guarantee 5 allows both.
 
 **Cost.** None known.
 

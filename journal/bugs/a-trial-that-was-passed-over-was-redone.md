@@ -11,5 +11,3 @@ To keep it, that test would have to follow the reads back from the stage that wr
 **Tests.** `test_a_loss_does_not_rerun_a_trial_that_nothing_reads`, which is expected to fail.
 
 **Found by** independent testing of recovery.
-
-**Taken back.** Any fix and new test above are in 84725905, which [was undone as a whole](../a-scheduler-change-taken-back.md).
