@@ -10,9 +10,9 @@ Most parts then came back, one at a time.
 
 | Part | Now |
 |---|---|
-| [A doubt of the store lapses](bugs/a-doubt-of-the-store-never-lapsed.md) | Back as it was |
 | [A standstill is bounded](bugs/a-job-stood-still-for-an-excluded-source.md) | Back as it was |
 | [No verdict in a silence that is waited out](bugs/a-silence-that-was-waited-out-had-work-redone.md) | Back as it was |
 | [Jobs are set aside on full disks](bugs/an-urgent-task-that-fitted-nowhere-failed-other-jobs.md) | Written anew |
 | [A newcomer is held to its share](bugs/a-newcomer-of-low-priority-took-every-slot.md) | Back, but only while a more urgent job has a task queued |
 | [Three rules that spared sound workers](bugs/sound-workers-were-blamed-on-weak-evidence.md) | Left out |
+| [A doubt of the store lapses](bugs/a-doubt-of-the-store-never-lapsed.md) | Left out |

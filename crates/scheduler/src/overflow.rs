@@ -196,9 +196,7 @@ pub(crate) fn give_up(state: &mut State, task: TaskId) {
 #[derive(Clone, Copy)]
 pub(crate) struct Doubt {
     reader: WorkerId,
-    since: Millis,
-    /// Whether a second worker has failed too, or there is none to ask.
-    is_confirmed: bool,
+    believed_from: Millis,
     /// A task that was taken from that worker for it.
     moved: Option<TaskId>,
 }
@@ -208,21 +206,20 @@ pub(crate) fn handle_bad_output(state: &mut State, backoff: &mut Backoff, reader
     if !state.find_task(task).is_some_and(|task| task.is_saved) {
         return;
     }
-    let (now, holdup_ms) = (state.now, state.config.holdup_ms());
-    let is_old = |doubt: &Doubt| now - doubt.since >= holdup_ms;
-    // Once the task that was moved has got its input elsewhere, the store is cleared. If none was, the doubt lapses.
-    let is_settled = |doubt: &Doubt| doubt.moved.map_or(is_old(doubt), |moved| !state.task(moved).needs_input);
+    // Once the task that was moved has got its input elsewhere, the store is cleared.
+    let is_settled = |doubt: &Doubt| doubt.moved.is_some_and(|moved| !state.task(moved).needs_input);
     let open = state.jobs[&task.job].doubt.filter(|doubt| !is_settled(doubt));
-    let mut doubt = open.unwrap_or(Doubt { reader, since: now, is_confirmed: false, moved: None });
+    let mut doubt = open.unwrap_or(Doubt { reader, believed_from: state.now + state.config.holdup_ms(), moved: None });
     let could_try =
         |(&id, worker): (&WorkerId, &Worker)| id != reader && state.is_connected(id) && !worker.is_leaving();
-    doubt.is_confirmed |= doubt.reader != reader || !state.workers.iter().any(could_try);
-    let is_believed = doubt.is_confirmed || is_old(&doubt);
-    if !is_believed {
+    if doubt.reader != reader || !state.workers.iter().any(could_try) {
+        doubt.believed_from = 0;
+    }
+    if state.now < doubt.believed_from {
         doubt.moved = doubt.moved.or(move_readers(state, backoff, reader, task));
     }
     state.job_mut(task.job).doubt = Some(doubt);
-    if !is_believed {
+    if state.now < doubt.believed_from {
         return;
     }
     give_up(state, task);
