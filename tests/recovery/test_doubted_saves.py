@@ -1,7 +1,6 @@
 """Asking a second worker for a saved output costs a job one wait."""
 
 import os
-import shutil
 import time
 
 import pytest
@@ -31,7 +30,7 @@ def test_missing_saved_outputs_are_redone_while_another_worker_is_busy(tmp_path)
             scan.release()
             first.wait()
             assert len(events(site, "job", "output_saved")) > 10
-            shutil.rmtree(site.lake / "overflow")
+            (site.lake / "overflow").rename(folder / "gone")
             if has_busy_worker:
                 site.worker("busy", *SMALL)
                 wait_until(lambda: events(site, "long", "task_started"), "the long job to start")
