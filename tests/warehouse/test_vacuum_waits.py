@@ -42,3 +42,14 @@ def test_a_vacuum_does_not_wait_for_the_making_of_another_table(tmp_path):
         vacuum = cluster.submit("VACUUM t RETAIN 0 HOURS FORCE")
         wait_for(lambda: not vacuum.client.running or second.id in reason(vacuum), "the VACUUM")
         assert not vacuum.client.running, "it waits"
+
+
+def test_a_vacuum_beside_a_query_with_a_deep_type_kills_no_coordinator(tmp_path):
+    (tmp_path / "a.json").write_text('{"n":1}\n')
+    columns = f"n BIGINT, deep BIGINT{'[]' * 5000}"
+    query = f"""CREATE EXTERNAL TABLE x ({columns}) STORED AS JSON LOCATION '{tmp_path}/a.json';
+        SELECT max(md5(CAST(n + value AS TEXT))) FROM x, range(30000000000)"""
+    with with_warehouse(tmp_path, tmp_path / "wh", workers=2, env={"REWEAVE_PLANNING_TIME": "10m"}) as cluster:
+        cluster.run("CREATE TABLE t AS SELECT 1 AS n")
+        wait_for_state(cluster, cluster.submit(query, options={"partitions": 1}), "running")
+        cluster.run("VACUUM t", arguments=["--patience", "15s"])
