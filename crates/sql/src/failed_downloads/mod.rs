@@ -34,7 +34,11 @@ pub async fn refuse(
     for (table, filters) in scans.into_iter().filter(|(table, _)| table.layout.may_be_failed_download()) {
         // The planner will report a filter that cannot be planned.
         let files = table.files_matching(predicate_of(&table, &filters, state).ok().flatten().as_ref());
-        let found = lifted_for(to.find_failed_download(&table.layout, &files, by_position, stores)).await?;
+        let mut found = lifted_for(to.find_failed_download(&table.layout, &files, by_position, stores)).await?;
+        if found.is_none() {
+            let files = lifted_for(to.files_of_chosen_partitions(&table.layout, &files, stores)).await?;
+            found = lifted_for(to.find_failed_download(&table.layout, &files, by_position, stores)).await?;
+        }
         suspects.extend(found.map(|suspect| (table.clone(), filters, suspect)));
     }
     for (table, _, suspect) in &suspects {

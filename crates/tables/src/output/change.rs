@@ -83,7 +83,7 @@ impl Destination {
         with_texts.flat_map(of_file).collect()
     }
 
-    fn partitions_of_live(&self, files: &[&LiveFile]) -> datafusion::error::Result<RecordBatch> {
+    pub(super) fn partitions_of_live(&self, files: &[&LiveFile]) -> datafusion::error::Result<RecordBatch> {
         self.partitions(files, |file, column| file.partition_value(&self.partition_by[column]))
     }
 

@@ -2,6 +2,9 @@
 //!
 //! Sound files can have the same bytes, so any query may read them, and so may a write that loses nothing by it.
 
+use std::collections::HashSet;
+
+use arrow::row::{RowConverter, SortField};
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -10,6 +13,7 @@ use parquet::file::metadata::ParquetMetaDataReader;
 use reweave_delta::commit::Rules;
 use reweave_storage::{Access, Stores, is_transient};
 
+use super::condition::Condition;
 use super::export::{Export, shown_output};
 use super::options::Mode;
 use super::{Destination, Run, header};
@@ -17,7 +21,7 @@ use crate::delta::Log;
 use crate::listing::{enclosing_stream, is_named_as_flag};
 use crate::text::{Sign, failed_download};
 use crate::types::{find, letters};
-use crate::{Error, File, Format, Layout, Result};
+use crate::{Error, File, Format, Layout, Result, partitions};
 
 /// A larger exported file is taken to have rows.
 const LONGEST_EMPTY_EXPORT_BYTES: u64 = 256 << 10;
@@ -103,6 +107,48 @@ impl Destination {
             Sign::Message => "its only line names none of the columns",
         };
         Ok(Some(Suspect { file: file.url.clone(), sign, is_read_as_row }))
+    }
+
+    /// Of an input's `files`, those whose partition values are also those of stored rows that the write singles out.
+    ///
+    /// A join or a subquery may narrow a scan to them only once the job runs, and the other files then vouch for nothing.
+    pub async fn files_of_chosen_partitions<'a>(
+        &self,
+        layout: &Layout,
+        files: &[&'a File],
+        stores: &Stores,
+    ) -> Result<Vec<&'a File>> {
+        let everything = Condition::of_filters(&[], |_| false);
+        let choices = match self.options.mode {
+            Mode::Overwrite => self.replace_where.iter().collect_vec(),
+            Mode::Statement(_) => self.read_partitions.iter().filter(|it| **it != everything).collect(),
+            Mode::Append | Mode::OverwritePartitions => Vec::new(),
+        };
+        let names = layout.partition_columns.iter().map(|&at| layout.schema.field(at).name());
+        let ours = |name: &String| self.partition_by.iter().position(|it| it.eq_ignore_ascii_case(name));
+        let shared = names.enumerate().filter_map(|(theirs, name)| Some((ours(name)?, theirs))).collect_vec();
+        if choices.is_empty() || shared.is_empty() {
+            return Ok(Vec::new());
+        }
+        let log = Log::open(&self.location, Access::Write, stores).await?;
+        let Some(table) = log.load(None).await? else { return Ok(Vec::new()) };
+        let live = log.files(&table).await?;
+        // Folders whose values do not fit the table's types are not its partitions.
+        let matching = || {
+            let stored = self.partitions_of_live(&live.iter().collect_vec()).ok()?;
+            let chosen: Vec<_> = choices.iter().map(|it| it.evaluate_partitions(&stored)).try_collect().ok()?;
+            let stored = shared.iter().map(|&(ours, _)| stored.column(ours).clone()).collect_vec();
+            let read = shared.iter().zip(&stored).map(|(&(_, theirs), stored)| {
+                partitions::parse(files.iter().map(|file| &file.partition_values[theirs]), stored.data_type())
+            });
+            let read: Vec<_> = read.try_collect().ok()?;
+            let keys =
+                RowConverter::new(stored.iter().map(|it| SortField::new(it.data_type().clone())).collect()).ok()?;
+            let (stored, read) = (keys.convert_columns(&stored).ok()?, keys.convert_columns(&read).ok()?);
+            let chosen: HashSet<_> = chosen.iter().flat_map(|it| it.set_indices()).map(|at| stored.row(at)).collect();
+            Some(files.iter().zip(&read).filter(|(_, key)| chosen.contains(key)).map(|(&file, _)| file).collect())
+        };
+        Ok(matching().unwrap_or_default())
     }
 
     /// Has the commit fail if it would replace a partition, since only then is that known.
