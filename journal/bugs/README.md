@@ -4,6 +4,7 @@ Each page is one cause: how it showed, why, the fix, what that cost, and the tes
 in all has a page of its own. A page says what was open when it was written, and [the known issues](../../docs/known-issues.md) what is open today.
 Markers, the intent and the undo have since given way to [one verdict](../one-verdict.md), and their tests have new names.
 
+- [`--retry-failed` did not run what had failed before the upgrade](retry-failed-left-a-failure-of-the-last-release.md)
 - [`--retry-failed` undid the cancel of a run that had also failed](a-failure-hid-a-cancel-of-the-same-run.md)
 - [`--retry-failed` undid the cancel of another cluster's run](retry-failed-undid-a-cancel-elsewhere.md)
 - [`--retry` committed an id again after its table was rebuilt, moved or unmounted](a-retry-committed-a-committed-id.md)
@@ -23,6 +24,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [`OPTIMIZE` ignored a condition with a subquery](optimize-ignored-a-subquery.md)
 - [`OPTIMIZE` moved the time of a partition, as Spark reads it](a-rewrite-moved-a-partitions-time.md)
 - [`overwrite_partitions` kept the partition -0.0 beside a new one of 0.0](a-partition-of-negative-zero-stayed.md)
+- [`quit;` ran half a `DELETE`](quit-ran-half-a-delete.md)
 - [`replace_where` and constraints were planned by a bare DataFusion](conditions-bypassed-our-sql.md)
 - [`replace_where` cast a partition that its guard excluded](replace-where-cast-a-guarded-partition.md)
 - [`replace_where` deleted a day by the alphabet](replace-where-deleted-by-the-alphabet.md)
@@ -46,6 +48,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A `DELETE` went by what a name had meant before](a-delete-went-by-a-name-of-before.md)
 - [A `DISTINCT` call saw the NULLs of another](a-distinct-call-saw-anothers-nulls.md)
 - [A `FLOAT` column rounded a constant](a-float-column-rounded-a-constant.md)
+- [A `FLOAT` missed its constant in a list with an integer column](a-float-missed-its-constant-in-a-list.md)
 - [A `FLOAT` rounded the amount beside it](a-float-rounded-the-amount-beside-it.md)
 - [A `LIMIT` gave a line from inside a quoted value](a-limit-tried-the-middle-of-a-quoted-value.md)
 - [A `MERGE` cast the text of a row that it deleted](a-merge-cast-the-text-of-a-deleted-row.md)
@@ -55,6 +58,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A `NOT NULL` column was called nullable](a-not-null-column-was-called-nullable.md)
 - [A `PARTITION` clause refused a date without dashes](a-partition-refused-a-date-without-dashes.md)
 - [A `PARTITION` clause rounded its value](a-partition-clause-rounded-its-value.md)
+- [A `REVOKE` that spelled its user in another case revoked nothing](a-revoke-in-another-case-revoked-nothing.md)
 - [A `VACUUM` and two makers of one table waited for each other](a-vacuum-kept-its-place-while-it-waited.md)
 - [A `VACUUM` by name could not free a full warehouse](a-vacuum-by-name-could-not-free-a-full-disk.md)
 - [A `VACUUM` deleted raw input through a link](a-vacuum-deleted-through-a-link.md)
@@ -68,6 +72,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A backup had a commit, and not its files](a-backup-missed-the-files-of-a-commit.md)
 - [A backup had part of a new table's files, and no log](a-backup-had-part-of-a-new-table.md)
 - [A backup lacked a file that an export had replaced](a-backup-lacked-a-replaced-export.md)
+- [A batch of two rows was refused, and no guide said so](a-batch-of-two-rows-was-refused-unsaid.md)
 - [A batch's bounds had no zone](a-batchs-bounds-had-no-zone.md)
 - [A batch's bounds were text](a-batchs-bounds-were-text.md)
 - [A BIGINT beside a double tried every pair](a-bigint-beside-a-double-tried-every-pair.md)
@@ -78,6 +83,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A bound UUID matched no ingested one](a-bound-uuid-matched-nothing.md)
 - [A broken table named `range` failed everybody's `range()`](a-table-named-range.md)
 - [A broken worker failed a long task that was getting on elsewhere](a-backup-failed-a-task-that-was-getting-on.md)
+- [A bucket's backup had a job, and not the one before it](a-buckets-backup-had-an-effect-without-its-cause.md)
 - [A bucket's refusal to delete passed for an outage](a-refused-deletion-passed-for-an-outage.md)
 - [A cancel denied the commit that a coordinator on a copy of `--state` had made](a-cancel-denied-the-commit-of-a-copy.md)
 - [A cancel on a restored `--state` denied a commit, and deleted its files](a-cancel-denied-a-commit-that-the-state-had-forgotten.md)
@@ -100,7 +106,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A clock that was behind let a `VACUUM` delete the version that had just been replaced](a-slow-clock-shortened-retention.md)
 - [A cluster began a second warehouse on a bare mount point](a-second-catalog-on-a-bare-mount-point.md)
 - [A cluster without the `--warehouse` ignored its owners](another-cluster-ignored-owners.md)
-- [A column keeps the readings of its first file](a-column-keeps-the-readings-of-its-first-file.md)
+- [A column kept the readings of its first file](a-column-keeps-the-readings-of-its-first-file.md)
 - [A column of lists with bars lost its first row](lists-with-bars-passed-for-a-table.md)
 - [A column that was renamed outright was NULL](a-renamed-column-was-null.md)
 - [A column was NULL although its value was there, or held another column's](columns-were-matched-wrongly.md)
@@ -136,6 +142,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A crash keeps a failure from its retry](a-crash-keeps-a-failure-from-its-retry.md)
 - [A cross join was hidden from the table that links its sides](a-cross-join-was-hidden-from-its-keys.md)
 - [A crowd of planner processes could fill the coordinator's machine](planners-that-added-up.md)
+- [A day's empty download erased that day](a-days-empty-download-erased-that-day.md)
 - [A decimal could not be cast to a boolean](a-decimal-was-no-boolean.md)
 - [A declared `BOOLEAN` refused `Y` and `yes`, which a cast takes](declared-booleans-refused-yes.md)
 - [A Delta file was skipped by a bound whose offset from UTC lacked its seconds](bounds-with-cut-offsets.md)
@@ -150,9 +157,10 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A dropped table that was deleted by hand left its successor's failures unknown](a-deleted-namesake-left-a-failure-unknown.md)
 - [A dump of INSERTs froze the coordinator](a-dump-of-inserts-froze-the-coordinator.md)
 - [A failed `RESTORE` kept rows from being erased](a-failed-restore-left-its-notice.md)
-- [A failed COPY keeps its folder from another kind of format](a-failed-copy-keeps-its-folder-from-another-format.md)
+- [A failed COPY kept its folder from another kind of format](a-failed-copy-keeps-its-folder-from-another-format.md)
 - [A failed download emptied a table](a-failed-download-emptied-a-table.md)
 - [A failed export's rows stayed in the bucket, and nothing said so](a-draft-that-stayed-was-not-logged.md)
+- [A failed id could not be retried on a table that had moved with its warehouse](a-venue-stayed-behind-a-moved-warehouse.md)
 - [A fast clock deleted a neighbour's upload](a-fast-clock-deleted-a-neighbours-upload.md)
 - [A few seconds of a store's errors failed a job for good](the-coordinator-gave-up-on-an-outage.md)
 - [A file name in a subquery loaded files twice](a-file-name-in-a-subquery-loaded-files-twice.md)
@@ -165,6 +173,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A flipped bit in a Parquet footer's statistics skipped rows that matched](damaged-statistics-cost-rows.md)
 - [A folder export gave 0 without its `_SUCCESS`](an-export-gave-0-without-its-success-file.md)
 - [A folder that was missing from one of several buckets gave a short answer](a-bucket-without-its-folder.md)
+- [A folder's backup held only the link to its tables](a-backup-held-only-a-link.md)
 - [A folder's listing left out what it could not look at, and a pipe was an empty file](short-listings.md)
 - [A forced `RESTORE` brought back a file that was being deleted](a-forced-restore-ignored-a-running-vacuum.md)
 - [A forged checkpoint or size in a Delta log could end the coordinator](forged-checkpoint-ended-the-coordinator.md)
@@ -181,6 +190,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A group of broken workers, or one broken worker and one passing error, failed a sound job](a-group-of-broken-workers-failed-a-job.md)
 - [A half in JSON is rounded away from zero](a-half-in-json.md)
 - [A header without a semicolon swallowed its model](a-header-swallowed-its-model.md)
+- [A hung mount took a thread for each registered table, with each export](a-hung-mount-took-a-thread-for-each-table.md)
 - [A job committed from a `--catalog` that had been replaced](a-job-wrote-from-an-old-catalog.md)
 - [A job could stay `committing` or `unknown` for ever](commits-that-hung-or-starved.md)
 - [A job failed after 53 s of errors, where a minute is promised](errors-failed-a-job-within-a-minute.md)
@@ -199,6 +209,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A job that was aborted just before a crash did not say why](an-abort-lost-its-cause.md)
 - [A job that was queued across the upgrade dropped a first row](a-queued-job-kept-an-unchecked-header.md)
 - [A job that was set aside left an empty commit, or an empty table](failures-left-empty-commits.md)
+- [A job was refunded slot time that it had never paid](a-job-was-refunded-what-it-never-paid.md)
 - [A job whose table was deleted for good was kept for ever](a-deleted-table-kept-its-job.md)
 - [A join that spelled out that NULLs are equal tried every pair](a-null-safe-join-tried-every-pair.md)
 - [A key that may fail either failed for excluded rows, or was no key](keys-that-may-fail.md)
@@ -215,6 +226,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A late write let a replaced coordinator commit a job that had failed](a-late-write-let-a-replaced-coordinator-commit.md)
 - [A later batch of another type was garbled](a-later-batch-was-garbled.md)
 - [A left join made all its pairs only to drop them](a-left-join-made-pairs-only-to-drop-them.md)
+- [A line without names emptied a table](a-line-without-names-emptied-a-table.md)
 - [A link out of the allowed prefixes revealed the name of a file beyond it](a-link-revealed-names.md)
 - [A link that changed after its check led out of the allowed prefixes](a-link-that-changed-after-its-check.md)
 - [A list of a few distinct values failed for the size of its key](a-short-list-did-not-fit.md)
@@ -234,13 +246,14 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A long record ended every term on a slow `--state`](a-long-record-ended-every-term.md)
 - [A macro read the caller's column, or was not called](macros-that-were-passed-over.md)
 - [A median of decimals was cut to their scale](a-median-of-decimals-was-cut.md)
+- [A missing correction chose the rows to delete](a-missing-correction-chose-rows-to-delete.md)
 - [A misspelt column of a Delta table was NULL](a-misspelt-delta-column-was-null.md)
 - [A model read its own table after its columns had changed](a-model-read-its-table-after-the-change.md)
 - [A model wrote into the source that its hook declared](a-model-wrote-into-its-declared-source.md)
 - [A model's bare NULL made text of a column of numbers](a-bare-null-made-text-of-numbers.md)
 - [A model's text was taken for a parameter](dbt-took-text-for-a-parameter.md)
 - [A mount that hung kept a job `preparing`, and its client with it](a-hung-mount-kept-a-job-preparing.md)
-- [A name in another case hides the note of an export](another-case-hides-the-note-of-an-export.md)
+- [A name in another case hid the note of an export](another-case-hides-the-note-of-an-export.md)
 - [A name that a file repeats is numbered otherwise than in DuckDB](repeated-names-in-a-file.md)
 - [A name took another table's column for its case](a-name-took-another-tables-column-for-its-case.md)
 - [A name was read from the wrong table, or from the outer row](names-bound-to-the-wrong-table.md)
@@ -278,6 +291,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A query counted 900 of an exported folder's 1,000 rows](a-listing-saw-success-but-not-all-parts.md)
 - [A query counted half of an exported folder on a disk](a-slow-listing-saw-half-an-export.md)
 - [A query read some of the parts of an exported folder](a-query-read-half-of-an-exported-folder.md)
+- [A query read the files of a table's unfinished first job](a-first-jobs-files-passed-for-parquet.md)
 - [A query's rows filled --state, and its tasks never ended](rows-that-filled-the-state.md)
 - [A query's stored rows were never deleted](renamed-parts-were-never-deleted.md)
 - [A queued `INSERT` waited for ever for a registered table that had moved with its warehouse](an-insert-waited-for-a-moved-registered-table.md)
@@ -290,14 +304,17 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A reader that paused stopped the whole client](a-paused-reader-stopped-the-client.md)
 - [A recursion lost the mark of inferred text](a-recursion-lost-the-mark-of-inferred-text.md)
 - [A recursion that started from no rows ran no round](an-empty-recursion-ran-no-round.md)
+- [A registered folder with a dot passed for a file](a-folder-with-a-dot-passed-for-a-file.md)
 - [A registered pattern closed others' Delta tables](a-registered-pattern-closed-others-delta-tables.md)
 - [A registered table had no owner on another cluster](a-registered-table-had-no-owner-elsewhere.md)
+- [A registered table was closed a week after a moved warehouse had dropped it](a-moved-warehouse-forgot-a-dropped-table.md)
 - [A registration that nobody had checked took its place](an-unchecked-registration-took-its-place.md)
 - [A registration took another's files](a-registration-took-anothers-files.md)
 - [A replacement with the same name cut a drain short](a-replacement-cut-a-drain-short.md)
 - [A rerun's rows counted twice](a-reruns-rows-counted-twice.md)
 - [A restart forgot the cancel of a job that had yet to find its table](a-restart-forgot-an-unconfirmed-cancel.md)
 - [A restarted RESTORE left a notice](a-restarted-restore-left-a-notice.md)
+- [A restored backup left the jobs of a surviving `--state` unknown](a-restore-left-live-jobs-unknown.md)
 - [A result whose rows shared their values killed the coordinator, and pandas could not read it](shared-values-were-multiplied.md)
 - [A resumed `DESCRIBE` forgets `NOT NULL`](a-resumed-describe-forgets-not-null.md)
 - [A resumed job erased rows that came after a restore](a-version-was-known-by-its-number-alone.md)
@@ -309,14 +326,18 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A retry left dbt's cache with one table](a-retry-left-dbts-cache-with-one-table.md)
 - [A retry left out most batches of a first build](a-retry-left-out-a-first-builds-batches.md)
 - [A retry looked for staged rows by its own invocation](a-retry-looked-for-its-own-invocation.md)
+- [A retry misjudged a strategy's last statement](a-retry-misjudged-a-strategys-last-statement.md)
 - [A retry missed some changes to its stage](a-retry-missed-some-changes-to-its-stage.md)
 - [A retry misses what Jinja computes](a-retry-misses-what-jinja-computes.md)
 - [A retry of a full refresh dropped the batches that had succeeded](a-retry-refreshed-away-good-batches.md)
 - [A retry on another cluster deleted the day's rows](a-retry-elsewhere-deleted-the-days-rows.md)
 - [A retry overtook a cancel during its upload, or across a restart](a-retry-asked-its-table-too-late.md)
+- [A retry pruned rows with an inherited stamp](a-retry-pruned-rows-with-an-inherited-stamp.md)
 - [A retry read a stage that it had emptied](a-retry-read-an-emptied-stage.md)
 - [A retry read another model's stage](a-retry-read-another-models-stage.md)
 - [A retry that had had its first answer committed after a confirmed cancel](a-cancel-missed-a-retrys-first-request.md)
+- [A retry took a source for its model](a-retry-took-a-source-for-its-model.md)
+- [A retry went by a watermark that its strategy had moved](a-retry-went-by-a-moved-watermark.md)
 - [A retry's post-hook read a stage that had changed](a-retrys-post-hook-read-a-changed-stage.md)
 - [A rewrite of a table undid a column that was added meanwhile](a-rewrite-undid-a-new-column.md)
 - [A row of NULLs was dropped among lines that end in a tab](a-row-of-tabs-was-dropped.md)
@@ -338,7 +359,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A share from a `WITH` query is zero](a-share-from-a-with-query-is-zero.md)
 - [A short pause cost a worker its address](a-pause-cost-a-worker-its-address.md)
 - [A slow clock cost a dropped table its seven days](a-slow-clock-shortened-seven-days.md)
-- [A slow store kept a cancel from being confirmed](a-slow-store-kept-a-cancel-unconfirmed.md)
+- [A slow store, or a slow script, kept a cancel from being confirmed](a-slow-store-kept-a-cancel-unconfirmed.md)
 - [A small query that had lost its worker was passed over for ever](a-small-querys-rerun-starved.md)
 - [A small round looked for the users of a subquery in the wrong rows](a-small-round-looked-at-other-rows.md)
 - [A snapshot cut times to their days](a-snapshot-cut-times-to-days.md)
@@ -367,7 +388,8 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A sum was stored without its cents](a-sum-was-stored-without-its-cents.md)
 - [A table feature that came and went let a failed job commit](a-passing-feature-let-a-failed-job-commit.md)
 - [A table that 31fb1c37 registered `USING DELTATABLE` could not be written](an-old-deltatable-could-not-be-written.md)
-- [A table that is made anew during a commit's write gets that commit](a-table-made-anew-during-a-commit.md), which is still open
+- [A table that could not be read closed its former name](a-broken-table-closed-its-former-name.md)
+- [A table that is made anew during a commit's write gets that commit](a-table-made-anew-during-a-commit.md)
 - [A table that was registered `USING DELTATABLE` had no owner](deltatable-had-no-owner.md)
 - [A table that was registered by a link kept the link's first target](a-registered-link-kept-its-first-target.md)
 - [A table was made over a folder of another table's files](a-table-was-made-over-an-archive.md)
@@ -388,11 +410,13 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A token that was struck from the users file went on working](a-struck-token-went-on-working.md)
 - [A trial scan that was passed over was redone](a-trial-that-was-passed-over-was-redone.md)
 - [A UNION that began with a bare NULL had no type](a-union-that-began-with-null-had-no-type.md)
+- [A union with a file without rows makes text of a table](a-union-with-a-file-without-rows-makes-text.md)
 - [A unit in the singular, or a short one, counted days](a-singular-unit-counted-days.md)
 - [A unit of time became an alias](a-unit-became-an-alias.md)
 - [A user could abort another's statement from a second cluster](a-user-aborted-anothers-run.md)
+- [A VACUUM beside a deeply nested type killed each coordinator in turn](a-vacuum-beside-a-deep-type-killed-each-coordinator.md)
 - [A VACUUM emptied an inner table whose log was a link](a-vacuum-emptied-an-inner-table.md)
-- [A VACUUM needs a free inode](a-vacuum-needs-a-free-inode.md)
+- [A VACUUM needed a free inode](a-vacuum-needs-a-free-inode.md)
 - [A VACUUM waits for the making of another table](a-vacuum-waits-for-another-tables-maker.md)
 - [A VACUUM without its mount gave 0](a-vacuum-without-its-mount-gave-0.md)
 - [A version could not get its partition](a-version-could-not-get-its-partition.md)
@@ -400,6 +424,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A view kept a function that had been replaced](a-view-kept-what-was-replaced.md)
 - [A view replaced the table that it read](a-view-replaced-the-table-that-it-read.md)
 - [A view replaces the table that it has come to read](a-view-replaces-the-table-that-it-came-to-read.md)
+- [A view that asks for file names could not be described](a-view-with-file-names-could-not-be-described.md)
 - [A view was missing while dbt made a table of it](a-view-was-missing-as-it-became-a-table.md)
 - [A view's column failed for rows that a join excludes](a-views-column-failed-before-its-join.md)
 - [A window frame was measured along another call's order](windows-that-shared-an-order.md)
@@ -415,7 +440,8 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A worker's outputs were redone in a silence that was to be waited out](a-silence-that-was-waited-out-had-work-redone.md)
 - [A worker's own pause was taken for a hang of `--overflow`](a-pause-lost-saved-outputs.md)
 - [A zoned time in a list is stored by UTC](a-zoned-time-in-a-list-is-stored-by-utc.md)
-- [Added amounts pass for ids](added-amounts-pass-for-ids.md)
+- [ADBC sends categorical periods as integers](adbc-sends-categorical-periods-as-integers.md)
+- [Added amounts passed for ids](added-amounts-pass-for-ids.md)
 - [Added codes pass for quantities](added-codes-pass-for-quantities.md)
 - [Added text that was gone still refused queries](added-text-that-was-gone-still-refused-queries.md)
 - [After a retry was lost with its coordinator, `--retry-failed` never ran the id again](a-lost-retry-stopped-retry-failed.md)
@@ -436,7 +462,8 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An average of integers or long decimals added doubles](averages-added-doubles.md)
 - [An edit reported only the rows of its new files](an-edit-reported-the-rows-of-its-files.md)
 - [An edit that was sent as a query counted the rewritten rows](a-drivers-query-counted-rewritten-rows.md)
-- [An empty download hides in a subquery](an-empty-download-hides-in-a-subquery.md)
+- [An empty download hid in a subquery](an-empty-download-hides-in-a-subquery.md)
+- [An empty list did not fit its column](an-empty-list-did-not-fit-its-column.md)
 - [An empty list makes text of numbers](an-empty-list-makes-text-of-numbers.md)
 - [An empty object outside the partitions failed a query](an-empty-object-failed-a-query.md)
 - [An empty object satisfied a pattern, and an overwrite lost its rows](an-empty-object-satisfied-a-pattern.md)
@@ -451,6 +478,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An export over a file of mode 600 left one that anybody could read](an-export-widened-its-files-mode.md)
 - [An export ran again if its id looked generated](a-chosen-id-was-taken-for-a-generated-one.md)
 - [An export that had delivered its rows gave 1](a-collected-export-gave-1.md)
+- [An export to an emptied folder failed after all its work](an-export-to-an-emptied-folder-failed-late.md)
 - [An export trusted a copy that the store had not made](a-copy-was-trusted-by-its-status.md)
 - [An export whose draft was lost exited with 0, and left yesterday's file](a-lost-draft-passed-off-the-old-file.md)
 - [An export whose upload was ended is never published](an-ended-upload-leaves-an-export-unpublished.md)
@@ -475,6 +503,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An older export replaced a newer one that had exited with 0](an-older-export-came-back.md)
 - [An outage took rows from `information_schema.columns`](an-outage-took-rows-from-a-listing.md)
 - [An output mount that hung froze the whole coordinator](a-hung-mount-froze-the-coordinator.md)
+- [An unmarked paste ran on after an error](an-unmarked-paste-ran-on-after-an-error.md)
 - [An unmount just before a new table's commit gave a false end, then and later](an-unmount-at-the-intent-gave-a-false-end.md)
 - [An unpublished export of 31fb1c37 replaced a newer one](an-old-verdict-replaced-a-newer-export.md)
 - [An upload began after its Python had died](an-orphan-submitted-its-upload.md)
@@ -526,6 +555,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Everyday filters no longer skipped row groups or partitions](filters-that-stopped-skipping.md)
 - [Everyday forms with JSON's arrows, lists and subqueries were refused](arrows-and-subqueries-were-misparsed.md)
 - [Everyday subscripts and constants were refused](subscripts-and-constants-that-were-refused.md)
+- [EXCEPT made plain text of numbers](except-made-plain-text-of-numbers.md)
 - [Exit codes and advice invited a second run of a job that had committed](exit-codes-that-invite-a-second-run.md)
 - [Files that a stream of Spark's had not committed were read as rows](uncommitted-files-of-a-stream-were-read.md)
 - [Five everyday forms were refused, or failed the job](five-everyday-forms-were-refused.md)
@@ -541,11 +571,15 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Inferred times lost their zone, or were compared as text](inferred-times-lost-their-zone.md)
 - [INT96 lost its nanoseconds although they were declared](int96-lost-its-nanoseconds.md)
 - [JDBC bound other values than it was given](jdbc-bound-other-values.md)
+- [JDBC could not store a bound number](jdbc-could-not-store-a-bound-number.md)
+- [JDBC does not cancel a write](jdbc-does-not-cancel-a-write.md)
 - [JDBC got no plan of a CREATE TABLE](jdbc-got-no-plan-of-a-create-table.md)
 - [JDBC ran each UPDATE, DELETE and MERGE twice](jdbc-ran-each-edit-twice.md)
 - [JDBC read unsigned integers as negative](jdbc-read-unsigned-integers-as-negative.md)
 - [JDBC shifted a time in a named zone](jdbc-shifted-a-time-in-a-named-zone.md)
 - [JDBC shifts times by Java's zone](jdbc-shifts-times-by-javas-zone.md)
+- [JDBC took a number for a date](jdbc-took-a-number-for-a-date.md)
+- [JDBC's schema was ignored](jdbcs-schema-was-ignored.md)
 - [JSON output refused maps whose keys are not text](json-output-refused-maps.md)
 - [Lines of returns under a line feed become one value](returns-under-a-line-feed-become-one-value.md)
 - [Lines that end in a carriage return were refused](lines-that-end-in-returns-were-refused.md)
@@ -595,10 +629,11 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Our fixes for NaN and nested NULLs missed comparisons that later passes made](comparisons-that-later-passes-made.md)
 - [Our own `VACUUM` elsewhere broke a confirmed commit](a-vacuum-elsewhere-took-a-confirmed-file.md)
 - [Outputs that 31fb1c37 had saved read as empty](saved-outputs-of-another-layout.md)
-- [Overwriting partitions ignores the table's note](overwriting-partitions-ignores-the-tables-note.md)
+- [Overwriting partitions ignored the table's note](overwriting-partitions-ignores-the-tables-note.md)
 - [pandas' to_sql drops a table before it uploads](to-sql-drops-before-it-uploads.md)
 - [Partition columns were NULL because of one other file](partition-values-were-lost.md)
 - [Plain windows were refused, and a sort of no rows could panic](windows-that-were-refused-or-panicked.md)
+- [Polars put off the package's Ctrl-C](polars-put-off-ctrl-c.md)
 - [Polars' objects were stored as their addresses](polars-objects-were-stored-as-addresses.md)
 - [Queries with small answers took the square of their rows, and in effect never ended](small-answers-that-took-the-square.md)
 - [Quotients of integers passed as fractions](quotients-passed-as-fractions.md)
@@ -606,6 +641,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Quotients were compared with fractions](quotients-were-compared-with-fractions.md)
 - [Quotients were stored as fractions beside other rows, or nested](quotients-were-stored-beside-fractions.md)
 - [Readings of Delta logs took every thread, and the coordinator stood by for good](log-readings-took-every-thread.md)
+- [Registering a pattern again opened it to older tables](registering-again-opened-a-pattern.md)
 - [REPLACE WHERE refused a bound date](replace-where-refused-a-bound-date.md)
 - [Rights were judged by a statement's verbs, and only as it began](rights-were-judged-only-at-the-start.md)
 - [Rows that the query had excluded failed the job](excluded-rows-failed-jobs.md)
@@ -681,6 +717,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [Two registered patterns share a file](crossing-patterns-share-a-file.md)
 - [Two slips in its settings opened a cluster](slips-in-settings-opened-a-cluster.md)
 - [Two tables of one name were taken for one](tables-that-shared-a-name.md)
+- [Two things that a copied warehouse changes were in no guide](two-guides-left-out-what-a-copy-changes.md)
 - [Two views that were replaced at once made a circle](two-views-made-a-circle.md)
 - [Two workers with one address evicted each other for ever](two-workers-evicted-each-other.md)
 - [Under the guide's limit on threads, queries stayed `preparing`](a-refused-thread-hung-a-planner.md)

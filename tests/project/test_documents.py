@@ -83,7 +83,10 @@ def test_the_crontab_line_tries_again_until_a_coordinator_answers_and_only_until
     naps = tmp_path / "naps"
     naps.touch()
 
-    with guarded_cluster(tmp_path, workers=1) as cluster:
+    with guarded_cluster(tmp_path, workers=1, tls=True) as cluster:
+        # The test's certificate has another name and place than the guide's.
+        tls = {"/srv/jobs/tls.crt": str(tmp_path / "tls/ca.pem"), "reweave": "127.0.0.1"}
+        variables = [f"{name}={tls.get(value, value)}" for name, value in (it.split("=") for it in variables)]
         ours = [f"REWEAVE_COORDINATOR={cluster.address}", "REWEAVE_PATIENCE=0s"]
         path = f'PATH="{tmp_path}:{REWEAVE.parent}:$PATH"'
         command = ["env", "-i", *variables, *ours, "sh", "-c", f"{path}; {line}"]
