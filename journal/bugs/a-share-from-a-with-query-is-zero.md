@@ -17,4 +17,8 @@
 **Tests.** `test_a_share_from_a_with_query_is_no_percentage_of_zero`, `test_a_named_quotient_is_not_rounded_or_cast_as_a_percentage_or_a_term`, and for sound uses
 `test_one_may_compute_with_named_buckets_and_whole_hours`. Expected to fail: `test_a_named_share_of_an_amount_is_not_zero`.
 
+**Later.** Independent testing of that fix found that it refused `round(hours + minutes / 60.0, 2)`, which 31fb1c37 answers rightly, also in stored views. A sum with a quotient by a constant
+that has its fraction now ends the search. It also found forms that are still cut: `round(share * 1.0, 2)`, `round(amount + share + 0.25, 2)`, and a percentage in a new table. They were left,
+since each wider search has refused sound queries. Expected to fail: `test_more_named_shares_are_not_zero`, `test_a_named_percentage_is_not_stored_as_zero_in_a_new_table`.
+
 **Found by** independent testing of SQL, at 5706267c.

@@ -1,9 +1,13 @@
 """A name without quotes finds the one column that differs from it only in case."""
 
+import re
+
 import pytest
 from answers import Tables
 from answers.cases import each_case
 from deltalake import DeltaTable
+from harness.command_line import in_warehouse, is_refused, rows
+from harness.open_bugs import open_bug
 
 
 @pytest.fixture(scope="module")
@@ -90,6 +94,11 @@ RATES = '(VALUES (1, 9, 1), (2, 1, 9)) t (id, "Amount", rate)'
         'SELECT sum(rate) AS amount FROM {} GROUP BY "Amount" HAVING amount > 1',
         "SELECT rate AS amount, count(*) FROM {} GROUP BY rate, ROLLUP (amount)",
         "SELECT rate AS amount FROM {} GROUP BY 1, amount % 2",
+        "SELECT rate AS amount FROM {} GROUP BY 1 ORDER BY max(amount)",
+        'SELECT rate AS amount FROM {} GROUP BY 1, "Amount" % 2 HAVING amount % 2 = 1',
+        "FROM (SELECT *, -amount AS amount FROM {}) ORDER BY amount",
+        "SELECT DISTINCT ON (amount) * FROM (FROM {} LEFT JOIN (SELECT 1 AS id, 5 AS amount) u USING (id))",
+        "FROM (SELECT *, -amount AS amount FROM {}) JOIN (SELECT 9 AS amount) u USING (amount)",
         "SELECT 0 AS amount, count(*) FROM {} GROUP BY amount",
         "SELECT amount FROM (SELECT *, -amount AS amount FROM {})",
         "WITH a AS (SELECT *, -amount AS amount FROM {}), b AS (FROM a) SELECT id FROM b WHERE b.amount > 0",
@@ -118,9 +127,47 @@ def test_an_alias_does_not_hide_a_column_with_a_capital(cluster, query):
         ('SELECT * EXCLUDE ("Amount", "amount") FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)', [1, 1]),
         ("SELECT amount FROM (FROM (SELECT 5 AS amount) u, {}) WHERE id = 1", [5]),
         ("SELECT amount FROM (FROM {} JOIN (SELECT 9 AS amount) u ON id > 0 AND u.amount = t.amount)", [9]),
+        ("SELECT rate AS amount, count(*) FROM {} GROUP BY 1 HAVING amount > 1", [9, 1]),
+        ("SELECT rate AS amount, count(*) FROM {} GROUP BY ALL ORDER BY -amount LIMIT 1", [9, 1]),
+        ("SELECT rate AS amount FROM {} GROUP BY rate HAVING amount > 1 AND max(id) > 0", [9]),
+        ("SELECT amount FROM (FROM {}, (SELECT 9 AS amount) u WHERE u.amount = t.amount)", [9]),
+        ("SELECT amount FROM (FROM ({} JOIN (SELECT 9 AS amount) u ON u.amount = t.amount))", [9]),
+        (
+            "SELECT amount FROM (FROM {} JOIN range(10) ON t.amount = value "
+            "JOIN (SELECT 9 amount) u ON u.amount = value)",
+            [9],
+        ),
+        ('SELECT "amount" FROM (SELECT *, -amount AS amount FROM {}) ORDER BY amount LIMIT 1', [-9]),
         ("SELECT * EXCLUDE (t.amount) FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)", [1, 1, 5]),
     ],
 )
 def test_such_a_name_is_found_where_it_has_one_meaning(cluster, query, expected):
     columns = cluster.query(query.format(RATES)).rows.columns
     assert [column.to_pylist() for column in columns] == [[value] for value in expected]
+
+
+@pytest.mark.parametrize(
+    "query, expected",
+    [
+        ("SELECT id, rate AS amount FROM {} QUALIFY rank() OVER (ORDER BY @) = 1", "1,1"),
+        ("SELECT 0 AS amount, count(*) FROM {} GROUP BY @", "0,2"),
+        ("SELECT max(@) FROM (FROM {} LEFT JOIN (SELECT 1 AS id, 5 AS amount) u USING (id))", "5"),
+        ("SELECT * EXCLUDE (@) FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)", "1,9,1"),
+    ],
+)
+def test_lower_case_still_comes_first_in_a_view_that_was_stored(tmp_path, query, expected):
+    """31fb1c37 stored such a view without the quotes, so they are taken out of the catalog's log."""
+    create = f"CREATE VIEW v AS {query.format(RATES)}"
+    assert is_refused(in_warehouse(tmp_path, create.replace("@", "amount")), "ambiguous")
+    rows(in_warehouse(tmp_path, create.replace("@", '"amount"')))
+    [commit] = [it for it in (tmp_path / "warehouse/_catalog/_delta_log").glob("*.json") if "rate" in it.read_text()]
+    text, count = re.subn(r'\\+"amount\\+"', "amount", commit.read_text())
+    assert count > 0
+    commit.write_text(text)
+    assert rows(in_warehouse(tmp_path, "FROM v")) == [expected]
+
+
+@open_bug("wrong", shows="the later column was left out")
+def test_exclude_does_not_take_the_later_of_a_subquerys_two_columns(tmp_path):
+    done = in_warehouse(tmp_path, f"SELECT * EXCLUDE (amount) FROM (SELECT *, -amount AS amount FROM {RATES} LIMIT 1)")
+    assert is_refused(done, "ambiguous") or rows(done) == ["1,1,-9"], "the later column was left out"

@@ -137,6 +137,8 @@ def test_a_named_quotient_is_not_rounded_or_cast_as_a_percentage_or_a_term(tmp_p
         ("SELECT (hundreds * 100.0)::DOUBLE FROM q", 200),
         ("SELECT ((hundreds + 1) * 100.0)::DOUBLE FROM q", 300),
         ("SELECT (hours + 0.5)::DOUBLE FROM q", 4.5),
+        ("SELECT round(hours + minutes / 60.0, 2) FROM (SELECT *, n % 60 AS minutes FROM q)", 4.58),
+        ("SELECT (n % 60 * 1.0 / 60 + hours)::DECIMAL(9, 2) FROM q", 4.58),
         ("SELECT round(amount + hours::INT, 2) FROM q", 14.5),
         ("SELECT round(n / 60 + max(rate), 1) FROM t GROUP BY n / 60", 4.5),
     ],
@@ -149,3 +151,24 @@ def test_one_may_compute_with_named_buckets_and_whole_hours(tmp_path, query, exp
 def test_a_named_share_of_an_amount_is_not_zero(tmp_path):
     done = alone(tmp_path, NAMED + "SELECT round(amount * share, 2) FROM q")
     assert is_refused(done, "quotient of integers") or rows(done) == ["7.88"], "the share was cut off"
+
+
+@open_bug("wrong", shows="the share was cut off")
+@pytest.mark.parametrize(
+    "query, expected",
+    [
+        ("SELECT avg(share * 100.0) FROM q", 75),
+        ("SELECT count(*) FROM q WHERE share * 100.0 > 60.5", 1),
+        ("SELECT round(share * 1.0, 2) FROM q", 0.75),
+        ("SELECT round(amount + share + 0.25, 2) FROM q", 11.5),
+    ],
+)
+def test_more_named_shares_are_not_zero(tmp_path, query, expected):
+    done = alone(tmp_path, NAMED + query)
+    assert is_refused(done, "quotient of integers") or float(rows(done)[0]) == expected, "the share was cut off"
+
+
+@open_bug("wrong", shows="the share was cut off")
+def test_a_named_percentage_is_not_stored_as_zero_in_a_new_table(tmp_path):
+    done = in_warehouse(tmp_path, f"CREATE TABLE new AS {NAMED} SELECT share * 100.0 AS percent FROM q")
+    assert is_refused(done, "quotient") or float(*rows(in_warehouse(tmp_path, "FROM new"))), "the share was cut off"

@@ -35,6 +35,9 @@ pub trait Declared {
     /// The fields of the query's column, if it can be planned and that is a struct. The query stands for the `unnest`
     /// that has this `number` in the statement.
     fn field_names(&self, number: usize, query: Query) -> Option<Vec<String>>;
+
+    /// Whether the statement is that of a stored view. In one of 31fb1c37, a name without quotes meant the one in lower case.
+    fn is_stored_view(&self) -> bool;
 }
 
 /// Returns the names of the query's columns. They are only shown if it `is_result`.
@@ -218,8 +221,10 @@ impl Walk<'_> {
         for name in outputs.iter().filter_map(|output| output.lost_alias.clone()) {
             level.inputs.entry(name).or_default();
         }
-        self.twins.extend(hiding_aliases::beside_their_columns(&outputs, &select.from, &level));
-        level.hidden_columns = hiding_aliases::over_unused_columns(&outputs, &level);
+        if !self.declared.is_stored_view() {
+            self.twins.extend(hiding_aliases::beside_their_columns(&outputs, select, &level));
+            level.hidden_columns = hiding_aliases::over_unused_columns(&outputs, &level);
+        }
         let mut written_keys = Vec::new();
         group_by_keys::each_key(&mut select.group_by, |key, is_in_set| {
             written_keys.push(key.clone());
@@ -233,7 +238,7 @@ impl Walk<'_> {
             }
             Ok(())
         })?;
-        hiding_aliases::settle_by_keys(&written_keys, &mut select.group_by, &outputs, &mut level)?;
+        hiding_aliases::settle_by_keys(&written_keys, select, order, &outputs, &mut level)?;
         group_by_keys::write_out_sets(&mut select.group_by);
         group_by_keys::bind_having(select, &outputs, &mut level, |condition, level| {
             self.expressions(condition, level)
@@ -265,7 +270,7 @@ impl Walk<'_> {
                 };
                 *name = table.alias.clone().into();
             }
-            star_options::respell(sides, level, &mut syntax)?;
+            star_options::respell(sides, level, self.declared.is_stored_view(), &mut syntax)?;
             let narrowed = star_options::exclude_by_table(sides, level, &mut syntax)?;
             let sides = narrowed.as_ref().unwrap_or(sides);
             star_options::check(sides, &mut syntax)?;

@@ -8,11 +8,15 @@ use std::collections::HashMap;
 
 use datafusion::common::{Result, plan_err};
 use datafusion::sql::sqlparser::ast::JoinConstraint::On;
-use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, GroupByExpr, JoinOperator, TableWithJoins};
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, Expr, JoinOperator, OrderBy, Select, TableFactor, TableWithJoins,
+};
 
 use super::sight::Level;
 use crate::fixes::group_by_keys::{each_key, is_aggregate};
-use crate::syntax::{Naming, Output, differ_only_in_case, has_part, normalized, position, unbracketed};
+use crate::syntax::{
+    Naming, Output, differ_only_in_case, each_own_expression, has_part, normalized, position, unbracketed,
+};
 
 pub fn refuse<T>(alias: &str, column: &str) -> Result<T> {
     plan_err!("{alias} is ambiguous; write \"{column}\" for the column, or \"{alias}\" for the alias")
@@ -24,7 +28,7 @@ fn aliases(outputs: &[Output]) -> impl Iterator<Item = &Output> {
 
 /// The names in lower case that follow a column which they could mean as well: `hub` in `SELECT *, upper(hub) AS hub` if the column
 /// is `Hub`, or in `SELECT *` if an earlier table has that. The two keys of an inner join have one value.
-pub fn beside_their_columns(outputs: &[Output], from: &[TableWithJoins], level: &Level) -> Vec<String> {
+pub fn beside_their_columns(outputs: &[Output], select: &Select, level: &Level) -> Vec<String> {
     let follows_its_column = |alias: &&Output| {
         let earlier = outputs.iter().take_while(|it| it.name != alias.name);
         let mut twins = earlier.filter(|it| it.naming == Naming::Column && differ_only_in_case(&it.name, &alias.name));
@@ -32,28 +36,42 @@ pub fn beside_their_columns(outputs: &[Output], from: &[TableWithJoins], level: 
             Some(Some(value)) => *value == it.value,
             _ => alias.naming == Naming::Column && level.in_quotes.contains_key(&alias.name),
         };
-        let is_joined = |it: &Output| {
-            from.iter().flat_map(|tables| &tables.joins).any(|join| match &join.join_operator {
-                JoinOperator::Join(On(test)) | JoinOperator::Inner(On(test)) => {
-                    equates(test, [&it.value, &alias.value])
-                }
-                _ => false,
-            })
-        };
+        let is_joined = |it: &Output| equal_to(&alias.value, select).contains(&&it.value);
         twins.any(|it| it.value != alias.value && is_meant(it) && !is_joined(it))
     };
     let known = outputs.iter().filter(|it| level.inputs.contains_key(&it.name) && it.name == it.name.to_lowercase());
     known.filter(follows_its_column).map(|it| it.name.clone()).collect()
 }
 
-fn equates(test: &Expr, values @ [one, other]: [&Expr; 2]) -> bool {
-    match unbracketed(test) {
-        Expr::BinaryOp { left, op: BinaryOperator::And, right } => equates(left, values) || equates(right, values),
-        Expr::BinaryOp { left, op: BinaryOperator::Eq, right } => {
-            [values, [other, one]].contains(&[unbracketed(left), unbracketed(right)])
+/// What the inner joins and the WHERE clause equate with the value, also by way of others.
+fn equal_to<'a>(value: &'a Expr, select: &'a Select) -> Vec<&'a Expr> {
+    let (mut tests, mut joins) = (Vec::from_iter(&select.selection), Vec::from_iter(&select.from));
+    while let Some(TableWithJoins { relation, joins: others }) = joins.pop() {
+        for table in others.iter().map(|join| &join.relation).chain([relation]) {
+            if let TableFactor::NestedJoin { table_with_joins, .. } = table {
+                joins.push(table_with_joins);
+            }
         }
-        _ => false,
+        tests.extend(others.iter().filter_map(|join| match &join.join_operator {
+            JoinOperator::Join(On(test)) | JoinOperator::Inner(On(test)) => Some(test),
+            _ => None,
+        }));
     }
+    let mut pairs = Vec::new();
+    while let Some(test) = tests.pop() {
+        match unbracketed(test) {
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => tests.extend([&**left, right]),
+            Expr::BinaryOp { left, op: BinaryOperator::Eq, right } => {
+                pairs.push([unbracketed(left), unbracketed(right)])
+            }
+            _ => {}
+        }
+    }
+    let mut equal = vec![value];
+    while let Some(at) = pairs.iter().position(|pair| pair.iter().any(|it| equal.contains(it))) {
+        equal.extend(pairs.swap_remove(at));
+    }
+    equal
 }
 
 /// Each alias that hides a column which it is not computed from, with the name of that.
@@ -67,11 +85,12 @@ pub fn over_unused_columns(outputs: &[Output], level: &Level) -> HashMap<String,
     aliases(outputs).filter(|it| !level.inputs.contains_key(&it.name)).filter_map(hidden).collect()
 }
 
-/// A grouping may leave a name only the alias's meaning: if nothing else groups that, or if it is a total and the column no key.
-/// The `written` keys are those of `group_by` before it was bound.
+/// A grouping may leave a name only the alias's meaning: if nothing else groups that, or if the column is in no key, and so could
+/// only be meant in a total's arguments. The `written` keys are those of the `select` before they were bound.
 pub fn settle_by_keys(
     written: &[Expr],
-    group_by: &mut GroupByExpr,
+    select: &mut Select,
+    order: &mut Option<OrderBy>,
     outputs: &[Output],
     level: &mut Level,
 ) -> Result<()> {
@@ -79,7 +98,12 @@ pub fn settle_by_keys(
         return Ok(());
     }
     let mut keys = Vec::new();
-    each_key(group_by, |key, _| {
+    let mut totals = Vec::new();
+    let mut note_total = |part: &mut Expr| totals.extend(is_aggregate(part).then(|| part.clone()));
+    each_own_expression(&mut select.having, &mut note_total);
+    each_own_expression(&mut select.qualify, &mut note_total);
+    each_own_expression(order, &mut note_total);
+    each_key(&mut select.group_by, |key, _| {
         let output = position(key).and_then(|it| outputs.get(it.wrapping_sub(1)));
         keys.push(output.map_or(unbracketed(key), |it| &it.value).clone());
         Ok(())
@@ -92,7 +116,13 @@ pub fn settle_by_keys(
         let is_only_alias = match written.iter().any(is_named) {
             true if is_key(value) || !has_part(&mut value.clone(), is_loose) => return refuse(name, column),
             true => true,
-            false => has_part(&mut value.clone(), is_aggregate) && !level.inputs[column].as_ref().is_some_and(is_key),
+            false if has_part(&mut value.clone(), is_aggregate) => !level.inputs[column].as_ref().is_some_and(is_key),
+            false => {
+                let is_column = |part: &Expr| level.inputs[column].as_ref().is_none_or(|it| it == part);
+                !keys.is_empty()
+                    && !keys.iter().any(|key| has_part(&mut key.clone(), is_column))
+                    && !totals.iter_mut().any(|total| has_part(total, is_named))
+            }
         };
         if is_only_alias {
             level.hidden_columns.remove(name);

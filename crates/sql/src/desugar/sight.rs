@@ -38,7 +38,7 @@ impl Table {
         Expr::CompoundIdentifier(vec![self.alias.clone(), identifier(name)])
     }
 
-    fn refuse_twin(&self, written: &Ident) -> Result<()> {
+    pub fn refuse_twin(&self, written: &Ident) -> Result<()> {
         let Some(own) = self.twins.iter().find(|it| written.quote_style.is_none() && **it == normalized(written))
         else {
             return Ok(());

@@ -362,6 +362,15 @@ impl Summands {
             {
                 false
             }
+            // `hours + minutes / 60.0` gives a whole part its fraction.
+            Expr::BinaryExpr(BinaryExpr { left, op: Plus, right })
+                if [left, right].iter().any(|term| {
+                    has_fractions(term, schema)
+                        && matches!(plain(term), Expr::BinaryExpr(it) if it.op == Divide && number(&it.right).is_some())
+                }) =>
+            {
+                false
+            }
             _ => terms(value, schema).into_iter().any(search),
         }
     }
