@@ -11,4 +11,7 @@ subquery reads is a part of it, so those were refused too. It is now looked for 
 
 **Tests.** `test_a_load_of_only_the_new_files_loads_none_twice`, `test_a_with_query_that_checks_its_file_names_may_be_read_in_a_subquery`.
 
+**Later.** Independent testing of that fix found that it refused a `QUALIFY` whose window is ordered by the file's name. Windows are now left out of the search
+(`test_a_subquery_may_rank_its_rows_by_their_files`).
+
 **Found by** independent testing of SQL, at 5706267c.

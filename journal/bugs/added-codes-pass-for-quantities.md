@@ -12,4 +12,6 @@ To spare every sample whose numbers have one width would let `DELETE ... WHERE w
 
 **Tests.** `test_codes_like_quantities_that_are_added_to_a_text_column_can_be_sorted`, `test_added_quantities_that_look_like_such_codes_do_not_go_by_the_alphabet`.
 
+**Later.** Independent testing of that fix found sizes that the list lacked, as `50KO` beside `10GO`, and `50KI` beside `10GI`. They were added.
+
 **Found by** independent testing of SQL and files, at 5706267c.

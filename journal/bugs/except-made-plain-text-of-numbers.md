@@ -11,4 +11,7 @@ the alphabet too.
 
 **Tests.** `test_except_inferred_text_leaves_numbers_and_times_in_their_order`.
 
+**Later.** Independent testing of that fix found that it also marked the script's own `CAST(id AS VARCHAR)` or `strftime`, whose sort then failed or changed. Only the casts that
+coercion puts on top of a side count now (`test_text_by_a_cast_keeps_the_alphabets_order_after_an_except`).
+
 **Found by** independent testing of SQL and files, at 27b68234.

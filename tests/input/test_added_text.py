@@ -255,7 +255,11 @@ def test_codes_like_quantities_that_are_added_to_a_text_column_can_be_sorted(tmp
     assert do(tmp_path, "INSERT INTO t FROM 'a.json'", "SELECT min(v), max(v) FROM t") == ["20GP,45HC"]
 
 
-@pytest.mark.parametrize("values", [("50MB", "10GB"), ("12OZ", "10LB"), ("50GM", "10KG"), ("11AM", "10PM")], ids=str)
+@pytest.mark.parametrize(
+    "values",
+    [("50MB", "10GB"), ("12OZ", "10LB"), ("50GM", "10KG"), ("11AM", "10PM"), ("50KO", "10GO"), ("50KI", "10GI")],
+    ids=str,
+)
 def test_added_quantities_that_look_like_such_codes_do_not_go_by_the_alphabet(tmp_path, values):
     save(tmp_path, "a.json", *values)
     do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'")

@@ -61,3 +61,12 @@ def test_a_view_that_asks_for_file_names_can_be_described(tmp_path):
     assert rows(in_warehouse(tmp_path, view + listed)) == ["day", "id"]
     rows(in_warehouse(tmp_path, view))
     assert [line.split(",")[0] for line in rows(in_warehouse(tmp_path, "DESCRIBE own"))] == ["id", "day"]
+
+
+def test_a_subquery_may_rank_its_rows_by_their_files(tmp_path):
+    (tmp_path / "a.csv").write_text("id,day\n1,mon\n")
+    (tmp_path / "b.csv").write_text("id,day\n2,mon\n")
+    newest = "SELECT id FROM '*.csv' QUALIFY row_number() OVER (PARTITION BY day ORDER BY input_file_name() DESC) = 1"
+    query = "SELECT value FROM range(3) WHERE value IN ({})"
+    assert answer(tmp_path, query.format(newest)) == ["2"]
+    assert "ambiguous" in in_warehouse(tmp_path, query.format(f"{newest} AND day = input_file_name()")).stderr

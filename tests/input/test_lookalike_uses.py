@@ -409,3 +409,10 @@ def test_except_inferred_text_leaves_numbers_and_times_in_their_order(tmp_path, 
 def test_declared_text_keeps_the_alphabets_order_after_an_except(tmp_path):
     (tmp_path / "before.csv").write_text("code\n")
     assert answer(tmp_path, "FROM (VALUES ('9'), ('10')) EXCEPT FROM 'before.csv' ORDER BY 1") == ["10", "9"]
+
+
+@pytest.mark.parametrize("source", ["'t.csv'", "(FROM 't.csv')", "'t.csv' WHERE id > 0"])
+def test_text_by_a_cast_keeps_the_alphabets_order_after_an_except(tmp_path, source):
+    folder_of(tmp_path, ".", {"t.csv": "id\n9\n10\n", "gone.csv": "id\n1\n2\nNA\n"})
+    query = f"SELECT CAST(id AS VARCHAR) AS id FROM {source} EXCEPT SELECT trim(id) FROM 'gone.csv' ORDER BY 1"
+    assert answer(tmp_path, query) == ["10", "9"]

@@ -16,7 +16,7 @@ use reweave_tables::FILE_NAME;
 use crate::fixes::using_joins::Sides;
 use crate::plans::{columns_of, is_wanted_once};
 use crate::scan::{Pinned, PinnedTable, scanned_table};
-use crate::syntax::{has_part, is_call_of};
+use crate::syntax::{each_own_expression, has_part, is_call_of};
 
 pub const FUNCTION: &str = "input_file_name";
 
@@ -41,12 +41,19 @@ pub fn refuse_beside_own_column(condition: &mut ast::Expr, sides: &Sides) -> Res
     if !has_call(condition) {
         return Ok(());
     }
-    match condition {
+    // A window ranks the subquery's own rows, and compares nothing.
+    let mut condition = condition.clone();
+    each_own_expression(&mut condition, |part| {
+        if matches!(part, ast::Expr::Function(call) if call.over.is_some()) {
+            *part = ast::Expr::value(ast::Value::Null);
+        }
+    });
+    match &mut condition {
         ast::Expr::BinaryOp { left, op: And | Or, right } => {
             [left, right].into_iter().try_for_each(|it| refuse_beside_own_column(it, sides))
         }
         ast::Expr::Nested(inner) | ast::Expr::UnaryOp { expr: inner, .. } => refuse_beside_own_column(inner, sides),
-        test => match has_part(test, |part| sides.has_column(part)) {
+        test => match has_call(test) && has_part(test, |part| sides.has_column(part)) {
             true => plan_err!(
                 "{FUNCTION}() is ambiguous in this subquery; select it as a column of the table that you mean"
             ),

@@ -21,7 +21,8 @@ const MAX_UNITS: usize = 12;
 
 /// Two capitals that follow a number are most often a code, unless they are among these.
 const UNITS_OF_TWO_LETTERS: &str = "KB MB GB TB PB EB UG MG KG GM GR LB OZ ST MT TN KT CT UL ML CL DL HL KL LT CC PT QT GL NM UM MM CM DM \
-    KM IN FT YD MI SF HA AC AM PM NS US MS MN HR DY WK MO YR KW MW GW TW WH HP PS MV KV MA AH HZ KJ MJ GJ KN PF NF UF PX BN TH BC AD CE";
+    KM IN FT YD MI SF HA AC AM PM NS US MS MN HR DY WK MO YR KW MW GW TW WH HP PS MV KV MA AH HZ KJ MJ GJ KN PF NF UF PX BN TH BC AD CE \
+    KO GO TO KI GI TI LK CR";
 
 /// A text as its numbers and the words between them.
 struct Measure<'a> {

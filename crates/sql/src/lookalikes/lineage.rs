@@ -263,13 +263,21 @@ fn was_no_text(side: &LogicalPlan, at: usize) -> bool {
         _ if !side.schema().field(at).data_type().is_string() => true,
         LogicalPlan::Distinct(Distinct::All(rows)) => was_no_text(rows, at),
         LogicalPlan::Window(step) if at < step.input.schema().fields().len() => was_no_text(&step.input, at),
-        LogicalPlan::Projection(step) => step.expr[at]
+        // Coercion adds its casts on top of the side's result. Those below are the script's own, and mean text.
+        LogicalPlan::Projection(step) if is_result(&step.input) => step.expr[at]
             .column_refs()
             .into_iter()
             .all_equal_value()
             .is_ok_and(|it| step.input.schema().data_type(it).is_ok_and(|it| it.is_numeric() || it.is_temporal())),
         _ => false,
     }
+}
+
+/// Whether a query may end in this step, which no SELECT then reads without an alias between them.
+fn is_result(step: &LogicalPlan) -> bool {
+    use LogicalPlan::{Distinct, Join, Limit, Projection, Sort, Union, Values};
+    matches!(step, Projection(_) | Distinct(_) | Union(_) | Sort(_) | Limit(_) | Values(_))
+        || matches!(step, Join(join) if is_set_operation(join))
 }
 
 pub fn inside(marks: &[Lookalike], field: &str) -> Marks {
