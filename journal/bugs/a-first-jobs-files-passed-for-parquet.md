@@ -12,4 +12,7 @@ first job has its stake at the catalog.
 
 **Tests.** `tests/input/test_unmade_tables.py`.
 
+**Open.** Independent testing of that fix found two ways around it, and no fix was tried. The check of links looks only for a log, so a link to a partition gives the rows. And a named table's
+first job without a cluster leaves no marker in its folder. Expected to fail: `test_no_other_path_gives_the_rows_of_a_first_job_that_was_killed`.
+
 **Found by** independent testing of the operator's tools, at 27b68234. 31fb1c37 has it too.

@@ -12,4 +12,7 @@ or Spark's `{}` for one row of NULLs needs `may_be_empty`.
 
 **Tests.** `test_one_line_that_names_no_column_replaces_no_rows`, and for sound files `test_a_sound_file_of_few_lines_may_overwrite`.
 
+**Later.** Independent testing of that fix found that `""` still got past it where columns are inferred. It is a message there too
+(`test_a_frame_without_columns_replaces_no_rows_if_columns_are_inferred`).
+
 **Found by** independent testing of the clients and connectors, at 27b68234.

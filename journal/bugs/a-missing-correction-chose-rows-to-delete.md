@@ -21,4 +21,12 @@ asserted that a `DELETE` by a corrected key or value passes, and now go by an un
 
 **Tests.** `tests/input/test_empty_corrections.py`.
 
+**Later.** Independent testing of that fix found three more losses, and a needless refusal:
+
+- A rank or a `DISTINCT ON` was spared in every overwrite, so a table that was deduplicated in place kept the wrong rows. Now only one that can be redone is spared. So picking
+  the newest correction by a rank, in place, needs `may_be_empty` for a blank file.
+- An export over its own input passed for one that can be redone. The input's files are now compared with the output, by their paths as written.
+- A sort by a corrected value was forgotten before an `OFFSET` without a `LIMIT`.
+- A corrected value that was only stored was refused if it passed a scalar subquery. Through `unnest` it still is, since a corrected list may have more items.
+
 **Found by** independent testing of SQL and files, at 5706267c and 27b68234.

@@ -35,6 +35,7 @@ def outcome(folder, write):
         f"DELETE FROM kept WHERE n IN (SELECT n FROM ({CORRECTED}) QUALIFY rank() OVER (ORDER BY kg) > 1)",
         f"DELETE FROM kept WHERE n NOT IN (SELECT n FROM ({CORRECTED}) ORDER BY kg LIMIT 1)",
         f"DELETE FROM kept WHERE n NOT IN (SELECT min(n) FROM ({CORRECTED}) GROUP BY kg > 0)",
+        f"DELETE FROM kept WHERE n IN (SELECT n {OWN} ORDER BY coalesce(t.kg, k.kg) DESC OFFSET 1)",
         f"DELETE FROM kept WHERE kg < (SELECT avg(kg) FROM ({CORRECTED}))",
         f"UPDATE kept SET kg = 0 WHERE n IN (SELECT n FROM ({CORRECTED}) WHERE kg < 9)",
         merge(CORRECTED, f"WHEN MATCHED AND c.kg < 9 THEN DELETE {UPDATE}"),
@@ -82,6 +83,7 @@ def test_an_empty_download_is_no_fallback_for_another(tmp_path, write):
         merge(f"SELECT n, sum(kg) * 1 AS kg FROM ({CORRECTED}) GROUP BY n", UPDATE),
         merge(CORRECTED, f"{UPDATE} WHEN NOT MATCHED THEN INSERT * WHEN NOT MATCHED BY SOURCE THEN DELETE"),
         f"UPDATE kept SET kg = (SELECT max(kg) FROM ({CORRECTED}) c WHERE c.n = kept.n)",
+        f"UPDATE kept SET kg = (SELECT max(kg) FROM ({CORRECTED})) WHERE n = 2",
     ],
 )
 def test_a_value_may_be_stored_without_its_correction(tmp_path, write):
@@ -103,3 +105,26 @@ def test_two_feeds_replace_no_partition_without_one_of_them(tmp_path, value, oth
         done = in_warehouse(tmp_path, DECLARED + copy)
         assert rows(in_warehouse(tmp_path, "SELECT sum(kg) FROM './out'")) == ["10"]
     assert is_refused(done, "failed download")
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT k.* FROM @ k LEFT JOIN t USING (n) QUALIFY rank() OVER (ORDER BY coalesce(t.kg, k.kg)) = 1",
+        "SELECT DISTINCT ON (n > 0) k.* FROM @ k LEFT JOIN t USING (n) ORDER BY n > 0, coalesce(t.kg, k.kg)",
+        "FROM @ WHERE n NOT IN (SELECT n FROM t) QUALIFY rank() OVER (ORDER BY kg) = 1",
+        "SELECT DISTINCT ON (n > 0) * FROM @ WHERE n NOT IN (SELECT n FROM t) ORDER BY n > 0, kg",
+    ],
+)
+def test_a_table_is_not_deduplicated_in_place_without_its_corrections(tmp_path, query):
+    assert is_refused(outcome(tmp_path, "INSERT OVERWRITE kept " + query.replace("@", "kept")), "failed download")
+    rows(in_warehouse(tmp_path, f"{DECLARED} INSERT OVERWRITE kept {query.replace('@', 's')}"))
+
+
+@pytest.mark.parametrize("name", ["kept.parquet", "kept 50% é.parquet"])
+def test_an_export_over_its_own_input_does_not_choose_rows_without_its_corrections(tmp_path, name):
+    export = f"COPY (SELECT k.* FROM {{}} k LEFT JOIN t USING (n) WHERE coalesce(t.kg, k.kg) > {{}}) TO '{name}'"
+    export += " STORED AS PARQUET"
+    rows(outcome(tmp_path, export.format("s", 0)))
+    rows(in_warehouse(tmp_path, DECLARED + export.format("s", 0)))
+    assert is_refused(in_warehouse(tmp_path, DECLARED + export.format(f"'{name}'", 6)), "failed download")

@@ -52,3 +52,19 @@ def test_one_line_that_names_no_column_replaces_no_rows(tmp_path, file, text, op
 def test_a_sound_file_of_few_lines_may_overwrite(tmp_path, file, text, options, count):
     rows(load(tmp_path, file, text, options))
     assert rows(in_warehouse(tmp_path, "SELECT count(*) FROM t")) == [str(count)]
+
+
+@pytest.mark.parametrize(
+    "write, output",
+    [
+        ("CREATE OR REPLACE TABLE t AS FROM 'feed.csv'", "t"),
+        ("COPY (FROM 'feed.csv') TO 't.parquet' STORED AS PARQUET", "'t.parquet'"),
+    ],
+    ids=["table", "export"],
+)
+def test_a_frame_without_columns_replaces_no_rows_if_columns_are_inferred(tmp_path, write, output):
+    for text in "id,hub\n1,Leeds\n", '""\n':
+        (tmp_path / "feed.csv").write_text(text)
+        done = in_warehouse(tmp_path, write)
+        assert rows(in_warehouse(tmp_path, f"FROM {output}")) == ["1,Leeds"]
+    assert is_refused(done, "failed download")

@@ -3,10 +3,12 @@
 import shutil
 import subprocess
 
+import pytest
 from faults.gateway import Bucket
 from harness import REWEAVE
 from harness.command_line import SMALL, alone, folder_of, is_refused, rows
 from harness.documents import blocks
+from harness.open_bugs import open_bug
 from harness.site import Site, kill, wait_until
 
 UNMADE = "a job is making a Delta table"
@@ -50,3 +52,24 @@ def test_a_copy_of_a_tables_files_is_plain_parquet(tmp_path):
     shutil.copytree(tmp_path / "t", tmp_path / "copy", ignore=shutil.ignore_patterns("_delta_log"))
     for location in "copy/", "copy/day=1/":
         assert rows(count(tmp_path, location)) == ["1"]
+
+
+@open_bug("wrong", shows="a part of the rows was read")
+@pytest.mark.parametrize(
+    "write, files, location",
+    [
+        ("COPY ({}) TO 't' STORED AS DELTA PARTITIONED BY (day)", "t/day=1", "latest/"),
+        ("CREATE TABLE t AS {}", "warehouse/tables", "warehouse/tables/"),
+    ],
+    ids=["link", "named"],
+)
+def test_no_other_path_gives_the_rows_of_a_first_job_that_was_killed(tmp_path, write, files, location):
+    folder_of(tmp_path, "input", {f"{it}.csv": "n,day\n" + "1234,1\n" * 200 for it in range(20)})
+    (tmp_path / "load.sql").write_text(write.format("FROM 'input/' WHERE md5(repeat(n::text, 50000)) <> ''"))
+    with Site(tmp_path) as site:
+        flags = ["--workers", 1, *SMALL, "--dir", tmp_path, "--warehouse", "warehouse", "--option=task_bytes=1KiB"]
+        client = site.start("load", REWEAVE, "run", "load.sql", *flags)
+        wait_until(lambda: list(tmp_path.glob(f"{files}/**/reweave.*.parquet")), "the first file")
+        kill(client)
+    (tmp_path / "latest").symlink_to(files)
+    assert is_refused(count(tmp_path, location), "Delta table"), "a part of the rows was read"

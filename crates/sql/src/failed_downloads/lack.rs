@@ -84,6 +84,8 @@ pub struct Rows {
     is_empty: bool,
     /// Whether some stem from a total over no rows.
     pub has_empty_total: bool,
+    /// Whether they were sorted by values that have changed, so that an `OFFSET` skips others.
+    is_reordered: bool,
     /// The columns that are not the [`SAME`].
     columns: Vec<(Column, Value)>,
 }
@@ -115,6 +117,7 @@ impl Rows {
             change: inputs.iter().fold(NONE, |change, it| change | it.change),
             is_empty: false,
             has_empty_total: inputs.iter().any(|it| it.has_empty_total),
+            is_reordered: inputs.iter().any(|it| it.is_reordered),
             columns: inputs.iter().flat_map(|it| it.columns.clone()).collect(),
         }
     }
@@ -176,7 +179,18 @@ impl Lack<'_> {
         match step {
             Step::TableScan(scan) if (self.is_empty)(scan) => Rows::empty(),
             Step::Aggregate(groups) if looks_for_nulls(groups) => Rows::default(),
-            Step::Aggregate(groups) => aggregated(step, groups, &inputs[0], self.total_of(&seen), value),
+            Step::Aggregate(groups) => {
+                // `DISTINCT ON` has become `first_value` by now. It keeps one row of each group, as a rank would.
+                let picks_another = |it: &Expr| match it.clone().unalias() {
+                    Expr::AggregateFunction(call) if call.func.name() == "first_value" => {
+                        seen.change.more || call.params.order_by.iter().any(|key| value(&key.expr) != SAME)
+                    }
+                    _ => false,
+                };
+                let are_displaced =
+                    self.overwrites && !self.can_be_redone && groups.aggr_expr.iter().any(picks_another);
+                aggregated(step, groups, &inputs[0], self.total_of(&seen), value).with(FEWER.only_if(are_displaced))
+            }
             _ if !inputs.is_empty() && inputs.iter().all(|it| it.is_empty) => Rows::empty(),
             Step::Join(join) => {
                 let keys = ANY.only_if(join.on.iter().any(|(left, right)| value(left) != SAME || value(right) != SAME));
@@ -203,22 +217,23 @@ impl Lack<'_> {
             }
             Step::Window(window) => {
                 // The newest row of several feeds is a sound one to load, even if one feed is missing.
-                let loads = self.overwrites || self.inserts;
+                let loads = if self.overwrites { self.can_be_redone } else { self.inserts };
                 let of_call = |it: &Expr| match it.clone().unalias() {
                     _ if !loads && seen.change.fewer => Value::Varying(ANY),
                     _ if !loads && seen.change.more => Value::of_all([value(it), Value::Uncorrected]),
                     Expr::WindowFunction(call) if let WindowFunctionDefinition::WindowUDF(_) = call.fun => {
-                        let order = call.params.order_by.iter().map(|it| &it.expr).filter(|_| !self.overwrites);
+                        let order = call.params.order_by.iter().map(|it| &it.expr).filter(|_| !self.can_be_redone);
                         Value::of_all(call.params.args.iter().chain(&call.params.partition_by).chain(order).map(value))
                     }
                     _ => Value::of_all([value(it), self.total_of(&seen)]),
                 };
                 rows.ending_in(step, window.window_expr.iter().map(of_call).collect())
             }
-            Step::Sort(sort) if sort.fetch.is_none() => rows,
+            Step::Sort(sort) if sort.fetch.is_none() => Rows { is_reordered: is_used(), ..rows },
             Step::Sort(_) | Step::Limit(_) => {
-                let are_displaced = !self.can_be_redone && (seen.change.more || is_used());
-                rows.with(MORE.only_if(seen.change.fewer || is_used()) | FEWER.only_if(are_displaced))
+                let is_reordered = seen.is_reordered || is_used();
+                let are_displaced = !self.can_be_redone && (seen.change.more || is_reordered);
+                rows.with(MORE.only_if(seen.change.fewer || is_reordered) | FEWER.only_if(are_displaced))
             }
             Step::Unnest(_) if !is_used() => rows,
             _ if rows.is_changed() || is_used() => rows.with(ANY).with_only(step, any_values(step)),
@@ -281,6 +296,9 @@ impl Lack<'_> {
             Expr::ScalarSubquery(query) => match (self.rows(&query.subquery), null_for(expression, schema)) {
                 (rows, Some(null)) if rows.is_empty => null,
                 (ref rows, _) if let [(_, total @ Value::Stuck(_))] = &rows.columns[..] => total.clone(),
+                (ref rows, _) if let (NONE, [(_, Value::Uncorrected)]) = (rows.change, &rows.columns[..]) => {
+                    Value::Uncorrected
+                }
                 (rows, _) => Value::Varying(ANY.only_if(rows.is_changed())),
             },
             _ if parts.iter().all(|it| *it == SAME) => SAME,

@@ -31,6 +31,7 @@ pub async fn refuse(
     let by_position = output.assignment.is_some().then_some([&*script.source.text, &*declared.source.text]);
     let (mut scans, mut suspects) = (Vec::new(), Vec::new());
     for_each_scan(plan, |table, filters| scans.push((table.clone(), filters.to_vec())));
+    let is_read = to.is_read() || scans.iter().any(|(table, _)| table.files.iter().any(|it| to.exports_over(it)));
     for (table, filters) in scans.into_iter().filter(|(table, _)| table.layout.may_be_failed_download()) {
         // The planner will report a filter that cannot be planned.
         let files = table.files_matching(predicate_of(&table, &filters, state).ok().flatten().as_ref());
@@ -47,7 +48,7 @@ pub async fn refuse(
                 && suspects.iter().any(|(other, filters, _)| Arc::ptr_eq(other, table) && *filters == scan.filters)
         };
         let [inserts, deletes] = [Privilege::Insert, Privilege::Delete].map(|it| output.needs.contains(&it));
-        let can_be_redone = overwrites && !to.is_read();
+        let can_be_redone = overwrites && !is_read;
         let rows = Lack { is_empty: &is_empty, overwrites, inserts, deletes, can_be_redone, state }.rows(plan);
         if to.overwrites_partitions() && !suspect.is_read_as_row {
             if rows.has_empty_total || rows.may_be_fewer() {

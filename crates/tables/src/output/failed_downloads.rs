@@ -69,6 +69,11 @@ impl Destination {
         self.read_version.is_some()
     }
 
+    pub fn exports_over(&self, file: &File) -> bool {
+        matches!(self.run, Run::Export(_, export) if export.is_one_file)
+            && shown_output(self.location.as_str().trim_end_matches('/')) == file.url.as_str()
+    }
+
     /// The `files` are all that some scan reads. They are suspect only if there are stored rows to lose.
     /// If the statement fills the table's columns `by_position`, that has its text, and that of its views.
     pub async fn find_failed_download(

@@ -49,7 +49,7 @@ pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Store
     let Some(names) = names else { return Ok(None) };
     if names.is_empty() {
         // Without a header, a line that is skipped need name nothing.
-        let needs_names = !layout.options.is_inferred && layout.options.has_header != Some(false);
+        let needs_names = layout.options.has_header != Some(false);
         return Ok((needs_names && is_one_line(start.text)).then_some(Sign::Message));
     }
     let is_known = |name: &String| {
