@@ -50,7 +50,7 @@ const MAX_ENTRY_BYTES: usize = 4 << 20;
 const ENTRY_TIME: Duration = Duration::from_secs(3);
 /// The newest entries outlive the floor, so that a listing made during deletions still finds some.
 const ENTRIES_SPARED: u64 = 32;
-/// While a holder hears no worker, it looks for another's entries this often.
+/// While a holder hears no worker or has no job, it looks for another's entries this often.
 const ENTRIES_PER_LOOK: u64 = 4;
 const PARALLEL_REQUESTS: usize = 64;
 /// This must be raised whenever an older coordinator could not read our records, or we could not go on with its stages and
@@ -105,6 +105,8 @@ pub struct Log {
     inherited: Shared<BoxFuture<'static, Arc<[u64]>>>,
     /// The entries below this one have been discarded.
     discarded: u64,
+    /// A listing of later entries, which no write waits for.
+    look: Option<AbortOnDropHandle<reweave_storage::Result<Vec<u64>>>>,
 }
 
 impl Log {
@@ -212,6 +214,7 @@ impl Log {
             latency: Duration::ZERO,
             inherited: inherited.boxed().shared(),
             discarded: 0,
+            look: None,
         };
         // A claimant that slept may have filled an entry that was written and deleted meanwhile.
         match log.ensure_none_is_later(true).await {
@@ -234,6 +237,20 @@ impl Log {
             self.write(Content::Part { bytes: Bytes::new(), last: ends_batch }).await?;
         }
         bail!("the job log's storage does not answer a listing")
+    }
+
+    /// Fails with [`Fenced`] once a listing has shown entries beyond this holder's. This is for a holder without live jobs,
+    /// which loses nothing by giving way to one that wrote on after `--state` was emptied.
+    fn look_for_rival(&mut self, is_idle: bool) -> Result<()> {
+        let finished = self.look.take_if(|look| look.is_finished()).and_then(FutureExt::now_or_never);
+        if let Some(Ok(Ok(later))) = finished {
+            ensure!(later.last() < Some(&self.next), Fenced);
+        }
+        if is_idle && self.look.is_none() && self.next.is_multiple_of(ENTRIES_PER_LOOK) {
+            let (entries, first) = (self.entries.clone(), self.next);
+            self.look = Some(AbortOnDropHandle::new(tokio::spawn(async move { entries.list_from(first).await })));
+        }
+        Ok(())
     }
 
     /// Writes the next entry, and returns how long that took.
@@ -322,6 +339,9 @@ impl Log {
         ensure!(floor <= first, "a live job starts after the end of the log");
         if floor >= self.header.floor {
             (self.header.floor, self.header.snapshot) = (floor, None);
+        }
+        if oldest_needed.is_none() && !self.header.is_alone {
+            self.look_for_rival(batch.is_empty())?;
         }
         let mut entry_bytes = ENTRY_BYTES;
         loop {
