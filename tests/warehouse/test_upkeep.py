@@ -91,6 +91,23 @@ def test_restore_brings_back_rows_and_columns_and_history_tells(sql):
         sql("RESTORE t TO VERSION AS OF 9")
 
 
+def test_a_restore_is_not_bound_by_the_size_of_a_plan(tmp_path):
+    """Long statistics stand in for the tens of thousands of files that it otherwise takes to pass 64 MiB."""
+    table = tmp_path / "t"
+    deltalake.write_deltalake(table, pa.table({"text": ["a"]}))
+    commit = table / "_delta_log" / f"{0:020}.json"
+    [add] = [line["add"] for line in map(json.loads, commit.read_text().splitlines()) if "add" in line]
+    statistics = json.dumps({"numRecords": 1, "minValues": {"text": "a"}, "maxValues": {"text": "z" * 100_000}})
+    with commit.with_stem(f"{1:020}").open("w") as log:
+        for name in (f"part-{number}.parquet" for number in range(700)):
+            os.link(table / add["path"], table / name)
+            print(json.dumps({"add": add | {"path": name, "stats": statistics}}), file=log)
+    with Cluster(tmp_path / "cluster", 1) as cluster:
+        cluster.run(f"COPY (SELECT 'b' AS text) TO '{table}' STORED AS DELTA OPTIONS ('mode' 'overwrite')")
+        cluster.run(f"RESTORE '{table}' TO VERSION AS OF 1")
+    assert len(live(table)) == 701
+
+
 def test_upkeep_of_another_writers_escaped_paths(sql, tmp_path):
     table, rows = tmp_path / "t", pa.table({"city": ["São Paulo", "50% a/b"], "n": [1, 2]})
     deltalake.write_deltalake(table, rows, partition_by=["city"])

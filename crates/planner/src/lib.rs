@@ -181,7 +181,7 @@ async fn drive_as(
                 false if work.is_some() => rows,
                 false => planner.gather_for_files(rows, &schema, &destination.partition_by).await?,
             };
-            let (destination, job_tag) = (Box::new(destination.clone()), settings.job_tag.clone());
+            let (destination, job_tag) = (Box::new(destination.for_workers()), settings.job_tag.clone());
             ("write", Sink::Table { schema: schema.clone(), destination, job_tag })
         }
     };

@@ -128,6 +128,15 @@ impl Destination {
         self.run = Run::Named(1, Box::new(Named { work: Some(work), ..Named::default() }));
     }
 
+    /// The same without the files of a RESTORE, which only the commit needs, and which could outgrow a stage's plan.
+    pub fn for_workers(&self) -> Destination {
+        let mut table = self.clone();
+        if let Run::Named(_, named) = &mut table.run {
+            named.work.take_if(|work| matches!(work, Work::Restore(_)));
+        }
+        table
+    }
+
     pub(super) fn noted_needs(&self) -> Option<&[Privilege]> {
         self.named()?.needs.as_deref()
     }
