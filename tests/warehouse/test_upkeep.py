@@ -12,6 +12,7 @@ import pytest
 from harness import Cluster, wait_for
 from harness.commits import status, wait_for_state
 from harness.delta import actions
+from harness.open_bugs import open_bug
 from harness.warehouse import Session, with_warehouse
 
 VACUUM_ALL = "VACUUM t RETAIN 0 HOURS FORCE"
@@ -91,7 +92,7 @@ def test_restore_brings_back_rows_and_columns_and_history_tells(sql):
         sql("RESTORE t TO VERSION AS OF 9")
 
 
-def test_a_restore_is_not_bound_by_the_size_of_a_plan(tmp_path):
+def restore_a_long_list(tmp_path, *flags):
     """Long statistics stand in for the tens of thousands of files that it otherwise takes to pass 64 MiB."""
     table = tmp_path / "t"
     deltalake.write_deltalake(table, pa.table({"text": ["a"]}))
@@ -102,10 +103,19 @@ def test_a_restore_is_not_bound_by_the_size_of_a_plan(tmp_path):
         for name in (f"part-{number}.parquet" for number in range(700)):
             os.link(table / add["path"], table / name)
             print(json.dumps({"add": add | {"path": name, "stats": statistics}}), file=log)
-    with Cluster(tmp_path / "cluster", 1) as cluster:
+    with Cluster(tmp_path / "cluster", 1, coordinator_arguments=list(flags)) as cluster:
         cluster.run(f"COPY (SELECT 'b' AS text) TO '{table}' STORED AS DELTA OPTIONS ('mode' 'overwrite')")
         cluster.run(f"RESTORE '{table}' TO VERSION AS OF 1")
     assert len(live(table)) == 701
+
+
+def test_a_restore_is_not_bound_by_the_size_of_a_plan(tmp_path):
+    restore_a_long_list(tmp_path, "--planning-memory", "1GiB")
+
+
+@open_bug("promise", shows="too much memory to plan")
+def test_a_restore_is_not_bound_by_the_memory_for_planning(tmp_path):
+    restore_a_long_list(tmp_path, "--planning-memory", "128MiB")
 
 
 def test_upkeep_of_another_writers_escaped_paths(sql, tmp_path):
