@@ -11,3 +11,8 @@
 **Test.** `test_exports_beside_a_hung_mount_leave_no_thread_for_each_registered_table`.
 
 **Found by** independent testing of the core, at 27b68234.
+
+**Caused by the fix.** After `umount -l` the shared call never returns, so links below that folder were never followed again, and another user could
+overwrite files that were registered through one. Independent testing of the fix found that at b5b3b884. An overdue call is now forgotten when the mounts
+change, or after a minute. So a mount that stays hung takes a thread a minute, while others write by paths.
+The test is `test_registered_files_are_guarded_again_once_a_hung_mount_has_been_replaced`.
