@@ -11,3 +11,7 @@
 **Test.** `test_a_vacuum_beside_a_query_with_a_deep_type_kills_no_coordinator`.
 
 **Found by** independent testing of the core, at 27b68234. 31fb1c37 has it too.
+
+**Caused by the fix.** A planner read each request under the last one's limit on memory, so a live job whose list of files took half of `--planning-memory`
+failed every `VACUUM`. Independent testing of the fix found that at bd71bc20. The limit is now lifted between requests.
+The test is `test_a_vacuum_does_not_fail_for_a_live_job_with_a_long_list_of_files`.

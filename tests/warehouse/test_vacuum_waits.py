@@ -1,5 +1,6 @@
 """A VACUUM waits only for jobs that may use its table's files."""
 
+import os
 import shutil
 
 from harness import Cluster, wait_for
@@ -53,3 +54,20 @@ def test_a_vacuum_beside_a_query_with_a_deep_type_kills_no_coordinator(tmp_path)
         cluster.run("CREATE TABLE t AS SELECT 1 AS n")
         wait_for_state(cluster, cluster.submit(query, options={"partitions": 1}), "running")
         cluster.run("VACUUM t", arguments=["--patience", "15s"])
+
+
+def test_a_vacuum_does_not_fail_for_a_live_job_with_a_long_list_of_files(tmp_path):
+    """The list takes over half of `--planning-memory`, which limits only what does not grow with files."""
+    folder = tmp_path / ("x" * 200) / ("y" * 200) / ("z" * 200)
+    folder.mkdir(parents=True)
+    (folder / "0.csv").write_text("n\n1\n")
+    for number in range(1, 30_000):
+        os.link(folder / "0.csv", folder / f"{number}.csv")
+    with with_warehouse(tmp_path, workers=1, coordinator_arguments=["--planning-memory", "32MiB"]) as cluster:
+        cluster.run("CREATE TABLE t AS SELECT 1 AS n")
+        cluster.workers["w1"].process.kill()
+        vacuum = cluster.submit("VACUUM t")
+        cluster.submit(f"SELECT count(*) FROM '{folder}/*.csv'")
+        wait_for(lambda: [it["state"] for it in cluster.records("jobs")].count("queued") == 2, "both to be queued")
+        cluster.workers["w1"].start()
+        vacuum.wait(0)

@@ -79,7 +79,8 @@ struct Server {
 
 impl Server {
     async fn serve(mut self) {
-        while let Some((request, payload)) = self.requests.next().await {
+        // A request may hold a long list of files, for which the last one's limit has no room.
+        while let Some((request, payload)) = limits::lifted_for(self.requests.next()).await {
             let outcome = AssertUnwindSafe(self.handle(request, payload)).catch_unwind().await;
             let outcome = outcome.unwrap_or_else(|panic| {
                 let text = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
