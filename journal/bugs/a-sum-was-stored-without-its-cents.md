@@ -9,11 +9,12 @@
 **Cost.** Such a statement is planned twice, and the same sum is refused under a cast in an outer query. A `COPY` is not checked for it, since its first run may have
 made the table from that very sum, and its second would fail.
 
-**Later.** Independent testing of that fix found that `amount + fee` still passed if a subquery had named the quotient. It is now
-[searched for](a-share-from-a-with-query-is-zero.md), also in a scalar subquery. `amount + 275 / 100` passed since the optimized plan no longer divides, so a write of fractions
+**Later.** Independent testing of that fix found that `amount + 275 / 100` passed, since the optimized plan no longer divides. So a write of fractions
 that reads a table is looked at as written, which plans it once more. The error named `edit_2`, and now names the table's column.
 
-**Tests.** `test_a_quotient_that_is_added_to_an_amount_is_not_stored_without_its_cents`, `test_a_quotient_from_a_subquery_is_not_stored_without_its_cents` and
-`test_the_refusal_of_an_updates_quotient_names_its_column`.
+**Open.** `amount + fee` still passes if a subquery has named the quotient, or gives it as its one value. A search for it [was undone](a-share-from-a-with-query-is-zero.md).
+
+**Tests.** `test_a_quotient_that_is_added_to_an_amount_is_not_stored_without_its_cents`, `test_the_refusal_of_an_updates_quotient_names_its_column`.
+Expected to fail: `test_a_quotient_from_a_subquery_is_not_stored_without_its_cents`.
 
 **Found by** independent testing of SQL, at 5706267c.

@@ -1,12 +1,11 @@
 """A name without quotes finds the one column that differs from it only in case."""
 
-import re
-
+import duckdb
 import pytest
 from answers import Tables
 from answers.cases import each_case
 from deltalake import DeltaTable
-from harness.command_line import in_warehouse, is_refused, rows
+from harness.command_line import alone, in_warehouse, is_refused, rows
 from harness.open_bugs import open_bug
 
 
@@ -82,92 +81,61 @@ def test_a_name_does_not_pass_over_the_column_that_is_spelled_just_so(cluster):
     assert rows.to_pylist() == [{"a": 10, "b": 100}]
 
 
-RATES = '(VALUES (1, 9, 1), (2, 1, 9)) t (id, "Amount", rate)'
+@open_bug("wrong", shows="it went by the alias")
+def test_an_alias_does_not_hide_a_column_with_a_capital(cluster):
+    for name in "amount", "Amount":
+        table = f'(VALUES (1, 9, 1), (2, 1, 9)) t (id, "{name}", rate)'
+        rows = cluster.query(f"SELECT id, rate AS amount FROM {table} QUALIFY rank() OVER (ORDER BY amount) = 1").rows
+        assert rows["id"].to_pylist() == [2], "it went by the alias"
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "SELECT id, rate AS amount FROM {} QUALIFY rank() OVER (ORDER BY amount) = 1",
-        "SELECT id, rate AS amount FROM {} ORDER BY -amount",
-        "SELECT rate AS amount FROM {} GROUP BY rate HAVING max(amount) > 1",
-        'SELECT sum(rate) AS amount FROM {} GROUP BY "Amount" HAVING amount > 1',
-        "SELECT rate AS amount, count(*) FROM {} GROUP BY rate, ROLLUP (amount)",
-        "SELECT rate AS amount FROM {} GROUP BY 1, amount % 2",
-        "SELECT rate AS amount FROM {} GROUP BY 1 ORDER BY max(amount)",
-        'SELECT rate AS amount FROM {} GROUP BY 1, "Amount" % 2 HAVING amount % 2 = 1',
-        "FROM (SELECT *, -amount AS amount FROM {}) ORDER BY amount",
-        "SELECT DISTINCT ON (amount) * FROM (FROM {} LEFT JOIN (SELECT 1 AS id, 5 AS amount) u USING (id))",
-        "FROM (SELECT *, -amount AS amount FROM {}) JOIN (SELECT 9 AS amount) u USING (amount)",
-        "SELECT 0 AS amount, count(*) FROM {} GROUP BY amount",
-        "SELECT amount FROM (SELECT *, -amount AS amount FROM {})",
-        "WITH a AS (SELECT *, -amount AS amount FROM {}), b AS (FROM a) SELECT id FROM b WHERE b.amount > 0",
-        "SELECT * EXCLUDE (amount) FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)",
-        "SELECT amount FROM (SELECT t.*, u.* FROM {}, (SELECT 5 AS amount) u)",
-        "SELECT amount FROM (FROM {} LEFT JOIN (SELECT 9 AS amount) u ON t.amount = u.amount)",
-        "SELECT * REPLACE (0 AS amount) FROM {}, (SELECT 5 AS amount)",
-    ],
-)
-def test_an_alias_does_not_hide_a_column_with_a_capital(cluster, query):
-    assert 'amount is ambiguous; write "Amount"' in cluster.run(query.format(RATES), code=2).stderr
+ORDERS = """WITH t ("Id", "Amount", "Qty") AS (VALUES (1, 9, 1), (2, 1, 9), (3, 5, 4)),
+    l (id, amount) AS (VALUES (1, 200), (2, 100)), c ("Id", "City") AS (VALUES (1, 'Leeds'), (3, 'York')),
+    j AS (FROM t LEFT JOIN l ON t."Id" = l.id) """
 
 
 @pytest.mark.parametrize(
     "query, expected",
     [
-        ('SELECT id, rate AS amount FROM {} QUALIFY rank() OVER (ORDER BY "amount") = 1', [1, 1]),
-        ('SELECT id, rate AS amount FROM {} QUALIFY rank() OVER (ORDER BY "Amount") = 1', [2, 9]),
-        ("SELECT id, rate AS amount FROM {} ORDER BY amount LIMIT 1", [1, 1]),
-        ('SELECT id, -"Amount" AS amount FROM {} QUALIFY rank() OVER (ORDER BY amount) = 1', [1, -9]),
-        ("SELECT rate * 2 AS amount, count(*) FROM {} GROUP BY amount HAVING amount > 2", [18, 1]),
-        ("SELECT rate AS amount FROM {} GROUP BY ROLLUP (amount) ORDER BY -amount LIMIT 1", [9]),
-        ("SELECT id, sum(rate) AS amount FROM {} GROUP BY id HAVING amount > 1 ORDER BY -amount", [2, 9]),
-        ('SELECT "Amount", "amount" FROM (SELECT *, -amount AS amount FROM {}) WHERE id = 1', [9, -9]),
-        ("SELECT amount FROM (SELECT id, -amount AS amount FROM {}) WHERE id = 1", [-9]),
-        ('SELECT * EXCLUDE ("Amount", "amount") FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)', [1, 1]),
-        ("SELECT amount FROM (FROM (SELECT 5 AS amount) u, {}) WHERE id = 1", [5]),
-        ("SELECT amount FROM (FROM {} JOIN (SELECT 9 AS amount) u ON id > 0 AND u.amount = t.amount)", [9]),
-        ("SELECT rate AS amount, count(*) FROM {} GROUP BY 1 HAVING amount > 1", [9, 1]),
-        ("SELECT rate AS amount, count(*) FROM {} GROUP BY ALL ORDER BY -amount LIMIT 1", [9, 1]),
-        ("SELECT rate AS amount FROM {} GROUP BY rate HAVING amount > 1 AND max(id) > 0", [9]),
-        ("SELECT amount FROM (FROM {}, (SELECT 9 AS amount) u WHERE u.amount = t.amount)", [9]),
-        ("SELECT amount FROM (FROM ({} JOIN (SELECT 9 AS amount) u ON u.amount = t.amount))", [9]),
-        (
-            "SELECT amount FROM (FROM {} JOIN range(10) ON t.amount = value "
-            "JOIN (SELECT 9 amount) u ON u.amount = value)",
-            [9],
-        ),
-        ('SELECT "amount" FROM (SELECT *, -amount AS amount FROM {}) ORDER BY amount LIMIT 1', [-9]),
-        ("SELECT * EXCLUDE (t.amount) FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)", [1, 1, 5]),
+        ('SELECT "Qty" * 2 AS amount FROM t QUALIFY rank() OVER (ORDER BY amount) = 1', ["2"]),
+        ('SELECT "Qty" - 5 AS amount FROM t ORDER BY abs(amount) LIMIT 1', ["-1"]),
+        ('SELECT "Qty" > 2 AS amount, count(*) AS n FROM t GROUP BY 1 HAVING amount', ["true,2"]),
+        ('SELECT "Qty" % 2 AS amount FROM t GROUP BY ALL ORDER BY amount IS NULL, -amount LIMIT 1', ["1"]),
+        ("SELECT 'all' AS amount, count(*) AS n FROM t GROUP BY amount", ["all,3"]),
+        ('SELECT "Amount", amount FROM j', ["1,100", "5,", "9,200"]),
+        ('SELECT * EXCLUDE (id) FROM t JOIN l ON t."Id" = l.id', ["1,9,1,200", "2,1,9,100"]),
+        ('SELECT id FROM (FROM t, l WHERE t."Id" = l.id)', ["1", "2"]),
+        ('SELECT id FROM (FROM (t JOIN l ON t."Id" = l.id))', ["1", "2"]),
+        ('SELECT id FROM (FROM t JOIN c USING ("Id") JOIN l ON l.id = c."Id")', ["1"]),
+        ('SELECT id FROM (SELECT j.* FROM j JOIN c ON c."Id" = j.id)', ["1"]),
     ],
 )
-def test_such_a_name_is_found_where_it_has_one_meaning(cluster, query, expected):
-    columns = cluster.query(query.format(RATES)).rows.columns
-    assert [column.to_pylist() for column in columns] == [[value] for value in expected]
+def test_lower_case_comes_first_beside_columns_in_quotes(tmp_path, query, expected):
+    """In 31fb1c37 these names had no other meaning, so its scripts and stored views are written so."""
+    assert sorted(rows(alone(tmp_path, ORDERS + query))) == expected
+    rows(in_warehouse(tmp_path, f"CREATE VIEW v AS {ORDERS} {query}"))
+    assert sorted(rows(in_warehouse(tmp_path, "FROM v"))) == expected
 
 
+def test_exclude_finds_the_column_of_the_table_that_it_names(tmp_path):
+    query = "SELECT * EXCLUDE (t.amount, l.id) FROM t JOIN l ON t.id = l.id WHERE qty = 1"
+    assert rows(alone(tmp_path, ORDERS + query)) == ["1,1,200"]
+
+
+@open_bug("wrong", shows="it went by the later column")
 @pytest.mark.parametrize(
     "query, expected",
     [
-        ("SELECT id, rate AS amount FROM {} QUALIFY rank() OVER (ORDER BY @) = 1", "1,1"),
-        ("SELECT 0 AS amount, count(*) FROM {} GROUP BY @", "0,2"),
-        ("SELECT max(@) FROM (FROM {} LEFT JOIN (SELECT 1 AS id, 5 AS amount) u USING (id))", "5"),
-        ("SELECT * EXCLUDE (@) FROM {} JOIN (SELECT 1 AS id, 5 AS amount) u USING (id)", "1,9,1"),
+        ("SELECT city FROM j JOIN c USING (Id) ORDER BY 1", ["Leeds", "York"]),
+        ("SELECT qty FROM (FROM j ORDER BY Amount DESC NULLS LAST LIMIT 2) ORDER BY 1", ["1", "4"]),
+        ("SELECT count(*) FROM (SELECT DISTINCT ON (Id) * FROM j WHERE qty > 1) WHERE Id > 0", ["2"]),
+        ("SELECT sum(amount) FROM (SELECT *, -amount AS amount FROM t)", ["15"]),
+        ("SELECT * EXCLUDE (Amount) FROM t JOIN l ON t.id = l.id WHERE qty = 1", ["1,1,1"]),
+        ("SELECT * EXCLUDE (amount) FROM (SELECT *, -amount AS amount FROM t) WHERE id = 1", ["1,1,-9"]),
     ],
 )
-def test_lower_case_still_comes_first_in_a_view_that_was_stored(tmp_path, query, expected):
-    """31fb1c37 stored such a view without the quotes, so they are taken out of the catalog's log."""
-    create = f"CREATE VIEW v AS {query.format(RATES)}"
-    assert is_refused(in_warehouse(tmp_path, create.replace("@", "amount")), "ambiguous")
-    rows(in_warehouse(tmp_path, create.replace("@", '"amount"')))
-    [commit] = [it for it in (tmp_path / "warehouse/_catalog/_delta_log").glob("*.json") if "rate" in it.read_text()]
-    text, count = re.subn(r'\\+"amount\\+"', "amount", commit.read_text())
-    assert count > 0
-    commit.write_text(text)
-    assert rows(in_warehouse(tmp_path, "FROM v")) == [expected]
-
-
-@open_bug("wrong", shows="the later column was left out")
-def test_exclude_does_not_take_the_later_of_a_subquerys_two_columns(tmp_path):
-    done = in_warehouse(tmp_path, f"SELECT * EXCLUDE (amount) FROM (SELECT *, -amount AS amount FROM {RATES} LIMIT 1)")
-    assert is_refused(done, "ambiguous") or rows(done) == ["1,1,-9"], "the later column was left out"
+def test_a_later_column_in_lower_case_does_not_hide_one_with_a_capital(tmp_path, query, expected):
+    control = ORDERS.replace('"Id"', "id").replace('"Amount"', "amount")
+    assert [",".join(map(str, row)) for row in duckdb.sql(control + query).fetchall()] == expected
+    done = alone(tmp_path, ORDERS + query)
+    assert is_refused(done, "ambiguous") or rows(done) == expected, "it went by the later column"

@@ -2,6 +2,7 @@
 
 import pytest
 from harness.command_line import answer, in_warehouse, rows
+from harness.open_bugs import open_bug
 
 
 @pytest.mark.parametrize(
@@ -49,8 +50,23 @@ def test_a_float_finds_its_constant_in_a_list_with_an_integer_column(tmp_path, t
     assert answer(tmp_path, query + test) == ["1"], "the row is lost"
 
 
-def test_a_quotient_from_a_subquery_is_not_stored_without_its_cents(tmp_path):
+@open_bug("wrong", shows="the row is lost")
+def test_a_constant_finds_its_float_beside_a_decimal_bound(tmp_path):
+    query = "SELECT count(*) FROM (VALUES (0.15::FLOAT, 1::DECIMAL(9, 2))) v (f, m) WHERE "
+    assert answer(tmp_path, query + "0.15 >= f AND 0.15 <= m") == ["1"]
+    assert answer(tmp_path, query + "0.15 BETWEEN f AND m") == ["1"], "the row is lost"
+
+
+@open_bug("wrong", shows="the cents are gone")
+@pytest.mark.parametrize(
+    "query",
+    [
+        "amount + fee, 0 FROM (SELECT amount, cents / 100 AS fee FROM fees)",
+        "amount + (SELECT max(cents / 100) FROM fees), 0 FROM fees",
+        "amount + fee, 0 FROM (SELECT 10.5 AS amount, 275 / 100 AS fee)",
+    ],
+)
+def test_a_quotient_from_a_subquery_is_not_stored_without_its_cents(tmp_path, query):
     rows(in_warehouse(tmp_path, "CREATE TABLE fees AS SELECT 10.50::DECIMAL(12, 2) AS amount, 275 AS cents"))
-    load = "INSERT INTO fees SELECT amount + fee, 0 FROM (SELECT amount, cents / 100 AS fee FROM fees)"
-    in_warehouse(tmp_path, load)
+    in_warehouse(tmp_path, f"INSERT INTO fees SELECT {query}")
     assert "12.50" not in rows(in_warehouse(tmp_path, "SELECT amount FROM fees")), "the cents are gone"

@@ -107,6 +107,7 @@ NAMED = """WITH t AS (FROM (VALUES (3, 4, 275, 10.50::DECIMAL(12, 2), 0.5::DOUBL
     q AS (SELECT *, late / total AS share, n / 100 AS hundreds, n / 60 AS hours FROM t) """
 
 
+@open_bug("wrong", shows="it passed for a fraction")
 @pytest.mark.parametrize(
     "query",
     [
@@ -123,8 +124,8 @@ NAMED = """WITH t AS (FROM (VALUES (3, 4, 275, 10.50::DECIMAL(12, 2), 0.5::DOUBL
     ],
 )
 def test_a_named_quotient_is_not_rounded_or_cast_as_a_percentage_or_a_term(tmp_path, query):
-    assert is_refused(alone(tmp_path, NAMED + query), "quotient of integers")
     answer(tmp_path, NAMED.replace("/", "//") + query)
+    assert is_refused(alone(tmp_path, NAMED + query), "quotient of integers"), "it passed for a fraction"
 
 
 @pytest.mark.parametrize(
@@ -139,6 +140,10 @@ def test_a_named_quotient_is_not_rounded_or_cast_as_a_percentage_or_a_term(tmp_p
         ("SELECT (hours + 0.5)::DOUBLE FROM q", 4.5),
         ("SELECT round(hours + minutes / 60.0, 2) FROM (SELECT *, n % 60 AS minutes FROM q)", 4.58),
         ("SELECT (n % 60 * 1.0 / 60 + hours)::DECIMAL(9, 2) FROM q", 4.58),
+        ("SELECT round(hours + part, 2) FROM (SELECT *, n % 60 / 60.0 AS part FROM q)", 4.58),
+        ("SELECT (hours + round(n % 60 / 60.0, 2))::DECIMAL(9, 2) FROM q", 4.58),
+        ("SELECT round(n / 60.0 - hours, 2) FROM q", 0.58),
+        ("SELECT round(hours * 100.0, 2) FROM q", 400),
         ("SELECT round(amount + hours::INT, 2) FROM q", 14.5),
         ("SELECT round(n / 60 + max(rate), 1) FROM t GROUP BY n / 60", 4.5),
     ],

@@ -528,10 +528,6 @@ impl StatementScope<'_> {
 }
 
 impl desugar::Declared for StatementScope<'_> {
-    fn is_stored_view(&self) -> bool {
-        self.open_views.last().is_some_and(|&index| self.scope.declarations[index].is_stored)
-    }
-
     /// A view is not planned for this, since that would double the work at each level of views.
     fn column_names(&self, table: &ObjectName) -> DataFusionResult<Vec<String>> {
         let name = object_name_to_table_reference(table.clone(), true)?;

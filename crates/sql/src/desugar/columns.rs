@@ -15,7 +15,6 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
-use super::hiding_aliases;
 use super::links::may_link_rows;
 use super::sight::{Level, Sight, Table, field};
 use crate::fixes::duplicate_names::{self, Branch, Item};
@@ -35,9 +34,6 @@ pub trait Declared {
     /// The fields of the query's column, if it can be planned and that is a struct. The query stands for the `unnest`
     /// that has this `number` in the statement.
     fn field_names(&self, number: usize, query: Query) -> Option<Vec<String>>;
-
-    /// Whether the statement is that of a stored view. In one of 31fb1c37, a name without quotes meant the one in lower case.
-    fn is_stored_view(&self) -> bool;
 }
 
 /// Returns the names of the query's columns. They are only shown if it `is_result`.
@@ -55,7 +51,6 @@ pub fn resolve(query: &mut Query, declared: &dyn Declared, is_result: bool) -> R
             renamed: 0,
             unnests: 0,
             numbered: HashMap::new(),
-            twins: HashSet::new(),
             is_result,
         };
         walk.query(query, None, Branch::Alone).map(|columns| (columns, walk.sight))
@@ -79,8 +74,6 @@ struct Walk<'a> {
     unnests: usize,
     /// By the name that a column was given, the one that it had to leave to a namesake.
     numbered: HashMap<String, String>,
-    /// The aliases that were selected [beside the column](hiding_aliases::beside_their_columns) that their name had meant.
-    twins: HashSet<String>,
     /// Whether the names of the columns are only shown. Otherwise a query may look for them.
     is_result: bool,
 }
@@ -221,13 +214,7 @@ impl Walk<'_> {
         for name in outputs.iter().filter_map(|output| output.lost_alias.clone()) {
             level.inputs.entry(name).or_default();
         }
-        if !self.declared.is_stored_view() {
-            self.twins.extend(hiding_aliases::beside_their_columns(&outputs, select, &level));
-            level.hidden_columns = hiding_aliases::over_unused_columns(&outputs, &level);
-        }
-        let mut written_keys = Vec::new();
         group_by_keys::each_key(&mut select.group_by, |key, is_in_set| {
-            written_keys.push(key.clone());
             match group_by_keys::as_output(key, is_in_set, &level, &outputs)? {
                 Some(output) => *key = output,
                 None if bare_name(key).is_some() => self.expressions(key, &mut level)?,
@@ -238,7 +225,6 @@ impl Walk<'_> {
             }
             Ok(())
         })?;
-        hiding_aliases::settle_by_keys(&written_keys, select, order, &outputs, &mut level)?;
         group_by_keys::write_out_sets(&mut select.group_by);
         group_by_keys::bind_having(select, &outputs, &mut level, |condition, level| {
             self.expressions(condition, level)
@@ -270,7 +256,7 @@ impl Walk<'_> {
                 };
                 *name = table.alias.clone().into();
             }
-            star_options::respell(sides, level, self.declared.is_stored_view(), &mut syntax)?;
+            star_options::respell(sides, level, &mut syntax)?;
             let narrowed = star_options::exclude_by_table(sides, level, &mut syntax)?;
             let sides = narrowed.as_ref().unwrap_or(sides);
             star_options::check(sides, &mut syntax)?;
@@ -437,8 +423,7 @@ impl Walk<'_> {
             let columns = alias.take().map(|alias| alias.columns).unwrap_or_default();
             *alias = Some(TableAlias { name: given.clone(), columns, ..table_alias(&name) });
         }
-        let twins = columns.iter().filter(|it| self.twins.contains(*it)).cloned().collect();
-        sides.add(Table { name, reference, alias: given, columns, synonyms, twins });
+        sides.add(Table { name, reference, alias: given, columns, synonyms });
         Ok(position)
     }
 

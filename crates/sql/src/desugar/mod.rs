@@ -4,7 +4,6 @@
 //! Only named windows and keys that name an item are copied, so each `random()` is still called once.
 
 mod columns;
-mod hiding_aliases;
 mod links;
 mod nested_cases;
 mod random_labels;

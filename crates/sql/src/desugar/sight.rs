@@ -4,14 +4,13 @@
 use std::collections::{HashMap, HashSet};
 
 use datafusion::arrow::datatypes::DataType;
-use datafusion::common::{DFSchema, ResolvedTableReference, Result, ScalarValue, TableReference, plan_err};
+use datafusion::common::{DFSchema, ResolvedTableReference, Result, ScalarValue, TableReference};
 use datafusion::functions::core::expr_ext::FieldAccessor;
 use datafusion::logical_expr::planner::{ExprPlanner, PlannerResult, RawBinaryExpr, RawFieldAccessExpr};
 use datafusion::logical_expr::{Expr as Planned, ExprSchemable, GetFieldAccess};
 use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, FunctionArguments, Ident, Value};
 use itertools::Itertools;
 
-use super::hiding_aliases;
 use crate::information_schema::{SCHEMA, in_full};
 use crate::syntax::{
     ambiguous, bare_name, differ_only_in_case, each_expression, each_own_expression, identifier, name_among, normalized,
@@ -29,8 +28,6 @@ pub struct Table {
     pub columns: Vec<String>,
     /// Other names for its first column, which hold where no column has them.
     pub synonyms: Vec<String>,
-    /// The columns that need quotes if another differs from them only in case.
-    pub twins: Vec<String>,
 }
 
 impl Table {
@@ -38,19 +35,7 @@ impl Table {
         Expr::CompoundIdentifier(vec![self.alias.clone(), identifier(name)])
     }
 
-    pub fn refuse_twin(&self, written: &Ident) -> Result<()> {
-        let Some(own) = self.twins.iter().find(|it| written.quote_style.is_none() && **it == normalized(written))
-        else {
-            return Ok(());
-        };
-        match self.columns.iter().find(|it| *it != own && differ_only_in_case(it, own)) {
-            Some(other) => plan_err!("{written} is ambiguous; write \"{other}\" or \"{own}\""),
-            None => Ok(()),
-        }
-    }
-
     fn find(&self, written: &Ident) -> Result<Option<Expr>> {
-        self.refuse_twin(written)?;
         let name = name_among(written, &self.columns)?;
         let own = if self.synonyms.contains(&name) { &self.columns[0] } else { &name };
         Ok(self.columns.contains(own).then(|| self.column(own)))
@@ -67,8 +52,6 @@ pub struct Level {
     pub in_quotes: HashMap<String, Option<Expr>>,
     /// The names of the output, which come after those of the input.
     pub aliases: Vec<String>,
-    /// By an alias, the column with a capital that its name [could mean as well](super::hiding_aliases).
-    pub hidden_columns: HashMap<String, String>,
     /// The aliases and the columns that this clause cannot use yet. DuckDB would take them before an outer column, and
     /// PostgreSQL not.
     pub early_names: Vec<String>,
@@ -115,10 +98,6 @@ impl Level {
         }
         if needs_table {
             return Ok(None);
-        }
-        self.tables.iter().try_for_each(|table| table.refuse_twin(&written[0]))?;
-        if let Some(column) = self.hidden_columns.get(&parts[0]).filter(|_| written[0].quote_style.is_none()) {
-            return hiding_aliases::refuse(&parts[0], column);
         }
         let name = match self.inputs.contains_key(&parts[0]) || self.aliases.contains(&parts[0]) {
             true => parts[0].clone(),

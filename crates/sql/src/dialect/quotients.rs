@@ -11,7 +11,6 @@
 //! [`super::coercion`] calls the check, since only there are the types final while a written cast can still be told
 //! from an implied one. See `journal/quotients-of-integers.md`.
 
-use std::cell::RefCell;
 use std::collections::HashSet;
 
 use datafusion::arrow::datatypes::DataType;
@@ -38,7 +37,6 @@ const COUNT_BY_SECOND: &str = "array_element array_repeat array_resize lag lead 
 /// Looks at what `part` does with a quotient. Its operands must have been coerced, and it must not.
 pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> Result<()> {
     let becomes_fraction = |call: &Expr| has_fractions(call, schema) && is_any_cut(terms(call, schema), schema, inputs);
-    let is_rounded_cut = |value: &Expr| is_cut(value, schema, inputs) || hides_quotient(value, schema, inputs);
     let is_test = !matches!(part, Expr::AggregateFunction(_) | Expr::WindowFunction(_));
     let is_compared = is_test
         && compared_parts(part).split_first().is_some_and(|(value, others)| {
@@ -47,17 +45,16 @@ pub fn check_use(part: &mut Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) ->
     let is_lost = match part {
         Expr::Cast(Cast { expr, field }) | Expr::TryCast(TryCast { expr, field }) => {
             is_cut_for(field.data_type(), expr, schema, inputs)
-                || has_fraction(field.data_type())
-                    && (names_cut_sum(expr, inputs) || hides_quotient(expr, schema, inputs))
+                || has_fraction(field.data_type()) && names_cut_sum(expr, inputs)
         }
         Expr::ScalarFunction(call) => match (call.func.name(), &mut call.args[..]) {
             ("floor", [value]) => {
                 round_down(value, schema);
                 matches!(value, Expr::BinaryExpr(BinaryExpr { op: Multiply, .. })) && is_cut(value, schema, &[])
             }
-            ("round" | "trunc", [value, places]) => !is_negative(places) && is_rounded_cut(value),
+            ("round" | "trunc", [value, places]) => !is_negative(places) && is_cut(value, schema, inputs),
             ("trunc", [_]) => false,
-            ("round" | "ceil", [value]) => is_rounded_cut(value),
+            ("round" | "ceil", [value]) => is_cut(value, schema, inputs),
             ("power", [_, root]) if operands(root, schema).is_some_and(|[one, _]| *plain(one) == lit(1_i64)) => true,
             _ => becomes_fraction(part),
         },
@@ -312,68 +309,6 @@ fn names_cut_sum(value: &Expr, inputs: &[&LogicalPlan]) -> bool {
         rows.schema().field(at).data_type().is_numeric()
             && any_origin(rows, at, &|value, schema, inputs| is_cut(value, schema, &[]) || names_cut_sum(value, inputs))
     })
-}
-
-/// Whether it has the type of a fraction, but takes a quotient from a column: as a term, in `amount + fee`, or as a percentage, in
-/// `share * 100.0`. Any other product may be of whole hours and a rate, so it ends the search.
-fn hides_quotient(value: &Expr, schema: &DFSchema, inputs: &[&LogicalPlan]) -> bool {
-    has_fractions(value, schema) && Summands::default().have_quotient(value, false, schema, inputs)
-}
-
-/// A search through sums, which follows no column twice.
-#[derive(Default)]
-struct Summands {
-    followed: RefCell<HashSet<(*const LogicalPlan, usize, bool)>>,
-}
-
-impl Summands {
-    fn have_quotient(&self, value: &Expr, is_hundredfold: bool, schema: &DFSchema, inputs: &[&LogicalPlan]) -> bool {
-        let in_origin = |value: &Expr, schema: &DFSchema, inputs: &[&LogicalPlan]| {
-            self.have_quotient(value, is_hundredfold, schema, inputs)
-        };
-        if let Some((rows, at)) = place_of(value, inputs) {
-            // A quotient that is a key is a bucket, with which one may compute.
-            let is_bucket = matches!(rows, LogicalPlan::Aggregate(step)
-                if step.group_expr.get(at).is_some_and(|key| matches!(key, Expr::BinaryExpr(_))));
-            return rows.schema().field(at).data_type().is_numeric()
-                && !is_bucket
-                && self.followed.borrow_mut().insert((rows, at, is_hundredfold))
-                && any_origin(rows, at, &in_origin);
-        }
-        if let Some([_, divisor]) = operands(value, schema) {
-            // A hundred times `x / 100` is the start of a bucket.
-            return !is_hundredfold || constant(divisor) != Some(100);
-        }
-        let number = |it: &Expr| f64::try_from(plain(it).as_literal()?.cast_to(&DataType::Float64).ok()?).ok();
-        let search = |part: &Expr| self.have_quotient(part, is_hundredfold, schema, inputs);
-        match value {
-            Expr::ScalarSubquery(rows) => any_origin(&rows.subquery, 0, &in_origin),
-            Expr::Cast(cast) => !cast.field.data_type().is_integer() && search(&cast.expr),
-            Expr::BinaryExpr(BinaryExpr { left, op: Multiply, right }) => {
-                [(left, right), (right, left)].into_iter().any(|(factor, part)| {
-                    number(factor) == Some(100.0)
-                        && has_fractions(value, schema)
-                        && self.have_quotient(part, true, schema, inputs)
-                })
-            }
-            // `bucket + 0.5` is the middle of one.
-            Expr::BinaryExpr(BinaryExpr { left, right, .. })
-                if [left, right].iter().any(|it| number(it).is_some_and(|it| it.fract() != 0.0)) =>
-            {
-                false
-            }
-            // `hours + minutes / 60.0` gives a whole part its fraction.
-            Expr::BinaryExpr(BinaryExpr { left, op: Plus, right })
-                if [left, right].iter().any(|term| {
-                    has_fractions(term, schema)
-                        && matches!(plain(term), Expr::BinaryExpr(it) if it.op == Divide && number(&it.right).is_some())
-                }) =>
-            {
-                false
-            }
-            _ => terms(value, schema).into_iter().any(search),
-        }
-    }
 }
 
 /// All the columns of an input are followed at once, so that no operator is visited twice.

@@ -68,9 +68,6 @@ pub fn output_named<'a>(key: &mut Expr, inputs: &Level, outputs: &'a [Output]) -
             *own != name && inputs.tables.iter().any(|it| it.columns.contains(own) && it.columns.contains(&name))
         };
         let columns = outputs.iter().filter(|it| it.naming == Naming::Column).map(|it| &it.name);
-        if columns.clone().any(|it| differ_only_in_case(it, &name) && has_twin(it)) {
-            inputs.tables.iter().try_for_each(|table| table.refuse_twin(written))?;
-        }
         match columns.filter(|it| differ_only_in_case(it, &name) && !has_twin(it)).unique().collect_vec()[..] {
             [] => {}
             [own] => name = own.clone(),

@@ -19,7 +19,7 @@ use crate::syntax::{
 };
 
 /// Spells the names after a `*` as its columns do.
-pub fn respell(sides: &Sides, level: &Level, is_stored_view: bool, item: &mut SelectItem) -> Result<()> {
+pub fn respell(sides: &Sides, level: &Level, item: &mut SelectItem) -> Result<()> {
     let (whole, options) = match item {
         SelectItem::Wildcard(options) => (SelectItem::Wildcard(Default::default()), options),
         SelectItem::QualifiedWildcard(table, options) => {
@@ -46,15 +46,6 @@ pub fn respell(sides: &Sides, level: &Level, is_stored_view: bool, item: &mut Se
     let replaced = options.opt_replace.iter_mut().flat_map(|all| &mut all.items).map(|it| &mut it.column_name);
     let shown = LazyCell::new(|| sides.outputs(&whole, None));
     for name in bare.into_iter().chain(excepted).chain(replaced) {
-        let plain = normalized(name);
-        if name.quote_style.is_none()
-            && !is_stored_view
-            && matches!(whole, SelectItem::Wildcard(_))
-            && level.in_quotes.contains_key(&plain)
-            && let Some(other) = shown.iter().find(|it| it.name != plain && differ_only_in_case(&it.name, &plain))
-        {
-            return plan_err!("{name} is ambiguous; write \"{}\", \"{plain}\" or both", other.name);
-        }
         *name = identifier(&name_among(name, shown.iter().map(|output| &output.name))?);
     }
     Ok(())

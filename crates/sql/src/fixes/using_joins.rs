@@ -183,7 +183,6 @@ impl Sides {
         };
         let mut tests = Vec::new();
         for key in keys {
-            self.tables[left.start..].iter().try_for_each(|table| table.refuse_twin(&key))?;
             let (&[kept], &[other]) =
                 (&named(&left, &key, &self.columns)?[..], &named(&right, &key, &self.columns)?[..])
             else {

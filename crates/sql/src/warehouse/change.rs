@@ -318,12 +318,9 @@ impl Reader<'_> {
         };
         let mut other = Reader { snapshot: Some(after), ..*self };
         let tried = other.columns_of(trial).await;
-        // This error points into the script. There a name may be ambiguous which a stored view takes in lower case.
-        if entry.kind == Kind::View
-            && let Err(error) = self.columns_of(script.source.text.clone()).await
-            && (tried.is_err() || error.to_string().contains("is ambiguous; write"))
-        {
-            return Err(error);
+        if tried.is_err() && entry.kind == Kind::View {
+            // This error points into the script.
+            self.columns_of(script.source.text.clone()).await?;
         }
         tried?;
         Ok(other.declarations_for(&declared).await?.sought)
