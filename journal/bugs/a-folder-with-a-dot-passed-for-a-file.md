@@ -8,6 +8,8 @@
 name for a folder would have let one `rates.csv` keep out `*/2027.csv`.
 
 **Left as it was.** A last name with a star, a dot and no slash, such as `*.v2`, is a file's. The check at the commit asks no store.
+Independent testing of this fix showed that, in `test_a_pattern_does_not_reach_into_anothers_dotted_folders_that_a_star_names`. To mend it, each
+registration would have to list what others' stars match. That was not tried.
 
 **Test.** `test_a_pattern_does_not_reach_into_anothers_folder_that_has_a_dot`.
 

@@ -123,6 +123,16 @@ def test_a_pattern_does_not_reach_into_anothers_folder_that_has_a_dot(tmp_path, 
         cluster.do("bo", register("his", "*/2026.csv"))
 
 
+@open_bug("security", shows="belongs to bo")
+@pytest.mark.parametrize("hers", ["east.v*", "*.v2"])
+def test_a_pattern_does_not_reach_into_anothers_dotted_folders_that_a_star_names(tmp_path, hers):
+    (made(tmp_path / "output/east.v2") / "2027.csv").write_text("n\n1\n")
+    with Shared(tmp_path) as cluster:
+        assert cluster.up().do("ada", register("hers", hers), "FROM hers") == ["1"]
+        cluster.by("bo", register("his", "*/2027.csv"))
+        cluster.do("ada", export(2, "output/east.v2/2027.csv"))
+
+
 def test_an_owner_may_register_her_braces_again_after_another_has_taken_a_deeper_folder(tmp_path):
     with Shared(tmp_path) as cluster:
         cluster.up().do("ada", export(1, "output/east/a.csv"), export(1, "output/east/b.csv"))

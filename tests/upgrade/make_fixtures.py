@@ -13,6 +13,7 @@ import sys
 import tarfile
 import tempfile
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -134,6 +135,16 @@ def failed(scene):
     scene.idle()
 
 
+def failed_twice(scene):
+    failed(scene)
+    scene.cluster.workers["w1"].process.kill()
+    scene.job = scene.cluster.submit(SCRIPT, id=ID, arguments=["--retry"], cwd="/")
+    wait_for_state(scene.cluster, scene.job, "queued", "running")
+    failed(scene)
+    # The first run's record passes for the second's until that is archived.
+    time.sleep(30)
+
+
 def cancelled(scene):
     scene.cancel()
     scene.idle()
@@ -222,7 +233,7 @@ def backup_before_cancel(scene):
 
 
 SCENES = [committed, failed, cancelled, aborted, undone, queued, running, before_intent, after_intent, commit_sent]
-SCENES += [after_commit, after_log, after_abort, after_undo, broken, cancelling, backup_before_cancel]
+SCENES += [after_commit, after_log, after_abort, after_undo, broken, cancelling, backup_before_cancel, failed_twice]
 
 
 def play(root, scene, table):

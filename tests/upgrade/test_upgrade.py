@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import pytest
 from harness import Cluster, wait_for
 from harness.commits import RETRY, append, crash_at, wait_for_state, who_is_in
+from harness.open_bugs import open_bug
 from upgrade.make_fixtures import ID, QUERIES, ROWS, SCRIPT, TABLES, date_the_input
 
 JOB = SimpleNamespace(id=ID)
@@ -149,6 +150,21 @@ def test_retry_failed_runs_only_what_had_failed_before_the_upgrade(tmp_path, s3,
     with Cluster(tmp_path, 1, env=s3.env) as cluster:
         cluster.run(SCRIPT, id=ID, arguments=["--retry-failed"], code=0 if scene == "failed" else 1)
     assert new_rows() == ROWS * (scene == "failed")
+
+
+@open_bug("promise", shows="run 2 of job monday has failed or been cancelled")
+def test_retry_failed_runs_what_had_failed_twice_before_the_upgrade(tmp_path, s3, unpack, new_rows):
+    unpack("failed_twice", "31fb1c37-retried")
+    with Cluster(tmp_path, 1, env=s3.env) as cluster:
+        cluster.run(SCRIPT, id=ID, arguments=["--retry-failed"])
+    assert new_rows() == ROWS
+
+
+def test_retry_runs_what_had_failed_twice_before_the_upgrade(tmp_path, s3, unpack, new_rows):
+    unpack("failed_twice", "31fb1c37-retried")
+    with Cluster(tmp_path, 1, env=s3.env) as cluster:
+        cluster.run(SCRIPT, id=ID, arguments=["--retry"])
+    assert new_rows() == ROWS
 
 
 def test_a_table_alone_knows_that_an_id_was_undone(tmp_path, s3, unpack, new_rows):
