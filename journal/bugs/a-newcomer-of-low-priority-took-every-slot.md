@@ -11,6 +11,9 @@ Charging them while the urgent job was still being planned [starved that job](a-
 
 **Cost.** Beside a more urgent job, a new job of many short tasks gets fewer slots until its first task has finished. The express lane is as it was.
 
+**Still open.** The first attempt is counted by job, and the credit by priority, so six newcomers of one task each take every slot. Independent testing of this fix
+found that, and `test_several_newcomers_of_a_far_lower_priority_do_not_take_every_slot` shows it. Counting by priority was not tried. It is close to what failed above.
+
 **Tests.** `test_a_newcomer_of_a_far_lower_priority_does_not_take_every_slot`.
 
 **Found by** independent testing of jobs that share a cluster.

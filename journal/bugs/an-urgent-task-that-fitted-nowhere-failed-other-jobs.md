@@ -13,6 +13,12 @@ ending them, which panics. To wait for the urgent job's end would be simpler, bu
 **Cost.** The job that made room may be redone from its start, and may wait for nearly as long as the urgent one runs. A new coordinator lets it go on, and may set it aside again.
 Disks that all [stay full for the grace](full-disks-held-or-failed-the-wrong-job.md) still fail the job of lowest priority.
 
+**Still open.** Independent testing of this fix found two things, for which no fix was tried.
+
+- An urgent job of many small tasks fills every disk with finished outputs, so that no task meets a full disk often enough. A sound job then fails after the grace, and the urgent one next.
+  `fail_a_job_if_all_disks_stay_full` could set it aside instead (`test_an_urgent_job_of_small_tasks_that_the_disks_cannot_hold_fails_alone`).
+- A job that is set aside has no record of it, and its status says that it is running (`test_a_job_tells_that_it_was_set_aside`).
+
 **Tests.** `test_an_urgent_task_that_no_disk_can_hold_fails_alone`, and the simulator's `a_job_that_made_room_goes_on_whether_or_not_the_urgent_task_then_fits` and the three after it.
 
 **Found by** independent testing of jobs that share a cluster.

@@ -4,10 +4,12 @@ import os
 import threading
 import time
 
+import duckdb
 import pytest
 from faults import disks
 from harness import Cluster, wait_for
 from harness.clients import as_user, guarded_cluster
+from harness.open_bugs import open_bug
 from harness.samples import work
 from harness.warehouse import Session
 
@@ -32,6 +34,24 @@ def test_a_newcomer_of_a_far_lower_priority_does_not_take_every_slot(tmp_path):
 
         wait_for(lambda: starts(other) >= 4 or starts(job) >= 8, "the new worker's first tasks")
         assert starts(other) < 4, "the newcomer took every slot"
+
+
+@open_bug("promise", shows="the newcomers took every slot")
+def test_several_newcomers_of_a_far_lower_priority_do_not_take_every_slot(tmp_path):
+    urgent, idle = work(tmp_path / "urgent", 2000, 300), [work(tmp_path / f"idle{it}", 1, 100_000) for it in range(6)]
+    with Cluster(tmp_path, 1, slots=4, memory="2GiB") as cluster:
+        job = cluster.submit(urgent, options=at(1))
+        wait_for(lambda: len(cluster.events(job).of("task_finished")) > 30, "the urgent job to run")
+        cluster.workers["w1"].process.pause()
+        others = [cluster.submit(it, options={"priority": -3, "task_bytes": 100_000}) for it in idle]
+        wait_for(lambda: all(cluster.events(it).of("stage_planned") for it in others), "the other jobs")
+        cluster.add_worker()
+
+        def starts(*jobs):
+            return sum(len(cluster.events(it).of("task_started", worker="w2")) for it in jobs)
+
+        wait_for(lambda: starts(*others) >= 4 or starts(job) >= 100, "the new worker's first tasks")
+        assert starts(*others) < 4, "the newcomers took every slot"
 
 
 def test_a_small_query_that_has_lost_its_worker_is_not_passed_over_for_ever(tmp_path):
@@ -147,3 +167,48 @@ def test_an_urgent_task_that_no_disk_can_hold_fails_alone(tmp_path):
     assert codes(tmp_path / "control", 0) == (0, "")
     code, error = codes(tmp_path / "trigger", 1)
     assert code == 0, error
+
+
+def add_small_disks(cluster, count):
+    for _ in range(count):
+        node = cluster.add_worker(start=False)
+        node.prefix = disks.for_one_process(node.folder, "8m")
+        node.start()
+    cluster.wait_for_workers()
+
+
+def distinct_hashes(folder, files, rows):
+    folder.mkdir()
+    for number in range(files):
+        numbers = f"range({number * rows}, {(number + 1) * rows}) r(i)"
+        duckdb.sql(f"COPY (SELECT 'x' || md5(i::text) s FROM {numbers}) TO '{folder}/{number}.csv.gz'")
+    return f"CREATE EXTERNAL TABLE t STORED AS CSV LOCATION '{folder}';"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="small disks need root")
+@open_bug("promise", shows="every worker.*s disk is full")
+def test_an_urgent_job_of_small_tasks_that_the_disks_cannot_hold_fails_alone(tmp_path):
+    ranks = "FROM (SELECT s, rank() OVER (PARTITION BY s ORDER BY s) r FROM t)"
+    sound = distinct_hashes(tmp_path / "sound", 60, 6000) + f"SELECT max(md5(repeat(s || r::varchar, 600))) {ranks}"
+    huge = distinct_hashes(tmp_path / "huge", 120, 12_000) + f"SELECT max(r) {ranks}"
+    with Cluster(tmp_path, 0, coordinator_arguments=["--grace", "10s"]) as cluster:
+        add_small_disks(cluster, 3)
+        job = cluster.submit(sound, options={"task_bytes": 30_000})
+        wait_for(lambda: cluster.events(job).of("task_finished", stage=1), "some outputs")
+        cluster.run(huge, options={"priority": 1, "task_bytes": 200_000}, code=1)
+        result = job.wait(None)
+        assert result.code == 0, result.stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="small disks need root")
+@open_bug("promise", shows="its owner was not told")
+def test_a_job_tells_that_it_was_set_aside(tmp_path):
+    query = "SELECT s, rank() OVER (PARTITION BY {} ORDER BY s) FROM t".format
+    sound = work(tmp_path / "sound", 80, 900, query("md5(repeat(s, 3000))"))
+    huge = work(tmp_path / "huge", 1, 400_000, query("s"))
+    with Cluster(tmp_path, 0) as cluster:
+        add_small_disks(cluster, 2)
+        job = cluster.submit(sound, options={"task_bytes": 30_000})
+        wait_for(lambda: len(cluster.events(job).of("task_finished")) > 10, "some outputs")
+        cluster.run(huge, options={"priority": 1}, code=1)
+        assert "set aside" in job.wait(0).stderr, "its owner was not told"
