@@ -2,10 +2,15 @@
 
 import pytest
 from harness.command_line import alone, is_refused, rows
-from harness.site import Site, wait_until_prepared
+from harness.open_bugs import open_bug
+from harness.site import Site, cancel, wait_until_prepared
+
+IS_KEPT = open_bug("promise", shows="it holds")
 
 
-@pytest.mark.parametrize(("first", "second"), [("CSV", "PARQUET"), ("PARQUET", "DELTA"), ("DELTA", "PARQUET")])
+@pytest.mark.parametrize(
+    ("first", "second"), [("CSV", "PARQUET"), ("PARQUET", "DELTA"), pytest.param("DELTA", "PARQUET", marks=IS_KEPT)]
+)
 def test_a_failed_copy_does_not_keep_its_folder_from_another_format(cluster, tmp_path, first, second):
     copy = f"COPY (SELECT 10 // (value - {{}}) AS n FROM range(3)) TO '{tmp_path}/out' STORED AS {{}}"
     cluster.run(copy.format(1, first), code=1)
@@ -26,3 +31,13 @@ def test_a_live_table_and_a_committed_export_still_keep_their_folders(tmp_path):
     for file in tmp_path.glob("export/[!.]*"):
         file.unlink()
     assert is_refused(alone(tmp_path, copy("export", "DELTA")), "not empty")
+
+
+def test_no_export_goes_where_a_cancelled_tables_files_may_still_land(tmp_path):
+    """A worker that was cut off publishes its file under a visible name, which is harmless only beside a log."""
+    with Site(tmp_path) as site:
+        site.coordinator()
+        site.submit("load", "COPY (SELECT 1 AS n) TO 'out' STORED AS DELTA")
+        wait_until_prepared(site, "load")
+        assert cancel(site, "load").returncode == 0
+        assert is_refused(alone(tmp_path, "COPY (SELECT 2 AS n) TO 'out' STORED AS PARQUET"), "must be new")

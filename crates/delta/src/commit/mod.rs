@@ -39,7 +39,7 @@ pub use entries::{Edit, EntryChange, NewTable};
 pub use pending::{LOG_RETENTION, PendingCommit};
 pub use restore::Restoration;
 pub use site::{
-    SITE_FOLDER, Site, check_writable, discard, gate_of_stake, is_aborted_gate, is_passed_gate, open_to_ask, run_name,
-    stake_name, store_time_ms, tag_start,
+    SITE_FOLDER, Site, check_writable, discard, gate_of_stake, is_passed_gate, open_to_ask, run_name, stake_name,
+    store_time_ms, tag_start,
 };
 pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit, look_for, may_have_committed};

@@ -175,11 +175,6 @@ pub fn is_passed_gate(file: &ObjectMeta) -> bool {
     file.size == 0 && file.location.filename().is_some_and(|name| name.starts_with(GATE))
 }
 
-/// The same for one that an abort has won.
-pub fn is_aborted_gate(file: &ObjectMeta) -> bool {
-    file.size > 0 && file.location.filename().is_some_and(|name| name.starts_with(GATE))
-}
-
 /// Where the gate of the same run would be, if this file is a stake.
 pub fn gate_of_stake(file: &Path) -> Option<Path> {
     let run = file.filename()?.strip_prefix(STAKE)?;

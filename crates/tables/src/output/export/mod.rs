@@ -16,9 +16,8 @@ use std::sync::Arc;
 use arrow::datatypes::{DataType, Field, FieldRef, Schema};
 use futures::TryStreamExt;
 use itertools::Itertools;
-use object_store::ObjectMeta;
 use object_store::path::{Path, PathPart};
-use reweave_delta::commit::{SITE_FOLDER, check_writable, gate_of_stake, is_aborted_gate, stake_name};
+use reweave_delta::commit::{check_writable, stake_name};
 use reweave_storage::{Access, Stores, get_if_present, resolve_links, show_location, url_of};
 use serde::{Deserialize, Serialize};
 use url::Url;
@@ -113,29 +112,12 @@ async fn obstacle_at(site: &Log) -> Result<Option<String>> {
         *file != output && !file.prefix_matches(&site.root) && !name.starts_with(".probe-")
     };
     let mut files = site.store.list(Some(&output)).try_filter(|file| std::future::ready(is_foreign(&file.location)));
-    let mut held = None;
-    while is_folder != Some(false)
-        && held.is_none()
-        && let Some(file) = files.try_next().await.map_err(|it| site.explain(it))?
-    {
-        if one_file_of(site).is_some() || !is_of_aborted_table(site, &output, &file).await? {
-            held = Some(file);
-        }
-    }
+    let held = if is_folder == Some(false) { None } else { files.try_next().await.map_err(|it| site.explain(it))? };
     Ok(match (one_file_of(site), held) {
         (Some(_), held) if held.is_some() || is_folder == Some(true) => Some("it is a folder; end it with a /".into()),
         (None, Some(file)) => Some(format!("{MUST_BE_NEW}, but it holds /{}", file.location)),
         _ => None,
     })
-}
-
-/// Whether a file is the gate or the stake of a run that will never make a table of the folder.
-async fn is_of_aborted_table(site: &Log, folder: &Path, file: &ObjectMeta) -> Result<bool> {
-    let gate = match gate_of_stake(&file.location) {
-        Some(gate) => site.head(&gate).await?,
-        None => Some(file.clone()),
-    };
-    Ok(gate.is_some_and(|it| is_aborted_gate(&it) && it.location.parent() == Some(folder.clone().join(SITE_FOLDER))))
 }
 
 /// If a file is the abort of an export to this folder, which will never put anything there, gives the path of that run's stake.
