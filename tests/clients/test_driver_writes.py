@@ -264,6 +264,34 @@ def test_jdbc_stores_no_number_that_is_only_close_to_the_bound_one(tmp_path):
 
 
 @needs_java
+def test_a_float_column_does_not_round_the_other_uses_of_a_bound_number(tmp_path):
+    twice = "INSERT INTO t (%s) SELECT p, p FROM (SELECT ? AS p)"
+    statements = [
+        prepared(twice % "x, f", "Double(0.1)"),
+        prepared(twice % "k, f", "Long(1234)"),
+        prepared("INSERT INTO t (f) VALUES (?)", "Float(1234.5678f)"),
+        prepared("INSERT INTO t (f) VALUES (?)", "Double(1e40)"),
+        prepared("INSERT INTO t (x, f) SELECT p * 1000000, p FROM (SELECT ? AS p)", "Double(1234.5678)"),
+        prepared(twice % "k, f", "Long(123456789)"),
+        prepared(twice % "k, x", "Long((1L << 60) + 1)"),
+    ]
+    with warehouse(tmp_path) as cluster:
+        query(cluster, "CREATE TABLE t (k BIGINT, x DOUBLE, f FLOAT)")
+        assert jdbc(cluster, "".join(statements)) == [*"111", *["refused"] * 4, "returned"]
+        assert query(cluster, "FROM t ORDER BY f") == [",0.1,0.1", "1234,,1234.0", ",,1234.5677"]
+
+
+@needs_java
+@open_bug("wrong", shows="the date is a number")
+def test_jdbc_does_not_store_a_bound_date_as_a_number(tmp_path):
+    """The driver sends a date's days as it would that number."""
+    with warehouse(tmp_path) as cluster:
+        query(cluster, "CREATE TABLE t (parcels INT)")
+        jdbc(cluster, prepared("INSERT INTO t VALUES (?)", 'Date(java.sql.Date.valueOf("2027-01-05"))'))
+        assert query(cluster, "FROM t") == [], "the date is a number"
+
+
+@needs_java
 @open_bug("promise", shows="refused")
 def test_jdbc_stores_a_bound_date(tmp_path):
     """No type lets the driver take both. See test_driver_limits.py."""

@@ -29,10 +29,17 @@ pub fn stored_parameters(plan: &LogicalPlan, scope: &Scope, tables: &Pinned) -> 
     for (column, at) in pairs {
         let data_type = match columns[column].data_type() {
             DataType::Binary | DataType::LargeBinary | DataType::BinaryView => DataType::Binary,
+            // The statement may have other uses for the value, which must not be rounded with it.
+            other if other.is_floating() => DataType::Float64,
             other if other.is_numeric() || *other == DataType::Boolean => other.clone(),
             _ => continue,
         };
-        types.extend(in_column(plan, at).into_iter().map(|name| (name, data_type.clone())));
+        for name in in_column(plan, at) {
+            // A double would round what another column holds exactly.
+            if !(data_type.is_floating() && types.contains_key(&name)) {
+                types.insert(name, data_type.clone());
+            }
+        }
     }
     types
 }
