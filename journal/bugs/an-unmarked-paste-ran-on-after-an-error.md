@@ -8,6 +8,9 @@
 
 **Fix.** After an error or a Ctrl-C the shell reads until the terminal has been quiet for 200 ms, drops that, and makes its editor anew.
 
+The first fix read the descriptor, and so missed the buffer of `io::stdin`, through which the editor reads if `TERM` is `dumb` or `emacs`. Independent testing of 84b51b4a found that.
+It now reads through that buffer, with the terminal set to end a read after that quiet.
+
 **Cost.** That wait, and whatever was typed ahead. A paste that stalls for longer goes on.
 
-**Test.** `test_a_paste_that_the_terminal_does_not_mark_stops_too`.
+**Tests.** `test_a_paste_that_the_terminal_does_not_mark_stops_too`, `test_a_paste_stops_on_a_terminal_without_editing`.

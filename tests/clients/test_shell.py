@@ -19,12 +19,12 @@ def pets(tmp_path):
 
 
 class Terminal:
-    def __init__(self, folder, *arguments):
+    def __init__(self, folder, *arguments, kind="xterm"):
         self.shell = pexpect.spawn(
             str(REWEAVE),
             ["sql", *arguments],
             cwd=folder,
-            env=environment({"HOME": str(folder), "TERM": "xterm"}),
+            env=environment({"HOME": str(folder), "TERM": kind}),
             encoding="utf-8",
             dimensions=(50, 200),
             timeout=PATIENCE_S,
@@ -180,6 +180,21 @@ def test_a_paste_that_the_terminal_does_not_mark_stops_too(cluster, tmp_path, en
         terminal.type("SELECT 40 + 2;\r", "| 42 ", "succeeded")
         assert not (tmp_path / "t").exists()
         terminal.type(UP * 3 + "\r", "| 77 ", "succeeded")
+
+
+@pytest.mark.parametrize(("ending", "kind"), [("error", "dumb"), ("error", "emacs"), ("Ctrl-C", "emacs")])
+def test_a_paste_stops_on_a_terminal_without_editing(cluster, tmp_path, ending, kind):
+    """A dumb one shows no progress, which tells when to press Ctrl-C."""
+    first = "SELECT 1 / 0" if ending == "error" else ENDLESS
+    with Terminal(tmp_path, "--coordinator", cluster.address, kind=kind) as terminal:
+        terminal.shell.send(f"{first};\rCOPY (SELECT 1 AS n) TO 't' STORED AS DELTA;\r")
+        if ending == "Ctrl-C":
+            terminal.shell.expect(r"stage 0 +\d+/\d+ tasks")
+        terminal.type("\x03" * (ending == "Ctrl-C"), "error: ")
+        # The prompt outlasts the quiet that ends a paste.
+        assert terminal.shell.expect([pexpect.TIMEOUT, pexpect.EOF], timeout=1) == 0
+        terminal.type("SELECT 40 + 2;\r", "| 42 ", "succeeded")
+        assert not (tmp_path / "t").exists()
 
 
 def test_a_command_to_leave_does_not_run_half_a_statement(tmp_path):

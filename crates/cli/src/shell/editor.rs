@@ -22,7 +22,7 @@ use super::names::is_in_name;
 const PROMPT: &str = "reweave> ";
 /// The library has the terminal mark pasted text while it reads, and cannot undo that if the program ends meanwhile.
 const PASTE_MODE_OFF: &str = "\x1b[?2004l";
-const END_OF_PASTE_MS: i32 = 200;
+const END_OF_PASTE_DECISECONDS: u8 = 2;
 const STATEMENTS_RECALLED: usize = 1000;
 
 /// Some text, and where to send the names that suit it.
@@ -109,18 +109,16 @@ impl Editor {
     }
 }
 
-/// Reads until the terminal is quiet, since a long paste comes in pieces.
+/// Reads until the terminal is quiet, since a long paste comes in pieces. It also empties the buffer of `io::stdin`,
+/// through which the library reads a dumb terminal.
 fn discard_input() {
-    let (mut input, mut bytes) = (libc::pollfd { fd: libc::STDIN_FILENO, events: libc::POLLIN, revents: 0 }, [0; 4096]);
-    // SAFETY: each call writes only to the variable that it is given, within its size.
-    let mut step = || unsafe {
-        match libc::poll(&mut input, 1, END_OF_PASTE_MS) {
-            -1 => io::Error::last_os_error().kind() == io::ErrorKind::Interrupted,
-            0 => false,
-            _ => libc::read(input.fd, <[u8]>::as_mut_ptr(&mut bytes).cast(), bytes.len()) > 0,
-        }
-    };
-    while step() {}
+    let ending_when_quiet = Unbuffered::begin_with(|settings| {
+        settings.c_cc[libc::VMIN] = 0;
+        settings.c_cc[libc::VTIME] = END_OF_PASTE_DECISECONDS;
+    });
+    if ending_when_quiet.is_some() {
+        let _ = io::copy(&mut io::stdin().lock(), &mut io::sink());
+    }
 }
 
 /// What Tab and Enter do.
@@ -161,11 +159,16 @@ struct Unbuffered(libc::termios);
 
 impl Unbuffered {
     fn begin() -> Option<Self> {
+        Self::begin_with(|_| {})
+    }
+
+    fn begin_with(adjust: impl FnOnce(&mut libc::termios)) -> Option<Self> {
         // SAFETY: zeros are valid settings, and the calls touch no memory but those settings.
         unsafe {
             let mut before = std::mem::zeroed();
             (libc::tcgetattr(libc::STDIN_FILENO, &mut before) == 0).then_some(())?;
-            let during = libc::termios { c_lflag: before.c_lflag & !libc::ICANON, ..before };
+            let mut during = libc::termios { c_lflag: before.c_lflag & !libc::ICANON, ..before };
+            adjust(&mut during);
             (libc::tcsetattr(libc::STDIN_FILENO, libc::TCSANOW, &during) == 0).then_some(Self(before))
         }
     }
