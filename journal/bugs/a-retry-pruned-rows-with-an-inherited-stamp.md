@@ -26,4 +26,8 @@ A table that a hook fills from one whose old stamp the retry has seen now counts
 **Open.** A hook that prunes another table than its model's, or takes the stamp from a table, is judged only by what the retry has seen
 (`test_a_retrys_post_hook_keeps_stamped_rows_that_it_reaches_indirectly`). Extending the rule to all tables would refuse each hook that updates or expires an audit log, and the second form shows no stamp at all.
 
+Independent testing of the fix showed seven more such losses, each with a stamp from a parent (`test_a_retry_keeps_rows_with_a_parents_earlier_stamp`): `on-run-end` prunes the parent, a post-hook prunes
+the parent or a copy, or archives this run's rows, or the model seeks the stamp by `>=`, from the left of `=`, or through a `WITH`. Guarding every table was tried. It refuses the pruning of the parent and the copy,
+but also the everyday hook that closes its own row of an audit log, so it was dropped. Guarding only the model's ancestors and copies is untried.
+
 **Tests.** `tests/dbt_adapter/test_inherited_stamps.py`, `test_a_retrys_post_hook_keeps_rows_that_another_model_has_stamped`, `test_a_retrys_post_hook_keeps_rows_whose_model_cannot_be_replayed`.

@@ -8,12 +8,22 @@ from harness.site import sql, warehouse
 ID, SHORT = "{{ invocation_id }}", "{{ invocation_id[:7] }}"
 TIME = "{{ run_started_at.strftime('%Y%m%d%H%M%S') }}"
 REFUSAL = "may hold the invocation_id or time of an earlier try"
+MERGE = "merge into {{ this }} using gate on true when matched"
 MACROS = """
 {% macro stamp() %}{{ return(adapter.dispatch('stamp')()) }}{% endmacro %}
 {% macro default__stamp() %}{{ var('batch') }}{% endmacro %}
 {% macro prune() %}
     {% if execute %}{% do run_query("delete from " ~ this ~ " where run <> '" ~ invocation_id ~ "'") %}{% endif %}
 {% endmacro %}
+{% macro tidy(condition) %}{% if execute %}
+    {% set least = run_query("select min(n) from " ~ this)[0][0] %}
+    {% do run_query("delete from " ~ this ~ " where n = " ~ least ~ " and " ~ condition) %}
+    {% do run_query("insert into audit values ('" ~ invocation_id ~ "')") %}
+{% endif %}{% endmacro %}
+{% macro prune_by_query() %}{% if execute %}
+    {% set own = run_query("select '" ~ invocation_id ~ "'")[0][0] %}
+    {% do run_query("delete from " ~ this ~ " where run <> '" ~ own ~ "'") %}
+{% endif %}{% endmacro %}
 {% macro get_incremental_gated_sql(it) %}
     insert into {{ it.target_relation }} select new.* from {{ it.temp_relation }} new, gate
 {% endmacro %}
@@ -57,6 +67,7 @@ def retried(project, models, *argv):
 def test_a_retrys_post_hook_keeps_rows_whichever_way_they_were_stamped(project):
     sql(project.cluster, "create table staged (n bigint, run text)", "create table inbox as select 2 as n")
     staging = f"insert into staged select n, '{TIME}' from inbox; delete from inbox"
+    in_call = f"update shop.in_call set n = if(true, run = '{ID}', false)::int"
     parents = {
         "by_id": (stamped(ID), {"materialized": "table"}),
         "between": (after("by_id"), {"materialized": "view"}),
@@ -73,6 +84,9 @@ def test_a_retrys_post_hook_keeps_rows_whichever_way_they_were_stamped(project):
         "stored": (stamped(ID), {"incremental_strategy": "gated", "post_hook": pruning(ID)}),
         "of_strategy": (stamped(""), {"incremental_strategy": "stamping", "post_hook": ["from gate", pruning(ID)]}),
         "updated": (after("by_id", "gate"), {"post_hook": f"update shop.updated set n = 0 where run <> '{ID}'"}),
+        "by_query": (after("by_id", "gate"), {"post_hook": "{{ prune_by_query() }}"}),
+        "in_call": (after("by_id", "gate"), {"post_hook": in_call}),
+        "merged": (after("by_id", "gate"), {"post_hook": f"{MERGE} and run <> '{ID}' then update set n = 0"}),
     }
     said = retried(project, parents | models)
     assert [it for it in models if sql(project.cluster, f"select count(*) from shop.{it} where n = 2") != ["1"]] == []
@@ -134,3 +148,59 @@ def test_a_retry_goes_on_where_no_stamp_meets_another(project):
     said = retried(project, parents | models)
     assert "Completed successfully" in said, said
     assert [it for it in models if sql(project.cluster, f"select distinct n from shop.{it}") != ["2"]] == []
+
+
+def test_a_retry_runs_hooks_that_choose_no_rows_by_a_stamp(project):
+    sql(project.cluster, "create table audit (run text)", "create table log (run text, is_done boolean)")
+    month_ago = "(run_started_at - modules.datetime.timedelta(30)).year - 100"
+    values = f"coalesce(run, '{ID}')", f"'dbt-' || '{ID}'", "to_timestamp('{{ run_started_at }}')::text"
+    hooks = [
+        "{{ tidy('true') }}",
+        f"{{{{ tidy(({month_ago}) ~ ' < 3000') }}}}",
+        *(f"update {{{{ this }}}} set n = abs(2), run = {it}" for it in values),
+        f"{MERGE} then update set n = 2, run = '{ID}'",
+        [
+            f"insert into log select '{ID}', false from {{{{ this }}}} limit 1",
+            f"update log set is_done = true where run = '{ID}'; delete from {{{{ this }}}} where n = 1",
+        ],
+    ]
+    models = {f"m{at}": (after("old", "gate"), {"post_hook": hook}) for at, hook in enumerate(hooks)}
+    said = retried(project, {"old": (stamped(ID), {"materialized": "table"})} | models)
+    assert "Completed successfully" in said, said
+    assert [it for it in models if sql(project.cluster, f"select distinct n from shop.{it}") != ["2"]] == []
+    assert sql(project.cluster, "select count(*) from audit") == ["2"]
+
+
+def test_the_advice_for_a_refused_hook_adds_no_rows_twice(project):
+    query = after("old", "gate")
+    models = {"old": (stamped(ID), {"materialized": "table"}), "m": (query, {"post_hook": pruning(ID)})}
+    assert "Edit the hook so that it goes by neither, and use `dbt retry`" in retried(project, models)
+    project.model("m", query, materialized="incremental", post_hook="delete from {{ this }} where n = 1")
+    project.ok("retry")
+    assert sql(project.cluster, "select n from shop.m") == ["2"]
+
+
+GATED = after("stage", "gate")
+# The model, its post-hooks, and the table that must have the row.
+UNGUARDED = {
+    "on-run-end": (GATED, [], "stage"),
+    "parent": (GATED, [f"delete from {{{{ ref('stage') }}}} where run <> '{ID}'"], "stage"),
+    "copy": (GATED, ["insert into shop.copy from {{ this }}", f"delete from shop.copy where run <> '{ID}'"], "copy"),
+    "archive": (GATED, [f"insert into shop.copy from {{{{ this }}}} where run = '{ID}'"], "copy"),
+    "since": (GATED + " where loaded_at >= '{{ run_started_at }}'", [], "m"),
+    "reversed": (f"{GATED} where '{ID}' = run", [], "m"),
+    "with": (f"with me as (select '{ID}' as id) {GATED}, me where run = id", [], "m"),
+}
+
+
+@open_bug("loss", shows="the row is gone")
+@pytest.mark.parametrize("way", UNGUARDED)
+def test_a_retry_keeps_rows_with_a_parents_earlier_stamp(project, way):
+    query, hooks, kept = UNGUARDED[way]
+    sql(project.cluster, "create table shop.copy (n bigint, run text)")
+    if way == "on-run-end":
+        project = Project(project.cluster, settings={way: f"delete from shop.stage where run <> '{ID}'"})
+    stage, table = stamped(ID) + ", '{{ run_started_at }}'::timestamptz as loaded_at", {"materialized": "table"}
+    said = retried(project, {"stage": (stage, table), "m": (query, table | {"post_hook": hooks})})
+    is_refused = REFUSAL in said and kept != "stage"
+    assert is_refused or sql(project.cluster, f"select n from shop.{kept}") == ["2"], "the row is gone"

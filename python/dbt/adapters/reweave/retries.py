@@ -54,7 +54,7 @@ class Node:
 
     def check_may_run(self, stamped_sources: Iterable[str]) -> None:
         """A statement may need the effects of those before it. To run them again might double or lose rows."""
-        advice = "Use `dbt run`, which runs all of the hooks again"
+        advice = "Use `dbt run`, which runs all of the hooks again. First delete any rows that the model has appended"
         if table := min(self.undoers.values(), default=None):
             raise reweave.Error(f"{table} has been changed since an earlier try prepared it. {advice}")
         if table := min(stamped_sources, default=None):
@@ -110,8 +110,8 @@ class Command:
                 self._may_have_live_jobs = False
 
 
-def other_stamp(rows: str) -> reweave.Error:
-    return reweave.Error(f"{rows} may hold the invocation_id or time of an earlier try, not this one's. Use `dbt run`")
+def other_stamp(rows: str, advice: str) -> reweave.Error:
+    return reweave.Error(f"{rows} may hold the invocation_id or time of an earlier try, not this one's. {advice}")
 
 
 def end_job(cluster: reweave.Connection, job_id: str) -> bool:

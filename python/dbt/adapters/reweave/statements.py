@@ -25,6 +25,13 @@ _TARGET = re.compile(
         \ ((?:{_PART})(?:\ \.\ (?:{_PART})){{0,2}})""",
     re.VERBOSE | re.IGNORECASE | re.DOTALL,
 )
+_TEXT = re.compile(r"'[^']*'")
+_STORED = re.compile(
+    rf"""^(?:SET|,) \ ({_PART}) \ =
+         (?: \ (?!CASE\ )\w+ | \ (?:CAST|TO_TIMESTAMP|TO_DATE)\ \( | \ COALESCE\ \(\ \1\ , )?
+         \ '[^']*' (?:\ \|\ \|\ '[^']*')* (?!\ [=<>!])""",
+    re.VERBOSE | re.IGNORECASE,
+)
 
 
 class Effect(Enum):
@@ -69,11 +76,10 @@ class Statement(NamedTuple):
 
     @property
     def logic(self) -> str:
-        """Its words without the texts that an `UPDATE` only stores, on which no row's fate depends."""
-        if not (head := re.match(r"UPDATE (?:(?! WHERE | FROM ).)*", self.words, re.IGNORECASE)):
+        """Its words without the texts that an `UPDATE`, also a `MERGE`'s, only stores. They decide no row's fate."""
+        if not self.words.upper().startswith(("UPDATE ", "MERGE ")):
             return self.words
-        stored = rf"((?: SET| ,) (?:{_PART}) =(?: \w+| CAST \()?) '[^']*'"
-        return re.sub(stored, r"\1", head[0], flags=re.IGNORECASE) + self.words[head.end() :]
+        return " ".join(_STORED.sub(lambda it: _TEXT.sub("''", it[0]), part) for part in _clauses(self.words))
 
     @property
     def leaves_history(self) -> bool:
@@ -132,6 +138,17 @@ def sought_texts(sql: str) -> list[str]:
     """Those that it compares something with by `=` or `IN`."""
     sought = r"(?:(?<![<>!] )=|(?<!NOT )\bIN \()(?: \w+| CAST \()? ('[^']*')"
     return [text for it in split(sql) for text in re.findall(sought, it.words, re.IGNORECASE)]
+
+
+def _clauses(words: str) -> Iterator[str]:
+    """Cuts before each `SET` and each comma outside brackets, so that an assignment begins a part."""
+    start = depth = 0
+    for token in _TOKEN.finditer(words):
+        depth += (token[0] in ("(", "[", "{")) - (token[0] in (")", "]", "}"))
+        if not depth and token[0].upper() in ("SET", ","):
+            yield words[start : token.start()]
+            start = token.start()
+    yield words[start:]
 
 
 def _end_of_comment(text: str, inside: int) -> int | None:
