@@ -74,3 +74,43 @@ def test_a_days_failed_download_is_noticed_if_the_write_names_no_partition(
     is_fed = "EXISTS (SELECT 1 FROM feed WHERE feed.day = t.day AND feed.id = t.id)"
     in_warehouse(tmp_path, f"{FEED} DELETE FROM t WHERE day = {day} AND NOT {is_fed}")
     assert stored(tmp_path) == ["1", "2"], "rows are gone"
+
+
+TODAY = "SELECT id FROM feed WHERE day = '2027-01-09'"
+DELETE = "DELETE FROM t WHERE day = '2027-01-09' AND"
+
+
+def after_empty_day(folder: Path, write: str) -> list[str]:
+    folder_of(folder, "in", {"day=2027-01-08/a.csv": "id\n1\n2\n", "day=2027-01-09/a.csv": "id\n2\n3\n"})
+    rows(in_warehouse(folder, f"{FEED} CREATE TABLE t PARTITIONED BY (day) AS FROM feed"))
+    rows(in_warehouse(folder, FEED + write))
+    folder_of(folder, "in", {"day=2027-01-09/a.csv": ""})
+    in_warehouse(folder, FEED + write)
+    return stored(folder)
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        f"{DELETE} id IN (SELECT id FROM feed EXCEPT {TODAY})",
+        f"{DELETE} id IN (SELECT id FROM feed WHERE day = (SELECT DATE '2027-01-08')) AND id NOT IN ({TODAY})",
+        "INSERT INTO t REPLACE WHERE day = '2027-01-09' "
+        f"FROM t WHERE day = '2027-01-09' AND id NOT IN (SELECT id FROM feed EXCEPT {TODAY})",
+    ],
+)
+def test_a_second_scan_of_the_feed_does_not_excuse_a_days_empty_download(tmp_path: Path, write: str) -> None:
+    assert after_empty_day(tmp_path, write) == ["1", "2", "2", "3"]
+
+
+@open_bug("loss", shows="rows are gone")
+@pytest.mark.parametrize(
+    "write",
+    [
+        "MERGE INTO t USING feed f ON t.id = f.id AND t.day = f.day "
+        "WHEN NOT MATCHED BY SOURCE AND t.day = '2027-01-09' THEN DELETE",
+        f"{DELETE} id IN (SELECT id FROM feed GROUP BY id HAVING max(day) < '2027-01-09')",
+    ],
+    ids=["by source", "last seen"],
+)
+def test_an_edit_that_reads_all_days_notices_its_own_days_empty_download(tmp_path: Path, write: str) -> None:
+    assert after_empty_day(tmp_path, write) == ["1", "2", "2", "3"], "rows are gone"

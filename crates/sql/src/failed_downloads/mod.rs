@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{LogicalPlan, TableScan};
+use itertools::Itertools;
 use reweave_storage::Stores;
 use reweave_tables::Destination;
 use reweave_warehouse::Privilege;
@@ -36,16 +37,20 @@ pub async fn refuse(
         // The planner will report a filter that cannot be planned.
         let files = table.files_matching(predicate_of(&table, &filters, state).ok().flatten().as_ref());
         let mut found = lifted_for(to.find_failed_download(&table.layout, &files, by_position, stores)).await?;
-        if found.is_none() {
+        let is_wholly_blank = found.is_some();
+        if !is_wholly_blank {
             let files = lifted_for(to.files_of_chosen_partitions(&table.layout, &files, stores)).await?;
             found = lifted_for(to.find_failed_download(&table.layout, &files, by_position, stores)).await?;
         }
-        suspects.extend(found.map(|suspect| (table.clone(), filters, suspect)));
+        suspects.extend(found.map(|suspect| (table.clone(), filters, suspect, is_wholly_blank)));
     }
-    for (table, _, suspect) in &suspects {
+    // A scan that has sound files too may give their rows or none, and the write must be harmless either way.
+    let wholly_blank = suspects.iter().filter(|(.., is_wholly_blank)| *is_wholly_blank).collect_vec();
+    let cases = [wholly_blank, suspects.iter().collect()];
+    for (suspects, (table, _, suspect, _)) in cases.iter().flat_map(|case| case.iter().map(move |it| (case, it))) {
         let is_empty = |scan: &TableScan| {
             scanned_table(scan).is_some_and(|it| std::ptr::eq(it, &**table))
-                && suspects.iter().any(|(other, filters, _)| Arc::ptr_eq(other, table) && *filters == scan.filters)
+                && suspects.iter().any(|(other, filters, ..)| Arc::ptr_eq(other, table) && *filters == scan.filters)
         };
         let [inserts, deletes] = [Privilege::Insert, Privilege::Delete].map(|it| output.needs.contains(&it));
         let can_be_redone = overwrites && !is_read;
