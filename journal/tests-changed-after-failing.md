@@ -986,3 +986,11 @@ Most of these pinned a bug. Independent testing read the changes that are marked
 | `test_a_new_name_is_noticed_outside_the_sample` | Its JSON case is an expected failure, since that check was undone | |
 | Two tests of erasure and of Spark's commit in a folder | One uses `FORCE`. The other lets Spark's rename fail | |
 | Two unit tests, of a damaged record and of a folder that is made anew | Their jobs have different names, and the old data files go too | |
+| The log behind a hung snapshot | It leaves 100 inodes and writes for 20 s, since the log now holds its writers back. With 10 it is still expected to fail | Weaker while it freed the disk before the job's end. That is gone, and a further reading found it sound |
+| `test_a_join_does_not_try_every_pair` | Tests of the plans took the place of its time limit | Sound |
+| `after_or` | It had lost the order in which the subquery comes last | Both orders are back |
+| Two deletes by a corrected key or value | They had asserted the loss itself, and now expect a refusal | Sound |
+| Two backups of a bucket | One expects a single moment, where it pinned a mixture of two | Sound |
+| `test_missing_saved_outputs_are_redone_while_another_worker_is_busy` | It renames the folder, since its deletion once raced with a save | Sound. It also timed out once at a load of 170, as the unfixed program does when eight runs share a core |
+| The simulator's seeds that are expected to fail | Each is a case of its own | Acceptable, but six seeds of one bug are no longer run |
+| The refusals of names in two cases | They went with the fix that was undone | Weaker, as the engine is. Only `QUALIFY` has an expected failure |

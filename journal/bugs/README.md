@@ -88,6 +88,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A cancel denied the commit that a coordinator on a copy of `--state` had made](a-cancel-denied-the-commit-of-a-copy.md)
 - [A cancel on a restored `--state` denied a commit, and deleted its files](a-cancel-denied-a-commit-that-the-state-had-forgotten.md)
 - [A cancelled `VACUUM` had deleted files](a-cancelled-vacuum-had-deleted-files.md)
+- [A cancelled table's file landed in an export](a-cancelled-tables-file-landed-in-an-export.md)
 - [A cancelled task keeps its slot while the worker's disk hangs](a-cancelled-task-on-a-hung-disk.md)
 - [A cast of a struct lost a field with a capital](a-cast-lost-a-field-with-a-capital.md)
 - [A cast saw the rows that a later IN excludes](a-cast-came-before-a-later-in.md)
@@ -157,7 +158,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A dropped table that was deleted by hand left its successor's failures unknown](a-deleted-namesake-left-a-failure-unknown.md)
 - [A dump of INSERTs froze the coordinator](a-dump-of-inserts-froze-the-coordinator.md)
 - [A failed `RESTORE` kept rows from being erased](a-failed-restore-left-its-notice.md)
-- [A failed COPY kept its folder from another kind of format](a-failed-copy-keeps-its-folder-from-another-format.md)
+- [A failed COPY keeps its folder from another kind of format](a-failed-copy-keeps-its-folder-from-another-format.md)
 - [A failed download emptied a table](a-failed-download-emptied-a-table.md)
 - [A failed export's rows stayed in the bucket, and nothing said so](a-draft-that-stayed-was-not-logged.md)
 - [A failed id could not be retried on a table that had moved with its warehouse](a-venue-stayed-behind-a-moved-warehouse.md)
@@ -171,6 +172,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A Flight query ends when nobody waits for it](a-flight-query-needs-its-waiter.md)
 - [A flipped bit in a Parquet file changed the answer, although the file had checksums](parquet-damage-went-unnoticed.md)
 - [A flipped bit in a Parquet footer's statistics skipped rows that matched](damaged-statistics-cost-rows.md)
+- [A FLOAT column rounded the other uses of a bound number](a-float-column-rounded-a-bound-number.md)
 - [A folder export gave 0 without its `_SUCCESS`](an-export-gave-0-without-its-success-file.md)
 - [A folder that was missing from one of several buckets gave a short answer](a-bucket-without-its-folder.md)
 - [A folder's backup held only the link to its tables](a-backup-held-only-a-link.md)
@@ -182,6 +184,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A format of seconds made times of ids](a-format-of-seconds-made-times-of-ids.md)
 - [A former admin's queued `DROP` committed](a-former-admins-drop-committed.md)
 - [A frame with a capital did not hide its table](a-frame-with-a-capital-hid-nothing.md)
+- [A frame's column without values does not fit its table](a-frames-empty-column-does-not-fit.md)
 - [A free name was taken for a commit](a-free-name-was-taken-for-a-commit.md)
 - [A full join made all its pairs only to drop them](a-full-join-made-pairs-only-to-drop-them.md)
 - [A function `cube` that 31fb1c37 stored could not be called](an-old-function-named-cube-was-lost.md)
@@ -335,6 +338,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A retry pruned rows with an inherited stamp](a-retry-pruned-rows-with-an-inherited-stamp.md)
 - [A retry read a stage that it had emptied](a-retry-read-an-emptied-stage.md)
 - [A retry read another model's stage](a-retry-read-another-models-stage.md)
+- [A retry refused harmless hooks, and its advice doubled rows](a-retry-refused-harmless-hooks.md)
 - [A retry that had had its first answer committed after a confirmed cancel](a-cancel-missed-a-retrys-first-request.md)
 - [A retry took a source for its model](a-retry-took-a-source-for-its-model.md)
 - [A retry went by a watermark that its strategy had moved](a-retry-went-by-a-moved-watermark.md)
@@ -387,6 +391,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A successor made a reported failure `unknown` again, and an outage kept a job for ever](a-successor-doubted-a-reported-failure.md)
 - [A sum was stored without its cents](a-sum-was-stored-without-its-cents.md)
 - [A table feature that came and went let a failed job commit](a-passing-feature-let-a-failed-job-commit.md)
+- [A table of some 30,000 files could not be restored](a-restore-outgrew-its-plan.md)
 - [A table that 31fb1c37 registered `USING DELTATABLE` could not be written](an-old-deltatable-could-not-be-written.md)
 - [A table that could not be read closed its former name](a-broken-table-closed-its-former-name.md)
 - [A table that is made anew during a commit's write gets that commit](a-table-made-anew-during-a-commit.md)
@@ -578,6 +583,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [JDBC read unsigned integers as negative](jdbc-read-unsigned-integers-as-negative.md)
 - [JDBC shifted a time in a named zone](jdbc-shifted-a-time-in-a-named-zone.md)
 - [JDBC shifts times by Java's zone](jdbc-shifts-times-by-javas-zone.md)
+- [JDBC stores a date as a number](jdbc-stores-a-date-as-a-number.md)
 - [JDBC took a number for a date](jdbc-took-a-number-for-a-date.md)
 - [JDBC's schema was ignored](jdbcs-schema-was-ignored.md)
 - [JSON output refused maps whose keys are not text](json-output-refused-maps.md)
