@@ -90,33 +90,22 @@ class ReweaveAdapter(SQLAdapter):
         # These find rows of this command in the table.
         late_hooks = context["post_hooks"] + (context["pre_hooks"] if self.is_partly_built(node) else [])
 
-        def replay(values: dict[str, Any], template: str) -> str:
-            session.is_replaying, session.replayed = True, []
-            text = render_with(values, template, context)
-            session.is_replaying = False
-            return text
-
-        def sent_in_first_try(hook: str) -> set[str]:
-            """The `logic` of what the hook would have sent while it was rendered, as far as it has the answers."""
-            replay(session.command.values_of_first_try, hook)
-            return {it.logic for it in session.replayed}
-
         def learn(template: str, text: str | None = None) -> set[str]:
             """Returns the `logic` of the statements that the first try would have had."""
-            text = replay({}, template) if text is None else text
-            in_first_try = replay(session.command.values_of_first_try, template)
+            session.is_replaying = True
+            text = render_with({}, template, context) if text is None else text
+            in_first_try = render_with(session.command.values_of_first_try, template, context)
+            session.is_replaying = False
             session.node.stamps.learn(text, in_first_try, lambda word: retries.as_in_any_try(word) != word)
             return {it.logic for it in split(in_first_try)}
 
         def render(string: str) -> str:
-            is_late, is_in_doubt = any(string == it["sql"] for it in late_hooks), False
-            if is_late:
-                is_in_doubt = self._may_meet_old_stamp(node, string)
-                session.unstamped = (lambda: sent_in_first_try(string)) if is_in_doubt else None
+            # It is still empty for a statement that the hook sends while it is rendered.
+            unstamped: set[str] = set()
+            if any(string == it["sql"] for it in late_hooks):
+                session.unstamped = unstamped if self._may_meet_old_stamp(node, string) else None
             text: str = context["builtins"]["render"](string)
-            unstamped = learn(string, str(text))
-            if is_in_doubt:
-                session.unstamped = lambda: unstamped
+            unstamped |= learn(string, str(text))
             return text
 
         if session.command.is_retry and (context["pre_hooks"] or context["post_hooks"]):

@@ -8,7 +8,6 @@ import contextlib
 import re
 import secrets
 import time
-from collections.abc import Callable
 from dataclasses import dataclass, field
 from itertools import takewhile
 from typing import Any, NamedTuple
@@ -75,13 +74,11 @@ class Session:
         self._keeps_answers = name.startswith(("model.", "snapshot.", "seed."))
         # While a template is rendered once more, nothing is sent, and queries get those answers.
         self.is_replaying = False
-        # What the latest such template would have sent.
-        self.replayed: list[Statement] = []
         # The ids of the node's writes so far, whether they ran in this try or were passed over.
         self._writes: list[str] = []
         # Is set for a hook that may have this try's stamp, while the rows may have an earlier try's. Of its
-        # statements, only those that have a `logic` that this returns may change them.
-        self.unstamped: Callable[[], set[str]] | None = None
+        # statements, only those that have one of these as their `logic` may change them.
+        self.unstamped: set[str] | None = None
 
     def cursor(self) -> "Session":
         return self
@@ -136,7 +133,6 @@ class Session:
         # dbt sends a COMMIT before some hooks. Every statement has committed already.
         statements = [it for it in split(sql) if it.words.upper() != "COMMIT"]
         if self.is_replaying:
-            self.replayed += statements
             if statements and not (statements[-1].writes or statements[-1].is_declaration):
                 self._rows = self._answers[statements[-1]]
             return
@@ -216,9 +212,9 @@ class Session:
         else:
             is_stamped = self.node.shows_stamp(statement.words)
             self.node.check_may_run(filter(statement.may_read, self.node.marked) if is_stamped else [])
-            changes_rows = statement.effect is Effect.CHANGES and statement.may_change(self.relation or "")
-            if changes_rows and self.unstamped and statement.logic not in self.unstamped():
-                advice = "Edit the hook so that it goes by neither, and use `dbt retry`"
+            is_in_doubt = self.unstamped is not None and statement.logic not in self.unstamped
+            if is_in_doubt and statement.effect is Effect.CHANGES and statement.may_change(self.relation or ""):
+                advice = "Edit the hook so that it goes by neither, without what it has run, and use `dbt retry`"
                 warning = "The model's rows are stored, and `dbt run` may add them again"
                 raise other_stamp(f"{self.relation}, which a hook would change,", f"{advice}. {warning}")
         try:

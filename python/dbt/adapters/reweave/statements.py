@@ -29,7 +29,9 @@ _TEXT = re.compile(r"'[^']*'")
 _STORED = re.compile(
     rf"""^(?:SET|,) \ ({_PART}) \ =
          (?: \ (?!CASE\ )\w+ | \ (?:CAST|TO_TIMESTAMP|TO_DATE)\ \( | \ COALESCE\ \(\ \1\ , )?
-         \ '[^']*' (?:\ \|\ \|\ '[^']*')* (?!\ [=<>!])""",
+         \ '[^']*' (?:\ \|\ \|\ '[^']*')*
+         (?= (?:\ (?:[():]|\d+|AS|TIMESTAMP\w*|DATE|TEXT|VARCHAR|STRING|WITH|WITHOUT|TIME|ZONE))*
+             (?:\ ?$|\ (?:WHERE|FROM|WHEN)\ ) )""",
     re.VERBOSE | re.IGNORECASE,
 )
 
