@@ -43,7 +43,18 @@ Release builds took turns on a quiet 32-core EPYC, three times each after a warm
 | An `INSERT` of one row | 122 (119 to 125) | 128 (127 to 142) | 1.05 |
 | An export of 10M rows to one CSV file | 1103 (1085 to 1105) | 1253 (1197 to 1272) | 1.14 |
 
-Only the last two differ by more than their ranges. Later fixes have not been timed.
+Only the last two differ by more than their ranges. The same method, with other statements, later gave:
+
+| Milliseconds: median (range) | 31fb1c37 | 11c32130 | Ratio |
+|---|---|---|---|
+| The nightly job on 50M scans, without broadcasts | 2526 (2487 to 2531) | 2461 (2352 to 2634) | 0.97 |
+| A sum of a named table of 1,000 rows (nine runs) | 91 (89 to 100) | 94 (91 to 103) | 1.03 |
+| An `INSERT` of one row | 115 (109 to 119) | 129 (123 to 129) | 1.12 |
+| A `MERGE` of 100,000 rows into 10M | 913 (871 to 921) | 885 (878 to 912) | 0.97 |
+| An `UPDATE` of 1% of 10M rows | 893 (876 to 991) | 907 (902 to 1049) | 1.02 |
+| An export of 10M rows to one CSV file | 1377 (1327 to 1595) | 1473 (1462 to 1533) | 1.07 |
+
+Only the `INSERT` differs by more than its ranges, by 14 ms. Buckets were not timed, and a job there makes more requests than it did.
 
 ## Formats and protocols
 

@@ -314,6 +314,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A registration that nobody had checked took its place](an-unchecked-registration-took-its-place.md)
 - [A registration took another's files](a-registration-took-anothers-files.md)
 - [A replacement with the same name cut a drain short](a-replacement-cut-a-drain-short.md)
+- [A rerun cleared the store of a confirmed doubt](a-rerun-cleared-the-store-of-a-confirmed-doubt.md)
 - [A rerun's rows counted twice](a-reruns-rows-counted-twice.md)
 - [A restart forgot the cancel of a job that had yet to find its table](a-restart-forgot-an-unconfirmed-cancel.md)
 - [A restarted RESTORE left a notice](a-restarted-restore-left-a-notice.md)

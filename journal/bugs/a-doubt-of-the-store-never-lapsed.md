@@ -7,6 +7,7 @@ for the rest of the job. We had feared a hang, but an open doubt only makes repo
 
 **Still open.** 84725905 let a doubt that had moved no task lapse after 30 s. But a reader may rest for 32 s between its tries, so a job whose outputs are really lost might then wait 30 s again.
 With that rule, `test_missing_saved_outputs_are_redone_while_another_worker_is_busy` once ran out of time on a crowded machine. It does so without the rule too, if eight runs share one core. We could not tell the two apart, and left the rule out.
+That failure had [a cause of its own](a-rerun-cleared-the-store-of-a-confirmed-doubt.md).
 
 **Tests.** The simulator's `an_old_doubt_of_the_store_does_not_make_one_reader_believed`, which is expected to fail.
 

@@ -173,6 +173,24 @@ w2 cannot read saved map/0",
     assert!(!transcript.contains("launch map/0#2"), "one reader was believed: {transcript}");
 }
 
+/// The task that was moved gets its input by a rerun, which says nothing for the store.
+#[test]
+fn a_confirmed_doubt_of_the_store_is_not_raised_again_for_the_next_output() {
+    let transcript = play(
+        "= Two saved outputs are gone, and the second is reported once the first reader has finished
+given option overflow, 1 workers, stage map 1, finish all of map, w1 has saved map/0
+given stage other 1, finish all of other, w1 has saved other/0, w2 joins, w3 joins, w1 is killed
+stage one 1 reads map durable
+w2 cannot read saved map/0
+w3 cannot read saved map/0
+finish all of map
+finish all of one
+stage two 1 reads other durable
+w2 cannot read saved other/0",
+    );
+    assert!(transcript.contains("launch other/0#2"), "{transcript}");
+}
+
 /// Returns what follows once job 2 has had to make room for `out/0` of job 3.
 fn after_making_room(next: &str) -> String {
     let transcript = play(&format!(
