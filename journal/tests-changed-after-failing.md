@@ -991,6 +991,6 @@ Most of these pinned a bug. Independent testing read the changes that are marked
 | `after_or` | It had lost the order in which the subquery comes last | Both orders are back |
 | Two deletes by a corrected key or value | They had asserted the loss itself, and now expect a refusal | Sound |
 | Two backups of a bucket | One expects a single moment, where it pinned a mixture of two | Sound |
-| `test_missing_saved_outputs_are_redone_while_another_worker_is_busy` | It renames the folder, since its deletion once raced with a save | Sound. Its timeouts under load were [a bug](bugs/a-rerun-cleared-the-store-of-a-confirmed-doubt.md) |
+| `test_missing_saved_outputs_are_redone_while_another_worker_is_busy` | It renames the folder, since its deletion once raced with a save | Sound. Its timeouts under load are [an open bug](bugs/a-rerun-cleared-the-store-of-a-confirmed-doubt.md) |
 | The simulator's seeds that are expected to fail | Each is a case of its own | Acceptable, but six seeds of one bug are no longer run |
 | The refusals of names in two cases | They went with the fix that was undone | Weaker, as the engine is. Only `QUALIFY` has an expected failure |

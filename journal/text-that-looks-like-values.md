@@ -42,7 +42,7 @@ Two rounds added a check for each use that a tester had found, and the next test
 An operator or a kind of expression that is not listed is refused, and so is a comparison of text within a map or a list of structs. We first refused a sort by those too,
 which broke `ORDER BY ALL`, so that fails only where they decide the order. Their groups are checked by a copy
 with a key in place of each such text. `tests/input/test_lookalike_property.py` compares queries and edits over text with the same over typed columns.
-The 997 files below were not read again after this change.
+At 11c32130, the 997 files below were read and sorted by all their columns. The 940 that 31fb1c37 reads gave the same rows, and both refused to sort the same nine.
 
 ## Lenient casts
 

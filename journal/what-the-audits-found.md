@@ -340,3 +340,23 @@ which are another program's `RESTORE` and its overwrite of an empty partition.
 Five campaigns of two minutes (seeds 15001 to 15005) ran 2,519 jobs beside faults, and struck 476. They aimed at a warehouse, cancels and retries on S3,
 `--overflow` on small disks, reruns that differ, and most faults together. The one complaint was a `CREATE OR REPLACE` that failed because its table had been dropped
 meanwhile. `test_a_replacement_fails_if_its_table_is_dropped_meanwhile` repeats that. It is meant, since the rows would otherwise be confirmed into a dropped table, so the judge now accepts it.
+
+## The check of 11c32130
+
+An independent check, on eight cores beside the whole suite. Each campaign lasted ten minutes, with a new seed.
+
+| Campaign | Jobs | Struck | Faults | Complaints |
+|---|---|---|---|---|
+| `--secure --store s3`, with the lanes of a warehouse, drivers and exports (72101) | 2,283 | 854 | 90 | 0 |
+| `--store s3`, with most faults (72103) | 1,315 | 643 | 85 | 0 |
+| Another tester's clients and judge, on a folder, with restored states and drains (72102) | 4,301 | 1,804 | 207 | 4 |
+
+No complaint was of a row or an outcome. Two were [a panic at exit](bugs/a-coordinator-panics-as-it-exits.md), and two were clean failures of jobs that were live as `--state` was put back. Both kinds were reproduced,
+which also showed [a lost upload](bugs/an-upload-is-lost-just-after-a-restored-state.md). That judge accepted five more failures for lost records, as guarantee 8 allows.
+With `--tamper`, the judge caught the doubled row, all 46 lies that it could plant, and 40 of 40 forged answers. The warehouse's judge can excuse versions that a `VACUUM` has made unreadable, but it read all 949.
+
+At 0734301f, the nightly job ran 15 times on 600 worker processes, over 8 and 40 million scans, and each table was DuckDB's. Eleven runs were struck: by losses of up to 240 workers, drains of half, pauses, resets and takeovers.
+Two more trials were stopped before their end, and those of bad links were not run.
+
+The wheel, and an install from a git URL, each ran the nightly job outside the checkout. All 59 cases of `calm.py` held, P87 among them, with 31fb1c37 as the other version.
+The engine has not changed since this check. The dbt adapter has had [one change](bugs/a-retry-refused-harmless-hooks.md).

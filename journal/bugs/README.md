@@ -133,6 +133,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A contract was checked only as its table was made](a-contract-was-checked-only-once.md)
 - [A coordinator acted on a `--state` that it could tell was old](a-coordinator-acted-on-an-old-state.md)
 - [A coordinator deleted a user's files under `--state`](state-folder-lost-users-files.md)
+- [A coordinator prints a panic as it exits](a-coordinator-panics-as-it-exits.md)
 - [A coordinator that reached its store but no worker kept a sound standby waiting](a-coordinator-without-workers-kept-the-log.md)
 - [A coordinator that stopped as it accepted a `COPY` left its marker behind](a-marker-outlived-its-job.md)
 - [A coordinator's lack of threads was blamed on the script](a-lack-of-threads-was-blamed-on-the-script.md)
@@ -214,6 +215,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A job that was set aside left an empty commit, or an empty table](failures-left-empty-commits.md)
 - [A job was refunded slot time that it had never paid](a-job-was-refunded-what-it-never-paid.md)
 - [A job whose table was deleted for good was kept for ever](a-deleted-table-kept-its-job.md)
+- [A job with missing saves stands still beside a busy worker](a-rerun-cleared-the-store-of-a-confirmed-doubt.md)
 - [A join that spelled out that NULLs are equal tried every pair](a-null-safe-join-tried-every-pair.md)
 - [A key that may fail either failed for excluded rows, or was no key](keys-that-may-fail.md)
 - [A key with a dot was held to the sample of a field](a-key-with-a-dot-was-held-to-a-field.md)
@@ -314,7 +316,6 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A registration that nobody had checked took its place](an-unchecked-registration-took-its-place.md)
 - [A registration took another's files](a-registration-took-anothers-files.md)
 - [A replacement with the same name cut a drain short](a-replacement-cut-a-drain-short.md)
-- [A rerun cleared the store of a confirmed doubt](a-rerun-cleared-the-store-of-a-confirmed-doubt.md)
 - [A rerun's rows counted twice](a-reruns-rows-counted-twice.md)
 - [A restart forgot the cancel of a job that had yet to find its table](a-restart-forgot-an-unconfirmed-cancel.md)
 - [A restarted RESTORE left a notice](a-restarted-restore-left-a-notice.md)
@@ -513,6 +514,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An unmount just before a new table's commit gave a false end, then and later](an-unmount-at-the-intent-gave-a-false-end.md)
 - [An unpublished export of 31fb1c37 replaced a newer one](an-old-verdict-replaced-a-newer-export.md)
 - [An upload began after its Python had died](an-orphan-submitted-its-upload.md)
+- [An upload is lost just after `--state` was put back](an-upload-is-lost-just-after-a-restored-state.md)
 - [An urgent task that no disk could hold failed other jobs](an-urgent-task-that-fitted-nowhere-failed-other-jobs.md)
 - [Another file passed for the one that a job had pinned](other-contents-passed-for-the-pinned-ones.md)
 - [Another shop's spelling refused a load](another-shops-spelling-refused-a-load.md)

@@ -14,7 +14,8 @@ That pattern also matched inside a call, so `SET n = if(a, run = 'ID', false)` p
 pruned through a view, a helper table or an id that it had looked up. The replay also used up a named `statement`'s result. It was undone, so such macros are refused again. The same testing found that
 `SET is_stale = to_timestamp('...') > loaded_at` passed for storing, which is why the assignment must end there.
 
-**Still open.** The refusal of harmless macros. And an edited hook has new ids for all its statements, so those that had run do so again. No fix was tried for that: the ids would have to go by single statements.
+**Still open.** A stamp that is only stored can still decide a row's fate, if the next hook deletes by that column (`test_a_retry_keeps_rows_that_a_hook_sweeps_by_a_stored_stamp`, found at f4286000).
+The refusal of harmless macros stays, and one that stores the time plus an interval is now refused too. And an edited hook has new ids for all its statements, so those that had run do so again. No fix was tried for that: the ids would have to go by single statements.
 
 **Cost.** Other ways of storing a stamp, such as `concat` or a `MERGE`'s `INSERT`, are still refused.
 

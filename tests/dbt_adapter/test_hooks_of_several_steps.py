@@ -62,6 +62,18 @@ def test_a_retry_keeps_rows_that_a_hook_prunes_in_two_steps(tmp_path, way):
         assert sql(cluster, "select n from shop.m") == ["2"], "the row is gone"
 
 
+@open_bug("loss", shows="the row is gone")
+def test_a_retry_keeps_rows_that_a_hook_sweeps_by_a_stored_stamp(tmp_path):
+    hooks = [
+        "alter table {{ this }} add column mark text",
+        "update {{ this }} set mark = '{{ invocation_id }}'",
+        "delete from {{ this }} where run <> mark",
+    ]
+    with warehouse(tmp_path) as cluster:
+        build(cluster, hooks, is_retried=True)
+        assert sql(cluster, "select n from shop.m") == ["2"], "the row is gone"
+
+
 def test_a_plain_run_of_all_these_hooks_keeps_the_row(tmp_path):
     hooks = [it for way in PRUNINGS.values() for it in (way if isinstance(way, list) else [way])]
     with warehouse(tmp_path) as cluster:

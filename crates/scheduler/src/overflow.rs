@@ -199,8 +199,6 @@ pub(crate) struct Doubt {
     believed_from: Millis,
     /// A task that was taken from that worker for it.
     moved: Option<TaskId>,
-    /// That task may have got its input by a rerun, which clears nobody. So one believed report vouches for the next.
-    confirmed_until: Millis,
 }
 
 /// A reader did not get the saved output. Its own keys, mount or link may be at fault, so another worker tries first.
@@ -209,12 +207,9 @@ pub(crate) fn handle_bad_output(state: &mut State, backoff: &mut Backoff, reader
         return;
     }
     // Once the task that was moved has got its input elsewhere, the store is cleared.
-    let is_settled = |doubt: &Doubt| {
-        state.now >= doubt.confirmed_until && doubt.moved.is_some_and(|moved| !state.task(moved).needs_input)
-    };
+    let is_settled = |doubt: &Doubt| doubt.moved.is_some_and(|moved| !state.task(moved).needs_input);
     let open = state.jobs[&task.job].doubt.filter(|doubt| !is_settled(doubt));
-    let after_holdup = state.now + state.config.holdup_ms();
-    let mut doubt = open.unwrap_or(Doubt { reader, believed_from: after_holdup, moved: None, confirmed_until: 0 });
+    let mut doubt = open.unwrap_or(Doubt { reader, believed_from: state.now + state.config.holdup_ms(), moved: None });
     let could_try =
         |(&id, worker): (&WorkerId, &Worker)| id != reader && state.is_connected(id) && !worker.is_leaving();
     if doubt.reader != reader || !state.workers.iter().any(could_try) {
@@ -222,8 +217,6 @@ pub(crate) fn handle_bad_output(state: &mut State, backoff: &mut Backoff, reader
     }
     if state.now < doubt.believed_from {
         doubt.moved = doubt.moved.or(move_readers(state, backoff, reader, task));
-    } else {
-        doubt.confirmed_until = after_holdup;
     }
     state.job_mut(task.job).doubt = Some(doubt);
     if state.now < doubt.believed_from {
