@@ -343,17 +343,28 @@ meanwhile. `test_a_replacement_fails_if_its_table_is_dropped_meanwhile` repeats 
 
 ## The check of 11c32130
 
-An independent check, on eight cores beside the whole suite. Each campaign lasted ten minutes, with a new seed.
+An independent check, on eight cores beside the whole suite. Each campaign had a new seed, and lasted ten minutes unless the table says otherwise.
 
 | Campaign | Jobs | Struck | Faults | Complaints |
 |---|---|---|---|---|
 | `--secure --store s3`, with the lanes of a warehouse, drivers and exports (72101) | 2,283 | 854 | 90 | 0 |
 | `--store s3`, with most faults (72103) | 1,315 | 643 | 85 | 0 |
 | Another tester's clients and judge, on a folder, with restored states and drains (72102) | 4,301 | 1,804 | 207 | 4 |
+| The same on `test-s3`, with `--overflow` (72104) | 3,767 | 1,389 | 160 | 5 |
+| dbt, for four minutes (72107) | 174 | 122 | 116 | 0 |
+| A warehouse in a folder, with wrong clocks and restored states, for eight minutes (72105) | 1,625 | 642 | 57 | **23** |
 
-No complaint was of a row or an outcome. Two were [a panic at exit](bugs/a-coordinator-panics-as-it-exits.md), and two were clean failures of jobs that were live as `--state` was put back. Both kinds were reproduced,
-which also showed [a lost upload](bugs/an-upload-is-lost-just-after-a-restored-state.md). That judge accepted five more failures for lost records, as guarantee 8 allows.
-With `--tamper`, the judge caught the doubled row, all 46 lies that it could plant, and 40 of 40 forged answers. The warehouse's judge can excuse versions that a `VACUUM` has made unreadable, but it read all 949.
+In the first five, no complaint was of a row or an outcome. Three were [a panic at exit](bugs/a-coordinator-panics-as-it-exits.md), and six were clean failures of jobs that were live as `--state` was put back. Both kinds were reproduced,
+which also showed [a lost upload](bugs/an-upload-is-lost-just-after-a-restored-state.md). That judge accepted ten more failures for lost records, as guarantee 8 allows.
+With `--tamper`, the judge caught the doubled row, all 46 lies that it could plant, and 40 of 40 forged answers. The warehouse's judge can excuse versions that a `VACUUM` has made unreadable, but it read all 949 of 72101.
+
+**The 23 complaints of 72105 are not settled.** The judge crashed on a commit by Flight SQL whose job it did not know, and gave them once nine such commits had been matched to their calls by rows and times.
+
+- Five are that failure of an upload.
+- Eleven say that a `RESTORE` brought back files which a queued `VACUUM` was to delete. The files could be read, and so could each table at the end. Two minutes with only wrong clocks gave 37 more (72301), and two with the other
+  faults none (72302). We guess that a coordinator whose clock is days behind vacuums nothing, so that the `RESTORE` is sound. We have not shown that.
+- Seven are of Flight SQL calls, mostly pairs of a call without its commit and a commit without its call. The harness finds such a job in the cluster's list by its time, and gave two calls one id. Both short runs
+  had complaints of that kind too, 12 and 4. A wrong clock or a lost `--state` would defeat that search, but the judge has not been mended to prove it.
 
 At 0734301f, the nightly job ran 15 times on 600 worker processes, over 8 and 40 million scans, and each table was DuckDB's. Eleven runs were struck: by losses of up to 240 workers, drains of half, pauses, resets and takeovers.
 Two more trials were stopped before their end, and those of bad links were not run.
