@@ -994,3 +994,4 @@ Most of these pinned a bug. Independent testing read the changes that are marked
 | `test_missing_saved_outputs_are_redone_while_another_worker_is_busy` | It renames the folder, since its deletion once raced with a save | Sound. Its timeouts under load are [an open bug](bugs/a-rerun-cleared-the-store-of-a-confirmed-doubt.md) |
 | The simulator's seeds that are expected to fail | Each is a case of its own | Acceptable, but six seeds of one bug are no longer run |
 | The refusals of names in two cases | They went with the fix that was undone | Weaker, as the engine is. Only `QUALIFY` has an expected failure |
+| `test_a_restore_is_not_bound_by_the_memory_for_planning` | This expected failure once passed, since its list of 70 MB can just fit 128 MiB. It now has 32 MiB, and failed at its `RESTORE` in 53 runs of 53 | |

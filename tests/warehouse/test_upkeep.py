@@ -115,7 +115,7 @@ def test_a_restore_is_not_bound_by_the_size_of_a_plan(tmp_path):
 
 @open_bug("promise", shows="too much memory to plan")
 def test_a_restore_is_not_bound_by_the_memory_for_planning(tmp_path):
-    restore_a_long_list(tmp_path, "--planning-memory", "128MiB")
+    restore_a_long_list(tmp_path, "--planning-memory", "32MiB")
 
 
 def test_upkeep_of_another_writers_escaped_paths(sql, tmp_path):
