@@ -24,7 +24,7 @@ spec:
                 matchLabels: { app: reweave-coordinator }
       containers:
         - name: coordinator
-          image: registry.example.com/reweave:0.1.0
+          image: registry.example.com/reweave:0.2.0
           args: [coordinator, --listen=0.0.0.0:7420, --users=/secrets/users]
           envFrom:
             - configMapRef: { name: reweave }

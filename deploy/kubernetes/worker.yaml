@@ -31,7 +31,7 @@ spec:
       terminationGracePeriodSeconds: 130
       containers:
         - name: worker
-          image: registry.example.com/reweave:0.1.0
+          image: registry.example.com/reweave:0.2.0
           args:
             - worker
             - --name=$(POD_NAME)

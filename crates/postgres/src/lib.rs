@@ -1,0 +1,1 @@
+//! Serves PostgreSQL's protocol.
