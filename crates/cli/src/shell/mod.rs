@@ -1,7 +1,6 @@
 //! `reweave sql`: runs statements one at a time.
 //!
-//! The coordinator keeps no sessions. The shell remembers the CREATE statements that no warehouse stores, and sends them
-//! before each query.
+//! The coordinator keeps no sessions. The shell's own [`Session`] remembers the CREATE statements that no warehouse stores.
 
 mod editor;
 mod names;
@@ -15,6 +14,7 @@ use anyhow::{Result, bail, ensure};
 use clap::ValueEnum;
 use reweave_protocol::Client;
 use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind, Submission, plural};
+use reweave_session::Session;
 use reweave_sql::{Declared, NOT_STORED, is_query};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -73,26 +73,25 @@ pub async fn sql(arguments: Arguments) -> Result<()> {
     }
     let commits = Cell::new(0);
     let converse = async |client: &Client| {
-        let (declarations, known_names) = Default::default();
-        let mut session =
-            Session { client, settings, format, declarations, known_names, commits: &commits, was_interrupted: false };
+        let (session, known_names) = (Session::new(client, Default::default()), Default::default());
+        let mut shell = Shell { session, settings, format, known_names, commits: &commits, was_interrupted: false };
         let is_interactive = command.is_none() && std::io::stdin().is_terminal() && std::io::stdout().is_terminal();
         // Ctrl-C only cancels a statement, but SIGTERM also ends the shell at its next prompt.
         let terminate = signal(SignalKind::terminate())?;
         if is_interactive && texts.is_empty() {
-            return session.interact(terminate).await;
+            return shell.interact(terminate).await;
         }
         // Once there has been a listener, a signal that finds none is lost. So this one lasts until the end.
         let mut interrupts = Interrupts::listen()?;
         for text in &texts {
-            session.run_all(text, true, &mut interrupts).await?;
+            shell.run_all(text, true, &mut interrupts).await?;
         }
         let text = match command {
             Some(text) => text,
-            None if is_interactive => return session.interact(terminate).await,
+            None if is_interactive => return shell.interact(terminate).await,
             None => read_input(&mut interrupts).await?,
         };
-        session.run_all(&text, false, &mut interrupts).await
+        shell.run_all(&text, false, &mut interrupts).await
     };
     let outcome = match target.remote(PATIENCE)? {
         Some(client) => converse(&client).await,
@@ -144,11 +143,10 @@ async fn give_up(client: &Client) -> Result<()> {
     bail!(reason)
 }
 
-struct Session<'a> {
-    client: &'a Client,
+struct Shell<'a> {
+    session: Session<&'a Client>,
     settings: Settings,
     format: Format,
-    declarations: String,
     known_names: names::Known,
     /// How many of its statements have committed.
     commits: &'a Cell<u64>,
@@ -156,7 +154,7 @@ struct Session<'a> {
     was_interrupted: bool,
 }
 
-impl Session<'_> {
+impl Shell<'_> {
     async fn interact(&mut self, mut terminate: Signal) -> Result<()> {
         println!("Reweave {}. Type .help for help.", reweave_protocol::VERSION);
         let mut editor = editor::Editor::open()?;
@@ -214,7 +212,7 @@ impl Session<'_> {
     /// Puts a view or a function into the warehouse. Returns false if there is none, or if only this session could use it.
     async fn store(&mut self, statement: &str, interrupts: &mut Interrupts) -> Result<bool> {
         let warehouse = tokio::select! {
-            warehouse = self.client.warehouse() => warehouse?,
+            warehouse = self.session.user.warehouse() => warehouse?,
             () = interrupts.next() => bail!("interrupted"),
         };
         if warehouse.is_none() {
@@ -247,8 +245,7 @@ impl Session<'_> {
                 return conclude(&status);
             }
             self.known_names.clear();
-            self.declarations += &declared.text;
-            self.declarations += if declared.text.ends_with(';') { "\n" } else { "\n;" };
+            self.session.state.declare(None, &declared.text);
             return Ok(());
         }
         let status = self.follow(&self.submission(statement)?, interrupts).await?;
@@ -258,7 +255,7 @@ impl Session<'_> {
         }
         let is_watched = matches!(self.format, Format::Table) && std::io::stdout().is_terminal();
         tokio::select! {
-            printed = print_rows(self.client, &status, self.format, is_watched.then_some(MAX_ROWS_SHOWN)) => printed?,
+            printed = print_rows(self.session.user, &status, self.format, is_watched.then_some(MAX_ROWS_SHOWN)) => printed?,
             () = interrupts.next() => bail!("interrupted"),
         }
         conclude(&status)
@@ -267,13 +264,13 @@ impl Session<'_> {
     async fn follow(&self, submission: &Submission, interrupts: &mut Interrupts) -> Result<JobStatus> {
         // `reweave run --job-id` could not attach, since the job's script has the declarations in it.
         let advice = format!("see `reweave status {}`, or the table, before you run a COPY again", submission.id);
-        follow(self.client, submission, interrupts, Progress::after(QUIET_TIME), &advice).await
+        follow(self.session.user, submission, interrupts, Progress::after(QUIET_TIME), &advice).await
     }
 
-    /// The declarations go in as a parameter, so that an error counts only the statement's own lines.
     fn submission(&self, statement: &str) -> Result<Submission> {
-        let mut submission = self.settings.submission(format!("${{shell.declarations}}{statement}"))?;
-        submission.parameters.insert("shell.declarations".into(), self.declarations.clone());
+        let Submission { script, parameters, .. } = self.session.submission(statement);
+        let mut submission = self.settings.submission(script)?;
+        submission.parameters.extend(parameters);
         Ok(submission)
     }
 }

@@ -9,7 +9,7 @@ use arrow::datatypes::DataType;
 use arrow::ipc::reader::StreamReader;
 use reweave_protocol::api::JobState;
 
-use super::Session;
+use super::Shell;
 
 /// How long Tab may hold up the keyboard for one query.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -17,7 +17,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// The names that each query gave.
 pub type Known = HashMap<String, Vec<String>>;
 
-impl Session<'_> {
+impl Shell<'_> {
     /// Every table's name, and the columns of the tables that `text` or an earlier completion has mentioned. Describing
     /// all tables would list all their files.
     pub(super) async fn names(&mut self, text: &str) -> Vec<String> {
@@ -35,21 +35,21 @@ impl Session<'_> {
         {
             match tokio::time::timeout(PATIENCE, self.column_of(&submission, column)).await {
                 Ok(names) => drop(self.known_names.insert(query.clone(), names.unwrap_or_default())),
-                Err(_) => drop(tokio::time::timeout(PATIENCE, self.client.cancel(&submission.id)).await),
+                Err(_) => drop(tokio::time::timeout(PATIENCE, self.session.user.cancel(&submission.id)).await),
             }
         }
         self.known_names.get(&query).cloned().unwrap_or_default()
     }
 
     async fn column_of(&self, submission: &super::Submission, column: &str) -> Result<Vec<String>> {
-        let mut status = self.client.submit(submission).await?;
+        let mut status = self.session.user.submit(submission).await?;
         while !status.state.has_ended() {
-            status = self.client.status(&status.id, PATIENCE).await?;
+            status = self.session.user.status(&status.id, PATIENCE).await?;
         }
         anyhow::ensure!(status.state == JobState::Succeeded);
         let mut names = Vec::new();
         for part in 0..status.row_parts {
-            for batch in StreamReader::try_new(self.client.rows(&status, part).await?.as_slice(), None)? {
+            for batch in StreamReader::try_new(self.session.user.rows(&status, part).await?.as_slice(), None)? {
                 let texts = arrow::compute::cast(&batch?[column], &DataType::Utf8)?;
                 names.extend(texts.as_string::<i32>().iter().flatten().map(str::to_owned));
             }
