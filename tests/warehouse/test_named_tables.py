@@ -110,7 +110,7 @@ def test_a_statement_that_is_refused_or_has_nothing_to_do_changes_nothing(sql, c
         ("CREATE TABLE x (n INT) CLUSTER BY (n)", "found CLUSTER"),
         ("CREATE TABLE x USING PARQUET AS SELECT 1 AS n", "makes Delta tables"),
         ("CREATE TEMP TABLE x (n INT)", "not allowed"),
-        ("CREATE TABLE x AS SELECT 1 / (n - 1) AS n FROM s.t", "(?i)zero"),
+        ("CREATE TABLE x AS SELECT 1 // (n - 1) AS n FROM s.t", "(?i)zero"),
         ("CREATE TABLE x AS SELECT 1 AS n; SELECT 1", "one change"),
         ("CREATE VIEW x AS SELECT m FROM s.t", "(?s)no column named m.*line 1, column 25"),
         ("CREATE VIEW x AS FROM 'some.csv'", "relative path"),
@@ -323,9 +323,9 @@ def test_format_1_is_read_for_ever_and_a_later_one_is_refused(sql, tmp_path):
     assert sql("SELECT m FROM v") == [(-321,)]
     assert sql("SHOW GRANTS ON s.t") == [("ann", "OWNER"), ("bob", "INSERT")]
     sql("DROP VIEW v")
-    commit_to_catalog(warehouse, {}, header("2"))
+    commit_to_catalog(warehouse, {}, header("3"))
     for statement in ("FROM s.t", "DROP TABLE s.t"):
-        refused(sql, statement, "has format 2")
+        refused(sql, statement, "has format 3")
 
 
 def test_entries_outlast_checkpoints_and_the_commits_before_them(sql, tmp_path):

@@ -10,7 +10,7 @@ use reweave_delta::log::{Entries, Header};
 use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
-use crate::entry::{DROPPED, RELATIONS, Texts, check_format, get, mark_as_catalog, under};
+use crate::entry::{DROPPED, RELATIONS, Texts, check_format, get, mark_as_catalog, raise_format, under};
 use crate::{DEFAULT_SCHEMA, Entry, Key, Kind, Place, Privilege, User, limits, refuse_claim};
 
 type Changes = BTreeMap<String, Option<Entry>>;
@@ -72,7 +72,11 @@ impl commit::Edit for Edit {
         if is_new {
             mark_as_catalog(header);
         }
-        check_format(header)
+        check_format(header)?;
+        if matches!(&self.action, Action::Create(entry, _) if entry.dialect.is_some()) {
+            raise_format(header);
+        }
+        Ok(())
     }
 
     fn changes(&self, entries: &Entries, version: u64) -> Result<Texts, String> {

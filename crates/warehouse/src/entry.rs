@@ -8,7 +8,9 @@ use reweave_delta::log::{Entries, Header};
 use serde::{Deserialize, Serialize};
 
 const FORMAT_PROPERTY: &str = "reweave.catalog.format";
-const FORMAT: &str = "1";
+const FORMAT: &str = "2";
+/// A catalog keeps this one, which earlier releases read, until it gets an entry that they would misread.
+const FIRST_FORMAT: &str = "1";
 /// It always exists, has no entry, and is nobody's.
 pub const DEFAULT_SCHEMA: &str = "public";
 pub(crate) const RELATIONS: &str = "relation/";
@@ -44,6 +46,19 @@ pub enum Privilege {
     Delete,
 }
 
+/// The rules by which a text of SQL is read. They belong to the text, and not to the job that reads it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Dialect {
+    /// Those of release 0.1.0, for what was stored without a mark.
+    Released,
+    /// Dialect 2, except that what has another answer in 0.1.0 is refused.
+    #[default]
+    Unchosen,
+    #[serde(rename = "2")]
+    Two,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
     pub kind: Kind,
@@ -67,6 +82,9 @@ pub struct Entry {
     /// What follows the name in the CREATE of a view, a function or any other external table.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sql: Option<String>,
+    /// That of the job which stored a view or a function. One of format 1 has none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub dialect: Option<Dialect>,
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub grants: BTreeMap<String, BTreeSet<Privilege>>,
     /// The keys that a table has had. A job that wrote to it under one of those must still find its verdict there.
@@ -152,14 +170,21 @@ pub(crate) fn under<'a>(entries: &'a Entries, prefix: &str) -> Result<Vec<(&'a s
 
 /// Makes the header of a new table that of a catalog.
 pub(crate) fn mark_as_catalog(header: &mut Header) {
-    header.metadata["configuration"][FORMAT_PROPERTY] = FORMAT.into();
+    header.metadata["configuration"][FORMAT_PROPERTY] = FIRST_FORMAT.into();
     (header.protocol.min_writer_version, header.protocol.writer_features) = (7, Some(vec!["domainMetadata".into()]));
+}
+
+/// Closes a catalog to the releases that know only its first format.
+pub(crate) fn raise_format(header: &mut Header) {
+    header.metadata["configuration"][FORMAT_PROPERTY] = FORMAT.into();
 }
 
 pub(crate) fn check_format(header: &Header) -> Result<(), String> {
     match header.property(FORMAT_PROPERTY) {
-        Some(FORMAT) => Ok(()),
-        Some(other) => Err(format!("the catalog has format {other}, and this release of Reweave knows only {FORMAT}")),
+        Some(FIRST_FORMAT | FORMAT) => Ok(()),
+        Some(other) => {
+            Err(format!("the catalog has format {other}, and this release of Reweave knows only 1 and {FORMAT}"))
+        }
         None => Err("this Delta table is not the catalog of a warehouse".into()),
     }
 }

@@ -33,7 +33,7 @@ mod snapshot;
 mod venue;
 
 pub use edit::{Action, Edit, IfExists};
-pub use entry::{DEFAULT_SCHEMA, Entry, Key, Kind, Privilege};
+pub use entry::{DEFAULT_SCHEMA, Dialect, Entry, Key, Kind, Privilege};
 pub use folders::Root;
 pub use identity::IDENTITY_FOLDER;
 pub use place::Place;
