@@ -22,7 +22,7 @@ from records import Job, Record, Violation
 DBT = os.environ.get("DBT", str(reference.ROOT / "target/dbt-venv/bin/dbt"))
 FILES = {
     "dbt_project.yml": "{name: audit, profile: audit, flags: {send_anonymous_usage_stats: false}, "
-    "models: {+post-hook: \"SELECT 1 / {{ (this.name != env_var('DOOMED')) | int }}\"}}",
+    "models: {+post-hook: \"SELECT 1 // {{ (this.name != env_var('DOOMED')) | int }}\"}}",
     "profiles.yml": "audit: {target: t, outputs: {t: {type: reweave, coordinator: 'ADDRESSES', threads: 3, "
     "patience: \"{{ env_var('PATIENCE') }}\"}}}",
     "models/whole.sql": "{{ config(materialized='table') }} SELECT '{{ env_var('BUILD') }}' AS job, id, v "

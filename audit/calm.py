@@ -152,7 +152,7 @@ def p11_overflow():
     for sql in (
         "9223372036854775807 + value",
         "sum(9223372036854775800 + value)",
-        "value / (value - 1)",
+        "value // (value - 1)",
         "CAST(2147483647 AS INT) * CAST(value AS INT)",
         "sum(CAST(repeat('9', 38) AS DECIMAL(38, 0)) - value)",
         "-(-9223372036854775807 - value % 2)",
@@ -669,7 +669,7 @@ def p83_p85_python():
     client = python(
         "assert cluster.sql('SELECT 7 AS n', job_id='outlasts').to_pylist() == [{'n': 7}]\n"
         "assert reweave.sql('SELECT 8 AS n', workers=1).to_pylist() == [{'n': 8}]\n"
-        "try: cluster.sql('SELECT 1 / value FROM range(1)'); exit(9)\nexcept reweave.Error as error: assert error.exit_code == 1"
+        "try: cluster.sql('SELECT 1 // value FROM range(1)'); exit(9)\nexcept reweave.Error as error: assert error.exit_code == 1"
     )
     until(lambda: records("events", "outlasts") or client.poll())
     first.kill(), worker()
@@ -906,8 +906,8 @@ def p110_a_job_leaves_only_its_files_and_its_version():
         client = submit("one", copy("SELECT 2 AS n", "t"))
         until(lambda: "standing by" in head.said()), os.unlink("state/filler")
         assert client.wait(60) == 0
-        run(copy("SELECT 1 / value AS n FROM range(1)", "t"), code=1)
-        run(copy("SELECT 1 / value AS n FROM range(1)", "new"), code=1)
+        run(copy("SELECT 1 // value AS n FROM range(1)", "t"), code=1)
+        run(copy("SELECT 1 // value AS n FROM range(1)", "new"), code=1)
         assert (DeltaTable("t").version(), column("t")) == (2, [2]) and not DeltaTable.is_deltatable("new")
         files = lambda: sorted(path.suffix for path in Path("t").rglob("*") if path.is_file())
         until(lambda: files() == [".json"] * 3 + [".parquet"] * 2, 20)
@@ -1030,7 +1030,7 @@ def p121_a_retry():
         if has_cluster and "REWEAVE_COORDINATOR" not in os.environ:
             coordinator(), worker()
         has_table and write_deltalake(f"t{n}", pa.table({"n": [0]}))
-        query = f"SELECT 6 / x AS n FROM '{n}.csv'"
+        query = f"SELECT 6 // x AS n FROM '{n}.csv'"
         scripts = {f"copy{n}": copy(query, f"t{n}", "'mode' 'append'"), f"select{n}": query}
         ask = lambda *flags, code: [
             run(script, "--job-id", id, *flags, *["--workers", 1] * (not has_cluster), code=code)

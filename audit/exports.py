@@ -22,7 +22,7 @@ def export(clients: traffic.Traffic, rng: Random) -> None:
     place = f"exports/{int(time.time() // EPOCH)}{'-' if is_folder else '.'}{form}"
     job = clients.begin("export", verb="export", place=place, form=form, is_folder=is_folder, sights=[])
     job["doomed"] = rng.random() < 0.1
-    value = f"v / (id - {ROWS - 1})" if job["doomed"] else "v"
+    value = f"v // (id - {ROWS - 1})" if job["doomed"] else "v"
     query = f"SELECT '{job['name']}' AS job, id, {value} AS v FROM {clients.inputs.ranked} WHERE id < {ROWS}"
     script = f"COPY ({query} ORDER BY id) TO '{clients.cluster.out}/{place}' STORED AS {form}"
     clients.submit(job, clients.inputs.tables["numbers"] + script, rng.choice(traffic.SIZES[:6]), rng)

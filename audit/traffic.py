@@ -608,7 +608,7 @@ class Traffic:
             self.copy(
                 job,
                 f"SELECT CAST({day} AS INT) AS day, (SELECT substr(max(name), 2) FROM rounds) AS job, id, "
-                f"v / (SELECT max(ok) FROM rounds) AS v FROM {self.inputs.ranked} WHERE id < 50",
+                f"v // (SELECT max(ok) FROM rounds) AS v FROM {self.inputs.ranked} WHERE id < 50",
                 rng,
                 f"CREATE EXTERNAL TABLE rounds (name VARCHAR, ok BIGINT) STORED AS CSV LOCATION '{self.inputs.url}/rounds/{job['id']}/';",
             )
@@ -741,8 +741,7 @@ class Traffic:
             and job.get("end", 0) > time.time() - self.cluster.args.retention + 30
             and not job.get("goes_on")
             and (
-                (writes(job) and (job["code"] == 0 or "denied" in job))
-                or not is_forgotten(job, self.cluster.rollbacks)
+                (writes(job) and (job["code"] == 0 or "denied" in job)) or not is_forgotten(job, self.cluster.rollbacks)
             )
         ]
 

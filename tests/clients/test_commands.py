@@ -201,7 +201,7 @@ def test_the_same_id_gives_the_same_rows_or_the_same_error(cluster):
     assert cluster.query("SELECT random() AS r", id=first.id).rows == first.rows
     assert cluster.query("SELECT random() AS r").rows != first.rows
 
-    script = "SELECT 1 / (value - 5) FROM generate_series(1, 9)"
+    script = "SELECT 1 // (value - 5) FROM generate_series(1, 9)"
     failed = cluster.run(script, code=1)
     assert cluster.run(script, id=failed.id, code=1).events == failed.events
 

@@ -23,7 +23,7 @@ DECLARE = "CREATE EXTERNAL TABLE t {} STORED AS CSV LOCATION 'r.csv' {}; SELECT 
         ("SELECT avg(delay) FROM 'r.csv'", 2, "it needs numbers, not text"),
         ("SELECT upper(1, 2)", 2, "error: upper cannot take (Int64, Int64)"),
         ("SELECT * FROM 'r.csv' WHERE delay > 60", 1, "TRY_CAST"),
-        ("SELECT 1 / value FROM range(2)", 1, "NULLIF"),
+        ("SELECT 1 // value FROM range(2)", 1, "NULLIF"),
         ("SELECT * FROM 'r.csv' WHERE name = \"AA\"", 2, "text takes single quotes: 'AA'"),
         ("SELECT name, count(*) FROM 'r.csv' t GROUP BY delay", 2, "add t.name to GROUP BY"),
         ("SELECT * FROM 'x.zip'", 1, "unpack it"),

@@ -168,7 +168,7 @@ def test_pasted_text_keeps_its_tabs_and_stops_at_an_error(cluster, tmp_path):
 @pytest.mark.parametrize("filler", [0, 2000])
 @pytest.mark.parametrize("ending", ["error", "Ctrl-C"])
 def test_a_paste_that_the_terminal_does_not_mark_stops_too(cluster, tmp_path, ending, filler):
-    first = "SELECT 1 / 0" if ending == "error" else ENDLESS
+    first = "SELECT 1 // 0" if ending == "error" else ENDLESS
     # Ctrl-C cannot pass more text than the terminal holds.
     rest = "-- later\r" * (filler if ending == "error" else filler // 10)
     with Terminal(tmp_path, "--coordinator", cluster.address) as terminal:
@@ -185,7 +185,7 @@ def test_a_paste_that_the_terminal_does_not_mark_stops_too(cluster, tmp_path, en
 @pytest.mark.parametrize(("ending", "kind"), [("error", "dumb"), ("error", "emacs"), ("Ctrl-C", "emacs")])
 def test_a_paste_stops_on_a_terminal_without_editing(cluster, tmp_path, ending, kind):
     """A dumb one shows no progress, which tells when to press Ctrl-C."""
-    first = "SELECT 1 / 0" if ending == "error" else ENDLESS
+    first = "SELECT 1 // 0" if ending == "error" else ENDLESS
     with Terminal(tmp_path, "--coordinator", cluster.address, kind=kind) as terminal:
         terminal.shell.send(f"{first};\rCOPY (SELECT 1 AS n) TO 't' STORED AS DELTA;\r")
         if ending == "Ctrl-C":

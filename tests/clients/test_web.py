@@ -271,7 +271,7 @@ def test_a_thousand_workers_and_400_000_tasks(page, tmp_path):
 def test_jobs_are_searched_by_id_state_and_script(page, tmp_path):
     with Cluster(tmp_path, workers=1) as cluster:
         cluster.run("SELECT 'Apples'", id="monday")
-        cluster.run("SELECT 'apples', 1 / value FROM range(1)", id="tuesday", code=1)
+        cluster.run("SELECT 'apples', 1 // value FROM range(1)", id="tuesday", code=1)
         cluster.run("SELECT 'pears'", id="friday")
         page.goto(f"http://{cluster.address}/#search=apples")
         found, search = page.locator("tbody a"), page.get_by_role("searchbox")

@@ -187,7 +187,7 @@ def test_the_shell_goes_on_once_nobody_reads_its_rows(tmp_path):
     assert read_delta(tmp_path / "t").num_rows == 1
 
 
-@pytest.mark.parametrize("later", ["SELECT nothing", "SELECT 1 / value FROM range(3)"])
+@pytest.mark.parametrize("later", ["SELECT nothing", "SELECT 1 // value FROM range(3)"])
 def test_the_shell_does_not_deny_an_earlier_statements_commit(cluster, tmp_path, later):
     done = cluster.command("sql", "-c", f"{append_to(tmp_path / 't')}; {later}", check=False)
     assert done.returncode == 75 and "already made 1 commit" in done.stderr

@@ -1163,7 +1163,7 @@ def test_a_query_that_fails_on_a_new_job_log_does_not_delete_the_rows_of_an_earl
         cluster.coordinator.process.kill()
         shutil.rmtree(cluster.state / "log"), shutil.rmtree(cluster.state / "log-copy")
         cluster.coordinator.start()
-        cluster.run("SELECT 1 / value FROM range(3)", code=1)
+        cluster.run("SELECT 1 // value FROM range(3)", code=1)
         ended = int(newest_entry(cluster))
         wait_for(lambda: int(newest_entry(cluster)) > ended + 1, "the job to be put away")
         assert len(cluster.query(query, id="kept").rows) == 300_000

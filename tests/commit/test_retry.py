@@ -62,7 +62,7 @@ def wait_until_put_away(cluster):
 @pytest.mark.parametrize("where", ["cluster", "alone"])
 def test_a_schedulers_command_succeeds_once_its_file_has_come(tmp_path, s3, table, where, file):
     """A late file fails the job as it is prepared, and a faulty one as it runs."""
-    script = copy(f"SELECT who FROM '{tmp_path}/in.csv' WHERE 1 / n = 1", table.location, mode="append")
+    script = copy(f"SELECT who FROM '{tmp_path}/in.csv' WHERE 1 // n = 1", table.location, mode="append")
     if file == "faulty":
         (tmp_path / "in.csv").write_text("who,n\njob,0\n")
     with Cluster(tmp_path, 1, env=s3.env) if where == "cluster" else contextlib.nullcontext() as cluster:

@@ -177,7 +177,7 @@ def test_a_cancel_that_waits_for_the_table_holds(tmp_path, then):
 
 
 def test_a_failure_that_was_reported_is_not_taken_back_by_a_successor_that_cannot_reach_the_table(tmp_path):
-    script = f"COPY (SELECT 1 / value AS n FROM range(3)) TO '{tmp_path}/t' STORED AS DELTA"
+    script = f"COPY (SELECT 1 // value AS n FROM range(3)) TO '{tmp_path}/t' STORED AS DELTA"
     with Cluster(tmp_path, workers=1) as cluster:
         (job := cluster.submit(script)).wait(1)
         wait_for((cluster.state / "jobs-copy" / job.id).exists, "the history to have the job")
@@ -191,7 +191,9 @@ def test_a_failure_that_was_reported_is_not_taken_back_by_a_successor_that_canno
 def test_a_failure_that_was_reported_is_not_taken_back_although_the_history_never_got_it(tmp_path):
     no_history = FailingCalls(tmp_path, fail="open */state/jobs*/*", error=errno.ENOSPC)
     with Cluster(tmp_path, workers=1, coordinator_env=no_history.env) as cluster:
-        (job := cluster.submit(f"COPY (SELECT 1 / value AS n FROM range(3)) TO '{tmp_path}/t' STORED AS DELTA")).wait(1)
+        (job := cluster.submit(f"COPY (SELECT 1 // value AS n FROM range(3)) TO '{tmp_path}/t' STORED AS DELTA")).wait(
+            1
+        )
         cluster.coordinator.process.kill()
         shutil.rmtree(tmp_path / "t")
         cluster.coordinator.start()
@@ -487,7 +489,7 @@ def test_an_urgent_query_does_not_wait_for_the_room_of_others(tmp_path):
         assert not waits_for_room(cluster, urgent)
 
 
-@pytest.mark.parametrize("query", [hashes(1200), f"SELECT 1 / 0 -- {'x' * 50_000}"], ids=["small", "failing"])
+@pytest.mark.parametrize("query", [hashes(1200), f"SELECT 1 // 0 -- {'x' * 50_000}"], ids=["small", "failing"])
 def test_queries_leave_room_for_the_nightly_job(tmp_path, query):
     with small_disk(tmp_path / "disk", "size=16m") as disk, Cluster(tmp_path, 1, state=disk / "state") as cluster:
         leave(disk, 3 << 20)
@@ -693,7 +695,7 @@ def test_a_failed_querys_rows_are_deleted_after_the_job_log_was_lost(tmp_path):
             shutil.rmtree(cluster.state / name)
         before = set((cluster.state / "rows").iterdir())
         cluster.coordinator.start(), cluster.workers["w1"].start()
-        failed = cluster.run("SELECT md5(value::VARCHAR), 1 / (value - 999999) FROM range(1000000)", code=1)
+        failed = cluster.run("SELECT md5(value::VARCHAR), 1 // (value - 999999) FROM range(1000000)", code=1)
         wait_for((cluster.state / "jobs" / failed.id).exists, "the job to be archived")
         assert set((cluster.state / "rows").iterdir()) <= before
 

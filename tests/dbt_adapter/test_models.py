@@ -115,7 +115,7 @@ def test_a_header_without_a_semicolon_does_not_swallow_its_model(cluster):
 def test_a_seed_keeps_its_types_without_a_full_refresh(cluster):
     def boxes(name, size):
         project = Project(cluster, name)
-        project.model("boxes", "select 7 / size as boxes from {{ ref('sizes') }} where id = 1", materialized="table")
+        project.model("boxes", "select 7 // size as boxes from {{ ref('sizes') }} where id = 1", materialized="table")
         for text in ("1,2.5\n2,4.5", f"1,2.0\n2,{size}"):
             project.write("seeds/sizes.csv", f"id,size\n{text}\n")
             project.ok("build")

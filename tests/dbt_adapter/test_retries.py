@@ -36,7 +36,7 @@ def test_a_retry_keeps_the_older_rows_of_the_models_that_follow(cluster):
             "first",
             "select {{ env_var('DAY') }} as day",
             materialized="incremental",
-            post_hook="select 1 / {{ env_var('WELL') }}",
+            post_hook="select 1 // {{ env_var('WELL') }}",
         )
         project.model("second", "select max(day) as day from {{ ref('first') }}", materialized="incremental")
         sql(
@@ -204,7 +204,7 @@ def test_a_retry_on_another_cluster_keeps_the_days_rows(tmp_path):
 def test_a_retry_does_not_call_a_dropped_table_built(cluster):
     def retry(name, *repair):
         project = Project(cluster, name)
-        project.model("m", "select 1 as n", materialized="incremental", post_hook="select 1 / {{ env_var('WELL') }}")
+        project.model("m", "select 1 as n", materialized="incremental", post_hook="select 1 // {{ env_var('WELL') }}")
         assert project.dbt("run", env={"WELL": "0"}).returncode == 1
         sql(cluster, *repair, "select 1")
         return project.dbt("retry", env={"WELL": "1"}).returncode, cluster.run(f"from {name}.m").stdout.split()

@@ -70,7 +70,7 @@ def test_a_retry_names_the_job_that_dropped_a_column_which_the_model_reads(tmp_p
     with warehouse(tmp_path) as cluster:
         sql(cluster, "create schema shop", "create table shop.m as select 1 as id, 500 as cents")
         project = Project(cluster)
-        query = "select id, cents / 100 as euros from {{ this }}"
+        query = "select id, cents // 100 as euros from {{ this }}"
         project.model("m", query, unique_key="id", incremental_predicates=["gate()"], **SYNCED)
         assert project.dbt("run").returncode == 1
         sql(cluster, "create function gate() returns boolean return true")

@@ -180,7 +180,7 @@ def test_an_output_that_cannot_take_a_table_is_left_alone(cluster, tmp_path, bel
         # No task's own sum overflows here, only their total.
         ("sum(id + 500000000000000)", "overflow"),
         ("sum(id + 922337203685477580) OVER (ORDER BY id)", "overflow"),
-        ("1 / (id - 19999)", "zero"),
+        ("1 // (id - 19999)", "zero"),
         ("1 % (id - 19999)", "zero"),
         ("CAST(name AS INT)", "cast"),
         ("CAST(id AS TINYINT)", "cast"),

@@ -27,6 +27,8 @@ from harness.parquet import (
 )
 
 MIB = 1 << 20
+
+
 def understated(codec, name, size=300 * MIB):
     return parquet([column(INT64)], page(pa.compress(bytes(size), name, asbytes=True), 1, claimed=8), codec)
 

@@ -50,7 +50,7 @@ def test_an_edit_finds_the_rows_that_an_outer_join_leaves_unmatched(tmp_path):
 
 
 def test_the_functions_that_count_as_strict_give_null_for_any_null(tmp_path):
-    results = "a + b, b + a, a - b, b - a, a * b, b * a, a / b, b / a, a % b, b % a, -b"
+    results = "a + b, b + a, a - b, b - a, a * b, b * a, a // b, b // a, a % b, b % a, -b"
     pairs = "(VALUES (0, NULL), (1, NULL), (1, 1)) AS v (a, b)"
     assert answer(tmp_path, f"SELECT count(coalesce({results})) FROM {pairs}") == ["1"]
 

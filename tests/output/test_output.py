@@ -122,7 +122,7 @@ def test_a_job_leaves_no_shuffle_files_and_no_stray_output(tmp_path, fails):
     rows = pa.table({"n": range(100_000)})
     output = tmp_path / "out"
     divisor = "n - 99999" if fails else "1"
-    query = f"SELECT n, count(*) / ({divisor}) AS ones FROM t GROUP BY n"
+    query = f"SELECT n, count(*) // ({divisor}) AS ones FROM t GROUP BY n"
     with Cluster(tmp_path) as cluster:
 
         def files_of_workers():

@@ -53,7 +53,7 @@ def test_results_errors_and_credentials(home, tmp_path):
             assert reweave.sql("SELECT 1 AS one WHERE false").column_names == ["one"]
 
             with pytest.raises(reweave.Error, match="(?i)divide by zero") as failure:
-                reweave.sql("SELECT 1 / value FROM range(3)")
+                reweave.sql("SELECT 1 // value FROM range(3)")
             assert failure.value.exit_code == 1
             with pytest.raises(reweave.Error, match="host:port"):
                 reweave.connect("nowhere").sql("SELECT 1")
@@ -134,7 +134,7 @@ def test_outcomes_are_told_where_sigchld_is_ignored(home, tmp_path):
         signal.signal(signal.SIGCHLD, signal.SIG_IGN)
         assert reweave.sql("SELECT 1 AS one").to_pylist() == [{"one": 1}]
         with pytest.raises(reweave.Error, match="(?i)divide by zero") as failure:
-            reweave.sql("SELECT 1 / value FROM range(3)")
+            reweave.sql("SELECT 1 // value FROM range(3)")
         assert failure.value.exit_code == 1
     """
     python(home, program, tmp_path)

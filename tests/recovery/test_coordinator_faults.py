@@ -242,7 +242,7 @@ def test_a_submission_is_not_told_of_a_standby_because_the_lease_lapsed_meanwhil
 
 
 def test_a_task_that_fails_while_no_coordinator_is_up_does_not_run_again(tmp_path):
-    query = "SELECT max(md5(repeat(value::VARCHAR, 200))) AS h, sum(1 / (value - 499999)) AS v FROM range(500000)"
+    query = "SELECT max(md5(repeat(value::VARCHAR, 200))) AS h, sum(1 // (value - 499999)) AS v FROM range(500000)"
     with Cluster(tmp_path, workers=1) as cluster:
         job = cluster.submit(query)
         wait_for(lambda: cluster.records("jobs") and cluster.events(job).of("task_started"), "the task")

@@ -143,7 +143,7 @@ def test_a_long_chain_of_steps_from_a_parameter_is_quick_to_prepare(tmp_path):
 
 
 def test_a_step_of_a_long_chain_fails_for_no_row_that_the_query_excludes(tmp_path):
-    first = "SELECT value AS id, value % 5 AS k, 12 / (value % 5) AS x FROM range(40)"
+    first = "SELECT value AS id, value % 5 AS k, 12 // (value % 5) AS x FROM range(40)"
     steps = chain(first, "FROM w# WHERE id % 2 = 0 UNION ALL FROM w# WHERE id % 2 = 1", 11)
     # It takes half of the default time to plan, and only its answer matters here.
     with Cluster(tmp_path, workers=1, coordinator_arguments=["--planning-time", "240s"]) as cluster:

@@ -58,7 +58,7 @@ def test_a_query_that_is_computed_once_reads_only_what_its_uses_want(cluster, tm
                           TO '{tmp_path}/sales' (FORMAT parquet, PARTITION_BY day)""")
     script = f"""
         CREATE EXTERNAL TABLE sales (amount DOUBLE) STORED AS PARQUET PARTITIONED BY (day INT) LOCATION '{tmp_path}/sales/';
-        WITH daily AS (SELECT day, sum(amount) AS total, 1 / day AS broken FROM sales GROUP BY day)
+        WITH daily AS (SELECT day, sum(amount) AS total, 1 // day AS broken FROM sales GROUP BY day)
         SELECT a.total, b.total AS next FROM daily a, daily b WHERE a.day = 0 AND b.day = 1"""
     result = cluster.query(script)
     assert result.rows.to_pylist() == [{"total": 9.0, "next": 12.0}] and rows_scanned(result) == 6

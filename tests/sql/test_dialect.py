@@ -102,7 +102,7 @@ def test_what_would_be_answered_wrongly_is_refused(cluster, tables, query):
 
 
 @pytest.mark.parametrize(
-    ("value", "words"), [("id / (k - 1)", "a division by k"), ("s::INT", "a cast of s"), ("f::TINYINT", "a cast of f")]
+    ("value", "words"), [("id // (k - 1)", "a division by k"), ("s::INT", "a cast of s"), ("f::TINYINT", "a cast of f")]
 )
 def test_an_error_in_a_row_names_the_column(cluster, tables, value, words):
     assert f"(in {words})" in cluster.run(f"{tables.declarations}SELECT {value} FROM t", code=1).stderr

@@ -217,7 +217,7 @@ def test_a_null_safe_equality_does_not_keep_a_bad_order_of_joins(cluster, tmp_pa
     assert sum(task["rows_out"] for task in result.events.of("task_finished")) < 20_000
 
 
-@pytest.mark.parametrize("key", ["10 / a.k", "a.code"])
+@pytest.mark.parametrize("key", ["10 // a.k", "a.code"])
 def test_an_equality_that_spells_out_its_nulls_fails_for_no_excluded_row(cluster, key):
     query = f"""WITH a (k, code) AS (VALUES (0, 'n/a'), (2, '5'), (5, '2')), b (k, n) AS (VALUES (0, 5), (1, 2))
                 SELECT count(*) AS n FROM a JOIN b ON a.k > b.k AND ({key} = b.n OR {key} IS NULL AND b.n IS NULL)"""

@@ -212,8 +212,8 @@ def test_grouping_sets_on_sorted_input(cluster, tables):
 
 @pytest.mark.parametrize("rest", ["FROM t", "FROM t GROUP BY k", "OVER (PARTITION BY k) FROM t"])
 def test_filter_comes_before_an_aggregates_argument(cluster, tables, rest):
-    query = "SELECT sum(60 {} x) FILTER (WHERE x <> 0) " + rest
-    tables.check(cluster, query.format("/"), reference=query.format("//"), **SPREAD)
+    query = "SELECT sum(60 // x) FILTER (WHERE x <> 0) " + rest
+    tables.check(cluster, query, **SPREAD)
 
 
 @pytest.mark.parametrize("call", ["count(*)", "sum(DISTINCT id)", "first_value(moment)", "nth_value(moment, 2)"])

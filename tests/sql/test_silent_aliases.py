@@ -33,7 +33,7 @@ ROWS = "(VALUES (DATE '2027-01-04', 7)) AS t (d, n)"
         "SELECT d - INTERVAL '2' @ HRS FROM {}",
         "SELECT d + '2'::INTERVAL @ MONTHS FROM {}",
         "SELECT d + 2 * n @ weeks FROM {}",
-        "SELECT n / 2@D FROM {}",
+        "SELECT n // 2@D FROM {}",
         "SELECT 'a' @ 'b' FROM {}",
         "SELECT n @ DESC FROM {}",
         "SELECT * FROM range(3) @ EXCLUDE (value)",
@@ -53,7 +53,7 @@ def test_a_long_unit_may_be_in_the_plural(cluster, span):
 
 
 def test_a_plain_alias_needs_no_as(cluster):
-    query = f"SELECT n / 60 minutes, d + 2 days, d + INTERVAL '1 day' due, n + 1 next, n 'count', 1 one FROM {ROWS}"
+    query = f"SELECT n // 60 minutes, d + 2 days, d + INTERVAL '1 day' due, n + 1 next, n 'count', 1 one FROM {ROWS}"
     assert cluster.query(query).rows.column_names == ["minutes", "days", "due", "next", "count", "one"]
 
 

@@ -104,7 +104,7 @@ def test_a_clause_without_a_match_sees_only_its_own_side(sql):
     sql("CREATE TABLE t AS FROM (VALUES (1, 10), (2, 20)) v (id, n)")
     sql("""
         MERGE INTO t USING (VALUES (2, 0), (3, 30), (4, 0)) s (id, n) ON t.id = s.id
-        WHEN NOT MATCHED AND n > 0 THEN INSERT ("id", "n") VALUES ("id", 900 / n)
+        WHEN NOT MATCHED AND n > 0 THEN INSERT ("id", "n") VALUES ("id", 900 // n)
         WHEN NOT MATCHED BY SOURCE THEN UPDATE SET n = n + 1""")
     assert sql("FROM t ORDER BY id") == [(1, 11), (2, 20), (3, 30)]
 

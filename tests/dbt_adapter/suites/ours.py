@@ -92,7 +92,7 @@ class TestReplacing:
     @pytest.mark.parametrize(("old", "new"), [("table", "table"), ("view", "table"), ("table", "view")])
     def test_a_model_that_fails_leaves_what_was_there(self, project, old, new):
         build(f"{old}_{new}", "select 1 as n", materialized=old)
-        failing = "select 1 / value as n from range(3)" if new == "table" else "select nothing"
+        failing = "select 1 // value as n from range(3)" if new == "table" else "select nothing"
         build(f"{old}_{new}", failing, materialized=new, passes=False)
         assert rows(project, f"{old}_{new}") == [(1,)]
 

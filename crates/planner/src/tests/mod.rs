@@ -154,7 +154,7 @@ async fn windows() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_with_only_nulls_stays_null_after_batches_with_none() {
     check(
-        "SELECT DISTINCT value / 9000, min(CASE WHEN value < 9000 THEN value + 1 END) OVER (PARTITION BY value / 9000) \
+        "SELECT DISTINCT value // 9000, min(CASE WHEN value < 9000 THEN value + 1 END) OVER (PARTITION BY value // 9000) \
          FROM range(9100)",
     )
     .await;
@@ -200,7 +200,7 @@ async fn slide(rows: u64, frame: u64) -> Result<(Vec<String>, Vec<crate::Stage>)
     let query = format!(
         "SELECT count(*) FILTER (WHERE n <> least(id, {frame}) + 1) FROM (
              SELECT id, count(id) OVER (PARTITION BY k ORDER BY id ROWS {frame} PRECEDING) AS n
-             FROM (SELECT value AS id, value / {rows} AS k FROM range({rows})))"
+             FROM (SELECT value AS id, value // {rows} AS k FROM range({rows})))"
     );
     answer_within(1 << 20, &query, "").await
 }

@@ -191,8 +191,8 @@ fn a_condition_protects_the_division_beside_it() {
 
 #[test]
 fn a_filter_protects_its_aggregate() {
-    check("SELECT sum(12 / (x - 1)) FILTER (WHERE x > 1), max(12 / (x - 1)) FILTER (WHERE x > 2) FROM t", "17 3");
-    check("SELECT DISTINCT sum(12 / (x - 1)) FILTER (WHERE x > 1) OVER () FROM t", "17");
+    check("SELECT sum(12 // (x - 1)) FILTER (WHERE x > 1), max(12 // (x - 1)) FILTER (WHERE x > 2) FROM t", "17 3");
+    check("SELECT DISTINCT sum(12 // (x - 1)) FILTER (WHERE x > 1) OVER () FROM t", "17");
 }
 
 #[test]
