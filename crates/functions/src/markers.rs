@@ -115,7 +115,7 @@ impl ScalarUDFImpl for Marked {
             Marker::Whole => format!("whole({})", arguments[0].schema_name()),
             Marker::SpelledOut => match arguments {
                 [_, _, Expr::Literal(name, _)] => name.to_string(),
-                [value, Expr::Literal(number, _)] => format!("{}__unique_{number}", in_full(value.clone())?),
+                [value, Expr::Literal(number, _)] => format!("{}__ǂunique_{number}", in_full(value.clone())?),
                 _ => in_full(arguments[0].clone())?,
             },
         })

@@ -26,6 +26,7 @@ pub mod limits;
 mod lookalikes;
 mod macros;
 mod optimizer;
+mod own_names;
 mod path_table;
 mod placeholders;
 mod plans;

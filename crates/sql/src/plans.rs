@@ -12,7 +12,7 @@ use datafusion::logical_expr::{
 use datafusion::optimizer::OptimizerConfig;
 
 /// The alias that marks the query in `WITH name AS MATERIALIZED (...)`.
-pub const MATERIALIZED: &str = "__materialized";
+pub const MATERIALIZED: &str = "__ǂmaterialized";
 
 /// Whether the script asks for the rows of this operator to be computed only once.
 pub fn is_materialized(step: &LogicalPlan) -> bool {
@@ -66,7 +66,7 @@ pub fn edit_expressions(
 
 /// A column for a rewrite's own use, whose name no other has.
 pub fn fresh_column(purpose: &str, config: &dyn OptimizerConfig) -> Column {
-    Column::from_name(config.alias_generator().next(&format!("__{purpose}")))
+    Column::from_name(config.alias_generator().next(&format!("__ǂ{purpose}")))
 }
 
 pub fn columns_of(schema: &DFSchema) -> impl Iterator<Item = Expr> + use<> {

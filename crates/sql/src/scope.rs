@@ -45,7 +45,7 @@ use crate::source::SourceSpan;
 use crate::syntax::tables_in;
 use crate::target::TargetColumns;
 use crate::upkeep::{Intent, own_columns};
-use crate::{Error, Result, desugar, edits, file_names, information_schema, optimizer, path_table};
+use crate::{Error, Result, desugar, edits, file_names, information_schema, optimizer, own_names, path_table};
 
 pub struct Scope<'a> {
     pub state: &'a SessionState,
@@ -146,6 +146,7 @@ impl<'a> Scope<'a> {
             pinned.insert(key, table?);
         }
         pinned.extend(self.script.frames.clone());
+        pinned.values().chain(target.iter().map(|it| &it.1)).try_for_each(|it| own_names::refuse_marked_columns(it))?;
         if self.calls_for_file_names() {
             file_names::pin_again(&mut pinned);
         }

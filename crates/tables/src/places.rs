@@ -11,7 +11,7 @@ use crate::delta::LiveFile;
 use crate::{File, Layout};
 
 /// The name of that column, which is the last.
-pub const PLACE: &str = "__reweave_place";
+pub const PLACE: &str = "__ǂplace";
 /// A file has room for this many rows.
 pub const PLACES_IN_A_FILE: i64 = 1 << 36;
 

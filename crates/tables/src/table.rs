@@ -17,7 +17,7 @@ use crate::sample::{Inferred, ValueRange};
 use crate::text_options::TextOptions;
 use crate::{File, FilePart, Format, Layout, partitions};
 
-pub const FILE_NAME: &str = "__reweave_file_name";
+pub const FILE_NAME: &str = "__ǂfile_name";
 /// A task's files are limited, because opening one costs a round trip however small it is.
 const MAX_FILES_IN_A_TASK: usize = 256;
 

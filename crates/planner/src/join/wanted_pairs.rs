@@ -86,7 +86,7 @@ impl Link<'_> {
         if pairs <= MIN_GAIN * table?.unfiltered_rows.max(MIN_ROWS) {
             return Ok(None);
         }
-        let names = (0..own.len()).map(|at| format!("__wanted_{at}")).collect_vec();
+        let names = (0..own.len()).map(|at| format!("__ǂwanted_{at}")).collect_vec();
         let keys = own.iter().zip(&names).map(|(key, name)| key.clone().alias(name));
         let wanted = names.iter().map(|name| Expr::Column(Column::from_name(name))).collect_vec();
         let links = LogicalPlanBuilder::from(self.table.clone())

@@ -12,7 +12,7 @@ use reweave_functions::blame;
 use crate::plans::{divisor, rewrite_expressions};
 
 /// It starts the name of a field that holds a column, whose own name follows.
-pub const CARRIED: &str = "__carried_";
+pub const CARRIED: &str = "__ǂcarried_";
 
 pub fn name_columns(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
     if node.inputs().is_empty() {
@@ -56,6 +56,6 @@ pub fn names_in(value: &Expr) -> Option<String> {
         Ok(TreeNodeRecursion::Continue)
     });
     visited.ok()?;
-    let names = names.into_iter().filter(|name| !name.starts_with("__"));
+    let names = names.into_iter().filter(|name| !name.starts_with("__ǂ"));
     Some(names.sorted().dedup().join(" and ")).filter(|names| !names.is_empty())
 }

@@ -154,10 +154,10 @@ fn rows_in_as_exists(condition: &mut Expr) {
         }
         Expr::InSubquery { expr, subquery: rows, negated: false } => {
             let Expr::Tuple(values) = &mut **expr else { return };
-            let names = (1..=values.len()).map(|position| format!("__in_{position}")).join(", ");
-            let tests = (1..=values.len()).map(|position| format!("__in_{position} = (${position})")).join(" AND ");
+            let names = (1..=values.len()).map(|position| format!("__ǂin_{position}")).join(", ");
+            let tests = (1..=values.len()).map(|position| format!("__ǂin_{position} = (${position})")).join(" AND ");
             let mut exists =
-                fill(&format!("EXISTS (SELECT 1 FROM (SELECT 1) AS __in ({names}) WHERE {tests})"), values);
+                fill(&format!("EXISTS (SELECT 1 FROM (SELECT 1) AS __ǂin ({names}) WHERE {tests})"), values);
             if let Expr::Exists { subquery, .. } = &mut exists
                 && let SetExpr::Select(select) = &mut *subquery.body
                 && let TableFactor::Derived { subquery: stand_in, .. } = &mut select.from[0].relation

@@ -17,7 +17,7 @@ use super::quotients::{any_origin, place_of};
 use crate::plans::{compared_parts, edit_expressions};
 
 /// It ends the name of a column that stands in for such constants.
-const WRITTEN: &str = "__written";
+const WRITTEN: &str = "__ǂwritten";
 
 /// The columns that a search has followed. A chain of steps may reach one in very many ways.
 type Followed = RefCell<HashSet<(*const LogicalPlan, usize)>>;
@@ -58,7 +58,7 @@ fn has_true_float(value: &Expr, schema: &DFSchema, inputs: &[&LogicalPlan], foll
     }
     match value {
         Expr::Literal(..) => return false,
-        Expr::Column(column) if column.name.starts_with("__") && column.name.ends_with(WRITTEN) => return false,
+        Expr::Column(column) if column.name.starts_with("__ǂ") && column.name.ends_with(WRITTEN) => return false,
         Expr::BinaryExpr(_)
             if !value.any_column_refs() && !value.contains_scalar_subquery() && !value.is_volatile() =>
         {

@@ -30,8 +30,8 @@ use crate::syntax::{Output, differ_only_in_case};
 use crate::target::TargetColumns;
 
 /// What the query calls the table with its places.
-pub const TARGET: &str = "__reweave_target";
-const CLAUSE: &str = "__reweave_clause";
+pub const TARGET: &str = "__ǂtarget";
+const CLAUSE: &str = "__ǂclause";
 
 /// The clauses of a statement. Conditions and values are given by their positions in its query's list.
 #[derive(Debug)]
@@ -113,7 +113,7 @@ impl Actions {
                 Rows::All => return Ok(lit(0_i64)),
                 Rows::Matched => place.is_not_null().and(in_source.is_not_null()),
                 Rows::OnlyInSource => place.is_null(),
-                Rows::OnlyInTarget => in_source.is_null(),
+                Rows::OnlyInTarget => place.is_not_null().and(in_source.is_null()),
             };
             let test = match *condition {
                 Some(condition) => when(test, list[condition].clone().is_true()).otherwise(lit(false))?,
@@ -184,7 +184,7 @@ fn taken_apart(query: LogicalPlan, items: usize) -> Result<(Vec<Expr>, LogicalPl
 }
 
 fn name_of_item(position: usize) -> String {
-    format!("__reweave_value_{position}")
+    format!("__ǂvalue_{position}")
 }
 
 fn below_projections(rows: &LogicalPlan) -> &LogicalPlan {

@@ -26,7 +26,7 @@ use crate::warehouse::quoted;
 use crate::words::Words;
 
 /// A column that is added to the source, and so is NULL where the join found no row of it.
-const IN_SOURCE: &str = "__reweave_in_source";
+const IN_SOURCE: &str = "__ǂin_source";
 
 pub fn parse(mut words: Words) -> Result<Option<Query>> {
     let rest: fn(Words) -> Result<Query> = if words.eat("MERGE INTO") || words.eat("MERGE") {
@@ -182,7 +182,7 @@ fn source(words: &mut Words) -> Result<(TableFactor, Ident)> {
             Some(alias.name.clone())
         }
         TableFactor::Table { name, .. } => Some(identifier(&last_name(name))),
-        TableFactor::Derived { .. } => Some(identifier("__reweave_source")),
+        TableFactor::Derived { .. } => Some(identifier("__ǂsource")),
         _ => None,
     };
     let Some(alias) = alias else { return plan_err!("the source of a MERGE is one table, or a query in brackets") };

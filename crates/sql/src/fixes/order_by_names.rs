@@ -190,7 +190,7 @@ pub fn move_keys(mut keys: Vec<&mut Expr>, items: &mut Vec<SelectItem>, outputs:
 /// Makes an item of each key, and leaves its name in its place. Returns those names.
 fn select_keys<'a>(keys: impl Iterator<Item = &'a mut Expr>, items: &mut Vec<SelectItem>) -> Vec<String> {
     let select = |(number, key): (usize, &mut Expr)| {
-        let alias = Ident::new(format!("__key_{number}"));
+        let alias = Ident::new(format!("__ǂkey_{number}"));
         let expr = std::mem::replace(key, Expr::Identifier(alias.clone()));
         items.push(SelectItem::ExprWithAlias { expr, alias: alias.clone() });
         alias.value

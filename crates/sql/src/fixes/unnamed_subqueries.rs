@@ -13,23 +13,27 @@ use regex::Regex;
 
 /// Finds such a name before that of a column, and such an ending.
 pub static ADDED: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"__side_\d+(__unique_\d+)?\.|__unique_\d+").expect("a valid pattern"));
+    LazyLock::new(|| Regex::new(r"__ǂside_\d+(__ǂunique_\d+)?\.|__ǂunique_\d+").expect("a valid pattern"));
 
 /// The name of the table at this position in a FROM.
 pub fn name_for(position: usize) -> String {
-    format!("__side_{position}")
+    format!("__ǂside_{position}")
 }
 
 pub fn made_unique(name: &str, number: usize) -> String {
-    format!("{name}__unique_{number}")
+    format!("{name}__ǂunique_{number}")
 }
 
 /// Takes the names that were given to unnamed tables out of the result's column names, as in `sum(__side_0.x)`.
 pub fn hide_added_names(plan: LogicalPlan) -> Result<LogicalPlan> {
     let columns = plan.schema().columns();
-    let names = columns.iter().map(|column| ADDED.replace_all(&column.name, "")).collect_vec();
-    if !columns.iter().any(|column| ADDED.is_match(&column.name)) || !names.iter().all_unique() {
+    if !columns.iter().any(|column| ADDED.is_match(&column.name)) {
         return Ok(plan);
+    }
+    let mut names = columns.iter().map(|column| ADDED.replace_all(&column.name, "").into_owned()).collect_vec();
+    if !names.iter().all_unique() {
+        // A table that stored the mark could not be read again.
+        names = columns.iter().map(|column| column.name.replace(crate::own_names::MARK, "__")).collect();
     }
     let renamed = columns.iter().zip(names).map(|(column, name)| Expr::Column(column.clone()).alias(name));
     LogicalPlanBuilder::new(plan).project(renamed)?.build()

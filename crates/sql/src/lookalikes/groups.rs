@@ -82,7 +82,7 @@ fn check(mut groups: LogicalPlan, keys: &[Expr], lineage: &Lineage) -> Result<Lo
         let (values, mut windows, mut proofs) = (values.collect_vec(), Vec::new(), Vec::new());
         for (text, lookalikes) in keys.iter().zip(&lookalikes) {
             let Some(lookalike) = lookalikes.first() else { continue };
-            let name = format!("__first_spelling_{}", windows.len());
+            let name = format!("__ǂfirst_spelling_{}", windows.len());
             let first = Expr::Column(Column::from_name(&name));
             let any = Expr::from(match lookalike.path.is_empty() {
                 true => WindowFunction::new(min_udaf(), vec![text.clone()]),

@@ -73,7 +73,7 @@ impl Lineage {
     pub fn meets_own_copy(&self, test: &Expr) -> bool {
         let Expr::BinaryExpr(BinaryExpr { left, op: Operator::IsNotDistinctFrom, right }) = test else { return false };
         let (Some(one), Some(other)) = (left.try_as_col(), right.try_as_col()) else { return false };
-        [one, other].iter().any(|it| it.name.starts_with("__domain"))
+        [one, other].iter().any(|it| it.name.starts_with("__ǂdomain"))
             && self.hidden(left).is_some_and(|mark| Some(mark) == self.hidden(right))
     }
 

@@ -139,7 +139,7 @@ fn by_plain_values(keys: &mut [SortExpr], checker: &Checker) -> Vec<SortExpr> {
 
 /// The same rows, unless two neighbours in the alphabet are out of order as values.
 fn check_neighbours(rows: LogicalPlan, groups: &[Expr], key: &SortExpr, lookalike: &Lookalike) -> Result<LogicalPlan> {
-    const BEFORE: &str = "__text_before";
+    const BEFORE: &str = "__ǂtext_before";
     let (text, before, schema) = (&key.expr, Expr::Column(Column::from_name(BEFORE)), rows.schema().clone());
     let mut groups = groups.iter().filter(|key| key.any_column_refs()).unique().cloned().collect_vec();
     // A word may stand anywhere among added values, so it must not part two of them. Only words lack a key for their tail.
@@ -178,7 +178,7 @@ fn check_totals(node: LogicalPlan, checker: &Checker) -> Result<LogicalPlan> {
         let is_distinct = matches!(&call, Expr::AggregateFunction(it) if it.params.distinct)
             || matches!(&call, Expr::WindowFunction(it) if it.params.distinct);
         let mut ask_of = |argument: Expr| {
-            let (mut call, alias) = (call.clone(), format!("__of_values_{}", all_calls.len()));
+            let (mut call, alias) = (call.clone(), format!("__ǂof_values_{}", all_calls.len()));
             *only_argument(&mut call).expect("it is a copy").1 = argument;
             all_calls.push(call.alias(&alias));
             Expr::Column(Column::from_name(alias))

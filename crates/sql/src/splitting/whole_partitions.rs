@@ -72,7 +72,7 @@ fn below_windows<'a>(rows: &'a LogicalPlan, used: &[&Column]) -> &'a LogicalPlan
         LogicalPlan::Window(_) => true,
         LogicalPlan::Projection(values) => used.iter().all(|&it| values.expr.contains(&Expr::Column(it.clone()))),
         LogicalPlan::Join(join) => {
-            let is_total = |call: &Expr| matches!(call, Expr::Alias(it) if it.name.starts_with("__whole"));
+            let is_total = |call: &Expr| matches!(call, Expr::Alias(it) if it.name.starts_with("__ǂwhole"));
             matches!(&*join.right, LogicalPlan::Aggregate(totals) if totals.aggr_expr.iter().any(is_total))
         }
         _ => false,

@@ -71,7 +71,7 @@ pub fn with_columns(rows: LogicalPlan, added: &[Expr]) -> Result<LogicalPlan> {
 pub fn adds_only_for_subquery(step: &LogicalPlan) -> bool {
     let LogicalPlan::Projection(projection) = step else { return false };
     let mut added = projection.expr.iter().filter(|value| value.try_as_col().is_none()).peekable();
-    let is_ours = |name: &str| name.starts_with("__sign") || name.starts_with("__guarded");
+    let is_ours = |name: &str| name.starts_with("__ǂsign") || name.starts_with("__ǂguarded");
     added.peek().is_some() && added.all(|value| matches!(value, Expr::Alias(it) if is_ours(&it.name)))
 }
 

@@ -18,7 +18,7 @@ use crate::fixes::copied_ctes::outer_columns;
 use crate::plans::{columns_of, find_node, fresh_column, may_vary, project_as};
 
 /// The mark is an alias, in which the query's own name follows this.
-const MARK: &str = "__shared_";
+const MARK: &str = "__ǂshared_";
 
 /// This goes from the top down, so that the subquery which has all uses of a query comes first.
 pub fn mark(plan: LogicalPlan) -> Result<LogicalPlan> {

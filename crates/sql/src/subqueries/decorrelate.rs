@@ -170,7 +170,7 @@ pub fn has_domain(rows: &LogicalPlan) -> Result<bool> {
 
 fn as_domain(step: &LogicalPlan) -> Option<&Aggregate> {
     let LogicalPlan::Aggregate(domain) = step else { return None };
-    matches!(&domain.group_expr[..], [Expr::Alias(key), ..] if key.name.starts_with("__domain")).then_some(domain)
+    matches!(&domain.group_expr[..], [Expr::Alias(key), ..] if key.name.starts_with("__ǂdomain")).then_some(domain)
 }
 
 /// The smallest part of `rows` that has the very same values of these columns. Without this, the domain of each LATERAL

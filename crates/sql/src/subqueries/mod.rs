@@ -44,7 +44,7 @@ use crate::plans::{columns_of, filtered, find_node, fresh_column, may_vary, proj
 use crate::rules::failures::{may_fail_for_a_row, or_null};
 
 /// The alias that marks the rows of an IN or of a correlated WITH query, if a second look at them might find others.
-const VARYING_ITEMS: &str = "__items";
+const VARYING_ITEMS: &str = "__ǂitems";
 
 /// Rows that are read twice for one subquery, and might not be the same then. They must be computed once.
 pub fn varying_and_read_twice(plan: &LogicalPlan) -> Result<Option<LogicalPlan>> {
