@@ -1,0 +1,133 @@
+//! Our tables and types, as PostgreSQL's catalog would show them. Its clients browse by querying that.
+//!
+//! No query is recognized by its text. The catalog's [`tables`] are made in memory from a listing, the query is [`respell`]ed
+//! for DataFusion, and that runs it in the planner process. So it needs no worker, and is bounded in memory and time like any
+//! planning. To serve another client, add the columns and the functions that its queries use.
+//!
+//! Left out: roles, privileges, functions, and a session's temporary views.
+
+mod narrowing;
+mod respell;
+mod tables;
+pub mod types;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::{Fields, Schema};
+use datafusion::arrow::ipc::writer::StreamWriter;
+use datafusion::error::DataFusionError;
+use datafusion::execution::context::SQLOptions;
+use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion::sql::sqlparser::ast::{ObjectName, Query, Statement, visit_expressions, visit_relations};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use reweave_sql::{Catalog, Error, Reading, Result, SearchPath, Wanted};
+use reweave_storage::Stores;
+use serde::{Deserialize, Serialize};
+
+/// The release whose catalog this follows. Clients choose their queries by it.
+pub const VERSION: &str = "15.0";
+
+/// The session that asks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Inquirer {
+    pub user: String,
+    pub path: SearchPath,
+    pub settings: BTreeMap<String, String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Understood {
+    pub placeholders: u16,
+    /// A query that [`answer`] takes has none.
+    pub reading: Option<Reading>,
+}
+
+pub async fn understand(statement: &str, path: &SearchPath, catalog: &Catalog, stores: &Stores) -> Result<Understood> {
+    let placeholders = reweave_sql::count_placeholders(statement)?;
+    let reading = match parse(statement) {
+        Some(query) if is_ours(&query) => None,
+        _ => Some(path.read(statement, catalog, stores).await?),
+    };
+    Ok(Understood { placeholders, reading })
+}
+
+fn parse(statement: &str) -> Option<Query> {
+    match <[_; 1]>::try_from(Parser::parse_sql(&PostgreSqlDialect {}, statement).ok()?) {
+        Ok([Statement::Query(query)]) => Some(*query),
+        _ => None,
+    }
+}
+
+/// Whether it reads the catalog, or reads no table and asks about the session.
+fn is_ours(query: &Query) -> bool {
+    let asks = visit_expressions(query, |it| match respell::asks_about_session(it) {
+        true => ControlFlow::Break(()),
+        false => ControlFlow::Continue(()),
+    });
+    let reads_nothing = visit_relations(query, |_| ControlFlow::Break(())).is_continue();
+    !tables_in(query).is_empty() || reads_nothing && asks.is_break()
+}
+
+/// The catalog's tables that the query names.
+fn tables_in(query: &Query) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    let _ = visit_relations(query, |name| {
+        names.extend(table_named(name));
+        ControlFlow::<()>::Continue(())
+    });
+    names
+}
+
+fn table_named(name: &ObjectName) -> Option<String> {
+    match &respell::parts_of(name)[..] {
+        [.., schema, table] if schema == "pg_catalog" => Some(table.clone()),
+        [table] if tables::exists(table) => Some(table.clone()),
+        _ => None,
+    }
+}
+
+/// The rows, as an Arrow IPC stream. A placeholder counts as NULL, so that a query can be described before it is bound.
+pub async fn answer(query: &str, inquirer: &Inquirer, catalog: &Catalog, stores: &Stores) -> Result<Vec<u8>> {
+    let query = parse(query).ok_or_else(|| Error::BadScript("this is no query of pg_catalog".into()))?;
+    let names = tables_in(&query);
+    let is_plain = inquirer.path.schemas == [reweave_sql::DEFAULT_SCHEMA] && !names.iter().any(|it| tables::lists(it));
+    let (schemas, listings) =
+        if is_plain { Default::default() } else { catalog.list(&Wanted::default(), stores).await? };
+    let with_columns = match names.contains("pg_attribute") {
+        true => catalog.list(&narrowing::wanted_columns(&query), stores).await?.1,
+        false => Vec::new(),
+    };
+    let contents = tables::Contents::new(inquirer, &schemas, &listings, &with_columns);
+    run(query, &names, &contents).await.map_err(|error| {
+        Error::BadScript(format!("Reweave has only part of pg_catalog, and cannot answer this: {}", error.message()))
+    })
+}
+
+async fn run(
+    mut query: Query,
+    names: &BTreeSet<String>,
+    contents: &tables::Contents<'_>,
+) -> Result<Vec<u8>, DataFusionError> {
+    let context = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
+    for name in names {
+        contents.table(name)?.map(|rows| context.register_batch(name, rows)).transpose()?;
+    }
+    let state = context.state();
+    respell::respell(&mut query, contents, &|name| state.aggregate_functions().contains_key(name))?;
+    let statement = datafusion::sql::parser::Statement::Statement(Statement::Query(query.into()).into());
+    let plan = state.statement_to_plan(statement).await?;
+    SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
+    let plan = state.create_physical_plan(&plan).await?;
+    let columns = plan.schema();
+    let named = columns.fields().iter().map(|it| (**it).clone().with_name(respell::shown_name(it.name())));
+    let schema = Arc::new(Schema::new(named.map(|it| it.with_nullable(true)).collect::<Fields>()));
+    let mut stream = StreamWriter::try_new(Vec::new(), &schema)?;
+    for batch in datafusion::physical_plan::collect(plan, context.task_ctx()).await? {
+        stream.write(&RecordBatch::try_new(schema.clone(), batch.columns().to_vec())?)?;
+    }
+    Ok(stream.into_inner()?)
+}

@@ -1,0 +1,263 @@
+//! Turns a query of PostgreSQL's catalog into one that DataFusion can plan, with the same answer.
+//!
+//! Queries for keys, indexes and procedures use much that only PostgreSQL has. But they join a table that has no rows here,
+//! so their answer is known without planning them.
+
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
+use datafusion::common::{DataFusionError, Result, plan_datafusion_err, plan_err};
+use datafusion::sql::planner::IdentNormalizer;
+use datafusion::sql::sqlparser::ast::{
+    BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, GroupByExpr, Ident, JoinOperator,
+    ObjectName, Query, Select, SelectItem, SetExpr, TableFactor, TableWithJoins, Value, VisitMut, VisitorMut,
+    visit_expressions,
+};
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::Parser;
+use reweave_sql::DEFAULT_CATALOG;
+
+use crate::tables::{self, Contents};
+
+/// Comes between a column's name and a number, since DataFusion wants no two alike.
+const NUMBERED: char = '\u{1}';
+const OF_SESSION: &[&str] = &[
+    "current_catalog",
+    "current_database",
+    "current_schema",
+    "current_schemas",
+    "current_setting",
+    "current_user",
+    "session_user",
+    "version",
+];
+
+pub fn respell(query: &mut Query, contents: &Contents, is_aggregate: &dyn Fn(&str) -> bool) -> Result<()> {
+    query.visit(&mut Respeller { contents, is_aggregate }).break_value().map_or(Ok(()), Err)
+}
+
+pub fn shown_name(column: &str) -> &str {
+    column.split(NUMBERED).next().unwrap_or(column)
+}
+
+pub fn asks_about_session(expr: &Expr) -> bool {
+    name_of_call(expr).is_some_and(|name| OF_SESSION.contains(&&*name))
+}
+
+pub fn plain(name: &Ident) -> String {
+    IdentNormalizer::new(true).normalize(name.clone())
+}
+
+pub fn parts_of(name: &ObjectName) -> Vec<String> {
+    name.0.iter().filter_map(|part| part.as_ident().map(plain)).collect()
+}
+
+pub fn text_of(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Value(it) if let Value::SingleQuotedString(text) = &it.value => Some(text.clone()),
+        _ => None,
+    }
+}
+
+fn name_of_call(expr: &Expr) -> Option<String> {
+    match expr {
+        Expr::Function(call) => parts_of(&call.name).pop(),
+        // The parser knows that the other such words are calls.
+        Expr::Identifier(name) if name.quote_style.is_none() && plain(name) == "current_schema" => Some(plain(name)),
+        _ => None,
+    }
+}
+
+fn sql(text: &str) -> Result<Expr> {
+    Ok(Parser::new(&PostgreSqlDialect {}).try_with_sql(text)?.parse_expr()?)
+}
+
+fn text(value: &str) -> Expr {
+    Expr::value(Value::SingleQuotedString(value.into()))
+}
+
+fn no_text() -> Expr {
+    sql("CAST(NULL AS TEXT)").expect("it is SQL")
+}
+
+fn is_false(condition: &Option<Expr>) -> bool {
+    matches!(condition, Some(Expr::Value(it)) if it.value == Value::Boolean(false))
+}
+
+/// Whether it is what [`Respeller`] leaves of a query without rows.
+fn is_emptied(query: &Query) -> bool {
+    matches!(&*query.body, SetExpr::Select(it) if it.from.is_empty() && is_false(&it.selection))
+}
+
+fn has_no_rows(from: &TableWithJoins) -> bool {
+    let is_empty = |factor: &TableFactor| match factor {
+        TableFactor::Table { name, .. } => crate::table_named(name).is_some_and(|it| tables::is_empty(&it)),
+        TableFactor::Derived { subquery, .. } => is_emptied(subquery),
+        TableFactor::NestedJoin { table_with_joins, .. } => has_no_rows(table_with_joins),
+        _ => false,
+    };
+    from.joins.iter().fold(is_empty(&from.relation), |so_far, join| match join.join_operator {
+        JoinOperator::Join(_) | JoinOperator::Inner(_) | JoinOperator::CrossJoin(_) => {
+            so_far || is_empty(&join.relation)
+        }
+        JoinOperator::Left(_) | JoinOperator::LeftOuter(_) => so_far,
+        _ => false,
+    })
+}
+
+struct Respeller<'a> {
+    contents: &'a Contents<'a>,
+    is_aggregate: &'a dyn Fn(&str) -> bool,
+}
+
+impl Respeller<'_> {
+    fn aggregates(&self, select: &Select) -> bool {
+        let find = |it: &Expr| match name_of_call(it).is_some_and(|name| (self.is_aggregate)(&name)) {
+            true => ControlFlow::Break(()),
+            false => ControlFlow::Continue(()),
+        };
+        let is_grouped = select.group_by != GroupByExpr::Expressions(Vec::new(), Vec::new());
+        is_grouped || select.having.is_some() || visit_expressions(&select.projection, find).is_break()
+    }
+
+    fn call(&self, name: &str, arguments: &[&Expr]) -> Result<Option<Expr>> {
+        let Contents { inquirer, path, .. } = self.contents;
+        Ok(Some(match (name, arguments) {
+            ("current_catalog" | "current_database", []) => text(DEFAULT_CATALOG),
+            ("current_user" | "session_user", []) => text(&inquirer.user),
+            ("current_schema", []) => path.first().map_or_else(no_text, |it| text(it)),
+            ("current_schemas", [Expr::Value(it)]) if let Value::Boolean(with_implied) = it.value => {
+                let names = with_implied.then_some("pg_catalog").into_iter().chain(path.iter().map(|it| &**it));
+                let mut list = sql("CAST(NULL AS TEXT[])")?;
+                if let Expr::Cast { expr, .. } = &mut list {
+                    let array = datafusion::sql::sqlparser::ast::Array { elem: names.map(text).collect(), named: true };
+                    **expr = Expr::Array(array);
+                }
+                list
+            }
+            ("current_setting", [name]) if let Some(name) = text_of(name) => {
+                let found = inquirer.settings.iter().find(|(known, _)| known.eq_ignore_ascii_case(&name));
+                text(found.ok_or_else(|| plan_datafusion_err!("there is no setting {name}"))?.1)
+            }
+            ("version", []) => text(&format!("PostgreSQL {} (Reweave {})", crate::VERSION, env!("CARGO_PKG_VERSION"))),
+            // Nothing has a comment or a default.
+            ("obj_description" | "col_description" | "pg_get_expr", _) => no_text(),
+            ("array_upper", [list, dimension]) => sql(&format!("CAST(array_length({list}, {dimension}) AS BIGINT)"))?,
+            _ => return Ok(None),
+        }))
+    }
+
+    fn replacement(&self, expr: &mut Expr) -> Result<Option<Expr>> {
+        let name = name_of_call(expr);
+        Ok(match expr {
+            Expr::Identifier(_) if let Some(name) = name => self.call(&name, &[])?,
+            Expr::Function(call) if let Some(name) = name => {
+                call.name = Ident::new(&name).into();
+                let listed = if let FunctionArguments::List(list) = &call.args { &list.args[..] } else { &[] };
+                let arguments = listed.iter().filter_map(|it| match it {
+                    FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => Some(argument),
+                    _ => None,
+                });
+                self.call(&name, &arguments.collect::<Vec<_>>())?
+            }
+            Expr::Value(it) if matches!(it.value, Value::Placeholder(_)) => Some(Expr::value(Value::Null)),
+            Expr::Cast { expr, data_type, .. } => {
+                let name = text_of(expr).map(|it| it.trim_start_matches("pg_catalog.").to_owned());
+                match (data_type.to_string().to_lowercase().trim_start_matches("pg_catalog."), name) {
+                    ("regproc", Some(name)) => return Ok(Some(text(&name))),
+                    ("regclass", Some(name)) if let Some(oid) = Contents::oid_of_own(&name) => {
+                        return sql(&oid.to_string()).map(Some);
+                    }
+                    ("regclass" | "regproc" | "regtype", _) => return plan_err!("there is no cast to {data_type}"),
+                    ("oid", _) => *data_type = DataType::BigInt(None),
+                    ("name" | "text", _) => *data_type = DataType::Text,
+                    _ => {}
+                }
+                None
+            }
+            Expr::AllOp { left, compare_op: BinaryOperator::NotEq, right } => {
+                items_of(right).map(|list| Expr::InList { expr: left.clone(), list, negated: true })
+            }
+            // DataFusion plans a correlated one only if it is aggregated. The catalog's are lookups of one row by its key.
+            Expr::Subquery(query) if query.limit_clause.is_none() => {
+                if let SetExpr::Select(select) = &mut *query.body
+                    && !self.aggregates(select)
+                    && let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] =
+                        &mut select.projection[..]
+                {
+                    *value = sql(&format!("max({value})"))?;
+                }
+                None
+            }
+            _ => None,
+        })
+    }
+}
+
+/// Those of `'{a,"b"}'::text[]`, if they are plain words.
+fn items_of(array: &Expr) -> Option<Vec<Expr>> {
+    let Expr::Cast { expr, data_type: DataType::Array(_), .. } = array else { return None };
+    let written = text_of(expr)?;
+    let items = written.strip_prefix('{')?.strip_suffix('}')?.split(',').map(|it| it.trim_matches('"'));
+    items.map(|it| it.chars().all(|it| it.is_alphanumeric() || "_-".contains(it)).then(|| text(it))).collect()
+}
+
+impl VisitorMut for Respeller<'_> {
+    type Break = DataFusionError;
+
+    /// Names each column as PostgreSQL would.
+    fn pre_visit_select(&mut self, select: &mut Select) -> ControlFlow<DataFusionError> {
+        let mut taken = BTreeSet::new();
+        for (at, item) in select.projection.iter_mut().enumerate() {
+            if let SelectItem::UnnamedExpr(expr) = item {
+                let name = name_of_call(expr).unwrap_or_else(|| match &*expr {
+                    Expr::Identifier(name) => plain(name),
+                    Expr::CompoundIdentifier(parts) => parts.last().map(plain).unwrap_or_default(),
+                    _ => "?column?".into(),
+                });
+                let name = if taken.insert(name.clone()) { name } else { format!("{name}{NUMBERED}{at}") };
+                *item = SelectItem::ExprWithAlias { expr: expr.clone(), alias: Ident::with_quote('"', name) };
+            }
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_select(&mut self, select: &mut Select) -> ControlFlow<DataFusionError> {
+        let are_named = select.projection.iter().all(|it| matches!(it, SelectItem::ExprWithAlias { .. }));
+        if are_named && select.from.iter().any(has_no_rows) && !self.aggregates(select) {
+            for item in &mut select.projection {
+                if let SelectItem::ExprWithAlias { expr, .. } = item {
+                    *expr = no_text();
+                }
+            }
+            (select.from, select.selection) = (Vec::new(), Some(Expr::value(Value::Boolean(false))));
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, query: &mut Query) -> ControlFlow<DataFusionError> {
+        if is_emptied(query) {
+            query.order_by = None;
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<DataFusionError> {
+        if let TableFactor::Table { name, args, .. } = factor
+            && let Some(table) = crate::table_named(name)
+        {
+            args.take_if(|_| tables::exists(&table));
+            *name = Ident::with_quote('"', table).into();
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<DataFusionError> {
+        match self.replacement(expr) {
+            Ok(Some(replacement)) => *expr = replacement,
+            Ok(None) => {}
+            Err(error) => return ControlFlow::Break(error),
+        }
+        ControlFlow::Continue(())
+    }
+}
