@@ -29,6 +29,10 @@ def export(place, n=1, format="CSV"):
     return f"COPY (SELECT {n} AS n) TO '{OUTPUT}/{place}' STORED AS {format}"
 
 
+def merge(name):
+    return f"MERGE INTO {name} USING (VALUES (1), (2)) s(k) ON n = k {MERGES[name][1]}"
+
+
 def date_the_tables(folder):
     """A queued job knows its input by size and time."""
     for file in folder.glob("s3/data/warehouse/tables/*/*.parquet"):
@@ -60,9 +64,8 @@ def fill(cluster):
         cluster.do("ada", f"CREATE TABLE {name} AS SELECT 1 AS n", f"GRANT {grants} ON {name} TO bo")
     cluster.stop_workers()
     date_the_tables(cluster.folder)
-    for name, (_, clauses) in MERGES.items():
-        merge = f"MERGE INTO {name} USING (VALUES (1), (2)) s(k) ON n = k {clauses}"
-        cluster.submit(name, merge, "--token", TOKENS["bo"])
+    for name in MERGES:
+        cluster.submit(name, merge(name), "--token", TOKENS["bo"])
         cluster.wait_for(name, "queued", "running")
     cluster.down()
 

@@ -10,19 +10,21 @@ from types import SimpleNamespace
 
 import pytest
 from harness import Cluster, wait_for
-from harness.commits import RETRY, append, crash_at, wait_for_state, who_is_in
+from harness.commits import RETRY, append, who_is_in
 from harness.open_bugs import open_bug
 from upgrade.make_fixtures import ID, QUERIES, ROWS, SCRIPT, TABLES, date_the_input
 
 JOB = SimpleNamespace(id=ID)
 ENDED = {"committed": "succeeded", "failed": "failed", "cancelled": "cancelled"}
-ENDED_SCENES = [(release, *scene) for release in ("63ed452", "31a55ce", "31fb1c37") for scene in ENDED.items()]
+RELEASES = ["31a55ce", "31fb1c37", "8f8b7ed8"]
+ENDED_SCENES = [(release, *scene) for release in ("63ed452", *RELEASES) for scene in ENDED.items()]
 ENDED_SCENES += [("31a55ce", "aborted", "failed"), ("31a55ce", "undone", "failed")]
-RESUMED = ["31a55ce", "31fb1c37"]
-LIVE_SCENES = [(release, scene) for release in RESUMED for scene in ("before_intent", "commit_sent", "after_commit")]
-LIVE_SCENES += [("31a55ce", "after_intent"), ("31a55ce", "after_log")]
-STOPPED_SCENES = [(release, scene) for release in RESUMED for scene in ("cancelling", "backup_before_cancel")]
-STOPPED_SCENES += [("31a55ce", "after_abort"), ("31a55ce", "after_undo")]
+# The cancel of the last has not reached the table, and so was never confirmed.
+UNDECIDED = ["queued", "running", "before_intent", "commit_sent", "cancelling"]
+LIVE_SCENES = [(release, scene) for release in RELEASES for scene in (*UNDECIDED, "after_commit")]
+# In the last two, that release had left nothing in the table that stops the id.
+LIVE_SCENES += [("31a55ce", scene) for scene in ("after_intent", "after_log", "backup_before_cancel", "after_abort")]
+STOPPED_SCENES = [("31a55ce", "after_undo"), ("31fb1c37", "backup_before_cancel"), ("8f8b7ed8", "backup_before_cancel")]
 
 pytestmark = pytest.mark.parametrize("table", TABLES)
 
@@ -74,33 +76,20 @@ def test_an_idle_state_opens_with_its_history(tmp_path, s3, unpack, new_rows, re
 
 
 @pytest.mark.parametrize("release, scene", LIVE_SCENES)
-def test_a_live_job_goes_on_and_commits_once(tmp_path, s3, unpack, new_rows, release, scene):
+def test_a_live_job_is_forgotten_and_its_id_commits_once(tmp_path, s3, unpack, new_rows, release, scene):
     unpack(scene, release)
     with Cluster(tmp_path, 1, env=s3.env) as cluster:
-        wait_for_state(cluster, JOB, "succeeded", "failed", "unknown")
-        assert cluster.run(SCRIPT, id=ID).events.of("job_committed")
-    assert new_rows() == ROWS
-
-
-@pytest.mark.parametrize("release", RESUMED)
-@pytest.mark.parametrize("scene", ["queued", "running"])
-@pytest.mark.parametrize("crashes", [False, True], ids=["calm", "takeover"])
-def test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed(
-    tmp_path, s3, unpack, new_rows, release, scene, crashes
-):
-    unpack(scene, release)
-    (s3.root / "data/in/later.csv").write_text("who\nlater\n")
-    with Cluster(tmp_path, 0, env=s3.env, coordinator_env=crash_at("before_intent") if crashes else {}) as cluster:
-        # The crash may come before anybody has seen the worker join.
-        cluster.add_worker()
-        if crashes:
-            cluster.coordinator.process.wait()
-            cluster.coordinator.start()
-        wait_for_state(cluster, JOB, "succeeded", "failed", "unknown")
-        result = cluster.run(SCRIPT, id=ID)
-        assert result.events.of("job_committed")
-        # The other release's stages and saved outputs would be misread.
-        assert scene == "queued" or "began again" in result.stderr
+        assert cluster.records("jobs") == []
+        has_committed = scene in ("after_commit", "after_log")
+        leftovers = list(s3.root.glob("data/t/reweave.*.parquet"))
+        # Those releases left no sign that a first job's files were uncommitted, so they might be somebody's data.
+        if release != "8f8b7ed8" and leftovers and not list(s3.root.glob("data/t/_delta_log/*.json")):
+            assert "delete these files" in cluster.run(SCRIPT, id=ID, code=1).stderr
+            for file in leftovers:
+                file.unlink()
+            cluster.run(SCRIPT, id=ID, arguments=RETRY)
+        else:
+            assert ("had already committed" in cluster.run(SCRIPT, id=ID).stderr) == has_committed
     assert new_rows() == ROWS
 
 
@@ -108,7 +97,6 @@ def test_an_unfinished_job_goes_on_with_the_files_that_it_had_listed(
 def test_a_live_job_that_was_stopped_does_not_commit(tmp_path, s3, unpack, new_rows, release, scene):
     unpack(scene, release)
     with Cluster(tmp_path, 1, env=s3.env) as cluster:
-        wait_for_state(cluster, JOB, "succeeded", "failed", "cancelled")
         cluster.run(SCRIPT, id=ID, code=1)
     assert new_rows() == []
 
@@ -144,9 +132,10 @@ def test_a_retry_leaves_each_id_with_one_commit(tmp_path, s3, unpack, new_rows, 
     assert new_rows() == ROWS
 
 
+@pytest.mark.parametrize("release", ["31fb1c37", "8f8b7ed8"])
 @pytest.mark.parametrize("scene", ["failed", "cancelled"])
-def test_retry_failed_runs_only_what_had_failed_before_the_upgrade(tmp_path, s3, unpack, new_rows, scene):
-    unpack(scene, "31fb1c37")
+def test_retry_failed_runs_only_what_had_failed_before_the_upgrade(tmp_path, s3, unpack, new_rows, release, scene):
+    unpack(scene, release)
     with Cluster(tmp_path, 1, env=s3.env) as cluster:
         cluster.run(SCRIPT, id=ID, arguments=["--retry-failed"], code=0 if scene == "failed" else 1)
     assert new_rows() == ROWS * (scene == "failed")

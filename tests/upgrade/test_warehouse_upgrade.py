@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from harness.command_line import rows
 from harness.users import Shared
-from upgrade.make_warehouse import MERGES, OUTPUT, PLACES, date_the_tables, export
+from upgrade.make_warehouse import MERGES, OUTPUT, PLACES, date_the_tables, export, merge
 
 
 @pytest.fixture
@@ -62,8 +62,9 @@ def test_what_an_admin_registered_is_guarded(cluster):
     assert cluster.do("bo", "FROM files_of_root") == cluster.do("bo", "FROM ledger") == ["1"]
 
 
-def test_a_queued_merge_needs_only_the_grants_of_its_clauses(cluster):
+def test_a_queued_merge_is_forgotten_and_runs_once_when_it_is_sent_again(cluster):
     for name in MERGES:
-        cluster.wait_for(name, "succeeded", "failed")
+        assert cluster.state_of(name) is None
+        rows(cluster.by("bo", merge(name), "--job-id", name))
     found = {name: cluster.do("bo", f"FROM {name} ORDER BY n") for name in MERGES}
     assert found == {"updated": ["5"], "upserted": ["2", "5"], "deleted": []}

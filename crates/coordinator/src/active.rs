@@ -69,12 +69,10 @@ impl Active {
         let (term, batches) = (log.term(), all_batches(&process, log));
         let restoring = tokio::spawn(async move {
             let history = History::open(process.state.clone(), process.rows.clone());
-            let (history, (mut ledger, mut inherited)) = tokio::try_join!(history, replay::replay(batches))?;
+            let (history, (mut ledger, inherited)) = tokio::try_join!(history, replay::replay(batches))?;
             ledger.forget_unprepared();
             replay::forget_archived(&mut ledger, &history).await;
-            let adoptions = replay::adopt_older_jobs(&mut ledger, &mut inherited);
-            let mut state = tokio::task::block_in_place(|| replay::restore_state(&process, term, &ledger, &inherited));
-            adoptions.into_iter().for_each(|record| state.record(record));
+            let state = tokio::task::block_in_place(|| replay::restore_state(&process, term, &ledger, &inherited));
             let term_ended = process.stopped.child_token();
             let active = Active {
                 uploads: Uploads::new(&process, term.log),

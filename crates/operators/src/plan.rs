@@ -147,13 +147,8 @@ pub struct Report {
     pub files: Vec<WrittenFile>,
     pub rows: Vec<Rows>,
     pub profile: Profile,
-    /// The log's entries for the table's files that `files` replace. An earlier release's encoding ends before this.
-    #[serde(deserialize_with = "unless_ended")]
+    /// The log's entries for the table's files that `files` replace.
     pub rewritten: Vec<String>,
-}
-
-fn unless_ended<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Vec<String>, D::Error> {
-    Ok(Vec::deserialize(from).unwrap_or_default())
 }
 
 /// A whole Arrow IPC stream, or the name under which the coordinator keeps one.

@@ -103,8 +103,6 @@ pub struct JobProgress {
     pub makes_table: Option<(String, String)>,
     /// Ends its driver's pause, since the id has been sent again.
     pub nudge: Arc<Notify>,
-    /// See [`Record::Adopted`].
-    pub is_adopted: bool,
     /// How many [`Record::Replan`]s it has had.
     pub replans: u32,
     /// Whether some of its records are lost or made no sense. Its stages and files are then unknown, and only its end
@@ -234,12 +232,6 @@ impl Ledger {
     fn try_apply(&mut self, entry: u64, time_ms: u64, record: Record) -> Result<()> {
         let is_damaged = record.job().and_then(|job| self.jobs.get(&job)).is_some_and(|job| job.borrow().is_damaged);
         match record {
-            Record::Intent(_) | Record::Marking(..) | Record::Barred(_) => {}
-            Record::Target(job, request, table) => {
-                self.try_apply(entry, time_ms, Record::Ending(job, request, Some(table)))?
-            }
-            Record::Stopped(job, error) => self.change(job, |progress| progress.stop(Outcome::failure(error))),
-            Record::Cancelling(job, by) => self.change(job, |progress| progress.stop(Outcome::Cancelled { by })),
             Record::Stopping(job, outcome) => self.change(job, |progress| progress.stop(outcome)),
             Record::SetAside(job, request, target) => self.open(job, &request).send_modify(|progress| {
                 (progress.is_damaged, progress.first_entry, progress.target) = (true, Some(entry), target);
@@ -277,7 +269,6 @@ impl Ledger {
                 progress.status.waiting_for = None;
                 progress.script = Some(script);
             }),
-            Record::Adopted(job) => self.change(job, JobProgress::adopt),
             Record::Started(job, settings) => self.change(job, |progress| {
                 progress.status.state = JobState::Running;
                 progress.status.started_ms = Some(time_ms);
@@ -313,7 +304,7 @@ impl Ledger {
             }),
             Record::Priority(job, priority) => self.change(job, |progress| progress.status.priority = priority),
             Record::Worker(worker, identity) => drop(self.workers.insert(worker, identity)),
-            Record::Resumed | Record::ResumedIn(_) => self.for_live_jobs(|progress| {
+            Record::ResumedIn(_) => self.for_live_jobs(|progress| {
                 progress.status.resumed += 1;
                 progress.may_have_orphans = true;
                 progress.add_event(time_ms, EventKind::JobResumed { job: progress.status.id.clone() });
@@ -388,18 +379,6 @@ impl JobProgress {
             End::Open if self.is_damaged => Some(Outcome::failure(DAMAGED)),
             End::Open | End::Final(_) => None,
         }
-    }
-
-    pub fn adopt(&mut self) {
-        if self.settings.take().is_some() {
-            self.status
-                .notices
-                .push("the cluster was upgraded, so the job began again, on the same input files".into());
-        }
-        (self.is_adopted, self.status.state, self.status.started_ms) = (true, JobState::Queued, None);
-        (self.stages, self.files_weight, self.skipped_lines) = Default::default();
-        (self.status.skipped_lines, self.status.skipped_examples) = Default::default();
-        self.events.truncate(1);
     }
 
     /// The first cause stands.
@@ -507,9 +486,6 @@ impl JobProgress {
             }
             Outcome::FoundCommitted(commit) => {
                 self.status.notices.push(format!("job {job} had already committed, and was not committed again"));
-                // In format 9 this may follow a failure or a cancel that was never shown.
-                self.events.pop_if(|event| matches!(event.kind, EventKind::JobFailed { .. }));
-                self.status.bad_script = false;
                 self.status.commit = Some(commit);
                 (JobState::Succeeded, None)
             }

@@ -53,10 +53,8 @@ const ENTRIES_SPARED: u64 = 32;
 /// While a holder hears no worker or has no job, it looks for another's entries this often.
 const ENTRIES_PER_LOOK: u64 = 4;
 const PARALLEL_REQUESTS: usize = 64;
-/// This must be raised whenever an older coordinator could not read our records, or we could not go on with its stages and
-/// saved outputs. The next is raised whenever we cannot read its records.
-pub(crate) const FORMAT: u32 = 11;
-const OLDEST_READABLE_FORMAT: u32 = 9;
+/// Live jobs do not cross formats. Raise it when a release could not go on with the last one's scripts, stages or saved outputs.
+const FORMAT: u32 = 12;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Entry {
@@ -82,9 +80,7 @@ enum Content {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error(
-    "entry {0} of the job log is from another version of Reweave: let that run until it has been idle for a minute"
-)]
+#[error("entry {0} of the job log is from a newer version of Reweave: drain that version's cluster first")]
 pub struct Unreadable(pub u64);
 
 #[derive(Debug, thiserror::Error)]
@@ -150,8 +146,14 @@ impl Log {
                 patient &= listens != Some(true);
                 let is_useless = since.elapsed() >= TAKEOVER_AFTER || (entry.is_alone && is_wanted());
                 if is_useless || (!patient && listens == Some(false)) {
-                    if entry.format != FORMAT {
-                        // A claim of ours would shut the other version out, which may have jobs to finish.
+                    if entry.format < FORMAT && entry.floor < *last {
+                        tracing::warn!(
+                            "an older version may have left jobs unfinished. They are forgotten: send them again under the \
+                             same ids, and their tables will tell which have committed"
+                        );
+                    }
+                    if entry.format > FORMAT {
+                        // A claim of ours would shut the newer version out, which may have jobs to finish.
                         for number in entry.floor..*last {
                             read(&entries, number).await?;
                         }
@@ -424,22 +426,24 @@ fn is_intact(bytes: &[u8]) -> bool {
     bytes.split_last_chunk().is_some_and(|(body, sum)| XxHash3_64::oneshot(body).to_le_bytes() == *sum)
 }
 
-/// Another version's entries are an error, since taking them for damage would forget every live job. The exceptions are a claim,
-/// and one that was written while no job was live. A successor needs only their headers.
+/// Of another format's entries only the header is read. So an older version's live jobs are forgotten, and their tables answer for
+/// their ids. A newer version's entry is an error, unless it is a claim or was written while no job was live.
 fn decode(number: u64, bytes: &[u8]) -> Result<Option<Entry>> {
-    // Format 2 had no checksum, and this layout.
-    let is_format_2 = || matches!(postcard::from_bytes::<(u32, u64, Holder, u64, Content)>(bytes), Ok((2, ..)));
-    // Older entries end before `is_alone` or `follows`. They take these zeros for them, and newer ones ignore those.
-    let padded = || [&bytes[..bytes.len() - size_of::<u64>()], &[0, 0]].concat();
-    match is_intact(bytes).then(|| postcard::from_bytes::<Entry>(&padded())) {
-        Some(Ok(entry)) if (OLDEST_READABLE_FORMAT..=FORMAT).contains(&entry.format) => Ok(Some(entry)),
-        Some(Ok(entry @ Entry { content: Content::Claim(_), snapshot: None, .. })) => Ok(Some(entry)),
-        Some(Ok(entry @ Entry { content: Content::Part { .. }, snapshot: None, .. })) if entry.floor == number => {
-            Ok(Some(Entry { content: Content::Part { bytes: Bytes::new(), last: true }, ..entry }))
-        }
-        None if !is_format_2() => Ok(None),
-        _ => Err(Unreadable(number).into()),
+    if !is_intact(bytes) {
+        return Ok(None);
     }
+    // Older entries end before `is_alone` or `follows`. They take these zeros for them, and newer ones ignore those.
+    let padded = [&bytes[..bytes.len() - size_of::<u64>()], &[0, 0]].concat();
+    let mut entry: Entry = postcard::from_bytes(&padded).map_err(|_| Unreadable(number))?;
+    if entry.format != FORMAT {
+        let is_idle =
+            entry.snapshot.take().is_none() && (entry.floor == number || matches!(entry.content, Content::Claim(_)));
+        ensure!(entry.format < FORMAT || is_idle, Unreadable(number));
+        if let Content::Part { bytes, last } = &mut entry.content {
+            (*bytes, *last) = (Bytes::new(), true);
+        }
+    }
+    Ok(Some(entry))
 }
 
 #[cfg(test)]

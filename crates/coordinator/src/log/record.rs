@@ -1,4 +1,7 @@
-//! What the job log holds. Records are stored by the position of their variant, so those that only format 9 wrote keep theirs.
+//! What the job log holds.
+//!
+//! Records are stored as MessagePack, with the names of their variants and fields. So a field that has a default can be added without
+//! a new [format](super::FORMAT). Those of stages and tasks are many and large, and keep an encoding without names.
 
 use std::sync::Arc;
 
@@ -13,36 +16,19 @@ use serde::{Deserialize, Serialize};
 
 use crate::jobs::event::{PlannedRead, PlannedTask};
 
-/// A prepared script begins with this, unless it is of format 9. Its encoding names no field, so one release's could be read as
-/// a different query by another.
-pub const SCRIPT_TAG: [u8; 8] = [0, 0, 0, b'p', b'l', b'a', b'n', crate::log::FORMAT as u8];
-/// Its scripts are encoded as ours are.
-const FORMAT_10_TAG: &[u8] = b"\0\0\0plan\x0a";
-
-pub fn decode_prepared(encoded: &[u8]) -> postcard::Result<reweave_sql::Prepared> {
-    match encoded.strip_prefix(&SCRIPT_TAG).or(encoded.strip_prefix(FORMAT_10_TAG)) {
-        Some(script) => postcard::from_bytes(script),
-        None => postcard::from_bytes::<reweave_sql::format_9::Prepared>(encoded).map(Into::into),
-    }
-}
-
 #[derive(Serialize, Deserialize)]
 pub enum Record {
     Submitted(JobId, JobRequest),
     /// The script is sound, and its inputs are pinned. A successor forgets a job that got no further than `Submitted`.
     Prepared(JobId, Arc<Script>),
     Started(JobId, Settings),
-    Stage(JobId, StageId, Arc<PlannedStage>),
+    Stage(JobId, StageId, #[serde(with = "unnamed")] Arc<PlannedStage>),
     /// A decision of the scheduler. A `TaskFinished` comes with the attempt's encoded report.
-    Decision(scheduler::Record, Option<Bytes>),
+    Decision(#[serde(with = "unnamed")] scheduler::Record, Option<Bytes>),
     StageFinished(JobId, StageId),
     /// The latest reports of this stage are the job's result, and can no longer change. The bytes are an Arrow IPC
     /// stream with the result's schema and no rows.
     Computed(JobId, StageId, Bytes),
-    /// Format 9 only.
-    Intent(JobId),
-    /// Format 9 only: `Stopping`, for a failure.
-    Stopped(JobId, String),
     /// This is final. For a job with a table, it repeats what was read there.
     Ended(JobId, Outcome),
     /// The history has the job, so the log need not keep it.
@@ -50,34 +36,22 @@ pub enum Record {
     /// This comes before the first decision about a worker, and again after each `Submitted`, so that the log can be
     /// read from the start of any job.
     Worker(WorkerId, Arc<WorkerIdentity>),
-    /// Format 9 only: `ResumedIn`.
-    Resumed,
     /// Replaces the request's priority, at any time before the job's end.
     Priority(JobId, i32),
     /// A differing rerun has voided the rows of this stage, which the planner may have used. The job is planned again.
     Replan(JobId, StageId),
-    /// Format 9 only: as `Ending`.
-    Target(JobId, JobRequest, Arc<Destination>),
     /// Some of the job's records are lost or unusable, so it runs nothing more. Its earlier records are not needed.
     SetAside(JobId, JobRequest, Option<Arc<Destination>>),
     /// The milliseconds that the job was said to have left. It is logged only so that estimates can be judged later.
     TimeLeft(JobId, u64),
-    /// Format 9 only.
-    Marking(JobId, Arc<Destination>),
     /// This comes with a failure or a cancel, so that it holds even if the job's first records are damaged.
     Ending(JobId, JobRequest, Option<Arc<Destination>>),
-    /// Format 9 only: `Stopping`, for a cancel.
-    Cancelling(JobId, String),
-    /// Format 9 only.
-    Barred(JobId),
     /// The job runs nothing more. This is its outcome if its abort wins in its table, which cannot tell a successor the cause.
     Stopping(JobId, Outcome),
     /// The term with this epoch took over every live job.
     ResumedIn(u64),
     /// The table that the job's script names. It comes first, since a job may end before it is prepared.
     Output(JobId, String),
-    /// Another release prepared the job, and its stages would mean nothing to this one. It is queued again without them.
-    Adopted(JobId),
     /// The schema and the name by which the job finds its table in the warehouse. It comes with `Output`, or in its place.
     TableName(JobId, (String, String)),
     /// What the relative paths of its script are relative to.
@@ -92,12 +66,11 @@ impl Record {
             Submitted(job, _) | Prepared(job, _) | Started(job, _) | Stage(job, ..) | StageFinished(job, _) => {
                 Some(*job)
             }
-            Computed(job, ..) | Intent(job) | Ended(job, _) | Archived(job) | Priority(job, _) => Some(*job),
-            Stopped(job, _) | Replan(job, _) | Target(job, ..) | SetAside(job, ..) | TimeLeft(job, _) => Some(*job),
-            Marking(job, _) | Ending(job, ..) | Cancelling(job, _) | Barred(job) | Stopping(job, _) => Some(*job),
-            Output(job, _) | Adopted(job) | TableName(job, _) | Folder(job, _) => Some(*job),
+            Computed(job, ..) | Ended(job, _) | Archived(job) | Priority(job, _) | Replan(job, _) => Some(*job),
+            SetAside(job, ..) | TimeLeft(job, _) | Ending(job, ..) | Stopping(job, _) => Some(*job),
+            Output(job, _) | TableName(job, _) | Folder(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
-            Worker(..) | Resumed | ResumedIn(_) => None,
+            Worker(..) | ResumedIn(_) => None,
         }
     }
 
@@ -287,12 +260,35 @@ pub fn encode(batch: &Batch) -> Result<Bytes> {
 pub fn compress(batch: &Batch) -> Result<Bytes> {
     let mut compressor = zstd::bulk::Compressor::new(1)?;
     compressor.include_checksum(true)?;
-    Ok(compressor.compress(&postcard::to_stdvec(batch)?)?.into())
+    Ok(compressor.compress(&rmp_serde::to_vec_named(batch)?)?.into())
 }
 
 pub fn decode(bytes: &[u8]) -> Result<Batch> {
     if bytes.is_empty() {
         return Ok(Vec::new());
     }
-    Ok(postcard::from_bytes(&zstd::decode_all(bytes)?)?)
+    Ok(rmp_serde::from_slice(&zstd::decode_all(bytes)?)?)
+}
+
+mod unnamed {
+    use serde::de::{self, DeserializeOwned};
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, ser};
+
+    pub fn serialize<S: Serializer>(value: &impl Serialize, to: S) -> Result<S::Ok, S::Error> {
+        to.serialize_bytes(&postcard::to_stdvec(value).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'a, D: Deserializer<'a>, T: DeserializeOwned>(from: D) -> Result<T, D::Error> {
+        postcard::from_bytes(<&[u8]>::deserialize(from)?).map_err(de::Error::custom)
+    }
+}
+
+#[test]
+fn a_job_record_may_have_fields_that_this_release_does_not_know() {
+    let request = serde_json::json!({
+        "later": true, "user": "ada", "name": "monday", "script_hash": "", "priority": 1, "submitted_ms": 2, "needs_waiter": false,
+    });
+    let batch = rmp_serde::to_vec_named(&serde_json::json!([[5, {"Submitted": [7, request]}]])).unwrap();
+    let batch = decode(&zstd::encode_all(&batch[..], 1).unwrap()).unwrap();
+    assert!(matches!(&batch[..], [(5, Record::Submitted(7, request))] if request.name == "monday"));
 }

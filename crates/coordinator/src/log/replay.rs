@@ -15,8 +15,8 @@ use reweave_protocol::control::Term;
 use reweave_scheduler::{self as scheduler, JobId};
 
 use crate::jobs::history::History;
-use crate::jobs::ledger::{End, Job, JobProgress, Ledger};
-use crate::log::record::{self, Outcome, Record, SCRIPT_TAG, StoredBatch};
+use crate::jobs::ledger::{End, Job, Ledger};
+use crate::log::record::{self, Outcome, Record, StoredBatch};
 use crate::process::Process;
 use crate::state::CoordinatorState;
 use crate::state::stages::Stages;
@@ -36,10 +36,6 @@ impl Inherited {
         match (record, record.job()) {
             (Record::Decision(decision, _), _) if !ledger.can_apply(decision) => return,
             (Record::Computed(..) | Record::Ended(..), Some(job)) => drop(self.stages.remove(&job)),
-            (Record::Adopted(_), Some(job)) => {
-                self.stages.insert(job, Stages::default());
-                self.decisions.retain(|decision| decision.job() != Some(job));
-            }
             (_, Some(job)) => self.stages.entry(job).or_default().apply(record),
             (Record::ResumedIn(_), _) => self.stages.values_mut().for_each(|stages| stages.apply(record)),
             _ => {}
@@ -83,21 +79,6 @@ pub async fn forget_archived(ledger: &mut Ledger, history: &History) {
             ledger.jobs.remove(&id);
         }
     }
-}
-
-/// Queues again the jobs that another release had yet to compute. Returns the records, which must be the term's first about them.
-pub fn adopt_older_jobs(ledger: &mut Ledger, inherited: &mut Inherited) -> Vec<Record> {
-    let is_older = |job: &JobProgress| {
-        let is_computing =
-            matches!(job.status.state, JobState::Queued | JobState::Running) && job.cause_to_stop().is_none();
-        is_computing && !job.is_adopted && job.script.as_ref().is_some_and(|it| !it.prepared.starts_with(&SCRIPT_TAG))
-    };
-    let older = ledger.jobs.iter().filter(|(_, job)| is_older(&job.borrow())).map(|(&id, _)| id).collect_vec();
-    for &id in &older {
-        inherited.apply(ledger, &Record::Adopted(id));
-        ledger.jobs[&id].send_modify(JobProgress::adopt);
-    }
-    older.into_iter().map(Record::Adopted).collect()
 }
 
 /// Restores the state without the damaged jobs, and fails those that keep making the scheduler panic.

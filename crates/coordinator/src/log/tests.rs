@@ -139,11 +139,11 @@ async fn damage_to_an_entry_whose_writer_died_before_its_second_copy_leaves_no_g
 }
 
 #[tokio::test(start_paused = true)]
-async fn another_versions_log_is_taken_over_only_if_it_was_idle() {
+async fn a_newer_versions_log_is_taken_over_only_if_it_was_idle() {
     for (is_idle, standbys) in [(false, 0), (true, 0), (false, 2), (true, 2)] {
         let entries = store();
         let mut old = acquire(&entries, "a").await;
-        old.header.format = OLDEST_READABLE_FORMAT - 1;
+        old.header.format = FORMAT + 1;
         let start = old.append("job".into(), None).await.unwrap();
         old.append("worker lost".into(), Some(start).filter(|_| !is_idle)).await.unwrap();
         // Each takes over, and is stopped before it has written anything more.
@@ -157,6 +157,18 @@ async fn another_versions_log_is_taken_over_only_if_it_was_idle() {
             Err(error) => assert!(!is_idle && error.is::<Unreadable>() && !entries.is_taken(old.next).await.unwrap()),
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_older_versions_log_is_taken_over_without_its_records() {
+    let entries = store();
+    let mut old = acquire(&entries, "a").await;
+    old.header.format = FORMAT - 1;
+    let start = old.append("job".into(), None).await.unwrap();
+    old.append(vec![7; ENTRY_BYTES + 1].into(), Some(start)).await.unwrap();
+    acquire(&entries, "b").await.append("next".into(), Some(start)).await.unwrap();
+    assert_eq!(batches(&acquire(&entries, "c").await).await.concat(), b"next");
+    assert!(old.append("late".into(), Some(start)).await.unwrap_err().is::<Fenced>());
 }
 
 #[tokio::test(start_paused = true)]

@@ -30,7 +30,7 @@ use tokio::sync::{oneshot, watch};
 use super::aborts::{Cancelling, leave_sign};
 use super::messages::{CatalogText, Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::jobs::submission::{failed, read_options};
-use crate::log::record::{PlannedStage, SCRIPT_TAG, decode_prepared};
+use crate::log::record::PlannedStage;
 use crate::options::{PlannerOptions, PlanningLimits};
 
 /// Planning recurses as deeply as the query nests. Only the pages that it touches cost memory.
@@ -222,11 +222,10 @@ impl Server {
                 let mut notices = prepared.notices();
                 notices.extend(destination.as_ref().and_then(|it| it.notice.clone()));
                 let answer = json(PreparedScript { text, notices, destination, elsewhere });
-                let tagged = (SCRIPT_TAG, &prepared);
-                let size = serialized_size(&tagged).map_err(failed)?;
+                let size = serialized_size(&prepared).map_err(failed)?;
                 self.limit_stages(size);
                 // A buffer that grew by doubling would take three times the size of a long list of files.
-                let encoded = Bytes::from(postcard::to_extend(&tagged, Vec::with_capacity(size)).map_err(failed)?);
+                let encoded = Bytes::from(postcard::to_extend(&prepared, Vec::with_capacity(size)).map_err(failed)?);
                 payload.push(encoded.clone());
                 self.last_prepared = Some((encoded, prepared));
                 answer
@@ -307,7 +306,7 @@ impl Server {
             Question::CheckCatalog => json(()),
             Question::InputFiles(encoded) => {
                 self.limit_stages(encoded.len());
-                json(Vec::from_iter(decode_prepared(&encoded).map_err(failed)?.input_files()))
+                json(Vec::from_iter(postcard::from_bytes::<Prepared>(&encoded).map_err(failed)?.input_files()))
             }
         };
         self.sender.send_with(&Reply::Answer(answer), payload);
@@ -324,8 +323,7 @@ impl Server {
         self.limit_stages(input_bytes);
         let prepared = match self.last_prepared.take() {
             Some((last, prepared)) if last == encoded => prepared,
-            _ => decode_prepared(&encoded)
-                .map_err(|_| failed("the job was planned by another release of Reweave; --retry runs it anew"))?,
+            _ => postcard::from_bytes(&encoded).map_err(failed)?,
         };
         let runner = RemoteRunner { sender: self.sender.clone(), stages: Default::default() };
         let mut planning = std::pin::pin!(reweave_planner::drive(&prepared, settings, &runner));

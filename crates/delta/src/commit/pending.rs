@@ -137,12 +137,8 @@ impl<'a> PendingCommit<'a> {
         };
         let (known_gates, has_stake) = tokio::try_join!(Gates::list(&log), self.site.has_stake(&log))?;
         let table_id = newest.as_ref().map(|newest| newest.snapshot.metadata().id());
-        // A job of format 9 has a marker in place of a stake, whose removal was its abort. Only an absent mount imitates that.
-        let has_lost_marker = !has_stake && self.site.stake.is_some_and(|name| !name.starts_with(SITE_FOLDER));
         // Whoever has aborted the run in a table that was made meanwhile has taken its stake away.
-        let is_mounted = has_stake
-            || aborted_runs >= Some(self.site.run)
-            || (has_lost_marker && (table_id.is_some() || log.folder().is_none()));
+        let is_mounted = has_stake || aborted_runs >= Some(self.site.run);
         // Other programs give a table a new id when they replace it, though its log goes on, and so can give the verdict.
         let is_replaced = match self.site.table_id.filter(|ours| Some(*ours) != table_id) {
             Some(ours) if has_stake || aborted_runs >= Some(self.site.run) => log.has_had_id(ours).await?,
@@ -150,9 +146,6 @@ impl<'a> PendingCommit<'a> {
         };
         if !self.site.table_id.map_or(is_mounted, |ours| Some(ours) == table_id || is_replaced) {
             return Ok(Reading::Missing(show_location(&log.location)));
-        }
-        if has_lost_marker {
-            return Ok(Reading::Uncommitted(Standing { aborted_runs: Some(self.site.run), ..Standing::default() }));
         }
 
         let mut base = Base { log, versions, gates, table: TableState::default(), anchor: Anchor::Missing };

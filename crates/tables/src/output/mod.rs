@@ -23,7 +23,6 @@ mod write;
 
 use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::datatypes::{Schema, SchemaRef};
 use datafusion::logical_expr::Expr;
@@ -77,11 +76,9 @@ pub struct Destination {
     pub notice: Option<String>,
 }
 
-/// Which run of its id a job is. Job logs hold this, and the first two variants are those that format 9 wrote in its place.
+/// Which run of its id a job is.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 enum Run {
-    First,
-    FirstWithInode(u64, Option<Duration>),
     Numbered(u32),
     /// That of a statement on a named table.
     Named(u32, #[serde(with = "named::as_json")] Box<named::Named>),
@@ -162,7 +159,7 @@ impl Destination {
             has_own_log_retention: header.property(LOG_RETENTION).is_some(),
             table_id: table.and_then(|table| Some(table.metadata["id"].as_str()?.to_owned())),
             stake: None,
-            run: Run::First,
+            run: Run::Numbered(1),
             notice,
             constraints,
             read_version: None,
@@ -177,7 +174,7 @@ impl Destination {
     }
 
     pub fn site(&self) -> Site<'_> {
-        let run = if let Run::Numbered(run) | Run::Named(run, _) | Run::Export(run, _) = self.run { run } else { 1 };
+        let (Run::Numbered(run) | Run::Named(run, _) | Run::Export(run, _)) = self.run;
         let Destination { location, table_id, .. } = self.judge();
         Site { location, table_id: table_id.as_deref(), stake: self.stake.as_deref(), run }
     }
@@ -185,10 +182,8 @@ impl Destination {
     /// Numbers the run. One that `may_have_successor` gets a stake, which [`Site::claim`] must then make.
     pub fn begin_run(&mut self, job_id: &str, run: u32, may_have_successor: bool) {
         self.stake = may_have_successor.then(|| stake_name(job_id, run));
-        match &mut self.run {
-            Run::Named(number, _) | Run::Export(number, _) => *number = run,
-            other => *other = Run::Numbered(run),
-        }
+        let (Run::Numbered(number) | Run::Named(number, _) | Run::Export(number, _)) = &mut self.run;
+        *number = run;
     }
 
     /// Notes that the job reads `table` with these filters. If that is the table which it writes, the commit will check

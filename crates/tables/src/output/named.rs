@@ -25,7 +25,7 @@ pub(super) struct Named {
     columns: Option<Columns>,
     catalog: Option<CatalogCommit>,
     work: Option<Work>,
-    /// What the clauses of a MERGE need. The jobs of 31fb1c37 lack it.
+    /// What the clauses of a MERGE need.
     needs: Option<Vec<Privilege>>,
     /// The most characters that each new column with a limit takes.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
@@ -49,7 +49,7 @@ struct CatalogCommit {
     edit: Edit,
 }
 
-/// The job log's own encoding names no fields, so that none could ever be added.
+/// Plans are sent without the names of fields, and the JSON within a catalog's edit or a RESTORE cannot be read without them.
 pub(super) mod as_json {
     use serde::{Deserialize, Deserializer, Serializer, de, ser};
 

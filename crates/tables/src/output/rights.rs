@@ -10,7 +10,7 @@ use reweave_warehouse::{MOST_CLAIMED_NAMES, Place, User, Write, refuse_claim};
 
 use super::export::{Export, check_site, is_site, shown_output};
 use super::options::Mode;
-use super::{Clause, Destination, Verb, Work, WrittenFile};
+use super::{Destination, WrittenFile};
 use crate::delta::{LOG_FOLDER, LiveFile, Log};
 use crate::{Error, Format, Result};
 
@@ -65,18 +65,7 @@ impl Destination {
     /// What it takes to commit the `added` files in place of the `rewritten`, whatever the statement seemed to do.
     pub fn needs(&self, added: &[WrittenFile], rewritten: &[LiveFile]) -> Vec<Privilege> {
         let mut needs = Vec::from(match self.options.mode {
-            Mode::Statement(_) if let Some(noted) = self.noted_needs() => noted,
-            Mode::Statement(Verb::Merge { only_inserts: true }) => &[Insert],
-            // 31fb1c37 noted no needs, and its clauses do not tell an INSERT from an UPDATE. It judged them as it prepared the job.
-            Mode::Statement(Verb::Merge { .. }) => match self.work() {
-                Some(Work::Edit(clauses)) if clauses.contains(&Clause::Delete) => &[Delete][..],
-                _ if !rewritten.is_empty() => &[Update],
-                _ if added.iter().any(|file| file.rows > 0) => &[Insert],
-                _ => &[],
-            },
-            Mode::Statement(Verb::Update) => &[Update],
-            Mode::Statement(Verb::Delete) => &[Delete],
-            Mode::Statement(_) => Privilege::ALL,
+            Mode::Statement(_) => self.noted_needs().unwrap_or(Privilege::ALL),
             _ if self.options.needs() == [Insert, Delete] && added.iter().all(|file| file.rows == 0) => &[Delete],
             _ => self.options.needs(),
         });

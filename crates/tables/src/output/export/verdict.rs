@@ -209,9 +209,8 @@ impl<'a> Pending<'a> {
         let files = self.files.iter().enumerate().map(|(number, draft)| (draft.path.clone(), name(number)));
         let mut record = records.abort_of(self.to.site().run);
         if side == Side::Commit {
-            // A task of an earlier release has reported no digest.
-            let digested = self.files.iter().filter(|draft| !draft.statistics.is_empty());
-            record.contents = digested.map(|it| Contents { bytes: it.bytes, digest: it.statistics.clone() }).collect();
+            let contents = |it: &WrittenFile| Contents { bytes: it.bytes, digest: it.statistics.clone() };
+            record.contents = self.files.iter().map(contents).collect();
             (record.files, record.rows) = (Some(files.collect()), self.files.iter().map(|it| it.rows).sum());
             if let Some(file) = ExportedFile::of(&records.site, self.stores)? {
                 return publication::commit(&file, self.turn, &record).await;

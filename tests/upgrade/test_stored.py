@@ -1,0 +1,55 @@
+"""All that release 0.1.0 stored opens whole: its `--state`, tables, notes on columns, catalog and exports' verdicts.
+
+`make_stored.py` has what is in the archive.
+"""
+
+import json
+import shutil
+import tarfile
+from pathlib import Path
+
+import pytest
+from harness.command_line import rows
+from harness.users import Shared
+from upgrade.make_stored import FAILED_JOBS, JOBS, answer
+from upgrade.make_warehouse import OUTPUT, PLACES, export
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with tarfile.open(Path(__file__).with_name("8f8b7ed8-stored.tar.xz")) as archive:
+        archive.extractall(tmp_path / "packed", filter="data")
+    # The copies are of today, or the history would expire.
+    shutil.copytree(tmp_path / "packed", tmp_path, copy_function=shutil.copyfile, dirs_exist_ok=True)
+    with Shared(tmp_path) as cluster:
+        cluster.s3()
+        yield cluster
+
+
+def test_tables_views_and_functions_give_the_answers_that_they_gave(cluster):
+    answers = json.loads((cluster.folder / "answers.json").read_text())
+    cluster.up(**PLACES)
+    assert {query: answer(cluster, query) for query in answers} == answers
+
+
+def test_the_catalog_takes_changes_and_keeps_its_owners_and_grants(cluster):
+    cluster.up(**PLACES)
+    cluster.do("bo", "INSERT INTO sales.t (n) VALUES (11)", "CREATE VIEW later AS SELECT half FROM quotients")
+    assert cluster.do("bo", "FROM later ORDER BY half") == ["3", "4", "5"]
+    assert "belongs to ada" in cluster.by("bo", "DELETE FROM sales.t").stderr
+
+
+@pytest.mark.parametrize("state", ["state", "another"])
+def test_each_id_keeps_its_outcome(cluster, state):
+    cluster.up(**PLACES, state=cluster.folder / state)
+    if state == "state":
+        history = {job["id"]: job["state"] for job in cluster.ask("jobs")}
+        assert history.items() >= (dict.fromkeys(JOBS, "succeeded") | dict.fromkeys(FAILED_JOBS, "failed")).items()
+    # The failed jobs would now succeed, and the others would undo these writes.
+    cluster.do("ada", "DELETE FROM sales.t", export("monday.csv", 2), export("copied", 2, "DELTA"))
+    for id, script in JOBS.items():
+        rows(cluster.by("ada", script, "--job-id", id))
+    for id, script in FAILED_JOBS.items():
+        assert cluster.by("ada", script, "--job-id", id).returncode == 1
+    assert cluster.do("ada", "FROM renamed ORDER BY n") == ["1", "2"]
+    assert cluster.do("ada", f"FROM '{OUTPUT}/monday.csv'") == cluster.do("ada", f"FROM '{OUTPUT}/copied'") == ["2"]
