@@ -218,7 +218,7 @@ pub async fn follow(
                 client.submit(submission).await?;
                 let status = match client.cancel(id).await {
                     Err(Problem { kind: ProblemKind::NotFound, .. }) => continue,
-                    Err(Problem { kind: ProblemKind::Failed, message }) => {
+                    Err(Problem { kind: ProblemKind::Failed, message, .. }) => {
                         progress.say(&message);
                         client.submit(submission).await?
                     }

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 
 use datafusion::error::DataFusionError;
+pub use reweave_codes::Code;
 use reweave_storage::{Kind, describe, show_location};
 use url::Url;
 
@@ -25,6 +26,9 @@ pub enum Error {
     /// A table cannot be read, but it may hold a commit of the job that asks.
     #[error("{0}")]
     InDoubt(String),
+    /// As `Script` or `Data`, whichever its code says.
+    #[error("{1}")]
+    Coded(Code, String),
 }
 
 impl Error {
@@ -49,6 +53,7 @@ impl Error {
 
     pub fn is_bad_script(&self) -> bool {
         matches!(self, Error::Script(_) | Error::Access(_, Kind::Misconfigured))
+            || matches!(self, Error::Coded(code, _) if code.is_bad_script())
     }
 
     pub fn about(url: &Url, problem: impl Display) -> Error {

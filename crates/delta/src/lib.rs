@@ -6,5 +6,5 @@ mod error;
 pub mod log;
 pub mod publication;
 
-pub use error::{Error, Result, is_inaccessible, is_transient};
+pub use error::{Code, Error, Result, is_inaccessible, is_transient};
 pub use log::{Decoding, guard_logs, try_decoding};

@@ -21,15 +21,12 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
+pub use reweave_codes::Code;
 use serde::{Deserialize, Serialize};
 
 const LISTED_SCRIPT_BYTES: usize = 16 << 10;
 /// A usual part, and one row of 16 MiB.
 pub const LARGEST_FRAME_PART: usize = 21 << 20;
-/// How the error of a job begins if its cluster may not ask its table about the id.
-pub const TABLE_NOT_ASKED: &str = "its table could not be asked";
-/// What the error of a job says after its id, if its table already had an abort of that.
-pub const FOUND_ABORT: &str = "has failed or been cancelled";
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -48,6 +45,8 @@ pub struct Submission {
     pub needs_waiter: bool,
     /// Whether the id was made up for this request, so that no earlier run can have committed under it.
     pub has_new_id: bool,
+    /// The script is refused if it writes. So no table need be asked about its id.
+    pub is_read_only: bool,
     /// A random number, which tells a client's repeats of this request from other clients' requests.
     pub nonce: u64,
     /// Run the id anew if it has failed or been cancelled. This is the `submitted_ms` of
@@ -93,7 +92,7 @@ impl Submission {
         let mut texts = std::iter::once(&self.script).chain(self.parameters.values()).map(|it| it.to_ascii_lowercase());
         let verbs =
             "copy insert merge update delete optimize vacuum restore create replace alter drop truncate grant revoke";
-        texts.any(|text| verbs.split(' ').any(|verb| text.contains(verb)))
+        !self.is_read_only && texts.any(|text| verbs.split(' ').any(|verb| text.contains(verb)))
     }
 }
 
@@ -185,6 +184,8 @@ pub struct JobStatus {
     /// In the answer to a submission: the id was in use, so nothing new was started.
     pub is_repeat: bool,
     pub error: Option<String>,
+    /// Each job that has failed or been cancelled has one.
+    pub code: Option<Code>,
     /// Whether the error is in the script, rather than in the data or the cluster.
     pub bad_script: bool,
     /// Whether the error is that its table has the commit of another job with this id.
@@ -251,17 +252,12 @@ impl JobStatus {
 
     /// Whether the job has failed without learning if another run of its id has committed, so that nobody may deny that.
     pub fn could_not_ask_table(&self) -> bool {
-        self.error.as_ref().is_some_and(|error| error.starts_with(TABLE_NOT_ASKED))
-    }
-
-    /// Whether the job has failed only because its table had the abort of another run.
-    pub fn has_found_abort(&self) -> bool {
-        self.error.as_ref().is_some_and(|error| error.contains(&format!(" of job {} {FOUND_ABORT}", self.id)))
+        self.code == Some(Code::TableNotAsked)
     }
 
     /// Whether it has failed, and no cancel may be the cause.
     pub fn has_failed_by_itself(&self) -> bool {
-        self.state == JobState::Failed && !self.has_found_abort()
+        self.state == JobState::Failed && self.code != Some(Code::FoundAbort)
     }
 
     /// Fails if waiting for the job would not tell its outcome.
@@ -386,11 +382,18 @@ pub struct StageOutline {
 pub struct Problem {
     pub kind: ProblemKind,
     pub message: String,
+    /// Without one, the kind is all that is known.
+    pub code: Option<Code>,
 }
 
 impl Problem {
     pub fn new(kind: ProblemKind, message: impl ToString) -> Self {
-        Self { kind, message: message.to_string() }
+        Self { kind, message: message.to_string(), code: None }
+    }
+
+    pub fn coded(code: Code, message: impl ToString) -> Self {
+        let kind = if code.is_bad_script() { ProblemKind::BadRequest } else { ProblemKind::Failed };
+        Self { code: Some(code), ..Self::new(kind, message) }
     }
 }
 

@@ -223,7 +223,7 @@ impl Client {
                         is_in_doubt |= !is_mismatch && self.has_connected();
                         reasons.push(format!("{address}: {reason}"))
                     }
-                    Ok(Err(Problem { kind: ProblemKind::Unauthenticated, message })) if is_in_doubt => {
+                    Ok(Err(Problem { kind: ProblemKind::Unauthenticated, message, .. })) if is_in_doubt => {
                         return Err(Problem::new(ProblemKind::Unavailable, message));
                     }
                     Ok(answer) => {
@@ -285,7 +285,7 @@ impl Client {
             return Ok(Ok(body));
         }
         match serde_json::from_slice(&body) {
-            Ok(Problem { kind: ProblemKind::Unavailable, message }) => Err(NoAnswer::because(message)),
+            Ok(Problem { kind: ProblemKind::Unavailable, message, .. }) => Err(NoAnswer::because(message)),
             Ok(problem) => Ok(Err(problem)),
             // No server reads a request that it finds too large.
             Err(_) if status == StatusCode::PAYLOAD_TOO_LARGE => {

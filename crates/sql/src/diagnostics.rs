@@ -5,6 +5,7 @@ use std::error::Error as _;
 use datafusion::common::{DataFusionError, SchemaError};
 use datafusion::sql::sqlparser::parser::ParserError;
 use datafusion::sql::sqlparser::tokenizer::{Location, Span};
+use reweave_delta::Code;
 
 use crate::error::{Error, suggest};
 use crate::fixes::unnamed_subqueries;
@@ -35,10 +36,26 @@ pub fn diagnose(error: &DataFusionError, source: &Source, statement: SourceSpan)
             (message, place)
         }
     };
-    source.error_at(
-        innermost_place(error).or(place).unwrap_or(statement),
-        unnamed_subqueries::ADDED.replace_all(&message, ""),
-    )
+    let place = innermost_place(error).or(place).unwrap_or(statement);
+    source.error_at(place, unnamed_subqueries::ADDED.replace_all(&message, "")).with_code(code_of(error))
+}
+
+fn code_of(error: &DataFusionError) -> Code {
+    match error.find_root() {
+        DataFusionError::SQL(..) => Code::Syntax,
+        DataFusionError::SchemaError(schema, _) => match **schema {
+            SchemaError::FieldNotFound { .. } => Code::UnknownColumn,
+            SchemaError::AmbiguousReference { .. } => Code::AmbiguousColumn,
+            _ => Code::BadScript,
+        },
+        // The library tells of this only in words.
+        DataFusionError::Plan(message) if message.starts_with("Invalid function") => Code::UnknownFunction,
+        DataFusionError::External(cause) => match cause.downcast_ref() {
+            Some(reweave_delta::Error::Coded(code, _)) if code.is_bad_script() => *code,
+            _ => Code::BadScript,
+        },
+        _ => Code::BadScript,
+    }
 }
 
 /// An error in a view is wrapped in one about the view's use.

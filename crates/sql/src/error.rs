@@ -1,6 +1,7 @@
 //! Errors, sorted by the exit code that they lead to. Each is a finished message for a person.
 
 use datafusion::common::utils::datafusion_strsim::levenshtein;
+use reweave_delta::Code;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -12,11 +13,26 @@ pub enum Error {
     /// An input or the output is missing, unreadable or not allowed.
     #[error(transparent)]
     Storage(reweave_tables::Error),
+    /// One that programs can tell from others.
+    #[error("{1}")]
+    Coded(Code, String),
 }
 
 impl Error {
     pub fn is_bad_script(&self) -> bool {
-        matches!(self, Error::BadScript(_))
+        self.code().is_bad_script()
+    }
+
+    pub fn code(&self) -> Code {
+        match self {
+            Error::BadScript(_) => Code::BadScript,
+            Error::Storage(_) => Code::Failed,
+            Error::Coded(code, _) => *code,
+        }
+    }
+
+    pub(crate) fn with_code(self, code: Code) -> Error {
+        if code == Code::BadScript { Error::BadScript(self.to_string()) } else { Error::Coded(code, self.to_string()) }
     }
 
     /// Whether the storage only failed to answer, so that the same script may succeed later.
@@ -27,7 +43,11 @@ impl Error {
 
 impl From<reweave_tables::Error> for Error {
     fn from(error: reweave_tables::Error) -> Error {
-        if error.is_bad_script() { Error::BadScript(error.to_string()) } else { Error::Storage(error) }
+        match error {
+            reweave_tables::Error::Coded(code, message) => Error::Coded(code, message),
+            error if error.is_bad_script() => Error::BadScript(error.to_string()),
+            error => Error::Storage(error),
+        }
     }
 }
 

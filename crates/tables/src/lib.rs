@@ -49,7 +49,7 @@ mod text_options;
 mod types;
 
 pub use file::{File, FilePart, Format};
-pub use output::export::{Export, MUST_BE_NEW, Pending, abort_run, find_commit, may_have_committed, shown_output};
+pub use output::export::{Export, Pending, abort_run, find_commit, may_have_committed, shown_output};
 pub use output::{
     CATALOG_COLUMN, Clause, Columns, ConditionKind, Destination, Verb, Work, WriteOptions, cast_exactly,
     check_assignment, full_file_bytes, with_notes, write,
@@ -58,7 +58,7 @@ pub use pin::Moment;
 pub use read::{Reading, read};
 use reweave_delta::column_mapping;
 pub use reweave_delta::commit::{JobIdentity, Verdict, WrittenFile};
-pub use reweave_delta::{Error, Result, is_inaccessible, is_transient};
+pub use reweave_delta::{Code, Error, Result, is_inaccessible, is_transient};
 pub use sample::ValueRange;
 pub use scan::{Layout, Scan};
 pub use skipped::SkippedLines;

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use reweave_protocol::User;
-use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind};
+use reweave_protocol::api::{Code, JobState, JobStatus, Problem, ProblemKind};
 use reweave_scheduler::JobId;
 use tokio::time::{Instant, timeout};
 
@@ -50,7 +50,7 @@ impl Coordinator {
         }
         match status.state {
             JobState::Succeeded => {
-                Err(Problem::new(ProblemKind::Failed, format!("too late to cancel: job {name} has succeeded")))
+                Err(Problem::coded(Code::TooLateToCancel, format!("too late to cancel: job {name} has succeeded")))
             }
             state if state.has_ended() && !is_late => {
                 self.process.retries.confirm(name);

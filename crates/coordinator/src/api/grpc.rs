@@ -12,7 +12,7 @@ pub fn is_grpc(headers: &HeaderMap) -> bool {
     headers.get(CONTENT_TYPE).is_some_and(|kind| kind.as_bytes().starts_with(b"application/grpc"))
 }
 
-pub fn grpc_status(Problem { kind, message }: Problem) -> Status {
+pub fn grpc_status(Problem { kind, message, .. }: Problem) -> Status {
     let code = match kind {
         ProblemKind::BadRequest => Code::InvalidArgument,
         ProblemKind::Unauthenticated => Code::Unauthenticated,

@@ -101,7 +101,7 @@ impl Coordinator {
             }
             Ok(Ok(None)) => Told::Uncommitted { aborted_runs: 0 },
             Ok(Err(Problem { kind: ProblemKind::BadRequest | ProblemKind::Failed, .. })) => Told::NoTable,
-            Ok(Err(Problem { kind: ProblemKind::Busy, message })) => Told::OutOfReach(message),
+            Ok(Err(Problem { kind: ProblemKind::Busy, message, .. })) => Told::OutOfReach(message),
             Ok(Err(problem)) => Told::Unasked(problem.message),
             Err(_) => Told::NotYet,
         }
@@ -230,7 +230,8 @@ impl Coordinator {
                 let (id, state) = (&run.id, run.state.name());
                 run.notices
                     .push(format!("another run of job {id} has committed, and the one on record here is {state}"));
-                (run.state, run.commit, run.error, run.bad_script) = (JobState::Succeeded, Some(commit), None, false);
+                (run.state, run.commit) = (JobState::Succeeded, Some(commit));
+                (run.error, run.code, run.bad_script) = (None, None, false);
                 // That run may have had another script.
                 return Some(JobStatus { script: String::new(), script_hash: String::new(), ..run });
             }

@@ -13,7 +13,7 @@ use reweave_delta::commit::{
     Command, Decision, End, Event, FoundCommit, Race, Reading, Role, SITE_FOLDER, Side, Trouble, Wish, WrittenFile,
 };
 use reweave_delta::log::LiveFile;
-use reweave_protocol::api::{Commit, FOUND_ABORT, JobState, unix_ms};
+use reweave_protocol::api::{Code, Commit, JobState, unix_ms};
 use reweave_scheduler::JobId;
 use reweave_storage::{Access, Stores, show_location};
 use reweave_tables::{self as tables, Destination, Pending, shown_output};
@@ -94,10 +94,10 @@ pub async fn decide(
             let progress = job.borrow();
             match (progress.cause_to_stop(), found_aborted(&progress.status.id, table.site().run, &location)) {
                 // That abort may be a cancel, which --retry-failed must leave alone.
-                (Some(Outcome::Failed { error, bad_script }), Outcome::Failed { error: found, .. })
+                (Some(Outcome::Failed { error, bad_script, .. }), Outcome::Failed { error: found, code, .. })
                     if progress.has_met_abort =>
                 {
-                    Outcome::Failed { error: format!("{error}\nElsewhere, {found}"), bad_script }
+                    Outcome::Failed { error: format!("{error}\nElsewhere, {found}"), bad_script, code }
                 }
                 (cause, found) => cause.unwrap_or(found),
             }
@@ -291,7 +291,9 @@ pub fn shown(FoundCommit { version, files, rows, .. }: FoundCommit, location: St
 }
 
 pub fn found_aborted(job: &str, run: u32, table: &str) -> Outcome {
-    Outcome::failure(format!("run {run} of job {job} {FOUND_ABORT}, as {table} records; --retry runs it anew"))
+    let error =
+        format!("run {run} of job {job} has failed or been cancelled, as {table} records; --retry runs it anew");
+    Outcome::coded(Code::FoundAbort, error)
 }
 
 /// Deletes what an ended job wrote and did not commit. Anything that this misses is invisible to readers, and is left to

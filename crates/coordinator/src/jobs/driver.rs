@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt};
 use reweave_delta::commit::{OUTAGE_PATIENCE, Role, Verdict, Wish, next_run};
 use reweave_planner::Settings;
 use reweave_protocol::User;
-use reweave_protocol::api::{JobState, Problem, ProblemKind, Submission, TABLE_NOT_ASKED};
+use reweave_protocol::api::{Code, JobState, Problem, ProblemKind, Submission};
 use reweave_scheduler::{JobId, StageId};
 use reweave_storage::{HUNG, parse_location, show_location};
 use reweave_tables::{Destination, WrittenFile};
@@ -207,11 +207,11 @@ impl Driver {
         self.conclude(role).await
     }
 
-    fn failure(&self, Problem { kind, message }: Problem) -> Outcome {
+    fn failure(&self, Problem { kind, message, code }: Problem) -> Outcome {
         let (progress, bad_script) = (self.job.borrow(), kind == ProblemKind::BadRequest);
         let is_refused = bad_script && progress.script.is_none();
         let error = if is_refused { self.active.process.refusals.keep(&progress.status, message) } else { message };
-        Outcome::Failed { error, bad_script }
+        Outcome::coded(code.unwrap_or(if bad_script { Code::BadScript } else { Code::Failed }), error)
     }
 
     /// Starts the id's next run, unless its table has the outcome that is to be given.
@@ -293,7 +293,7 @@ impl Driver {
         // What stands in a statement's way, such as a table of its name, may be what its own id has just done on another cluster.
         let is_by_warehouse =
             problem.kind == ProblemKind::BadRequest && self.active.process.options.warehouse.is_some();
-        if (is_by_warehouse || problem.message.contains(reweave_tables::MUST_BE_NEW))
+        if (is_by_warehouse || problem.code == Some(Code::OutputExists))
             && let Some((table, Verdict::Committed(found))) =
                 self.find_commit(Table::Of(submission.clone()), &submission).await?
         {
@@ -400,7 +400,9 @@ impl Driver {
         };
         change_state(JobState::Unknown, JobState::Preparing);
         answer.map_err(|problem| match problem.kind {
-            ProblemKind::Busy => failed(format!("{TABLE_NOT_ASKED}: {}", problem.message)),
+            ProblemKind::Busy => {
+                Problem::coded(Code::TableNotAsked, format!("its table could not be asked: {problem}"))
+            }
             _ => problem,
         })
     }

@@ -28,7 +28,7 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use reweave_operators::Rows;
-use reweave_protocol::api::{JobState, JobStatus, unix_ms};
+use reweave_protocol::api::{Code, JobState, JobStatus, unix_ms};
 use reweave_scheduler::JobId;
 use reweave_storage::{delete_if_present, get_if_present};
 use serde::{Deserialize, Serialize};
@@ -337,7 +337,7 @@ impl History {
             let stored = self.state.get(kind, &run.file()).await;
             let status = stored.as_ref().ok().and_then(|bytes| serde_json::from_slice::<JobStatus>(bytes).ok());
             if let Some(status) = status.filter(|status| status.id == run.id && status.state.has_ended()) {
-                return self.if_still_there(job, |_| status);
+                return self.if_still_there(job, |_| with_code(status));
             }
             if let Err(error) = stored
                 && !matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }))
@@ -482,6 +482,19 @@ impl History {
         }
         Ok(())
     }
+}
+
+/// Releases before 0.2.0 stored no code, so what programs must know of their failures is taken from the message.
+fn with_code(status: JobStatus) -> JobStatus {
+    let code = status.error.as_ref().map(|error| match status.state {
+        JobState::Cancelled => Code::Cancelled,
+        _ if error.contains(&format!(" of job {} has failed or been cancelled", status.id)) => Code::FoundAbort,
+        _ if error.starts_with("its table could not be asked") => Code::TableNotAsked,
+        _ if status.id_was_taken => Code::IdTaken,
+        _ if status.bad_script => Code::BadScript,
+        _ => Code::Failed,
+    });
+    JobStatus { code: status.code.or(code), ..status }
 }
 
 /// The job whose rows a file holds, if its name is one that workers give, such as `7-t3-0-HASH`.

@@ -15,7 +15,7 @@ use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
 use reweave_operators::{Report, Rows};
 use reweave_planner::{CostModel, Settings, Split};
-use reweave_protocol::api::{JobState, JobStatus, StageStatus, Submission};
+use reweave_protocol::api::{Code, JobState, JobStatus, StageStatus, Submission};
 use reweave_scheduler::{self as scheduler, Ending, Evidence, Failure, JobId, StageId, WorkerId};
 use reweave_storage::show_location;
 use reweave_tables::Destination;
@@ -489,16 +489,20 @@ impl JobProgress {
                 self.status.commit = Some(commit);
                 (JobState::Succeeded, None)
             }
-            Outcome::Failed { error, bad_script } => {
-                self.status.bad_script = bad_script;
+            Outcome::Failed { error, bad_script, code } => {
+                (self.status.bad_script, self.status.code) = (bad_script, Some(code));
                 (JobState::Failed, Some(error))
             }
             Outcome::IdTaken { table } => {
-                (self.status.bad_script, self.status.id_was_taken) = (true, true);
+                (self.status.bad_script, self.status.id_was_taken, self.status.code) =
+                    (true, true, Some(Code::IdTaken));
                 let other = "another script, other --set values or another user";
                 (JobState::Failed, Some(format!("job {job} has already committed to {table} with {other}")))
             }
-            Outcome::Cancelled { by } => (JobState::Cancelled, Some(format!("cancelled by {by}"))),
+            Outcome::Cancelled { by } => {
+                self.status.code = Some(Code::Cancelled);
+                (JobState::Cancelled, Some(format!("cancelled by {by}")))
+            }
         };
         self.may_have_orphans |= error.is_some();
         self.end = End::Final(outcome);

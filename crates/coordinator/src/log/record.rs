@@ -9,7 +9,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use reweave_operators::Sink;
 use reweave_planner::{OperatorTrees, Settings, Split, Stage};
-use reweave_protocol::api::Commit;
+use reweave_protocol::api::{Code, Commit};
 use reweave_scheduler::{self as scheduler, Dependency, JobId, StageId, StageShape, TaskShape, WorkerId};
 use reweave_tables::{Destination, JobIdentity};
 use serde::{Deserialize, Serialize};
@@ -140,6 +140,7 @@ pub enum Outcome {
     Failed {
         error: String,
         bad_script: bool,
+        code: Code,
     },
     /// This table has the commit of another job with the same id.
     IdTaken {
@@ -152,7 +153,11 @@ pub enum Outcome {
 
 impl Outcome {
     pub fn failure(error: impl ToString) -> Self {
-        Self::Failed { error: error.to_string(), bad_script: false }
+        Self::coded(Code::Failed, error)
+    }
+
+    pub fn coded(code: Code, error: impl ToString) -> Self {
+        Self::Failed { error: error.to_string(), bad_script: code.is_bad_script(), code }
     }
 }
 

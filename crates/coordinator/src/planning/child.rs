@@ -18,7 +18,7 @@ use postcard::experimental::serialized_size;
 use reweave_child::{Receiver, Sender};
 use reweave_operators::{Report, Sink};
 use reweave_planner::{CostModel, Finished, Runner, Settings, Stage};
-use reweave_protocol::api::{Problem, ProblemKind, Submission};
+use reweave_protocol::api::{Code, Problem, ProblemKind, Submission};
 use reweave_sql::limits::Trials;
 use reweave_sql::{Catalog, Outputs, Prepared, limits};
 use reweave_storage::{Stores, parse_location, show_location};
@@ -189,6 +189,12 @@ impl Server {
             Question::Prepare { submission, run, may_have_successor, user, .. } => {
                 let mut prepared = prepare(&submission).await.map_err(rejected_for_now)?;
                 if let Some(destination) = prepared.destination() {
+                    if submission.is_read_only {
+                        return Err(Problem::coded(
+                            Code::ReadOnly,
+                            "this statement writes, but only reading is allowed here",
+                        ));
+                    }
                     destination.check_names().await.map_err(|error| rejected(error.into()))?;
                 }
                 if let (Some(warehouse), Some(table)) = (&self.warehouse, prepared.destination())
@@ -393,7 +399,7 @@ fn json(answer: impl Serialize) -> String {
 }
 
 fn rejected(error: reweave_sql::Error) -> Problem {
-    Problem::new(if error.is_bad_script() { ProblemKind::BadRequest } else { ProblemKind::Failed }, error)
+    Problem::coded(error.code(), error)
 }
 
 /// A job's driver asks again if only the storage has failed.

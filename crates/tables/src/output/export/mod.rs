@@ -31,11 +31,11 @@ use super::{Destination, Run, WriteOptions, schema};
 use crate::delta::Log;
 use crate::listing::enclosing_table;
 use crate::types::plain;
-use crate::{Error, Format, Result};
+use crate::{Code, Error, Format, Result};
 
 /// The site of a folder has this name, and is inside it. That of the file `a.csv` is `.a.csv.reweave-export` beside it.
 const SITE: &str = ".reweave-export";
-pub const MUST_BE_NEW: &str = "an export's folder must be new";
+const MUST_BE_NEW: &str = "an export's folder must be new";
 const DRAFT: &str = "draft-";
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -150,7 +150,11 @@ async fn refuse_site_in_table(output: &Url, site: &Log, stores: &Stores) -> Resu
 
 pub(super) async fn check_site(output: &Url, site: &Log, stores: &Stores) -> Result<()> {
     refuse_site_in_table(output, site, stores).await?;
-    obstacle_at(site).await?.map_or(Ok(()), |obstacle| Err(Error::about(output, obstacle)))
+    obstacle_at(site).await?.map_or(Ok(()), |obstacle| Err(occupied(output, obstacle)))
+}
+
+fn occupied(output: &Url, obstacle: String) -> Error {
+    Error::Coded(Code::OutputExists, format!("{}: {obstacle}", show_location(output)))
 }
 
 impl Destination {
@@ -162,7 +166,7 @@ impl Destination {
         check_site(output, &site, stores).await?;
         if !export.is_one_file {
             let records = record::read_all(&site, "").await?;
-            record::rival_in(&site, &records).map_or(Ok(()), |rival| Err(Error::about(output, rival)))?;
+            record::rival_in(&site, &records).map_or(Ok(()), |rival| Err(occupied(output, rival)))?;
         }
         let schema = match export.format {
             Format::Parquet => {
