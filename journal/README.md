@@ -27,6 +27,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Running ahead of the job log](running-ahead-of-the-log.md)
 - [Setting jobs aside, and planning again](setting-jobs-aside.md)
 - [Which builds may meet](which-builds-may-meet.md)
+- [No live job crosses a release](no-live-job-crosses-a-release.md)
 
 **Splitting hot keys**
 
