@@ -57,7 +57,6 @@ def test_a_constant_finds_its_float_beside_a_decimal_bound(tmp_path):
     assert answer(tmp_path, query + "0.15 BETWEEN f AND m") == ["1"], "the row is lost"
 
 
-@open_bug("wrong", shows="the cents are gone")
 @pytest.mark.parametrize(
     "query",
     [

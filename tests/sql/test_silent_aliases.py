@@ -3,7 +3,6 @@
 import duckdb
 import pytest
 from harness.command_line import alone, command, in_warehouse, is_refused, rows, run
-from harness.open_bugs import open_bug
 
 
 def test_an_interval_of_two_quarters_is_not_two_seconds(tmp_path):
@@ -92,7 +91,6 @@ def test_a_view_that_was_stored_without_as_is_read_unless_its_answer_was_wrong(t
     assert rows(done) == [expected] if expected else is_refused(done, "alias")
 
 
-@open_bug("promise", shows="adds days to a date")
 def test_a_stored_view_may_call_the_start_of_a_week_wk(tmp_path):
     items = "day - n @ wk FROM (VALUES (DATE '2027-01-06', 2)) t (day, n)"
     assert rows(read_view_without_as(tmp_path, items)) == ["2027-01-04"]

@@ -6,25 +6,9 @@ import pytest
 from answers.cases import each_case
 from harness import Cluster, read_delta
 
-ROWS = "(VALUES (1999, 2, 1.5), (-7, 4, 0.5)) t (c, n, rate)"
-
 
 def answer(cluster, script, **how):
     return cluster.run(script, arguments=["--format", "csv"], **how).stdout.decode().splitlines()[1:]
-
-
-@each_case("query")
-def test_a_quotient_of_integers_is_not_used_as_a_fraction(cluster, query):
-    error = cluster.run(query.replace("@", ROWS), code=2).stderr
-    assert "integer" in error and "x * 1.0 / y" in error and "x // y" in error
-    for spelling in (" * 1.0 / ", " // "):
-        cluster.run(query.replace(" / ", spelling).replace("@", ROWS))
-
-
-@each_case("value, expected")
-def test_any_other_quotient_is_answered_without_a_note(cluster, value, expected):
-    result = cluster.run(f"SELECT {value} FROM {ROWS}", arguments=["--format", "csv"])
-    assert result.stdout.decode().splitlines()[1:] == expected.split() and "note:" not in result.stderr
 
 
 @each_case("value, words")

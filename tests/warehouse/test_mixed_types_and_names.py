@@ -2,7 +2,6 @@
 
 import pytest
 from harness.command_line import answer, both, in_warehouse, rows
-from harness.open_bugs import open_bug
 from harness.site import exit_code, sql, warehouse
 
 
@@ -113,8 +112,8 @@ def test_the_refusal_of_an_updates_quotient_names_its_column(tmp_path):
     each(tmp_path, "CREATE TABLE fees AS SELECT 10.50::DECIMAL(12, 2) AS amount, 275 AS cents")
     merge = """MERGE INTO fees USING (SELECT 275 AS c) ON c = cents
         WHEN MATCHED THEN UPDATE SET amount = c / 100 WHEN NOT MATCHED THEN INSERT (amount) VALUES (c / 10)"""
-    for change in "UPDATE fees SET amount = cents / 100", merge:
-        assert "(in a use of amount)" in in_warehouse(tmp_path, change).stderr
+    for change, column in ("UPDATE fees SET amount = cents / 100", "cents"), (merge, "c"):
+        assert f"(in a use of {column})" in in_warehouse(tmp_path, change).stderr
 
 
 def test_a_load_of_only_the_new_files_loads_none_twice(tmp_path):
@@ -126,7 +125,6 @@ def test_a_load_of_only_the_new_files_loads_none_twice(tmp_path):
     assert each(tmp_path, "SELECT id FROM loaded") == ["1"]
 
 
-@open_bug("wrong", shows="the share was cut off")
 def test_a_share_from_a_with_query_is_no_percentage_of_zero(tmp_path):
     for factor in "100", "100.0":
         query = f"WITH h AS (SELECT n / 4 AS share FROM (VALUES (3)) v (n)) SELECT round(share * {factor}, 1) FROM h"

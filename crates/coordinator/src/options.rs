@@ -1,5 +1,6 @@
 //! The settings of `reweave coordinator`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use reweave_storage::{StorageOptions, parse_location, parse_unambiguous, show_lo
 use reweave_warehouse::Warehouse;
 use url::Url;
 
+use crate::jobs::submission::default_option;
 use crate::process::STATE_FOLDERS;
 
 pub const DEFAULT_ADDRESS: &str = "127.0.0.1:7420";
@@ -44,6 +46,10 @@ pub struct Options {
     /// How large the data frames of one statement may be
     #[arg(long, env = "REWEAVE_MAX_UPLOAD", value_name = "SIZE", default_value = "4GiB")]
     pub max_upload: ByteSize,
+    /// An option for every job that does not give its own, such as dialect=2. That one also holds for --catalog
+    #[arg(long = "default-option", env = "REWEAVE_DEFAULT_OPTION", value_name = "NAME=VALUE", value_delimiter = ',')]
+    #[arg(value_parser = default_option)]
+    pub default_options: Vec<(String, String)>,
     /// How many jobs run at once, not counting those of a lower priority
     #[arg(long, env = "REWEAVE_MAX_RUNNING", value_name = "N", default_value_t = 64)]
     pub max_running: usize,
@@ -180,6 +186,11 @@ impl Options {
         }
         self.warehouse = Some(location);
         Ok(())
+    }
+
+    /// A job's own options, with the default of each that it does not give.
+    pub(crate) fn with_defaults(&self, own: BTreeMap<String, String>) -> BTreeMap<String, String> {
+        self.default_options.iter().cloned().chain(own).collect()
     }
 
     pub(crate) fn admits_plain_users(&self) -> bool {

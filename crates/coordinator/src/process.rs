@@ -27,6 +27,7 @@ use crate::jobs::history::Folder;
 use crate::jobs::lookups::Lookups;
 use crate::jobs::refusals::Refusals;
 use crate::jobs::retries::Retries;
+use crate::jobs::submission::dialect_of;
 use crate::log::TAKEOVER_AFTER;
 use crate::log::mirror::Mirrored;
 use crate::options::Options;
@@ -91,7 +92,8 @@ impl Process {
             options.admits_plain_users() || !gate.has_plain_users(),
             "any user could read and write any file that this process can: give --allow-read and --allow-write, or --insecure"
         );
-        let catalog = CatalogFile::open(options.catalog.clone())?;
+        let catalog =
+            CatalogFile::open(options.catalog.clone(), dialect_of(&options.with_defaults(Default::default()))?)?;
         options.settle_warehouse()?;
         let location = options.state.as_deref().context("give --state: a folder or s3:// location for the job log")?;
         let location = parse_location(location)?;

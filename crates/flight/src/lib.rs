@@ -144,7 +144,8 @@ impl Call {
     async fn schema(&self, descriptor: FlightDescriptor) -> Result<Replies<SchemaResult>> {
         let command = unpack(&descriptor.cmd)?;
         let schema = match query::statement_of(&command)?.map(Handle::into_script) {
-            Some(script) => self.sent_schema(self.coordinator.describe(script, &self.user).await.map_err(status)?.rows),
+            Some(script) => self
+                .sent_schema(self.coordinator.describe(script, &self.options, &self.user).await.map_err(status)?.rows),
             None => self.browsed_schema(command)?,
         };
         Ok(one(SchemaResult { schema: ipc::schema_bytes(&schema)? }))

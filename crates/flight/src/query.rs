@@ -134,7 +134,7 @@ pub struct Call {
 
 impl Call {
     pub async fn prepare(&self, script: String) -> Result<ActionCreatePreparedStatementResult> {
-        let description = self.coordinator.describe(script.clone(), &self.user).await.map_err(status)?;
+        let description = self.coordinator.describe(script.clone(), &self.options, &self.user).await.map_err(status)?;
         let parameters = description.parameters.fields().iter().map(|it| as_bound(it, self.is_from_java));
         let parameters = Schema::new(parameters.collect::<Vec<_>>());
         Ok(ActionCreatePreparedStatementResult {

@@ -74,7 +74,7 @@ fn build() -> Result<SessionState> {
         &casts::ALL,
         &floats::ALL,
         &lookalikes::checks::ALL,
-        &[quotients::FLOOR_DIVIDE],
+        &[quotients::FLOOR_DIVIDE, quotients::FRACTION],
         &[blame::CAST, precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
         &[uncopied::FIRST_KNOWN, uncopied::IS_BETWEEN, nested::FLOAT_BITS, nested::FROM_FLOAT_BITS],
     ]

@@ -107,7 +107,9 @@ impl<'a> Aliases<'a> {
                 Some(format!("{alias} is not understood here: write it in another way"))
             }
             _ if !self.is_strict && value.is_some_and(|it| may_add_units(it, word) && !ends_with_interval(it)) => {
-                self.doubtful_units.push(word.to_lowercase());
+                // No SQL has a unit such as `wk`, so in `day - n wk` that is a name.
+                let word = word.to_lowercase();
+                self.doubtful_units.extend(SHORT_UNITS.split(' ').all(|it| it != word).then_some(word));
                 None
             }
             _ => value

@@ -9,7 +9,6 @@ use reweave_functions::session_state;
 use reweave_storage::Stores;
 use reweave_warehouse::{User, Warehouse};
 
-use crate::Result;
 use crate::information_schema::Listing;
 use crate::scan::Pinned;
 use crate::scope::Scope;
@@ -17,12 +16,15 @@ use crate::script::Script;
 use crate::source::Source;
 use crate::warehouse::browse::Wanted;
 use crate::warehouse::excerpt::Reader;
+use crate::{Dialect, Result};
 
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     pub(crate) script: Arc<Script>,
     /// Whether the file has held another text since this was read from it.
     pub is_outdated: bool,
+    /// That of the scripts which are prepared with it. What it declares keeps its own.
+    pub dialect: Dialect,
     pub(crate) warehouse: Option<Arc<Warehouse>>,
     pub(crate) user: User,
     pub(crate) frames: Pinned,
@@ -30,8 +32,8 @@ pub struct Catalog {
 
 impl Catalog {
     /// Reads CREATE EXTERNAL TABLE, VIEW and FUNCTION statements. Their locations need not exist yet.
-    pub fn parse(text: &str) -> Result<Catalog> {
-        let script = Script::parse_declarations(Source::fill(text, &BTreeMap::new())?)?;
+    pub fn parse(text: &str, dialect: Dialect) -> Result<Catalog> {
+        let script = Script::parse_declarations(Source::fill(text, &BTreeMap::new())?)?.in_dialect(dialect);
         if let Some(query) = &script.query {
             return Err(script.source.error_at(query.place, "a catalog only declares tables and views, and functions"));
         }
@@ -41,7 +43,7 @@ impl Catalog {
 
     /// With the warehouse behind it, which is changed on behalf of this user.
     pub fn with_warehouse(&self, warehouse: Option<Arc<Warehouse>>, user: User) -> Catalog {
-        Catalog { script: self.script.clone(), is_outdated: self.is_outdated, warehouse, user, frames: Pinned::new() }
+        Catalog { warehouse, user, frames: Pinned::new(), ..self.clone() }
     }
 
     /// Adds a data frame that the user has uploaded, for the script that is prepared with this catalog.

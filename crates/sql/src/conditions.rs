@@ -120,6 +120,10 @@ fn as_query(text: &str, kind: ConditionKind, schema: &Schema) -> Result<Script> 
     parser.expect_token(&Token::EOF)?;
     let query = Source::new(format!("SELECT ({text}\n) FROM '{ROWS}'"));
     let mut script = Script::parse(query).map_err(without_position)?;
+    // A constraint is stored with its table, and has no mark.
+    if kind == ConditionKind::Constraint {
+        script.dialect = crate::Dialect::Released;
+    }
     let Some(QueryKind::Rows(Statement::Statement(query))) = script.query.as_mut().map(|it| &mut it.kind) else {
         unreachable!("it is a SELECT")
     };

@@ -18,7 +18,6 @@ mod error;
 mod failed_downloads;
 mod file_names;
 mod fixes;
-pub mod format_9;
 mod frames;
 mod information_schema;
 mod insert;
@@ -67,6 +66,7 @@ pub use information_schema::{CATALOG as DEFAULT_CATALOG, Listing, SCHEMA as DEFA
 pub use placeholders::{Bound, Description, MAY_BE_FRACTION, bind, describe};
 pub use plans::{find_node, is_materialized, is_wanted_once, may_vary};
 pub use reweave_tables::unshared;
+pub use reweave_warehouse::Dialect;
 pub use rules::failures::{
     guarded, lenient, may_fail, may_fail_for_a_row, may_only_overflow, or_null, original_of_lenient,
 };
@@ -92,12 +92,12 @@ pub const TABLES_ASKED_AT_ONCE: usize = 16;
 pub struct Prepared {
     catalog: Source,
     script: Source,
+    catalog_dialect: Dialect,
+    dialect: Dialect,
     tables: Pinned,
     now: DateTime<Utc>,
     destination: Option<Destination>,
     explain: Option<Explain>,
-    /// An earlier release's encoding ends before this.
-    #[serde(deserialize_with = "unless_ended")]
     excerpt: Excerpt,
     /// Preparing has to plan in order to find errors, and keeps the plan. A decoded copy has none, and plans again.
     #[serde(skip)]
@@ -105,10 +105,6 @@ pub struct Prepared {
     /// The name in the warehouse by which the destination was found. A decoded copy has none.
     #[serde(skip)]
     pub written_name: Option<reweave_warehouse::Key>,
-}
-
-fn unless_ended<'a, D: serde::Deserializer<'a>>(from: D) -> Result<Excerpt, D::Error> {
-    Ok(Excerpt::deserialize(from).unwrap_or_default())
 }
 
 /// Takes what the script needs from the warehouse, and returns that with all that is declared before the script. The script's
@@ -136,7 +132,8 @@ pub async fn prepare(
     catalog: &Catalog,
     stores: &Arc<Stores>,
 ) -> Result<Prepared> {
-    let mut script = frames::declare(Script::parse(Source::fill(script, parameters)?)?, &catalog.frames)?;
+    let script = Script::parse(Source::fill(script, parameters)?)?.in_dialect(catalog.dialect);
+    let mut script = frames::declare(script, &catalog.frames)?;
     let mut warehouse = Reader::new(catalog, stores);
     let definition = warehouse.define(&script, folder).await?;
     let replacement = definition.as_ref().and_then(|it| it.query.clone());
@@ -192,7 +189,6 @@ pub async fn prepare(
             }
             let partitioning = output.assignment.as_ref().map(|it| it.check_partitioning(&destination.partition_by));
             partitioning.transpose().map_err(|it| scope.diagnose(&it))?;
-            stored::refuse_cut_quotients(&plan, &destination, &scope, &tables)?;
             if let Some(intent) = &output.intent {
                 let work = intent.settle(&plan, &scope, &tables, &mut destination, stores).await?;
                 destination.set_work(work);
@@ -214,9 +210,22 @@ pub async fn prepare(
         failed_downloads::refuse(&plan, [&script, &declared], destination, &state, stores).await?;
     }
     let plan = stored::convert_for(plan, destination.as_ref(), &scope)?;
+    let (catalog_dialect, dialect) = (catalog.script.dialect, script.dialect);
     let (catalog, explain) = (catalog.script.source.clone(), script.query()?.explain);
     let (plan, written_name) = (Some(plan), warehouse.written_name(&script));
-    Ok(Prepared { catalog, script: script.source, tables, now, destination, explain, excerpt, plan, written_name })
+    Ok(Prepared {
+        catalog,
+        script: script.source,
+        catalog_dialect,
+        dialect,
+        tables,
+        now,
+        destination,
+        explain,
+        excerpt,
+        plan,
+        written_name,
+    })
 }
 
 /// As [`find_verdict`], but the id is in doubt while a cluster's run of it has its stake at a table that has lost the name.
@@ -366,9 +375,10 @@ impl Prepared {
         let plan = match &self.plan {
             Some(plan) => plan.clone(),
             None => {
-                let mut script = frames::declare(Script::parse(self.script.clone())?, &self.tables)?;
-                let catalog =
-                    self.excerpt.apply(&Script::parse_declarations(self.catalog.clone())?.into(), &mut script)?;
+                let mut script =
+                    frames::declare(Script::parse(self.script.clone())?.in_dialect(self.dialect), &self.tables)?;
+                let catalog = Script::parse_declarations(self.catalog.clone())?.in_dialect(self.catalog_dialect);
+                let catalog = self.excerpt.apply(&catalog.into(), &mut script)?;
                 let scope = Scope::new(&catalog, &script, &state);
                 stored::convert_for(optimized_plan(&scope, &self.tables)?, self.copy_target(), &scope)?
             }

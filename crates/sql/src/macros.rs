@@ -12,7 +12,9 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
+use crate::Dialect;
 use crate::desugar::gather_name;
+use crate::dialect::keep_rules;
 use crate::fixes::group_by_keys::sets_of;
 use crate::syntax::{
     each_expression, has_subquery, is_draw, last_name, name_of_call, normalized, parser, plain_arguments, take,
@@ -24,6 +26,7 @@ pub struct Macro {
     pub parameters: Vec<(String, DataType)>,
     /// The expression, with a cast to the declared type of the result around it.
     pub body: Expr,
+    pub dialect: Dialect,
 }
 
 impl Macro {
@@ -53,7 +56,7 @@ impl Macro {
             _ if has_subquery(&mut body) => plan_err!("a function cannot have a subquery; use a view"),
             _ if !parameters.iter().map(|(name, _)| name).all_unique() => plan_err!("{name} has a parameter twice"),
             Some(unknown) => plan_err!("{unknown} is not a parameter of {name}"),
-            None => Ok(Macro { name, parameters, body }),
+            None => Ok(Macro { name, parameters, body, dialect: Dialect::default() }),
         }
     }
 }
@@ -83,11 +86,13 @@ fn cast(value: Expr, to: &DataType) -> Expr {
 pub struct Macros<'a> {
     all: Vec<&'a Macro>,
     in_catalog: usize,
+    /// That of the statement in which they are expanded.
+    dialect: Dialect,
 }
 
 impl<'a> Macros<'a> {
-    pub fn new(catalog: &'a [Macro], script: &'a [Macro]) -> Self {
-        Macros { all: catalog.iter().chain(script).collect(), in_catalog: catalog.len() }
+    pub fn new(catalog: &'a [Macro], script: &'a [Macro], dialect: Dialect) -> Self {
+        Macros { all: catalog.iter().chain(script).collect(), in_catalog: catalog.len(), dialect }
     }
 
     pub fn expand(&self, statement: &mut Statement) -> Result<()> {
@@ -134,6 +139,9 @@ impl<'a> Macros<'a> {
             return plan_err!("{} calls itself, through another function", self.all[index].name);
         }
         let mut body = self.all[index].body.clone();
+        if self.all[index].dialect != self.dialect {
+            keep_rules(&mut body, self.all[index].dialect);
+        }
         self.expand_in(&mut body, &[callers, &[index]].concat()).map(|()| body)
     }
 }

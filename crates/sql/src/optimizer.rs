@@ -153,10 +153,6 @@ pub fn optimize(plan: LogicalPlan, state: &SessionState) -> Result<LogicalPlan> 
     if let Some(part) = fixes::copied_ctes::varying_and_used_twice(&plan)? {
         let (part, plan) = dialect::subquery_order::sort_at_each_use(part, plan, state)?;
         let analyzed = analyze(part.clone(), state)?;
-        // The table that will stand in for the part does not show its quotients, so their uses are checked now.
-        if dialect::quotients::gives_quotient(&part) {
-            analyze(plan.clone(), state)?;
-        }
         return fixes::copied_ctes::optimize_apart(&part, &analyzed, plan, state, optimize);
     }
     optimize_analyzed(analyze(plan, state)?, state)

@@ -44,7 +44,7 @@ pub struct Description {
 
 /// Describes a script that may have placeholders, without running it.
 pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Result<Description> {
-    let mut script = Script::parse(Source::fill(script, &BTreeMap::new())?)?;
+    let mut script = Script::parse(Source::fill(script, &BTreeMap::new())?)?.in_dialect(catalog.dialect);
     // Whether its query will run at all depends on what the warehouse has by then.
     if let (Some(Output { target: Target::Catalog(..), .. }), None) =
         (&script.query()?.output, undescribed(&script.source))

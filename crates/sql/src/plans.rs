@@ -167,7 +167,10 @@ pub fn divisor(part: &Expr) -> Option<&Expr> {
     match part {
         Expr::BinaryExpr(BinaryExpr { op: Operator::Divide | Operator::Modulo, right, .. }) => Some(right),
         Expr::ScalarFunction(call)
-            if matches!(call.name(), "checked_divide" | "checked_remainder" | "floor_divide") =>
+            if matches!(
+                call.name(),
+                "checked_divide" | "checked_remainder" | "floor_divide" | "fraction_of_integers"
+            ) =>
         {
             call.args.get(1)
         }

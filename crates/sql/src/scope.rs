@@ -4,7 +4,7 @@
 //! latest of a name hides the rest, also from the views before it. But a script cannot change what a catalog's view means.
 //! Nothing is pinned or planned unless the query reaches it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::path::Path;
 use std::sync::{Arc, LazyLock, Mutex, OnceLock};
 
@@ -31,6 +31,7 @@ use reweave_tables::{Clause, Definition, Format, Moment, Table};
 
 use crate::aliases::refuse_units_after_dates;
 use crate::diagnostics::diagnose;
+use crate::dialect::division::Division;
 use crate::dialect::typing::Typing;
 use crate::error::{suggest, unless_broken};
 use crate::fixes::{
@@ -45,7 +46,7 @@ use crate::source::SourceSpan;
 use crate::syntax::tables_in;
 use crate::target::TargetColumns;
 use crate::upkeep::{Intent, own_columns};
-use crate::{Error, Result, desugar, edits, file_names, information_schema, optimizer, own_names, path_table};
+use crate::{Dialect, Error, Result, desugar, edits, file_names, information_schema, optimizer, own_names, path_table};
 
 pub struct Scope<'a> {
     pub state: &'a SessionState,
@@ -446,7 +447,13 @@ impl<'a> Scope<'a> {
 
     /// The macros that the declaration at `index`, or the query, can call.
     fn macros_for(&self, index: usize) -> Macros<'_> {
-        Macros::new(&self.catalog.macros, if self.is_in_catalog(index) { &[] } else { &self.script.macros })
+        let own = if self.is_in_catalog(index) { &[][..] } else { &self.script.macros };
+        Macros::new(&self.catalog.macros, own, self.dialect_at(index))
+    }
+
+    /// The rules for the declaration at `index`, or for the query.
+    fn dialect_at(&self, index: usize) -> Dialect {
+        self.declarations.get(index).map_or(self.script.dialect, |it| it.dialect)
     }
 
     fn for_statement(&'a self, visible: usize, tables: &'a Pinned) -> StatementScope<'a> {
@@ -529,6 +536,10 @@ impl StatementScope<'_> {
 }
 
 impl desugar::Declared for StatementScope<'_> {
+    fn dialect(&self) -> Dialect {
+        self.scope.dialect_at(self.visible)
+    }
+
     /// A view is not planned for this, since that would double the work at each level of views.
     fn column_names(&self, table: &ObjectName) -> DataFusionResult<Vec<String>> {
         let name = object_name_to_table_reference(table.clone(), true)?;
@@ -620,17 +631,20 @@ impl ContextProvider for StatementScope<'_> {
     }
 
     fn get_expr_planners(&self) -> &[Arc<dyn ExprPlanner>] {
-        static PLANNERS: LazyLock<Vec<Arc<dyn ExprPlanner>>> = LazyLock::new(|| {
-            let ours: [Arc<dyn ExprPlanner>; 5] = [
+        fn planners(dialect: Dialect) -> Vec<Arc<dyn ExprPlanner>> {
+            let ours: [Arc<dyn ExprPlanner>; _] = [
                 Arc::new(desugar::FieldOrOuterColumn),
                 Arc::new(unnested_structs::RefuseMarked),
                 Arc::new(ambiguous_call_names::SpellOut),
                 Arc::new(subscripts::AsWritten),
+                Arc::new(Division(dialect)),
                 Arc::new(Typing),
             ];
             [&ours, reweave_functions::session_state().expr_planners()].concat()
-        });
-        &PLANNERS
+        }
+        static PLANNERS: LazyLock<HashMap<Dialect, Vec<Arc<dyn ExprPlanner>>>> =
+            LazyLock::new(|| [Dialect::Released, Dialect::Unchosen, Dialect::Two].map(|it| (it, planners(it))).into());
+        &PLANNERS[&self.scope.dialect_at(self.visible)]
     }
 
     fn get_relation_planners(&self) -> &[Arc<dyn RelationPlanner>] {

@@ -18,7 +18,6 @@ use reweave_warehouse::Key;
 pub use reweave_warehouse::Privilege;
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
 use crate::aliases::{Aliases, unit_named};
 use crate::diagnostics::diagnose;
 use crate::fixes::{comments, ignored_clauses};
@@ -32,6 +31,7 @@ use crate::syntax::normalized;
 use crate::warehouse::browse::{self, Inquiry};
 use crate::warehouse::ddl::{self, Ddl};
 use crate::words::Words;
+use crate::{Dialect, Result};
 
 /// Each takes a statement that it knows by its first words, before the library's parser is asked.
 type OwnParser = fn(Words) -> DataFusionResult<Option<Query>>;
@@ -41,6 +41,8 @@ const OWN_PARSERS: &[OwnParser] =
 #[derive(Debug, Default)]
 pub struct Script {
     pub source: Source,
+    /// That of its query. Each view and function has its own.
+    pub dialect: Dialect,
     pub declarations: Vec<Declaration>,
     pub macros: Vec<Macro>,
     pub query: Option<Query>,
@@ -59,6 +61,7 @@ pub struct Declaration {
     pub place: SourceSpan,
     /// Whether it is from the warehouse, whose entries have no order.
     pub is_stored: bool,
+    pub dialect: Dialect,
     /// See [`Aliases::doubtful_units`].
     pub doubtful_units: Vec<String>,
 }
@@ -174,6 +177,14 @@ impl Script {
     /// Unlike in a job's script, a view or a function at the end is declared like any other.
     pub fn parse_declarations(source: Source) -> Result<Script> {
         Script::parse_as(source, false)
+    }
+
+    /// Has all that it holds read by these rules.
+    pub fn in_dialect(mut self, dialect: Dialect) -> Script {
+        self.dialect = dialect;
+        self.declarations.iter_mut().for_each(|it| it.dialect = dialect);
+        self.macros.iter_mut().for_each(|it| it.dialect = dialect);
+        self
     }
 
     fn parse_as(source: Source, is_job: bool) -> Result<Script> {
@@ -329,6 +340,7 @@ impl Script {
             statement,
             place,
             is_stored: false,
+            dialect: self.dialect,
             doubtful_units: Vec::new(),
         });
         Ok(())

@@ -9,17 +9,14 @@ use datafusion::arrow::datatypes::{DataType, FieldRef};
 use datafusion::common::tree_node::TreeNode;
 use datafusion::common::{Column, Result};
 use datafusion::functions::datetime::expr_fn::to_local_time;
-use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, LogicalPlanBuilder, cast, lit};
+use datafusion::logical_expr::{Expr, ExprSchemable, LogicalPlan, cast, lit};
 use reweave_functions::casts::{NEAREST_FLOAT, WHOLE_MICROSECONDS, checked, items_of, prepared};
 use reweave_functions::times::TIMESTAMP;
 use reweave_tables::{Clause, Destination};
 
-use crate::dialect::quotients::has_fraction;
 use crate::dialect::typing::has_own_zone;
-use crate::edits;
-use crate::plans::{columns_of, divisor, find_node, project_as};
-use crate::scan::Pinned;
-use crate::scope::{self, Scope};
+use crate::plans::{columns_of, project_as};
+use crate::scope::Scope;
 use crate::syntax::differ_only_in_case;
 
 /// A time is commonly given as text, and a constant such as 0.1 is no more a DOUBLE than a FLOAT.
@@ -117,54 +114,6 @@ pub fn convert_for(plan: LogicalPlan, to: Option<&Destination>, scope: &Scope) -
         return Ok(plan);
     }
     project_as(plan.into(), values, &schema).map(|it| it.data).map_err(|error| scope.diagnose(&error))
-}
-
-/// To store a quotient of integers in a column of fractions is to cast it, so it is refused as that cast would be. `plan` is the
-/// optimized query, whose types are final.
-pub fn refuse_cut_quotients(plan: &LogicalPlan, to: &Destination, scope: &Scope, tables: &Pinned) -> crate::Result<()> {
-    let (columns, values, mut pairs) = (to.schema.fields(), plan.schema().fields(), pairs_of(plan, to, scope));
-    // A sum with an amount has a fraction already. A COPY may have made its table from that very sum, and must be able to run again.
-    let divides = |step: &LogicalPlan| {
-        Ok(step.expressions().iter().any(|it| it.exists(|part| Ok(divisor(part).is_some())).unwrap_or(true)))
-    };
-    let has =
-        |plan: &LogicalPlan, test: &dyn Fn(&LogicalPlan) -> Result<bool>| matches!(find_node(plan, test), Ok(Some(_)));
-    // The optimizer has folded a quotient of constants. A load of VALUES alone is not planned again to find one.
-    let checks_sums = [edits::TARGET, scope::TARGET].iter().any(|it| tables.contains_key(*it))
-        && pairs.iter().any(|it| has_fraction(columns[it.0].data_type()))
-        && (has(plan, &divides)
-            || has(plan, &|it| Ok(matches!(it, LogicalPlan::TableScan(_))))
-                && has(&scope.plan_query(tables)?, &divides));
-    let may_be_sum = |(column, value): (usize, usize)| {
-        checks_sums && has_fraction(columns[column].data_type()) && values[value].data_type().is_numeric()
-    };
-    let stored = |(column, value): (usize, usize)| match may_be_sum((column, value)) {
-        true => DataType::Float64,
-        false => with_fractions_of(columns[column].data_type(), values[value].data_type()),
-    };
-    pairs.retain(|&pair| may_be_sum(pair) || stored(pair) != *values[pair.1].data_type());
-    if pairs.is_empty() {
-        return Ok(());
-    }
-    let rows = scope.plan_query(tables)?;
-    let given = rows.schema().columns();
-    // The error names the table's column, which several clauses may assign.
-    let name = |number: usize| Column::new(Some(format!("value_{number}")), columns[pairs[number].0].name());
-    let named = pairs.iter().zip(0..).map(|(pair, number)| {
-        let Column { relation, name, .. } = name(number);
-        Expr::Column(given[pair.1].clone()).alias_qualified(relation, name)
-    });
-    let casts = pairs
-        .iter()
-        .zip(0..)
-        .map(|(&pair, number)| cast(Expr::Column(name(number)), stored(pair)).alias(format!("fraction_{number}")));
-    let as_fractions = LogicalPlanBuilder::from(rows).project(named).and_then(|it| it.project(casts)?.build());
-    as_fractions.and_then(|it| scope.schema_of(it)).map(drop).map_err(|error| scope.diagnose(&error))
-}
-
-/// The `given` type, with a double for each integer, nested or not, in whose place the `column` has fractions.
-fn with_fractions_of(column: &DataType, given: &DataType) -> DataType {
-    with_parts(column, given, |column, given| (given.is_integer() && has_fraction(column)).then_some(DataType::Float64))
 }
 
 /// The `given` type, without each named zone in whose place the `column` has none.

@@ -1,6 +1,7 @@
 //! What can be asked of a coordinator. The JSON routes are one user of this, and other protocols may be added beside
 //! them.
 
+use std::collections::BTreeMap;
 use std::collections::HashSet;
 use std::io;
 use std::net::{Ipv4Addr, Ipv6Addr};
@@ -27,7 +28,7 @@ use crate::jobs::driver;
 use crate::jobs::event::Event;
 use crate::jobs::history::{DamagedRows, Forgotten, History};
 use crate::jobs::ledger::{Job, Waiters, wait_for};
-use crate::jobs::submission::{read_options, script_hash};
+use crate::jobs::submission::{dialect_of, read_options, script_hash};
 use crate::log::holder::Holder;
 use crate::log::record::JobRequest;
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
@@ -219,6 +220,7 @@ impl Coordinator {
             (submission.id, submission.has_new_id) = (api::new_job_id(), true);
         }
         api::check_job_id(&submission.id)?;
+        submission.options = self.process.options.with_defaults(submission.options);
         let (priority, _) = read_options(&submission)?;
         let (active, name) = (self.active()?, submission.id.clone());
         let (submitted_ms, needs_waiter) = (api::unix_ms(), submission.needs_waiter);
@@ -436,14 +438,21 @@ impl Coordinator {
         active.history.rows(id, &rows, self.process.intake.unread_rows(&user.name)).await.map_err(unavailable)
     }
 
-    pub async fn explain(&self, submission: Submission, user: &User) -> Result<Vec<StageOutline>, Problem> {
+    pub async fn explain(&self, mut submission: Submission, user: &User) -> Result<Vec<StageOutline>, Problem> {
+        submission.options = self.process.options.with_defaults(submission.options);
         let cluster = self.active()?.decide(|state| state.settings(Default::default()));
         self.preview(Question::Explain(submission, cluster), user).await
     }
 
-    /// What a script would take and give, without running it.
-    pub async fn describe(&self, script: String, user: &User) -> Result<Description, Problem> {
-        self.preview(Question::Describe(script), user).await
+    /// What a script would take and give under these options, without running it.
+    pub async fn describe(
+        &self,
+        script: String,
+        options: &BTreeMap<String, String>,
+        user: &User,
+    ) -> Result<Description, Problem> {
+        let dialect = dialect_of(&self.process.options.with_defaults(options.clone()))?;
+        self.preview(Question::Describe(script, dialect), user).await
     }
 
     /// The script with a literal in place of each placeholder. `values` is an Arrow IPC stream of one row, or empty.

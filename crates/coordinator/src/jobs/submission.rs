@@ -1,7 +1,10 @@
 //! Reads the parts of a submission that need no SQL.
 
+use std::collections::BTreeMap;
+
 use reweave_planner::Settings;
 use reweave_protocol::api::{Problem, ProblemKind, Submission};
+use reweave_sql::Dialect;
 
 /// What `explain` assumes while there are no workers to ask.
 const USUAL_SLOT_MEMORY: u64 = 2 << 30;
@@ -25,11 +28,28 @@ pub fn read_options(submission: &Submission) -> Result<(i32, reweave_planner::Op
     for (name, value) in &submission.options {
         let outcome = match name.as_str() {
             "priority" => value.parse().map(|it| priority = it).map_err(|_| "priority must be a whole number".into()),
+            "dialect" => dialect_of(&submission.options).map(drop).map_err(|problem| problem.message),
             _ => options.set(name, value),
         };
         outcome.map_err(|error: String| Problem::new(ProblemKind::BadRequest, error))?;
     }
     Ok((priority, options))
+}
+
+pub fn dialect_of(options: &BTreeMap<String, String>) -> Result<Dialect, Problem> {
+    match options.get("dialect").map(String::as_str) {
+        None => Ok(Dialect::Unchosen),
+        Some("2") => Ok(Dialect::Two),
+        Some(other) => Err(Problem::new(ProblemKind::BadRequest, format!("option dialect must be 2, not '{other}'"))),
+    }
+}
+
+/// Reads a value of `--default-option`, and refuses one that would fail every job.
+pub fn default_option(text: &str) -> Result<(String, String), String> {
+    let (name, value) = text.split_once('=').ok_or("write it as NAME=VALUE")?;
+    let option = (name.to_owned(), value.to_owned());
+    let trial = Submission { options: [option.clone()].into(), ..Submission::default() };
+    read_options(&trial).map(|_| option).map_err(|problem| problem.message)
 }
 
 pub fn settings(options: reweave_planner::Options, slots: u32, slot_memory: Option<u64>) -> Settings {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use reweave_protocol::api::ProblemKind;
-use reweave_sql::Catalog;
+use reweave_sql::{Catalog, Dialect};
 use tokio::sync::Mutex;
 
 use crate::jobs::submission::failed;
@@ -21,6 +21,8 @@ const WATCH_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct CatalogFile {
     path: Option<PathBuf>,
+    /// It is the coordinator's, since no job may change what the file's views mean.
+    dialect: Dialect,
     last: Mutex<LastRead>,
 }
 
@@ -34,25 +36,29 @@ struct LastRead {
 
 impl CatalogFile {
     /// At the start there is no older catalog to keep, so a faulty file is an error.
-    pub fn open(path: Option<PathBuf>) -> Result<Self> {
+    pub fn open(path: Option<PathBuf>, dialect: Dialect) -> Result<Self> {
         let mut text = String::new();
         if let Some(path) = &path {
             text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-            Catalog::parse(&text).map_err(|error| anyhow!("{}: {error}", path.display()))?;
+            Catalog::parse(&text, dialect).map_err(|error| anyhow!("{}: {error}", path.display()))?;
         }
-        Ok(Self { path, last: Mutex::new(LastRead { catalog: text.as_str().into(), text: Ok(text), fault: None }) })
+        Ok(Self {
+            path,
+            dialect,
+            last: Mutex::new(LastRead { catalog: text.as_str().into(), text: Ok(text), fault: None }),
+        })
     }
 
     /// The text of the catalog that is in force, and what users should know if the file holds another.
     pub async fn current(&self, planners: &Planners) -> (CatalogText, Option<String>) {
-        let mut last = self.last.lock().await;
+        let (mut last, dialect) = (self.last.lock().await, self.dialect);
         if let Some(path) = &self.path
             && let text = tokio::fs::read_to_string(path).await.map_err(|error| error.to_string())
             && text != last.text
         {
             let check = async {
                 let catalog: Arc<str> = text.as_deref().map_err(failed)?.into();
-                let new = CatalogText { text: catalog.clone(), is_outdated: false };
+                let new = CatalogText { text: catalog.clone(), is_outdated: false, dialect };
                 planners.ask::<()>(Question::CheckCatalog, new, Asker::default(), drop).await.map(|_| catalog)
             };
             match check.await {
@@ -65,7 +71,7 @@ impl CatalogFile {
                     let note =
                         format!("the catalog {} could not be checked, so the previous one is in force", path.display());
                     tracing::warn!("{note}: {}", problem.message);
-                    return (CatalogText { text: last.catalog.clone(), is_outdated: true }, Some(note));
+                    return (CatalogText { text: last.catalog.clone(), is_outdated: true, dialect }, Some(note));
                 }
                 Err(problem) => {
                     let fault = format!("the catalog {} is faulty, so the previous one is in force", path.display());
@@ -75,7 +81,7 @@ impl CatalogFile {
             }
             last.text = text;
         }
-        (CatalogText { text: last.catalog.clone(), is_outdated: last.fault.is_some() }, last.fault.clone())
+        (CatalogText { text: last.catalog.clone(), is_outdated: last.fault.is_some(), dialect }, last.fault.clone())
     }
 
     pub async fn watch(&self, planners: &Planners) {

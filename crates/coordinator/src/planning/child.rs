@@ -29,7 +29,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::aborts::{Cancelling, leave_sign};
 use super::messages::{CatalogText, Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
-use crate::jobs::submission::{failed, read_options};
+use crate::jobs::submission::{dialect_of, failed, read_options};
 use crate::log::record::PlannedStage;
 use crate::options::{PlannerOptions, PlanningLimits};
 
@@ -129,10 +129,10 @@ impl Server {
     async fn answer(
         &mut self,
         question: Question,
-        CatalogText { text, is_outdated }: CatalogText,
+        CatalogText { text, is_outdated, dialect }: CatalogText,
     ) -> Result<(), Problem> {
         if self.catalog.0 != text {
-            self.catalog = (text.clone(), Catalog::parse(&text).map_err(rejected)?);
+            self.catalog = (text.clone(), Catalog::parse(&text, dialect).map_err(rejected)?);
         }
         self.catalog.1.is_outdated = is_outdated;
         let user = match &question {
@@ -145,6 +145,13 @@ impl Server {
             for (frame, parts) in submission.frames.iter().zip(frames) {
                 catalog.add_frame(&frame.name, parts.clone(), stores).await.map_err(rejected_for_now)?;
             }
+        }
+        match &question {
+            Question::Prepare { submission, .. } | Question::Explain(submission, _) => {
+                catalog.dialect = dialect_of(&submission.options)?
+            }
+            Question::Describe(_, dialect) => catalog.dialect = *dialect,
+            _ => {}
         }
         let catalog = &catalog;
         let warehouse = self.warehouse.clone();
@@ -301,7 +308,7 @@ impl Server {
                 self.limit_stages(serialized_size(&prepared).map_err(failed)?);
                 json(reweave_planner::explain(&prepared, &settings).await.map_err(failed)?)
             }
-            Question::Describe(script) => {
+            Question::Describe(script, _) => {
                 json(reweave_sql::describe(&script, catalog, stores).await.map_err(rejected)?)
             }
             Question::Bind(script, values) => {

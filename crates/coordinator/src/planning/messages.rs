@@ -29,6 +29,7 @@ pub struct CatalogText {
     pub text: Arc<str>,
     /// See [`reweave_sql::Catalog::is_outdated`].
     pub is_outdated: bool,
+    pub dialect: reweave_sql::Dialect,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -58,7 +59,7 @@ pub enum Question {
     /// The answer is an input that the script names by a relative path, if that led elsewhere from this other folder.
     MovedInput(Submission, std::path::PathBuf),
     Explain(Submission, Settings),
-    Describe(String),
+    Describe(String, reweave_sql::Dialect),
     /// A script, and its values as an Arrow IPC stream.
     Bind(String, Bytes),
     ListTables(reweave_sql::Wanted),

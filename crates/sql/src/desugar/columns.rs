@@ -17,6 +17,7 @@ use itertools::Itertools;
 
 use super::links::may_link_rows;
 use super::sight::{Level, Sight, Table, field};
+use crate::dialect::division::as_written;
 use crate::fixes::duplicate_names::{self, Branch, Item};
 use crate::fixes::using_joins::{self, Sides};
 use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries, unnested_structs};
@@ -24,10 +25,13 @@ use crate::syntax::{
     Naming, Output, bare_name, column_name, differ_only_in_case, each_own_expression, identifier, is_by_name,
     last_name, normalized, query_of, select_from, text_of, unbracketed, with_subquery,
 };
-use crate::{edits, file_names};
+use crate::{Dialect, edits, file_names};
 
 /// What binding must be told about a statement's tables and views.
 pub trait Declared {
+    /// That of the statement.
+    fn dialect(&self) -> Dialect;
+
     /// An unknown table has no columns.
     fn column_names(&self, table: &ObjectName) -> Result<Vec<String>>;
 
@@ -261,7 +265,7 @@ impl Walk<'_> {
             let sides = narrowed.as_ref().unwrap_or(sides);
             star_options::check(sides, &mut syntax)?;
             let (text, mut column) = match &syntax {
-                SelectItem::UnnamedExpr(expr) if self.is_result => (expr.to_string(), column_name(expr)),
+                SelectItem::UnnamedExpr(expr) if self.is_result => (as_written(expr), column_name(expr)),
                 SelectItem::UnnamedExpr(expr) => (plain_text(expr), column_name(expr)),
                 _ => Default::default(),
             };
@@ -469,7 +473,7 @@ fn plain_text(expr: &Expr) -> String {
             *kind = CastKind::Cast
         }
     });
-    plain.to_string()
+    as_written(&plain)
 }
 
 fn table_alias(name: &str) -> TableAlias {

@@ -21,7 +21,7 @@ use itertools::Itertools;
 pub use random_labels::Labels;
 pub use sight::{FieldOrOuterColumn, Level, Table, gather_name};
 
-use crate::dialect::{json, spark, spellings, typing};
+use crate::dialect::{division, json, spark, spellings, typing};
 use crate::fixes::{
     group_by_keys, ignored_arguments, ignored_clauses, named_windows, null_treatment, operator_precedence,
     order_by_names, recursive_clauses, unique_keys,
@@ -57,6 +57,7 @@ pub fn rewrite(statement: &mut Statement, declared: &dyn Declared, labels: &Labe
         _ => Vec::new(),
     };
     sql.visit(&mut AfterNames).break_value().map_or(Ok(()), Err)?;
+    division::mark_floors(sql, declared.dialect());
     each_expression(sql, spellings::row_as_struct);
     each_expression(sql, typing::distinct_from_as_operator);
     each_expression(sql, nested_cases::compare_with_true);

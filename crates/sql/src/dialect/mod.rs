@@ -6,10 +6,11 @@ pub mod casts;
 pub mod coercion;
 pub mod constraints;
 pub mod distinct_texts;
+pub mod division;
 pub mod error_context;
 pub mod json;
+pub mod origins;
 pub mod patterns;
-pub mod quotients;
 pub mod spark;
 pub mod spellings;
 pub mod subquery_order;
@@ -17,3 +18,12 @@ pub mod substrings;
 pub mod typing;
 pub mod weekdays;
 pub mod written_bounds;
+
+use datafusion::sql::sqlparser::ast::Expr;
+
+use crate::Dialect;
+
+/// Has a function's body keep the rules of its own dialect, in a statement that has another.
+pub fn keep_rules(body: &mut Expr, dialect: Dialect) {
+    division::keep_rules(body, dialect);
+}

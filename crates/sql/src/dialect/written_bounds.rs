@@ -13,7 +13,7 @@ use datafusion::optimizer::OptimizerConfig;
 use itertools::Itertools;
 use reweave_functions::floats::{AMONG_INTEGERS, AMONG_NUMBERS};
 
-use super::quotients::{any_origin, place_of};
+use super::origins::{any_origin, place_of};
 use crate::plans::{compared_parts, edit_expressions};
 
 /// It ends the name of a column that stands in for such constants.

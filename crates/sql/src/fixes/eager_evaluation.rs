@@ -32,8 +32,8 @@ pub fn guard_arguments(call: &mut Expr, schema: &DFSchema) -> Result<()> {
 #[test]
 fn datafusion_has_this_bug() {
     crate::tests::assert_fixed(
-        "SELECT sum(12 / (x - 1)) FILTER (WHERE x > 1) FROM t GROUP BY k > 0",
+        "SELECT sum(13 % (x - 1)) FILTER (WHERE x > 1) FROM t GROUP BY k > 0",
         "error: Divide by zero",
-        "17; NULL",
+        "2; NULL",
     );
 }

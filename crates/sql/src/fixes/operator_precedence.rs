@@ -6,6 +6,7 @@
 
 use datafusion::sql::sqlparser::ast::{BinaryOperator, Expr, UnaryOperator};
 
+use crate::dialect::division::Rule;
 use crate::syntax::take;
 
 /// Corrects the top operator of `expr`. Its operands must have been corrected already.
@@ -25,6 +26,7 @@ fn tightness(operator: &BinaryOperator) -> Option<u8> {
         StringConcat | BitwiseAnd | BitwiseOr | PGBitwiseShiftLeft | PGBitwiseShiftRight => Some(0),
         Plus | Minus => Some(1),
         Multiply | Divide | DuckIntegerDivide | Modulo => Some(2),
+        Custom(_) if Rule::of_operator(operator).is_some() => Some(2),
         BitwiseXor => Some(3),
         _ => None,
     }

@@ -140,9 +140,10 @@ fn is_total_call(call: &ScalarFunction, type_of: &dyn Fn(&Expr) -> DataType) -> 
     match (call.name(), &call.args[..]) {
         // A result that may not fit its decimal type is inside a call that checks it.
         ("checked_add" | "checked_subtract" | "checked_multiply", [left, _]) => type_of(left).is_decimal(),
-        ("checked_divide" | "checked_remainder" | "floor_divide", [_, Expr::Literal(divisor, _)]) => {
-            divisor.cast_to(&DataType::Int64).and_then(i64::try_from).is_ok_and(|divisor| divisor > 0)
-        }
+        (
+            "checked_divide" | "checked_remainder" | "floor_divide" | "fraction_of_integers",
+            [_, Expr::Literal(divisor, _)],
+        ) => divisor.cast_to(&DataType::Int64).and_then(i64::try_from).is_ok_and(|divisor| divisor > 0),
         ("abs", [value]) => !type_of(value).is_integer(),
         ("date_part", [unit, time]) => {
             unit.as_literal().is_some() && matches!(type_of(time), DataType::Date32 | DataType::Timestamp(..))

@@ -215,13 +215,16 @@ fn a_successor_makes_the_same_plan_without_the_files() {
 #[test]
 fn a_catalog_is_listed_described_and_not_changed_by_scripts() {
     let folder = folder_with_tables();
-    let catalog = Catalog::parse(&format!(
-        "CREATE EXTERNAL TABLE sales STORED AS CSV PARTITIONED BY (Day) LOCATION '{}/sales';
+    let catalog = Catalog::parse(
+        &format!(
+            "CREATE EXTERNAL TABLE sales STORED AS CSV PARTITIONED BY (Day) LOCATION '{}/sales';
          CREATE EXTERNAL TABLE gone STORED AS CSV LOCATION '/no/such/folder/';
          CREATE VIEW one AS SELECT 1 AS n;
          CREATE VIEW two AS SELECT n + 1 AS n FROM one;",
-        folder.path().display()
-    ))
+            folder.path().display()
+        ),
+        Default::default(),
+    )
     .unwrap();
     let rows = |script| run(&prepare_in(None, &catalog, script).unwrap());
     assert_eq!(rows("SHOW TABLES")[..2], ["reweave public gone BASE TABLE", "reweave public one VIEW"]);

@@ -183,7 +183,8 @@ impl Reader<'_> {
 
     /// The columns that a script's query gives. A view of `information_schema` gets them without a listing, or it would list itself.
     pub(super) async fn columns_of(&mut self, script: String) -> Result<SchemaRef> {
-        let (mut script, state) = (Script::parse(Source::new(script))?, reweave_functions::session_state());
+        let (mut script, state) =
+            (Script::parse(Source::new(script))?.in_dialect(self.catalog.dialect), reweave_functions::session_state());
         let declared = self.declarations_for(&script).await?.excerpt.apply(&self.catalog.script, &mut script)?;
         let scope = Scope::new(&declared, &script, &state);
         let plan = scope.plan_query(&scope.pin(None, self.stores).await?)?;

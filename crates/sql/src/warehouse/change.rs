@@ -237,6 +237,9 @@ impl Reader<'_> {
                     *if_exists,
                 )
             }
+            Ddl::Edit(Action::Create(entry, if_exists)) if matches!(entry.kind, Kind::View | Kind::Function) => {
+                Action::Create(Entry { dialect: Some(script.dialect), ..entry.clone() }, *if_exists)
+            }
             Ddl::Edit(action) => action.clone(),
         };
         let mut edit = edit(action.clone())?;

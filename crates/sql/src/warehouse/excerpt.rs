@@ -21,12 +21,12 @@ use crate::limits::lifted_for;
 use crate::script::{QueryKind, Script, Target, parse_text};
 use crate::source::Source;
 use crate::syntax::{each_expression, name_of_call, tables_in};
-use crate::{Catalog, Error, Result};
+use crate::{Catalog, Dialect, Error, Result};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Excerpt {
     /// A CREATE for each entry that the script reaches.
-    pub(super) declarations: Vec<String>,
+    pub(super) declarations: Vec<(String, Dialect)>,
     /// For `information_schema`, and to suggest a name.
     listings: Vec<Listing>,
     schemas: Vec<String>,
@@ -105,7 +105,7 @@ impl<'a> Reader<'a> {
             let further = Mentions::of(&Script::parse_declarations(Source::new(text.clone()))?);
             wanted.extend(further.keys());
             mentions.tables.extend(further.tables);
-            excerpt.declarations.push(text);
+            excerpt.declarations.push((text, entry.dialect.unwrap_or(Dialect::Released)));
         }
         mentions.tables.retain(|table| table.schema() == Some("information_schema"));
         let with_columns = mentions.tables.iter().any(|table| table.table() == COLUMNS);
@@ -135,8 +135,8 @@ impl Excerpt {
             schemas: self.schemas.clone(),
             ..Script::default()
         };
-        for text in &self.declarations {
-            let mut stored = Script::parse_declarations(Source::new(text.clone()))?;
+        for (text, dialect) in &self.declarations {
+            let mut stored = Script::parse_declarations(Source::new(text.clone()))?.in_dialect(*dialect);
             stored.declarations.iter_mut().for_each(|declaration| declaration.is_stored = true);
             all.declarations.extend(stored.declarations);
             all.macros.extend(stored.macros);

@@ -37,7 +37,7 @@ use self::common::{
     Meeting, Operand, choose_types, floats_in_pairs, in_microseconds, is_float_among_mixed, may_round_to_equal,
     narrow_constants,
 };
-use super::quotients;
+use super::division;
 use super::typing::{
     DOUBLE_DIGITS, computed_as_written, digits_of, finer_time, has_own_zone, is_date, make_exact, may_have_hours,
 };
@@ -74,22 +74,14 @@ fn coerce_within(mut node: LogicalPlan, outer: &[Arc<LogicalPlan>]) -> Result<Tr
         _ => {}
     }
     let mut stock = TypeCoercionRewriter::new(&schema);
-    let inputs = inputs.iter().map(Arc::as_ref).collect_vec();
     let node = rewrite_expressions(node, |mut part, schema| {
         update_type(&mut part, outer);
-        let around = outer.iter().map(Arc::as_ref).filter(|rows| uses_as_outer(&part, rows));
-        let seen = inputs.iter().copied().chain(around).collect_vec();
-        quotients::check_use(&mut part, schema, &seen)?;
+        let rule = division::take_rule(&mut part);
+        division::round_down_under_floor(&mut part, schema);
         in_expression(&mut part, schema)?;
-        Ok(Transformed::yes(with_usual_type(stock.f_up(part)?.data, schema)?))
+        Ok(Transformed::yes(with_usual_type(division::apply(rule, stock.f_up(part)?.data, schema)?, schema)?))
     })?;
-    quotients::check_operator(&node.data)?;
     stock.coerce_plan(in_operator(node.data)?)?.recompute_schema().map(Transformed::yes)
-}
-
-fn uses_as_outer(value: &Expr, rows: &LogicalPlan) -> bool {
-    let is_theirs = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(_, it) if rows.schema().has_column(it));
-    value.exists(|part| Ok(is_theirs(part))).unwrap_or(false)
 }
 
 /// A column of an outer query still has the type with which it was planned.
