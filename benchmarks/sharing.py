@@ -57,7 +57,8 @@ def sharing(bench):
     with bench.scratch() as scratch:
         users = [f"analyst{number} token-{number}\n" for number in range(CLIENTS)]
         (scratch / "users").write_text("".join(users) + "nightly token admin\n")
-        env = {"REWEAVE_TOKEN": "token", "REWEAVE_ALLOW_WRITE": str(bench.data)}
+        prefixes = {"REWEAVE_ALLOW_READ": f"{data.folder},{small.folder}", "REWEAVE_ALLOW_WRITE": str(scratch / "out")}
+        env = {"REWEAVE_TOKEN": "token", **prefixes}
         arguments = ["--users", scratch / "users", "--catalog", write_catalog(scratch, small)]
         with Cluster(scratch, workers=bench.cores, memory="4GiB", env=env, coordinator_arguments=arguments) as cluster:
 

@@ -2,9 +2,9 @@
 
 import pytest
 from harness import Cluster, reweave, wait_for
-from harness.clients import TOKENS, as_user, guarded_cluster
+from harness.clients import TOKENS, as_user, guarded_cluster, make_certificate
 from harness.command_line import both, shell
-from harness.open_bugs import open_bug
+from harness.site import output_of, wait_until
 from harness.users import Shared, SharedFiles
 
 OWN = "a server's own secrets"
@@ -20,6 +20,12 @@ def export_to(file):
 
 @pytest.mark.parametrize("has_prefixes", [True, False])
 def test_no_script_reads_or_writes_a_servers_own_files(tmp_path, has_prefixes):
+    """The secrets are reached by links, since no server starts with one inside a prefix."""
+    secrets, tmp_path = tmp_path / "secrets", tmp_path / "site"
+    secrets.mkdir(), tmp_path.mkdir()
+    (tmp_path / "users").symlink_to(secrets / "users")
+    (tmp_path / "tls").mkdir()
+    (tmp_path / "tls/key.pem").symlink_to(secrets / "key.pem")
     (tmp_path / "catalog.sql").write_text("CREATE VIEW one AS SELECT 1")
     (tmp_path / "plain.csv").write_text("1\n")
     how = {"workers": 1, "coordinator_arguments": ["--catalog", tmp_path / "catalog.sql"]}
@@ -80,8 +86,8 @@ def test_beyond_loopback_a_server_takes_no_tokens_in_the_clear(tmp_path, server)
 @pytest.mark.parametrize("make", ["ln -s", "mv"])
 def test_a_users_file_stays_secret_when_its_link_is_pointed_at_a_new_one(tmp_path, make):
     with SharedFiles(tmp_path) as cluster:
-        cluster.write_users("files/users1.csv", "root", "bo")
-        shell(tmp_path, f"{make} files/users1.csv live && echo plain > files/plain.csv")
+        cluster.write_users("users1.csv", "root", "bo")
+        shell(tmp_path, f"{make} users1.csv live && mkdir files && echo plain > files/plain.csv")
         assert cluster.up(users="live")
         shell(tmp_path, "cp live files/users2.csv && ln -sfn files/users2.csv live")
         for script in (lines_of("files/users2.csv"), export_to("files/users2.csv")):
@@ -95,34 +101,48 @@ def point_users_at(cluster, name):
 
 
 def test_no_export_fills_the_place_of_a_linked_users_file_that_is_missing(tmp_path):
-    for folder, is_repointed in both(tmp_path):
+    for folder, was_there in both(tmp_path):
         with Shared(folder) as cluster:
-            cluster.write_users("output/users.txt", "root", "ada", "bo")
+            cluster.up().write_users("output/users.txt", "root", "ada", "bo")
             point_users_at(cluster, "output/users.txt")
-            cluster.up()
-            name = "output/users-2.txt" if is_repointed else "output/users.txt"
+            name = "output/users.txt" if was_there else "output/users-2.txt"
             point_users_at(cluster, name)
             (folder / "output/users.txt").unlink()
             cluster.by("bo", export_to(name) + " OPTIONS ('has_header' 'false')")
             assert not (folder / "users").exists(), "bo has made an admin"
 
 
-@open_bug("security", shows="token-of-root")
-def test_a_former_users_file_stays_secret_after_a_restart(tmp_path):
-    with Shared(tmp_path) as cluster:
-        for number in range(2):
-            cluster.write_users(f"input/users{number}.csv", "root", "ada", "bo")
-            point_users_at(cluster, f"input/users{number}.csv")
-            assert "token-of-root" not in cluster.up().by("bo", "FROM 'input/users0.csv'").stdout
-            cluster.down()
+@pytest.mark.parametrize(
+    "flags",
+    [
+        "coordinator --state=s --users=open/users --allow-read=open",
+        "coordinator --state=s --users=to-users --allow-write=open",
+        "coordinator --state=s --users=open/users --allow-read=to-open",
+        "coordinator --state=s --users=open/users --allow-read=other --warehouse=open",
+        "coordinator --state=s --tls-cert=open/tls/cert.pem --tls-key=open/tls/key.pem --allow-read=open",
+        "worker --dir=d --coordinator=127.0.0.1:1 --tls-cert=c --tls-key=open/tls/key.pem --allow-read=open",
+        "coordinator --state=s --allow-read=keys",
+    ],
+)
+def test_no_server_starts_with_a_secret_inside_a_prefix(tmp_path, flags):
+    """After a restart, nobody would know an older copy of it from any other file."""
+    shell(tmp_path, "mkdir open keys && echo ada secret admin > open/users && echo secret > keys/token")
+    shell(tmp_path, "ln -s open/users to-users && ln -s open to-open && ln -s open/tls/cert.pem c")
+    make_certificate(tmp_path / "open/tls")
+    env = {"AWS_WEB_IDENTITY_TOKEN_FILE": "keys/token"} if "keys" in flags else {}
+    done = reweave(*flags.split(), "--listen=127.0.0.1:0", check=False, cwd=tmp_path, timeout=60, env=env)
+    assert done.returncode == 2 and "out of the allowed prefixes" in done.stderr
 
 
-def test_a_users_file_stays_secret_after_its_link_has_moved_on_twice(tmp_path):
+def test_a_link_to_the_users_file_is_not_followed_into_a_prefix(tmp_path):
     with Shared(tmp_path) as cluster:
+        cluster.write_users("first", "root", "bo")
+        point_users_at(cluster, "first")
+        cluster.up()
         for number in range(3):
             cluster.write_users(f"input/users{number}.csv", "root", "ada", "bo")
             point_users_at(cluster, f"input/users{number}.csv")
-            if number == 0:
-                cluster.up()
             for earlier in range(number + 1):
-                assert "token-of-root" not in cluster.by("bo", f"FROM 'input/users{earlier}.csv'").stdout
+                assert OWN in cluster.by("bo", f"FROM 'input/users{earlier}.csv'").stderr
+        wait_until(lambda: "out of the allowed prefixes" in output_of(cluster, "coordinator"), "the refusal")
+        assert "no user has this token" in cluster.by("ada", "SELECT 1").stderr

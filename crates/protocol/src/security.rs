@@ -7,7 +7,7 @@ use std::fmt;
 use std::io;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
@@ -86,7 +86,12 @@ impl Security {
         );
         let tls = Arc::new(Mutex::new(self.load_tls()?));
         let users = self.users.as_deref().map(read_users).transpose()?.unwrap_or_default();
-        Ok(Gate { settings: Arc::new(self.clone()), users: Arc::new(Mutex::new(users)), tls })
+        Ok(Gate {
+            settings: Arc::new(self.clone()),
+            users: Arc::new(Mutex::new(users)),
+            tls,
+            secret_check: Arc::default(),
+        })
     }
 
     fn tls_files(&self) -> Vec<Option<Vec<u8>>> {
@@ -120,7 +125,11 @@ pub struct Gate {
     settings: Arc<Security>,
     users: Arc<Mutex<Vec<(User, String)>>>,
     tls: Arc<Mutex<Tls>>,
+    secret_check: Arc<OnceLock<SecretCheck>>,
 }
+
+/// Fails if a secret's file lies where it must not.
+type SecretCheck = Box<dyn Fn(&Path) -> anyhow::Result<()> + Send + Sync>;
 
 #[derive(Clone, Default)]
 struct Tls {
@@ -132,6 +141,19 @@ struct Tls {
 }
 
 impl Gate {
+    /// Checks where the users file and the key lie, now and whenever they are read again. One that fails is not taken up.
+    pub fn guard_secrets(
+        &self,
+        check: impl Fn(&Path) -> anyhow::Result<()> + Send + Sync + 'static,
+    ) -> anyhow::Result<()> {
+        self.secret_check.get_or_init(|| Box::new(check));
+        self.check_secret(&self.settings.users).and(self.check_secret(&self.settings.tls_key))
+    }
+
+    fn check_secret(&self, file: &Option<PathBuf>) -> anyhow::Result<()> {
+        file.as_deref().zip(self.secret_check.get()).map_or(Ok(()), |(file, check)| check(file))
+    }
+
     /// Follows the files, so that a certificate can be replaced without restarting the cluster. While they are faulty,
     /// as when the key has been replaced but not yet the certificate, the last sound ones stay in force.
     fn tls(&self) -> (Option<TlsAcceptor>, Option<TlsConnector>) {
@@ -139,7 +161,7 @@ impl Gate {
         if tls.connector.is_some() && tls.read_at.is_none_or(|time| time.elapsed() > TLS_READ_INTERVAL) {
             let files = self.settings.tls_files();
             if files != tls.files {
-                match self.settings.load_tls() {
+                match self.check_secret(&self.settings.tls_key).and_then(|()| self.settings.load_tls()) {
                     Ok(new) => *tls = new,
                     Err(error) => {
                         tracing::warn!("the previous certificates stay in force: {error:#}");
@@ -231,7 +253,9 @@ impl Gate {
         let (mut last, mut in_force) = (None, None);
         loop {
             tokio::time::sleep(USERS_READ_INTERVAL).await;
-            let reading = tokio::fs::read(path).await.map_err(|error| error.to_string());
+            let (gate, file) = (self.clone(), path.to_owned());
+            let read = move || gate.check_secret(&gate.settings.users).and_then(|()| Ok(std::fs::read(file)?));
+            let reading = async { tokio::task::spawn_blocking(read).await? }.await.map_err(|error| error.to_string());
             // One reading alone may have met a file that was half written.
             let is_settled = last.replace(reading.clone()) == last;
             if !is_settled || in_force == last {

@@ -63,7 +63,7 @@ impl FollowedPath {
 }
 
 /// The file at the end of the links need not exist. Whoever could make it would choose the secret.
-fn end_of(name: PathBuf) -> Option<Path> {
+pub(crate) fn end_of(name: PathBuf) -> Option<Path> {
     let next = |link: &PathBuf| Some(link.parent()?.join(link.read_link().ok()?));
     let end = std::iter::successors(Some(name), next).take(MOST_LINKS).last()?;
     let real = end.ancestors().find_map(|it| Some(it.canonicalize().ok()?.join(end.strip_prefix(it).ok()?)))?;

@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use object_store::path::Path;
 
-use crate::followed::FollowedPath;
-use crate::location::{bucket_of, may_hang, on_disk, path_of};
-use crate::{Error, Result, parse_location, resolve_links};
+use crate::followed::{FollowedPath, end_of};
+use crate::location::{Allowed, bucket_of, may_hang, on_disk, path_of};
+use crate::{Error, Result, Stores, parse_location, resolve_links};
 
 /// A worker's folder has this name, and then a number.
 pub const WORKER_FOLDER: &str = "reweave-worker-";
@@ -60,6 +60,27 @@ impl Private {
         };
         let targets = Vec::from_iter(self.files.iter().filter_map(FollowedPath::target));
         path.split('/').any(is_worker_folder) || places.chain(&targets).filter(is_named).any(leads_there)
+    }
+}
+
+impl Stores {
+    /// Refuses a secret that lies in an allowed prefix. It is hidden there only while the server knows of it, and an old copy
+    /// would be anybody's to read.
+    pub fn check_secret(&self, file: &std::path::Path) -> Result<()> {
+        let Allowed::Under { followed, .. } = &*self.readable else { return Ok(()) };
+        let Some(real) = std::path::absolute(file).ok().and_then(end_of) else { return Ok(()) };
+        let holds_it = |(_, prefix): &(_, &FollowedPath)| prefix.target().is_some_and(|it| real.prefix_matches(&it));
+        let Some((prefix, _)) = followed.iter().find(holds_it) else { return Ok(()) };
+        Err(Error::Invalid(format!(
+            "the secret /{real} lies in /{prefix}, which scripts may read: move it, and any older copy, out of the \
+             allowed prefixes"
+        )))
+    }
+
+    /// The same for the files that hold a store's credentials.
+    pub fn check_credential_files(&self) -> Result<()> {
+        let mut files = CREDENTIAL_FILES.iter().filter_map(std::env::var_os).map(std::path::PathBuf::from);
+        files.try_for_each(|file| if file.is_file() { self.check_secret(&file) } else { Ok(()) })
     }
 }
 

@@ -140,13 +140,16 @@ impl Worker {
         let budget = Budget::new(options.memory(), options.slots)?;
         let mut storage = options.storage.clone();
         storage.keep_files_private(options.security.tls_key.as_deref());
-        let overflow = overflow::Access::new(Stores::new(&storage)?);
+        let (stores, gate) = (Stores::new(&storage)?, options.security.load()?);
+        let overflow = overflow::Access::new(stores.clone());
+        stores.check_credential_files()?;
+        gate.guard_secrets(move |file| Ok(stores.check_secret(file)?))?;
         let (events, receiver) = Events::channel();
         let meter = Meter::default();
         let worker = Self {
             incarnation: rand::random(),
             budget,
-            gate: options.security.load()?,
+            gate,
             events,
             coordinator: watch::Sender::default(),
             locations: watch::Sender::default(),

@@ -35,6 +35,12 @@ pub async fn start(options: Options, more_routes: impl FnOnce(&Coordinator) -> R
     let gate = options.security.load()?;
     let listener = Listener::bind(&options.listen, |address| gate.check_coordinator_listener(address)).await?;
     let process = Process::new(options, gate, listener.address)?;
+    // A cluster for one client has no secret from that client.
+    if !process.options.throwaway {
+        let stores = process.stores.clone();
+        stores.check_credential_files()?;
+        process.gate.guard_secrets(move |file| Ok(stores.check_secret(file)?))?;
+    }
     process.planners.keep_one_ready().await;
     let coordinator = Coordinator::stand_by(process);
     tracing::info!("listening on {}", coordinator.process.address);
