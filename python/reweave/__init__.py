@@ -42,11 +42,12 @@ class Error(Exception):
     """A script was refused, its job failed, or its outcome is unknown.
 
     `exit_code` is that of `reweave run`. After 75 the job may have committed, so try again only with this `job_id`.
+    `code` is the kind of error, such as "unknown_table", or None.
     """
 
-    def __init__(self, message, exit_code=1, job_id=None):
+    def __init__(self, message, exit_code=1, job_id=None, code=None):
         super().__init__(message)
-        self.exit_code, self.job_id = exit_code, job_id
+        self.exit_code, self.job_id, self.code = exit_code, job_id, code
 
 
 def sql(script, *, workers=None, memory=None, warehouse=None, **how):
@@ -90,7 +91,15 @@ class Connection:
         self.sql(script, frames={"_uploaded_rows": frame}, job_id=job_id, **how)
 
     def sql(
-        self, script, *, frames=None, parameters=None, options=None, job_id=None, retry=False, progress=True,
+        self,
+        script,
+        *,
+        frames=None,
+        parameters=None,
+        options=None,
+        job_id=None,
+        retry=False,
+        progress=True,
         on_notice=None,
     ):
         """Runs a script and returns its rows as a `pyarrow.Table`, which is empty for a `COPY`.
@@ -133,10 +142,16 @@ class Connection:
         return [json.loads(line) for line in self._ask("jobs", "--json").splitlines()]
 
     def _ask(self, *command, job_id=None):
-        with _start([_PROGRAM, *command], job_id, stdout=subprocess.PIPE, env=os.environ | self._settings) as program:
+        command = [_PROGRAM, "--log-json", "--log=error", *command]
+        with _start(command, job_id, stdout=subprocess.PIPE, env=os.environ | self._settings) as program:
             answer, said = program.communicate()
         if program.returncode != 0:
-            raise Error(said.decode(errors="replace").removeprefix("error: ").rstrip(), program.returncode, job_id)
+            text = said.decode(errors="replace").removeprefix("error: ").rstrip()
+            try:
+                told = json.loads(text.rpartition("\n")[2])
+            except ValueError:  # A wrong flag is refused before the log is set up.
+                told = {"message": text}
+            raise Error(told["message"], program.returncode, job_id, told.get("code"))
         return answer
 
 
@@ -204,7 +219,7 @@ def _run(command, given_id, progress, on_notice, **how):
         raise Error(f"reweave died, and the outcome is unknown: try again with job_id={job_id!r}", 75, job_id)
     if exit_code != 0:
         exit_code = exit_code or program.returncode or 2
-        raise Error(error or f"reweave ended with status {exit_code}", exit_code, job_id or given_id)
+        raise Error(error or f"reweave ended with status {exit_code}", exit_code, job_id or given_id, told.get("code"))
 
 
 def _follow(lines, progress, on_notice, mark, told):

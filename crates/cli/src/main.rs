@@ -30,7 +30,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
-use reweave_protocol::api::{Problem, ProblemKind};
+use reweave_protocol::api::{Code, Problem, ProblemKind};
 use tracing_subscriber::EnvFilter;
 
 #[global_allocator]
@@ -170,7 +170,7 @@ fn main() -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if is_closed_pipe(&error) => ExitCode::SUCCESS,
         Err(error) if log_json && tracing::enabled!(tracing::Level::ERROR) => {
-            tracing::error!("{error:#}");
+            tracing::error!(code = serde_json::json!(code_of(&error)).as_str(), "{error:#}");
             ExitCode::from(exit_code(&error))
         }
         Err(error) => {
@@ -207,6 +207,11 @@ fn exit_code(error: &anyhow::Error) -> u8 {
         Some(ProblemKind::Busy | ProblemKind::Unavailable) => 75,
         Some(ProblemKind::NotFound | ProblemKind::Failed) | None => 1,
     }
+}
+
+fn code_of(error: &anyhow::Error) -> Option<Code> {
+    let problem: &Problem = error.downcast_ref()?;
+    problem.code.or((problem.kind == ProblemKind::NotFound).then_some(Code::UnknownJob))
 }
 
 /// An error that exits with 2.

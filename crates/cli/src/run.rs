@@ -19,7 +19,7 @@ use crate::results::print_rows;
 use crate::rows::Format;
 use crate::script::Script;
 use crate::target::Target;
-use crate::{exit_code, usage};
+use crate::{code_of, exit_code, usage};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -64,7 +64,9 @@ pub async fn run(arguments: Arguments) -> Result<()> {
     let outcome = run_script(arguments).await;
     // A parent that ignores SIGCHLD cannot learn the exit code in any other way.
     if let Some(mark) = embedded {
-        say!("{mark}{{\"exit_code\":{}}}", outcome.as_ref().map_or_else(exit_code, |()| 0));
+        let (exit_code, code) =
+            outcome.as_ref().map_or_else(|error| (exit_code(error), code_of(error)), |()| (0, None));
+        say!("{mark}{}", serde_json::json!({ "exit_code": exit_code, "code": code }));
     }
     outcome
 }
@@ -77,6 +79,7 @@ async fn run_script(arguments: Arguments) -> Result<()> {
         (submission.id, submission.has_new_id, submission.retry) = (id, false, retry.then_some(0));
     }
     api::check_job_id(&submission.id)?;
+    submission.is_read_only = !reweave_sql::Statement::of(&submission.script, &submission.parameters).writes();
     // Whoever gives --set also gives the script, but a program's parameters may come from anybody.
     if embedded.is_some() && !submission.parameters.is_empty() {
         reweave_sql::check_single_values(&submission.script, &submission.parameters).map_err(usage)?;
@@ -343,11 +346,11 @@ async fn wait(
 pub fn conclude(status: &JobStatus) -> Result<()> {
     let error = status.error.as_deref().unwrap_or_default();
     if status.bad_script {
-        return Err(usage(error));
+        return Err(Problem { code: status.code, ..Problem::new(ProblemKind::BadRequest, error) }.into());
     }
     summary(status).iter().for_each(|line| say!("{line}"));
     if status.state != JobState::Succeeded {
-        bail!("{error}");
+        return Err(Problem { code: status.code, ..Problem::new(ProblemKind::Failed, error) }.into());
     }
     Ok(())
 }

@@ -29,6 +29,8 @@ pub enum Code {
     /// The job's table had the abort of another run of its id, which may have been cancelled.
     FoundAbort,
     Cancelled,
+    /// The cluster has no job with this id, or has forgotten it.
+    UnknownJob,
     /// A cancel came after the job had succeeded.
     TooLateToCancel,
     /// The script is sound, but its job failed in some other way. A later release's codes are read as this one.
@@ -43,7 +45,7 @@ impl Code {
         match self {
             Syntax | UnknownTable | UnknownColumn | UnknownFunction | AmbiguousColumn => true,
             ReadOnly | NotStored | IdTaken | BadScript => true,
-            OutputExists | TableNotAsked | FoundAbort | Cancelled | TooLateToCancel | Failed => false,
+            OutputExists | TableNotAsked | FoundAbort | Cancelled | UnknownJob | TooLateToCancel | Failed => false,
         }
     }
 }

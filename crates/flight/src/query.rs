@@ -164,6 +164,7 @@ impl Call {
         let submission = Submission {
             id: statement.job_id.clone().unwrap_or_default(),
             has_new_id: true,
+            is_read_only: !reweave_sql::Statement::of(&statement.script, &BTreeMap::new()).writes(),
             script: statement.into_script(),
             options: self.options.clone(),
             needs_waiter: true,

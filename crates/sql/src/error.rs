@@ -1,7 +1,7 @@
 //! Errors, sorted by the exit code that they lead to. Each is a finished message for a person.
 
 use datafusion::common::utils::datafusion_strsim::levenshtein;
-use reweave_delta::Code;
+pub use reweave_delta::Code;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
@@ -55,6 +55,11 @@ impl From<reweave_storage::Error> for Error {
     fn from(error: reweave_storage::Error) -> Error {
         reweave_tables::Error::from(error).into()
     }
+}
+
+/// As `plan_err!`, with a code.
+pub(crate) fn coded_err<T>(code: Code, message: String) -> datafusion::common::Result<T> {
+    Err(reweave_delta::Error::Coded(code, message).into())
 }
 
 /// For a listing, which one broken table must not spoil. An outage says nothing of the table, so it stays an error.

@@ -80,7 +80,7 @@ use script::{Script, Target};
 pub use search_path::{Purpose, Reading, SearchPath, count_placeholders};
 use source::Source;
 pub use source::check_single_values;
-pub use statements::{Declared, declared_by, is_query, split};
+pub use statements::{Declared, Statement, declared_by, split};
 pub use warehouse::browse::Wanted;
 pub use warehouse::change::{NOT_STORED, Outputs};
 use warehouse::excerpt::{Excerpt, Reader};

@@ -1,4 +1,4 @@
-//! For a shell, which takes statements one at a time and must remember those that declare something.
+//! Tells statements apart, for clients that take them one at a time and must remember those that declare something.
 
 use std::collections::BTreeMap;
 
@@ -56,13 +56,37 @@ pub struct Declared {
     pub may_be_stored: bool,
 }
 
-/// Whether it is a statement that only reads, or a COPY.
-pub fn is_query(statement: &str) -> bool {
-    let source = Source::new(masked(statement));
-    let tokens = source.tokens().unwrap_or_default();
-    let mut words = Words::new(&tokens, &source);
-    crate::insert::take_with(&mut words);
-    words.starts_query() || ["COPY", "EXPLAIN", "DESCRIBE", "DESC", "SHOW"].iter().any(|it| words.starts_with(it))
+/// What a statement does. Its first words tell, so a client can ask this of any text, however deeply that nests.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Statement {
+    Query,
+    /// DESCRIBE, SHOW or EXPLAIN.
+    Describe,
+    /// It writes to a location.
+    Copy,
+    /// It changes a table that has a name, or the catalog. What is no statement at all counts as this.
+    Change,
+}
+
+impl Statement {
+    /// That of a script's last statement, since only declarations may come before it.
+    pub fn of(script: &str, parameters: &BTreeMap<String, String>) -> Statement {
+        let source = Source::fill(script, parameters).unwrap_or_default();
+        let tokens = source.tokens().unwrap_or_default();
+        let all = Words::new(&tokens, &source);
+        let mut words = all.with(all.tokens.rsplit(|it| it.token == Token::SemiColon).next().unwrap_or_default());
+        crate::insert::take_with(&mut words);
+        match () {
+            () if words.starts_query() => Statement::Query,
+            () if ["EXPLAIN", "DESCRIBE", "DESC", "SHOW"].iter().any(|it| words.starts_with(it)) => Statement::Describe,
+            () if words.starts_with("COPY") => Statement::Copy,
+            () => Statement::Change,
+        }
+    }
+
+    pub fn writes(self) -> bool {
+        matches!(self, Statement::Copy | Statement::Change)
+    }
 }
 
 pub fn declared_by(statement: &str, parameters: &BTreeMap<String, String>) -> Result<Option<Declared>> {
@@ -82,6 +106,22 @@ fn declared_in(source: Source) -> Result<Option<Declared>> {
     let check = declarations.first().map(|declared| format!("DESCRIBE {}", in_quotes(&declared.name)));
     let check = check.or(macros.first().map(|_| "SELECT 1".into()));
     Ok(check.map(|check| Declared { check, text: source.text, may_be_stored }))
+}
+
+#[test]
+fn the_first_words_of_the_last_statement_say_what_a_script_does() {
+    for (script, expected) in [
+        ("CREATE VIEW v AS SELECT 'insert; drop' AS copy; (FROM v); -- ; DELETE", Statement::Query),
+        ("WITH updates AS (SELECT 1) FROM updates", Statement::Query),
+        ("explain COPY t TO 'u' STORED AS DELTA", Statement::Describe),
+        ("/* SELECT */ copy (SELECT 1) TO 'u' STORED AS DELTA;;", Statement::Copy),
+        ("WITH r AS (SELECT 1) INSERT INTO t FROM r", Statement::Change),
+        ("CREATE VIEW v AS SELECT 1", Statement::Change),
+        ("${verb} FROM t", Statement::Change),
+        ("SELECT '", Statement::Change),
+    ] {
+        assert_eq!(Statement::of(script, &[("verb".into(), "DELETE".into())].into()), expected, "{script}");
+    }
 }
 
 #[test]

@@ -24,7 +24,6 @@ mod delta;
 pub mod encoded;
 mod fetch;
 mod file;
-pub mod format_9;
 pub mod frames;
 mod links;
 mod listing;

@@ -15,7 +15,7 @@ use clap::ValueEnum;
 use reweave_protocol::Client;
 use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind, Submission, plural};
 use reweave_session::Session;
-use reweave_sql::{Declared, NOT_STORED, is_query};
+use reweave_sql::{Declared, NOT_STORED, Statement};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::inspect::print_lines;
@@ -197,7 +197,8 @@ impl Shell<'_> {
         let declared: Vec<_> = statements.iter().map(|it| reweave_sql::declared_by(it, &parameters)).collect();
         // Declarations and then queries, or a file of only declarations, mean the same with a warehouse as without one.
         let rest = &statements[declared.iter().take_while(|it| matches!(it, Ok(Some(_)))).count()..];
-        let may_store = if rest.is_empty() { !is_file } else { !rest.iter().all(|it| is_query(it)) };
+        let is_change = |statement: &&str| Statement::of(statement, &parameters) == Statement::Change;
+        let may_store = if rest.is_empty() { !is_file } else { rest.iter().any(is_change) };
         for (statement, declared) in statements.into_iter().zip(declared) {
             ensure!(!self.was_interrupted, "interrupted");
             match declared.map_err(usage)? {

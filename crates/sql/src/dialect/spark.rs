@@ -5,6 +5,8 @@
 
 use datafusion::common::{Result, plan_err};
 
+use crate::error::{Code, coded_err};
+
 /// Calls of Spark's, each with what gives the same answer here.
 const HINTS: &[(&str, &str)] = &[
     ("add_months(day, n)", "CAST(day + n * INTERVAL '1 month' AS DATE)"),
@@ -63,6 +65,6 @@ pub fn check_name(name: &str, arguments: usize) -> Result<()> {
         "date_add" if arguments != 3 => Ok(()),
         "date_add" => plan_err!("date_add takes no unit here{hints}"),
         _ if hints.is_empty() => Ok(()),
-        _ => plan_err!("there is no function named {name}{hints}"),
+        _ => coded_err(Code::UnknownFunction, format!("there is no function named {name}{hints}")),
     }
 }

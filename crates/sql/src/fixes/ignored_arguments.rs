@@ -12,6 +12,7 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use crate::dialect::spellings::{definition, synonym};
+use crate::error::{Code, coded_err};
 use crate::syntax::{name_of_call, plain_arguments, position, text_of};
 
 /// These mean here what JDBC and ODBC say that they do in `{fn ...}`. Others do not, such as `log`, `dayofweek` and `length`.
@@ -39,7 +40,8 @@ pub fn check(call: &mut Function) -> Result<()> {
         return plan_err!("split takes plain text, not a pattern; if this is plain text, write string_split");
     }
     if call.name.0.len() > 1 {
-        return plan_err!("there is no function named {}: a function's name has one part", call.name);
+        let message = format!("there is no function named {}: a function's name has one part", call.name);
+        return coded_err(Code::UnknownFunction, message);
     }
     let list = match &call.args {
         FunctionArguments::List(list) => list,

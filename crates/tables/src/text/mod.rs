@@ -33,7 +33,6 @@ use itertools::Itertools;
 use memchr::{memchr, memchr_iter};
 use reweave_storage::show_location;
 
-pub(crate) use csv::is_header;
 pub(crate) use failed_downloads::{Sign, failed_download};
 pub(crate) use inference::infer;
 pub(crate) use inferred_type::InferredType;

@@ -264,12 +264,6 @@ impl<'a> Expected<'a> {
     }
 }
 
-/// Whether these fields would pass for the header of the `declared` columns, with no rows beneath them.
-pub(crate) fn is_header(fields: &[String], options: &TextOptions, declared: &[Field]) -> bool {
-    let line = Line { fields: fields.to_vec(), ..Line::default() };
-    Expected::new(options, declared).check(&line, (fields.join(",") + "\n").as_bytes(), &[]).is_ok()
-}
-
 /// Gives every field of a header a name of its own.
 pub(super) fn column_names(fields: &[String]) -> Vec<String> {
     let mut taken = HashSet::new();

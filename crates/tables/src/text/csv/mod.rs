@@ -12,7 +12,6 @@ use memchr::memchr;
 use regex::Regex;
 
 use self::fields::Fields;
-pub(crate) use self::header::is_header;
 pub(super) use self::layout::{CsvLayout, length_of_start};
 pub(super) use self::line::is_missing;
 use self::line::{Line, Verdict, is_name};
