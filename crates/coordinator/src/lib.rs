@@ -48,8 +48,10 @@ mod workers;
 
 pub use api::grpc::grpc_status;
 pub use api::handle::Coordinator;
+pub use api::routes::Peer;
 pub use api::server::start;
+pub use api::visitors::Visitor;
 pub use jobs::event::{Event, EventKind, PlannedRead, PlannedTask};
 pub use options::{DEFAULT_ADDRESS, Options, PlannerOptions};
 pub use planning::{explain_alone, serve_as_planner};
-pub use rations::intake::Received;
+pub use rations::intake::{Ration, Received};

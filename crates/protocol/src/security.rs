@@ -372,8 +372,8 @@ fn acceptor(certificate: &Path, key: &Path) -> anyhow::Result<TlsAcceptor> {
         .with_no_client_auth()
         .with_single_cert(read_certificates(certificate)?, key)
         .context("--tls-key does not fit --tls-cert")?;
-    // Flight SQL and browsers ask for HTTP/2. Our own connections ask for nothing.
-    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
+    // Flight SQL and browsers ask for HTTP/2, and PostgreSQL's drivers for their own. Our own connections ask for nothing.
+    config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec(), b"postgresql".to_vec()];
     Ok(Arc::new(config).into())
 }
 

@@ -1,7 +1,4 @@
 //! Finds the placeholders whose values a statement stores as they are, and the types of their columns.
-//!
-//! Invariant: only columns that refuse text suggest a type. The JDBC driver takes one kind of value for each parameter, and text is
-//! the only kind in which it sends a time exactly.
 
 use std::collections::BTreeMap;
 
@@ -32,6 +29,7 @@ pub fn stored_parameters(plan: &LogicalPlan, scope: &Scope, tables: &Pinned) -> 
             // The statement may have other uses for the value, which must not be rounded with it.
             other if other.is_floating() => DataType::Float64,
             other if other.is_numeric() || *other == DataType::Boolean => other.clone(),
+            other if other.is_temporal() || other.is_string() => other.clone(),
             _ => continue,
         };
         for name in in_column(plan, at) {

@@ -9,3 +9,5 @@ pub(crate) mod metrics;
 mod reports;
 pub(crate) mod routes;
 pub(crate) mod server;
+mod sessions;
+pub(crate) mod visitors;

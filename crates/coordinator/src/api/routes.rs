@@ -25,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use crate::api::grpc::{grpc_status, is_grpc};
 use crate::api::handle::{Coordinator, unavailable};
 use crate::api::metrics;
+use crate::api::visitors::another_user;
 use crate::jobs::event;
 use crate::jobs::submission::failed;
 use crate::log::record::Outcome;
@@ -57,6 +58,8 @@ pub struct Peer {
     pub clients: Arc<Clients>,
     pub counted: Once,
     pub closed: CancellationToken,
+    /// What a driver's protocol remembers of the connection.
+    pub kept: std::sync::Mutex<axum::http::Extensions>,
 }
 
 #[derive(Deserialize)]
@@ -119,29 +122,16 @@ fn admit(here: &Coordinator, peer: &Peer, request: &mut Request) -> Result<Optio
         return Err(Problem::new(ProblemKind::Forbidden, "requests from other web sites are refused"));
     }
     let security = &here.process.options.security;
-    let another_user = |flag: &str| {
-        let reason = format!("without {flag} or --insecure, this cluster serves only the user who started it");
-        Err(Problem::new(ProblemKind::Forbidden, reason))
-    };
     if path.strip_prefix(control::PATH).is_some_and(|rest| rest.is_empty() || rest.starts_with('/')) {
         if security.worker_token.is_none() && !peer.is_trusted {
-            return another_user("--worker-token");
+            return Err(another_user("--worker-token"));
         }
         if !gate.admits_worker(token) {
             return Err(Problem::new(ProblemKind::Unauthenticated, "this needs the worker token"));
         }
         peer.stranger.recognize();
     } else if path != "/health" {
-        if security.users.is_none() && !peer.is_trusted {
-            return another_user("--users");
-        }
-        let reason = match token {
-            Some(_) => "no user has this token: yours follows your name in the coordinator's --users file",
-            None => "this needs a user's token: give --token, or give it to a driver or a browser as the password",
-        };
-        let user = gate.identify(token).ok_or_else(|| Problem::new(ProblemKind::Unauthenticated, reason))?;
-        peer.stranger.recognize();
-        peer.counted.call_once(|| peer.clients.add(&user.name, peer.closed.clone()));
+        let user = here.identify(peer, token)?;
         let (body, received) = here.process.intake.count(&user.name, std::mem::take(request.body_mut()));
         *request.body_mut() = while_admitted(body, gate.clone(), token.map(String::from), user.clone());
         request.extensions_mut().insert(user);

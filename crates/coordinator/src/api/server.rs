@@ -9,9 +9,9 @@ use axum::extract::Request;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::service::TowerToHyperService;
-use reweave_protocol::Listener;
-use reweave_protocol::Strangers;
+use reweave_protocol::{Gate, Listener};
 use socket2::{SockRef, TcpKeepalive};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tower::ServiceExt;
@@ -20,7 +20,8 @@ use crate::api::handle::Coordinator;
 use crate::api::routes::{self, Peer};
 use crate::options::Options;
 use crate::process::Process;
-use crate::rations::descriptors::{Clients, Descriptors};
+use crate::rations::descriptors::Descriptors;
+use crate::rations::intake::Intake;
 
 const KEEPALIVE: Duration = Duration::from_secs(10);
 const HANDSHAKE_TIME: Duration = Duration::from_secs(10);
@@ -47,14 +48,33 @@ pub async fn start(options: Options, more_routes: impl FnOnce(&Coordinator) -> R
     let Process { gate, options, .. } = &*coordinator.process;
     coordinator.spawn(gate.clone().follow_users(options.admits_plain_users()));
     let router = routes::router(&coordinator, more_routes(&coordinator));
-    coordinator.spawn(serve(listener, coordinator.clone(), router));
+    let gate = gate.clone();
+    let serve = move |tcp, peer| serve(tcp, peer, gate.clone(), router.clone());
+    coordinator.spawn(accept(listener, coordinator.clone(), serve));
     Ok(coordinator)
 }
 
-async fn serve(listener: Listener, coordinator: Coordinator, router: Router) {
-    let (strangers, security) = (Strangers::default(), &coordinator.process.options.security);
-    let lacks_tokens = security.users.is_none() || security.worker_token.is_none();
-    let clients = Arc::new(Clients::default());
+async fn serve(tcp: TcpStream, peer: Arc<Peer>, gate: Gate, router: Router) {
+    let service = TowerToHyperService::new(router.map_request(move |mut request: Request<_>| {
+        request.extensions_mut().insert(peer.clone());
+        request
+    }));
+    let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, gate.accept(tcp)).await else { return };
+    let mut builder = Builder::new(TokioExecutor::new());
+    builder.http1().timer(TokioTimer::new()).max_buf_size(BUFFER_BYTES);
+    if let Err(error) = builder.serve_connection_with_upgrades(TokioIo::new(stream), service).await {
+        tracing::debug!("a client's connection broke: {error}");
+    }
+}
+
+/// Calls `serve` for each connection that there is room for, and drops that when the connection must make room.
+pub(super) async fn accept<Serving: Future<Output = ()> + Send + 'static>(
+    listener: Listener,
+    coordinator: Coordinator,
+    serve: impl Fn(TcpStream, Arc<Peer>) -> Serving + Clone + Send + 'static,
+) {
+    let Process { options, intake: Intake { strangers, clients, .. }, .. } = &*coordinator.process;
+    let lacks_tokens = options.security.users.is_none() || options.security.worker_token.is_none();
     loop {
         let (tcp, descriptors) = (listener.accept().await, Descriptors::now());
         clients.make_room(descriptors.excess(&tcp));
@@ -67,27 +87,21 @@ async fn serve(listener: Listener, coordinator: Coordinator, router: Router) {
         // for.
         let keepalive = TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE).with_retries(5);
         let _ = SockRef::from(&tcp).set_tcp_keepalive(&keepalive);
-        let (gate, router, clients) = (coordinator.process.gate.clone(), router.clone(), clients.clone());
+        let (gate, serve, clients) = (coordinator.process.gate.clone(), serve.clone(), clients.clone());
         coordinator.spawn(async move {
             let (is_trusted, closed) = (lacks_tokens && gate.trusts_without_token(&tcp), CancellationToken::new());
             let _closing = closed.clone().drop_guard();
-            let peer = Arc::new(Peer { stranger, is_trusted, clients, closed, counted: Once::new() });
-            let sender = peer.clone();
-            let service = TowerToHyperService::new(router.map_request(move |mut request: Request<_>| {
-                request.extensions_mut().insert(sender.clone());
-                request
-            }));
-            let serving = async {
-                let Ok(Ok(stream)) = timeout(HANDSHAKE_TIME, gate.accept(tcp)).await else { return };
-                let mut builder = Builder::new(TokioExecutor::new());
-                builder.http1().timer(TokioTimer::new()).max_buf_size(BUFFER_BYTES);
-                if let Err(error) = builder.serve_connection_with_upgrades(TokioIo::new(stream), service).await {
-                    tracing::debug!("a client's connection broke: {error}");
-                }
-            };
+            let peer = Arc::new(Peer {
+                stranger,
+                is_trusted,
+                clients,
+                closed,
+                counted: Once::new(),
+                kept: Default::default(),
+            });
             tokio::select! {
                 biased;
-                () = serving => {}
+                () = serve(tcp, peer.clone()) => {}
                 () = peer.stranger.must_leave() => {}
                 () = peer.closed.cancelled() => {}
             }

@@ -316,6 +316,12 @@ impl Server {
                 json(reweave_sql::bind(&script, &values).map_err(rejected)?)
             }
             Question::ListTables(wanted) => json(catalog.list(&wanted, stores).await.map_err(rejected)?),
+            Question::Understand(statement, path) => {
+                json(reweave_pg_catalog::understand(&statement, &path, catalog, stores).await.map_err(rejected)?)
+            }
+            Question::PgCatalog(query, inquirer) => {
+                json(reweave_pg_catalog::answer(&query, &inquirer, catalog, stores).await.map_err(rejected)?)
+            }
             Question::CheckCatalog => json(()),
             Question::InputFiles(encoded) => {
                 self.limit_stages(encoded.len());

@@ -63,6 +63,10 @@ pub enum Question {
     /// A script, and its values as an Arrow IPC stream.
     Bind(String, Bytes),
     ListTables(reweave_sql::Wanted),
+    /// A statement of a session of PostgreSQL's protocol.
+    Understand(String, reweave_sql::SearchPath),
+    /// The answer is the query's rows, as an Arrow IPC stream.
+    PgCatalog(String, reweave_pg_catalog::Inquirer),
     CheckCatalog,
     /// The answer is an [`Output`]. The script is only parsed.
     Output(Submission),

@@ -8,10 +8,12 @@ use axum::body::{Body, HttpBody};
 use bytes::Bytes;
 use futures::StreamExt;
 use parking_lot::Mutex;
+use reweave_protocol::Strangers;
 use reweave_protocol::api::{Problem, ProblemKind};
 use tokio::time::timeout;
 
 use super::budgets::{Budgets, Share};
+use super::descriptors::Clients;
 
 /// How much of queries' rows may be on their way to `--state`. It is also the size of the largest part.
 const ROWS_BYTES: u32 = 256 << 20;
@@ -27,6 +29,9 @@ const UNREAD_BYTES: u32 = 4 * ROWS_BYTES;
 const EVENTS_BYTES: u32 = 64 << 20;
 
 pub struct Intake {
+    /// The connections to all ports, before and after they have shown a token.
+    pub strangers: Strangers,
+    pub clients: Arc<Clients>,
     rows: Budgets<()>,
     requests: Arc<Budgets<String>>,
     unread_rows: Budgets<String>,
@@ -46,9 +51,30 @@ impl Received {
     }
 }
 
+/// The same room, for what a connection keeps. It is given back when this is dropped.
+pub struct Ration {
+    budgets: Arc<Budgets<String>>,
+    user: String,
+    held: Option<Share>,
+}
+
+impl Ration {
+    pub fn resize(&mut self, bytes: usize) -> Result<(), Problem> {
+        self.held = None;
+        if bytes > 0 {
+            let reason = "your requests and prepared statements take too much room: close some, or try again later";
+            let share = self.budgets.try_take(self.user.clone(), bytes);
+            self.held = Some(share.ok_or_else(|| Problem::new(ProblemKind::Busy, reason))?);
+        }
+        Ok(())
+    }
+}
+
 impl Intake {
     pub fn new() -> Self {
         Self {
+            strangers: Strangers::default(),
+            clients: Arc::default(),
             rows: Budgets::new(ROWS_BYTES),
             requests: Budgets::new(USER_BYTES).into(),
             unread_rows: Budgets::new(UNREAD_BYTES),
@@ -59,6 +85,11 @@ impl Intake {
     /// Takes room for rows that are on their way to this user. No sound part is larger than the whole budget.
     pub fn unread_rows(&self, user: &str) -> impl Fn(usize) -> Option<Share> {
         move |bytes| self.unread_rows.try_take(user.into(), bytes).filter(|_| bytes <= UNREAD_BYTES as usize)
+    }
+
+    pub fn ration(&self, user: &str, bytes: usize) -> Result<Ration, Problem> {
+        let mut ration = Ration { budgets: self.requests.clone(), user: user.into(), held: None };
+        ration.resize(bytes).map(|()| ration)
     }
 
     /// Room for events that are on their way to this user.

@@ -1,0 +1,35 @@
+//! What a protocol with sessions asks of a planner process, since no client's SQL is parsed in this one.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use reweave_pg_catalog::{Inquirer, Understood};
+use reweave_protocol::User;
+use reweave_protocol::api::{Problem, Submission};
+use reweave_sql::SearchPath;
+
+use super::handle::Coordinator;
+use crate::jobs::submission::read_options;
+use crate::planning::Question;
+
+impl Coordinator {
+    /// What kind of statement it is, and what its names mean.
+    pub async fn understand(&self, statement: String, path: SearchPath, user: &User) -> Result<Understood, Problem> {
+        self.preview(Question::Understand(statement, path), user).await
+    }
+
+    /// The rows of a query of `pg_catalog`, as an Arrow IPC stream.
+    pub async fn ask_pg_catalog(&self, query: String, inquirer: Inquirer, user: &User) -> Result<Bytes, Problem> {
+        self.preview(Question::PgCatalog(query, inquirer), user).await
+    }
+
+    /// Fails if a job of this user with these options would be refused for them.
+    pub fn check_options(&self, options: BTreeMap<String, String>, user: &User) -> Result<(), Problem> {
+        user.check_priority(read_options(&Submission { options, ..Submission::default() })?.0)
+    }
+
+    /// Fails while this is a standby.
+    pub fn check_is_active(&self) -> Result<(), Problem> {
+        self.active().map(drop)
+    }
+}

@@ -1,0 +1,379 @@
+//! A statement's way from text to rows. It is *prepared*, then bound to values as a *portal*, and that is executed.
+//!
+//! Names are looked up when it is bound, so a prepared statement follows the search path. A query is started as soon as its
+//! portal is described, since its job tells the columns, and a description would plan it twice.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
+use parking_lot::Mutex;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{Bind, BindComplete, ParseComplete, PortalSuspended};
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
+use reweave_coordinator::Ration;
+use reweave_pg_catalog::{Inquirer, Understood};
+use reweave_session::Refusal;
+use reweave_sql::{Description, Purpose, Reading};
+
+use crate::commands::Command;
+use crate::connection::Connection;
+use crate::errors::{CANCELLED, Error, PROTOCOL_VIOLATION, Result, SYNTAX, TOO_LARGE};
+use crate::parameters::{self, Parameter};
+use crate::rows::{Formats, Rows, Told, description};
+
+/// Each may hold a few parts of its rows.
+const MAX_PORTALS: usize = 64;
+/// What a statement or a portal counts for in its user's ration, beside its text.
+const OVERHEAD_BYTES: usize = 1 << 10;
+
+#[derive(Clone)]
+enum Text {
+    Empty,
+    Command(Command),
+    Sql(Arc<str>),
+}
+
+#[derive(Clone)]
+pub struct Prepared {
+    text: Text,
+    /// The types that the client has given to its parameters.
+    declared: Arc<[u32]>,
+    /// The types that the statement implies for them, once the client has been told.
+    implied: Option<SchemaRef>,
+    told: Arc<Mutex<Told>>,
+    _ration: Arc<Ration>,
+}
+
+enum Work {
+    Empty,
+    Command(Command),
+    Sql(Reading),
+    OfCatalog(String),
+    Rows(Box<Rows>),
+    Done,
+}
+
+pub struct Portal {
+    work: Work,
+    formats: Formats,
+    /// That of its statement.
+    told: Arc<Mutex<Told>>,
+    _ration: Ration,
+}
+
+/// Where a statement stands among those that PostgreSQL would commit together.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Place {
+    Last,
+    BeforeAnother,
+    /// The messages that follow will tell.
+    InBatch,
+}
+
+fn statements_in(text: &str) -> Vec<&str> {
+    let (ended, last) = reweave_sql::split(text);
+    ended.into_iter().chain([last]).filter(|it| !it.is_empty()).collect()
+}
+
+impl Connection {
+    /// The simple protocol.
+    pub async fn run_text(&mut self, text: &str) -> Result<()> {
+        let statements = statements_in(text);
+        if statements.is_empty() {
+            return self.wire.put(EmptyQueryResponse::new());
+        }
+        for (at, statement) in statements.iter().enumerate() {
+            let prepared = self.prepare(Some(statement), Vec::new())?;
+            let mut portal = self.open(prepared, &[], Formats::default(), Formats::default()).await?;
+            self.start(&mut portal.work).await?;
+            if let Work::Rows(rows) = &portal.work {
+                self.wire.put(description(&rows.schema, &portal.formats)?)?;
+            }
+            let place = if at + 1 < statements.len() { Place::BeforeAnother } else { Place::Last };
+            self.advance(&mut portal, None, place).await?;
+            if self.wire.is_full() {
+                self.wire.send().await?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn parse(&mut self, name: String, text: &str, declared: Vec<u32>) -> Result<()> {
+        if !name.is_empty() && self.session.prepared.contains_key(&name) {
+            return Err(Error::new("42P05", format!("the prepared statement {name:.100} already exists")));
+        }
+        self.session.prepared.remove(&name);
+        let prepared = match statements_in(text)[..] {
+            _ if name.len() > OVERHEAD_BYTES => return Err(Error::new(TOO_LARGE, "the statement's name is too long")),
+            [_, _, ..] => return Err(Error::new(SYNTAX, "a prepared statement is one statement: send each by itself")),
+            ref one => self.prepare(one.first().copied(), declared)?,
+        };
+        self.session.prepared.insert(name, prepared);
+        self.wire.put(ParseComplete::new())
+    }
+
+    fn prepare(&self, statement: Option<&str>, declared: Vec<u32>) -> Result<Prepared> {
+        let bytes = OVERHEAD_BYTES + statement.map_or(0, str::len) + size_of_val(&declared[..]);
+        let _ration = Arc::new(self.visitor.ration(&self.session.user, bytes)?);
+        let text = match statement {
+            None => Text::Empty,
+            Some(statement) => Command::parse(statement)?.map_or_else(|| Text::Sql(statement.into()), Text::Command),
+        };
+        Ok(Prepared { text, declared: declared.into(), implied: None, told: Arc::default(), _ration })
+    }
+
+    pub fn prepared(&self, name: &str) -> Result<Prepared> {
+        let missing = || Error::new("26000", format!("there is no prepared statement {name:.100}"));
+        self.session.prepared.get(name).cloned().ok_or_else(missing)
+    }
+
+    fn take_portal(&mut self, name: &str) -> Result<Portal> {
+        self.portals.remove(name).ok_or_else(|| Error::new("34000", format!("there is no portal {name:.100}")))
+    }
+
+    pub async fn bind(&mut self, bind: Bind) -> Result<()> {
+        let name = bind.portal_name.unwrap_or_default();
+        if !name.is_empty() && self.portals.contains_key(&name) {
+            return Err(Error::new("42P03", format!("the portal {name:.100} already exists")));
+        }
+        self.portals.remove(&name);
+        if self.portals.len() >= MAX_PORTALS || name.len() > OVERHEAD_BYTES {
+            return Err(Error::new(TOO_LARGE, format!("a connection may have {MAX_PORTALS} results open: close some")));
+        }
+        let prepared = self.prepared(&bind.statement_name.unwrap_or_default())?;
+        let (given, wanted) =
+            (Formats::new(bind.parameter_format_codes)?, Formats::new(bind.result_column_format_codes)?);
+        let portal = self.open(prepared, &bind.parameters, given, wanted).await?;
+        self.portals.insert(name, portal);
+        self.wire.put(BindComplete::new())
+    }
+
+    async fn open(
+        &mut self,
+        prepared: Prepared,
+        values: &[Option<Bytes>],
+        given: Formats,
+        formats: Formats,
+    ) -> Result<Portal> {
+        self.start_clock();
+        given.check(values.len())?;
+        let (work, bytes) = match &prepared.text {
+            Text::Empty => (Work::Empty, 0),
+            Text::Command(command) => {
+                self.check_transaction(Some(command))?;
+                (Work::Command(command.clone()), 0)
+            }
+            Text::Sql(text) => {
+                let Understood { placeholders, reading } = self.understand(text).await?;
+                let (mut text, wanted) =
+                    (reading.as_ref().map_or(&**text, |it| &it.text).to_owned(), placeholders.into());
+                if values.len() != prepared.declared.len().max(wanted) {
+                    let message = format!("{} values were given, but the statement takes {wanted}", values.len());
+                    return Err(Error::new(PROTOCOL_VIOLATION, message));
+                }
+                let declared = |at: usize| prepared.declared.get(at).copied().unwrap_or(0);
+                let lacks_types = (0..wanted).any(|at| values[at].is_some() && parameters::is_untyped(declared(at)));
+                let implied = match (&prepared.implied, &reading) {
+                    (None, Some(_)) if lacks_types => self.describe(&text).await?.parameters,
+                    (implied, _) => implied.clone().unwrap_or_else(|| Schema::empty().into()),
+                };
+                let value = |at: usize| {
+                    let parameter =
+                        Parameter { number: at + 1, declared: declared(at), implied: type_at(&implied, at) };
+                    parameter.read(values[at].as_deref(), given.is_binary(at))
+                };
+                if wanted > 0 {
+                    text = self.with_values(text, parameters::as_row((0..wanted).map(value))?).await?;
+                }
+                let bytes = text.len();
+                match reading {
+                    Some(reading) => (Work::Sql(Reading { text, ..reading }), bytes),
+                    None => (Work::OfCatalog(text), bytes),
+                }
+            }
+        };
+        let _ration = self.visitor.ration(&self.session.user, OVERHEAD_BYTES + bytes)?;
+        Ok(Portal { work, formats, told: prepared.told, _ration })
+    }
+
+    pub async fn describe_statement(&mut self, name: &str) -> Result<()> {
+        self.start_clock();
+        let mut prepared = self.prepared(name)?;
+        let (mut types, mut columns) = (prepared.declared.to_vec(), None);
+        if let Text::Command(Command::Show(setting)) = &prepared.text {
+            columns = Some(Rows::of_setting(self.show(setting))?.schema);
+        } else if let Text::Sql(text) = &prepared.text {
+            let Understood { placeholders, reading } = self.understand(text).await?;
+            let described = match &reading {
+                Some(Reading { purpose: Purpose::Declare { .. } | Purpose::Undeclare { .. }, .. }) | None => None,
+                Some(reading) => Some(self.describe(&reading.text).await?),
+            };
+            let implied = described.as_ref().map_or_else(|| Schema::empty().into(), |it| it.parameters.clone());
+            types.resize(types.len().max(placeholders.into()), 0);
+            let parameter =
+                |at: usize| Parameter { number: at + 1, declared: types[at], implied: type_at(&implied, at) };
+            let all: Vec<_> = (0..types.len()).map(parameter).collect();
+            columns = match (reading, described) {
+                (None, _) => Some(self.ask_catalog(text.to_string()).await?.schema),
+                // The parameters' own types may decide those of the columns.
+                (Some(Reading { text, purpose: Purpose::Query }), Some(described)) if placeholders > 0 => {
+                    let examples = parameters::as_row(all[..placeholders.into()].iter().map(|it| Ok(it.example())))?;
+                    let typed = async {
+                        let text = self.with_values(text, examples).await?;
+                        self.describe(&text).await
+                    };
+                    match typed.await {
+                        Err(error) if error.is_fatal || error.code == CANCELLED => return Err(error),
+                        typed => Some(typed.unwrap_or(described).rows),
+                    }
+                }
+                (Some(Reading { purpose: Purpose::Query, .. }), Some(described)) => Some(described.rows),
+                _ => None,
+            };
+            types = all.iter().map(Parameter::oid).collect();
+            prepared.implied = Some(implied);
+        }
+        self.wire.put(ParameterDescription::new(types))?;
+        match &columns {
+            Some(columns) => self.wire.put(description(columns, &Formats::default())?)?,
+            None => self.wire.put(NoData::new())?,
+        }
+        *prepared.told.lock() = Told::of(columns.as_deref());
+        self.session.prepared.insert(name.into(), prepared);
+        Ok(())
+    }
+
+    pub async fn describe_portal(&mut self, name: &str) -> Result<()> {
+        let mut portal = self.take_portal(name)?;
+        self.start(&mut portal.work).await?;
+        if let Work::Rows(rows) = &portal.work {
+            self.wire.put(description(&rows.schema, &portal.formats)?)?;
+            // A driver may keep this description for the statement's later portals.
+            *portal.told.lock() = Told::of(Some(&rows.schema));
+            portal.told = Arc::default();
+        } else {
+            self.wire.put(NoData::new())?;
+        }
+        self.portals.insert(name.into(), portal);
+        Ok(())
+    }
+
+    pub async fn execute(&mut self, name: &str, most_rows: Option<usize>, place: Place) -> Result<()> {
+        let mut portal = self.take_portal(name)?;
+        if matches!(&portal.work, Work::Rows(rows) if rows.has_begun) {
+            self.start_clock();
+        }
+        self.start(&mut portal.work).await?;
+        self.advance(&mut portal, most_rows, place).await?;
+        self.portals.insert(name.into(), portal);
+        Ok(())
+    }
+
+    /// Turns work that gives rows into those.
+    async fn start(&mut self, work: &mut Work) -> Result<()> {
+        match work {
+            Work::Empty => {}
+            Work::Command(command) => self.check_transaction(Some(command))?,
+            _ => self.check_transaction(None)?,
+        }
+        let rows = match work {
+            Work::Command(Command::Show(name)) => Rows::of_setting(self.show(name))?,
+            Work::OfCatalog(query) => self.ask_catalog(std::mem::take(query)).await?,
+            Work::Sql(Reading { text, purpose: Purpose::Query }) => {
+                let job = self.run_job(text, false).await?;
+                Rows::of_job(job, self.coordinator.clone(), self.session.user.clone()).await?
+            }
+            _ => return Ok(()),
+        };
+        *work = Work::Rows(rows.into());
+        Ok(())
+    }
+
+    async fn advance(&mut self, portal: &mut Portal, most_rows: Option<usize>, place: Place) -> Result<()> {
+        let tag = match std::mem::replace(&mut portal.work, Work::Done) {
+            Work::Empty => return self.wire.put(EmptyQueryResponse::new()),
+            Work::Rows(mut rows) => {
+                let told = portal.told.lock().clone();
+                let tag = self.send_rows(&mut rows, &portal.formats, &told, most_rows).await?;
+                portal.work = Work::Rows(rows);
+                let Some(tag) = tag else { return self.wire.put(PortalSuspended::new()) };
+                tag
+            }
+            Work::Command(command) => {
+                self.note_state();
+                self.obey(command)?.into()
+            }
+            Work::Sql(Reading { text, purpose: Purpose::Write(verb) }) => {
+                self.admit_write(place).await?;
+                let job = self.run_job(&text, true).await?;
+                let rows = job.changed_rows().or(job.commit.map(|it| it.rows)).unwrap_or(0);
+                match &*verb {
+                    "INSERT" => format!("INSERT 0 {rows}"),
+                    "UPDATE" | "DELETE" | "MERGE" | "COPY" => format!("{verb} {rows}"),
+                    "CREATE TABLE" if rows > 0 => format!("SELECT {rows}"),
+                    _ => verb,
+                }
+            }
+            Work::Sql(Reading { text, purpose: Purpose::Declare { name, check } }) => {
+                // This finds a wrong path or column now, rather than in every later query.
+                self.run_job(&format!("{text}\n;{check}"), false).await?;
+                let bytes = self.session.state.declarations().len() + text.len();
+                self.declarations = Some(self.visitor.ration(&self.session.user, bytes)?);
+                self.note_state();
+                self.session.state.declare(Some(name), &text);
+                "CREATE".into()
+            }
+            Work::Sql(Reading { purpose: Purpose::Undeclare { name }, .. }) => {
+                self.note_state();
+                self.session.state.undeclare(&name);
+                "DROP".into()
+            }
+            _ => return Err(Error::new("55000", "this portal has already run")),
+        };
+        self.wire.put(CommandComplete::new(tag))
+    }
+
+    /// In PostgreSQL, the failure of a later statement in the same batch would undo the write.
+    async fn admit_write(&mut self, place: Place) -> Result<()> {
+        if self.is_transaction_read_only == Some(true) {
+            return Err(Refusal::ReadOnly.into());
+        }
+        self.session.admit_write()?;
+        if place == Place::Last || place == Place::InBatch && self.wire.is_at_end_of_batch().await? {
+            return Ok(());
+        }
+        Err(Error::new(
+            "25001",
+            "nothing was changed: statements that are sent together are one transaction, even with autocommit, but each write \
+             commits by itself. Send each write by itself, or put all rows into one INSERT",
+        ))
+    }
+
+    async fn understand(&mut self, statement: &str) -> Result<Understood> {
+        self.check_transaction(None)?;
+        let (coordinator, user, path) = (self.coordinator.clone(), self.session.user.clone(), self.search_path());
+        Ok(self.unless_interrupted(coordinator.understand(statement.into(), path, &user)).await??)
+    }
+
+    async fn describe(&mut self, statement: &str) -> Result<Description> {
+        let (coordinator, user) = (self.coordinator.clone(), self.session.user.clone());
+        let (script, options) = (self.session.state.declarations() + statement, self.session.state.options.clone());
+        Ok(self.unless_interrupted(coordinator.describe(script, &options, &user)).await??)
+    }
+
+    async fn with_values(&mut self, statement: String, row: Bytes) -> Result<String> {
+        let (coordinator, user) = (self.coordinator.clone(), self.session.user.clone());
+        Ok(self.unless_interrupted(coordinator.bind(statement, row, &user)).await??)
+    }
+
+    async fn ask_catalog(&mut self, query: String) -> Result<Rows> {
+        let (coordinator, user) = (self.coordinator.clone(), self.session.user.clone());
+        let inquirer = Inquirer { user: user.name.clone(), path: self.search_path(), settings: self.all_settings() };
+        Rows::of_stream(self.unless_interrupted(coordinator.ask_pg_catalog(query, inquirer, &user)).await??)
+    }
+}
+
+fn type_at(parameters: &Schema, at: usize) -> DataType {
+    parameters.fields().get(at).map_or(DataType::Null, |it| it.data_type().clone())
+}
