@@ -20,6 +20,7 @@ QUERIES = [
     "SELECT k, NAME, (SELECT count(*) FROM t u WHERE u.NAME < t.NAME) AS n FROM t",
     "SELECT k, NAME, NAME - sum(NAME) OVER () AS rest FROM t",
     "SELECT NAME, (k + 1) * (k + 1) AS a, (k + 1) * 2 AS b FROM t",
+    "SELECT * FROM (WITH w AS MATERIALIZED (SELECT k, NAME FROM t) SELECT NAME.* FROM w NAME JOIN w USING (k))",
     "SELECT NAME FROM t EXCEPT ALL SELECT 10",
     "SELECT k, sum(NAME) AS total FROM t GROUP BY ROLLUP (k)",
     "SELECT NAME, count(*) AS n FROM t GROUP BY ROLLUP (NAME)",

@@ -31,7 +31,7 @@ use crate::syntax::normalized;
 use crate::warehouse::browse::{self, Inquiry};
 use crate::warehouse::ddl::{self, Ddl};
 use crate::words::Words;
-use crate::{Dialect, Result};
+use crate::{Dialect, Result, own_names};
 
 /// Each takes a statement that it knows by its first words, before the library's parser is asked.
 type OwnParser = fn(Words) -> DataFusionResult<Option<Query>>;
@@ -190,6 +190,9 @@ impl Script {
     fn parse_as(source: Source, is_job: bool) -> Result<Script> {
         let tokens = source.tokens()?;
         source.refuse_unquoted_dates(&tokens)?;
+        if let Some(marked) = tokens.iter().find(|it| own_names::is_marked(&it.token)) {
+            return Err(source.error_at(marked.span.into(), own_names::refusal()));
+        }
         if let Some(comment) = tokens.iter().find(|it| comments::hides_a_line(&it.token)) {
             let message = "this comment's line ends in a carriage return alone; convert it to a line feed";
             return Err(source.error_at(comment.span.into(), message));

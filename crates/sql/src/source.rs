@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::suggest;
 use crate::fixes::comments::PlainComments;
-use crate::{Error, Result, own_names};
+use crate::{Error, Result};
 
 /// Parsing takes some hundred times the text's size.
 const LONGEST_SCRIPT: usize = 1 << 20;
@@ -157,9 +157,6 @@ impl Source {
         let mut tokens = Tokenizer::new(&PlainComments, &self.text)
             .tokenize_with_location()
             .map_err(|error| self.unreadable(error))?;
-        if let Some(marked) = tokens.iter().find(|it| own_names::is_marked(&it.token)) {
-            return Err(self.error_at(marked.span.into(), own_names::refusal()));
-        }
         let kinds = tokens.iter().filter_map(|token| match &token.token {
             Token::Placeholder(name) => Some((name == "?", token.span)),
             _ => None,
