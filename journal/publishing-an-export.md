@@ -32,7 +32,24 @@ It breaks for each of four weakenings. Three are what 31fb1c37 did: a copy in pl
 
 ## Costs and limits
 
-- One file in a bucket is downloaded and uploaded once more, in parts of 8 MiB. A folder's parts are still copied by the store, since a folder has only one commit.
+- One file in a bucket is downloaded and uploaded once more, in parts of 8 MiB.
 - An export leaves up to four small files beside its file, and lists the turns. Only a run without a cluster and without a chosen id, on a disk, leaves none.
 - If an upload is spent and the file has other bytes, as after a lifecycle rule or another program's write, nobody can tell whether it appeared. The job is `unknown`.
 - Azure takes no empty block, so there a late request can empty a file a second time. That needs an export of JSON without rows.
+
+## A folder's parts
+
+We had guessed that a late copy of a part is harmless, since it writes the same bytes. But a reader takes the parts away once it sees `_SUCCESS`, and the copy then delivers one again.
+Only the draft's deletion stopped that, which came after `_SUCCESS`, and which a policy may forbid. None of these was timed.
+
+| Option | Against |
+|---|---|
+| Empty the draft, where it cannot be deleted | The late copy would then empty the part |
+| A ticket for each part, always | Every byte of a large export would pass through the coordinator |
+| A ticket whose bytes the store copies | The library cannot send that request, and Google's store lacks it |
+| **Copy, and delete the drafts before `_SUCCESS`. Where a probe cannot be deleted, use tickets** | Three more requests for each export, and one for each part |
+
+What is left: a copy that the store began before the draft's deletion and ends after it, and a right to delete that is taken away between a lost copy and its repeat.
+
+**A folder that appears at once** was considered for disks, and not built. Its verdict is inside it, and no rename puts a folder in its own parent's place. One beside it may be outside the allowed prefixes, and the folder may be a mount point, or have
+an owner and a mode that a new one would lack. All drafts are now looked for before the first is moved, so at least a lost one leaves no part to be seen.

@@ -6,12 +6,13 @@ import time
 import pytest
 from faults.gateway import Bucket
 from harness import Cluster
-from harness.command_line import SMALL, both
+from harness.command_line import SMALL, alone, both, rows
 from harness.site import (
     Site,
     exit_code,
     output_of,
     start_alone,
+    wait_until,
 )
 
 
@@ -91,3 +92,38 @@ def test_an_export_to_a_folder_that_keeps_an_earlier_record_is_refused_before_an
         refused = cluster.run(export(2, f"{tmp_path}/out/"), id="tonight", code=None)
         assert refused.code in (1, 2) and "out/.reweave-export" in refused.stderr
         assert "task_started" not in cluster.command("events", "tonight").stdout
+
+
+@pytest.mark.parametrize("may_delete", [True, False])
+def test_a_late_request_does_not_deliver_a_part_twice(tmp_path, may_delete):
+    """It arrives as soon as the reader has seen `_SUCCESS` and taken the part."""
+    script, held = export(1, "s3://lake/out/"), []
+    with Bucket(tmp_path) as site:
+        site.refuse(lambda it: not may_delete and it.deletes(""))
+        late = site.hold(lambda it: it.publishes() and not held and not held.append(it))
+        late.wait(first := start_alone(site, "night", script))
+        first.kill()
+        mark = site.hold(lambda it: it.puts("verdict-done"))
+        mark.wait(second := start_alone(site, "night", script))
+        assert shown(out := site.lake / "out") == ["_SUCCESS", "part-000000.csv"]
+        assert (out / "part-000000.csv").rename(tmp_path / "collected").read_text() == "n\n1\n"
+        late.release()
+        wait_until(lambda: held[0].is_answered, "the late request")
+        mark.release()
+        assert (exit_code(second, 60), shown(out)) == (0, ["_SUCCESS"])
+
+
+@pytest.mark.parametrize("may_delete", [True, False])
+def test_a_job_that_died_after_its_success_does_not_deliver_its_parts_again(tmp_path, may_delete):
+    script = "COPY (FROM range(100000) ORDER BY value DESC) TO 's3://lake/out/' STORED AS CSV"
+    flags = ["--job-id", "night", "--option=task_bytes=100000"]
+    with Bucket(tmp_path) as site:
+        site.refuse(lambda it: not may_delete and it.deletes(""))
+        rows(alone(tmp_path, script, *flags, env=site.env))
+        parts = sorted((out := site.lake / "out").glob("part-*"))
+        values = [int(line) for part in parts for line in part.read_text().split()[1:]]
+        assert len(parts) > 1 and values == list(reversed(range(100000)))
+        for file in out / ".reweave-export/verdict-done", *parts:
+            file.unlink()
+        rows(alone(tmp_path, script, *flags, env=site.env))
+        assert shown(out) == ["_SUCCESS"]

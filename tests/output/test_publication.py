@@ -11,7 +11,6 @@ import pytest
 from faults.imitation import Imitation, refusal
 from harness import Cluster, reweave, run_local, wait_for
 from harness.commits import crash_at, status
-from harness.open_bugs import open_bug
 from harness.servers import send
 
 
@@ -264,15 +263,28 @@ def test_a_query_waits_for_the_rest_of_an_exported_folder(tmp_path, place):
         assert query.wait().rows[0].to_pylist() == [100000]
 
 
-@open_bug("promise", shows="only some parts")
-def test_an_exported_folder_on_a_disk_appears_at_once(tmp_path):
-    """Its parts are renamed one by one, so a lost draft leaves the others for any program that ignores `_SUCCESS`."""
-    with Cluster(tmp_path, workers=1, coordinator_env=crash_at("after_commit")) as cluster:
-        script = f"COPY (FROM range(100000) ORDER BY value DESC) TO '{tmp_path}/out' STORED AS CSV"
+def test_an_exported_folder_shows_no_part_if_a_draft_is_lost(tmp_path, place):
+    location, folder, env = place
+    with Cluster(tmp_path, workers=1, env=env, coordinator_env=crash_at("after_commit")) as cluster:
+        script = f"COPY (FROM range(100000) ORDER BY value DESC) TO '{location}/out' STORED AS CSV"
         job = cluster.submit(script, options={"task_bytes": 100_000})
         cluster.coordinator.process.wait()
-        draft, _ = json.loads((tmp_path / "out/.reweave-export/verdict-0").read_text())["files"][0]
-        (tmp_path / "out/.reweave-export" / draft).unlink()
+        (draft, _), _, *_ = json.loads((folder / "out/.reweave-export/verdict-0").read_text())["files"]
+        (folder / "out/.reweave-export" / draft).unlink()
         cluster.coordinator.start()
         job.wait(75)
-    assert not list(tmp_path.glob("out/*.csv")), "the folder shows only some parts"
+    assert not list(folder.glob("out/*.csv"))
+
+
+def test_other_programs_may_see_some_parts_of_a_folder_but_then_no_success(tmp_path, store):
+    """This is a limit: a store has no request that makes several files appear."""
+    go_on = threading.Event()
+    store.rule = lambda request: replaces(request, "part-000001.csv") and not go_on.wait(120)
+    with Cluster(tmp_path, workers=1, env=store.env) as cluster:
+        script = "COPY (FROM range(100000) ORDER BY value DESC) TO 's3://lake/out' STORED AS CSV"
+        job = cluster.submit(script, options={"task_bytes": 100_000})
+        wait_for((store.lake / "out/part-000000.csv").exists, "the first part")
+        assert not (store.lake / "out/_SUCCESS").exists()
+        go_on.set()
+        job.wait()
+    assert (store.lake / "out/_SUCCESS").exists()

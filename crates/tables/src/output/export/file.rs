@@ -126,6 +126,26 @@ impl<'a> ExportedFile<'a> {
     }
 }
 
+/// Passes the commit's draft with this index on to an upload, unless it is lost or damaged.
+pub(super) async fn stage(
+    site: &Log,
+    commit: &Record,
+    index: usize,
+    draft: &Path,
+    uploads: &Uploads,
+) -> Result<Option<StagedUpload>> {
+    let Some(found) = site.head(draft).await? else { return Ok(None) };
+    let mut tally = Tally::default();
+    let download = |start| site.store.get_range(draft, start..found.size.min(start + PART_BYTES));
+    let parts = stream::iter((0..found.size).step_by(PART_BYTES as usize)).map(download);
+    let upload = uploads.stage(parts.buffered(DOWNLOADS_AT_ONCE).inspect_ok(|part| tally.add(part)).boxed()).await?;
+    if commit.contents.get(index).is_some_and(|written| *written != tally.contents()) {
+        uploads.discard(&upload).await;
+        return Ok(None);
+    }
+    Ok(Some(upload))
+}
+
 #[async_trait]
 impl SharedFile for ExportedFile<'_> {
     type Commit = Record;
@@ -160,15 +180,13 @@ impl SharedFile for ExportedFile<'_> {
     }
 
     async fn offer_ticket(&self, commit: &Record) -> Result<()> {
-        let (site, draft) = (self.site, self.draft_of(commit)?);
-        let Some(found) = site.head(&draft).await?.filter(|_| site.folder().is_none()) else { return Ok(()) };
-        let (uploads, mut tally) = (self.uploads()?, Tally::default());
-        let download = |start| site.store.get_range(&draft, start..found.size.min(start + PART_BYTES));
-        let parts = stream::iter((0..found.size).step_by(PART_BYTES as usize)).map(download);
-        let upload =
-            uploads.stage(parts.buffered(DOWNLOADS_AT_ONCE).inspect_ok(|part| tally.add(part)).boxed()).await?;
-        let is_whole = commit.contents.first().is_none_or(|written| *written == tally.contents());
-        if !is_whole || !create_if_absent(&*site.store, &self.ticket_of(commit), as_json(&upload)).await? {
+        if self.site.folder().is_some() {
+            return Ok(());
+        }
+        let uploads = self.uploads()?;
+        if let Some(upload) = stage(self.site, commit, 0, &self.draft_of(commit)?, &uploads).await?
+            && !create_if_absent(&*self.site.store, &self.ticket_of(commit), as_json(&upload)).await?
+        {
             uploads.discard(&upload).await;
         }
         Ok(())

@@ -1,19 +1,22 @@
 //! Gives the drafts of an exported folder their names.
 //!
-//! A folder has one commit ever, so a move that is repeated or comes late can only write the same bytes again. But a store may
-//! confirm a copy that it has not made. So `_SUCCESS` is written, and a draft deleted, only once every part has been seen in place.
+//! A reader may take the parts away as soon as it sees `_SUCCESS`. So that is written only once every part has been seen in place, and
+//! no request that is repeated or comes late can bring one back. A rename takes its draft away. A copy does not, so the drafts are
+//! deleted first. Where that is forbidden, the parts are uploaded instead, since a store completes an upload only once.
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
-use reweave_delta::commit::discard;
-use reweave_storage::{HeldFolder, Stores, get_if_present, url_of};
+use reweave_storage::{HeldFolder, StagedUpload, Stores, Uploads, create_if_absent, get_if_present, url_of};
+use tokio::time::timeout;
 use url::Url;
 
-use super::record::{DONE, Record, VERDICT};
+use super::file::stage;
+use super::record::{DONE, Record, VERDICT, as_json, read_json};
 use super::{DRAFT, SITE, beside};
 use crate::delta::Log;
 use crate::{Error, Result};
@@ -21,6 +24,10 @@ use crate::{Error, Result};
 const SUCCESS: &str = "_SUCCESS";
 const PART: &str = "part-";
 const MOVES_AT_ONCE: usize = 32;
+/// Each takes up to 40 MiB of this process's memory.
+const UPLOADS_AT_ONCE: usize = 4;
+/// A store that deletes nothing may say so in a way that looks like an outage.
+const DELETION_WAIT: Duration = Duration::from_secs(5);
 
 /// The exported folders that may have only some of their parts, as one listing shows them. No query may read those.
 pub(crate) struct UnfinishedFolders(HashSet<Path>);
@@ -132,12 +139,17 @@ pub(super) async fn publish(site: &Log, commit: &Record, stores: &Stores) -> Res
         }
         None => None,
     };
-    let files = || commit.files.iter().flatten().map(|(draft, name)| (site.root.clone().join(&**draft), name));
-    let moves: Vec<_> =
-        files().enumerate().map(|(index, (draft, name))| place(site, commit, index, draft, name)).collect();
-    let lost: Vec<_> = stream::iter(moves).buffer_unordered(MOVES_AT_ONCE).try_collect().await?;
-    if let Some(lost) = lost.into_iter().flatten().next() {
-        return Ok((!commit.is_published(site).await?).then_some(lost));
+    let part = |(index, (draft, name)): (_, &(String, String))| {
+        Ok(Part { site, commit, index, draft: site.root.clone().join(&**draft), path: beside(site, name)? })
+    };
+    let parts: Vec<Part> = commit.files.iter().flatten().enumerate().map(part).collect::<Result<_>>()?;
+    match place_all(&parts, stores).await {
+        Ok(None) => {}
+        Err(error) if error.is_transient() => return Err(error),
+        // Whoever wrote it may have died before its mark, and a reader may have taken parts since.
+        _ if site.head(&beside(site, SUCCESS)?).await?.is_some() => {}
+        _ if commit.is_published(site).await? => return Ok(None),
+        unplaced => return unplaced,
     }
     if let Some(folder) = held {
         folder?.flag(SUCCESS).await?;
@@ -154,25 +166,129 @@ pub(super) async fn publish(site: &Log, commit: &Record, stores: &Stores) -> Res
     {
         return Err(error);
     }
-    let deletions: Vec<_> = files().map(|(draft, _)| discard(site, site.folder().is_none().then_some(draft))).collect();
-    stream::iter(deletions).buffer_unordered(MOVES_AT_ONCE).collect::<()>().await;
     Ok(None)
 }
 
-async fn place(site: &Log, commit: &Record, index: usize, draft: Path, name: &str) -> Result<Option<Path>> {
-    let part = beside(site, name)?;
-    let moved = match site.folder() {
-        Some(_) => site.store.rename(&draft, &part).await,
-        // Azure empties a part that is copied again, until that copy has ended.
-        None if commit.equals(index, site, &part).await? => return Ok(None),
-        None => site.store.copy(&draft, &part).await,
+/// Returns a part that is lost. No other is placed for one that is known to be.
+async fn place_all(parts: &[Part<'_>], stores: &Stores) -> Result<Option<Path>> {
+    let Some(Part { site, draft, .. }) = parts.first() else { return Ok(None) };
+    if let Some(lost) = first_lost(parts.iter().map(Part::look).collect()).await? {
+        return Ok(Some(lost));
+    }
+    if site.folder().is_some() {
+        return first_lost(parts.iter().map(Part::rename_or_copy).collect()).await;
+    }
+    let tickets = site.root.clone().join(format!("uploads-of-{}", draft.filename().unwrap_or_default()));
+    let (agreed, may_delete) = tokio::join!(read_json(site, &tickets), may_delete(site));
+    let lost = match agreed? {
+        None if may_delete => first_lost(parts.iter().map(Part::rename_or_copy).collect()).await?,
+        None => complete_uploads(parts, agree_on_uploads(parts, &tickets, stores).await?, stores).await?,
+        Some(uploads) => complete_uploads(parts, uploads, stores).await?,
     };
-    match moved {
-        Ok(()) if commit.fits(index, site, &part).await? => Ok(None),
-        _ if !commit.fits(index, site, &draft).await? => {
-            Ok((!commit.equals(index, site, &part).await?).then_some(part))
+    if lost.is_none() && may_delete {
+        site.delete_all(parts.iter().map(|part| part.draft.clone()).collect()).await?;
+    }
+    Ok(lost)
+}
+
+async fn first_lost(steps: Vec<impl Future<Output = Result<Option<Path>>>>) -> Result<Option<Path>> {
+    let lost: Vec<_> = stream::iter(steps).buffer_unordered(MOVES_AT_ONCE).try_collect().await?;
+    Ok(lost.into_iter().flatten().next())
+}
+
+/// It deletes a file that is there, since a store that keeps each for some time lets any other be deleted.
+async fn may_delete(site: &Log) -> bool {
+    let probe = site.root.clone().join(format!("{DRAFT}probe"));
+    site.store.put(&probe, "".into()).await.is_ok()
+        && matches!(timeout(DELETION_WAIT, site.delete_all(vec![probe])).await, Ok(Ok(())))
+}
+
+/// Offers an upload for each part that has its draft. The first offer stands, and is kept in the file `tickets`.
+async fn agree_on_uploads(parts: &[Part<'_>], tickets: &Path, stores: &Stores) -> Result<Vec<Option<StagedUpload>>> {
+    let Part { site, commit, .. } = parts[0];
+    let staging: Vec<_> = parts.iter().map(|part| part.stage(stores)).collect();
+    let own: Vec<_> = stream::iter(staging).buffered(UPLOADS_AT_ONCE).try_collect().await?;
+    // A reader may have taken the folder away meanwhile, and with it the first offer.
+    let is_there =
+        async || Result::<_>::Ok(read_json(site, &commit.path(site)).await?.is_some_and(|it| commit.is(&it)));
+    if is_there().await? && create_if_absent(&*site.store, tickets, as_json(&own)).await? && is_there().await? {
+        return Ok(own);
+    }
+    for (part, upload) in parts.iter().zip(own) {
+        if let Some(upload) = upload {
+            part.uploads(stores)?.discard(&upload).await;
         }
-        Ok(()) => Err(Error::Transient(format!("the store has confirmed a copy to /{part}, but does not show it"))),
-        Err(error) => Err(site.explain(error)),
+    }
+    Err(Error::Transient(format!("/{tickets} changed as the export was published")))
+}
+
+async fn complete_uploads(
+    parts: &[Part<'_>],
+    uploads: Vec<Option<StagedUpload>>,
+    stores: &Stores,
+) -> Result<Option<Path>> {
+    first_lost(parts.iter().zip(uploads).map(|(part, upload)| part.complete(upload, stores)).collect()).await
+}
+
+/// Those of its methods that give a path give its own, if it is lost.
+struct Part<'a> {
+    site: &'a Log,
+    commit: &'a Record,
+    index: usize,
+    draft: Path,
+    path: Path,
+}
+
+impl Part<'_> {
+    async fn fits(&self, file: &Path) -> Result<bool> {
+        self.commit.fits(self.index, self.site, file).await
+    }
+
+    async fn unless_in_place(&self) -> Result<Option<Path>> {
+        Ok((!self.commit.equals(self.index, self.site, &self.path).await?).then(|| self.path.clone()))
+    }
+
+    async fn look(&self) -> Result<Option<Path>> {
+        if self.fits(&self.draft).await? { Ok(None) } else { self.unless_in_place().await }
+    }
+
+    fn unseen(&self) -> Error {
+        Error::Transient(format!("the store has confirmed a write to /{}, but does not show it", self.path))
+    }
+
+    async fn rename_or_copy(&self) -> Result<Option<Path>> {
+        let Part { site, draft, path, .. } = self;
+        let moved = match site.folder() {
+            Some(_) => site.store.rename(draft, path).await,
+            // Azure empties a part that is copied again, until that copy has ended.
+            None if self.unless_in_place().await?.is_none() => return Ok(None),
+            None => site.store.copy(draft, path).await,
+        };
+        match moved {
+            Ok(()) if self.fits(path).await? => Ok(None),
+            _ if !self.fits(draft).await? => self.unless_in_place().await,
+            Ok(()) => Err(self.unseen()),
+            Err(error) => Err(site.explain(error)),
+        }
+    }
+
+    fn uploads(&self, stores: &Stores) -> Result<Uploads> {
+        Ok(Uploads::to(&url_of(&self.site.location, &self.path), stores)?)
+    }
+
+    async fn stage(&self, stores: &Stores) -> Result<Option<StagedUpload>> {
+        stage(self.site, self.commit, self.index, &self.draft, &self.uploads(stores)?).await
+    }
+
+    async fn complete(&self, upload: Option<StagedUpload>, stores: &Stores) -> Result<Option<Path>> {
+        let Some(upload) = upload else { return self.unless_in_place().await };
+        match self.uploads(stores)?.complete(&upload).await {
+            Ok(true) if self.fits(&self.path).await? => Ok(None),
+            Ok(true) => Err(self.unseen()),
+            Ok(false) => self.unless_in_place().await,
+            // Some stores have another answer for an upload that is spent.
+            Err(error) if !error.is_transient() && self.unless_in_place().await?.is_none() => Ok(None),
+            Err(error) => Err(error.into()),
+        }
     }
 }
