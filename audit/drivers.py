@@ -16,6 +16,7 @@ from typing import Any
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.flight
 import reference
 from adbc_driver_flightsql import dbapi
 from records import Job
@@ -23,6 +24,7 @@ from traffic import LEDGER, PROGRAM
 
 Answer = tuple[int, str]
 ONE_INGEST = threading.Lock()  # Nothing else tells their jobs apart.
+TAKEN_IDS: set[str] = set()  # Those that a call by Flight SQL has found to be its own.
 BULK = pa.table({"n": np.arange(-750_000, 750_001)})  # It travels in several parts, and sums to 0.
 FRAMED = "(SELECT id, v + (SELECT sum(n) FROM bulk) AS v FROM f)"
 
@@ -57,36 +59,47 @@ def python(cluster: Any, job: Job, script: str) -> Answer:
 
 
 def flight(cluster: Any, job: Job, script: str) -> Answer:
-    """A driver has no id. So after an error the list of jobs decides, as the guide says."""
+    """A statement's ticket tells its job's id. After an error that job decides, as the guide says."""
     settings = {f"adbc.flight.sql.rpc.timeout_seconds.{step}": "150" for step in ("query", "fetch", "update")}
     settings |= cluster.driver_settings
     settings["adbc.flight.sql.authorization_header"] = f"Bearer {cluster.tokens[job['user']]}"
     mark = f"/* {job['name']} */" if script else '"{}"."{}"'.format(*job["target"].split("."))
     with nullcontext() if script else ONE_INGEST:
-        start, url = time.time(), f"grpc+tls://{cluster.active().listen}"
+        id, url = None, f"grpc+tls://{cluster.active().listen}"
         try:
             with dbapi.connect(url, db_kwargs=settings, autocommit=True) as connection, connection.cursor() as cursor:
                 if script:
-                    cursor.execute(mark + script)
+                    (partition,), _ = cursor.adbc_execute_partitions(mark + script)
+                    id = id_in(partition)
+                    cursor.adbc_read_partition(partition)
                     cursor.fetchall()
                 else:
                     schema, table = job["target"].split(".")
                     cursor.adbc_ingest(table, frame(job), job["upload"], db_schema_name=schema)
         except Exception as error:
             job["driver_error"] = str(error)
-        found = ended_job(cluster, mark, start)
-    job["id"] = found.get("id", job["id"])
+        found = ended_job(cluster, id, mark)
+        job["id"], job["is_listed"] = found.get("id", id or job["id"]), bool(found)
+        TAKEN_IDS.add(job["id"])
     return int("driver_error" in job and found.get("state") != "succeeded"), job.get("driver_error", "")
 
 
-def ended_job(cluster: Any, mark: str, since: float) -> dict[str, Any]:
-    """Waits for the end of the job whose script has this mark, if there is one."""
+def id_in(partition: bytes) -> str:
+    """A ticket names its type, and then has two tags, each with a length, and the id."""
+    ticket: bytes = pyarrow.flight.FlightInfo.deserialize(partition).endpoints[0].ticket.ticket
+    return ticket.partition(b"TicketStatementQuery")[2][4:].decode()
+
+
+def ended_job(cluster: Any, id: str | None, mark: str) -> dict[str, Any]:
+    """Waits for the end of this id's job, if it is listed. Without an id, that is the new job with this mark."""
+
+    def is_own(job: Job) -> bool:
+        is_new = "." not in job["id"] and job["id"] not in TAKEN_IDS  # Each id that we choose has a dot.
+        return job["id"] == id if id else is_new and mark in job["script"]
+
     while True:
         listed = subprocess.run([PROGRAM, "jobs", "--json", "--coordinator", cluster.addresses], capture_output=True)
-        jobs = map(json.loads, listed.stdout.splitlines())
-        found: dict[str, Any] = next(
-            (it for it in jobs if mark in it["script"] and since < it["submitted_ms"] / 1000), {}
-        )
+        found: dict[str, Any] = next(filter(is_own, map(json.loads, listed.stdout.splitlines())), {})
         if listed.returncode == 0 and found.get("state") in (None, "succeeded", "failed", "cancelled"):
             return found
         time.sleep(0.5)

@@ -413,6 +413,18 @@ def a_drivers_statement_that_succeeded_without_a_commit(it: Forgery) -> Expected
     return "once", "and committed []"
 
 
+def a_late_restore_that_no_wrong_clock_explains(it: Forgery) -> Expected:
+    job, _, _ = it.statement("restore", lambda job: job["kind"] == "sweeps")
+    job |= {"is_too_late": True, "announced": float("inf")}
+    return "retention", "had set out to delete"
+
+
+def a_drivers_call_that_failed_and_committed_under_a_sound_state(it: Forgery) -> Expected:
+    job = it.job("names", lambda job: job.get("driver") == "flight")
+    job["is_listed"], job["tries"][0]["code"], it.record["rollbacks"] = False, 1, []
+    return "once", "it exited with [1"
+
+
 def an_id_that_committed_in_both_its_places(it: Forgery) -> Expected:
     _, log, version = it.statement("insert", lambda job: job["kind"] == "twin")
     log.append(version)

@@ -92,7 +92,7 @@ class Statements(traffic.Traffic):
         if "frame" in job and verb in UPLOADS:
             job |= {"upload": UPLOADS[verb], "doomed": False}
             return job, ""
-        value = f"v / (id - {low})" if job["doomed"] else "v"
+        value = f"v // (id - {low})" if job["doomed"] else "v"
         rows = drivers.FRAMED if "frame" in job and job["driver"] == "python" else self.inputs.ranked
         query = f"SELECT CAST({day} AS INT) AS day, '{job['name']}' AS job, id, {value} AS v "
         query += f"FROM {rows} WHERE id >= {low} AND id < {job['high']}"
@@ -182,7 +182,7 @@ class Statements(traffic.Traffic):
         if any(self.send("sweeps", verb, target, ADMIN, rng, **sure)["code"] for verb in ("create_if", "overwrite")):
             return
         time.sleep(1.1)  # A VACUUM goes by the store's clock, which in a bucket has whole seconds.
-        versions = self.logs.tables.get(self.logs.entry(target).get("folder", ""), [])
+        versions = self.logs.tables.get(folder := self.logs.entry(target).get("folder", ""), [])
         old = max((number - 1 for number, it in enumerate(versions) if it["removed"]), default=None)
         sweep, script = self.draw("sweeps", "vacuum", target, ADMIN, rng, **sure)
         with ThreadPoolExecutor() as pool:
@@ -190,7 +190,8 @@ class Statements(traffic.Traffic):
             while (state := self.status(sweep)) in (None, "preparing") and not sweeping.done():
                 time.sleep(0.01)
             if old is not None and state in ("queued", "running", "committing", "succeeded"):
-                self.send("sweeps", "restore", target, ADMIN, rng, old=old, driver="alone", is_too_late=True, **sure)
+                late = {"old": old, "driver": "alone", "is_too_late": True, "announced": self.logs.announced(folder)}
+                self.send("sweeps", "restore", target, ADMIN, rng, **late, **sure)
             sweeping.result()
         self.submit(self.begin("look", target=target, user=ADMIN), f"SELECT {COLUMNS} FROM {target}", {}, rng)
 

@@ -20,6 +20,7 @@ MAY_MISS_APPENDS = "delete", "delete_day", "update", "move"
 MAY_CONFLICT = *MAY_MISS_APPENDS, "count", "upsert", "insert_new", "merge_day", "optimize", "restore"
 READ_ONE_DAY = "count", "delete_day", "update"
 CONFLICT = f"changed|meanwhile|{verdicts.FOUND_ABORTED}"
+WRONG_CLOCK = 12 * 3600  # A campaign's wrong clocks are off by a day or more.
 
 
 def contents(versions: list[Version]) -> Iterator[Counter[Row] | None]:
@@ -38,6 +39,7 @@ class Judge:
     def __init__(self, record: Record, may_fail: Callable[[Job], bool]) -> None:
         self.record, self.may_fail = record, may_fail
         self.jobs = {job["name"]: job for job in record["jobs"] if "target" in job}
+        self.names = self.names_of_ids()
         self.catalog = self.by_name(record["warehouse"]["catalog"])
         self.tables = {folder: self.by_name(versions) for folder, versions in record["warehouse"]["tables"].items()}
         self.logs = self.tables | {CATALOG: self.catalog}
@@ -54,10 +56,27 @@ class Judge:
                 for name in version["aborts"]:
                     self.aborts[name].append(version["time"])
 
-    def by_name(self, versions: list[Version]) -> list[Version]:
-        """A log has ids, and a driver cannot make its job's id its name."""
+    def names_of_ids(self) -> dict[str, str]:
+        """A log has ids, and a driver cannot make its job's id its name. If the cluster has forgotten a call that
+        got no ticket, only the rows of its commit tell the id, since they bear the call's name.
+        """
         names = {job["id"]: name for name, job in self.jobs.items()}
-        return [it | {"authors": [names.get(id, id) for id in it["authors"]]} for it in versions]
+        unmatched = {name for name, job in self.jobs.items() if self.is_lost(job) and job["id"] == name}
+        for version in (it for versions in self.record["warehouse"]["tables"].values() for it in versions):
+            writers = {row[1] for rows in version["added"].values() for row in rows or []}
+            for id in set(version["authors"]) - set(names):
+                if len(writers & unmatched) == 1:
+                    names[id] = (writers & unmatched).pop()
+                    unmatched.remove(names[id])
+        return names
+
+    def is_lost(self, job: Job) -> bool:
+        """Whether it is a driver's call whose job went with `--state`, so that nobody could tell its outcome."""
+        return job.get("is_listed") is False and traffic.is_forgotten(job, self.record["rollbacks"])
+
+    def by_name(self, versions: list[Version]) -> list[Version]:
+        keys = "authors", "aborts"
+        return [it | {key: [self.names.get(id, id) for id in it[key]] for key in keys} for it in versions]
 
     def during(self, job: Job, log: str) -> range:
         """The versions that may have been the newest while the job ran. That before the first is -1."""
@@ -109,6 +128,12 @@ class Judge:
             is_same = log != CATALOG or self.entries(number) == self.entries(number - 1)
             if version.get("added") or version.get("removed") or not is_same:
                 yield "atomic", "an abort has changed something"
+        elif not version["authors"] and version.get("is_fence") and log != CATALOG:
+            if version["added"] or version["removed"] or version["columns"] != self.logs[log][number - 1]["columns"]:
+                yield "atomic", "a change of rights has changed the table"
+            changes = (it for it in self.jobs.values() if it.get("verb") in ("revoke", "give"))
+            if not any(it["user"] == version["user"] and it["start"] < version["time"] + 1 for it in changes):
+                yield "once", f"{version['user']} has taken nobody's rights"
         elif len(version["authors"]) != 1 or not (job := self.jobs.get(version["authors"][0])):
             yield "once", f"it is claimed by {version['authors']}"
         else:
@@ -156,7 +181,8 @@ class Judge:
         """What the table holds if the job counts as older than some of the commits that were made while it ran."""
         first, before = max(0, self.during(job, folder).start), self.rows[folder][number - 1] or Counter()
         for start in range(first, number - 1):
-            others = [self.jobs[name] for it in self.tables[folder][start + 1 : number] for name in it["authors"]]
+            names = [name for it in self.tables[folder][start + 1 : number] for name in it["authors"]]
+            others = [self.jobs[name] for name in names if name in self.jobs]  # Any other draws its own complaint.
             unseen = counted([row for it in others if it["verb"] in APPENDS for row in it["source"]]) & before
             yield rows_after(job, before - unseen) + unseen
             if (rows := self.rows[folder][start]) is not None and all(it["verb"] != "restore" for it in others):
@@ -170,7 +196,8 @@ class Judge:
     def job(self, job: Job) -> Iterator[tuple[str, str]]:
         if "verb" in job:
             commits, aborts = self.commits[job["name"]], self.aborts[job["name"]]
-            if len(commits) != any(one["code"] == 0 for one in job["tries"]):
+            is_confirmed = any(one["code"] == 0 for one in job["tries"])
+            if len(commits) not in (is_confirmed, is_confirmed or self.is_lost(job)):
                 yield "once", f"it exited with {[one['code'] for one in job['tries']]}, and committed {commits}"
             if commits and aborts:
                 yield "one verdict", f"it has an abort, and committed {commits}"
@@ -185,8 +212,29 @@ class Judge:
             yield "it ends", f"{job.get('verb')} {job['target']} by {job['user']}, exit {job['code']}: {said[-400:]}"
         if job["code"] == 0 and job.get("doomed"):
             yield "exact", "it divided by zero and succeeded"
-        if job["code"] == 0 and job.get("is_too_late"):
+        if job["code"] == 0 and job.get("is_too_late") and not self.was_spared_by_a_clock(job):
             yield "retention", "it restored files that a VACUUM had set out to delete"
+
+    def was_spared_by_a_clock(self, restore: Job) -> bool:
+        """Whether the VACUUM had not set out to take any of the files, and only because a clock was wrong.
+
+        Either that dated the file's removal ahead, or it dated the VACUUM back. The files must then still be there.
+        """
+        if restore["announced"] is None or not (commits := self.commits[restore["name"]]):
+            return False
+        *earlier, own = self.logs[commits[0][0]][: commits[0][1] + 1]
+        faults = [it for it in self.record["faults"] if it["kind"] in ("head_clock", "heads_clock")]
+
+        def days_ahead(time: float) -> list[int]:
+            return [it["note"] for it in faults if it["start"] < time < it["end"] + 12]
+
+        def is_spared(path: str) -> bool:
+            *_, last = (it for it in earlier if path in it["removed"])
+            is_ahead = last["removed_at"] > last["time"] + WRONG_CLOCK and max(days_ahead(last["time"]), default=0) > 0
+            is_behind = min(days_ahead(restore["start"]), default=0) < 0
+            return bool(last["removed_at"] > restore["announced"] and (is_ahead or is_behind))
+
+        return bool(own["added"]) and all(map(is_spared, own["added"]))
 
     def answers(self, job: Job) -> Iterator[Counter | None]:
         if not job["target"]:

@@ -27,6 +27,7 @@ def new_versions(folder: Path, known: list[Version]) -> Iterator[tuple[Version, 
         info, ids = actions["commitInfo"][0], "\n".join(it["appId"] for it in actions["txn"])
         authors = [info["nemesis"]] if "nemesis" in info else re.findall(r"^reweave/([^/\n]+)$", ids, re.MULTILINE)
         version = {"time": written, "seen": time.time(), "authors": authors, "user": info.get("userName")}
+        version["is_fence"] = info.get("operation") == "CHANGE RIGHTS"
         version["aborts"] = re.findall(r"^reweave/(.+)/aborted$", ids, re.MULTILINE)
         yield version, actions
         known.append(version)
@@ -74,12 +75,18 @@ class Logs:
         for name, known in self.tables.items():
             for version, actions in new_versions(folder := self.folder / "tables" / name, known):
                 version["removed"] = [it["path"] for it in actions["remove"]]
+                version["removed_at"] = min((it["deletionTimestamp"] / 1000 for it in actions["remove"]), default=None)
                 version["added"] = {it["path"]: rows_of(folder, it) for it in actions["add"]}
                 version["columns"] = known[-1]["columns"] if known else []
                 version["partitioning"] = known[-1]["partitioning"] if known else []
                 for header in actions["metaData"]:
                     version["partitioning"] = header["partitionColumns"]
                     version["columns"] = sorted(it["name"] for it in json.loads(header["schemaString"])["fields"])
+
+    def announced(self, folder: str) -> float | None:
+        """The latest time up to which a VACUUM has set out to take this table's removed files."""
+        notices = (self.folder / "tables" / folder).glob("_reweave/vacuum-*")
+        return max((int(it.name.removeprefix("vacuum-")) / 1000 for it in notices), default=None)
 
     def read_again(self) -> Iterator[dict[str, Any]]:
         """What deltalake finds in each table's last version, and in some ten old ones unless it is swept."""
