@@ -6,7 +6,7 @@
 
 **Fix.** A `VACUUM` no longer cleans the log. Another program that cleans it can still free the name; that was not tried.
 
-**Cost.** [Erased rows stay in the log](erased-rows-stayed-in-the-log.md) again.
+**Cost.** [Erased rows stay in the log](erased-rows-stayed-in-the-log.md) again, until [a second try](../erasing-from-a-log.md#cleaning-a-buckets-log-the-second-time).
 
 **Tests.** `test_a_late_first_commit_does_not_become_a_version_that_never_was`.
 

@@ -6,7 +6,7 @@
 
 **Fix.** A `VACUUM` no longer cleans the log.
 
-**Cost.** [Erased rows stay in the log](erased-rows-stayed-in-the-log.md) again.
+**Cost.** [Erased rows stay in the log](erased-rows-stayed-in-the-log.md) again, until [a second try](../erasing-from-a-log.md#cleaning-a-buckets-log-the-second-time).
 
 **Tests.** `test_a_vacuum_aborts_no_update_of_its_own_cluster`.
 

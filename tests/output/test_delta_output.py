@@ -486,3 +486,18 @@ def test_a_forged_commit_costs_the_coordinator_little_more_than_its_size(tmp_pat
         job.wait(None)
         status = Path(f"/proc/{cluster.coordinator.process.pid}/status").read_text()
         assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 300_000
+
+
+@pytest.mark.parametrize("name", [f"{1:020}.json", f"{0:020}.checkpoint.parquet"])
+def test_the_coordinator_reads_no_file_of_a_log_that_has_over_256_mib(tmp_path, name):
+    write_deltalake(table := tmp_path / "t", pa.table({"n": [1]}))
+    with Cluster(tmp_path, workers=0) as cluster:
+        wait_for_state(cluster, job := cluster.submit(copy("SELECT 2 AS n", table)), "queued")
+        with (forged := table / "_delta_log" / name).open("w") as file:
+            file.truncate((256 << 20) + 1)
+        cluster.add_worker()
+        assert f"{name} has over 256" in job.wait(75).stderr
+        status = Path(f"/proc/{cluster.coordinator.process.pid}/status").read_text()
+        assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 256 << 10
+        forged.unlink()
+        wait_for_state(cluster, job, "failed")

@@ -12,14 +12,13 @@ import pyarrow.parquet as pq
 import pytest
 from deltalake import DeltaTable, write_deltalake
 from faults import FailingCalls
-from faults.clocks import backdate_table, in_one_second
+from faults.clocks import backdate_table, in_one_second, wrong_clock
 from faults.gateway import Bucket
 from faults.mounts import mounted
 from harness import Cluster
 from harness.command_line import SMALL, alone, both, rows, run, shell, sorted_answer
 from harness.commits import append, overwrite, who_is_in
 from harness.foreign_stores import AzureContainer
-from harness.open_bugs import open_bug
 from harness.samples import TABLE, write_to
 from harness.site import Site, exit_code, kill, sql, start_alone, wait_until
 
@@ -102,13 +101,17 @@ def test_a_row_is_erased_from_a_clusters_own_checkpoint_but_a_restored_one_is_no
     assert before < names_sizes_times_and_modes(table)
 
 
-@open_bug("security", shows="_delta_log")
 def test_a_row_is_erased_from_a_log_in_a_bucket(tmp_path, s3):
-    """An object that is written again gets a new time, by which other programs would choose wrong versions."""
+    """That takes the log's retention, since the commits themselves must go."""
     table, url = s3.bucket("out") / "t", "s3://out/t"
-    for statement in append(url, "ann@example.org"), f"DELETE FROM '{url}'", f"VACUUM '{url}' RETAIN 0 HOURS FORCE":
+    for statement in append(url, "ann@example.org"), append(url, "bob"), f"DELETE FROM '{url}' WHERE who < 'b'":
         sorted_answer(tmp_path, statement, env=s3.env)
-    assert not (left := files_with(table, "ann@example.org")), left
+    for days, is_left in (29, True), (2, False):
+        backdate_table(table, days)
+        sorted_answer(tmp_path, f"VACUUM '{url}' FORCE", env=s3.env)
+        assert bool(files_with(table, "ann@example.org")) == is_left
+    (checkpoint,) = table.glob("_delta_log/*.parquet")
+    assert "ann@" not in str(pq.read_table(checkpoint).to_pylist()) and who_is_in(table) == ["bob"]
 
 
 def test_a_restore_that_has_failed_does_not_keep_rows_from_being_erased(tmp_path):
@@ -240,3 +243,14 @@ def test_a_vacuum_of_a_full_disk_ends_although_it_frees_less_than_a_commit_takes
             shell(folder, "rm -f disk/filler")
             rows(alone(folder, "VACUUM 'disk/t' RETAIN 0 HOURS FORCE"))
             assert (folder / f"disk/t/_delta_log/{0:020}.json").read_text().count("minValues") == 970
+
+
+def test_a_files_last_removal_counts_although_a_fast_clock_dated_an_earlier_one(tmp_path):
+    rows(alone(tmp_path, append(table := tmp_path / "t")))
+    rows(alone(tmp_path, f"DELETE FROM '{table}'", env=wrong_clock("+400d")))
+    for statement in f"VACUUM '{table}' RETAIN 0 HOURS FORCE", f"RESTORE '{table}' TO VERSION AS OF 0 FORCE":
+        rows(alone(tmp_path, statement))
+    assert who_is_in(table) == ["job"]
+    for statement in f"DELETE FROM '{table}'", f"VACUUM '{table}' RETAIN 0 HOURS FORCE":
+        rows(alone(tmp_path, statement))
+    assert not list(table.glob("*.parquet"))

@@ -17,7 +17,10 @@ use super::site::{Gates, check_log_folder, store_time_ms};
 use super::witness::{look_for, transaction};
 use super::{Change, JobIdentity, Race, Reading, SITE_FOLDER, Side, Site, Standing, Wish};
 pub use crate::log::LOG_RETENTION;
-use crate::log::{Header, LOG_FOLDER, LiveFile, Log, MAX_REPLAY_BYTES, Vacuum, Version, check_decoding};
+use crate::log::{
+    FILE_TIME_STEP_MS, Header, LOG_FOLDER, LiveFile, Log, MAX_FILE_BYTES, MAX_REPLAY_BYTES, Vacuum, Version,
+    check_decoding,
+};
 use crate::{Error, Result};
 
 const VERSIONS_BETWEEN_CHECKPOINTS: u64 = 32;
@@ -64,8 +67,8 @@ struct Base {
 /// A late writer may fill a name that was cleaned away, with a commit that no reader sees. Whoever follows that one misses
 /// the true one. A log is cleaned from its oldest commit on, so nothing after a commit that is still there has gone.
 enum Anchor {
-    /// The table keeps its commits for the usual month.
-    Needless,
+    /// The table keeps its commits for the usual month, so this version's time in the listing tells it from a late one.
+    Listed(u64, i64),
     Commit(ObjectMeta),
     Missing,
 }
@@ -79,7 +82,7 @@ impl Base {
         self.table =
             TableState { next_version: number + 1, header: Some(version.header.clone()), files, ..Default::default() };
         self.anchor = match version.header.property(LOG_RETENTION) {
-            None => Anchor::Needless,
+            None => version.commit_ms().map_or(Anchor::Missing, |time_ms| Anchor::Listed(number, time_ms)),
             Some(_) => log.head(&log.commit_path(number)).await?.map_or(Anchor::Missing, Anchor::Commit),
         };
         Ok(())
@@ -87,7 +90,10 @@ impl Base {
 
     async fn is_anchored(&self) -> Result<bool> {
         Ok(match &self.anchor {
-            Anchor::Needless => true,
+            Anchor::Listed(version, time_ms) => {
+                let found = self.log.head(&self.log.commit_path(*version)).await?;
+                found.is_some_and(|it| it.last_modified.timestamp_millis() <= time_ms + FILE_TIME_STEP_MS)
+            }
             Anchor::Commit(commit) => self.log.head(&commit.location).await?.as_ref() == Some(commit),
             Anchor::Missing => false,
         })
@@ -353,7 +359,8 @@ impl<'a> PendingCommit<'a> {
             Side::Commit => {
                 let mut actions = self.change.commit_actions(table, self.job, now)?;
                 let vacuum = Vacuum::in_parameters(&self.change.parameters);
-                actions.extend(vacuum.iter().flat_map(Vacuum::abandonments).map(|id| transaction(id, 0)));
+                actions
+                    .extend(vacuum.iter().flat_map(Vacuum::transactions).map(|(id, version)| transaction(id, version)));
                 actions
             }
             Side::Abort => self.change.abort_actions(table, self.job, self.site.run, now)?,
@@ -415,7 +422,7 @@ impl<'a> PendingCommit<'a> {
 
 /// Only a reading can confirm a version. One that cannot be read would leave the job unknown, and the table closed to all.
 fn within(room: u64, lines: String) -> Result<String, String> {
-    if lines.len() as u64 > room {
+    if lines.len() as u64 > room.min(MAX_FILE_BYTES) {
         let remedy = "compact its files and write a checkpoint, or write fewer files";
         return Err(format!("its log would be too large to replay with this commit; {remedy}"));
     }

@@ -46,7 +46,7 @@ static GUARD: OnceLock<Guard> = OnceLock::new();
 impl Log {
     /// Spares later readers the replay of all commits so far. A commit is valid without it, so a failure is only logged.
     pub async fn write_checkpoint(&self) -> Result<()> {
-        self.in_turn(|| self.try_checkpoint())
+        self.in_turn(|| self.try_checkpoint(None))
             .await
             .inspect_err(|error| tracing::warn!("cannot write a checkpoint: {error}"))
     }
@@ -90,8 +90,12 @@ impl Log {
         Ok(false)
     }
 
-    async fn try_checkpoint(&self) -> Result<()> {
-        let loaded = self.try_load(None, false).await?.ok_or_else(|| Error::about(&self.location, "it is gone"))?;
+    /// Writes that of this version, or else of the newest.
+    pub(super) async fn try_checkpoint(&self, version: Option<u64>) -> Result<()> {
+        let loaded = self.try_load(version, false).await?.ok_or_else(|| Error::about(&self.location, "it is gone"))?;
+        if version.is_some() && self.checkpoints().await?.into_keys().next_back() > version {
+            loaded.cache.spare_hint();
+        }
         let (engine, root) = (self.log_store(loaded.cache.clone()).engine(None), normalize_table_url(&self.location));
         let snapshot = loaded.snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
         let commit = self.store.head(&self.commit_path(snapshot.version())).await.map_err(|it| self.explain(it))?;

@@ -1,7 +1,7 @@
 //! Takes the [bounds](super::bounds) of the files that a VACUUM has deleted out of the log, since they are values of erased rows.
 //!
 //! Invariant: every file of the log keeps its name, its time and its actions, and so no version changes its meaning. Other programs
-//! take a commit's time from its file. A bucket cannot keep that, so its logs are left alone. See journal/erasing-from-a-log.md.
+//! take a commit's time from its file. A bucket cannot keep that, so its logs are [cleaned](super::expiry) instead. See journal/erasing-from-a-log.md.
 
 use std::collections::HashSet;
 use std::sync::Arc;

@@ -5,6 +5,7 @@ use arrow::datatypes::Int64Type;
 use delta_kernel::engine::arrow_data::EngineDataArrowExt;
 use delta_kernel::schema::{DataType, StructField, StructType};
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
 use object_store::ObjectMeta;
 
 use super::{COMMITS_READ_AT_ONCE, Log, Version};
@@ -61,9 +62,10 @@ impl Log {
         Ok(false)
     }
 
-    /// Each removal of a file that the log remembers, with its time if the writer gave one.
+    /// The last removal of each file that the log remembers, with its time if the writer gave one.
     pub(crate) async fn removals(&self, newest: &Version) -> Result<Vec<(String, Option<i64>)>> {
-        self.in_turn(|| self.read_removals(newest)).await
+        // The log is read from its newest commit back.
+        Ok(self.in_turn(|| self.read_removals(newest)).await?.into_iter().unique_by(|it| it.0.clone()).collect())
     }
 
     async fn read_removals(&self, newest: &Version) -> Result<Vec<(String, Option<i64>)>> {

@@ -4,11 +4,13 @@
 //! limit protects the coordinator, which replays the log of a table that it commits to. The library chooses which files
 //! it needs, so they are counted here and not in a listing.
 
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
 use async_trait::async_trait;
 use bytesize::ByteSize;
+use futures::TryStreamExt;
 use futures::future::{FutureExt, RemoteHandle};
 use futures::stream::{self, BoxStream, StreamExt};
 use object_store::memory::InMemory;
@@ -20,10 +22,12 @@ use object_store::{
 use tokio::sync::Semaphore;
 use url::Url;
 
-use super::{Decoding, LOG_FOLDER, Replay};
+use super::{Decoding, FILE_TIME_STEP_MS, LOG_FOLDER, Replay};
 use crate::{Error, Result};
 
 pub const MAX_BYTES: u64 = 1 << 30;
+/// A [guarded](super::guard_logs) process reads and writes no larger commit or checkpoint, of which it would hold several copies.
+pub const MAX_FILE_BYTES: u64 = 256 << 20;
 /// The library asks for all commits at once, and in a folder each read takes a thread.
 const READS_OF_A_FOLDER: usize = 2;
 const HINT: &str = "_last_checkpoint";
@@ -41,13 +45,30 @@ pub struct LogCache {
     /// A listing that was begun before the library asked for it, and the name after which it starts.
     early_listing: Mutex<Option<(Path, RemoteHandle<Listing>)>>,
     hides_hint: AtomicBool,
+    spares_hint: AtomicBool,
+    /// The size and time of each commit that a bucket has listed.
+    listed: Arc<Mutex<HashMap<Path, (u64, i64)>>>,
+    has_missed_file: AtomicBool,
 }
 
 impl LogCache {
     pub fn new(location: Url, root: Path, store: Arc<dyn ObjectStore>, replay: Option<Arc<Replay>>) -> LogCache {
-        let (files, bytes, early_listing, hides_hint) = Default::default();
+        let (files, bytes, early_listing, hides_hint, spares_hint, listed, has_missed_file) = Default::default();
         let reads = Semaphore::new(if location.has_host() { Semaphore::MAX_PERMITS } else { READS_OF_A_FOLDER });
-        LogCache { location, root, store, files, bytes, reads, replay, early_listing, hides_hint }
+        LogCache {
+            location,
+            root,
+            store,
+            files,
+            bytes,
+            reads,
+            replay,
+            early_listing,
+            hides_hint,
+            spares_hint,
+            listed,
+            has_missed_file,
+        }
     }
 
     /// A cache with a limit of its own, which need not download again what this one has.
@@ -75,6 +96,49 @@ impl LogCache {
     /// Has the library list the whole log, as if there were no `_last_checkpoint`.
     pub(super) fn hide_hint(&self) {
         self.hides_hint.store(true, Ordering::Relaxed);
+    }
+
+    /// Leaves `_last_checkpoint` as it is when the library writes a checkpoint.
+    pub(super) fn spare_hint(&self) {
+        self.spares_hint.store(true, Ordering::Relaxed);
+    }
+
+    /// Whether a commit or a checkpoint was not there to be read, as when the log is being cleaned.
+    pub(super) fn has_missed_file(&self) -> bool {
+        self.has_missed_file.load(Ordering::Relaxed)
+    }
+
+    /// A commit that has been cleaned away since it was listed counts as missing, even if a late writer has taken its name.
+    async fn get_as_listed(&self, path: &Path) -> object_store::Result<GetResult> {
+        let listed = self.listed.lock().expect("nobody panics with this lock").get(path).copied();
+        let is_other = |it: &ObjectMeta| {
+            listed.is_some_and(|(size, ms)| {
+                it.size != size || it.last_modified.timestamp_millis() > ms + FILE_TIME_STEP_MS
+            })
+        };
+        let found = match self.store.get(path).await {
+            Ok(found) if is_other(&found.meta) => {
+                Err(object_store::Error::NotFound { path: path.to_string(), source: "it has been replaced".into() })
+            }
+            found => found,
+        };
+        if matches!(found, Err(object_store::Error::NotFound { .. }))
+            && matches!(path.extension(), Some("json" | "parquet"))
+        {
+            self.has_missed_file.store(true, Ordering::Relaxed);
+        }
+        found
+    }
+
+    fn note_commits(&self, listing: Listing) -> Listing {
+        let (listed, is_bucket) = (self.listed.clone(), self.location.has_host());
+        let note = move |file: &ObjectMeta| {
+            if is_bucket && file.location.extension() == Some("json") {
+                let mut listed = listed.lock().expect("nobody panics with this lock");
+                listed.entry(file.location.clone()).or_insert((file.size, file.last_modified.timestamp_millis()));
+            }
+        };
+        listing.inspect_ok(note).boxed()
     }
 
     /// Counts memory that the replay takes, and may wait for its turn.
@@ -114,12 +178,14 @@ impl LogCache {
 
     /// Downloads a file and keeps it, if it is within the limit.
     async fn download(&self, path: &Path) -> object_store::Result<()> {
-        let refusal = |error: Error| object_store::Error::Generic { store: "Storage", source: error.into() };
         let _turn = self.reads.acquire().await;
-        let mut found = self.store.get(path).await?;
+        let mut found = self.get_as_listed(path).await?;
+        if super::checkpoint::is_guarded() {
+            check_size(&self.location, path, found.meta.size)?;
+        }
         // A server does not keep its answer open for as long as the turn may take to come.
         if self.add_to_turn(found.meta.size).await.map_err(refusal)? {
-            found = self.store.get(path).await?;
+            found = self.get_as_listed(path).await?;
         }
         self.add_to_limit(found.meta.size).map_err(refusal)?;
         let bytes = found.bytes().await?;
@@ -129,6 +195,19 @@ impl LogCache {
         }
         self.files.put(path, bytes.into()).await.map(drop)
     }
+}
+
+fn refusal(error: Error) -> object_store::Error {
+    object_store::Error::Generic { store: "Storage", source: error.into() }
+}
+
+fn check_size(table: &Url, file: &Path, bytes: u64) -> object_store::Result<()> {
+    if bytes <= MAX_FILE_BYTES {
+        return Ok(());
+    }
+    let (name, most) = (file.filename().unwrap_or_default(), ByteSize(MAX_FILE_BYTES));
+    let remedy = "compact its files, and write a checkpoint, in several parts if need be";
+    Err(refusal(Error::about(table, format!("its log is too large: {name} has over {most}; {remedy}"))))
 }
 
 /// The library puts each listed name into a URL as it is, and decodes that URL to read the file. It would read `a b`
@@ -170,6 +249,10 @@ impl ObjectStore for LogCache {
     }
 
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> object_store::Result<PutResult> {
+        if path.filename() == Some(HINT) && self.spares_hint.load(Ordering::Relaxed) {
+            return self.files.put_opts(path, payload, options).await;
+        }
+        check_size(&self.location, path, payload.content_length() as u64)?;
         self.store.put_opts(path, payload, options).await
     }
 
@@ -178,7 +261,8 @@ impl ObjectStore for LogCache {
         path: &Path,
         _: PutMultipartOptions,
     ) -> object_store::Result<Box<dyn MultipartUpload>> {
-        Ok(Box::new(WholeUpload { store: self.store.clone(), path: path.clone(), parts: Vec::new() }))
+        let (table, store) = (self.location.clone(), self.store.clone());
+        Ok(Box::new(WholeUpload { table, store, path: path.clone(), parts: Vec::new() }))
     }
 
     fn delete_stream(
@@ -189,15 +273,16 @@ impl ObjectStore for LogCache {
     }
 
     fn list(&self, prefix: Option<&Path>) -> Listing {
-        escape_names(self.store.list(prefix))
+        escape_names(self.note_commits(self.store.list(prefix)))
     }
 
     /// Without this, a store that can start a listing in the middle would list all and skip.
     fn list_with_offset(&self, prefix: Option<&Path>, offset: &Path) -> Listing {
-        escape_names(match self.early_listing.lock().expect("nobody panics with this lock").take() {
+        let listing = match self.early_listing.lock().expect("nobody panics with this lock").take() {
             Some((start, listing)) if start == *offset => listing.flatten_stream().boxed(),
             _ => self.store.list_with_offset(prefix, offset),
-        })
+        };
+        escape_names(self.note_commits(listing))
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> object_store::Result<ListResult> {
@@ -212,6 +297,7 @@ impl ObjectStore for LogCache {
 /// Collects the parts in which the library uploads a large checkpoint, and puts them at once, which every store can do.
 #[derive(Debug)]
 struct WholeUpload {
+    table: Url,
     store: Arc<dyn ObjectStore>,
     path: Path,
     parts: Vec<PutPayload>,
@@ -225,7 +311,9 @@ impl MultipartUpload for WholeUpload {
     }
 
     async fn complete(&mut self) -> object_store::Result<PutResult> {
-        self.store.put(&self.path, self.parts.drain(..).flatten().collect()).await
+        let whole: PutPayload = self.parts.drain(..).flatten().collect();
+        check_size(&self.table, &self.path, whole.content_length() as u64)?;
+        self.store.put(&self.path, whole).await
     }
 
     async fn abort(&mut self) -> object_store::Result<()> {

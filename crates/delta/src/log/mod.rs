@@ -5,6 +5,7 @@ mod checkpoint;
 mod commit_file;
 mod deletion;
 mod erasure;
+mod expiry;
 mod features;
 mod history;
 mod log_cache;
@@ -25,7 +26,7 @@ use delta_kernel::engine::arrow_data::EngineDataArrowExt;
 use deltalake_core::DeltaTableError;
 use deltalake_core::kernel::Snapshot;
 use deltalake_core::logstore::{LogStoreRef, StorageConfig, default_logstore};
-use futures::TryStreamExt;
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
@@ -42,9 +43,10 @@ pub use checkpoint::{Decoding, guard_logs, try_decoding};
 pub use commit_file::Commit;
 pub use features::WITHOUT_ZONE;
 use log_cache::LogCache;
-pub use log_cache::MAX_BYTES as MAX_REPLAY_BYTES;
+pub use log_cache::{MAX_BYTES as MAX_REPLAY_BYTES, MAX_FILE_BYTES};
 use no_http::NoHttp;
 pub use retention::LOG_RETENTION;
+pub(crate) use times::FILE_TIME_STEP_MS;
 pub use turn::Replay;
 pub use vacuum::{FilesInUse, Vacuum, job_of, name_in};
 
@@ -62,6 +64,7 @@ const ROWS_AT_ONCE: usize = 1000;
 /// How often the newest version of a table is sought while other writers keep changing its log.
 const LOAD_TRIES: u32 = 8;
 const COMMITS_READ_AT_ONCE: usize = 8;
+const COMMITS_FETCHED_AT_ONCE: usize = 32;
 
 /// The `configuration` of each `domainMetadata` action, by its domain.
 pub type Entries = BTreeMap<String, String>;
@@ -92,9 +95,16 @@ pub struct Version {
 }
 
 impl Version {
-    /// How large a commit could follow what has been read of this version's log, and still be read with it.
+    /// How much could follow what has been read of this version's log, and still be read with it.
     pub fn room(&self) -> u64 {
         self.cache.room()
+    }
+
+    /// The time that the listing gave the file of its own commit, unless it showed none.
+    pub(crate) fn commit_ms(&self) -> Option<i64> {
+        let scan = self.snapshot.scan_builder().build().ok()?;
+        let commit = scan.snapshot().log_segment().listed.latest_commit_file.as_ref()?;
+        (commit.version == self.snapshot.version()).then_some(commit.location.last_modified)
     }
 
     /// For reading again a commit that was replayed for this version.
@@ -238,7 +248,10 @@ impl Log {
                 cache.hide_hint();
             }
             let error = match Snapshot::try_new(&*self.log_store(cache.clone()), wanted).await {
-                Ok(snapshot) => break (snapshot, cache),
+                Ok(snapshot) => match self.fetch_commits(&snapshot, &cache).await {
+                    Ok(()) => break (snapshot, cache),
+                    Err(error) => error,
+                },
                 Err(DeltaTableError::NotATable(_)) if wanted.is_none() => return Ok(None),
                 Err(DeltaTableError::NotATable(_)) if let Some(version) = version => {
                     Error::about(&self.location, format!("its log no longer has version {version}, as after a VACUUM"))
@@ -250,7 +263,11 @@ impl Log {
                 continue;
             }
             tries += 1;
-            if version.is_some() || error.is_transient() || tries == LOAD_TRIES {
+            if cache.has_missed_file() && !error.is_transient() && tries < LOAD_TRIES {
+                wanted = version;
+                continue;
+            }
+            if version.is_some() || error.is_transient() || tries >= LOAD_TRIES {
                 return Err(error);
             }
             // A folder is listed in no order, so a listing may show a new commit and miss the one before it. All commits
@@ -279,6 +296,19 @@ impl Log {
         let protocol = protocol.map_err(|error| self.explain(error))?;
         let metadata = serde_json::to_value(snapshot.metadata()).map_err(|error| self.explain(error))?;
         Ok(Some(Version { snapshot, header: Header { protocol, metadata }, cache }))
+    }
+
+    /// The library stops reading once it has the header. A VACUUM may [clean](expiry) a bucket's log before the rest is replayed.
+    async fn fetch_commits(&self, snapshot: &Snapshot, cache: &LogCache) -> Result<()> {
+        let Some(scan) = snapshot.scan_builder().build().ok().filter(|_| self.folder().is_none()) else {
+            return Ok(());
+        };
+        let listed = &scan.snapshot().log_segment().listed;
+        let files = listed.ascending_commit_files.iter().chain(&listed.checkpoint_parts);
+        let paths = files.map(|file| self.root.clone().join(LOG_FOLDER).join(file.filename.as_str()));
+        let fetches: Vec<_> = paths.map(|path| async move { cache.get(&path).await.map(drop) }).collect();
+        let fetched = stream::iter(fetches).buffer_unordered(COMMITS_FETCHED_AT_ONCE).try_collect().await;
+        fetched.map_err(|error| self.explain(error))
     }
 
     /// Whether `_last_checkpoint` names a checkpoint that is not there, though the commits reach that far. A log that ends

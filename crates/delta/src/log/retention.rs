@@ -8,6 +8,7 @@ use super::Header;
 pub(super) const FILE_RETENTION: &str = "delta.deletedFileRetentionDuration";
 pub const LOG_RETENTION: &str = "delta.logRetentionDuration";
 pub(super) const USUAL_FILE_RETENTION: TimeDelta = TimeDelta::days(7);
+const USUAL_LOG_RETENTION: TimeDelta = TimeDelta::days(30);
 /// A time of a thousand years stands for one without end.
 pub(super) const ENDLESS: TimeDelta = TimeDelta::days(365_000);
 const UNIT_SECONDS: [(&str, f64); 8] = [
@@ -26,6 +27,15 @@ impl Header {
     pub fn file_retention(&self) -> Result<TimeDelta, String> {
         let Some(text) = self.property(FILE_RETENTION) else { return Ok(USUAL_FILE_RETENTION) };
         duration_in(text).ok_or_else(|| format!("its {FILE_RETENTION}, {text}, is no duration"))
+    }
+
+    /// How long a version stays in the log once another has followed it. In any doubt that is for ever.
+    pub(super) fn log_retention(&self) -> TimeDelta {
+        let is_kept = self.property("delta.enableExpiredLogCleanup").is_some_and(|it| !it.eq_ignore_ascii_case("true"));
+        if is_kept || self.protocol.writer_features.iter().flatten().any(|it| it == "checkpointProtection") {
+            return ENDLESS;
+        }
+        self.property(LOG_RETENTION).map_or(Some(USUAL_LOG_RETENTION), duration_in).unwrap_or(ENDLESS)
     }
 }
 

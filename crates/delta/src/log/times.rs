@@ -13,7 +13,7 @@ use super::{COMMITS_READ_AT_ONCE, Log};
 use crate::Result;
 
 /// A bucket cuts its files' times to whole seconds.
-const FILE_TIME_STEP_MS: i64 = 1000;
+pub(crate) const FILE_TIME_STEP_MS: i64 = 1000;
 
 /// A version, its time, and its `commitInfo`.
 type Entry = (u64, i64, Value);
@@ -67,7 +67,7 @@ impl Log {
     }
 
     /// What one commit says by itself, unless it has just been cleaned away.
-    async fn own_entry(&self, (version, file): &(u64, ObjectMeta)) -> Result<Option<Entry>> {
+    pub(super) async fn own_entry(&self, (version, file): &(u64, ObjectMeta)) -> Result<Option<Entry>> {
         let bytes = get_if_present(&self.store, &file.location).await.map_err(|error| self.explain(error))?;
         let Some(bytes) = bytes else { return Ok(None) };
         let mut actions = serde_json::Deserializer::from_slice(&bytes).into_iter::<Value>().map_while(Result::ok);

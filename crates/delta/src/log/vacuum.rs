@@ -21,7 +21,7 @@ use url::Url;
 use super::erasure::Checkpoints;
 use super::history::LoggedFiles;
 use super::retention::{ENDLESS, USUAL_FILE_RETENTION};
-use super::{LOG_FOLDER, Log, Version};
+use super::{LOG_FOLDER, Log, Version, expiry};
 use crate::commit::SITE_FOLDER;
 use crate::commit::notices::{self, Deleted};
 use crate::{Error, Result};
@@ -34,7 +34,7 @@ const CHANGE_FEED_FOLDER: &str = "_change_data";
 /// The one of a commit's `operationParameters` that holds a [`Vacuum`].
 const PARAMETER: &str = "reweaveVacuum";
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vacuum {
     /// It deletes the files that no version has needed since this time.
     pub before_ms: i64,
@@ -47,6 +47,12 @@ pub struct Vacuum {
     /// Whether it also rewrites the checkpoints that other programs may be reading.
     #[serde(default)]
     is_forced: bool,
+    /// The versions before this one [expire](super::expiry) with its commit.
+    #[serde(default)]
+    log_start: Option<u64>,
+    /// Whether it has deleted files before it was queued, on a disk without inodes.
+    #[serde(default)]
+    pub has_freed_inodes: bool,
 }
 
 /// What a coordinator knows of its own jobs.
@@ -73,7 +79,7 @@ impl Vacuum {
         let probe = log.root.clone().join(format!(".probe-{}", uuid::Uuid::new_v4()));
         delete_if_present(&log.store, &probe).await.map_err(|error| log.explain(error))?;
         let before_ms = now_ms.saturating_sub(retention.num_milliseconds());
-        Ok(Vacuum { before_ms, planned_ms: Some(now_ms), abandoned: Vec::new(), is_forced })
+        Ok(Vacuum { before_ms, planned_ms: Some(now_ms), is_forced, ..Vacuum::default() })
     }
 
     pub fn parameters(&self) -> Value {
@@ -84,9 +90,10 @@ impl Vacuum {
         serde_json::from_str(parameters[PARAMETER].as_str()?).ok()
     }
 
-    /// The ids of the `txn` actions that its commit must have.
-    pub(crate) fn abandonments(&self) -> impl Iterator<Item = String> {
-        self.abandoned.iter().map(|tag| abandonment(tag))
+    /// The id and the version of each `txn` action that its commit must have.
+    pub(crate) fn transactions(&self) -> impl Iterator<Item = (String, i64)> {
+        let start = self.log_start.map(|version| (expiry::START.into(), version as i64));
+        self.abandoned.iter().map(|tag| (abandonment(tag), 0)).chain(start)
     }
 
     /// So long before it was prepared, but no later than its own time.
@@ -99,10 +106,12 @@ impl Vacuum {
         if self.is_forced { Checkpoints::All } else { Checkpoints::SupersededBy(time_ms) }
     }
 
-    /// Chooses the jobs to abandon. A wrong choice costs a job or some space, and never a row.
+    /// Chooses the jobs to abandon, and the versions that expire. A wrong choice costs a job or some space, and never a row.
     pub async fn survey(&self, log: &Log, jobs: &FilesInUse, stores: &Stores) -> Result<Vacuum> {
         let listing = Listing::new(log, log.own_files(stores).await?);
-        let logged = log.files_since(&newest(log).await?, self.before_ms).await?;
+        let table = newest(log).await?;
+        let logged = log.files_since(&table, self.before_ms).await?;
+        let log_start = log.later_start(&table, self.time_before(table.header.log_retention())).await?;
         let committed = logged.tags();
         let ours = listing.of_table().filter_map(|file| Some((job_of(file.location.as_ref())?, written_ms(file))));
         let last_writes: HashMap<&str, i64> = ours.into_grouping_map().max();
@@ -111,7 +120,7 @@ impl Vacuum {
             !committed.contains(tag) && (is_silent || jobs.ended_tags.contains(*tag))
         };
         let abandoned = last_writes.into_iter().filter(is_dead).map(|(tag, _)| tag.to_owned()).sorted().collect();
-        Ok(Vacuum { abandoned, ..self.clone() })
+        Ok(Vacuum { abandoned, log_start, ..self.clone() })
     }
 
     /// Does the work of a VACUUM that has committed. `jobs` is asked as late as can be.
@@ -130,6 +139,11 @@ impl Vacuum {
             log.erase_bounds(erased.into(), &listing.files, self.checkpoints(), stores).await.map(|()| extent)
         };
         notices::while_deleting(log, self.before_ms, self.time_before(SILENCE), delete).await
+    }
+
+    /// The last step, for a table in a bucket. `needed` is the first version that a live job depends on.
+    pub async fn clean_log(&self, log: &Log, needed: impl Future<Output = u64>) -> Result<()> {
+        log.clean(needed, self.checkpoints()).await
     }
 
     /// Deletes before the commit, on a disk that could not take that. It has abandoned no job yet, so no row is at risk.

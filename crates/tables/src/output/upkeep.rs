@@ -46,6 +46,11 @@ impl Destination {
         log.is_full().await
     }
 
+    /// The version of the table that the job has read, whose later commits a VACUUM must leave in the log.
+    pub fn read_version(&self) -> Option<u64> {
+        self.read_version.as_ref().map(|it| it.number)
+    }
+
     pub fn gives_notice(&self) -> bool {
         matches!(self.work(), Some(Work::Vacuum(_) | Work::Restore(_)))
     }

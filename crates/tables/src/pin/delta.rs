@@ -170,6 +170,17 @@ pub(crate) async fn chosen_version(
     newest: &Version,
     options: &BTreeMap<String, String>,
 ) -> Result<Option<u64>> {
+    let Some(version) = asked_version(log, newest, options).await? else { return Ok(None) };
+    match log.start(newest).await? {
+        start if version < start => {
+            let problem = format!("a VACUUM has let version {version} expire, and its log starts at version {start}");
+            Err(Error::about(&log.location, problem))
+        }
+        _ => Ok(Some(version)),
+    }
+}
+
+async fn asked_version(log: &Log, newest: &Version, options: &BTreeMap<String, String>) -> Result<Option<u64>> {
     let bad_option = |problem: &str| Error::Script(format!("the option {problem}"));
     match version_option(options)? {
         None => Ok(None),
