@@ -19,3 +19,16 @@ A missing catalog leaves a job with an id in doubt, and does not fail it, since 
 
 A copy has the same id as its original. That is how [a resumed job](bugs/a-queued-job-wrote-to-the-old-warehouse.md) knows that its warehouse has moved,
 and how [a copy](bugs/a-copy-changed-the-originals-table.md) knows the original's tables.
+
+## Tables by path, and exports
+
+These had the same fault: while its volume was away, an append made a second table on the mount point, and gave 0. But a table that was deleted on purpose must be made anew, and most exports go to a new path.
+
+| Option | Against |
+|---|---|
+| Note each table's id, as for the catalog | It refuses every table that was deleted on purpose, and knows nothing of tonight's new export |
+| A hidden file on the volume | It would have to be written above the output, where a job may have no rights |
+| Note the device | Its number differs between machines and boots, and a bind mount has its parent's |
+| **Note each folder on the way: its inode, and whether it is a mount point** | `rm -r out; mkdir out` can look the same, and is then refused until the folder has a file |
+
+A folder counts as bare if it has another inode and holds no file, or if it was a mount point and now lacks what was written there. So a restored volume passes, and so does a standby that mounts the same files otherwise.

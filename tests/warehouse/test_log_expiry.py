@@ -122,7 +122,11 @@ def test_a_write_that_outlasts_the_retention_counts_for_nothing(site, version, f
     late.release()
     wait_until(lambda: version in versions(site), "the late write")
 
-    assert elsewhere(site, as_of(version)).returncode == elsewhere(site, f"RESTORE '{URL}' TO VERSION AS OF 0").returncode == 1
+    assert (
+        elsewhere(site, as_of(version)).returncode
+        == elsewhere(site, f"RESTORE '{URL}' TO VERSION AS OF 0").returncode
+        == 1
+    )
     assert elsewhere(site, append(URL, "late"), "--job-id", "late").returncode == (fate == "aborted")
     assert who_is_in(site.table) == ["late"] * (fate != "aborted") + ["other"] * (version + 2)
     rows(elsewhere(site, FORCED))

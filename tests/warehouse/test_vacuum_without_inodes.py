@@ -1,10 +1,10 @@
 """A VACUUM frees a disk on which no file can be made."""
 
+import pytest
 from faults.mounts import mounted
-from harness import Cluster, wait_for
+from harness import Cluster
 from harness.command_line import both, in_warehouse, rows, shell
-from harness.commits import crash_at, overwrite, who_is_in
-from harness.open_bugs import open_bug
+from harness.commits import crash_at, overwrite, wait_for_state, who_is_in
 
 SMALL_DISK = ["-t", "tmpfs", "-o", "size=8m,nr_inodes=200", "tmpfs"]
 
@@ -35,14 +35,36 @@ def test_a_cluster_frees_inodes_too(tmp_path):
         assert who_is_in(disk / "t") == ["11"] and len(list(disk.glob("t/*.parquet"))) == 1
 
 
-@open_bug("promise", shows="it has deleted without a commit")
-def test_a_vacuum_of_a_full_disk_deletes_nothing_before_its_commit(tmp_path):
-    """Until that it can be cancelled."""
+def test_a_vacuum_of_a_full_disk_refuses_a_cancel_once_it_has_deleted(tmp_path):
+    """So does the coordinator that takes it over. The table is away meanwhile, so that it cannot commit first."""
     with mounted(disk := tmp_path / "disk", *SMALL_DISK):
         with Cluster(tmp_path, workers=1) as cluster:
             fill_after_an_overwrite(cluster, disk, "cat /dev/zero > filler")
         with Cluster(tmp_path / "other", workers=1, coordinator_env=crash_at("before_intent")) as cluster:
-            cluster.submit(f"VACUUM '{disk}/t' RETAIN 0 HOURS FORCE")
-            wait_for(lambda: not cluster.coordinator.process.running, "the moment before the commit")
-        assert len(list(disk.glob("t/_delta_log/*.json"))) == 12
-        assert len(list(disk.glob("t/*.parquet"))) == 12, "it has deleted without a commit"
+            job = cluster.submit(f"VACUUM '{disk}/t' RETAIN 0 HOURS FORCE")
+            cluster.coordinator.process.wait()
+            assert [len(list(disk.glob(it))) for it in ("t/_delta_log/*.json", "t/*.parquet")] == [12, 1]
+            (disk / "t").rename(disk / "away")
+            cluster.coordinator.start()
+            cancel = cluster.command("cancel", job.id, "--patience", "60s", check=False)
+            assert cancel.returncode == 1 and "too late to cancel" in cancel.stderr
+
+
+@pytest.mark.parametrize("fill", ["touch $(seq 200)", "cat /dev/zero > filler"], ids=["inodes", "bytes"])
+def test_a_queued_vacuum_of_a_full_disk_can_be_cancelled_only_if_it_has_deleted_nothing(tmp_path, fill):
+    with mounted(disk := tmp_path / "disk", *SMALL_DISK):
+        with Cluster(tmp_path, workers=1) as cluster:
+            fill_after_an_overwrite(cluster, disk, fill)
+        with Cluster(tmp_path / "other", workers=0) as cluster:
+            wait_for_state(cluster, job := cluster.submit(f"VACUUM '{disk}/t' RETAIN 0 HOURS FORCE"), "queued")
+            has_deleted = len(list(disk.glob("t/*.parquet"))) < 12
+            assert has_deleted == fill.startswith("touch")
+            shell(disk, "rm -f filler")
+            for _ in range(2):
+                cancel = cluster.command("cancel", job.id, "--patience", "60s", check=False)
+                assert cancel.returncode == has_deleted, cancel.stderr
+                cluster.coordinator.process.kill()
+                cluster.coordinator.start()
+            cluster.add_worker()
+            job.wait(0 if has_deleted else 1)
+        assert len(list(disk.glob("t/*.parquet"))) == (1 if has_deleted else 12)

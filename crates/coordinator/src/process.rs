@@ -200,7 +200,7 @@ impl Process {
     }
 }
 
-pub const STATE_FOLDERS: [&str; 10] = [
+pub const STATE_FOLDERS: [&str; 11] = [
     "log",
     "log-copy",
     "snapshots",
@@ -211,6 +211,7 @@ pub const STATE_FOLDERS: [&str; 10] = [
     "results",
     "rows",
     IDENTITY_FOLDER,
+    crate::jobs::volumes::VOLUMES_FOLDER,
 ];
 
 /// Closes `--state` to the machine's other users. If it is in other use too, only our folders in it are closed.

@@ -14,6 +14,7 @@ use super::handle::{Coordinator, Found, find};
 use super::ids::{as_slow, was_prepared};
 use crate::active::Active;
 use crate::jobs::ledger::{End, Job, JobProgress, Naming, wait_for};
+use crate::jobs::vacuum;
 use crate::log::record::{Outcome, Record};
 use crate::planning::{Cancel, Table};
 
@@ -77,6 +78,13 @@ impl Coordinator {
 }
 
 async fn stop(active: &Active, id: JobId, job: &Job, user: &User, is_patient: bool) -> Result<(), Problem> {
+    if !vacuum::admits_cancel(job) {
+        let why = "is a VACUUM that may have begun to delete, as it must before its commit on a full disk";
+        return Err(Problem::coded(
+            Code::TooLateToCancel,
+            format!("too late to cancel: job {} {why}", job.borrow().status.id),
+        ));
+    }
     let cancelled = Outcome::Cancelled { by: user.name.clone() };
     // A job that ended before it had named its table would leave nobody able to ask that about its id.
     let is_deferred = job.send_if_modified(|progress| match &mut progress.naming {

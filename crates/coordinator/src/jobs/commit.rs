@@ -25,8 +25,8 @@ use url::Url;
 
 use crate::active::Active;
 use crate::jobs::ledger::{self, Job, JobProgress, wait_for};
-use crate::jobs::rights;
 use crate::jobs::vacuum::{NOTICE_PATIENCE, withdraw_notice};
+use crate::jobs::{rights, volumes};
 use crate::log::record::Outcome;
 use crate::options::CommitStep;
 
@@ -80,6 +80,7 @@ pub async fn decide(
         let _ = timeout(STORAGE_CHECK, warehouse.read(&active.process.stores)).await;
     }
     if let End::Committed(_) = end {
+        volumes::note(&active.process, table).await;
         rights::mark_table(&active.process, job, table).await;
     }
     let is_new_table = matches!(end, End::Committed(FoundCommit { is_of_new_table: true, .. }));

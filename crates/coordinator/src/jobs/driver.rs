@@ -30,7 +30,7 @@ use crate::jobs::ledger::{self, Job, JobProgress, Naming, wait_for};
 use crate::jobs::lookups;
 use crate::jobs::retries::Sign;
 use crate::jobs::submission::{failed, read_options};
-use crate::jobs::{makers, rights, time_left, vacuum};
+use crate::jobs::{makers, rights, time_left, vacuum, volumes};
 use crate::log::record::{Outcome, PlannedStage, Record, Script};
 use crate::planning::{
     Asker, Output, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind, Table,
@@ -78,6 +78,9 @@ enum Enqueued {
 pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<(Submission, &User)>) {
     let (submission, user) = submission.unzip();
     let is_admins = user.is_some_and(|user| user.admin);
+    if submission.is_none() {
+        vacuum::resume(&job);
+    }
     let priority = job.borrow().status.priority;
     let script = job.borrow().script.clone();
     // A resumed job has its script in memory already, whether or not there is room.
@@ -187,7 +190,7 @@ impl Driver {
             biased;
             () = async {}, if wish != Wish::Commit => Ok(table.clone()),
             _ = wait_for(job, JobProgress::cause_to_stop) => Ok(table.clone()),
-            surveyed = vacuum::survey(active, &table, planned) => surveyed,
+            surveyed = vacuum::survey(active, job, &table, planned) => surveyed,
         };
         if let Err(problem) = &surveyed {
             commit::stop(active, id, job, self.failure(problem.clone())).await;
@@ -363,7 +366,9 @@ impl Driver {
         let Some(waiters) = self.job.borrow().waiters.clone() else { return std::future::pending().await };
         waiters.none_for(ABANDONED_AFTER).await;
         let by = "the coordinator, since no client is waiting for it".into();
-        self.decide(|state| state.stop(self.id, Outcome::Cancelled { by }));
+        if vacuum::admits_cancel(&self.job) {
+            self.decide(|state| state.stop(self.id, Outcome::Cancelled { by }));
+        }
         std::future::pending().await
     }
 
@@ -496,6 +501,7 @@ impl Driver {
         if may_have_successor {
             self.remove_sign().await;
         }
+        let destination = destination.map(|it| vacuum::as_noticed(&self.job, it));
         let script = Script { text, options, notices, destination: destination.map(Arc::new), prepared };
         self.decide(|state| state.enqueue(self.id, Arc::new(script)));
         Ok(Enqueued::Here)
@@ -507,8 +513,12 @@ impl Driver {
             self.noticed.get_or_init(|| Arc::new(destination.clone()));
         }
         let claim = || async {
-            vacuum::give_notice(&self.active, destination).await?;
-            destination.site().claim(&job, &self.active.process.stores).await
+            let process = &self.active.process;
+            volumes::check(process, destination).await?;
+            vacuum::give_notice(&self.active, &self.job, destination).await?;
+            destination.site().claim(&job, &process.stores).await?;
+            // The mount may have gone just now. Once it goes with the stake, the job waits for it.
+            volumes::check(process, destination).await
         };
         let tries =
             claim.retry(commit::PAUSES).when(|error| error.is_transient() && began.elapsed() < STORAGE_PATIENCE);
@@ -517,7 +527,13 @@ impl Driver {
         if claimed.is_err() {
             vacuum::withdraw_notice(&self.active, destination, false, vacuum::NOTICE_PATIENCE).await;
         }
-        claimed.map_err(failed)
+        claimed.map_err(|error| match error {
+            // A table on an absent volume may have the commit of an id that somebody chose.
+            reweave_tables::Error::InDoubt(why) if !self.job.borrow().has_new_id => {
+                Problem::coded(Code::TableNotAsked, why)
+            }
+            error => failed(error),
+        })
     }
 
     /// Returns once the job's result is fixed.

@@ -101,6 +101,8 @@ pub struct JobProgress {
     pub has_new_id: bool,
     /// The named table that it has [set out to make](super::makers). It is not logged, and counts only while the job is preparing.
     pub makes_table: Option<(String, String)>,
+    /// It is not logged, and is [judged anew](super::vacuum::resume) after a takeover.
+    pub first: std::sync::OnceLock<super::vacuum::First>,
     /// Ends its driver's pause, since the id has been sent again.
     pub nudge: Arc<Notify>,
     /// How many [`Record::Replan`]s it has had.

@@ -15,3 +15,4 @@ pub(crate) mod submission;
 pub(crate) mod time_left;
 pub mod uploads;
 pub(crate) mod vacuum;
+pub(crate) mod volumes;

@@ -14,6 +14,7 @@ use reweave_scheduler::JobId;
 use reweave_storage::{Access, parse_location, show_location};
 use reweave_tables::{Destination, Error};
 use tokio::time::{Instant, timeout, timeout_at};
+use url::Url;
 
 use crate::active::Active;
 use crate::jobs::commit::{Ending, PAUSES};
@@ -32,27 +33,82 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(30);
 /// How long jobs that came after the VACUUM's time get to choose their files. Only those that ask for an expired version can lose any.
 const LATE_JOB_PATIENCE: Duration = Duration::from_secs(10);
 
+/// Which came first to a VACUUM on a full disk, where it must delete before its commit.
+#[derive(Clone, Copy, PartialEq)]
+pub enum First {
+    Cancel,
+    Deletion,
+}
+
+/// Whether the job may be cancelled. If so, it deletes nothing from now on, unless it has committed.
+pub fn admits_cancel(job: &Job) -> bool {
+    let progress = job.borrow();
+    progress.cause_to_stop().is_some() || *progress.first.get_or_init(|| First::Cancel) == First::Cancel
+}
+
+/// This is for a job that is taken over, since its predecessor may have begun to delete.
+pub fn resume(job: &Job) {
+    let progress = job.borrow();
+    let may_have_deleted = |table: Arc<Destination>| {
+        table
+            .vacuum()
+            .is_some_and(|it| it.has_freed_inodes || progress.computed.is_some() && !table.location.has_host())
+    };
+    if progress.target().is_some_and(may_have_deleted) {
+        progress.first.get_or_init(|| First::Deletion);
+    }
+}
+
+/// Never returns if the job is being cancelled, since this future is then about to be dropped.
+async fn bar_cancels(job: &Job) {
+    if *job.borrow().first.get_or_init(|| First::Deletion) == First::Cancel {
+        std::future::pending().await
+    }
+}
+
 /// Writes the notice of a VACUUM or a RESTORE. The former must be able to, even on a disk that has no inode left.
-pub async fn give_notice(active: &Active, table: &Destination) -> Result<(), Error> {
+pub async fn give_notice(active: &Active, job: &Job, table: &Destination) -> Result<(), Error> {
     let (process, stores) = (&active.process, &active.process.stores);
     if let Some(vacuum) = table.vacuum() {
         let log = Log::open(&table.location, Access::Write, stores).await?;
         if log.lacks_inodes().await {
-            let free = async { vacuum.free_inodes(&log, files_in_use(active).await?, stores).await };
+            let free = async {
+                let in_use = files_in_use(active).await?;
+                bar_cancels(job).await;
+                vacuum.free_inodes(&log, in_use, stores).await
+            };
             process.clean_alone(&table.location, free).await?;
         }
     }
     table.give_notice(stores).await
 }
 
+/// The table as it is to be logged, once its notice has been given.
+pub fn as_noticed(job: &Job, table: Destination) -> Destination {
+    match table.vacuum().cloned().filter(|_| job.borrow().first.get() == Some(&First::Deletion)) {
+        Some(mut vacuum) => {
+            vacuum.has_freed_inodes = true;
+            table.with_vacuum(vacuum)
+        }
+        None => table,
+    }
+}
+
 /// The table with the jobs that its VACUUM is to abandon.
-pub async fn survey(active: &Active, table: &Destination, vacuum: &Vacuum) -> Result<Arc<Destination>, Problem> {
+pub async fn survey(
+    active: &Active,
+    job: &Job,
+    table: &Destination,
+    vacuum: &Vacuum,
+) -> Result<Arc<Destination>, Problem> {
     let (process, began) = (&active.process, Instant::now());
     let survey = || {
         process.clean_alone(&table.location, async {
             let log = Log::open(&table.location, Access::Write, &process.stores).await?;
             if log.is_full().await {
-                vacuum.make_room(&log, files_in_use(active).await?, &process.stores).await?;
+                let in_use = files_in_use(active).await?;
+                bar_cancels(job).await;
+                vacuum.make_room(&log, in_use, &process.stores).await?;
             }
             vacuum.survey(&log, &files_in_use(active).await?, &process.stores).await
         })
@@ -107,7 +163,18 @@ async fn delete(active: &Active, job: &Job, commit: &Commit) -> Result<(), Error
     }
     let Some(vacuum) = commit.and_then(|commit| Vacuum::in_parameters(&commit.parameters)) else { return Ok(()) };
     await_preparing_jobs(active, job, vacuum.before_ms).await;
-    process.clean_alone(table, vacuum.finish(&log, files_in_use(active), &process.stores)).await
+    process.clean_alone(table, vacuum.finish(&log, files_in_use(active), &process.stores)).await?;
+    vacuum.clean_log(&log, async { first_needed_version(active, job, table) }).await
+}
+
+/// A job checks the commits after the version that it has read. One that is committing or aborting may be trying for any name.
+fn first_needed_version(active: &Active, vacuum: &Job, table: &Url) -> u64 {
+    let needed_by = |job: &Job| {
+        let progress = job.borrow();
+        let own = progress.target().filter(|it| it.location == *table && !progress.status.state.has_ended())?;
+        if progress.computed.is_some() || progress.cause_to_stop().is_some() { Some(0) } else { own.read_version() }
+    };
+    jobs(active).iter().filter(|job| !job.same_channel(vacuum)).filter_map(needed_by).min().unwrap_or(u64::MAX)
 }
 
 /// This is for a run that can commit no more. A RESTORE's notice that stayed would keep its files from being erased.
