@@ -120,10 +120,18 @@ pub fn append<'a>(message: &'a FlightData, stream: &mut Vec<u8>) -> Result<Optio
         return Err(invalid("rows and parameters must be whole and uncompressed"));
     }
     // Polars sends the addresses of Python objects as such bytes, and does not say so.
-    let mut columns = message.header_as_schema().and_then(|schema| schema.fields()).into_iter().flatten();
-    if let Some(column) = columns.find(|it| it.type_as_fixed_size_binary().is_some_and(|it| it.byteWidth() == 8)) {
+    let columns = || message.header_as_schema().and_then(|schema| schema.fields()).into_iter().flatten();
+    if let Some(column) = columns().find(|it| it.type_as_fixed_size_binary().is_some_and(|it| it.byteWidth() == 8)) {
         return Err(invalid(format!(
             "{:.100} may hold Python objects, of which Polars sends only the addresses: convert it to text or plain binary",
+            column.name().unwrap_or_default()
+        )));
+    }
+    // ADBC's driver sends categorical periods as their numbers, without their type.
+    if let Some(column) = columns().find(has_categorical_integers) {
+        return Err(invalid(format!(
+            "{:.100} is a categorical of integers, and the driver sends one of periods as the same: convert it to its \
+             values' type, or to text",
             column.name().unwrap_or_default()
         )));
     }
@@ -131,4 +139,9 @@ pub fn append<'a>(message: &'a FlightData, stream: &mut Vec<u8>) -> Result<Optio
         stream.extend_from_slice(piece);
     }
     Ok(Some(message))
+}
+
+fn has_categorical_integers(field: &arrow::ipc::Field) -> bool {
+    field.dictionary().is_some() && field.type_as_int().is_some()
+        || field.children().is_some_and(|children| children.iter().any(|it| has_categorical_integers(&it)))
 }
