@@ -140,8 +140,8 @@ def test_a_retry_runs_the_same_post_hooks_for_a_view_that_became_incremental(tmp
             assert sql(cluster, "from log") == ["1"]
 
 
-def test_a_retry_loads_what_its_pre_hooks_have_taken_from_the_inbox(tmp_path):
-    """The hooks run again, since their text differs. They are safe to repeat."""
+def test_nothing_is_lost_that_pre_hooks_have_taken_from_the_inbox(tmp_path):
+    """The retry fails, since the inbox has changed, and the run that it advises loads all."""
     stamp = "{{ run_started_at.strftime('%Y%m%d%H%M%S') }}"
     hooks = {
         "pre_hook": [f"insert into stage select id, '{stamp}' from inbox", "delete from inbox"],
@@ -155,8 +155,9 @@ def test_a_retry_loads_what_its_pre_hooks_have_taken_from_the_inbox(tmp_path):
             project.model("m", f"select id {', loaded' * adds_column} from stage", **hooks, **SYNCED)
             assert project.dbt("run").returncode == 1
             sql(cluster, OPEN, "insert into inbox values (3)")
-            done = project.dbt("retry")
-            assert adds_column and done.returncode or sql(cluster, "select id from shop.m order by 1") == list("123")
+            assert "has been changed since an earlier try prepared it. Use `dbt run`" in project.dbt("retry").stdout
+            project.ok("run")
+            assert sql(cluster, "select id from shop.m order by 1") == list("123")
 
 
 def test_a_retry_does_not_use_stored_rows_after_an_edit_of_an_ephemeral_model(tmp_path):

@@ -2,7 +2,7 @@
 
 import pytest
 from harness.command_line import both
-from harness.dbt import Project
+from harness.dbt import Project, at_own_risk
 from harness.site import sql, warehouse
 
 GATE = "create table gate as select 1 as one"
@@ -33,7 +33,7 @@ def test_a_retry_goes_on_where_a_model_and_its_hook_name_midnight(tmp_path):
         with warehouse(folder) as cluster:
             sql(cluster, "create schema shop", "create table shop.m as select timestamp '2020-01-01' as day")
             project, day = Project(cluster), MIDNIGHT if is_on else SAME_TEXT
-            hook = f"delete from shop.m where day >= '{day}'"
+            hook = at_own_risk(f"delete from shop.m where day >= '{day}'")
             project.model("m", f"select timestamp '{day}' as day from gate", materialized="incremental", pre_hook=hook)
             assert "no table named gate" in project.dbt("run").stdout
             sql(cluster, GATE)

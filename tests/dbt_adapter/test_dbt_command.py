@@ -167,7 +167,7 @@ def test_a_retry_ends_an_earlier_job_that_still_runs(home, env, tmp_path):
     ("kind", "pre_hook"), [("TABLE", ""), ("TABLE", "delete from m where n = 2"), ("VIEW", "")], ids=str
 )
 def test_retries_of_a_failed_hook_keep_the_rows_once(home, env, tmp_path, kind, pre_hook):
-    model = f"{{{{ config(pre_hook='{pre_hook}', post_hook='insert into notes values (1)') }}}}" + APPEND
+    model = f"{{{{ config(pre_hook=before_begin('{pre_hook}'), post_hook='insert into notes values (1)') }}}}" + APPEND
     with with_warehouse(tmp_path, workers=1) as cluster:
         project = Project(home, env, cluster, model)
         cluster.submit(f"CREATE {kind} m AS SELECT 1 AS n WHERE false").wait()

@@ -2,7 +2,6 @@
 
 import pytest
 from harness.dbt import Project
-from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 PARENT = "select 2 as n, '{{ invocation_id }}' as run, '{{ run_started_at }}'::timestamptz as loaded_at"
@@ -62,7 +61,6 @@ def test_a_retry_keeps_rows_that_a_hook_prunes_in_two_steps(tmp_path, way):
         assert sql(cluster, "select n from shop.m") == ["2"], "the row is gone"
 
 
-@open_bug("loss", shows="the row is gone")
 def test_a_retry_keeps_rows_that_a_hook_sweeps_by_a_stored_stamp(tmp_path):
     hooks = [
         "alter table {{ this }} add column mark text",
@@ -82,22 +80,21 @@ def test_a_plain_run_of_all_these_hooks_keeps_the_row(tmp_path):
 
 
 def log_after_edit(cluster, as_hooks):
-    """Edits the refused DELETE, as the refusal advises, and retries. The INSERT before it stays as it is."""
+    """Mends the DELETE that has failed, and retries. The INSERT before it stays as it is."""
     log = "insert into runs select 'loaded', now()"
-    refused = as_hooks([log, "delete from {{ this }} where run <> '{{ invocation_id }}'"])
-    assert "may hold the invocation_id" in build(cluster, refused, is_retried=True)
+    faulty = as_hooks([log, "delete from {{ this }} where misspelt = 1"])
+    assert "misspelt" in build(cluster, faulty, is_retried=True)
     project, edited = Project(cluster), as_hooks([log, "delete from {{ this }} where n = 1"])
     project.model("m", QUERY, materialized="incremental", post_hook=edited)
     project.ok("retry")
     return sql(cluster, "select run from runs")
 
 
-@open_bug("wrong", shows="it ran twice")
-def test_the_advised_edit_repeats_no_earlier_statement_of_that_hook(tmp_path):
+def test_an_edit_repeats_no_earlier_statement_of_that_hook(tmp_path):
     with warehouse(tmp_path) as cluster:
         assert log_after_edit(cluster, "; ".join) == ["loaded"], "it ran twice"
 
 
-def test_the_advised_edit_repeats_no_earlier_hook(tmp_path):
+def test_an_edit_repeats_no_earlier_hook(tmp_path):
     with warehouse(tmp_path) as cluster:
         assert log_after_edit(cluster, list) == ["loaded"]

@@ -1,13 +1,12 @@
-"""A retry changes no rows by its own `invocation_id` or time while they may have an earlier try's."""
+"""A retry finds the rows that an earlier try has stamped with its `invocation_id` or time."""
 
 import pytest
-from harness.dbt import DAYS, EVENTS, MICROBATCH, Project
-from harness.open_bugs import open_bug
+from harness.dbt import DAYS, EVENTS, MICROBATCH, Project, at_own_risk
 from harness.site import sql, warehouse
 
 ID, SHORT = "{{ invocation_id }}", "{{ invocation_id[:7] }}"
 TIME = "{{ run_started_at.strftime('%Y%m%d%H%M%S') }}"
-REFUSAL = "may hold the invocation_id or time of an earlier try"
+DONE = "Completed successfully"
 MERGE = "merge into {{ this }} using gate on true when matched"
 MACROS = """
 {% macro stamp() %}{{ return(adapter.dispatch('stamp')()) }}{% endmacro %}
@@ -67,7 +66,7 @@ def retried(project, models, *argv):
 def test_a_retrys_post_hook_keeps_rows_whichever_way_they_were_stamped(project):
     sql(project.cluster, "create table staged (n bigint, run text)", "create table inbox as select 2 as n")
     staging = f"insert into staged select n, '{TIME}' from inbox; delete from inbox"
-    in_call = f"update shop.in_call set n = if(true, run = '{ID}', false)::int"
+    in_call = f"update shop.in_call set n = 2 * if(true, run = '{ID}', false)::int"
     parents = {
         "by_id": (stamped(ID), {"materialized": "table"}),
         "between": (after("by_id"), {"materialized": "view"}),
@@ -89,13 +88,11 @@ def test_a_retrys_post_hook_keeps_rows_whichever_way_they_were_stamped(project):
         "merged": (after("by_id", "gate"), {"post_hook": f"{MERGE} and run <> '{ID}' then update set n = 0"}),
     }
     said = retried(project, parents | models)
-    assert [it for it in models if sql(project.cluster, f"select count(*) from shop.{it} where n = 2") != ["1"]] == []
-    assert [it for it in models if f'"{it}", which a hook would change, {REFUSAL}' not in said] == []
+    assert DONE in said, said
+    assert [it for it in models if sql(project.cluster, f"select n from shop.{it} where n <> 0") != ["2"]] == []
 
 
-@pytest.mark.parametrize(
-    "way", ["another table", pytest.param("stamp in a table", marks=open_bug("loss", shows="the row is gone"))]
-)
+@pytest.mark.parametrize("way", ["another table", "stamp in a table"])
 def test_a_retrys_post_hook_keeps_stamped_rows_that_it_reaches_indirectly(project, way):
     sql(project.cluster, "create table shop.copy (n bigint, run text)")
     hook, kept = {
@@ -113,15 +110,15 @@ def test_a_retrys_post_hook_keeps_the_batches_of_an_earlier_try(project):
     query = f"select id, seen, '{ID}' as run from {{{{ ref('events') }}}} {gate}"
     said = retried(project, {"m": (query, MICROBATCH | {"event_time": "seen", "post_hook": pruning(ID)})}, *DAYS)
     assert sql(project.cluster, "select count(*) from shop.m") == ["4"]
-    assert REFUSAL in said
+    assert DONE in said
 
 
-def test_a_retry_does_not_seek_its_own_stamp_in_a_model_that_an_earlier_try_built(project):
+def test_a_retry_finds_its_stamp_in_a_model_that_an_earlier_try_built(project):
     sql(project.cluster, "create table shop.m as select 1 as n")
     table, query = {"materialized": "table"}, after("stage", "gate") + f" where run = '{ID}'"
     said = retried(project, {"stage": (stamped(ID), table), "m": (query, table)})
-    assert sql(project.cluster, "select n from shop.m") == ["1"]
-    assert REFUSAL in said
+    assert sql(project.cluster, "select n from shop.m") == ["2"]
+    assert DONE in said
 
 
 def test_a_retry_goes_on_where_no_stamp_meets_another(project):
@@ -142,7 +139,7 @@ def test_a_retry_goes_on_where_no_stamp_meets_another(project):
         "signed": (after("old", "gate"), {"post_hook": f"update shop.signed set n = 2, run = '{ID}' where n = 1"}),
         "recording": (
             f"{stamped(ID)} from {{{{ ref('old') }}}}, gate where '2020' <= '{TIME}'",
-            {"pre_hook": expiry},
+            {"pre_hook": at_own_risk(expiry)},
         ),
     }
     said = retried(project, parents | models)
@@ -167,27 +164,17 @@ def test_a_retry_runs_hooks_that_choose_no_rows_by_a_stamp(project):
     assert [it for it in models if sql(project.cluster, f"select distinct n from shop.{it}") != ["2"]] == []
 
 
-@open_bug("promise", shows="the macro is refused")
 def test_a_retry_runs_a_macro_that_logs_the_id_and_deletes_by_no_stamp(project):
     sql(project.cluster, "create table audit (run text)")
     child = after("old", "gate"), {"post_hook": "{{ tidy('true') }}"}
     said = retried(project, {"old": (stamped(ID), {"materialized": "table"}), "m": child})
-    assert REFUSAL not in said, "the macro is refused"
+    assert DONE in said
     assert sql(project.cluster, "select distinct n from shop.m") == ["2"]
-
-
-def test_the_advice_for_a_refused_hook_adds_no_rows_twice(project):
-    query = after("old", "gate")
-    models = {"old": (stamped(ID), {"materialized": "table"}), "m": (query, {"post_hook": pruning(ID)})}
-    assert "Edit the hook so that it goes by neither" in retried(project, models)
-    project.model("m", query, materialized="incremental", post_hook="delete from {{ this }} where n = 1")
-    project.ok("retry")
-    assert sql(project.cluster, "select n from shop.m") == ["2"]
 
 
 GATED = after("stage", "gate")
 # The model, its post-hooks, and the table that must have the row.
-UNGUARDED = {
+SEEKERS = {
     "on-run-end": (GATED, [], "stage"),
     "parent": (GATED, [f"delete from {{{{ ref('stage') }}}} where run <> '{ID}'"], "stage"),
     "copy": (GATED, ["insert into shop.copy from {{ this }}", f"delete from shop.copy where run <> '{ID}'"], "copy"),
@@ -198,14 +185,13 @@ UNGUARDED = {
 }
 
 
-@open_bug("loss", shows="the row is gone")
-@pytest.mark.parametrize("way", UNGUARDED)
+@pytest.mark.parametrize("way", SEEKERS)
 def test_a_retry_keeps_rows_with_a_parents_earlier_stamp(project, way):
-    query, hooks, kept = UNGUARDED[way]
+    query, hooks, kept = SEEKERS[way]
     sql(project.cluster, "create table shop.copy (n bigint, run text)")
     if way == "on-run-end":
         project = Project(project.cluster, settings={way: f"delete from shop.stage where run <> '{ID}'"})
     stage, table = stamped(ID) + ", '{{ run_started_at }}'::timestamptz as loaded_at", {"materialized": "table"}
     said = retried(project, {"stage": (stage, table), "m": (query, table | {"post_hook": hooks})})
-    is_refused = REFUSAL in said and kept != "stage"
-    assert is_refused or sql(project.cluster, f"select n from shop.{kept}") == ["2"], "the row is gone"
+    assert DONE in said, said
+    assert sql(project.cluster, f"select n from shop.{kept}") == ["2"], "the row is gone"

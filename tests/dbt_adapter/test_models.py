@@ -5,7 +5,6 @@ import shutil
 
 import pytest
 from harness.dbt import DAYS, EVENTS, MICROBATCH, SLOW, Project
-from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 
@@ -283,12 +282,3 @@ def test_sync_all_columns_takes_a_struct_with_fewer_fields_and_text_for_a_list(c
     project.model("m", "select [{a: 3}] v, 'x' tags", materialized="incremental", on_schema_change="sync_all_columns")
     project.ok("run")
     assert sql(cluster, "from shop.m order by tags") == ['[{a: 1}],"[1, 2]"', "[{a: 3}],x"]
-
-
-@open_bug("loss", shows="the day is gone")
-def test_a_model_that_fails_keeps_the_day_that_its_pre_hook_deletes(cluster):
-    sql(cluster, "create schema shop", "create table shop.m as select 1 as day")
-    project = Project(cluster)
-    project.model("m", "from absent", materialized="incremental", pre_hook="delete from {{ this }} where day = 1")
-    assert "no table named absent" in project.dbt("run").stdout
-    assert sql(cluster, "from shop.m") == ["1"], "the day is gone"

@@ -4,7 +4,7 @@ import json
 
 import pytest
 from harness.command_line import both
-from harness.dbt import Project
+from harness.dbt import Project, at_own_risk
 from harness.site import sql, warehouse
 
 
@@ -38,3 +38,50 @@ def test_a_varchar_takes_no_longer_text(tmp_path, node):
             assert done.returncode == status, done.stdout
         assert "is too long" in done.stdout
         assert sql(cluster, "from shop.m") == ["äbc"]
+
+
+REMOVALS = [
+    "delete from {{ this }} where day = 1",
+    "insert into log values (1); DELETE /* all */ FROM Shop.{{ this.name }}",
+    "with old as (select 1 as day) delete from {{ this }} where day in (from old)",
+    "truncate table {{ this }}",
+    "drop table if exists {{ this }}",
+    "drop schema shop cascade",
+    "update {{ this }} set day = null",
+    "insert overwrite {{ this }} select 2",
+    "insert into {{ this }} replace where true select 2",
+    "create or replace table {{ this }} as select 2 as day",
+    "merge into {{ this }} using (select 1 as d) on day = d when matched then delete",
+    "restore {{ this }} to version as of 0",
+    "alter view shop.other rename to {{ this }} replace table",
+    "{% if execute %}{% do run_query('delete from ' ~ this) %}{% endif %}",
+]
+
+
+def test_a_model_that_fails_keeps_the_day_that_its_pre_hook_deletes(tmp_path):
+    configs = [{"pre_hook": it} for it in REMOVALS] + [{"sql_header": f"delete from shop.m{len(REMOVALS)};"}]
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create table log (n int)", "create view shop.other as select 2 as day")
+        project = Project(cluster)
+        for at, config in enumerate(configs):
+            sql(cluster, f"create table shop.m{at} as select 1 as day")
+            project.model(f"m{at}", "from absent", materialized="table" if at % 2 else "incremental", **config)
+        said = project.dbt("run").stdout
+        for at in range(len(configs)):
+            assert f'would remove or change rows of "reweave"."shop"."m{at}"' in said, configs[at]
+            assert sql(cluster, f"from shop.m{at}") == ["1"], configs[at]
+        assert "delete+insert" in said and sql(cluster, "from log") == []
+
+
+def test_a_pre_hook_may_add_rows_or_change_another_table_or_accept_the_risk(tmp_path):
+    hooks = [
+        at_own_risk("delete from {{ this }} where day = 1"),
+        "delete from m where day in (from {{ this }}); optimize {{ this }}",
+        "with new as (select 2) insert into {{ this }} from new",
+        "merge into {{ this }} using (select 3 as d) on day = d when not matched then insert values (d)",
+    ]
+    with warehouse(tmp_path) as cluster:
+        sql(cluster, "create schema shop", "create table shop.m as select 1 as day", "create table m as from shop.m")
+        (project := Project(cluster)).model("m", "select 4 as day", materialized="incremental", pre_hook=hooks)
+        project.ok("run")
+        assert sql(cluster, "from shop.m order by 1") == ["2", "3", "4"]

@@ -1,7 +1,7 @@
 """A retry takes a node up at the statement where the earlier try left it."""
 
 import pytest
-from harness.dbt import EVENTS, MICROBATCH, Project
+from harness.dbt import EVENTS, MICROBATCH, Project, at_own_risk
 from harness.site import sql, warehouse
 
 # dbt loads it as a plugin. Each statement that writes fails once before it is sent, and once after it has committed.
@@ -114,7 +114,7 @@ def test_an_edited_hook_neither_loses_nor_doubles_the_row_of_its_neighbour(clust
 @pytest.mark.parametrize("failing", ["pre_hook", "post_hook"])
 def test_a_retry_passes_over_nothing_that_a_restore_took_back(cluster, failing):
     sql(cluster, "create schema shop", "create table shop.m as select 1 as n")
-    project, hooks = Project(cluster), {"pre_hook": ["delete from {{ this }}"], "post_hook": []}
+    project, hooks = Project(cluster), {"pre_hook": [at_own_risk("delete from {{ this }}")], "post_hook": []}
     hooks[failing].append("from late")
     project.model("m", "select 2 as n", materialized="incremental", **hooks)
     assert project.dbt("run").returncode == 1

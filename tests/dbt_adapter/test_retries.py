@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 
 import pytest
 from harness.command_line import both, command
-from harness.dbt import DAYS, EVENTS, MICROBATCH, SLOW, Project
+from harness.dbt import DAYS, EVENTS, MICROBATCH, SLOW, Project, at_own_risk
 from harness.site import Site, sql, wait_until, warehouse
 
 
@@ -179,9 +179,8 @@ def retry_elsewhere(folder, hook, still_runs):
         second.coordinator("--warehouse", folder / "warehouse")
         second.workers(1, "--memory", "512MiB")
         sql(first, "create schema shop", "create table shop.m as select 0 as id, 'old' as state")
-        projects = [
-            Project(it, settings={"models": {"+pre_hook": [SLOW, hook]}}, patience="2s") for it in (first, second)
-        ]
+        hooks = [at_own_risk(SLOW), at_own_risk(hook)]
+        projects = [Project(it, settings={"models": {"+pre_hook": hooks}}, patience="2s") for it in (first, second)]
         for project in projects:
             project.model("m", "from source", materialized="incremental")
         job = first.outlast(projects[0], "run")

@@ -2,7 +2,6 @@
 
 import pytest
 from harness.dbt import Project
-from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 GATE = "create table gate as select 1 as one"
@@ -40,12 +39,9 @@ def test_a_retry_loads_the_rows_that_an_own_strategy_has_moved_its_mark_past(tmp
         assert is_on and is_refused or sql(cluster, "from shop.m order by id") == ["1", "2"], "the row is lost"
 
 
-@pytest.mark.parametrize(
-    "way",
-    ["view", "rename", "forgotten", pytest.param("forgotten view", marks=open_bug("loss", shows="the row is lost"))],
-)
+@pytest.mark.parametrize("way", ["view", "rename", "forgotten view", "view, tidied", "view, killed"])
 def test_a_retry_with_other_rows_fails_wherever_an_own_strategy_has_put_its_mark(tmp_path, way):
-    """Only the list of jobs tells of the first two, and only the mark's history of the third."""
+    """That it has begun is known from the results, or after a killed retry from its stored rows."""
     kind, moves = ("view" if "view" in way else "table"), "create or replace %s as select 2 as id;"
     moves %= "table next" if way == "rename" else f"{kind} mark"
     moves += "drop table mark; alter table next rename to mark;" if way == "rename" else ""
@@ -56,12 +52,25 @@ def test_a_retry_with_other_rows_fails_wherever_an_own_strategy_has_put_its_mark
         (project := Project(cluster)).write("macros/all.sql", "\n".join([strategy[0], moves, *strategy[-2:]]))
         query = "from (select 2 as id) where id > (from mark)"
         project.model("m", query, materialized="incremental", incremental_strategy="marking")
-        assert "no table named gate" in project.dbt("run").stdout
+        if "killed" in way:
+            project.model("m", "from absent", materialized="incremental", incremental_strategy="marking")
+            assert "no table named absent" in project.dbt("run").stdout
+            results = (project.folder / "target/run_results.json").read_text()
+            project.model("m", query, materialized="incremental", incremental_strategy="marking")
+        assert "no table named gate" in project.dbt("retry" if "killed" in way else "run").stdout
+        if "killed" in way:
+            project.write("target/run_results.json", results)
+        if "tidied" in way:
+            [stored] = sql(cluster, "select table_name from information_schema.tables where table_name like '%tmp%'")
+            sql(cluster, f"drop table shop.{stored}")
         sql(cluster, GATE)
         project.write("macros/fill.sql", "{% macro fill() %}{% do run_query('select 1;' * 210) %}{% endmacro %}")
         assert "forgotten" not in way or project.ok("run-operation", "fill", "--target-path", "elsewhere")
         project.model("m", query + " and true", materialized="incremental", incremental_strategy="marking")
         assert "half changed" in project.dbt("retry").stdout, "the row is lost"
+        if "tidied" in way:
+            project.model("m", query, materialized="incremental")
+            assert "half changed" in project.dbt("retry").stdout, "the row is lost"
 
 
 def test_a_retry_finishes_an_own_strategy_that_ends_with_another_table(tmp_path):

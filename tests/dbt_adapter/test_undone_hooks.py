@@ -1,10 +1,10 @@
 """A retry fails rather than run a statement without the effect of one that it has passed over."""
 
 import pytest
-from harness.dbt import Project
+from harness.dbt import Project, at_own_risk
 from harness.site import sql, warehouse
 
-CHANGED, MARKED = "has been changed since an earlier try", "holds the invocation_id or time of an earlier try"
+CHANGED = "has been changed since an earlier try"
 
 
 @pytest.fixture
@@ -39,19 +39,19 @@ def test_a_retry_does_not_build_a_model_from_the_stage_of_another(cluster, kind)
     assert sql(cluster, "from shop.m") == ["1"]
 
 
-def test_a_retry_does_not_look_for_staged_rows_by_its_own_invocation(cluster):
+def test_a_retry_finds_the_rows_that_an_earlier_try_has_staged(cluster):
     project, run = Project(cluster), "'{{ invocation_id }}'"
     hook = f"insert into stage select 2, {run}"
     project.model("m", f"select n from stage, gate where run = {run}", materialized="table", pre_hook=hook)
-    assert MARKED in retried(project)
-    assert sql(cluster, "from shop.m") == ["1"]
+    assert "Completed successfully" in retried(project)
+    assert sql(cluster, "from shop.m") == ["2"]
 
 
 def test_a_retrys_post_hook_does_not_take_the_models_rows_for_an_older_runs(cluster):
     project, run = Project(cluster), "'{{ invocation_id }}'"
     hooks = ["from gate", f"delete from shop.m where run <> {run}"]
     project.model("m", f"select 2 as n, {run} as run", materialized="table", post_hook=hooks)
-    assert MARKED in retried(project)
+    assert "Completed successfully" in retried(project)
     assert sql(cluster, "select n from shop.m") == ["2"]
 
 
@@ -66,7 +66,7 @@ def test_a_retry_goes_on_where_all_models_add_to_one_log(cluster):
 
 def test_a_retry_goes_on_while_a_part_of_the_runs_time_is_still_the_same(cluster):
     project, century = Project(cluster), "{{ run_started_at.year // 100 }}"
-    hook = f"delete from shop.m where n < {century}"
+    hook = at_own_risk(f"delete from shop.m where n < {century}")
     project.model("m", f"select {century} as n from gate", materialized="incremental", pre_hook=hook)
     assert "Completed successfully" in retried(project)
     assert sql(cluster, "from shop.m") == ["20"]

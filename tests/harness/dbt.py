@@ -26,6 +26,11 @@ SLOW = """{% set wait = namespace(on=execute and env_var('HELD', '')) %}
 DAYS = ["--event-time-start=2027-01-01", "--event-time-end=2027-01-05"]
 
 
+def at_own_risk(hook):
+    """A pre-hook that may remove the model's rows."""
+    return {"sql": hook, "transaction": False}
+
+
 class Project:
     def __init__(self, cluster, name="shop", settings=None, **target):
         self.cluster, self.folder = cluster, cluster.folder / name

@@ -11,6 +11,7 @@ from dbt_common.exceptions import DbtDatabaseError
 
 import reweave
 
+from . import first_try
 from .retries import Command
 from .session import Session
 
@@ -25,6 +26,11 @@ class ReweaveCredentials(Credentials):
     tls_name: str | None = None
     patience: str | None = None
     options: dict[str, Any] = field(default_factory=dict)
+
+    def __post_init__(self) -> None:
+        """A retry reads the profile just before it renders `dbt_project.yml`, and makes the adapter only afterwards."""
+        if earlier := first_try.earlier_results():
+            first_try.take_up(earlier)
 
     @property
     def type(self) -> str:

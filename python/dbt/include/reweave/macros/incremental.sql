@@ -36,18 +36,19 @@
     {% set phase = 'strategy ' ~ build.job_id if is_custom else none %}
     {# A retry goes on with a strategy's stored rows only if they have the same basis as new ones would. #}
     {% set basis = adapter.basis_of(query, [phase, of_columns]) if is_custom else '' %}
-    {% do adapter.check_strategy_not_begun(phase, basis) if is_custom %}
+    {% do adapter.check_strategy_not_begun(build.job_id, basis, load_cached_relation(stored)) %}
     {# What the model has learnt from its table must be as it was before any change of columns. #}
     {% set learnt = basis if reads_synced_table and is_custom else answers %}
     {% do adapter.check_unchanged_by(of_columns, learnt, answers != '') if learnt %}
     {% if is_stored %}
-      {% do adapter.begin_phase(phase and 'rows of ' ~ phase ~ basis) %}
+      {% do adapter.begin_rows_of_strategy(build.job_id, basis) if is_custom %}
       {% do run_query(get_create_table_as_sql(true, rows, query)) %}
       {% set rows = rows if is_custom else adapter.with_empty_texts_typed(rows, existing) %}
     {% endif %}
 
     {% do adapter.begin_phase(of_columns, text=learnt) %}
     {% set columns = process_schema_changes(on_schema_change, rows, existing) or adapter.get_columns_in_relation(existing) %}
+    {% do adapter.note_strategy(build.job_id, basis) if is_custom %}
     {% do adapter.begin_phase(phase, text=basis) %}
     {% call statement('main') %}
       {{ strategy_sql({
