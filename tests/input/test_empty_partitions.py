@@ -1,10 +1,11 @@
-"""A day's failed download does not erase that day, and hinders no write to other days."""
+"""A day whose download has failed, or whose folder is missing, does not erase the stored day."""
 
+import shutil
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 from harness.command_line import folder_of, in_warehouse, is_refused, rows
-from harness.open_bugs import open_bug
 
 FEED = "CREATE EXTERNAL TABLE feed (id BIGINT, day DATE) STORED AS CSV LOCATION 'in/' PARTITIONED BY (day);"
 INFERRED = "CREATE EXTERNAL TABLE feed STORED AS CSV LOCATION 'in/';"
@@ -38,32 +39,46 @@ def test_a_days_failed_download_is_noticed_if_the_day_is_no_constant(
     assert stored(tmp_path) == ["1", "2"]
 
 
-@pytest.mark.parametrize("write", WRITES)
-def test_an_empty_day_hinders_no_write_to_another(tmp_path: Path, write: str) -> None:
+def test_an_empty_day_hinders_no_write_whose_constants_leave_it_out(tmp_path: Path) -> None:
     load_and_fail(tmp_path)
-    rows(in_warehouse(tmp_path, FEED + write.format(day="2027-01-08")))
+    folder_of(tmp_path, "in", {"all.done": ""})
+    rows(in_warehouse(tmp_path, FEED + (REPLACE + " FROM feed WHERE day = '{day}'").format(day="2027-01-08")))
     assert stored(tmp_path) == ["1", "2"]
 
 
-def test_a_day_that_was_always_empty_may_be_loaded_again(tmp_path: Path) -> None:
-    folder_of(tmp_path, "in", {"day=2027-01-08/a.csv": "id\n1\n", "day=2027-01-09/a.csv": ""})
-    rebuild = "CREATE OR REPLACE TABLE t PARTITIONED BY (day) AS FROM feed"
-    for write in [rebuild, *WRITES[::2], rebuild]:
-        rows(in_warehouse(tmp_path, FEED + write.format(day="2027-01-09")))
-    assert stored(tmp_path) == ["1"]
-
-
-def test_a_day_may_be_replaced_with_empty_corrections_or_by_a_vouched_file(tmp_path: Path) -> None:
+def test_a_day_may_be_replaced_by_a_vouched_file(tmp_path: Path) -> None:
     load_and_fail(tmp_path)
-    corrected = " SELECT coalesce(feed.id, t.id) AS id, t.day FROM t LEFT JOIN feed USING (day) WHERE t.day = '{day}'"
-    rows(in_warehouse(tmp_path, FEED + (REPLACE + corrected).format(day="2027-01-09")))
-    assert stored(tmp_path) == ["1", "2"]
     folder_of(tmp_path, "in", {"day=2027-01-09/_SUCCESS": ""})
     rows(in_warehouse(tmp_path, FEED + WRITES[0].format(day="2027-01-09")))
     assert stored(tmp_path) == ["1"]
 
 
-@open_bug("loss", shows="rows are gone")
+@pytest.mark.parametrize(
+    "format, content, write",
+    [
+        ("JSON", '{"id": 1}', "INSERT OVERWRITE t PARTITION (day = '2027-01-09') SELECT id FROM feed WHERE {}"),
+        ("CSV", "id\n1\n", "DELETE FROM t WHERE {0} AND id NOT IN (SELECT id FROM feed WHERE {0})"),
+        ("PARQUET", pa.table({"id": [1]}), "INSERT INTO t REPLACE WHERE {0} FROM feed WHERE {0}"),
+    ],
+    ids=["json", "csv", "parquet"],
+)
+def test_a_day_whose_folder_is_missing_is_guarded_like_one_whose_file_is_empty(tmp_path, format, content, write):
+    feed, write = FEED.replace("CSV", format), write.format("day = '2027-01-09'")
+    days = folder_of(tmp_path, "in", {"day=2027-01-08/a": content, "day=2027-01-09/a": content})
+    rows(in_warehouse(tmp_path, f"{feed} CREATE TABLE t PARTITIONED BY (day) AS FROM feed"))
+    shutil.rmtree(days / "day=2027-01-09")
+    # These were left by the writers of other days.
+    folder_of(days, ".", {"_SUCCESS": "", "day=2027-01-08/_SUCCESS": "", "_temporary/day=2027-01-09/_SUCCESS": ""})
+    assert is_refused(in_warehouse(tmp_path, feed + write), "have no file")
+    assert stored(tmp_path) == ["1", "1"]
+    if format == "PARQUET":
+        feed = feed.replace(";", " OPTIONS ('may_be_empty' 'true');")
+    else:
+        folder_of(days, "day=2027-01-09", {"_SUCCESS": ""})
+    rows(in_warehouse(tmp_path, feed + write))
+    assert stored(tmp_path) == ["1"]
+
+
 @pytest.mark.parametrize(
     "layout, day", [("", "'2027-01-09'"), ("PARTITIONED BY (day)", "(SELECT max(day) FROM t)")], ids=["flat", "latest"]
 )
@@ -102,7 +117,6 @@ def test_a_second_scan_of_the_feed_does_not_excuse_a_days_empty_download(tmp_pat
     assert after_empty_day(tmp_path, write) == ["1", "2", "2", "3"]
 
 
-@open_bug("loss", shows="rows are gone")
 @pytest.mark.parametrize(
     "write",
     [

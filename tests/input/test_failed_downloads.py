@@ -1,7 +1,8 @@
-"""What a failed download leaves removes no stored row, and sound files without rows are still read."""
+"""Blank or missing input removes no stored row, and sound files without rows are still read."""
 
 import gzip
 
+import pyarrow as pa
 import pytest
 from harness.command_line import alone, answer, both, folder_of, in_warehouse, is_refused, rows
 from harness.site import Site
@@ -35,8 +36,13 @@ def test_a_failed_download_replaces_nothing(cluster, tmp_path, format, text, out
 
 @pytest.mark.parametrize(
     "files, count",
-    [({"a.csv": "n,kg\n"}, 0), ({"a.csv": "", "_SUCCESS": ""}, 0), ({"a.csv": "", "b.csv": "n,kg\n3,4\n"}, 1)],
-    ids=["header", "receipt", "empty part"],
+    [
+        ({"a.csv": "n,kg\n"}, 0),
+        ({"a.csv": "", "_SUCCESS": ""}, 0),
+        ({"a.csv": "n,kg\n3,4\n", "b.csv.zst": ""}, 1),
+        ({"a.csv": "id,weight\n3,4\n", "b.csv": "id,weight\n"}, 1),
+    ],
+    ids=["header", "receipt", "compressed part", "header of a sound file"],
 )
 def test_sound_files_without_rows_may_overwrite(cluster, tmp_path, files, count):
     for step in [{"a.csv": ""}, {"a.csv": ""}, {"a.csv": GOOD["CSV"]}, files]:
@@ -62,37 +68,71 @@ def test_a_failed_download_in_a_bucket_does_not_empty_its_day(tmp_path):
     assert answer(tmp_path, "SELECT count(*) FROM './out'") == ["2"]
 
 
+UPSERT = "WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *"
+
+
 @pytest.mark.parametrize(
-    "statement, would_remove",
+    "statement, can_remove",
     [
         ("CREATE OR REPLACE TABLE kept AS FROM t", True),
         ("CREATE OR REPLACE TABLE kept AS FROM 'message.csv'", True),
-        ("DELETE FROM kept WHERE n NOT IN (SELECT n FROM t)", True),
-        ("DELETE FROM kept WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.n = kept.n)", True),
-        ("MERGE INTO kept USING t ON kept.n = t.n WHEN NOT MATCHED BY SOURCE THEN DELETE", True),
-        (
-            "MERGE INTO kept USING t ON kept.n = t.n WHEN MATCHED THEN UPDATE SET * WHEN NOT MATCHED THEN INSERT *",
-            False,
-        ),
-        ("DELETE FROM kept WHERE n IN (SELECT n FROM t)", False),
-        ("INSERT INTO kept SELECT * FROM t", False),
+        ("CREATE OR REPLACE TABLE kept AS SELECT count(*) AS n FROM 'message.csv'", True),
+        ("CREATE OR REPLACE TABLE kept AS SELECT * FROM kept EXCEPT SELECT * FROM t", True),
+        ("INSERT OVERWRITE kept SELECT n, coalesce(t.kg, k.kg) FROM kept k LEFT JOIN t USING (n)", True),
+        ("INSERT OVERWRITE kept FROM kept WHERE (SELECT count(*) FROM t WHERE t.n = kept.n) > 0", True),
+        ("INSERT OVERWRITE kept WITH r AS (SELECT *, random() AS x FROM t) SELECT a.n, b.kg FROM r a, r b", True),
+        ("DELETE FROM kept WHERE n IN (SELECT n FROM t)", True),
         ("DELETE FROM kept WHERE n NOT IN (SELECT n FROM t) OR kg < 0", True),
-        ("DELETE FROM kept WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.n = kept.n) OR kg < 0", True),
-        ("DELETE FROM kept WHERE n IN (SELECT n FROM t EXCEPT SELECT n FROM kept)", False),
-        ("CREATE OR REPLACE TABLE kept AS FROM kept WHERE n IN (SELECT n FROM t) OR kg < 0", True),
-        ("CREATE OR REPLACE TABLE kept AS SELECT kept.* FROM kept JOIN t USING (n)", True),
-        ("CREATE OR REPLACE TABLE kept AS SELECT kept.* FROM kept LEFT JOIN t USING (n) WHERE t.kg > 0", True),
-        ("CREATE OR REPLACE TABLE kept AS FROM t WHERE n NOT IN (SELECT kg FROM t)", True),
-        ("CREATE OR REPLACE TABLE kept AS FROM kept WHERE n NOT IN (SELECT n FROM t) OR kg < 0", False),
-        ("CREATE OR REPLACE TABLE kept AS SELECT * FROM kept EXCEPT SELECT * FROM t", False),
+        ("DELETE FROM kept WHERE n NOT IN (SELECT n FROM 'message.csv')", True),
+        ("DELETE FROM kept WHERE NOT EXISTS (SELECT 1 FROM t WHERE t.n = kept.n)", True),
+        ("UPDATE kept SET kg = (SELECT max(kg) FROM t)", True),
+        ("MERGE INTO kept USING t ON kept.n = t.n WHEN NOT MATCHED BY SOURCE THEN DELETE", True),
+        (f"MERGE INTO kept USING t ON kept.n = t.n {UPSERT}", True),
+        ("MERGE INTO kept USING t ON kept.n = t.n WHEN NOT MATCHED THEN INSERT *", False),
+        ("INSERT INTO kept SELECT * FROM t", False),
+        ("CREATE OR REPLACE TABLE other AS FROM t", False),
     ],
 )
-def test_only_a_statement_that_would_remove_rows_is_refused(tmp_path, statement, would_remove):
+def test_any_statement_that_can_remove_or_change_rows_is_refused(tmp_path, statement, can_remove):
     folder_of(tmp_path, ".", {"in/a.csv": "", "message.csv": "Not Found\n"})
-    rows(in_warehouse(tmp_path, "CREATE TABLE kept AS SELECT 1 AS n, 5 AS kg"))
+    rows(in_warehouse(tmp_path, KEPT))
     done = in_warehouse(tmp_path, table() + statement)
-    assert is_refused(done, "failed download") if would_remove else done.returncode == 0, done.stderr
+    assert is_refused(done, "failed download") if can_remove else done.returncode == 0, done.stderr
     assert rows(in_warehouse(tmp_path, "FROM kept")) == ["1,5"]
+
+
+@pytest.mark.parametrize(
+    "format, name, text",
+    [
+        ("CSV", "b.csv", ""),
+        ("CSV", "b.csv", "\n"),
+        ("CSV", "b.csv", MESSAGE),
+        ("CSV", "orders-2027-01-09", ""),
+        ("CSV", "export.done", ""),
+        ("CSV", "other/b.csv.zst", ""),
+        ("JSON", "b.json", '{"error":"expired"}\n{"retry":5}\n'),
+        ("JSON", "b.json", '{"error":"%s"}' % ("at a.b.C.d " * 200_000)),
+        ("PARQUET", "orders-2027-01-09", ""),
+    ],
+    ids=lambda it: it[:20],
+)
+@pytest.mark.parametrize("is_bucket", [False, True], ids=["disk", "bucket"])
+def test_sound_files_vouch_for_no_other(tmp_path, s3, is_bucket, format, name, text):
+    root, location = (s3.bucket("lake"), "s3://lake/in/") if is_bucket else (tmp_path, "in")
+    folder_of(root, "in", {"a.dat": GOOD.get(format) or pa.table({"n": [1, 2], "kg": [5, 7]})})
+    load = table(format, location=location) + OVERWRITE
+    answer(tmp_path, load, env=s3.env)
+    folder_of(root, "in", {name: text})
+    done = alone(tmp_path, load, env=s3.env)
+    assert is_refused(done, "failed download", "header differs") and name in done.stderr, done.stderr
+
+
+def test_a_flag_among_compressed_files_is_no_empty_part(tmp_path):
+    (folder_of(tmp_path, "in", {"DONE": ""}) / "a.csv").write_bytes(gzip.compress(CSV.encode()))
+    load = table(more="OPTIONS ('compression' 'gzip')") + OVERWRITE
+    answer(tmp_path, load)
+    assert is_refused(alone(tmp_path, load), "DONE: it has no bytes")
+    answer(tmp_path, load.replace("'gzip'", "'gzip', 'may_be_empty' 'true'"))
 
 
 @pytest.mark.parametrize("format", ["JSON", "CSV"])
@@ -148,20 +188,6 @@ def test_a_pattern_that_matches_only_an_empty_object_still_costs_no_rows(tmp_pat
 
 
 @pytest.mark.parametrize(
-    "gone",
-    ["SELECT n FROM kept EXCEPT SELECT n FROM t", "SELECT k.n FROM kept k LEFT JOIN t ON k.n = t.n WHERE t.n IS NULL"],
-    ids=["except", "left join"],
-)
-def test_any_delete_of_the_rows_that_an_empty_download_lacks_is_refused(tmp_path, gone):
-    for folder, is_triggered in both(tmp_path):
-        folder_of(folder, "in", {"a.csv": ""})
-        rows(in_warehouse(folder, KEPT))
-        condition = f"IN ({gone})" if is_triggered else "NOT IN (SELECT n FROM t)"
-        in_warehouse(folder, f"{table()} DELETE FROM kept WHERE n {condition}")
-        assert rows(in_warehouse(folder, "FROM kept")) == ["1,5"]
-
-
-@pytest.mark.parametrize(
     "write, output",
     [
         ("INSERT OVERWRITE kept SELECT * FROM {}", "kept"),
@@ -180,36 +206,11 @@ def test_a_message_whose_columns_are_inferred_replaces_no_rows(tmp_path, write, 
             assert rows(in_warehouse(folder, f"SELECT count(*) FROM {output}")) == ["2"], "the rows are gone"
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        "FROM 'scans.csv' WHERE n NOT IN (SELECT n FROM t)",
-        "SELECT n, coalesce(t.kg, s.kg) AS kg FROM 'scans.csv' s LEFT JOIN t USING (n)",
-    ],
-    ids=["blocklist", "corrections"],
-)
-def test_an_overwrite_that_loses_no_row_may_join_our_own_empty_export(tmp_path, query):
-    for folder, is_empty in both(tmp_path):
-        (folder / "scans.csv").write_text(CSV)
-        answer(folder, f"COPY (SELECT 9 AS n, 9 AS kg WHERE {not is_empty}) TO 'side.json' STORED AS JSON")
-        for _ in range(2):
-            answer(folder, f"{table('JSON', location='side.json')} COPY ({query}) TO 'out' STORED AS DELTA")
-            assert answer(folder, TOTAL) == ["12"]
-
-
 def test_an_export_without_rows_may_replace_one_without_rows(tmp_path):
     for folder, has_no_bytes in both(tmp_path):
         folder_of(folder, "in", {"a.csv": "" if has_no_bytes else "n,kg\n"})
         for _ in range(2):
             answer(folder, f"{table()} COPY (FROM t) TO 'out.csv' STORED AS CSV")
-
-
-def test_a_delete_of_the_rows_that_an_empty_list_names_is_not_refused(tmp_path):
-    for folder, has_or in both(tmp_path):
-        folder_of(folder, "in", {"a.csv": ""})
-        rows(in_warehouse(folder, KEPT))
-        delete = "DELETE FROM kept WHERE n IN (SELECT n FROM t)" + (" OR kg < 0" if has_or else "")
-        rows(in_warehouse(folder, table() + delete))
 
 
 @pytest.mark.parametrize(
@@ -236,16 +237,12 @@ def test_a_placeholder_is_no_file_of_a_partitioned_table(tmp_path):
     assert answer(tmp_path, table(more=BY_DAY) + "SELECT count(*) FROM t") == ["0"]
 
 
-def test_the_total_of_an_empty_file_may_start_a_partition_but_not_replace_one(cluster, tmp_path):
-    def load(day, code=0):
-        copy = f"COPY (SELECT {day} AS day, sum(kg) AS kg FROM t) TO './out' STORED AS DELTA {BY_DAY}"
-        return cluster.run(f"{table()} {copy} OPTIONS ('mode' 'overwrite_partitions')", cwd=tmp_path, code=code)
-
-    for day, text in (1, CSV), (2, ""):
-        folder_of(tmp_path, "in", {"a.csv": text})
-        load(day)
-    assert "a.csv: it has no bytes" in load(1, code=1).stderr
-    assert answer(tmp_path, "SELECT count(*), sum(kg) FROM './out'") == ["2,12"]
+def test_a_message_in_json_whose_columns_are_inferred_is_a_row(tmp_path):
+    """This is one of the limits."""
+    for text in JSON, '{"error":"expired"}':
+        answer(folder_of(tmp_path, ".", {"a.json": text}), "COPY (FROM 'a.json') TO 'out.csv' STORED AS CSV")
+    assert answer(tmp_path, "SELECT count(*) FROM 'a.json'") == ["1"]
+    assert (tmp_path / "out.csv").read_text() == "error\nexpired\n"
 
 
 @pytest.mark.parametrize(

@@ -156,9 +156,11 @@ def test_a_json_key_that_is_only_like_a_missing_one_is_left_out(cluster, tmp_pat
 
 
 def test_a_new_column_is_null_in_older_files(cluster, tmp_path):
-    pq.write_table(pa.table({"x": [1], "address1": ["a"], "min_temp": [2]}), tmp_path / "a.parquet")
-    found = rows(cluster, declared("x INT, address2 VARCHAR, max_temp INT", "PARQUET", tmp_path))
-    assert found == [{"x": 1, "address2": None, "max_temp": None}]
+    old, query = pa.table({"x": [1], "address1": ["a"]}), declared("x INT, address2 VARCHAR", "PARQUET", tmp_path)
+    pq.write_table(old, tmp_path / "a.parquet")
+    assert "declare both" in cluster.run(query, code=1).stderr, "no file shows that they are two columns"
+    pq.write_table(old.append_column("address2", [["b"]]), tmp_path / "b.parquet")
+    assert rows(cluster, query + " ORDER BY address2") == [{"x": 1, "address2": "b"}, {"x": 1, "address2": None}]
 
 
 def test_files_that_have_none_of_the_declared_columns_are_refused(cluster, tmp_path):

@@ -30,6 +30,7 @@ def load(folder, file, text, options, statement=OVERWRITE):
         pytest.param("feed.csv", '""\n', "", id="frame without columns"),
         pytest.param("feed.csv", "sep=,\n", "", id="hint"),
         pytest.param("feed.csv", "error,expired\n", "'skip_rows' '1'", id="skipped as a title"),
+        pytest.param("feed.csv", "error,expired\n", "'has_header' 'false', 'skip_rows' '1'", id="skipped unseen"),
         pytest.param("feed.json", TRACE, "", id="trace"),
         pytest.param("feed.csv", "error," + "expired " * 1000, "", id="long"),
     ],
@@ -37,7 +38,7 @@ def load(folder, file, text, options, statement=OVERWRITE):
 def test_one_line_that_names_no_column_replaces_no_rows(tmp_path, file, text, options, statement):
     done = load(tmp_path, file, text, options, statement)
     assert rows(in_warehouse(tmp_path, "FROM t ORDER BY id")) == ["1,Leeds", "2,York"]
-    assert is_refused(done, "its only line names none of the columns"), done.stderr
+    assert is_refused(done, "it names none of the columns"), done.stderr
 
 
 @pytest.mark.parametrize(

@@ -8,10 +8,9 @@ from faults.gateway import Bucket
 from harness import REWEAVE
 from harness.command_line import SMALL, alone, folder_of, is_refused, rows
 from harness.documents import blocks
-from harness.open_bugs import open_bug
 from harness.site import Site, kill, wait_until
 
-UNMADE = "a job is making a Delta table"
+UNMADE = "a Delta table that has no log here"
 
 
 def count(folder, location, **how):
@@ -47,14 +46,19 @@ def test_a_query_sees_no_rows_of_a_first_job_that_was_killed(tmp_path):
     assert rows(count(tmp_path, "t/")) == ["4000"]
 
 
-def test_a_copy_of_a_tables_files_is_plain_parquet(tmp_path):
+def test_a_copy_of_a_tables_files_is_plain_parquet_only_beside_a_receipt(tmp_path):
     rows(alone(tmp_path, "COPY (SELECT 1 AS n, 1 AS day) TO 't' STORED AS DELTA PARTITIONED BY (day)"))
     shutil.copytree(tmp_path / "t", tmp_path / "copy", ignore=shutil.ignore_patterns("_delta_log"))
-    for location in "copy/", "copy/day=1/":
+    [file] = tmp_path.glob("copy/day=1/*.parquet")
+    (folder_of(tmp_path, "links") / "a.parquet").symlink_to(file)
+    for location in (locations := ["copy/", "copy/day=1/", "copy/*/*.parquet", "links/"]):
+        assert is_refused(count(tmp_path, location), UNMADE), location
+    assert rows(count(tmp_path, file)) == ["1"]
+    (tmp_path / "copy/_SUCCESS").touch()
+    for location in locations:
         assert rows(count(tmp_path, location)) == ["1"]
 
 
-@open_bug("wrong", shows="a part of the rows was read")
 @pytest.mark.parametrize(
     "write, files, location",
     [

@@ -155,3 +155,19 @@ def test_many_small_parts_of_a_result_do_not_all_go_in_the_job_log(tmp_path):
         wait_for(lambda: (cluster.state / "jobs" / result.id).exists(), "the job to be archived")
     assert result.rows["id"].to_pylist() == list(range(500000))
     assert (cluster.state / "results" / result.id).stat().st_size < 9_000_000
+
+
+@pytest.mark.parametrize("scans, shards", [(0, 1), (10, 30)])
+def test_again_on_shards_that_have_no_rows(cluster, tmp_path, scans, shards):
+    """Some have only an empty file, and some get none. The second run replaces rows, and so minds blank input."""
+    for shard in range(shards):
+        Dataset.generate(tmp_path / f"in{shard}", scans, "--shard", f"{shard}/{shards}")
+    assert list(tmp_path.glob("in*/scans/_SUCCESS"))
+    cluster.run("COPY (SELECT 1 AS n) TO './out' STORED AS DELTA", cwd=tmp_path)
+    count = "COPY (SELECT count(*) AS n FROM scans) TO '${output}' STORED AS DELTA"
+    (tmp_path / "count.sql").write_text(count)
+    parameters = {"input": f"{tmp_path}/in{{0..{shards - 1}}}", "output": tmp_path / "out"}
+    cluster.run([job_files("nightly")[0], tmp_path / "count.sql"], parameters=parameters)
+    assert cluster.query("FROM './out'", cwd=tmp_path).rows.to_pylist() == [{"n": scans}]
+    for _ in range(2):
+        cluster.run(job_files("nightly"), parameters=parameters | {"output": tmp_path / "report"})

@@ -5,15 +5,19 @@
 //! Invariant: a listing has every name that was there throughout, or it ends in an error. A name that is neither a file
 //! nor a folder, such as a pipe or a broken link, is listed without an ETag, and opening it fails.
 
-use std::fs::{self, File, Metadata, ReadDir};
+use std::collections::HashMap;
+use std::ffi::OsString;
+use std::fs::{self, File, Metadata};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, GetResultPayload, ListResult, ObjectMeta, Result};
+use parking_lot::Mutex;
 
 use crate::Kind;
 use crate::location::{Allowed, Held, on_disk};
@@ -102,6 +106,38 @@ pub(crate) fn get(location: Path, options: &GetOptions) -> Result<GetResult> {
     Ok(GetResult { payload: GetResultPayload::File(file, path), meta, range, attributes: Default::default() })
 }
 
+/// A name in a folder, and whether it is known to be that of a regular file.
+type Entry = (OsString, bool);
+type Entries = Box<dyn Iterator<Item = io::Result<Entry>> + Send>;
+/// A folder's device, inode and time of birth. The time tells it from an earlier folder with that inode.
+type Identity = (u64, u64, Option<SystemTime>);
+
+fn identity(folder: &Metadata) -> Identity {
+    (folder.dev(), folder.ino(), folder.created().ok())
+}
+
+fn entries(folder: &std::path::Path) -> io::Result<Entries> {
+    let describe = |entry: fs::DirEntry| (entry.file_name(), entry.file_type().is_ok_and(|kind| kind.is_file()));
+    Ok(Box::new(fs::read_dir(folder)?.map(move |entry| entry.map(describe))))
+}
+
+/// The names that some listings have found in each folder. Listings that share this agree, by whatever path they reach a folder.
+#[derive(Clone, Debug, Default)]
+pub struct SeenFolders(Arc<Mutex<HashMap<Identity, Vec<Entry>>>>);
+
+impl SeenFolders {
+    fn entries(&self, place: &std::path::Path, folder: Identity) -> io::Result<Entries> {
+        if !self.0.lock().contains_key(&folder) {
+            let found = entries(place)?.collect::<io::Result<_>>()?;
+            if identity(&fs::metadata(place)?) != folder {
+                return Err(io::Error::new(ErrorKind::Interrupted, "it was replaced while it was listed"));
+            }
+            self.0.lock().entry(folder).or_insert(found);
+        }
+        Ok(Box::new(self.0.lock()[&folder].clone().into_iter().map(Ok)))
+    }
+}
+
 /// All that is in and below a folder. Links are followed.
 pub(crate) struct Walk {
     /// It is taken when the walk begins.
@@ -111,15 +147,30 @@ pub(crate) struct Walk {
     after: Option<Path>,
     /// Whether these are the files of a script's input, rather than of a log or an output that others tidy meanwhile.
     is_input: bool,
-    /// The folders from the root to the current one, each with its device and inode.
-    open: Vec<(PathBuf, ReadDir, Held, (u64, u64))>,
+    seen: Option<SeenFolders>,
+    /// The folders from the root to the current one.
+    open: Vec<(PathBuf, Entries, Held, Identity)>,
     /// If it is there, the folders in the root are put here and not entered.
     folders: Option<Vec<Path>>,
 }
 
 impl Walk {
-    pub fn new(root: &Path, after: Option<&Path>, is_input: bool, allowed: Arc<Allowed>) -> Walk {
-        Walk { root: Some(root.clone()), allowed, after: after.cloned(), is_input, open: Vec::new(), folders: None }
+    pub fn new(
+        root: &Path,
+        after: Option<&Path>,
+        is_input: bool,
+        allowed: Arc<Allowed>,
+        seen: Option<SeenFolders>,
+    ) -> Walk {
+        Walk {
+            root: Some(root.clone()),
+            allowed,
+            after: after.cloned(),
+            is_input,
+            seen,
+            open: Vec::new(),
+            folders: None,
+        }
     }
 
     /// Each file must pass `check`, which may wait for the disk.
@@ -150,10 +201,9 @@ impl Walk {
             && let Some((folder, entries, held, _)) = self.open.last_mut()
         {
             match entries.next().transpose().map_err(|error| failure(&*folder, error))? {
-                Some(entry) => {
-                    let path = folder.join(entry.file_name());
-                    let place = held.name.join(entry.file_name());
-                    files.extend(watched(&path, || self.visit(&entry, &path, &place))?);
+                Some((name, is_file)) => {
+                    let (path, place) = (folder.join(&name), held.name.join(&name));
+                    files.extend(watched(&path, || self.visit(is_file, &path, &place))?);
                 }
                 None => drop(self.open.pop()),
             }
@@ -174,25 +224,20 @@ impl Walk {
         }
     }
 
-    fn visit(
-        &mut self,
-        entry: &fs::DirEntry,
-        path: &std::path::Path,
-        place: &std::path::Path,
-    ) -> Result<Option<ObjectMeta>> {
+    fn visit(&mut self, is_file: bool, path: &std::path::Path, place: &std::path::Path) -> Result<Option<ObjectMeta>> {
         let name = path.to_str().ok_or_else(|| failure(path, io::Error::other("its name is not valid UTF-8")))?;
         let location = Path::parse(name)?;
         if self.allowed.hides(None, &location) {
             return Ok(None);
         }
         let is_passed = self.after.as_ref().is_some_and(|after| location <= *after);
-        if is_passed && entry.file_type().is_ok_and(|kind| kind.is_file()) {
+        if is_passed && is_file {
             return Ok(None);
         }
         let Some(mut found) = look_at(place, &location, &self.allowed)? else {
             return self.vanished(path.to_owned()).map(|()| None);
         };
-        if found.is_dir() && self.open.iter().any(|(.., id)| *id == (found.dev(), found.ino())) {
+        if found.is_dir() && self.open.iter().any(|(.., id)| *id == identity(&found)) {
             found = fs::symlink_metadata(place).map_err(|error| failure(path, error))?;
         } else if found.is_dir() {
             match &mut self.folders {
@@ -207,8 +252,12 @@ impl Walk {
 
     fn enter(&mut self, place: &std::path::Path, location: &Path, folder: &Metadata) -> Result<()> {
         let path = on_disk(location);
-        match self.allowed.hold(place, "", location).and_then(|held| Ok((fs::read_dir(&held.name)?, held))) {
-            Ok((entries, held)) => self.open.push((path, entries, held, (folder.dev(), folder.ino()))),
+        let read = |place: &std::path::Path| match &self.seen {
+            Some(seen) => seen.entries(place, identity(folder)),
+            None => entries(place),
+        };
+        match self.allowed.hold(place, "", location).and_then(|held| Ok((read(&held.name)?, held))) {
+            Ok((entries, held)) => self.open.push((path, entries, held, identity(folder))),
             Err(error) if error.kind() == ErrorKind::NotFound => self.vanished(path)?,
             Err(error) => return Err(failure(path, error)),
         }

@@ -28,7 +28,7 @@ use rustix::fs::{AtFlags, Mode, OFlags, linkat, mkdirat, renameat};
 use rustix::io::Errno;
 use url::Url;
 
-use crate::disk::{self, Walk, forbidden};
+use crate::disk::{self, SeenFolders, Walk, forbidden};
 use crate::folder_upload::Upload;
 use crate::location::{Allowed, Held, on_disk};
 use crate::{Access, Stores};
@@ -48,6 +48,7 @@ pub(crate) struct Folders {
     allowed: Arc<Allowed>,
     is_input: bool,
     opened: Option<Arc<Opened>>,
+    seen: Option<SeenFolders>,
 }
 
 /// A folder as it was at some time. Its path may lead to another by now.
@@ -66,7 +67,7 @@ impl Opened {
 
 impl Folders {
     pub fn new(allowed: Arc<Allowed>, is_input: bool) -> Folders {
-        Folders { disk: LocalFileSystem::new(), allowed, is_input, opened: None }
+        Folders { disk: LocalFileSystem::new(), allowed, is_input, opened: None, seen: None }
     }
 
     /// See [`crate::Stores::open_folder`].
@@ -96,7 +97,8 @@ impl Folders {
     fn walk(&self, prefix: Option<&Path>, after: Option<&Path>) -> Result<Walk> {
         let root = prefix.cloned().unwrap_or_default();
         self.check(&root)?;
-        Ok(Walk::new(&root, after, self.is_input && root.filename() != Some("_delta_log"), self.allowed.clone()))
+        let is_input = self.is_input && root.filename() != Some("_delta_log");
+        Ok(Walk::new(&root, after, is_input, self.allowed.clone(), self.seen.clone()))
     }
 
     /// Checking the folder may wait for a mount, so that too is left to a thread that may block.
@@ -338,6 +340,11 @@ pub(crate) fn sweep(allowed: &Allowed, path: &Path) {
 }
 
 impl Stores {
+    /// The disk as a script's input. Its listings agree with all others that have `seen` the same folders.
+    pub fn disk_as_seen(&self, seen: &SeenFolders) -> Arc<dyn ObjectStore> {
+        Arc::new(Folders { seen: Some(seen.clone()), ..Folders::new(self.allowed(Access::Read), true) })
+    }
+
     /// All files in and below a folder that a script may write. A link below it is not followed, but listed as itself, without
     /// an ETag. So this is the listing for whoever deletes: what a link leads to is somebody else's.
     pub async fn list_without_links(&self, url: &Url) -> crate::Result<Vec<ObjectMeta>> {

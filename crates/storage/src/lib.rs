@@ -42,7 +42,7 @@ use url::Url;
 pub use amend::touch;
 pub use braces::expand_braces;
 pub use create::{NumberedFiles, create_if_absent, delete_if_present, get_if_present, probe_create_if_absent};
-pub use disk::{NOT_A_FILE, agree_but_for_inodes, inode_in, is_named_as_upload, version_on_disk};
+pub use disk::{NOT_A_FILE, SeenFolders, agree_but_for_inodes, inode_in, is_named_as_upload, version_on_disk};
 pub use folder::DATA_DRAFT_PREFIX;
 pub use held_folder::HeldFolder;
 pub use kinds::{Kind, is_transient};

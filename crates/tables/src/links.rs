@@ -7,7 +7,7 @@ use itertools::Itertools;
 use reweave_storage::{Access, Stores, show_location};
 use url::Url;
 
-use crate::listing::{enclosing_stream, enclosing_table, in_delta_table, real_path};
+use crate::listing::{enclosing_stream, enclosing_table, in_delta_table, real_path, refuse_table_without_log};
 use crate::{Error, Format, Result, other_tables};
 
 /// The `files` were found in `folder`, which is `location` up to its first wildcard.
@@ -26,6 +26,7 @@ pub(crate) async fn refuse_those_into_tables(
             if let Some(table) = enclosing_table(&real, stores).await? {
                 return Err(in_delta_table(location, &table));
             }
+            refuse_table_without_log(location, &real, stores).await?;
             let (_, path) = stores.open(&real, Access::Internal)?;
             other_tables::above(&real, stores).await?.iter().try_for_each(|table| table.check(location, &path))?;
         }

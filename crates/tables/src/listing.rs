@@ -15,22 +15,38 @@ use reweave_storage::{
 };
 use url::Url;
 
-use crate::delta::LOG_FOLDER;
+use crate::delta::{LOG_FOLDER, job_of};
 use crate::output::export::UnfinishedFolders;
-use crate::output::unmade;
 use crate::pin::Folders;
 use crate::stream_log::{self, drop_uncommitted};
-use crate::text_options::Compression;
 use crate::types::is_same_name;
 use crate::{Error, File, Format, Result, links, other_tables, partitions};
 
 pub(crate) const LISTINGS_AT_ONCE: usize = 64;
+const SUCCESS: &str = "_SUCCESS";
 /// What a job or a stream leaves in its folder even if it has no rows.
-const RECEIPTS: [&str; 2] = ["_SUCCESS", "_spark_metadata"];
+const RECEIPTS: [&str; 2] = [SUCCESS, stream_log::LOG_FOLDER];
 /// This bounds the text of all of a table's locations, once their braces are expanded.
 const MAX_LOCATIONS_BYTES: usize = 64 << 20;
 
-#[derive(Clone, PartialEq)]
+#[derive(Default)]
+pub(crate) struct Found {
+    pub files: Vec<Listed>,
+    /// One of the [`RECEIPTS`] for each folder that has any.
+    pub receipts: Vec<Listed>,
+    /// Notes for the user.
+    pub notices: Vec<String>,
+}
+
+/// What lies among a table's files, and gives no rows. Only a write that could lose rows minds it.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(crate) struct Beside {
+    pub receipts: Vec<Listed>,
+    /// Files without bytes that are no part of the table.
+    pub strays: Vec<Listed>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Listed {
     pub file: File,
     /// The column and the value of each folder on its path that is named like `day=2027-01-04`.
@@ -49,13 +65,6 @@ impl Listed {
     /// The labels below the table's location.
     pub fn own_labels(&self) -> &[(String, Option<String>)] {
         &self.labels[self.labels_in_location..]
-    }
-
-    /// Whether it has no bytes and no ending, and lies outside these partitions.
-    pub fn is_placeholder_among(&self, columns: &[String]) -> bool {
-        self.file.size == 0
-            && Path::from(self.file.url.path()).extension().is_none()
-            && columns.iter().any(|it| self.label(it).is_none())
     }
 
     pub fn label(&self, column: &str) -> Option<&Option<String>> {
@@ -81,22 +90,13 @@ pub(crate) fn expand(locations: &[String]) -> Result<Vec<Url>> {
     Ok(urls)
 }
 
-/// Lists each file once, in the order of the locations and then of the names. It returns notes for the user too.
-/// If an option says that the files are compressed, one without bytes is listed unless it is named as a flag.
-pub(crate) async fn list(
-    locations: &[Url],
-    format: Format,
-    is_compressed: bool,
-    folders: &Folders,
-    stores: &Stores,
-) -> Result<(Vec<Listed>, Vec<String>)> {
-    let list = |at: usize| {
-        stores.watch_mount(&locations[at], list_one(&locations[at], format, is_compressed, folders, stores))
-    };
+/// Lists each file once, in the order of the locations and then of the names.
+pub(crate) async fn list(locations: &[Url], format: Format, folders: &Folders, stores: &Stores) -> Result<Found> {
+    let list = |at: usize| stores.watch_mount(&locations[at], list_one(&locations[at], format, folders, stores));
     let mut listings = stream::iter(0..locations.len()).map(list).buffered(LISTINGS_AT_ONCE);
-    let (mut files, mut notices) = (Vec::new(), Vec::new());
+    let mut all = Found::default();
     for location in locations {
-        let Some((found, notes)) = listings.next().await.expect("each location has one")? else {
+        let Some(found) = listings.next().await.expect("each location has one")? else {
             // A bucket has no empty folders, so one that has no share of a table looks like one whose share is late.
             let remedy = "; if it is meant to be an empty folder, put an empty file named _SUCCESS in it";
             let is_share = location.has_host() && locations.len() > 1 && !location.path().contains('*');
@@ -105,26 +105,14 @@ pub(crate) async fn list(
                 format!("no such file or folder{}", if is_share { remedy } else { "" }),
             ));
         };
-        files.extend(found);
-        notices.extend(notes);
-        if files.len() > MAX_FILES {
+        all.files.extend(found.files);
+        all.receipts.extend(found.receipts);
+        all.notices.extend(found.notices);
+        if all.files.len() > MAX_FILES {
             return Err(Error::about(location, format!("its table has more than {MAX_FILES} files")));
         }
     }
-    if format != Format::Parquet && !is_compressed {
-        drop_placeholders(&mut files);
-    }
-    Ok((each_once(files)?, notices))
-}
-
-/// Drops a bucket's empty objects of plain text that lie outside the partitions in which the table has its rows.
-fn drop_placeholders(files: &mut Vec<Listed>) {
-    let columns = |listed: &Listed| listed.labels.iter().map(|(name, _)| name.clone()).collect_vec();
-    let usual: HashSet<_> = files.iter().filter(|it| it.file.size > 0).map(columns).collect();
-    files.retain(|listed @ Listed { file, .. }| {
-        let is_blank = file.size == 0 && file.url.has_host() && !has_compressed_ending(&file.url.path().into());
-        !is_blank || usual.is_empty() || usual.contains(&columns(listed))
-    });
+    Ok(Found { files: each_once(all.files)?, ..all })
 }
 
 /// Drops the second mention of a file, whether by the same name or through a link such as `latest`. Hard links are
@@ -169,13 +157,7 @@ pub(crate) fn real_path(file: &Url, folders: &mut HashMap<PathBuf, PathBuf>) -> 
 
 /// Returns `None` if the location does not exist. A `*` in it stands for any part of one name, and `**` for any
 /// number of folders.
-async fn list_one(
-    location: &Url,
-    format: Format,
-    is_compressed: bool,
-    folders: &Folders,
-    stores: &Stores,
-) -> Result<Option<(Vec<Listed>, Vec<String>)>> {
+async fn list_one(location: &Url, format: Format, folders: &Folders, stores: &Stores) -> Result<Option<Found>> {
     let (store, whole) = stores.open_async(location, Access::Read).await?;
     let folder = above_patterns(&whole);
     let location_depth = folder.parts().count();
@@ -213,11 +195,16 @@ async fn list_one(
     };
     let tables: Vec<Path> = found.iter().filter_map(table_of).dedup().collect();
     let unfinished = UnfinishedFolders::among(&found, &store).await.map_err(|error| Error::caused(location, &error))?;
-    let mut matching = Vec::new();
+    let (mut matching, mut receipts) = (Vec::new(), Vec::new());
     for (at, object) in found.iter().enumerate() {
         let path = &object.location;
         let names: Vec<&str> = path.as_ref().split('/').skip(location_depth).collect();
         let is_file = object.e_tag.is_some() || location.has_host();
+        if let Some(hidden) = names.iter().position(|name| is_hidden(name)).filter(|&at| RECEIPTS.contains(&names[at]))
+            && patterns_reached(&patterns, &names[..hidden])[patterns.len().saturating_sub(1)..].contains(&true)
+        {
+            receipts.push(object);
+        }
         let reached = patterns_reached(&patterns, &names);
         // A broken link may stand for a folder that would have matched.
         if !reached[patterns.len()] && (is_file || !reached.contains(&true)) {
@@ -243,46 +230,23 @@ async fn list_one(
         }
         matching.push(at);
     }
-    // A folder in which no writer has finished anything may be a disk that is not mounted, or input that is late.
-    let is_receipt = |file: &ObjectMeta| file.location.parts().any(|name| RECEIPTS.contains(&name.as_ref()));
-    let is_file = |&at: &usize| found[at].size > 0 || !location.has_host() || found[at].location.extension().is_some();
-    let is_written = matching.iter().any(is_file) || found.iter().any(is_receipt);
-    let is_compressed_data =
-        |path: &Path| has_compressed_ending(path) || is_compressed && (*path == whole || !is_named_as_flag(path));
-    // An empty object of plain text has no rows, so whether it is a file matters only if it may be all that a scan reads.
-    let with_bytes = matching.iter().map(|&at| &found[at]).filter(|it| it.size > 0).map(|it| &it.location);
-    let filled: HashSet<_> = with_bytes.clone().map(folder_of).dedup().collect();
-    let endings: HashSet<_> = with_bytes.map(plain_ending).dedup().collect();
-    let may_be_alone = |path: &Path| {
-        let is_partition = folder_of(path).contains('=') && !filled.contains(folder_of(path));
-        // A pattern that matches nothing else is refused.
-        let is_all = filled.is_empty() && patterns.is_empty();
-        (is_all || is_partition && endings.contains(&path.extension())) && !is_named_as_flag(path)
-    };
-    let matters = |path: &Path| format == Format::Parquet || is_compressed_data(path) || may_be_alone(path);
-    let mut chosen = Vec::new();
-    for at in matching {
-        let ObjectMeta { location: path, size, .. } = &found[at];
-        // A copy of a bucket may have the marker of an empty partition as a file.
-        let may_be_download = may_be_alone(path) && !path.filename().is_some_and(|name| name.contains('='));
-        let is_text = (*path == whole || may_be_download) && !location.has_host() && format != Format::Parquet;
-        if *size > 0
-            || is_text
-            || !is_marker(&found[at..], &url_of(location, path), matters(path), is_compressed_data(path), &store)
-                .await?
-        {
-            chosen.push(&found[at]);
-        }
-    }
-    if !patterns.is_empty() && chosen.is_empty() {
+    let markers = markers_among(&matching, &found, location, &store).await?;
+    let mut chosen = matching.into_iter().filter(|at| !markers.contains(at)).map(|at| &found[at]).collect_vec();
+    let has_data =
+        chosen.iter().any(|it| format != Format::Parquet || it.size > 0 || it.location.extension().is_some());
+    if !patterns.is_empty() && !has_data {
         return Ok(None);
     }
-    if chosen.is_empty() && !is_written {
+    // A folder in which no writer has finished anything may be a disk that is not mounted, or input that is late.
+    if !has_data && receipts.is_empty() {
         let remedy = "if it is meant to be empty, put an empty file named _SUCCESS in it";
         return Err(Error::about(location, format!("there are no files in this folder; {remedy}")));
     }
-    if !is_named_file && format == Format::Parquet {
-        unmade::refuse_uncommitted(location, &chosen.iter().map(|file| &file.location).collect_vec(), stores).await?;
+    if !is_named_file && found.iter().all(|it| it.location != folder.clone().join(SUCCESS)) {
+        let ours = chosen.iter().map(|it| &it.location).filter(|it| job_of(it.as_ref()).is_some());
+        for file in ours.unique_by(|it| it.parent()).collect_vec() {
+            refuse_table_without_log(location, &url_of(location, file), stores).await?;
+        }
     }
     if !is_named_file && !location.has_host() {
         let files = chosen.iter().map(|file| url_of(location, &file.location)).collect();
@@ -296,77 +260,66 @@ async fn list_one(
         let remedy = "if the stream is running, try again; if they are not its files, move them out of its folder";
         return Err(Error::about(location, format!("the log of a stream above it names none of its files: {remedy}")));
     }
-    chosen.retain(|object| object.size > 0 || !is_compressed || is_compressed_data(&object.location));
     let listed = |ObjectMeta { location: path, size, e_tag, .. }: &ObjectMeta| {
         Listed::new(File::new(url_of(location, path), *size, e_tag.clone()), path, location_depth)
     };
-    Ok(Some((chosen.into_iter().map(listed).collect(), notices)))
+    let receipts = receipts.into_iter().map(listed).dedup_by(|one, next| one.labels == next.labels).collect();
+    Ok(Some(Found { files: chosen.into_iter().map(listed).collect(), receipts, notices }))
 }
 
 pub(crate) fn above_patterns(location: &Path) -> Path {
     location.parts().take_while(|name| !name.as_ref().contains('*')).collect()
 }
 
-fn folder_of(file: &Path) -> &str {
-    file.as_ref().rsplit_once('/').map_or("", |(folder, _)| folder)
-}
-
-/// Only its name tells a flag such as `export.done` from a file that was truncated.
-pub(crate) fn is_named_as_flag(path: &Path) -> bool {
-    const FLAGS: [&str; 14] = [
-        "done",
-        "ok",
-        "ready",
-        "success",
-        "complete",
-        "completed",
-        "finished",
-        "flag",
-        "marker",
-        "trigger",
-        "trg",
-        "lock",
-        "keep",
-        "folder",
-    ];
-    let name = path.filename().unwrap_or_default().to_ascii_lowercase();
-    let mut words = name.trim_end_matches(".txt").rsplit(|it: char| !it.is_alphabetic());
-    words.find(|word| !word.is_empty()).is_some_and(|last| FLAGS.contains(&last))
-}
-
-/// It is `csv` for `a.csv.gz` too.
-fn plain_ending(path: &Path) -> Option<&str> {
-    let (_, endings) = path.filename()?.split_once('.')?;
-    endings.rsplit('.').nth(usize::from(has_compressed_ending(path)))
-}
-
-fn has_compressed_ending(path: &Path) -> bool {
-    path.extension().and_then(Compression::named).is_some_and(|compression| compression != Compression::Plain)
-}
-
-/// Whether the first of these sorted objects, which has no bytes, only marks a folder. Some tools make such an object
-/// with a key that ends in a slash, and the store's client drops that slash. The store is asked only if that `matters`.
-async fn is_marker(
-    objects: &[ObjectMeta],
-    url: &Url,
-    matters: bool,
-    is_compressed: bool,
+/// Those of the `matching` objects that have no bytes, and only mark a folder: they have others below them, or a name that
+/// ends in `_$folder$`, or a key that ends in a slash. The store's client drops that slash, and so cannot find such an object again.
+async fn markers_among(
+    matching: &[usize],
+    found: &[ObjectMeta],
+    location: &Url,
     store: &dyn ObjectStore,
-) -> Result<bool> {
-    let path = &objects[0].location;
-    let may_be_data = is_compressed || path.extension().is_some();
-    if !may_be_data || !url.has_host() {
-        return Ok(!may_be_data);
+) -> Result<HashSet<usize>> {
+    let if_marker = async |at: usize| {
+        let (path, inside) = (&found[at].location, format!("{}/", found[at].location));
+        let next = found.get(found.partition_point(|object| object.location.as_ref() < inside.as_str()));
+        if path.as_ref().ends_with("_$folder$") || next.is_some_and(|it| it.location.as_ref().starts_with(&inside)) {
+            return Ok(Some(at));
+        } else if !location.has_host() {
+            return Ok(None);
+        }
+        match store.head(path).await {
+            Err(object_store::Error::NotFound { .. }) => Ok(Some(at)),
+            file => file.map(|_| None).map_err(|error| Error::caused(&url_of(location, path), &error)),
+        }
+    };
+    let empty = matching.iter().copied().filter(|&at| found[at].size == 0).collect_vec();
+    let markers: Vec<_> = stream::iter(empty).map(if_marker).buffered(LISTINGS_AT_ONCE).try_collect().await?;
+    Ok(markers.into_iter().flatten().collect())
+}
+
+/// Whether a writer has said that it finished the file's folder, or the table of which that is a partition.
+pub(crate) async fn has_receipt(file: &Url, stores: &Stores) -> Result<bool> {
+    let (store, path) = stores.open(file, Access::Internal)?;
+    let folders = std::iter::successors(path.parent(), |it| it.parent().filter(|_| it.as_ref().contains('=')));
+    for folder in folders.collect_vec() {
+        match store.head(&folder.join(SUCCESS)).await {
+            Ok(_) => return Ok(true),
+            Err(error) if is_transient(&error) => return Err(Error::caused(file, &error)),
+            Err(_) => {}
+        }
     }
-    let inside = format!("{path}/");
-    let next = objects.get(objects.partition_point(|object| object.location.as_ref() < inside.as_str()));
-    if !matters || next.is_some_and(|next| next.location.as_ref().starts_with(&inside)) {
-        return Ok(true);
+    Ok(enclosing_stream(file, stores).await?.is_some())
+}
+
+/// Refuses a file that has the name of one of our data files. Without a log, nothing says whether its job has committed.
+pub(crate) async fn refuse_table_without_log(location: &Url, file: &Url, stores: &Stores) -> Result<()> {
+    if job_of(file.path()).is_none() || has_receipt(file, stores).await? {
+        return Ok(());
     }
-    match store.head(path).await {
-        Err(object_store::Error::NotFound { .. }) => Ok(true),
-        found => found.map(|_| false).map_err(|error| Error::caused(url, &error)),
-    }
+    let problem = format!("{} is a file of a Delta table that has no log here", show_location(file));
+    let remedy = "if a job is making the table, wait for it, or run it again; \
+        to read a copy of such files, put an empty file named _SUCCESS in its folder";
+    Err(Error::about(location, format!("{problem}: {remedy}")))
 }
 
 /// The error for reading a Delta table as plain files. Its folder also holds the rows of replaced versions and of unfinished jobs.

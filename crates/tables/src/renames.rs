@@ -1,7 +1,7 @@
 //! Tells a declared column that a file has under another name from one that it merely lacks, and which is NULL.
 //!
 //! A name may be the new one if it is not declared, has values of the declared kind or of the old name's, and no sampled file has it beside the old
-//! one. So a column that was only added, or only dropped, raises no doubt.
+//! one. So a column that was only added, or only dropped, raises no doubt once the sample has a file with it.
 
 use std::collections::HashSet;
 
@@ -74,11 +74,10 @@ pub(crate) fn check(missing: &[Name], stored: &[Name], declared: &[Name], sample
                 && parent(other) == parent(name)
                 && with_name.iter().all(|file| !file.contains(other.as_str()))
         };
-        if !with_name.is_empty()
-            && let Some((other, _)) = stored.iter().find(may_replace)
-        {
+        if let Some((other, _)) = stored.iter().find(may_replace) {
             let remedy = format!("declare both, and take coalesce({name}, {other}) if they are one column");
-            return Err(format!("it has no {name}, but {other}, which the files with {name} lack: {remedy}"));
+            let doubt = format!("it has no {name}, but {other}, which no sampled file has beside it");
+            return Err(format!("{doubt}: {remedy}"));
         }
     }
     Ok(())

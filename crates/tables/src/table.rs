@@ -12,6 +12,7 @@ use reweave_functions::lookalikes::Lookalike;
 use serde::{Deserialize, Serialize};
 
 use crate::delta::{FileStatistics, PinnedVersion};
+use crate::listing::Beside;
 use crate::pruning::{ColumnStatistics, Pruner};
 use crate::sample::{Inferred, ValueRange};
 use crate::text_options::TextOptions;
@@ -64,6 +65,9 @@ pub struct Table {
     /// The columns that a Delta log calls NOT NULL. They are only shown so, and no reader checks them.
     #[serde(skip)]
     pub(crate) required: Vec<String>,
+    /// It counts only while a job is prepared.
+    #[serde(skip)]
+    pub(crate) beside: Beside,
 }
 
 impl Table {
@@ -82,6 +86,7 @@ impl Table {
             notices: Vec::new(),
             lookalikes: inferred.lookalikes.clone(),
             required: Vec::new(),
+            beside: Beside::default(),
         }
     }
 

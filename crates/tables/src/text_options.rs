@@ -60,7 +60,7 @@ pub(crate) struct TextOptions {
     #[serde(default)]
     pub spelling: Option<Spelling>,
     // This lets files that may be failed downloads remove a table's rows, and has no gain to measure. Turn it on for input
-    // that has no bytes on a day without rows. See journal/bugs/a-failed-download-emptied-a-table.md.
+    // that is blank or missing on a day without rows. See journal/blank-and-missing-input.md.
     /// It counts only while a job is prepared, and so is not stored.
     #[serde(skip)]
     pub may_be_empty: bool,
@@ -122,7 +122,7 @@ impl TextOptions {
                 self.inference_records = value.parse().map_err(|_| "must be a number")?
             }
             (Json, "newline_delimited") | (Csv, "double_quote") => flag()?.then_some(()).ok_or("can only be true")?,
-            (Json | Csv, "may_be_empty") => self.may_be_empty = flag()?,
+            (Json | Csv | Parquet, "may_be_empty") => self.may_be_empty = flag()?,
             (Csv, "has_header") => self.has_header = Some(flag()?),
             (Csv, "skip_rows") => self.skip_rows = Some(value.parse().map_err(|_| "must be a number")?),
             (Csv, "repeats_header") => self.repeats_header = Some(flag()?),
@@ -173,6 +173,7 @@ impl TextOptions {
                 return Err("is not known for this format, which takes date_format, timestamp_format, compression, \
                     may_be_empty and schema_infer_max_rec");
             }
+            (Parquet, _) => return Err("is not known for this format, which takes only may_be_empty"),
             _ => return Err("is not known for this format, which needs none"),
         }
         Ok(())

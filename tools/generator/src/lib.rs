@@ -129,6 +129,10 @@ impl<Rows: ExactSizeIterator<Item = u64>> Table<'_, Rows> {
         let mut queue: Vec<_> = rows.enumerate().skip(shard.index).step_by(shard.count).collect();
         queue.sort_by_key(|&(_, rows)| Reverse(rows));
         let next = AtomicUsize::new(0);
+        // Files without rows pass for failed downloads unless one with rows is beside them.
+        if queue.iter().all(|&(_, rows)| rows == 0) {
+            File::create(folder.join("_SUCCESS"))?;
+        }
         if queue.is_empty() && shard.count > 1 {
             let empty = folder.join(format!("part-empty-{}.{ending}", shard.index));
             fill(None, File::create(&empty)?)?;

@@ -23,8 +23,10 @@ use arrow::array::Int64Array;
 use arrow::datatypes::{DataType, Field, FieldRef, Fields, TimeUnit};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use itertools::Itertools;
+use parquet::basic::LogicalType;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::{PageIndexPolicy, RowGroupMetaData};
+use parquet::schema::types::TypePtr;
 use reweave_functions::lookalikes::{Lookalike, stored};
 use reweave_storage::Stores;
 use tokio::sync::Semaphore;
@@ -75,6 +77,7 @@ pub(crate) fn read(
         }
         check_duration_units(&scan, &footer).map_err(|problem| Error::about(&file.url, problem))?;
         check_missing_columns(&scan, &footer).map_err(|problem| Error::about(&file.url, problem))?;
+        refuse_variants(&scan, &footer).map_err(|problem| Error::about(&file.url, problem))?;
         let footer = Arc::new(if scan.keeps_encodings { footer.with_encodings() } else { footer });
         let deleted = match &file.deletion_vector {
             Some(vector) => Some(Arc::new(vector.read(&stores).await?)),
@@ -123,6 +126,21 @@ fn has_part(data_type: &DataType, path: &str) -> bool {
         }),
         DataType::List(item) => has_part(item.data_type(), path),
         other => path.is_empty() || other.is_nested(),
+    }
+}
+
+/// Arrow would give the bytes that encode a VARIANT, as a struct. The log of a Delta table tells of its own.
+fn refuse_variants(scan: &Scan, footer: &Footer) -> Result<(), String> {
+    fn has_variant(part: &TypePtr) -> bool {
+        matches!(part.get_basic_info().logical_type_ref(), Some(LogicalType::Variant(_)))
+            || part.is_group() && part.get_fields().iter().any(has_variant)
+    }
+    let is_wanted = |name| find(scan.layout.schema.fields(), name).is_some_and(|at| scan.projection.contains(&at));
+    let mut columns =
+        footer.schema().root_schema().get_fields().iter().filter(|_| scan.layout.format == Format::Parquet);
+    match columns.find(|column| has_variant(column) && is_wanted(column.name())) {
+        Some(column) => Err(format!("its column {} has a VARIANT, which Reweave cannot read", column.name())),
+        None => Ok(()),
     }
 }
 

@@ -139,11 +139,6 @@ impl Rules for Destination {
         let is_whole = self.options.mode == Mode::Overwrite && self.replace_where.is_none();
         let table = header::with_added_notes(table, &self.schema, is_whole, |name| self.bounds_of(name, written));
         if self.options.mode == Mode::OverwritePartitions {
-            if let Some(refusal) = self.refusal_to_replace()
-                && self.replaces(live, written)?.count_set_bits() > 0
-            {
-                return Err(refusal);
-            }
             let columns = header::as_noted(&header::schema(&table)?, &table);
             // Numbers that name the partitions of a declared column may be versions. Only the rows' own note questions those.
             let noted = columns.fields().iter().flat_map(|it| stored::noted_in(it)).map(|it| {

@@ -1,195 +1,164 @@
-//! Refuses a write that would remove rows because its input has none, if that input may be a failed download.
+//! Keeps blank and missing input from costing stored rows.
 //!
-//! Sound files can have the same bytes, so any query may read them, and so may a write that loses nothing by it.
+//! In a statement that can remove or change stored rows, each scan's constant filters must leave at least one file, and each CSV or
+//! JSON file that they leave must show one of its table's columns. Otherwise it needs a `_SUCCESS`, or the option `may_be_empty`.
+//! The one exception is a blank compressed file in a folder where another file passes. What the query does with the rows plays no part.
 
 use std::collections::HashSet;
 
-use arrow::row::{RowConverter, SortField};
+use datafusion::physical_expr::PhysicalExprRef;
+use futures::{StreamExt, TryStreamExt, stream};
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use parquet::errors::ParquetError;
 use parquet::file::metadata::ParquetMetaDataReader;
 use reweave_delta::commit::Rules;
-use reweave_storage::{Access, Stores, is_transient};
+use reweave_storage::{Access, Stores};
 
-use super::condition::Condition;
 use super::export::{Export, shown_output};
 use super::options::Mode;
-use super::{Destination, Run, header};
+use super::{Destination, Verb, header};
 use crate::delta::Log;
-use crate::listing::{enclosing_stream, is_named_as_flag};
+use crate::listing::{LISTINGS_AT_ONCE, Listed, has_receipt};
 use crate::text::{Sign, failed_download};
-use crate::types::{find, letters};
-use crate::{Error, File, Format, Layout, Result, partitions};
+use crate::types::letters;
+use crate::{Error, File, Format, Result, Table, partitions};
 
+/// Of the files that are larger, only the smallest few are opened, so that the check does not grow with a large input.
+const LONGEST_LIKELY_MESSAGE_BYTES: u64 = 1 << 20;
+const LARGER_FILES_OPENED: usize = 16;
 /// A larger exported file is taken to have rows.
 const LONGEST_EMPTY_EXPORT_BYTES: u64 = 256 << 10;
 const LONGEST_FOOTER_BYTES: u64 = 16 << 20;
 
-/// The key of a refusal among the notes of the rows' columns. No column has this name.
-const REFUSAL_NOTE: &str = "\0";
-
-/// An input that may be a failed download.
-pub struct Suspect {
-    file: url::Url,
-    sign: &'static str,
-    /// A message in JSON is.
-    pub is_read_as_row: bool,
-}
-
-impl Suspect {
-    pub fn refusal(&self) -> Error {
-        let remedy = "if it is meant to be so, declare its table with OPTIONS ('may_be_empty' 'true')";
-        let problem = format!("{}, as after a failed download, and stored rows would be lost: {remedy}", self.sign);
-        Error::about(&self.file, problem)
-    }
-}
-
-impl Layout {
-    /// Parquet files are not, since they fail any query then.
-    pub fn may_be_failed_download(&self) -> bool {
-        matches!(self.format, Format::Csv | Format::Json) && !self.options.may_be_empty
-    }
-}
+const REMEDY: &str = "as after a failed download, and stored rows could be lost: if it is meant to be so, \
+    put an empty file named _SUCCESS in its folder, or declare its table with OPTIONS ('may_be_empty' 'true')";
 
 impl Destination {
-    /// Whether old rows go, whatever rows the query gives.
-    pub fn overwrites(&self) -> bool {
-        self.options.mode == Mode::Overwrite
-    }
-
-    /// Whether old rows go from the partitions for which the query gives rows.
-    pub fn overwrites_partitions(&self) -> bool {
-        self.options.mode == Mode::OverwritePartitions
-    }
-
-    /// Whether the query reads the table that it writes.
-    pub fn is_read(&self) -> bool {
-        self.read_version.is_some()
-    }
-
-    pub fn exports_over(&self, file: &File) -> bool {
-        matches!(self.run, Run::Export(_, export) if export.is_one_file)
-            && shown_output(self.location.as_str().trim_end_matches('/')) == file.url.as_str()
-    }
-
-    /// The `files` are all that some scan reads. They are suspect only if there are stored rows to lose.
-    /// If the statement fills the table's columns `by_position`, that has its text, and that of its views.
-    pub async fn find_failed_download(
+    /// Applies the rule to one scan. `words` are the names that the statement spells.
+    pub async fn refuse_failed_downloads(
         &self,
-        layout: &Layout,
-        files: &[&File],
-        by_position: Option<[&str; 2]>,
+        table: &Table,
+        predicate: Option<&PhysicalExprRef>,
+        words: &[String],
         stores: &Stores,
-    ) -> Result<Option<Suspect>> {
-        let is_flag = |it: Path| is_named_as_flag(&it) && !layout.location.ends_with(it.filename().unwrap_or_default());
-        let mut suspect = None;
-        for file in files {
-            let Some(sign) = failed_download(file, layout, stores).await? else { return Ok(None) };
-            if sign != Sign::Blank || !Path::from_url_path(file.url.path()).is_ok_and(is_flag) {
-                suspect = suspect.filter(|_| sign == Sign::Blank).or(Some((file, sign)));
+    ) -> Result<()> {
+        let keeps_rows =
+            matches!(self.options.mode, Mode::Append | Mode::Statement(Verb::Merge { only_inserts: true }));
+        let layout = &table.layout;
+        if keeps_rows || layout.options.may_be_empty || matches!(layout.format, Format::Delta | Format::Frame) {
+            return Ok(());
+        }
+        let files = table.files_matching(predicate);
+        if files.is_empty() && left_by(predicate, &table.beside.receipts, table).is_empty() {
+            let missing = format!("{}: the partitions that the query reads have no file, {REMEDY}", layout.location);
+            return if self.has_rows_to_lose(stores).await? { Err(Error::Data(missing)) } else { Ok(()) };
+        }
+        let strays = left_by(predicate, &table.beside.strays, table);
+        let texts = if layout.format == Format::Parquet { Vec::new() } else { files };
+        if texts.is_empty() && strays.is_empty() || !self.has_rows_to_lose(stores).await? {
+            return Ok(());
+        }
+        let mut suspects = self.suspects(texts, table, words, stores).await?;
+        suspects.extend(strays.iter().map(|file| (*file, "it has no bytes")));
+        for (file, sign) in suspects.into_iter().unique_by(|(file, _)| folder_of(file)).collect_vec() {
+            if !has_receipt(&file.url, stores).await? {
+                return Err(Error::about(&file.url, format!("{sign}, {REMEDY}")));
             }
         }
-        let Some((file, sign)) = suspect else { return Ok(None) };
-        // Nothing vouches for an inferred header but the query's use of its names, or an output that has them already.
-        let names = layout.stored_columns().map(|at| layout.schema.field(at).name().as_str()).collect_vec();
-        let inferred_header = (sign == Sign::Message && layout.options.is_inferred).then_some(&names[..]);
-        let is_passed_on = |name: &&str| {
-            find(self.schema.fields(), name).is_some()
-                || by_position.is_some_and(|texts| !texts.iter().any(|text| has_words(text, name)))
-        };
-        if inferred_header.is_some_and(|names| !names.iter().all(is_passed_on))
-            || sign == Sign::Blank && has_receipt(file, stores).await?
-            || !self.has_rows_to_lose(inferred_header, stores).await?
-        {
-            return Ok(None);
-        }
-        let is_read_as_row = sign == Sign::Message && layout.format == Format::Json;
-        let sign = match sign {
-            Sign::Blank if file.size == 0 => "it has no bytes",
-            Sign::Blank => "it has no text",
-            Sign::Message => "its only line names none of the columns",
-        };
-        Ok(Some(Suspect { file: file.url.clone(), sign, is_read_as_row }))
+        Ok(())
     }
 
-    /// Of an input's `files`, those whose partition values are also those of stored rows that the write singles out.
-    ///
-    /// A join or a subquery may narrow a scan to them only once the job runs, and the other files then vouch for nothing.
-    pub async fn files_of_chosen_partitions<'a>(
+    /// The files of text that show no column, each with what is wrong with it.
+    async fn suspects<'a>(
         &self,
-        layout: &Layout,
-        files: &[&'a File],
+        mut files: Vec<&'a File>,
+        table: &Table,
+        words: &[String],
         stores: &Stores,
-    ) -> Result<Vec<&'a File>> {
-        let everything = Condition::of_filters(&[], |_| false);
-        let choices = match self.options.mode {
-            Mode::Overwrite => self.replace_where.iter().collect_vec(),
-            Mode::Statement(_) => self.read_partitions.iter().filter(|it| **it != everything).collect(),
-            Mode::Append | Mode::OverwritePartitions => Vec::new(),
-        };
-        let names = layout.partition_columns.iter().map(|&at| layout.schema.field(at).name());
-        let ours = |name: &String| self.partition_by.iter().position(|it| it.eq_ignore_ascii_case(name));
-        let shared = names.enumerate().filter_map(|(theirs, name)| Some((ours(name)?, theirs))).collect_vec();
-        if choices.is_empty() || shared.is_empty() {
-            return Ok(Vec::new());
+    ) -> Result<Vec<(&'a File, &'static str)>> {
+        let layout = &table.layout;
+        files.sort_by_key(|file| file.size);
+        let opened = files.partition_point(|file| file.size <= LONGEST_LIKELY_MESSAGE_BYTES) + LARGER_FILES_OPENED;
+        let signs = stream::iter(0..opened.min(files.len())).map(|at| failed_download(files[at], layout, stores));
+        let mut signs: Vec<_> = signs.buffered(LISTINGS_AT_ONCE).try_collect().await?;
+        signs.resize_with(files.len(), || Sign::Rows(Vec::new()));
+
+        // A header without rows may be a message, and inferred columns may stem from it. So something else must have one of its names.
+        let mut known = HashSet::new();
+        if !layout.options.is_inferred {
+            known.extend(layout.schema.fields().iter().map(|field| letters(field.name())));
+        } else if signs.iter().any(|sign| matches!(sign, Sign::Names(_))) {
+            known.extend(words.iter().chain(&self.stored_names(stores).await?).map(|name| letters(name)));
         }
-        let log = Log::open(&self.location, Access::Write, stores).await?;
-        let Some(table) = log.load(None).await? else { return Ok(Vec::new()) };
-        let live = log.files(&table).await?;
-        // Folders whose values do not fit the table's types are not its partitions.
-        let matching = || {
-            let stored = self.partitions_of_live(&live.iter().collect_vec()).ok()?;
-            let chosen: Vec<_> = choices.iter().map(|it| it.evaluate_partitions(&stored)).try_collect().ok()?;
-            let stored = shared.iter().map(|&(ours, _)| stored.column(ours).clone()).collect_vec();
-            let read = shared.iter().zip(&stored).map(|(&(_, theirs), stored)| {
-                partitions::parse(files.iter().map(|file| &file.partition_values[theirs]), stored.data_type())
-            });
-            let read: Vec<_> = read.try_collect().ok()?;
-            let keys =
-                RowConverter::new(stored.iter().map(|it| SortField::new(it.data_type().clone())).collect()).ok()?;
-            let (stored, read) = (keys.convert_columns(&stored).ok()?, keys.convert_columns(&read).ok()?);
-            let chosen: HashSet<_> = chosen.iter().flat_map(|it| it.set_indices()).map(|at| stored.row(at)).collect();
-            Some(files.iter().zip(&read).filter(|(_, key)| chosen.contains(key)).map(|(&file, _)| file).collect())
+        for sign in &signs {
+            if let Sign::Rows(names) = sign {
+                known.extend(names.iter().cloned());
+            }
+        }
+        let passes = |sign: &Sign| match sign {
+            Sign::Rows(_) => true,
+            Sign::Names(names) => names.iter().any(|name| known.contains(name)),
+            Sign::Blank { .. } => false,
         };
-        Ok(matching().unwrap_or_default())
+        let (sound, others): (Vec<_>, Vec<_>) = files.into_iter().zip(signs).partition(|(_, sign)| passes(sign));
+        let sound_folders: HashSet<_> = sound.iter().map(|(file, _)| folder_of(file)).collect();
+        let judge = |(file, sign): (&'a File, Sign)| match sign {
+            Sign::Blank { is_compressed: true } if sound_folders.contains(folder_of(file)) => None,
+            Sign::Blank { .. } => Some((file, if file.size == 0 { "it has no bytes" } else { "it has no text" })),
+            _ => Some((file, "it names none of the columns")),
+        };
+        Ok(others.into_iter().filter_map(judge).collect())
     }
 
-    /// Has the commit fail if it would replace a partition, since only then is that known.
-    pub fn forbid_replacing(&mut self, suspect: &Suspect) {
-        let mut notes = header::notes_of(&self.schema);
-        notes.insert(REFUSAL_NOTE.into(), suspect.refusal().to_string());
-        self.schema = header::with_notes((*self.schema).clone(), &notes).into();
-    }
-
-    pub(super) fn refusal_to_replace(&self) -> Option<String> {
-        header::notes_of(&self.schema).remove(REFUSAL_NOTE)
-    }
-
-    /// With an `inferred_header`, they count only if the old output has none of its names.
-    async fn has_rows_to_lose(&self, inferred_header: Option<&[&str]>, stores: &Stores) -> Result<bool> {
+    async fn has_rows_to_lose(&self, stores: &Stores) -> Result<bool> {
         let log = Log::open(&self.location, Access::Write, stores).await?;
-        if let Run::Export(_, export) = self.run {
-            let output = Path::parse(shown_output(&format!("/{}", log.root))).map_err(|error| log.explain(error))?;
-            let has_rows = export.is_one_file && has_exported_rows(&log, &output, export).await?;
-            let Some(names) = inferred_header.filter(|_| has_rows) else { return Ok(has_rows) };
-            let old = exported_names(&log, &output, export).await.map_err(|error| log.explain(error))?;
-            return Ok(old.is_some_and(|old| !names.iter().any(|name| has_words(&old, name))));
+        if let Some(export) = self.export() {
+            return Ok(export.is_one_file && has_exported_rows(&log, &exported_file(&log)?, export).await?);
         }
         let Some(table) = log.load(None).await? else { return Ok(false) };
-        let refuse = |problem: String| Error::about(&self.location, problem);
-        let old = header::schema(&table.header).map_err(refuse)?;
-        let is_old = |name: &&str| old.fields().iter().any(|it| letters(it.name()) == letters(name));
-        if inferred_header.is_some_and(|names| names.iter().any(is_old)) {
-            return Ok(false);
-        }
         let live = log.files(&table).await?;
-        Ok(match self.overwrites() {
-            true => self.replaces(&live.iter().collect_vec(), &[]).map_err(refuse)?.count_set_bits() > 0,
-            false => !live.is_empty(),
-        })
+        if self.options.mode != Mode::Overwrite {
+            return Ok(!live.is_empty());
+        }
+        let replaced = self.replaces(&live.iter().collect_vec(), &[]);
+        Ok(replaced.map_err(|problem| Error::about(&self.location, problem))?.count_set_bits() > 0)
     }
+
+    /// The names of the columns that the output has now.
+    async fn stored_names(&self, stores: &Stores) -> Result<Vec<String>> {
+        let log = Log::open(&self.location, Access::Write, stores).await?;
+        if let Some(export) = self.export() {
+            return exported_names(&log, &exported_file(&log)?, export).await.map_err(|error| log.explain(error));
+        }
+        let columns = log.load(None).await?.and_then(|table| header::schema(&table.header).ok());
+        Ok(columns.iter().flat_map(|it| it.fields()).map(|field| field.name().clone()).collect())
+    }
+}
+
+fn folder_of(file: &File) -> &str {
+    file.url.as_str().rsplit_once('/').map_or("", |(folder, _)| folder)
+}
+
+/// Those of `others` that the predicate would leave if they were the table's files. A partition column that their folders lack is NULL.
+fn left_by<'a>(predicate: Option<&PhysicalExprRef>, others: &'a [Listed], table: &Table) -> Vec<&'a File> {
+    let columns = table.layout.partition_columns.iter().map(|&at| table.schema.field(at));
+    let as_file = |listed: &Listed| {
+        let value = |column: &arrow::datatypes::Field| {
+            let value = listed.label(column.name())?;
+            partitions::parse([value], column.data_type()).ok().and(value.clone())
+        };
+        File { partition_values: columns.clone().map(value).collect(), ..listed.file.clone() }
+    };
+    let verdicts =
+        predicate.and_then(|it| partitions::may_match(&table.layout, &others.iter().map(as_file).collect_vec(), it));
+    let left = others.iter().enumerate().filter(|(at, _)| verdicts.as_ref().is_none_or(|verdicts| verdicts[*at]));
+    left.map(|(_, listed)| &listed.file).collect()
+}
+
+fn exported_file(site: &Log) -> Result<Path> {
+    Path::parse(shown_output(&format!("/{}", site.root))).map_err(|error| site.explain(error))
 }
 
 async fn has_exported_rows(log: &Log, output: &Path, export: Export) -> Result<bool> {
@@ -206,14 +175,19 @@ async fn has_exported_rows(log: &Log, output: &Path, export: Export) -> Result<b
     })
 }
 
-/// A text that has the names of an exported file's columns, if the file has those.
-async fn exported_names(log: &Log, output: &Path, export: Export) -> object_store::Result<Option<String>> {
+/// The names of an exported file's columns, if the file has those.
+async fn exported_names(log: &Log, output: &Path, export: Export) -> object_store::Result<Vec<String>> {
     let size = log.store.head(output).await?.size;
     let mut length = size.min(LONGEST_EMPTY_EXPORT_BYTES);
     if export.format != Format::Parquet {
         let start = log.store.get_range(output, 0..length).await?;
-        let line = start.split(|&byte| byte == b'\n').next().and_then(|it| str::from_utf8(it).ok());
-        return Ok(line.filter(|_| export.format == Format::Json || export.has_header).map(String::from));
+        let line = String::from_utf8_lossy(start.split(|&byte| byte == b'\n').next().unwrap_or_default());
+        return Ok(match export.format {
+            Format::Json => {
+                serde_json::from_str::<serde_json::Map<_, _>>(&line).unwrap_or_default().keys().cloned().collect()
+            }
+            _ => line.split(',').filter(|_| export.has_header).map(String::from).collect(),
+        });
     }
     let mut reader = ParquetMetaDataReader::new();
     while let Err(ParquetError::NeedMoreData(needed)) =
@@ -223,28 +197,6 @@ async fn exported_names(log: &Log, output: &Path, export: Export) -> object_stor
         length = needed as u64;
     }
     let footer = reader.finish().ok();
-    Ok(footer.map(|it| it.file_metadata().schema().get_fields().iter().map(|it| it.name()).join(",")))
-}
-
-/// Whether the text has the name, in any case, and not only as a part of a longer word.
-fn has_words(text: &str, name: &str) -> bool {
-    let words = |text: &str| {
-        let words = text.split(|it: char| !it.is_alphanumeric() && it != '_').filter(|it| !it.is_empty());
-        format!(" {} ", words.format(" ")).to_lowercase()
-    };
-    words(text).contains(&words(name))
-}
-
-/// Whether a writer has said that it finished the file's folder, or the table of which that is a partition.
-async fn has_receipt(file: &File, stores: &Stores) -> Result<bool> {
-    let (store, path) = stores.open(&file.url, Access::Internal)?;
-    let folders = std::iter::successors(path.parent(), |it| it.parent().filter(|_| it.as_ref().contains('=')));
-    for folder in folders.collect_vec() {
-        match store.head(&folder.join("_SUCCESS")).await {
-            Ok(_) => return Ok(true),
-            Err(error) if is_transient(&error) => return Err(Error::caused(&file.url, &error)),
-            Err(_) => {}
-        }
-    }
-    Ok(enclosing_stream(&file.url, stores).await?.is_some())
+    let columns = footer.iter().flat_map(|it| it.file_metadata().schema().get_fields());
+    Ok(columns.map(|column| column.name().to_owned()).collect())
 }

@@ -17,7 +17,6 @@ mod rights;
 mod schema;
 mod statement;
 mod statistics;
-pub(crate) mod unmade;
 mod upkeep;
 mod write;
 

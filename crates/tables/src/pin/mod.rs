@@ -21,7 +21,7 @@ pub(crate) use self::delta::chosen_version;
 pub(crate) use self::folders::Folders;
 pub use self::moment::Moment;
 use crate::fetch::note_checksums;
-use crate::listing::{self, Listed};
+use crate::listing::{self, Beside, Found, Listed};
 use crate::pruning::Pruner;
 use crate::text::{InferredType, SampledTexts};
 use crate::text_options::{Compression, TextOptions};
@@ -57,10 +57,10 @@ impl Moment<'_> {
         }
 
         let options = TextOptions::parse(format, &definition.options)?;
-        let is_compressed = options.compression.is_some_and(|compression| compression != Compression::Plain);
-        let (mut found, notices) = self.files(&locations, format, is_compressed).await?;
-        let partition_names = partition_names(definition, &fields, &found);
-        found.retain(|it| !it.is_placeholder_among(&partition_names));
+        let Found { files, receipts, notices } = self.files(&locations, format).await?;
+        let partition_names = partition_names(definition, &fields, &files);
+        let (strays, found) =
+            files.into_iter().partition(|it| is_stray(it, format, &options, &partition_names, &locations));
         let listing = Listing { definition: definition.clone(), fields, partition_names, found };
         let mut table = match cache::recall(&listing) {
             Some(table) => table,
@@ -68,6 +68,7 @@ impl Moment<'_> {
         };
         cache::remember(listing, &table);
         table.notices.extend(notices);
+        table.beside = Beside { receipts, strays };
         Ok(table)
     }
 
@@ -129,6 +130,23 @@ impl Table {
             ..Table::new(self.layout.clone(), files, &inferred)
         })
     }
+}
+
+/// Whether a file without bytes could only fail a query, although it may well be a flag or a placeholder. Queries pass over it.
+fn is_stray(listed: &Listed, format: Format, options: &TextOptions, partitions: &[String], locations: &[Url]) -> bool {
+    const FLAGS: &str = "done ok ready success complete completed finished flag marker trigger trg lock keep folder";
+    if listed.file.size > 0 || locations.contains(&listed.file.url) {
+        return false;
+    }
+    let name = listed.file.url.path().rsplit('/').next().unwrap_or_default().to_ascii_lowercase();
+    let ending = name.rsplit_once('.').map(|(_, ending)| ending);
+    let is_compressed = |named: Option<Compression>| named.is_some_and(|it| it != Compression::Plain);
+    if format == Format::Parquet || is_compressed(ending.and_then(Compression::named)) {
+        return ending.is_none();
+    }
+    let last_word = name.trim_end_matches(".txt").rsplit(|it: char| !it.is_alphabetic()).find(|it| !it.is_empty());
+    partitions.iter().any(|column| listed.label(column).is_none())
+        || is_compressed(options.compression) && FLAGS.split(' ').any(|flag| last_word == Some(flag))
 }
 
 async fn infer(listing: &Listing, mut options: TextOptions, location: &Url, stores: &Stores) -> Result<Table> {
@@ -226,7 +244,9 @@ fn partition_names(definition: &Definition, declared: &[Field], found: &[Listed]
     if !definition.partition_columns.is_empty() {
         return definition.partition_columns.clone();
     }
-    let labels = found.iter().flat_map(Listed::own_labels).map(|(name, _)| name);
+    let has_bytes = found.iter().any(|it| it.file.size > 0);
+    let labels =
+        found.iter().filter(|it| it.file.size > 0 || !has_bytes).flat_map(Listed::own_labels).map(|(name, _)| name);
     let labels = labels.unique_by(|name| name.to_lowercase());
     match definition.format {
         _ if declared.is_empty() => labels.cloned().collect(),

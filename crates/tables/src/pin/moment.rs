@@ -9,7 +9,7 @@ use url::Url;
 
 use super::Folders;
 use crate::delta::{Log, PinnedVersion, Version};
-use crate::listing::{self, Listed};
+use crate::listing::{self, Found};
 use crate::{Error, Format, Result};
 
 /// Two commits of one size are compared by this much of their start, which has their time and their first files.
@@ -21,9 +21,6 @@ pub struct Moment<'a> {
     folders: Folders,
 }
 
-/// The files, and notes for the user.
-type Found = (Vec<Listed>, Vec<String>);
-
 impl<'a> Moment<'a> {
     pub fn new(stores: &'a Stores) -> Self {
         Moment { stores, versions: Mutex::default(), folders: Folders::default() }
@@ -32,12 +29,12 @@ impl<'a> Moment<'a> {
     /// Tells of all the statement's locations before any is listed, since one may lie in another.
     pub async fn expect(&self, locations: &[String]) {
         if locations.len() > 1 {
-            self.folders.expect(&listing::expand(locations).unwrap_or_default(), self.stores).await;
+            self.folders.expect(&listing::expand(locations).unwrap_or_default(), self.stores);
         }
     }
 
-    pub(super) async fn files(&self, locations: &[Url], format: Format, is_compressed: bool) -> Result<Found> {
-        listing::list(locations, format, is_compressed, &self.folders, self.stores).await
+    pub(super) async fn files(&self, locations: &[Url], format: Format) -> Result<Found> {
+        listing::list(locations, format, &self.folders, self.stores).await
     }
 
     /// The version that the statement takes for the table's newest, if there is a table.

@@ -1,0 +1,42 @@
+//! Has the destination [judge](Destination::refuse_failed_downloads) the files of each scan.
+
+use std::sync::Arc;
+
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+use datafusion::sql::sqlparser::keywords::Keyword;
+use datafusion::sql::sqlparser::tokenizer::Token;
+use itertools::Itertools;
+use reweave_storage::Stores;
+use reweave_tables::Destination;
+
+use crate::Result;
+use crate::limits::lifted_for;
+use crate::scan::{for_each_scan, predicate_of};
+use crate::script::Script;
+
+/// The `scripts` are the statement's own, and the one with the views that it may use.
+pub async fn refuse(
+    plan: &LogicalPlan,
+    scripts: [&Script; 2],
+    to: &mut Destination,
+    state: &SessionState,
+    stores: &Stores,
+) -> Result<()> {
+    let tokens = scripts.iter().flat_map(|script| script.source.tokens().unwrap_or_default()).map(|it| it.token);
+    let tokens = tokens.filter(|it| !matches!(it, Token::Whitespace(_))).chain([Token::EOF]);
+    let names = tokens.tuple_windows().filter_map(|pair| match pair {
+        (Token::Word(word), next) if next != Token::LParen && word.keyword != Keyword::NULL => Some(word.value),
+        _ => None,
+    });
+    let (names, mut scans) = (names.collect_vec(), Vec::new());
+    for_each_scan(plan, |table, filters| scans.push((table.clone(), filters.to_vec())));
+    for (table, filters) in
+        scans.into_iter().unique_by(|(table, filters)| (Arc::as_ptr(table) as usize, filters.clone()))
+    {
+        // The planner will report a filter that cannot be planned.
+        let predicate = predicate_of(&table, &filters, state).ok().flatten();
+        lifted_for(to.refuse_failed_downloads(&table, predicate.as_ref(), &names, stores)).await?;
+    }
+    Ok(())
+}

@@ -1,0 +1,37 @@
+# Blank and missing input
+
+## The problem
+
+A failed download leaves a blank file or a server's message, and a late one leaves no folder. An overwrite then erases the stored day, and exits with 0.
+Release 0.1.0 refused such a write only if *all* the files of a scan looked so, and only if a trace of the plan showed that rows could be lost.
+That took 650 lines, and each refinement had bred another gap. Four known issues were left: sound files vouched for a blank one, other days vouched
+for a day that a join picked, a name such as `done` passed for a flag, and a missing folder was not seen at all.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Trace plans more finely | Five repairs had done that. The text of a query does not tell whether its author expects an empty input |
+| Refuse blank files in every query, as for Parquet | DuckDB and Spark read them, and a query loses nothing |
+| Judge each file in the task that reads it | Not built. It would cover files of any size at no cost, but whether a `_SUCCESS` vouches would have to travel with each file, and the refusal would come after the work |
+| **Judge each file as the job is prepared, whatever the query does with it** | Chosen. It is one sentence, in [the guide](../docs/reading-files.md#blank-and-missing-input) |
+
+## What the sentence left open
+
+- **The nightly job has empty parts**, and is frozen. So a blank compressed file passes beside a sound one. A shard of `reweave generate` may have no sound
+  one, and then gets a `_SUCCESS`.
+- **A missing day of Parquet** erases a day just as well, so the demand for one file holds for it too.
+- **A table's own `_SUCCESS` does not vouch for a missing day**, since yesterday's job may have left it. A `_SUCCESS` counts as a file of its folder, and the
+  filters must leave it.
+- **An inferred header is its own witness.** `error,token expired` shows both of its table's columns. So one of its names must be known from elsewhere.
+- **The nightly job has 400,000 files**, and the coordinator cannot open them all. It opens those of up to 1 MiB, which a message nearly always is, and the 16
+  smallest of the rest. That costs a request for each small file, in an overwrite only. It was not timed.
+- **Names of flags are still known in one place.** Under the option `compression`, a query passes over an empty `done` where it would call any other file
+  truncated. The rule judges that file all the same.
+
+## What it costs
+
+An empty blocklist, an upsert from a blank file and a flag now need `may_be_empty` or a `_SUCCESS`. One missing day of several, as under `day IN (...)`,
+still goes unnoticed: a day without rows looks the same. `error(text)` is there to state that.
+
+**Tests.** `tests/input/test_failed_downloads.py`, `tests/input/test_empty_partitions.py`.
