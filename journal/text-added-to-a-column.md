@@ -46,3 +46,14 @@ is read as the column's earlier days were.
 - `count`, `IS NULL`, `=` and sorts take `NA` and `''` for text there, as the schema says. We first checked the last two, which refused `day <> '2027-01-25'`
   over sound dates with one empty text. `<`, `min` and `max` still fail where such a word decides.
 - Two uses are still refused by the note alone: a comparison of a whole map or list of structs, and one of a date's start that a subquery has cut off.
+
+## Taken out in 0.2.0
+
+The note bred needless failures that no finer rule ended: the container codes `20FT` and `40HC` passed for quantities, and `12 Marine 20` for a date long after
+the dates had gone. DuckDB, Spark and PostgreSQL all order a declared `TEXT` column by the alphabet, so the first option now holds. A column that an inferred
+file *made* keeps its note, which later files still widen.
+
+Passing over the notes that 0.1.0 stored would have let a `DELETE` that it refused go by the alphabet. So such a note is read as that of a column whose
+sample had no value, which is nearly the same check and needs no code of its own.
+
+In the same release, a column whose sample settles the order of day and month compares as dates. Only its rows are trusted: a date in the other order fails the job.

@@ -1,9 +1,8 @@
-"""The note on text that is added to a column checks its values, and leaves other uses alone."""
+"""Text that is added to a declared column is ordinary text. A column that a file made keeps its checks."""
 
 import json
 
 import pytest
-from deltalake import DeltaTable
 from harness.command_line import alone, both, in_warehouse, is_refused, right_or_refused, rows
 from harness.open_bugs import open_bug
 from harness.site import Site, exit_code, output_of, wait_until_prepared
@@ -102,24 +101,10 @@ def test_a_new_version_that_is_cast_to_text_gets_its_partition(tmp_path):
         do(folder, "INSERT OVERWRITE t PARTITION (v) SELECT n, CAST(v AS VARCHAR) FROM 'b.json'")
 
 
-def test_added_dates_after_an_empty_sample_are_checked_between_two_words(tmp_path):
-    for folder, is_triggered in both(tmp_path):
-        words = "3,-\n4,N/A\n" if is_triggered else "4,N/A\n"
-        (folder / "a.csv").write_text("n,v\n" + "9,\n" * 600_000 + "0,25/01/2027\n1,03/02/2027\n2,02/03/2027\n" + words)
-        do(folder, DECLARE, "INSERT INTO t FROM 'a.csv'")
-        done = in_warehouse(folder, "DELETE FROM t WHERE v < '2027-02-01'")
-        assert done.returncode == 0 or INFERRED in done.stderr
-        assert do(folder, "SELECT n FROM t WHERE n IN (1, 2) ORDER BY n") == ["1", "2"]
-
-
-def test_added_quantities_are_checked_after_a_function(tmp_path):
-    for folder, is_triggered in both(tmp_path):
-        save(folder, "a.json", "9 kgs", "10 kgs", "100 kgs")
-        cleaned = "SELECT n, replace(v, 'kgs', 'kg') AS v FROM 'a.json'"
-        do(folder, *([DECLARE, f"INSERT INTO t {cleaned}"] if is_triggered else [f"CREATE TABLE t AS {cleaned}"]))
-        done = in_warehouse(folder, "DELETE FROM t WHERE v < '9 kg'")
-        assert done.returncode == 0 or INFERRED in done.stderr
-        assert do(folder, "SELECT count(*) FROM t") == ["3"]
+def test_quantities_that_make_a_column_are_checked_after_a_function(tmp_path):
+    save(tmp_path, "a.json", "9 kgs", "10 kgs", "100 kgs")
+    do(tmp_path, "CREATE TABLE t AS SELECT n, replace(v, 'kgs', 'kg') AS v FROM 'a.json'")
+    assert is_refused(in_warehouse(tmp_path, "DELETE FROM t WHERE v < '9 kg'"), INFERRED)
 
 
 def test_local_times_that_replace_those_in_utc_are_not_called_utc(tmp_path):
@@ -129,37 +114,6 @@ def test_local_times_that_replace_those_in_utc_are_not_called_utc(tmp_path):
         replace = "INSERT OVERWRITE t" if is_triggered else "CREATE OR REPLACE TABLE t AS"
         do(folder, "CREATE TABLE t AS FROM 'a.json'", f"{replace} {local}")
         assert do(folder, "SELECT seen AT TIME ZONE 'Europe/Berlin' FROM t") == ["2027-01-04T10:00:00Z"]
-
-
-def test_added_dates_after_an_empty_sample_are_checked_in_a_wide_table(tmp_path):
-    for folder, is_triggered in both(tmp_path):
-        others = "".join(f"c{at} INT, " for at in range(40 if is_triggered else 4))
-        (folder / "a.csv").write_text("n,v\n" + "9,\n" * 600_000 + "0,25/01/2027\n1,03/02/2027\n")
-        do(folder, f"CREATE TABLE t (n BIGINT, {others}v TEXT)", "INSERT INTO t (n, v) FROM 'a.csv'")
-        right_or_refused(in_warehouse(folder, "SELECT max(v) FROM t"), ["03/02/2027"], INFERRED)
-
-
-@pytest.mark.parametrize("first", ["", "26/01/2027"], ids=["an empty column", "a later spelling"])
-def test_a_note_stays_in_the_words_that_31fb1c37_knows(tmp_path, first):
-    """That version passes over unknown fields, but drops a whole note for an unknown origin or reading."""
-    for lines in f"9,{first}\n", "0,25/01/2027\n1,03/02/2027\n", "5,2027-03-05\n6,NA\n", "7,9 kg\n8,10 kg\n":
-        (tmp_path / "a.csv").write_text("n,v\n" + lines)
-        rows(alone(tmp_path, "COPY (FROM 'a.csv') TO 't' STORED AS DELTA OPTIONS ('mode' 'append')"))
-        column = DeltaTable(tmp_path / "t").schema().fields[1]
-        [entry] = json.loads(column.metadata["reweave.inferred_text"])
-        assert entry["origin"] == "Table"
-        assert entry["readings"] == (["European"] if first else ["American", "European", "YearFirst"])
-    assert is_refused(alone(tmp_path, "SELECT max(v) FROM './t' WHERE n IN (7, 8)"), INFERRED)
-
-
-def test_a_word_between_two_added_values_does_not_hide_their_order(tmp_path):
-    for folder, is_triggered in both(tmp_path):
-        save(folder, "a.json", "9.50", "100.00")
-        word = "5-9" if is_triggered else "unknown"
-        do(folder, DECLARE, "INSERT INTO t FROM 'a.json'", f"INSERT INTO t VALUES (2, '{word}')")
-        ranked = "SELECT n, row_number() OVER (ORDER BY v) AS place FROM t"
-        done = in_warehouse(folder, f"SELECT n FROM ({ranked}) WHERE n < 2 ORDER BY place")
-        right_or_refused(done, ["0", "1"], INFERRED)
 
 
 @pytest.mark.parametrize("value", ["v", "replace(v, '#', '')"])
@@ -172,9 +126,11 @@ def test_a_word_between_two_added_values_does_not_hide_their_order(tmp_path):
         ["+1 555 0100", "+44 20 7946 0958", "555-0100"],
         ["1.9.0", "1.10.2", "10.0.1"],
         ["Apt. 4", "Apt. 12", "No. 9"],
+        ["20FT", "40HC", "9FT"],
+        ["9.50", "10.00", "100.25"],
         ["\uff19丁目\uff12番", "\uff11\uff10丁目\uff11番"],
     ],
-    ids=["ids", "ids and blanks", "bare phones", "phones", "versions", "flats", "blocks"],
+    ids=["ids", "ids and blanks", "bare phones", "phones", "versions", "flats", "codes", "amounts", "blocks"],
 )
 def test_what_a_text_column_is_declared_for_stays_ordinary_text(tmp_path, values, value):
     save(tmp_path, "a.json", *values)
@@ -182,13 +138,6 @@ def test_what_a_text_column_is_declared_for_stays_ordinary_text(tmp_path, values
     in_order = [str(values.index(it)) for it in sorted(values)]
     assert do(tmp_path, "SELECT a.n FROM t a JOIN t b USING (v) ORDER BY v") == in_order
     assert do(tmp_path, "DELETE FROM t WHERE v < (SELECT max(v) FROM t)", "SELECT n FROM t") == in_order[-1:]
-
-
-def test_whole_amounts_are_checked_once_others_have_been_added(tmp_path):
-    save(tmp_path, "a.json", "9", "10", "")
-    save(tmp_path, "b.json", "20", "20.50")
-    do(tmp_path, DECLARE, "INSERT INTO t SELECT n, replace(v, '$', '') FROM 'a.json'", "INSERT INTO t FROM 'b.json'")
-    assert is_refused(in_warehouse(tmp_path, "SELECT max(v) FROM t WHERE n = 0"), INFERRED)
 
 
 def test_a_word_among_ids_meets_itself_after_an_amount_was_added(tmp_path):
@@ -240,7 +189,7 @@ def test_text_that_a_column_without_values_has_gained_is_stored_exactly_or_refus
 @pytest.mark.parametrize("source", ["t", "'a.json'"])
 def test_a_list_with_amounts_in_quotes_can_be_unnested_in_a_subquery(tmp_path, source):
     save(tmp_path, "a.json", [{"sku": "a", "price": "9.50"}, {"sku": "b", "price": "10.00"}], [])
-    do(tmp_path, "CREATE TABLE t (n BIGINT, v STRUCT<sku TEXT, price TEXT>[])", "INSERT INTO t FROM 'a.json'")
+    do(tmp_path, "CREATE TABLE t AS FROM 'a.json'")
     joined = f"SELECT n, i.sku FROM {source} o LEFT JOIN unnest(o.v) u(i) ON true ORDER BY 1, 2"
     assert do(tmp_path, joined) == ["0,a", "0,b", "1,"]
     greatest = f"SELECT n, (SELECT max(i.{{}}) FROM unnest(o.v) u(i)) FROM {source} o ORDER BY n"
@@ -255,18 +204,6 @@ def test_codes_like_quantities_that_are_added_to_a_text_column_can_be_sorted(tmp
     assert do(tmp_path, "INSERT INTO t FROM 'a.json'", "SELECT min(v), max(v) FROM t") == ["20GP,45HC"]
 
 
-@pytest.mark.parametrize(
-    "values",
-    [("50MB", "10GB"), ("12OZ", "10LB"), ("50GM", "10KG"), ("11AM", "10PM"), ("50KO", "10GO"), ("50KI", "10GI")],
-    ids=str,
-)
-def test_added_quantities_that_look_like_such_codes_do_not_go_by_the_alphabet(tmp_path, values):
-    save(tmp_path, "a.json", *values)
-    do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'")
-    assert is_refused(in_warehouse(tmp_path, "SELECT max(v) FROM t"), "inferred as text")
-
-
-@open_bug("promise", shows="looks like a date")
 def test_a_name_like_a_foreign_date_is_sorted_once_added_dates_are_gone(tmp_path):
     save(tmp_path, "a.json", "25/01/2027")
     do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'", "UPDATE t SET v = '12 Marine 20'")

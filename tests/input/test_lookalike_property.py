@@ -64,15 +64,15 @@ QUESTIONS = [
     "SELECT count(*) FROM t a LEFT JOIN t b ON a.n = b.n + 3 WHERE b.v IS NULL",
     "SELECT count(*) FROM t a FULL JOIN t b ON a.n = b.n + 3 WHERE a.v IS DISTINCT FROM b.v",
 ]
-DECLARE = "CREATE TABLE {t} (n BIGINT, v TEXT)"
+EMPTY = "CREATE TABLE {t} AS FROM 'f.csv' LIMIT 0"
 # Each leaves the rows of the file in a table.
 LOADS = [
     ["CREATE TABLE {t} AS FROM 'f.csv'"],
-    [DECLARE, "INSERT INTO {t} FROM 'f.csv'"],
-    [DECLARE + " PARTITIONED BY (v)", "INSERT INTO {t} FROM 'f.csv'"],
-    [DECLARE, "MERGE INTO {t} USING 'f.csv' f ON {t}.n = f.n WHEN NOT MATCHED THEN INSERT *"],
+    [EMPTY, "INSERT INTO {t} FROM 'f.csv'"],
+    ["CREATE TABLE {t} PARTITIONED BY (v) AS FROM 'f.csv'"],
+    [EMPTY, "MERGE INTO {t} USING 'f.csv' f ON {t}.n = f.n WHEN NOT MATCHED THEN INSERT *"],
     ["CREATE TABLE {t} AS FROM 'other.csv'", "INSERT OVERWRITE {t} FROM 'f.csv'"],
-    [DECLARE, "COPY (FROM 'f.csv') TO 'export.parquet' STORED AS PARQUET", "INSERT INTO {t} FROM 'export.parquet'"],
+    [EMPTY, "COPY (FROM 'f.csv') TO 'export.parquet' STORED AS PARQUET", "INSERT INTO {t} FROM 'export.parquet'"],
 ]
 CONDITIONS = [
     "v < (SELECT any_value(v) FROM {t} WHERE n = {n})",

@@ -204,7 +204,7 @@ MUST_NOT_BE_WRONG = [
     ("csv", ["9", "NA", "100"], "SELECT n FROM t WHERE v <> 'NA' ORDER BY v", REFUSED),
     ("csv", ["9", "pending", "100"], "SELECT min(v) FROM t", REFUSED),
     ("csv", ["2027-01-25", "NA", "2026-12-30"], "SELECT sum(n) FROM t WHERE v >= '2027-01-01'", REFUSED),
-    ("csv", ["25/01/2027", "03/02/2027"], "SELECT v::VARCHAR FROM t WHERE v >= '2027-02-01'", REFUSED),
+    ("csv", ["25/01/2027", "03/02/2027"], "SELECT v::VARCHAR FROM t WHERE v >= '2027-02-01'", ["03/02/2027"]),
     ("csv", ["25/01/2027", "03/02/2027"], "SELECT n FROM t WHERE v >= '2027-02'", REFUSED),
     ("csv", ["03/01/2027"], "SELECT n FROM t WHERE v = '2027-01-03'", REFUSED),
     ("csv", ["03/01/2027"], "SELECT n FROM t WHERE v = '2027-03-01'", REFUSED),
@@ -216,7 +216,7 @@ MUST_NOT_BE_WRONG = [
     ("json", ["9", "10", "100"], "SELECT max(v) FROM t", REFUSED),
     ("folders", ["9.0", "10.0"], "SELECT n FROM t ORDER BY v", REFUSED),
     ("folders", ["9.0", "10.0"], "SELECT n FROM t WHERE v = '9'", REFUSED),
-    ("folders", ["25-01-2027"], "SELECT n FROM t WHERE v = '2027-01-25'", REFUSED),
+    ("folders", ["25-01-2027"], "SELECT n FROM t WHERE v = '2027-01-25'", [1]),
     ("late csv", ["9", "10"], "SELECT max(v)::INT FROM t", REFUSED),
     ("late json", [9, 10], "SELECT max(v)::INT FROM t", REFUSED),
     ("late field", [9, 10], "SELECT max(v)::INT FROM t", REFUSED),
@@ -230,7 +230,7 @@ MUST_NOT_BE_WRONG = [
     ("late csv", ["9", "9.0"], "SELECT count(DISTINCT v) FROM t", REFUSED),
     ("json", ["9", "10"], "SELECT n FROM t WHERE v = '9.0'", REFUSED),
     ("csv", ["25/01/2027 10:00"], "SELECT n FROM t WHERE substr(v, 1, 10) = '2027-01-25'", REFUSED),
-    ("csv", ["25/01/2027"] * 50 + ["TBD", "pending"], "SELECT n FROM t WHERE v = '2027-01-25'", REFUSED),
+    ("csv", ["25/01/2027"] * 50 + ["TBD", "pending"], "SELECT count(*) FROM t WHERE v = '2027-01-25'", [50]),
     ("csv", ["9", "100"] * 50 + ["unknown", "refused"], "SELECT n FROM t WHERE v > '50'", REFUSED),
     ("csv", ["9", "about 50", "100"], "SELECT v FROM t ORDER BY v", REFUSED),
     ("csv", ["9", "50 kg", "100"], "SELECT max(v) FROM t", REFUSED),
@@ -512,7 +512,7 @@ def test_a_lenient_cast_in_a_view_does_not_empty_the_day(ask, tmp_path, last_lin
 @pytest.mark.parametrize(
     "values, value",
     [
-        (["25/01/2027", "03/02/2027"], "v"),
+        (["05/01/2027", "03/02/2027"], "v"),
         (["9", "NA", "100"], "v"),
         (["9", "NA", "100"], "(SELECT w FROM (SELECT v AS w))"),
         (["9 kg", "100 kg"], "v"),
@@ -538,8 +538,8 @@ def test_a_lookalike_is_still_checked_once_it_is_stored(ask, tmp_path, values, v
 
 def test_a_stored_day_in_another_spelling_is_not_missed(ask, tmp_path):
     assert not ask(table_of(tmp_path, "csv", ["25/01/2027"]) + "COPY (FROM t) TO 'a' STORED AS DELTA")
+    assert ask("SELECT n FROM './a' WHERE v = '2027-01-25'") == [1]
     for test in [
-        "v = '2027-01-25'",
         "v LIKE '2027-01%'",
         "left(v, 7) = '2027-01'",
         "TRY_CAST(v AS DATE) > '2027-01-01'",

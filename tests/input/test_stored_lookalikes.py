@@ -3,8 +3,9 @@
 import json
 from concurrent.futures import ThreadPoolExecutor
 
+import pyarrow as pa
 import pytest
-from deltalake import DeltaTable
+from deltalake import DeltaTable, write_deltalake
 from harness.command_line import alone, answer, both, folder_of, is_refused, right_or_refused, rows, run
 from harness.samples import GROUPED_AMOUNTS, WAREHOUSE
 from harness.users import Shared
@@ -25,19 +26,6 @@ def test_text_that_looks_like_dates_is_still_checked_after_an_export_to_parquet(
     text = "id,day\n1,25/01/2027\n2,03/02/2027\n3,14/03/2027\n"
     for place, form in ("table/", "DELTA"), ("out.parquet", "PARQUET"):
         assert after_a_copy(tmp_path, text, place, form, "SELECT max(day) FROM '{}'") in (["14/03/2027"], None), form
-
-
-def test_dates_in_text_are_still_checked_in_an_existing_column(tmp_path):
-    for folder, exists in both(tmp_path):
-        (folder / "in.csv").write_text("id,day\n1,25/01/2027\n2,03/02/2027\n")
-        load = (
-            ["CREATE TABLE t (id BIGINT, day TEXT)", "INSERT INTO t FROM 'in.csv'"]
-            if exists
-            else ["CREATE TABLE t AS FROM 'in.csv'"]
-        )
-        if all(alone(folder, statement, *WAREHOUSE).returncode == 0 for statement in load):
-            done = alone(folder, "SELECT max(day) FROM t", *WAREHOUSE)
-            assert done.returncode in (1, 2) or rows(done) == ["03/02/2027"]
 
 
 def test_text_that_a_copy_stored_as_parquet_is_still_checked(tmp_path):
@@ -63,17 +51,6 @@ def test_a_table_that_is_made_with_limit_0_still_checks_its_text(tmp_path):
     right_or_refused(greatest("filter", "WHERE id < 0"), ["2"], "amount")
 
     right_or_refused(greatest("limit", "LIMIT 0"), ["2"], "amount")
-
-
-def test_text_that_a_merge_stores_is_still_checked(tmp_path):
-    (tmp_path / "in.csv").write_text("id,day\n1,25/01/2027\n2,03/02/2027\n")
-    answer(tmp_path, "CREATE TABLE t (id BIGINT, day TEXT, plain TEXT)", *WAREHOUSE)
-    insert = "INSERT VALUES (s.id, s.day, CAST(s.day AS VARCHAR))"
-    answer(tmp_path, f"MERGE INTO t USING 'in.csv' AS s ON t.id = s.id WHEN NOT MATCHED THEN {insert}", *WAREHOUSE)
-    assert answer(tmp_path, "SELECT max(plain) FROM t", *WAREHOUSE) == ["25/01/2027"]
-    for statement in ["SELECT max(day) FROM t", "DELETE FROM t WHERE day >= '03/02/2027'"]:
-        assert "inferred as text" in alone(tmp_path, statement, *WAREHOUSE).stderr
-    assert answer(tmp_path, "SELECT count(*) FROM t", *WAREHOUSE) == ["2"]
 
 
 def do(folder, *statements):
@@ -121,25 +98,6 @@ def test_rows_that_a_load_filters_out_do_not_stop_the_next_daily_load(tmp_path):
         assert do(folder, "SELECT n FROM t WHERE day = '2027-01-25'") == ["1"]
 
 
-@pytest.mark.parametrize(
-    ("first", "later", "bound"),
-    [
-        (["2027-01-20", "NA"], ["03/02/2027", "02/03/2027", "25/03/2027"], "03/02/2027"),
-        (["5", "NA"], ["9,50", "1.250", "2,75"], "2,00"),
-    ],
-)
-def test_a_later_file_is_not_checked_by_the_readings_of_the_first(tmp_path, first, later, bound):
-    """No later value is less than the bound."""
-    for folder, is_triggered in both(tmp_path):
-        for name, values in ("first", first), ("later", later):
-            (folder / f"{name}.csv").write_text("id;v\n" + "".join(f"{n};{it}\n" for n, it in enumerate(values)))
-        earlier = ["INSERT INTO t FROM 'first.csv'"] * is_triggered
-        do(folder, "CREATE TABLE t (id BIGINT, v TEXT)", *earlier, "INSERT OVERWRITE t FROM 'later.csv'")
-        done = alone(folder, f"DELETE FROM t WHERE v < '{bound}'", *WAREHOUSE)
-        assert done.returncode == 0 or is_refused(done, "inferred as text")
-        assert do(folder, "SELECT count(*) FROM t") == ["3"]
-
-
 def test_a_later_file_is_not_checked_by_the_note_of_the_file_that_made_the_table(tmp_path):
     (tmp_path / "first.csv").write_text("id,v\n0,2027-01-20\n1,NA\n")
     (tmp_path / "later.csv").write_text("id,v\n0,03/02/2027\n1,02/03/2027\n2,25/03/2027\n")
@@ -172,22 +130,40 @@ APPEND = "COPY ({}) TO 't' STORED AS DELTA OPTIONS ('mode' 'append')"
         "UPDATE t SET v = (SELECT any_value(v) FROM 'a.json' s WHERE s.id = t.id)",
     ],
 )
-def test_no_way_of_adding_dates_lets_a_delete_go_by_the_alphabet(tmp_path, load):
+def test_dates_that_are_added_to_a_declared_column_are_ordinary_text(tmp_path, load):
     save(tmp_path, *DAYS)
     do(tmp_path, DECLARE, "INSERT INTO t VALUES (0, NULL), (1, NULL)", load)
-    for test in "v < '2027-01-01'", "v NOT LIKE '2027-%'", "left(v, 4) <> '2027'":
-        assert is_doubted(tmp_path, f"DELETE FROM t WHERE {test}"), test
+    assert do(tmp_path, "SELECT id FROM t WHERE v IS NOT NULL ORDER BY v") == ["1", "0"]
 
 
-def test_added_text_never_widens_a_delete_even_in_a_copy_of_its_table(tmp_path):
-    save(tmp_path, "3:16")
-    save(tmp_path, "7", "12", name="ids.json")
-    do(tmp_path, DECLARE, "CREATE TABLE ids AS FROM 'ids.json'")
-    for table in "t", "ids":
-        do(tmp_path, f"INSERT INTO {table} VALUES (1, '1:10'), (2, '01:10')", f"INSERT INTO {table} FROM 'a.json'")
-    do(tmp_path, "CREATE TABLE copied AS FROM t")
-    for table in "t", "ids", "copied":
-        assert is_doubted(tmp_path, f"DELETE FROM {table} WHERE v = '1:10'"), table
+def test_a_later_file_in_the_other_order_unsettles_a_column(tmp_path):
+    save(tmp_path, *DAYS)
+    save(tmp_path, "01/26/2027", "02/04/2027", name="b.json")
+    assert do(tmp_path, "CREATE TABLE t AS FROM 'a.json'", "SELECT max(v) FROM t") == ["03/02/2027"]
+    do(tmp_path, "INSERT INTO t FROM 'b.json'")
+    assert is_doubted(tmp_path, "DELETE FROM t WHERE v > '2027-03-01'")
+
+
+def entry(origin, reading):
+    known = {"path": [], "name": "", "kind": "Dates", "has_ids": False, "is_empty": False, "examples": ["11/11/1111"]}
+    return known | {"origin": origin, "readings": [reading]}
+
+
+@pytest.mark.parametrize(
+    "note",
+    [
+        [entry("Added", "European")],
+        [entry("Table", "European") | {"in_full": [entry("Table", "European"), entry("Added", "American")]}],
+        [entry("Table", "European") | {"in_full": [entry("Mixed", "European"), entry("Mixed", "American")]}],
+    ],
+    ids=["declared", "inferred", "mixed"],
+)
+def test_a_note_of_added_text_that_release_0_1_0_stored_is_still_checked(tmp_path, note):
+    column = pa.field("v", pa.string(), metadata={"reweave.inferred_text": json.dumps(note)})
+    write_deltalake(tmp_path / "t", pa.table([["25/01/2027", "03/02/2027"]], pa.schema([column])))
+    assert answer(tmp_path, "SELECT count(*), count(DISTINCT v) FROM './t' WHERE v <> '26/01/2027'") == ["2,2"]
+    for query in "SELECT max(v) FROM './t'", "FROM './t' WHERE v < '2027-02-01'", "FROM './t' ORDER BY v":
+        assert is_doubted(tmp_path, query), query
 
 
 @pytest.mark.parametrize(
@@ -221,33 +197,13 @@ def test_added_text_that_is_deleted_again_leaves_sound_queries_alone(tmp_path, v
     assert do(tmp_path, "SELECT id FROM t ORDER BY v") == ["5", "6", "7"]
 
 
-def test_an_overwrite_with_a_cast_makes_ordinary_text_of_added_text(tmp_path):
-    save(tmp_path, "1.9", "1.10")
-    do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'", "INSERT INTO t VALUES (2, '1.1')", "INSERT OVERWRITE t FROM t")
-    assert is_doubted(tmp_path, "SELECT DISTINCT v FROM t")
-    assert len(do(tmp_path, "INSERT OVERWRITE t SELECT id, CAST(v AS VARCHAR) FROM t", "SELECT DISTINCT v FROM t")) == 3
-
-
 def test_loads_at_once_all_commit_and_change_the_metadata_once(tmp_path):
     save(tmp_path, *DAYS)
     save(tmp_path, "04/02/2027", name="ambiguous.json")
-    answer(tmp_path, APPEND.format("SELECT 9 AS id, 'x' AS v"))
+    save(tmp_path, "9:30", name="first.json")
+    answer(tmp_path, APPEND.format("FROM 'first.json'"))
     with ThreadPoolExecutor() as pool:
         list(pool.map(lambda _: answer(tmp_path, APPEND.format("FROM 'a.json'")), range(3)))
     answer(tmp_path, APPEND.format("FROM 'ambiguous.json'"))
     assert sum('"metaData"' in it.read_text() for it in (tmp_path / "t/_delta_log").glob("*.json")) == 2
     assert answer(tmp_path, "SELECT count(*) FROM './t'") == ["8"]
-
-
-def test_added_text_is_checked_in_a_field_that_the_table_spells_in_another_case(tmp_path):
-    save(tmp_path, *({"Day": day} for day in DAYS))
-    for query in "SELECT 9 AS id, {'day': '20/01/2027'} AS v", "FROM 'a.json'":
-        answer(tmp_path, APPEND.format(query))
-    assert is_doubted(tmp_path, "SELECT max(v.day) FROM './t'")
-
-
-def test_added_iso_dates_with_blanks_are_sorted_and_matched_as_text(tmp_path):
-    save(tmp_path, "", "2027-01-25", "2027-02-03", "NA")
-    do(tmp_path, DECLARE, "INSERT INTO t FROM 'a.json'")
-    assert do(tmp_path, "SELECT id FROM t WHERE v <> '2027-01-25' ORDER BY v") == ["0", "2", "3"]
-    assert is_doubted(tmp_path, "DELETE FROM t WHERE v > '2027-02-01'")

@@ -60,7 +60,6 @@ pub struct Table {
     /// Notes for the user, which say how the files were taken. What would give a wrong answer is an error instead.
     pub notices: Vec<String>,
     #[serde(default)]
-    #[serde(deserialize_with = "reweave_functions::lookalikes::logged::of_table")]
     pub lookalikes: Vec<Lookalike>,
     /// The columns that a Delta log calls NOT NULL. They are only shown so, and no reader checks them.
     #[serde(skip)]

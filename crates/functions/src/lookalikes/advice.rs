@@ -16,11 +16,7 @@ struct Remedy {
 
 pub(super) fn for_disagreement(lookalike: &Lookalike, compared: &[&str]) -> String {
     let name = &lookalike.name;
-    let for_good = match lookalike.origin {
-        Origin::Added => "here or in an INSERT OVERWRITE of its table and in the loads that add to it",
-        _ => "or declare the columns",
-    };
-    let as_text = format!("If it is meant as text, write CAST({name} AS VARCHAR), {for_good}.");
+    let as_text = format!("If it is meant as text, write CAST({name} AS VARCHAR), or declare the columns.");
     let sampled = lookalike.examples.iter().filter(|_| !lookalike.is_cut).map(String::as_str);
     // What was compared may be a constant, whose spelling says nothing of the column's.
     let is_news = |text: &&str| {
@@ -109,6 +105,13 @@ pub(super) fn for_hidden(name: &str, text: &str) -> String {
     )
 }
 
+pub(super) fn for_other_order(name: &str, text: &str) -> String {
+    format!(
+        "{name} was inferred as text, and '{text}' has its day and its month in another order than the column's other dates. \
+        Read each file with its own format, as in to_date({name}, '%d/%m/%Y'), or write CAST({name} AS VARCHAR)"
+    )
+}
+
 pub(super) fn for_foreign_date(name: &str, text: &str) -> String {
     format!(
         "{name} was inferred as text, and {} looks like a date, but no format reads its month. Put the month's number in \
@@ -159,7 +162,7 @@ fn remedy(lookalike: &Lookalike, reading: Reading, texts: &[&str]) -> Remedy {
         _ if lookalike.kind == Kind::Unseen => false,
         Origin::Csv => true,
         Origin::Json => option.ends_with("_format"),
-        Origin::Folder | Origin::Table | Origin::Added | Origin::Mixed => false,
+        Origin::Folder | Origin::Table => false,
     };
     Remedy { cast, options: options.filter(|options| !is_translated && options.iter().all(is_taken)) }
 }

@@ -18,8 +18,7 @@ use super::nested::{map_texts, map_texts_at, texts_at, texts_in};
 use super::reading::{Value, has_digit, is_foreign_date, is_plain_integer, write_key_of_integer};
 use super::rests::{self, Started};
 use super::{
-    Kind, Lookalike, Origin, Reading, advice, is_bare_digits, is_hidden, is_lost, is_missing, measures,
-    starts_as_iso_date, starts_with_year,
+    Kind, Lookalike, Reading, advice, is_hidden, is_lost, is_missing, measures, starts_as_iso_date, starts_with_year,
 };
 use crate::simple::{Body, Naming, Simple, are_constants, as_first};
 
@@ -45,7 +44,8 @@ impl Key {
     pub fn of(self, text: Expr, reading: Reading, lookalike: &Lookalike) -> Expr {
         let (name, path, is_unseen) = (lookalike.name.clone(), lookalike.path.clone(), lookalike.kind == Kind::Unseen);
         let refuses_hidden = !lookalike.may_have_words() && !lookalike.expects_hidden;
-        VALUE_KEY.call([text, setting(&(self, reading, name, is_unseen, refuses_hidden, path))])
+        let is_settled = lookalike.settled_order() == Some(reading);
+        VALUE_KEY.call([text, setting(&(self, reading, name, is_unseen, refuses_hidden, path, is_settled))])
     }
 }
 
@@ -62,6 +62,9 @@ struct KeySetting {
     refuses_hidden: bool,
     #[serde(default)]
     path: Vec<String>,
+    /// Then a date that only another reading has shows that the sample has misled.
+    #[serde(default)]
+    is_settled: bool,
 }
 
 /// A key that is equal for any two texts that some reading finds equal, and for few others. A join can pair rows by it.
@@ -96,14 +99,6 @@ pub fn agreed_together(left: &Expr, op: Operator, right: &Expr) -> Option<Expr> 
     let answers = left.iter().zip(right).take(count).map(|(left, right)| binary_expr(left.clone(), op, right.clone()));
     let texts = left.iter().skip(count).chain(right.iter().skip(count)).unique().cloned();
     Some(agreed(answers.collect(), texts.collect(), &lookalike, used_as))
-}
-
-/// The text's answer, if this is a call of [`agreed`] that can give no other.
-pub fn sure_answer(check: &Expr) -> Option<&Expr> {
-    let Expr::ScalarFunction(call) = check else { return None };
-    let setting = call.args.last().filter(|_| AGREED.is_called_by(check))?.as_literal()?;
-    let (_, _, lookalike): (usize, Use, Lookalike) = serde_json::from_str(&setting.to_string()).ok()?;
-    call.args.first().filter(|_| lookalike.origin.has_added())
 }
 
 /// Whether it is a call that only asks a question of values, or compares the answers. Its cost is bounded by its texts.
@@ -154,11 +149,10 @@ const UNLESS_MISSING: Simple = Simple {
 };
 
 /// For each of the lookalike's readings, keys that are equal for two of the texts if those spell one value.
-/// With `only_times`, a number is equal only as text.
-pub fn keys_by_reading(texts: &ArrayRef, lookalike: &Lookalike, only_times: bool) -> Result<Vec<(Reading, ArrayRef)>> {
+pub fn keys_by_reading(texts: &ArrayRef, lookalike: &Lookalike) -> Result<Vec<(Reading, ArrayRef)>> {
     let keys_in = |reading: Reading| {
         map_texts(texts, &|text, key| {
-            match reading.prefer(text).filter(|it| !only_times || !matches!(it, Value::Number { .. })) {
+            match reading.prefer(text) {
                 Some(value) => value.write_key(key),
                 None => key.extend([" ", text]),
             }
@@ -238,7 +232,6 @@ fn refuse_unread(results: &ArrayRef, texts: &ArrayRef, lookalike: &Lookalike) ->
         Some(Value::Date { format, .. }) => is_day || to.is_temporal() && format.contains("%M"),
         None if to.is_temporal() && Started::of(text).is_some() => true,
         None if is_day && is_foreign_date(text) => true,
-        None if lookalike.origin == Origin::Added => lookalike.kind == Kind::Measures && measures::is_measure(text),
         None => lookalike.kind == Kind::Measures && has_digit(text),
     };
     let unread = (0..results.len()).filter(|&row| results.is_null(row)).flat_map(|row| texts_in(texts, row..row + 1));
@@ -279,7 +272,7 @@ const VALUE_KEY: Simple = Simple {
     naming: Naming::Call,
     result: as_first,
     body: Body::Call(|call| {
-        with_setting(call, |values, KeySetting { form, reading, name, is_unseen, refuses_hidden, path }| {
+        with_setting(call, |values, KeySetting { form, reading, name, is_unseen, refuses_hidden, path, is_settled }| {
             map_texts_at(&path, &values[0], &|text, key| {
                 if form == Key::BackToText {
                     key.push_str(text.split_once('\0').map_or(text, |(_, text)| text));
@@ -290,6 +283,9 @@ const VALUE_KEY: Simple = Simple {
                         measures::key_of(text, has_comma, is_reversed).map(|it| *key = it)
                     }
                     Reading::Tail { is_reversed } => rests::key_of(text, is_reversed).map(|it| *key = it),
+                    _ if is_settled && form != Key::WordsAsText && is_in_other_order(text, reading) => {
+                        return exec_err!("{}", advice::for_other_order(&name, text));
+                    }
                     _ if is_plain_integer(text) && text != "0" => {
                         write_key_of_integer(text, key);
                         Some(())
@@ -332,6 +328,10 @@ const VALUE_KEY: Simple = Simple {
     }),
 };
 
+fn is_in_other_order(text: &str, reading: Reading) -> bool {
+    reading.read(text).is_none() && matches!(Value::of(text), Some(Value::Date { .. }))
+}
+
 const LOOSE_KEY: Simple = Simple {
     name: "loose_key",
     naming: Naming::Call,
@@ -371,10 +371,11 @@ fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use
     let comparators =
         answers[1..].iter().map(|it| make_comparator(&comparable(of_text), &comparable(it), SortOptions::default()));
     let comparators: Vec<_> = comparators.try_collect()?;
-    let may_take_values =
-        used_as != Use::Proof && !lookalike.origin.has_added() && !lookalike.readings.contains(&Reading::Stopwatch);
+    let may_take_values = used_as != Use::Proof && !lookalike.readings.contains(&Reading::Stopwatch);
     let mut takes_values = vec![false; of_text.len()];
-    let is_plain = |text| Value::of(text).map(|it| it.is_plain()).or_else(|| Started::of(text).map(|_| false));
+    let is_settled = lookalike.settled_order().is_some();
+    let has_one_meaning = |value: Value| value.is_plain() || is_settled && value.is_whole_day();
+    let is_plain = |text| Value::of(text).map(has_one_meaning).or_else(|| Started::of(text).map(|_| false));
     let mut plainness = HashMap::new();
     for row in (0..of_text.len()).filter(|&row| comparators.iter().any(|compare| compare(row, row).is_ne())) {
         let texts = compared.iter().flat_map(|values| texts_in(values, row..row + 1)).collect_vec();
@@ -388,16 +389,7 @@ fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use
                 || words.iter().all(|it| measures::is_measure(it)) && measures::readings_of(&words).is_some();
             let are_dates_among_measures = lookalike.readings.iter().all(|it| matches!(it, Reading::Measure { .. }))
                 && texts.iter().any(|it| starts_as_iso_date(it));
-            // Among added text, a word for NULL may be sorted wherever the alphabet has it.
-            let is_sorted_as_word = !missing.is_empty() && used_as == Use::Proof && lookalike.origin == Origin::Added;
-            let are_ids = lookalike.spares_digits
-                && !texts.is_empty()
-                && texts.iter().all(|it| is_bare_digits(it) || is_missing(it));
-            missing.len() == texts.len().max(1)
-                || is_sorted_as_word
-                || are_ids
-                || are_dates_among_measures
-                || !words.is_empty() && !are_quantities()
+            missing.len() == texts.len().max(1) || are_dates_among_measures || !words.is_empty() && !are_quantities()
         };
         if may_take_values && !texts.is_empty() && are_plain.iter().all(|it| *it == Some(true)) {
             takes_values[row] = true;

@@ -10,7 +10,6 @@
 
 mod advice;
 pub mod checks;
-pub mod logged;
 mod measures;
 mod nested;
 mod reading;
@@ -51,9 +50,6 @@ pub struct Lookalike {
     /// Whether the query names the [hidden](is_hidden) cells, and so expects them to count as NULL.
     #[serde(skip)]
     pub expects_hidden: bool,
-    /// Whether it was added to a column with no sample to show amounts, so that bare digits are ordinary text.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not", with = "logged::only_in_json")]
-    spares_digits: bool,
     /// One sampled text of each spelling.
     examples: Vec<String>,
 }
@@ -65,21 +61,6 @@ pub enum Origin {
     Folder,
     /// A table that a COPY made of one of those.
     Table,
-    /// A column that a table already had, to which some such text was added. Its other rows may hold any text, so only
-    /// two values can disagree. Whoever may add a row can bring this about, so it fails a statement or leaves its answer alone.
-    Added,
-    /// Added text that has met another lookalike. It is as strict as that one, and changes no answer either.
-    Mixed,
-}
-
-impl Origin {
-    pub fn is_stored(self) -> bool {
-        matches!(self, Origin::Table | Origin::Added | Origin::Mixed)
-    }
-
-    fn has_added(self) -> bool {
-        matches!(self, Origin::Added | Origin::Mixed)
-    }
 }
 
 /// What the sample holds. Where two lookalikes meet, the later kind counts.
@@ -111,7 +92,6 @@ impl Lookalike {
             is_empty: false,
             is_cut: false,
             expects_hidden: false,
-            spares_digits: false,
             examples: Vec::new(),
         }
     }
@@ -191,7 +171,6 @@ impl Lookalike {
         if !matches!(self.kind, Kind::Numbers | Kind::Measures) {
             edited.readings = self.readings.into_iter().filter(|it| !matches!(it, Reading::Measure { .. })).collect();
         }
-        edited.spares_digits = self.spares_digits;
         edited.examples = if is_cut { self.examples } else { Vec::new() };
         edited
     }
@@ -208,17 +187,35 @@ impl Lookalike {
 
     /// Whether no sample speaks for all its rows, so that a word among them is ordinary text.
     fn may_have_words(&self) -> bool {
-        self.kind <= Kind::Unseen || self.origin == Origin::Added
+        self.kind <= Kind::Unseen
+    }
+
+    /// The reading of its dates, if its sample shows whether their day or their month comes first, as `25/01/2027` does.
+    pub fn settled_order(&self) -> Option<Reading> {
+        let (Kind::Dates, &[reading @ (Reading::American | Reading::European)]) = (self.kind, &self.readings[..])
+        else {
+            return None;
+        };
+        let values = self.examples.iter().filter_map(|it| Value::of(it)).collect_vec();
+        // A number such as `9.50` rules out a reading too, but says nothing of dates.
+        let has_number = values.iter().any(|it| matches!(it, Value::Number { .. }));
+        (!has_number && values.iter().any(|it| it.is_whole_day() && !it.is_plain())).then_some(reading)
+    }
+
+    /// The two readings that must agree, if rows can be sorted by its values.
+    pub fn sorting_readings(&self) -> Option<[Reading; 2]> {
+        let has_no_words = self.examples.iter().all(|it| Value::of(it).is_some_and(|it| it.is_whole_day()));
+        match self.settled_order().filter(|_| has_no_words) {
+            Some(reading) => Some([reading; 2]),
+            None => (self.kind == Kind::PlainTimes).then_some([Reading::American, Reading::European]),
+        }
     }
 
     /// Whether its sample has no date that says which day of which year it is.
     pub fn lacks_dates(&self) -> bool {
         let is_partial = |text: &String| Value::of(text).is_some_and(|it| it.is_partial_date());
-        if self.origin == Origin::Added {
-            return false;
-        }
         let are_lost =
-            self.kind == Kind::Unseen && !self.origin.is_stored() && self.examples.iter().any(|it| is_lost(it));
+            self.kind == Kind::Unseen && self.origin != Origin::Table && self.examples.iter().any(|it| is_lost(it));
         are_lost
             || matches!(self.kind, Kind::Numbers | Kind::Codes | Kind::Measures)
             || self.examples.iter().any(is_partial)
@@ -239,14 +236,7 @@ impl Lookalike {
             other.readings.retain(|it| matches!(it, Reading::Measure { .. }));
             other.has_ids = true;
         }
-        if self.origin.has_added() || other.origin.has_added() {
-            self.origin = if self.may_have_words() && other.may_have_words() { Origin::Added } else { Origin::Mixed };
-            if self.kind == Kind::PlainTimes {
-                self.kind = Kind::Dates;
-            }
-        }
         self.has_ids &= other.has_ids;
-        self.spares_digits &= other.spares_digits;
         self.is_cut |= other.is_cut;
         self.readings = self.readings.into_iter().chain(other.readings).unique().collect();
         self
@@ -296,10 +286,6 @@ fn readings_of(texts: &[&str]) -> Vec<Reading> {
     let fit = Reading::ALL.map(|reading| (reading, texts.iter().filter(|text| reading.read(text).is_some()).count()));
     let least = if fit.iter().any(|(_, count)| *count == texts.len()) { texts.len() } else { 1 };
     fit.into_iter().filter(|(_, count)| *count >= least).map(|(reading, _)| reading).collect()
-}
-
-fn is_bare_digits(text: &str) -> bool {
-    has_digit(text) && text.trim().bytes().all(|it| it.is_ascii_digit())
 }
 
 fn has_one_reading(text: &str) -> bool {

@@ -198,10 +198,15 @@ impl Value {
             Value::Number { .. } => false,
             Value::Clock { .. } => true,
             Value::Date { format, .. } => {
-                let has_zone = format.contains("%#z") || ZONES[4..].iter().any(|zone| format.contains(zone));
-                self.is_full_date() && (format.starts_with("%Y") || format.contains("%B")) && !has_zone
+                self.is_full_date() && self.is_whole_day() && (format.starts_with("%Y") || format.contains("%B"))
             }
         }
+    }
+
+    /// Whether it is a date or a timestamp that has a day, and no offset or zone.
+    pub(super) fn is_whole_day(&self) -> bool {
+        let Value::Date { format, .. } = self else { return false };
+        format.contains("%d") && !format.contains("%#z") && !ZONES[4..].iter().any(|zone| format.contains(zone))
     }
 
     /// Whether it is a clock's that no time of day can be.

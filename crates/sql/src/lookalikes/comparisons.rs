@@ -163,8 +163,11 @@ impl Checker<'_> {
         }
 
         let chooses = matches!(&expr, Expr::ScalarFunction(call) if CHOOSERS.contains(&call.name()));
-        let are_words_text = lookalike.origin == Origin::Added
-            || lookalike.origin == Origin::Mixed && marks.iter().all(|it| it.has_ids || it.origin == Origin::Added);
+        let are_words_text = marks.iter().any(|it| it.has_ids && it.origin == Origin::Table);
+        // One column's order of day and month says nothing of another's.
+        let is_other_column = |text: &Expr| text.any_column_refs() && self.lineage.marks(text).is_empty();
+        let used_as =
+            if lookalike.settled_order().is_some() && texts.iter().any(is_other_column) { Use::Proof } else { used_as };
         let mut answers = vec![expr.clone()];
         // A constant without a zone means what each row's own clock shows.
         let tails_count = !is_equality(&expr) && constants.iter().flatten().all(|it| tail_of(&it.0).is_some());
@@ -172,8 +175,7 @@ impl Checker<'_> {
             let mut answer = expr.clone();
             for (operand, constant) in operands(&mut answer).into_iter().zip(&constants) {
                 let is_of_times = matches!(lookalike.kind, Kind::Dates | Kind::PlainTimes)
-                    && marks.iter().all(|it| it.kind != Kind::Numbers)
-                    && !(is_equality(&expr) && lookalike.origin == Origin::Added);
+                    && marks.iter().all(|it| it.kind != Kind::Numbers);
                 let is_measured = |text| {
                     matches!(reading, Reading::Measure { .. }) || lookalike.kind == Kind::Unseen && is_measure(text)
                 };
@@ -234,8 +236,7 @@ impl Checker<'_> {
         // A sample has the names of all folders, but not all the rows of files.
         let may_have_words = lookalike.origin != Origin::Folder || lookalike.missing_words().next().is_some();
         let expected = self.mentioned.iter().filter(|word| is_missing(word)).sorted().collect_vec();
-        (lookalike.kind != Kind::Unseen && lookalike.origin != Origin::Added && may_have_words)
-            .then(|| (lookalike, unless_missing(text.clone(), &expected)))
+        (lookalike.kind != Kind::Unseen && may_have_words).then(|| (lookalike, unless_missing(text.clone(), &expected)))
     }
 
     /// `AT TIME ZONE` takes a time without a zone for what the clocks there show.

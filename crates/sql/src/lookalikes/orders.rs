@@ -18,7 +18,7 @@ use datafusion::logical_expr::{
 };
 use itertools::Itertools;
 use reweave_functions::lookalikes::checks::{Key, Question, Use, agreed};
-use reweave_functions::lookalikes::{Constant, Kind, Lookalike, Origin, Reading};
+use reweave_functions::lookalikes::{Constant, Lookalike, Reading};
 
 use super::calls::across_rows;
 use super::comparisons::Checker;
@@ -88,7 +88,7 @@ pub fn check(mut node: LogicalPlan, wanted: Option<usize>, checker: &Checker) ->
 fn first_rows_agree(sort: &Sort, count: usize, checker: &Checker) -> Result<Option<Expr>> {
     let Some((key, others)) = sort.expr.split_first() else { return Ok(None) };
     let is_text = key.expr.get_type(&checker.lineage.schema)?.is_string() && key.expr.try_as_col().is_some();
-    let lookalike = checker.lineage.lookalike(&key.expr).filter(|it| is_text && it.kind != Kind::PlainTimes);
+    let lookalike = checker.lineage.lookalike(&key.expr).filter(|it| is_text && it.sorting_readings().is_none());
     let is_costly = |step: &LogicalPlan| {
         Ok(!matches!(
             step,
@@ -127,10 +127,11 @@ fn form_for(key: &SortExpr) -> Key {
 /// Times that can mean nothing else are sorted by their values, which spares the window. Returns the new keys.
 fn by_plain_values(keys: &mut [SortExpr], checker: &Checker) -> Vec<SortExpr> {
     for SortExpr { expr: text, .. } in keys.iter_mut() {
-        if let Some(lookalike) = checker.lineage.lookalike(text).filter(|it| it.kind == Kind::PlainTimes) {
+        if let Some(lookalike) = checker.lineage.lookalike(text)
+            && let Some(readings) = lookalike.sorting_readings()
+        {
             // These two differ for a text after the sample that has no reading, or two.
-            let [one, other] =
-                [Reading::American, Reading::European].map(|it| Key::Bare.of(text.clone(), it, &lookalike));
+            let [one, other] = readings.map(|it| Key::Bare.of(text.clone(), it, &lookalike));
             *text = agreed(vec![one, coalesce(vec![other, text.clone()])], vec![text.clone()], &lookalike, Use::Proof);
         }
     }
@@ -141,11 +142,7 @@ fn by_plain_values(keys: &mut [SortExpr], checker: &Checker) -> Vec<SortExpr> {
 fn check_neighbours(rows: LogicalPlan, groups: &[Expr], key: &SortExpr, lookalike: &Lookalike) -> Result<LogicalPlan> {
     const BEFORE: &str = "__ǂtext_before";
     let (text, before, schema) = (&key.expr, Expr::Column(Column::from_name(BEFORE)), rows.schema().clone());
-    let mut groups = groups.iter().filter(|key| key.any_column_refs()).unique().cloned().collect_vec();
-    // A word may stand anywhere among added values, so it must not part two of them. Only words lack a key for their tail.
-    if lookalike.origin == Origin::Added && lookalike.path.is_empty() {
-        groups.push(Key::Bare.of(text.clone(), Reading::Tail { is_reversed: false }, lookalike).is_null());
-    }
+    let groups = groups.iter().filter(|key| key.any_column_refs()).unique().cloned().collect_vec();
     let neighbour =
         lag_udwf().call(vec![text.clone()]).partition_by(groups).order_by(vec![text.clone().sort(true, false)]);
     let rises = |&reading: &Reading| {

@@ -96,7 +96,7 @@ impl Checker<'_> {
             let Some(lookalike) = self.lineage.lookalike(parts[at]) else { continue };
             let start = (is_pattern || lookalike.is_cut).then(|| parts.iter().find_map(|part| format_of(part)));
             let Some(start) = start.flatten() else { continue };
-            // No sample shows the rows of unseen text, and added rows may be gone. So the rows themselves are asked.
+            // No sample shows the rows of unseen text, so the rows themselves are asked.
             let whole = match &mut *parts[at] {
                 text if !lookalike.is_cut => Some(text),
                 Expr::ScalarFunction(cut) => cut.args.first_mut(),
@@ -104,7 +104,7 @@ impl Checker<'_> {
             };
             if let Some(text) = whole
                 && let Some(uncut) = self.lineage.lookalike(text).filter(|it| !it.is_cut && it.origin != Origin::Folder)
-                && (uncut.kind == Kind::Unseen || uncut.origin == Origin::Added && uncut.kind == Kind::Dates)
+                && uncut.kind == Kind::Unseen
             {
                 *text = starting_as(text.clone(), start, &uncut);
                 continue;

@@ -14,13 +14,12 @@ use datafusion::common::exec_err;
 use futures::future::OptionFuture;
 use itertools::Itertools;
 use reweave_delta::commit::{Change, Effect, Rules, digests};
-use reweave_functions::lookalikes::{Kind, Lookalike, Origin, checks, stored};
+use reweave_functions::lookalikes::{Lookalike, checks, stored};
 use reweave_storage::{Access, Stores, describe};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::condition::Condition;
 use super::options::Mode;
-use super::statistics::FRACTIONS;
 use super::{Destination, Work, WrittenFile, header, nesting};
 use crate::delta::{Header, LiveFile, Log};
 use crate::types::find;
@@ -67,20 +66,6 @@ impl Destination {
             rules: self,
             entries: None,
         })
-    }
-
-    /// See [`stored::Addition::bounds`].
-    fn bounds_of(&self, column: &str, files: &[WrittenFile]) -> Vec<Option<String>> {
-        if let Some(at) = self.partition_by.iter().position(|it| it == column) {
-            return files.iter().map(|file| file.partition_values[at].clone()).filter(Option::is_some).collect();
-        }
-        let statistics = files.iter().map(|file| file.statistics.parse::<Value>().unwrap_or_default());
-        let with_texts = statistics.filter(|it| it["nullCount"][column] != it["numRecords"]);
-        let of_file = |file: Value| {
-            let text = |key: &str| file[key][column].as_str().map(String::from);
-            [text("minValues"), text("maxValues")].into_iter().chain(text(FRACTIONS).map(Some))
-        };
-        with_texts.flat_map(of_file).collect()
     }
 
     pub(super) fn partitions_of_live(&self, files: &[&LiveFile]) -> datafusion::error::Result<RecordBatch> {
@@ -137,16 +122,11 @@ impl Rules for Destination {
             return Ok(table);
         }
         let is_whole = self.options.mode == Mode::Overwrite && self.replace_where.is_none();
-        let table = header::with_added_notes(table, &self.schema, is_whole, |name| self.bounds_of(name, written));
+        let table = header::with_added_notes(table, &self.schema, is_whole);
         if self.options.mode == Mode::OverwritePartitions {
             let columns = header::as_noted(&header::schema(&table)?, &table);
-            // Numbers that name the partitions of a declared column may be versions. Only the rows' own note questions those.
-            let noted = columns.fields().iter().flat_map(|it| stored::noted_in(it)).map(|it| {
-                let only_times = it.origin == Origin::Added && it.kind != Kind::Dates;
-                (it, only_times)
-            });
-            let noted =
-                noted.chain(header::noted_in_rows(&self.schema).into_iter().map(|it| (it, false))).collect_vec();
+            let noted = columns.fields().iter().flat_map(|it| stored::noted_in(it));
+            let noted = noted.chain(header::noted_in_rows(&self.schema)).collect_vec();
             let ours = self.partitions(written, |file, column| file.partition_values[column].clone());
             ours.and_then(|ours| refuse_respelled(&ours, &self.partitions_of_live(live)?, &noted))
                 .map_err(|it| describe(&it))?;
@@ -189,23 +169,14 @@ impl Rules for Destination {
 }
 
 /// Fails if a `new` partition differs from an `old` one only in how it spells noted text, and so would not replace it.
-/// Each note comes with whether it counts only for dates and times.
-fn refuse_respelled(
-    new: &RecordBatch,
-    old: &RecordBatch,
-    noted: &[(Lookalike, bool)],
-) -> datafusion::common::Result<()> {
+fn refuse_respelled(new: &RecordBatch, old: &RecordBatch, noted: &[Lookalike]) -> datafusion::common::Result<()> {
     let all = concat_batches(new.schema_ref(), [new, old])?;
     let columns = all.columns().iter().map(with_plain_floats).collect_vec();
     let mut keys = Vec::new();
-    for (at, (noted, only_times)) in
-        noted.iter().filter_map(|it| Some((find(all.schema_ref().fields(), &it.0.path[0])?, it)))
-    {
+    for (at, noted) in noted.iter().filter_map(|it| Some((find(all.schema_ref().fields(), &it.path[0])?, it))) {
         if columns[at].data_type().is_string() {
             keys.extend(
-                checks::keys_by_reading(&columns[at], noted, *only_times)?
-                    .into_iter()
-                    .map(|(reading, keys)| (reading, at, keys)),
+                checks::keys_by_reading(&columns[at], noted)?.into_iter().map(|(reading, keys)| (reading, at, keys)),
             );
         }
     }

@@ -18,7 +18,7 @@ use datafusion::logical_expr::utils::{conjunction, split_conjunction};
 use datafusion::logical_expr::{Expr, Operator, ident, lit};
 use datafusion_proto::bytes::Serializeable;
 use itertools::Itertools;
-use reweave_functions::lookalikes::checks::{is_plain_check, sure_answer};
+use reweave_functions::lookalikes::checks::is_plain_check;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
@@ -76,8 +76,6 @@ impl Condition {
 
     /// Holds for every partition in which some row may pass the filters, and perhaps for more.
     pub fn of_filters(filters: &[Expr], is_partition_column: impl Fn(&str) -> bool) -> Self {
-        let unchecked = |part: Expr| Ok(sure_answer(&part).cloned().map_or(Transformed::no(part), Transformed::yes));
-        let filters = filters.iter().flat_map(|it| it.clone().transform(unchecked)).map(|it| it.data).collect_vec();
         let usable = filters.iter().flat_map(split_conjunction).filter(|filter| {
             filter.column_refs().iter().all(|column| is_partition_column(&column.name))
                 && matches!(filter.exists(|part| Ok(may_be_costly(part) || makes_floats(part))), Ok(false))

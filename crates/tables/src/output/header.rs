@@ -176,20 +176,14 @@ pub(super) fn noted_in_rows(rows: &Schema) -> Vec<Lookalike> {
 }
 
 /// The header once each column's note also speaks for the `rows` that were written to it.
-pub(super) fn with_added_notes(
-    mut table: Header,
-    rows: &Schema,
-    is_whole: bool,
-    bounds_of: impl Fn(&str) -> Vec<Option<String>>,
-) -> Header {
+pub(super) fn with_added_notes(mut table: Header, rows: &Schema, is_whole: bool) -> Header {
     let (notes, before) = (notes_of(rows), table.schema_text().parse::<Value>().unwrap_or_default());
     let mut schema = before.clone();
     for column in schema.get_mut("fields").and_then(Value::as_array_mut).into_iter().flatten() {
-        let has_text = column["type"].to_string().contains("\"string\"");
+        let Some(before) = column["metadata"][stored::KEY].as_str() else { continue };
         let name = column["name"].as_str().unwrap_or_default();
         let note = notes.iter().find(|(other, _)| is_same_name(name, other)).map(|(_, note)| note.as_str());
-        let addition = stored::Addition { note, bounds: &|| bounds_of(name), is_whole, has_text };
-        match addition.note_after(column["metadata"][stored::KEY].as_str()) {
+        match stored::note_after(before, note, is_whole) {
             Some(note) => column["metadata"][stored::KEY] = note.into(),
             None => drop(column.get_mut("metadata").and_then(|it| it.as_object_mut()?.remove(stored::KEY))),
         }

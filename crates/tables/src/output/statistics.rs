@@ -4,67 +4,44 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, StringArray, StructArray, UInt64Array};
+use arrow::array::{Array, ArrayRef, AsArray, Float64Array, RecordBatch, StructArray, UInt64Array};
 use arrow::compute::{SortOptions, cast, max, min, sort_limit};
 use arrow::datatypes::{DataType, Float64Type, Int64Type, SchemaRef, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 use arrow::json::writer::{LineDelimited, WriterBuilder};
 use datafusion::error::Result;
-use itertools::{Itertools, izip};
+use itertools::izip;
 use parquet::arrow::arrow_reader::statistics::StatisticsConverter;
 use parquet::file::metadata::ParquetMetaData;
-use reweave_functions::lookalikes::stored::{is_fraction, may_hide_fractions};
-use reweave_functions::lookalikes::{Kind, Lookalike};
-
-use crate::types::find;
 
 /// Delta's default for `delta.dataSkippingNumIndexedCols`.
 const INDEXED_COLUMNS: usize = 32;
 /// From the year 1 to the year 9999, which every reader can parse.
 const PLAIN_DAYS: std::ops::Range<i64> = -719_162..2_932_896;
 const MICROSECONDS_IN_A_DAY: i64 = 86_400_000_000;
-/// Our own key, for the columns of text in which a fraction was found. Each has one that stands for it, and is no row's value.
-pub(super) const FRACTIONS: &str = "reweaveFractions";
 
 pub(super) struct Statistics {
     schema: SchemaRef,
-    indexed: Vec<usize>,
     /// For each indexed column, its NULLs so far.
     nulls: Vec<u64>,
     /// For each that holds floats, the least and the greatest value of every batch. A NaN is among them if there is one.
     float_bounds: Vec<Vec<f64>>,
-    /// The columns of text that may hide fractions, and whether they have shown one.
-    fractions: Vec<(usize, bool)>,
 }
 
 impl Statistics {
-    pub fn new(schema: &SchemaRef, noted: &[Lookalike]) -> Self {
-        // The commit judges text that no sample has shown by its bounds, wherever its column stands.
-        let unseen =
-            noted.iter().filter(|it| it.kind == Kind::Unseen).filter_map(|it| find(schema.fields(), &it.path[0]));
-        let unseen = unseen.filter(|&at| schema.field(at).data_type().is_string());
-        let indexed = (0..schema.fields().len().min(INDEXED_COLUMNS)).chain(unseen).unique().collect_vec();
-        let (nulls, float_bounds) = (vec![0; indexed.len()], vec![Vec::new(); indexed.len()]);
-        let watched =
-            noted.iter().filter(|it| may_hide_fractions(it)).filter_map(|it| find(schema.fields(), &it.path[0]));
-        let watched = watched.unique().filter(|&at| schema.field(at).data_type().is_string());
-        let fractions = watched.map(|at| (at, false)).collect();
-        Statistics { schema: schema.clone(), indexed, nulls, float_bounds, fractions }
+    pub fn new(schema: &SchemaRef) -> Self {
+        let indexed = schema.fields().len().min(INDEXED_COLUMNS);
+        Statistics { schema: schema.clone(), nulls: vec![0; indexed], float_bounds: vec![Vec::new(); indexed] }
     }
 
     pub fn add(&mut self, batch: &RecordBatch) -> Result<()> {
-        for (&at, nulls, bounds) in izip!(&self.indexed, &mut self.nulls, &mut self.float_bounds) {
-            let column = batch.column(at);
+        for (column, nulls, bounds) in izip!(batch.columns(), &mut self.nulls, &mut self.float_bounds) {
             *nulls += column.null_count() as u64;
             if column.data_type().is_floating() {
                 let values = cast(column, &DataType::Float64)?;
                 let values = values.as_primitive::<Float64Type>();
                 bounds.extend(min(values).into_iter().chain(max(values)));
             }
-        }
-        for (at, is_found) in self.fractions.iter_mut().filter(|(_, is_found)| !*is_found) {
-            let texts = cast(batch.column(*at), &DataType::Utf8View)?;
-            *is_found = texts.as_string_view().iter().flatten().dedup().any(is_fraction);
         }
         Ok(())
     }
@@ -73,7 +50,7 @@ impl Statistics {
         let count = |count: u64| Arc::new(UInt64Array::from(vec![count])) as ArrayRef;
         let (groups, rows) = (footer.row_groups(), footer.file_metadata().num_rows() as u64);
         let (mut least, mut greatest, mut nulls) = (Vec::new(), Vec::new(), Vec::new());
-        let indexed = izip!(self.indexed.iter().map(|&at| self.schema.field(at)), &self.nulls, &self.float_bounds);
+        let indexed = izip!(self.schema.fields(), &self.nulls, &self.float_bounds);
         for (field, &null_count, floats) in indexed.filter(|(field, ..)| !field.data_type().is_nested()) {
             let name = field.name().as_str();
             nulls.push((name, count(null_count)));
@@ -94,12 +71,8 @@ impl Statistics {
             }
         }
 
-        let found = self.fractions.iter().filter(|(_, is_found)| *is_found).map(|(at, _)| self.schema.field(*at));
-        let fractions = found.map(|it| (it.name().as_str(), Arc::new(StringArray::from(vec!["1.1"])) as _)).collect();
         let mut columns = vec![("numRecords", count(rows))];
-        for (name, values) in
-            [("minValues", least), ("maxValues", greatest), ("nullCount", nulls), (FRACTIONS, fractions)]
-        {
+        for (name, values) in [("minValues", least), ("maxValues", greatest), ("nullCount", nulls)] {
             if !values.is_empty() {
                 columns.push((name, Arc::new(StructArray::try_from(values)?)));
             }

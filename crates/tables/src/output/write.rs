@@ -30,7 +30,6 @@ use tokio::task::JoinSet;
 
 use super::cleanup::file_name;
 use super::header::DECLARED_TYPE;
-use super::header::noted_in_rows;
 use super::options::Mode;
 use super::schema::{cast_exactly, check_lengths, check_required_fields};
 use super::statistics::Statistics;
@@ -284,11 +283,7 @@ impl Writer<'_> {
             let options = ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
             let encoder = ArrowWriter::try_new_with_options(Vec::new(), self.schema.clone(), options)
                 .map_err(ArrowError::from)?;
-            self.open = Some(OpenFile {
-                partition_values,
-                encoder,
-                statistics: Statistics::new(&self.schema, &noted_in_rows(&self.to.schema)),
-            });
+            self.open = Some(OpenFile { partition_values, encoder, statistics: Statistics::new(&self.schema) });
         }
         let file = self.open.as_mut().expect("a file was just opened");
         for batch in batches {
