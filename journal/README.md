@@ -105,6 +105,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [One version of each table](one-version-of-each-table.md)
 - [Edits are built as plans, not as text](edits-as-plans.md)
 - [Whose place it is](whose-place-it-is.md)
+- [Only an admin closes a place](places-are-for-admins.md)
 - [A warehouse's identity](a-warehouses-identity.md)
 - [Resuming a dbt node](resuming-a-dbt-node.md)
 

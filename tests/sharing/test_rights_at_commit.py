@@ -5,7 +5,6 @@ import signal
 import pytest
 from faults import FailingCalls
 from harness.command_line import in_warehouse, rows
-from harness.open_bugs import open_bug
 from harness.samples import TWO_ROWS, write_to
 from harness.site import wait_until
 from harness.users import TOKENS, Shared, SharedFiles
@@ -70,15 +69,34 @@ def test_a_user_cannot_cancel_anothers_job_from_a_second_cluster(tmp_path, hers,
         assert ada.wait(100) == 0
 
 
-@open_bug("security", shows="his row came after the REVOKE")
-def test_a_revoke_stops_a_commit_that_is_on_its_way(tmp_path):
-    for statement in "CREATE TABLE t AS SELECT 1 AS n", "GRANT INSERT ON t TO bo":
+@pytest.mark.parametrize(
+    ("giving", "taking"),
+    [
+        ("GRANT INSERT ON t TO bo", "REVOKE INSERT ON t FROM bo"),
+        ("ALTER TABLE t OWNER TO bo", "ALTER TABLE t OWNER TO ada"),
+    ],
+)
+def test_a_revoke_stops_a_commit_that_is_on_its_way(tmp_path, giving, taking):
+    for statement in "CREATE TABLE t AS SELECT 1 AS n", giving:
         rows(in_warehouse(tmp_path, statement))
-    calls = FailingCalls(tmp_path, hold=f"sync */tables/*/_delta_log/*{1:020}.json*")
+    version = len(list(tmp_path.glob("warehouse/tables/*/_delta_log/*.json")))
+    calls = FailingCalls(tmp_path, hold=f"sync */tables/*/_delta_log/*{version:020}.json*")
     with Shared(tmp_path) as cluster:
         job = cluster.up(env=calls.env).submit("his", "INSERT INTO t VALUES (2)", "--token", TOKENS["bo"])
         wait_until(lambda: calls.struck, "the commit")
-        cluster.do("root", "REVOKE INSERT ON t FROM bo")
+        rows(in_warehouse(tmp_path, taking))
         calls.heal()
-        job.wait(60)
+        assert job.wait(60) == 1
         assert cluster.do("root", "FROM t") == ["1"], "his row came after the REVOKE"
+
+
+def test_a_revoke_spares_the_commit_of_one_who_keeps_her_right(tmp_path):
+    for statement in "CREATE TABLE t AS SELECT 1 AS n", "GRANT UPDATE ON t TO ada, bo":
+        rows(in_warehouse(tmp_path, statement))
+    calls = FailingCalls(tmp_path, hold=f"sync */tables/*/_delta_log/*{1:020}.json*")
+    with Shared(tmp_path) as cluster:
+        job = cluster.up(env=calls.env).submit("hers", "UPDATE t SET n = 2", "--token", TOKENS["ada"])
+        wait_until(lambda: calls.struck, "the commit")
+        rows(in_warehouse(tmp_path, "REVOKE UPDATE ON t FROM bo"))
+        calls.heal()
+        assert (job.wait(60), cluster.do("root", "FROM t")) == (0, ["2"])

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use twox_hash::XxHash3_64;
 
 use crate::entry::{DROPPED, RELATIONS, Texts, check_format, get, mark_as_catalog, raise_format, under};
-use crate::{DEFAULT_SCHEMA, Entry, Key, Kind, Place, Privilege, User, limits, refuse_claim};
+use crate::{DEFAULT_SCHEMA, Entry, Key, Kind, Privilege, User, limits};
 
 type Changes = BTreeMap<String, Option<Entry>>;
 
@@ -89,9 +89,6 @@ impl commit::Edit for Edit {
         let mut changes: Texts =
             self.apply(entries)?.into_iter().map(|(key, it)| (key, it.map(sign).map(encode))).collect();
         self.check_premises(entries)?;
-        if !changes.is_empty() {
-            self.check_claim(entries)?;
-        }
         limits::check(entries, &changes, &self.user)?;
         changes.extend(self.expired.keys().map(|key| (key.clone(), None)));
         for key in self.doomed.keys() {
@@ -122,6 +119,11 @@ impl Edit {
         if let Action::Create(entry, _) = &self.action { entry.folder.as_deref() } else { None }
     }
 
+    /// The name of what somebody may no longer write once it has committed.
+    pub fn table_that_loses_writers(&self) -> Option<&Key> {
+        matches!(self.action, Action::Revoke { .. } | Action::GiveTo(_)).then_some(&self.key)
+    }
+
     pub fn expired_folders(&self) -> impl Iterator<Item = &str> {
         self.expired.values().flatten().chain(self.doomed.values()).map(String::as_str)
     }
@@ -147,29 +149,13 @@ impl Edit {
         Ok(())
     }
 
-    /// Another user may have registered the same files since the job was prepared.
-    fn check_claim(&self, entries: &Entries) -> Result<(), String> {
-        let place_of = |entry: &Entry| entry.files().filter(|_| entry.claimed).map(|it| Place::of_text(&it.1));
-        let Action::Create(new, _) = &self.action else { return Ok(()) };
-        let Some(wanted) = place_of(new).filter(|_| !self.user.is_admin) else { return Ok(()) };
-        let (own, others): (Vec<_>, Vec<_>) =
-            under(entries, RELATIONS)?.into_iter().partition(|(_, it)| it.owner == self.user.name);
-        let covers = wanted.is_covered_by();
-        let is_new = !own.iter().filter_map(|(_, it)| place_of(it)).any(|it| covers(&it));
-        let overlaps = |it: Place| wanted.nests_with(&it) || (is_new && wanted.crosses(&it));
-        match others.iter().find(|(_, it)| place_of(it).is_some_and(overlaps)) {
-            Some((_, other)) => Err(refuse_claim(&format!("files that {} has registered", other.owner)).to_string()),
-            None => Ok(()),
-        }
-    }
-
     fn apply(&self, entries: &Entries) -> Result<Changes, String> {
         let (key, only) = (&self.key, |entry| Changes::from([(self.key.stored(), Some(entry))]));
         let Some(mut entry) = find(entries, key)? else {
             return match &self.action {
                 Action::Create(new, _) => {
                     check_schema_of(entries, key)?;
-                    with_earlier_claim(entries, Entry { owner: self.user.name.clone(), ..new.clone() }).map(only)
+                    Ok(only(Entry { owner: self.user.name.clone(), ..new.clone() }))
                 }
                 Action::Drop { if_exists: true, .. } | Action::Rename { if_exists: true, .. } | Action::Nothing => {
                     Ok(Changes::new())
@@ -192,8 +178,9 @@ impl Edit {
                 if new.folder.is_some() && entry.is_delta() {
                     return Err(format!("the table {key} already exists: it was made while the job ran; run it again"));
                 }
-                let new = Entry { owner: entry.owner.clone(), grants: entry.grants.clone(), ..new.clone() };
-                Ok(self.removal(key, entry).chain(only(with_earlier_claim(entries, new)?)).collect())
+                let claimed = new.claimed || entry.guards_files_of(new);
+                let new = Entry { owner: entry.owner.clone(), grants: entry.grants.clone(), claimed, ..new.clone() };
+                Ok(self.removal(key, entry).chain(only(new)).collect())
             }
             &Action::Drop { kind, cascades, .. } => {
                 check_own(kind)?;
@@ -237,7 +224,11 @@ impl Edit {
                 });
                 Ok(only(entry))
             }
-            Action::GiveTo(owner) => check_own(entry.kind).map(|()| only(Entry { owner: owner.clone(), ..entry })),
+            Action::GiveTo(owner) => {
+                check_own(entry.kind)?;
+                let claimed = entry.claimed || self.user.is_admin && entry.files().is_some();
+                Ok(only(Entry { owner: owner.clone(), claimed, ..entry }))
+            }
         }
     }
 
@@ -262,24 +253,6 @@ impl Edit {
         let kept = entry.is_delta().then(|| (format!("{DROPPED}{}", uuid::Uuid::new_v4().simple()), Some(entry)));
         kept.into_iter().chain([(key.stored(), None)])
     }
-}
-
-/// Files that their owner has registered already are hers since then. Any others are not, or an old entry could be widened to close
-/// the partitions of older tables.
-fn with_earlier_claim(entries: &Entries, mut new: Entry) -> Result<Entry, String> {
-    // A path inside the warehouse stays the same when that is moved.
-    let place_of = |entry: &Entry| {
-        entry.files().map(|it| entry.inside.as_deref().map_or_else(|| Place::of_text(&it.1), Place::as_spelled))
-    };
-    let Some(wanted) = place_of(&new) else { return Ok(new) };
-    let covers = wanted.is_covered_by();
-    for (_, old) in under(entries, RELATIONS)? {
-        let is_alike = old.claimed && old.owner == new.owner && old.inside.is_some() == new.inside.is_some();
-        if is_alike && place_of(&old).is_some_and(|it| covers(&it)) {
-            (new.claimed, new.claimed_ms) = (true, new.claimed_ms.into_iter().chain(old.claimed_ms).min());
-        }
-    }
-    Ok(new)
 }
 
 fn hash_of_definition(entry: &Entry) -> Option<u64> {

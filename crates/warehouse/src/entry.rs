@@ -73,12 +73,9 @@ pub struct Entry {
     /// with a warehouse that is moved or copied.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub inside: Option<String>,
-    /// Whether its files were found to be nobody else's as they were registered. 31fb1c37 did not ask.
+    /// Whether its plain files are closed to other users, as they are if an admin has registered them.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub claimed: bool,
-    /// When that was. Delta tables that are made later may not grow into its pattern.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub claimed_ms: Option<i64>,
     /// What follows the name in the CREATE of a view, a function or any other external table.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sql: Option<String>,
@@ -108,6 +105,13 @@ impl Entry {
     /// 31fb1c37 stored a table that was registered `USING DELTATABLE` as it did one of plain files.
     pub(crate) fn reads_delta(&self) -> bool {
         self.is_delta() || self.files().is_some_and(|(clauses, _)| clauses.ends_with("STORED AS deltatable"))
+    }
+
+    /// Whether it keeps other users from the very files that the other entry names.
+    pub(crate) fn guards_files_of(&self, other: &Entry) -> bool {
+        // A path inside the warehouse stays the same when that is moved.
+        let place = |it: &Entry| it.files().map(|(_, location)| it.inside.clone().ok_or(location));
+        self.claimed && place(self) == place(other)
     }
 
     /// The clauses and the location of a table of plain files. Its SQL ends in the latter, where every quote is doubled.

@@ -12,14 +12,12 @@
 //! | `identity` | Tells a new warehouse from one that is not mounted |
 //! | `folders` | Where things lie, and the deletion of a table's folder |
 //! | `place` | Which locations are the same, or lie in one another |
-//! | `crossing` | Whether two patterns can match the same file |
 //! | `rights` | Who may write to a location |
 //! | `marks` | Leads any cluster from a registered table to its catalog |
 //! | `venue` | Keeps each run to one log, whichever table has its name by now |
 //!
 //! See journal/a-catalog-in-a-delta-log.md.
 
-mod crossing;
 mod edit;
 mod entry;
 mod folders;
@@ -37,6 +35,6 @@ pub use entry::{DEFAULT_SCHEMA, Dialect, Entry, Key, Kind, Privilege};
 pub use folders::Root;
 pub use identity::IDENTITY_FOLDER;
 pub use place::Place;
-pub use rights::{MOST_CLAIMED_NAMES, User, Write, refuse_claim};
+pub use rights::{User, Write};
 pub use snapshot::{Snapshot, Warehouse};
 pub use venue::Run;

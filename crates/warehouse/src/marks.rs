@@ -120,7 +120,7 @@ pub(crate) async fn catalogs_of(
     };
     let (mut found, mut missed) = (Vec::new(), BTreeMap::new());
     for (file, written_ms, mark) in marks {
-        let registered = Place::unless_hung(&mark.table).await;
+        let registered = Place::unless_hung(&mark.table).await?;
         if !registered.is_same_folder(&Place::at(table).await).await {
             continue;
         }

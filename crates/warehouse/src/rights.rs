@@ -1,16 +1,12 @@
 //! Who may change what. Rows are guarded by their location, so it does not matter by which name or path a script reaches them.
 
-use futures::future::join_all;
-use reweave_delta::log::Log;
+use futures::future::{join_all, try_join_all};
 use reweave_delta::{Error, Result};
-use reweave_storage::{Access, Stores, parse_location, show_location};
+use reweave_storage::{Stores, parse_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
 use crate::{Entry, Key, Place, Privilege, Snapshot, Warehouse, marks};
-
-/// Each write near a registered table is compared with all the names that its braces stand for.
-pub const MOST_CLAIMED_NAMES: usize = 100;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct User {
@@ -40,17 +36,10 @@ pub struct Write<'a> {
     pub user: &'a User,
     pub needs: &'a [Privilege],
     pub location: &'a Url,
-    /// Names that stand for those of the new files, if the location is a folder.
+    /// The paths of the new files, or names that stand for them, if the location is a folder.
     pub files: &'a [&'a str],
     /// Whether another user is known to be an admin. Only the check before a commit knows any.
     pub is_admin: &'a (dyn Fn(&str) -> bool + Sync),
-}
-
-/// A place that the catalog gives to a table.
-struct Holding {
-    key: Key,
-    table: Entry,
-    place: Place,
 }
 
 impl Write<'_> {
@@ -62,7 +51,7 @@ impl Write<'_> {
     pub async fn check(&self, own: Option<&Snapshot>, stores: &Stores) -> Result<bool> {
         let place = Place::at(self.location).await;
         let (is_named, own_root) = match own {
-            Some(own) => (self.check_in(own, &place, stores).await?, Some(Place::at(&own.root.0).await)),
+            Some(own) => (self.check_in(own, &place).await?, Some(Place::at(&own.root.0).await)),
             None => (false, None),
         };
         // An entry of 31fb1c37 does not say if its table lay inside the warehouse, of which this one may be a copy.
@@ -78,7 +67,7 @@ impl Write<'_> {
                     let problem = "it lies in another copy of this warehouse; register this copy's own table anew";
                     return Err(refusal(self.location, problem));
                 }
-                Ok(other) if other.table_id().is_some() => drop(self.check_in(&other, &place, stores).await?),
+                Ok(other) if other.table_id().is_some() => drop(self.check_in(&other, &place).await?),
                 // Many folders are named `tables`, and a cluster need not be allowed to look beside those.
                 Err(error) if error.is_transient() || is_of_our_making(rest) => return Err(error),
                 _ => {}
@@ -86,35 +75,13 @@ impl Write<'_> {
         }
         if !self.user.is_admin && !self.files.is_empty() && !is_named {
             for (catalog, registered) in marks::catalogs_of(self.location, own, stores).await? {
-                self.check_in(&catalog, &registered, stores).await?;
+                self.check_in(&catalog, &registered).await?;
             }
         }
         Ok(is_named)
     }
 
-    /// Refuses the files that would bring a Delta table under another's pattern. One that is older than the pattern, or has such
-    /// files already, is spared, since anybody could otherwise close a table by registering its partitions.
-    pub async fn check_growth(&self, added: &[String], catalog: &Snapshot, stores: &Stores) -> Result<()> {
-        let place = Place::at(self.location).await;
-        let mut entered = catalog.registered(self.user).await?;
-        entered
-            .retain(|it| it.table.claimed_ms.is_some() && self.user.check_has(self.needs, &it.key, &it.table).is_err());
-        entered.retain(|it| it.place.enters(&place) && added.iter().any(|file| it.place.matches(&place.join(file))));
-        if entered.is_empty() {
-            return Ok(());
-        }
-        let log = Log::open(self.location, Access::Read, stores).await?;
-        let Some(newest) = log.load(None).await? else { return Ok(()) };
-        entered.retain(|it| it.table.claimed_ms < newest.header.metadata["createdTime"].as_i64());
-        for file in log.files(&newest).await? {
-            if let Some(path) = place.spelled_path_to(&show_location(&log.resolve(&file.path)?)) {
-                entered.retain(|it| !it.place.matches(&place.join(path)));
-            }
-        }
-        self.check_granted(&entered)
-    }
-
-    async fn check_in(&self, catalog: &Snapshot, place: &Place, stores: &Stores) -> Result<bool> {
+    async fn check_in(&self, catalog: &Snapshot, place: &Place) -> Result<bool> {
         if let Some(folder) = Place::at(&catalog.root.tables()).await.path_to(place) {
             let named = catalog.relations()?.into_iter().find(|(_, table)| table.folder.as_deref() == Some(folder));
             if let Some((key, table)) = named {
@@ -127,31 +94,37 @@ impl Write<'_> {
             }
         }
         catalog.check_outside(self.location, place).await?;
-        let (mut delta, mut files): (Vec<_>, Vec<_>) =
-            catalog.registered(self.user).await?.into_iter().partition(|it| it.table.reads_delta());
-        delta.retain(|it| it.place.holds(place) || it.place.spelled == place.spelled);
-        files.retain(|it| delta.is_empty() && place.with_files(self.files).any(|file| it.place.matches(&file)));
-        self.check_granted(&delta)?;
-        match self.check_granted(&files) {
-            // A Delta table is everybody's until an admin registers it as one.
-            Err(refusal) if !self.is_to_existing_table(stores).await? => Err(refusal),
-            _ => Ok(!delta.is_empty()),
+        let mut registered = catalog.relations()?;
+        registered.retain(|(_, table)| self.is_guarded(table));
+        let locate = |(key, table): (Key, Entry)| {
+            let (location, right) =
+                (catalog.registered_location(&table)?, self.user.check_has(self.needs, &key, &table));
+            // No link is followed for an admin, who may write everywhere.
+            Some(async move { (table.reads_delta(), Place::of_pattern(&location, !self.user.is_admin).await, right) })
+        };
+        let (mut is_delta_table, mut as_files) = (false, Ok(()));
+        for (is_delta, held, right) in join_all(registered.into_iter().filter_map(locate)).await {
+            match held {
+                Ok(held) if is_delta && (held.holds(place) || held.spelled == place.spelled) => {
+                    is_delta_table = right.map(|()| true)?
+                }
+                Ok(held) if !is_delta && right.is_err() && self.is_read_by(&held, place) => as_files = right,
+                // Its path may lead here.
+                Err(hung) if right.is_err() => as_files = as_files.and(Err(hung)),
+                _ => {}
+            }
         }
+        // A registered Delta table goes by its own owner and grants, whichever patterns match its files.
+        if is_delta_table { Ok(true) } else { as_files.map(|()| false) }
     }
 
-    /// 31fb1c37 let anybody register anybody's files. So of its entries, only an admin's has its place.
-    fn check_granted(&self, holdings: &[Holding]) -> Result<()> {
-        let has_place =
-            |it: &Entry| it.is_delta() || it.claimed || (it.given_by.is_none() && (self.is_admin)(&it.owner));
-        holdings
-            .iter()
-            .filter(|it| has_place(&it.table))
-            .try_for_each(|it| self.user.check_has(self.needs, &it.key, &it.table))
+    /// An early release did not note which files an admin had registered, so there the owner tells.
+    fn is_guarded(&self, table: &Entry) -> bool {
+        table.is_delta() || table.claimed || table.given_by.is_none() && (self.is_admin)(&table.owner)
     }
 
-    async fn is_to_existing_table(&self, stores: &Stores) -> Result<bool> {
-        Ok(self.files.starts_with(Self::DELTA_FILES)
-            && Log::open(self.location, Access::Read, stores).await?.load(None).await?.is_some())
+    fn is_read_by(&self, pattern: &Place, place: &Place) -> bool {
+        pattern.enters(place) && place.with_files(self.files).any(|file| pattern.matches(&file))
     }
 }
 
@@ -165,59 +138,40 @@ fn refusal(location: &Url, problem: &str) -> Error {
     Error::Script(Error::about(location, problem).to_string())
 }
 
-pub fn refuse_claim(what: &str) -> Error {
-    Error::Script(format!("only an admin may register {what}; to give it a name for reading, make a view of it"))
+fn only_for_admins(what: &str) -> Error {
+    Error::Script(format!(
+        "only an admin may register {what}, and can then hand the table over with ALTER TABLE ... OWNER TO; to give it a \
+         name for reading, make a view of it"
+    ))
 }
 
 impl Snapshot {
-    /// The places of the tables that were only registered. No link is followed for an admin, who may write them all.
-    async fn registered(&self, user: &User) -> Result<Vec<Holding>> {
-        let holding = |(key, table): (Key, Entry)| {
-            let location = self.registered_location(&table)?;
-            Some(async move { Holding { key, table, place: Place::of_pattern(&location, !user.is_admin).await } })
-        };
-        Ok(join_all(self.relations()?.into_iter().filter_map(holding)).await)
-    }
-
     /// Registering a Delta table keeps all others from writing it, which they could until then.
     pub async fn check_registration(&self, user: &User, location: &Url) -> Result<()> {
         if !user.is_admin {
-            return Err(refuse_claim("a Delta table"));
+            return Err(only_for_admins("a Delta table"));
         }
         self.check_outside(location, &Place::at(location).await).await
     }
 
-    /// So does registering other files. Refuses what is another's table, or everybody's. Returns whether the user must also show
-    /// that nobody else exports there.
-    pub async fn check_claim(&self, user: &User, location: &str, stores: &Stores) -> Result<bool> {
-        if user.is_admin {
-            return Ok(false);
+    /// So does registering other files, if scripts may write them. Their owner may still give them other columns or options.
+    pub async fn check_registration_of_files(
+        &self,
+        user: &User,
+        key: &Key,
+        new: &Entry,
+        stores: &Stores,
+    ) -> Result<()> {
+        if user.is_admin || self.get(key)?.is_some_and(|old| old.guards_files_of(new)) {
+            return Ok(());
         }
-        let shared = join_all(stores.writable_prefixes().unwrap_or_default().iter().map(Place::unless_hung)).await;
-        let pattern = Place::of_pattern(location, true).await;
-        if stores.writable_prefixes().is_some() && !shared.iter().any(|prefix| pattern.enters(prefix)) {
-            return Ok(false);
-        }
-        let takes_all = |prefix: &Place| {
-            let any_file = ["*.csv", "*.json", "*.parquet"];
-            let below = [&any_file, Write::EXPORTED_FILES, Write::DELTA_FILES].concat();
-            prefix.with_files(&any_file).chain(prefix.join("*").with_files(&below)).any(|file| pattern.matches(&file))
+        let refusal = || Err(only_for_admins("files where scripts may write"));
+        let Some((location, writable)) = self.registered_location(new).zip(stores.writable_prefixes()) else {
+            return refusal();
         };
-        if shared.iter().any(takes_all) {
-            return Err(refuse_claim("all of a place where everybody writes"));
-        }
-        let (own, others): (Vec<_>, Vec<_>) =
-            self.registered(user).await?.into_iter().partition(|it| it.table.owner == user.name);
-        let covers = pattern.is_covered_by();
-        let is_new = !own.iter().any(|it| it.table.claimed && covers(&it.place));
-        for other in others {
-            if pattern.nests_with(&other.place)
-                || is_new && other.table.claimed && pattern.crosses_in(&other.place, stores).await?
-            {
-                return Err(refuse_claim(&format!("files of {}'s table {}", other.table.owner, other.key)));
-            }
-        }
-        Ok(true)
+        let pattern = Place::of_pattern(&location, true).await?;
+        let writable = try_join_all(writable.iter().map(Place::unless_hung)).await?;
+        if writable.iter().any(|prefix| pattern.enters(prefix) || prefix.holds(&pattern)) { refusal() } else { Ok(()) }
     }
 
     async fn check_outside(&self, location: &Url, place: &Place) -> Result<()> {

@@ -60,8 +60,9 @@ impl Warehouse {
     }
 
     pub async fn holds(&self, location: &Url) -> bool {
+        let place = async |it| Place::unless_hung(it).await.unwrap_or_else(|_| Place::as_spelled(&show_location(it)));
         location.as_str().starts_with(&format!("{}/", self.root.0))
-            || Place::unless_hung(&self.root.0).await.holds(&Place::unless_hung(location).await)
+            || place(&self.root.0).await.holds(&place(location).await)
     }
 
     pub async fn read(&self, stores: &Stores) -> Result<Snapshot> {
@@ -233,11 +234,8 @@ impl Snapshot {
     }
 
     /// Fails if the edit could not be made to this version.
-    pub fn edit(&self, user: &User, key: Key, mut action: Action) -> Result<Edit> {
+    pub fn edit(&self, user: &User, key: Key, action: Action) -> Result<Edit> {
         let time_ms = chrono::Utc::now().timestamp_millis().max(self.store_ms());
-        if let Action::Create(entry, _) = &mut action {
-            entry.claimed_ms = entry.claimed.then_some(time_ms);
-        }
         let (expired, doomed, premises) = Default::default();
         let edit = Edit { key, action, user: user.clone(), time_ms, expired, doomed, premises };
         self.changes(&edit).map(|_| edit)

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use backon::Retryable;
 use futures::future::OptionFuture;
-use reweave_delta::commit::{Reading, Standing};
+use reweave_delta::commit::{Reading, Standing, add_fence};
 use reweave_scheduler::JobId;
 use reweave_storage::show_location;
 use reweave_tables::{Destination, Error, Result};
@@ -14,6 +14,7 @@ use tokio::time::timeout;
 
 use crate::active::Active;
 use crate::jobs::commit;
+use crate::jobs::driver::STORAGE_PATIENCE;
 use crate::jobs::ledger::Job;
 use crate::log::record::Outcome;
 use crate::process::Process;
@@ -72,19 +73,45 @@ async fn check(process: &Process, job: &Job, table: &Destination, needs: &[Privi
         Some(_) => Vec::new(),
         None => job.borrow().results().flat_map(|report| &report.files).map(|file| file.path.clone()).collect(),
     };
-    let of_new_table = written.iter().map(String::as_str).filter(|_| !table.had_table());
-    let files = Vec::from_iter(Destination::file_names(table.export()).iter().copied().chain(of_new_table));
+    let written = written.iter().map(String::as_str);
+    let files = Vec::from_iter(Destination::file_names(table.export()).iter().copied().chain(written));
     let write = Write { user, needs, location, files: &files, is_admin };
     let is_named = write.check(catalog.as_ref(), stores).await?;
-    if let Some(catalog) = catalog.filter(|_| !is_named && !written.is_empty()) {
-        write.check_growth(&written, &catalog, stores).await?;
-    }
     if is_by_name && !is_named { Err(stray("a table")) } else { Ok(()) }
+}
+
+/// Tells its table what a committed job has changed about who may write it.
+pub async fn mark_table(process: &Process, job: &Job, table: &Destination) {
+    tokio::join!(leave_fence(process, job, table), leave_mark(process, job, table));
+}
+
+/// Stops the commits that are on their way to a table on which a committed job has taken rights away. The job is reported only
+/// after this, but a table that takes no writes does not keep it for ever.
+async fn leave_fence(process: &Process, job: &Job, table: &Destination) {
+    let (Some(warehouse), Some(edit), stores) = (&process.warehouse, table.catalog_edit(), &process.stores) else {
+        return;
+    };
+    let Some(key) = edit.table_that_loses_writers() else { return };
+    let identity = job.borrow().request().identity();
+    let fence = || async {
+        let catalog = warehouse.read(stores).await?;
+        match catalog.get(key)?.map(|entry| catalog.location_of(&entry)).transpose()?.flatten() {
+            Some(location) => add_fence(&location, &identity, stores).await,
+            None => Ok(()),
+        }
+    };
+    let problem = match timeout(STORAGE_PATIENCE, fence.retry(commit::PAUSES).when(Error::is_transient)).await {
+        Ok(Ok(())) => return,
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => "its storage does not answer".into(),
+    };
+    let notice = format!("the rights have changed, but a commit that is on its way to {key} may still land: {problem}");
+    job.send_modify(|it| it.status.notices.push(notice));
 }
 
 /// Lets other clusters learn whose table a committed job has registered, or has written by its name. The latter is for a table that
 /// 31fb1c37 registered, or whose warehouse has moved. A place that this cluster may only read gets no mark.
-pub async fn mark_table(process: &Process, job: &Job, table: &Destination) {
+async fn leave_mark(process: &Process, job: &Job, table: &Destination) {
     let (Some(warehouse), stores) = (&process.warehouse, &process.stores) else { return };
     let is_by_name = job.borrow().status.table_name.is_some();
     let mark = || async {

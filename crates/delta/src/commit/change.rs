@@ -159,7 +159,7 @@ impl TableState {
 
     /// The first actions of the next version. The header's two are written only if they change, because either makes every
     /// other writer's open transaction fail.
-    fn opening(&self, mut info: Value, header: &Header, job: &JobIdentity, now: i64) -> Vec<Value> {
+    pub fn opening(&self, mut info: Value, header: &Header, job: &JobIdentity, now: i64) -> Vec<Value> {
         info["userName"] = job.user.as_str().into();
         (info["timestamp"], info["engineInfo"]) = (now.into(), ENGINE.into());
         let mut actions = vec![json!({"commitInfo": info})];

@@ -12,6 +12,7 @@
 //! | `witness` | How a table records a verdict |
 //! | `change` | What a commit does to a table, and which other commits it conflicts with |
 //! | `entries` | The same for the catalog of a warehouse, whose commit may name a new table |
+//! | `fence` | Makes writers judge their rights again |
 //! | `restore` | The change that brings an older version back |
 //! | `drafts` | Keeps Spark from replacing a version in a folder |
 //! | `site` | The table that a run is for, and the two files that it may have beside the log |
@@ -24,6 +25,7 @@ mod change;
 mod decision;
 mod drafts;
 mod entries;
+mod fence;
 pub mod notices;
 mod pending;
 mod restore;
@@ -36,6 +38,7 @@ pub use decision::{
     Command, Decision, End, Event, OUTAGE_PATIENCE, Race, Reading, Role, Side, Standing, Trouble, Wish, next_run,
 };
 pub use entries::{Edit, EntryChange, NewTable};
+pub use fence::add_fence;
 pub use pending::{LOG_RETENTION, PendingCommit};
 pub use restore::Restoration;
 pub use site::{

@@ -13,6 +13,7 @@ use serde_json::Value;
 
 use super::change::{ABORT, TableState};
 use super::drafts::Drafts;
+use super::fence::FENCE;
 use super::site::{Gates, check_log_folder, store_time_ms};
 use super::witness::{look_for, transaction};
 use super::{Change, JobIdentity, Race, Reading, SITE_FOLDER, Side, Site, Standing, Wish};
@@ -408,7 +409,9 @@ impl<'a> PendingCommit<'a> {
                 }
                 // A VACUUM may have taken the job's files.
                 let is_vacuum = commit.operation.as_ref().is_some_and(|name| name.starts_with("VACUUM"));
-                let needs_reading = is_vacuum || (commit.metadata.is_some() && self.change.read_version.is_some());
+                let is_fence = commit.operation.as_deref() == Some(FENCE);
+                let needs_reading =
+                    is_vacuum || is_fence || (commit.metadata.is_some() && self.change.read_version.is_some());
                 let is_harmless =
                     |changed| side == Side::Abort || !(needs_reading || self.change.conflicts_with(&changed));
                 if self.job.is_named_in(&commit) || !base.table.follow(commit).is_ok_and(is_harmless) {

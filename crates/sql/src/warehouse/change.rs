@@ -222,20 +222,11 @@ impl Reader<'_> {
             }
             Ddl::Register { if_exists, location, clauses: Some(clauses) } => {
                 let location = locate_input(location, folder)?;
-                let is_checked = lifted_for(catalog.check_claim(user, &location, self.stores)).await?;
-                if is_checked {
-                    lifted_for(Destination::refuse_others_exports(user, &location, self.stores)).await?;
-                }
-                let sql = format!("{} LOCATION {}", clauses.trim(), literal(&location));
-                Action::Create(
-                    Entry {
-                        sql: Some(sql),
-                        claimed: is_checked || user.is_admin,
-                        inside: catalog.path_to(&location).await,
-                        ..Entry::default()
-                    },
-                    *if_exists,
-                )
+                let sql = Some(format!("{} LOCATION {}", clauses.trim(), literal(&location)));
+                let inside = catalog.path_to(&location).await;
+                let entry = Entry { sql, claimed: user.is_admin, inside, ..Entry::default() };
+                lifted_for(catalog.check_registration_of_files(user, key, &entry, self.stores)).await?;
+                Action::Create(entry, *if_exists)
             }
             Ddl::Edit(Action::Create(entry, if_exists)) if matches!(entry.kind, Kind::View | Kind::Function) => {
                 Action::Create(Entry { dialect: Some(script.dialect), ..entry.clone() }, *if_exists)
