@@ -1,12 +1,13 @@
 """A name without quotes finds the one column that differs from it only in case."""
 
+import re
+
 import duckdb
 import pytest
 from answers import Tables
 from answers.cases import each_case
 from deltalake import DeltaTable
-from harness.command_line import alone, in_warehouse, is_refused, rows
-from harness.open_bugs import open_bug
+from harness.command_line import alone, is_refused, rows
 
 
 @pytest.fixture(scope="module")
@@ -38,7 +39,6 @@ TWINS = '(SELECT 1 AS "Amount", 2 AS "AMOUNT")'
 @each_case(
     "query, expected",
     (f"SELECT Amount, AMOUNT FROM {TWINS}", [1, 2]),
-    (f"SELECT Amount, t.AMOUNT FROM (SELECT *, 3 AS amount FROM {TWINS}) t", [3, 3]),
 )
 def test_an_exact_name_comes_first(cluster, query, expected):
     assert [column.to_pylist() for column in cluster.query(query).rows.columns] == [[value] for value in expected]
@@ -50,6 +50,7 @@ def test_an_exact_name_comes_first(cluster, query, expected):
         (f"SELECT amount FROM {TWINS}", 'write "AMOUNT" or "Amount"'),
         (f"SELECT (SELECT t.amount FROM {TWINS} t) FROM (SELECT 1 AS amount) t", "ambiguous"),
         (f"SELECT 1 FROM {TWINS} a JOIN (SELECT 1 AS amount) b USING (amount)", "ambiguous"),
+        (f"SELECT Amount FROM (SELECT *, 3 AS amount FROM {TWINS})", "ambiguous"),
         (f"SELECT * EXCLUDE (amount) FROM {TWINS}", "ambiguous"),
         ("SELECT s.key FROM (SELECT {'Key': 1, 'KEY': 2} AS s)", "ambiguous"),
         ('SELECT id FROM (SELECT 1 AS "ID") a, (SELECT 2 AS "ID") b', "mbiguous"),
@@ -81,12 +82,16 @@ def test_a_name_does_not_pass_over_the_column_that_is_spelled_just_so(cluster):
     assert rows.to_pylist() == [{"a": 10, "b": 100}]
 
 
-@open_bug("wrong", shows="it went by the alias")
 def test_an_alias_does_not_hide_a_column_with_a_capital(cluster):
-    for name in "amount", "Amount":
-        table = f'(VALUES (1, 9, 1), (2, 1, 9)) t (id, "{name}", rate)'
-        rows = cluster.query(f"SELECT id, rate AS amount FROM {table} QUALIFY rank() OVER (ORDER BY amount) = 1").rows
-        assert rows["id"].to_pylist() == [2], "it went by the alias"
+    query = 'SELECT id, rate AS amount FROM (VALUES (1, 9, 1), (2, 1, 9)) t (id, "{}", rate) '
+    query += "QUALIFY rank() OVER (ORDER BY {}) = 1"
+    assert '"Amount" for the column' in cluster.run(query.format("Amount", "amount"), code=2).stderr
+    for header, key, id in ("amount", "amount", 2), ("Amount", '"Amount"', 2), ("Amount", '"amount"', 1):
+        assert cluster.query(query.format(header, key)).rows["id"].to_pylist() == [id]
+
+
+def answer(cluster, query):
+    return cluster.run(query, arguments=["--format", "csv"]).stdout.decode().splitlines()[1:]
 
 
 ORDERS = """WITH t ("Id", "Amount", "Qty") AS (VALUES (1, 9, 1), (2, 1, 9), (3, 5, 4)),
@@ -97,24 +102,50 @@ ORDERS = """WITH t ("Id", "Amount", "Qty") AS (VALUES (1, 9, 1), (2, 1, 9), (3, 
 @pytest.mark.parametrize(
     "query, expected",
     [
-        ('SELECT "Qty" * 2 AS amount FROM t QUALIFY rank() OVER (ORDER BY amount) = 1', ["2"]),
-        ('SELECT "Qty" - 5 AS amount FROM t ORDER BY abs(amount) LIMIT 1', ["-1"]),
-        ('SELECT "Qty" > 2 AS amount, count(*) AS n FROM t GROUP BY 1 HAVING amount', ["true,2"]),
-        ('SELECT "Qty" % 2 AS amount FROM t GROUP BY ALL ORDER BY amount IS NULL, -amount LIMIT 1', ["1"]),
-        ("SELECT 'all' AS amount, count(*) AS n FROM t GROUP BY amount", ["all,3"]),
-        ('SELECT "Amount", amount FROM j', ["1,100", "5,", "9,200"]),
-        ('SELECT * EXCLUDE (id) FROM t JOIN l ON t."Id" = l.id', ["1,9,1,200", "2,1,9,100"]),
-        ('SELECT id FROM (FROM t, l WHERE t."Id" = l.id)', ["1", "2"]),
-        ('SELECT id FROM (FROM (t JOIN l ON t."Id" = l.id))', ["1", "2"]),
-        ('SELECT id FROM (FROM t JOIN c USING ("Id") JOIN l ON l.id = c."Id")', ["1"]),
-        ('SELECT id FROM (SELECT j.* FROM j JOIN c ON c."Id" = j.id)', ["1"]),
+        ('SELECT "Qty" * 2 AS amount FROM t QUALIFY rank() OVER (ORDER BY @amount) = 1', ["2"]),
+        ('SELECT "Qty" - 5 AS amount FROM t ORDER BY abs(@amount) LIMIT 1', ["-1"]),
+        ('SELECT -"Amount" AS amount FROM t ORDER BY @amount + 0 LIMIT 1', ["-9"]),
+        ('SELECT DISTINCT ON (@amount % 2) "Id" AS amount FROM t ORDER BY "Id"', ["1", "2"]),
+        ('SELECT "Qty" AS amount FROM t GROUP BY 1 HAVING sum(@amount) > 5', ["9"]),
+        ('SELECT count(*) AS amount FROM t GROUP BY "Amount" HAVING @amount = 1', ["1", "1", "1"]),
+        ('SELECT "Qty" > 2 AS amount FROM t GROUP BY "Qty" > 2, @amount', ["false", "true"]),
+        ("SELECT 'all' AS amount, count(*) AS n FROM t GROUP BY @amount", ["all,3"]),
+        ('SELECT "Amount", @amount FROM j', ["1,100", "5,", "9,200"]),
+        ("SELECT max(j.@amount) FROM j", ["200"]),
+        ("SELECT count(*) FROM j WHERE EXISTS (SELECT 1 FROM range(1) WHERE @amount > 9)", ["2"]),
+        ('SELECT "Qty" FROM (FROM j ORDER BY @amount LIMIT 1)', ["9"]),
+        ('SELECT "Qty" FROM (FROM j UNION ALL FROM j ORDER BY @amount LIMIT 1)', ["9"]),
+        ('SELECT * EXCLUDE (@id) FROM t JOIN l ON t."Id" = l.id', ["1,9,1,200", "2,1,9,100"]),
+        ('SELECT * REPLACE (0 AS @id) FROM j WHERE "Qty" = 1', ["1,9,1,0,200"]),
+        ('SELECT @id FROM (FROM t, l WHERE t."Id" = l.id)', ["1", "2"]),
+        ("SELECT count(*) FROM j JOIN l USING (@id)", ["2"]),
     ],
 )
-def test_lower_case_comes_first_beside_columns_in_quotes(tmp_path, query, expected):
-    """In 31fb1c37 these names had no other meaning, so its scripts and stored views are written so."""
-    assert sorted(rows(alone(tmp_path, ORDERS + query))) == expected
-    rows(in_warehouse(tmp_path, f"CREATE VIEW v AS {ORDERS} {query}"))
-    assert sorted(rows(in_warehouse(tmp_path, "FROM v"))) == expected
+def test_a_name_with_two_meanings_is_refused_and_quotes_choose_one(cluster, query, expected):
+    assert "is ambiguous" in cluster.run(ORDERS + query.replace("@", ""), code=2).stderr
+    assert sorted(answer(cluster, ORDERS + re.sub(r"@(\w+)", r'"\1"', query))) == expected
+
+
+@pytest.mark.parametrize("query", ["FROM j NATURAL JOIN l", "FROM j UNION BY NAME FROM l"])
+def test_columns_are_not_matched_by_a_name_that_one_side_has_in_two_cases(cluster, query):
+    assert "is ambiguous" in cluster.run(ORDERS + query, code=2).stderr
+
+
+@pytest.mark.parametrize(
+    "query, expected",
+    [
+        ('SELECT "Qty" > 2 AS amount, count(*) AS n FROM t GROUP BY 1 HAVING amount', ["true,2"]),
+        ('SELECT "Qty" % 2 AS amount FROM t GROUP BY ALL ORDER BY amount IS NULL, -amount LIMIT 1', ["1"]),
+        ('SELECT "Qty" > 2 AS amount, count(*) FROM t GROUP BY amount', ["false,1", "true,2"]),
+        ('SELECT sum("Amount") AS amount FROM t GROUP BY "Id" HAVING amount > 5', ["9"]),
+        ('SELECT -"Qty" AS amount FROM t ORDER BY amount LIMIT 1', ["-9"]),
+        ('SELECT "amount" FROM j ORDER BY amount LIMIT 1', ["100"]),
+        ("SELECT count(*) FROM l SEMI JOIN j ON true WHERE id = 1", ["1"]),
+        ("SELECT count(*) FROM l WHERE EXISTS (FROM (SELECT {'id': 1} AS \"L\") WHERE l.id = 1)", ["2"]),
+    ],
+)
+def test_a_name_that_can_have_only_one_meaning_needs_no_quotes(cluster, query, expected):
+    assert sorted(answer(cluster, ORDERS + query)) == expected
 
 
 def test_exclude_finds_the_column_of_the_table_that_it_names(tmp_path):
@@ -122,7 +153,6 @@ def test_exclude_finds_the_column_of_the_table_that_it_names(tmp_path):
     assert rows(alone(tmp_path, ORDERS + query)) == ["1,1,200"]
 
 
-@open_bug("wrong", shows="it went by the later column")
 @pytest.mark.parametrize(
     "query, expected",
     [

@@ -165,6 +165,27 @@ def test_a_time_that_is_moved_into_a_summer_past_2099_is_an_error(cluster, decla
     assert "before 2100" in cluster.run(declaration + query, code=code).stderr
 
 
+@cases(
+    "test",
+    [
+        "{utc} = {zoned} AND {zoned} <= {utc} AND epoch_ms(n * 1000) = {zoned}",
+        "{zoned} = TIMESTAMP '2027-01-15 08:00' AND {zoned} = '2027-01-15 08:00' AND {zoned} = '2027-01-15 03:00-05'",
+        "{zoned} - INTERVAL 8 HOUR = DATE '2027-01-15'",
+        "{zoned} BETWEEN {utc} AND {utc} AND {utc} IN ({zoned}, NULL) AND {utc} IS NOT DISTINCT FROM {zoned}",
+        "epoch({utc} - {zoned}) = 0",
+        "to_unixtime(coalesce({utc}, {zoned})) = n AND to_unixtime(CASE WHEN n < 0 THEN {zoned} ELSE {utc} END) = n",
+        "[{utc}] = [{zoned}] AND list_contains([{zoned}], {utc}) AND {{'at': {utc}}} = {{'at': {zoned}}}",
+        "{utc} IN (SELECT {zoned} FROM v)",
+        "(SELECT count(*) FROM (SELECT {utc} FROM v UNION SELECT {zoned} FROM v)) = 1",
+        "(SELECT count(*) FROM (SELECT {utc} AS at FROM v) a JOIN (SELECT {zoned} AS at FROM v) b USING (at)) = 1",
+        "{zoned}::TIMESTAMP = TIMESTAMP '2027-01-15 03:00'",
+    ],
+)
+def test_a_time_without_a_zone_is_in_utc_beside_one_in_another_zone(answer, test):
+    test = test.format(utc="from_unixtime(n)", zoned="from_unixtime(n, 'America/New_York')")
+    assert answer(f"WITH v (n) AS (SELECT value FROM range(1800000000, 1800000001)) SELECT {test} FROM v") == ["true"]
+
+
 def test_a_time_past_2099_is_given_where_its_offset_is_known(answer):
     tokyo = "hour(from_unixtime(5696179200, 'Asia/Tokyo'))"
     winter = f"hour({JULY} + INTERVAL '123 years 6 months')"

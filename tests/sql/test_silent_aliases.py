@@ -32,6 +32,11 @@ ROWS = "(VALUES (DATE '2027-01-04', 7)) AS t (d, n)"
         "SELECT d - INTERVAL '2' @ HRS FROM {}",
         "SELECT d + '2'::INTERVAL @ MONTHS FROM {}",
         "SELECT d + 2 * n @ weeks FROM {}",
+        "SELECT d + INTERVAL 7 * n @ DAY FROM {}",
+        "SELECT d + INTERVAL '7' * n * 2 @ days FROM {}",
+        "SELECT d - INTERVAL 14 / n @ DAY_HOUR FROM {}",
+        "SELECT now() > d + INTERVAL 7 * n @ WEEK FROM {}",
+        "SELECT now() BETWEEN d AND d + (INTERVAL 7 * n) @ DAY FROM {}",
         "SELECT n // 2@D FROM {}",
         "SELECT 'a' @ 'b' FROM {}",
         "SELECT n @ DESC FROM {}",
@@ -43,6 +48,11 @@ ROWS = "(VALUES (DATE '2027-01-04', 7)) AS t (d, n)"
 def test_an_alias_that_could_be_something_else_needs_as(cluster, query):
     cluster.run(query.format(ROWS).replace("@", ""), code=2)
     cluster.run(query.format(ROWS).replace("@", " AS "))
+
+
+def test_a_computed_count_of_days_goes_in_brackets(cluster):
+    query = f"SELECT (d + INTERVAL (7 * n) DAY)::DATE::TEXT AS due FROM {ROWS}"
+    assert cluster.query(query).rows.to_pylist() == [{"due": "2027-02-22"}]
 
 
 @pytest.mark.parametrize("span", ["2 QUARTERS", "'2' decades", "2 CENTURIES"])
@@ -83,6 +93,7 @@ def read_view_without_as(folder, items):
         ("DATE '2027-01-04' + 2 @ months", None),
         ("DATE '2027-01-04' + value @ months FROM range(1) GROUP BY 1", None),
         ("now() + INTERVAL 30 @ mins", None),
+        ("now() + INTERVAL 7 * value @ DAY FROM range(2)", None),
         ("count(*) FROM range(3) @ exception JOIN range(4) b USING (value)", None),
     ],
 )

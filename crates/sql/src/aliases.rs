@@ -114,8 +114,8 @@ impl<'a> Aliases<'a> {
             }
             _ => value
                 .filter(|it| match self.is_strict {
-                    true => lacks_unit(it, word) || may_add_units(it, word),
-                    false => lacks_unit(it, word) && (is_short || is_unit(word)),
+                    true => lacks_unit(it, word) || may_add_units(it, word) || counts_units(it, word),
+                    false => lacks_unit(it, word) && (is_short || is_unit(word)) || counts_units(it, word),
                 })
                 .map(|_| "write an interval as in INTERVAL '30 minutes' or n * INTERVAL '1 month'".into()),
         };
@@ -131,6 +131,19 @@ fn may_add_units(value: &Expr, word: &str) -> bool {
     matches!(value, Expr::BinaryOp { op: BinaryOperator::Plus | BinaryOperator::Minus, .. })
         && is_unit(word)
         && unit_named(word) != Some("day")
+}
+
+/// In `INTERVAL 7 * weeks DAY` the interval ends at the 7, which would count seconds.
+fn counts_units(value: &Expr, word: &str) -> bool {
+    match value {
+        _ if word.len() > 1 && !word.split('_').all(is_unit) => false,
+        Expr::BinaryOp { left, right, .. } => counts_units(left, word) || counts_units(right, word),
+        Expr::UnaryOp { expr: last, .. } | Expr::Nested(last) | Expr::Between { high: last, .. } => {
+            counts_units(last, word)
+        }
+        Expr::IsDistinctFrom(_, last) | Expr::IsNotDistinctFrom(_, last) => counts_units(last, word),
+        _ => lacks_unit(value, word),
+    }
 }
 
 fn ends_with_interval(value: &Expr) -> bool {

@@ -68,6 +68,7 @@ const BEFORE_OPTIMIZER: &[Pass] = &[
     Expressions(fixes::numbers_as_dates::refuse),
     Expressions(fixes::values_under_nulls::clear_in_arguments),
     Operators(dialect::averages::add_exactly),
+    Expressions(fixes::times_without_zones::read_as_utc),
     Expressions(dialect::casts::prepare_values),
     Expressions(dialect::casts::subtract_exactly),
     Expressions(dialect::patterns::respell),

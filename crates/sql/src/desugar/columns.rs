@@ -17,10 +17,13 @@ use itertools::Itertools;
 
 use super::links::may_link_rows;
 use super::sight::{Level, Sight, Table, field};
+use super::two_cases;
 use crate::dialect::division::as_written;
 use crate::fixes::duplicate_names::{self, Branch, Item};
 use crate::fixes::using_joins::{self, Sides};
-use crate::fixes::{group_by_keys, order_by_names, star_options, unnamed_subqueries, unnested_structs};
+use crate::fixes::{
+    group_by_keys, order_by_names, qualify_without_window, star_options, unnamed_subqueries, unnested_structs,
+};
 use crate::syntax::{
     Naming, Output, bare_name, column_name, differ_only_in_case, each_own_expression, identifier, is_by_name,
     last_name, normalized, query_of, select_from, text_of, unbracketed, with_subquery,
@@ -49,7 +52,7 @@ pub fn resolve(query: &mut Query, declared: &dyn Declared, is_result: bool) -> R
         let mut walk = Walk {
             declared,
             named: Vec::new(),
-            sight: Sight::default(),
+            sight: Sight { dialect: declared.dialect(), ..Sight::default() },
             reserved,
             hidden,
             renamed: 0,
@@ -118,6 +121,9 @@ impl Walk<'_> {
                 let keys = order_by_names::keys(&mut query.order_by);
                 let positions = keys.iter().map(|key| order_by_names::position_in_branch(&key.expr, body)).collect();
                 let columns = self.body(body, itself, branch)?;
+                for name in keys.iter_mut().flat_map(|key| two_cases::bare_names(&mut key.expr, &[])) {
+                    two_cases::only_name(&name, &columns, self.sight.dialect)?;
+                }
                 order_by_names::keep_to_result(keys, positions, &columns)?;
                 order_by_names::spell_out_all(&mut query.order_by, columns.len());
                 self.expressions(&mut query.order_by, &mut Level { aliases: columns.clone(), ..Level::default() })?;
@@ -183,7 +189,7 @@ impl Walk<'_> {
                     }
                 }
                 if is_by_name {
-                    using_joins::check_matches(&columns, &second)?;
+                    using_joins::check_matches(&columns, &second, self.sight.dialect)?;
                     columns = columns.into_iter().chain(second).unique().collect();
                 }
                 Ok(columns)
@@ -197,7 +203,7 @@ impl Walk<'_> {
     }
 
     fn select(&mut self, select: &mut Select, order: &mut Option<OrderBy>, branch: Branch) -> Result<Vec<String>> {
-        let mut sides = Sides::new(select.from.iter_mut().any(using_joins::shares_columns));
+        let mut sides = Sides::new(select.from.iter_mut().any(using_joins::shares_columns), self.sight.dialect);
         select.from.iter_mut().try_for_each(|tables| self.joins(tables, &mut sides))?;
         let mut level = sides.level(0);
         let items = self.items(std::mem::take(&mut select.projection), &sides, &mut level)?;
@@ -218,7 +224,9 @@ impl Walk<'_> {
         for name in outputs.iter().filter_map(|output| output.lost_alias.clone()) {
             level.inputs.entry(name).or_default();
         }
+        let mut written_keys = Vec::new();
         group_by_keys::each_key(&mut select.group_by, |key, is_in_set| {
+            written_keys.push(key.clone());
             match group_by_keys::as_output(key, is_in_set, &level, &outputs)? {
                 Some(output) => *key = output,
                 None if bare_name(key).is_some() => self.expressions(key, &mut level)?,
@@ -229,6 +237,9 @@ impl Walk<'_> {
             }
             Ok(())
         })?;
+        if self.sight.dialect != Dialect::Released {
+            two_cases::check_clauses(select, order, &mut written_keys, &outputs, &level)?;
+        }
         group_by_keys::write_out_sets(&mut select.group_by);
         group_by_keys::bind_having(select, &outputs, &mut level, |condition, level| {
             self.expressions(condition, level)
@@ -245,6 +256,7 @@ impl Walk<'_> {
         if !self.is_result || order.is_some() {
             unnested_structs::mark(&mut select.projection);
         }
+        select.qualify.iter_mut().for_each(|it| qualify_without_window::add_window(it, &outputs));
         order_by_names::hide(select, order, moved)?;
         let name = |it: Output| if it.naming == Naming::Text { it.name.to_lowercase() } else { it.name };
         Ok(outputs.into_iter().map(name).collect())

@@ -8,6 +8,7 @@ mod links;
 mod nested_cases;
 mod random_labels;
 mod sight;
+pub mod two_cases;
 
 use std::ops::ControlFlow;
 

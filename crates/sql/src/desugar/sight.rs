@@ -11,6 +11,8 @@ use datafusion::logical_expr::{Expr as Planned, ExprSchemable, GetFieldAccess};
 use datafusion::sql::sqlparser::ast::{AccessExpr, BinaryOperator, Expr, FunctionArguments, Ident, Value};
 use itertools::Itertools;
 
+use super::two_cases;
+use crate::Dialect;
 use crate::information_schema::{SCHEMA, in_full};
 use crate::syntax::{
     ambiguous, bare_name, differ_only_in_case, each_expression, each_own_expression, identifier, name_among, normalized,
@@ -128,6 +130,7 @@ impl Level {
 /// The SELECTs that a name may come from.
 #[derive(Default)]
 pub struct Sight {
+    pub dialect: Dialect,
     /// The innermost is last.
     pub levels: Vec<Level>,
     /// The aliases of the tables that a subquery has read from outside itself.
@@ -164,7 +167,11 @@ impl Sight {
         let column = self.bind_nearest(written, true)?;
         // `customer.id` may also be a field of a nearer column, which only that column's type can tell.
         let mut nearer = self.levels[position + 1..].iter().rev();
-        match nearer.find(|level| level.has_name(&parts[0])).and_then(|level| level.inputs.get(&parts[0])) {
+        let name_in = |level: &Level| match self.dialect {
+            Dialect::Released => parts[0].clone(),
+            _ => name_among(&written[0], level.inputs.keys()).unwrap_or_else(|_| parts[0].clone()),
+        };
+        match nearer.find(|level| level.has_name(&name_in(level))).and_then(|level| level.inputs.get(&name_in(level))) {
             Some(Some(_)) => {
                 let (left, right) = (self.bind_nearest(&written[..1], false)?.into(), column.into());
                 let op = BinaryOperator::PGCustomBinaryOperator(parts[1..].to_vec());
@@ -202,6 +209,7 @@ impl Sight {
             if may_be_nearer && distance > 0 {
                 return ambiguous(&parts[0]);
             }
+            two_cases::check_column(&written[length - 1], &value, &level.tables, self.dialect)?;
             level.remember_spelling(&parts[length - 1]);
             level.is_used = true;
             each_expression(&mut value, |part| {

@@ -12,10 +12,11 @@ use datafusion::sql::sqlparser::ast::{
 };
 
 use super::using_joins::Sides;
+use crate::desugar::two_cases::only_name;
 use crate::desugar::{Level, Table};
 use crate::error::suggest;
 use crate::syntax::{
-    differ_only_in_case, excluded_by, excluded_names, identifier, last_name, name_among, normalized, star_without,
+    differ_only_in_case, excluded_by, excluded_names, identifier, last_name, normalized, star_without,
 };
 
 /// Spells the names after a `*` as its columns do.
@@ -37,7 +38,7 @@ pub fn respell(sides: &Sides, level: &Level, item: &mut SelectItem) -> Result<()
         let qualifier: Vec<String> = qualifier.iter().filter_map(|part| part.as_ident()).map(normalized).collect();
         let has_it = |table: &Table| table.columns.iter().any(|it| differ_only_in_case(it, &name.value));
         match level.table(&qualifier, has_it)? {
-            Some(table) => *name = identifier(&name_among(name, &table.columns)?),
+            Some(table) => *name = identifier(&only_name(name, &table.columns, sides.dialect)?),
             None => bare.push(name),
         }
     }
@@ -46,7 +47,7 @@ pub fn respell(sides: &Sides, level: &Level, item: &mut SelectItem) -> Result<()
     let replaced = options.opt_replace.iter_mut().flat_map(|all| &mut all.items).map(|it| &mut it.column_name);
     let shown = LazyCell::new(|| sides.outputs(&whole, None));
     for name in bare.into_iter().chain(excepted).chain(replaced) {
-        *name = identifier(&name_among(name, shown.iter().map(|output| &output.name))?);
+        *name = identifier(&only_name(name, shown.iter().map(|output| &output.name), sides.dialect)?);
     }
     Ok(())
 }

@@ -13,10 +13,11 @@ use datafusion::sql::sqlparser::ast::{
 };
 use itertools::Itertools;
 
+use crate::Dialect;
+use crate::desugar::two_cases::{self, only_name};
 use crate::desugar::{Level, Table};
 use crate::syntax::{
-    Naming, Output, column_name, excluded_by, fill, identifier, last_name, name_among, normalized, star_without,
-    unbracketed,
+    Naming, Output, column_name, excluded_by, fill, identifier, last_name, normalized, star_without, unbracketed,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,7 +55,7 @@ pub fn shares_columns(tables: &mut TableWithJoins) -> bool {
 }
 
 /// Refuses two lists of columns that are matched by name, if other engines would find a match that we do not.
-pub fn check_matches(left: &[String], right: &[String]) -> Result<()> {
+pub fn check_matches(left: &[String], right: &[String], dialect: Dialect) -> Result<()> {
     // DuckDB calls a subquery's second `k` not `k:1`, but `k_1`.
     let loosely = |name: &str| name.to_lowercase().replace(':', "_");
     let mut pairs =
@@ -63,13 +64,14 @@ pub fn check_matches(left: &[String], right: &[String]) -> Result<()> {
         Some((one, other)) => {
             plan_err!("\"{one}\" and \"{other}\" differ in case or in one sign; give one of them an alias")
         }
-        None => Ok(()),
+        None => two_cases::check_matches(left, right, dialect),
     }
 }
 
 /// The tables of one FROM.
 #[derive(Clone)]
 pub struct Sides {
+    pub dialect: Dialect,
     /// Without USING or NATURAL, DataFusion is left to read `*`.
     are_written_out: bool,
     tables: Vec<Table>,
@@ -87,8 +89,8 @@ struct Column {
 }
 
 impl Sides {
-    pub fn new(are_written_out: bool) -> Self {
-        Sides { are_written_out, tables: Vec::new(), columns: Vec::new() }
+    pub fn new(are_written_out: bool, dialect: Dialect) -> Self {
+        Sides { dialect, are_written_out, tables: Vec::new(), columns: Vec::new() }
     }
 
     pub fn count(&self) -> usize {
@@ -156,9 +158,10 @@ impl Sides {
 
     /// Joins the tables from `left` on with those from `right` on, and leaves a constraint that shares no column.
     pub fn join(&mut self, left: usize, right: usize, kind: Kind, constraint: &mut JoinConstraint) -> Result<()> {
-        let (left, right) = (left..right, right..self.count());
+        let (left, right, dialect) = (left..right, right..self.count(), self.dialect);
         let named = |tables: &std::ops::Range<usize>, key: &Ident, columns: &[Column]| -> Result<Vec<usize>> {
-            let name = name_among(key, columns.iter().filter(|it| tables.contains(&it.table)).map(|it| &it.name))?;
+            let name =
+                only_name(key, columns.iter().filter(|it| tables.contains(&it.table)).map(|it| &it.name), dialect)?;
             Ok(columns.iter().positions(|column| column.name == name && tables.contains(&column.table)).collect())
         };
         let keys: Vec<Ident> = match constraint {
@@ -169,7 +172,7 @@ impl Sides {
                 let [first, mut names] = [&left, &right].map(|side| {
                     self.columns.iter().filter(|it| side.contains(&it.table)).map(|it| it.name.clone()).collect_vec()
                 });
-                check_matches(&first, &names)?;
+                check_matches(&first, &names, dialect)?;
                 // A table that is not known has no columns, and is left for planning to report.
                 let are_known = !first.is_empty() && !names.is_empty();
                 names.retain(|name| first.contains(name));
