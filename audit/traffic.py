@@ -581,7 +581,7 @@ class Traffic:
         day = " ".join(f"WHEN {n} THEN {day}" for n, day in enumerate(days))
         self.copy(
             job,
-            f"SELECT CAST(CASE id % {len(days)} {day} END AS INT) AS day, '{job['name']}' AS job, id, {'v / (id - 1)' if job['doomed'] else 'v'} AS v "
+            f"SELECT CAST(CASE id % {len(days)} {day} END AS INT) AS day, '{job['name']}' AS job, id, {'v // (id - 1)' if job['doomed'] else 'v'} AS v "
             f"FROM {self.inputs.ranked} WHERE id < {count}",
             rng,
         )

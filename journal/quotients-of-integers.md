@@ -10,7 +10,8 @@ anybody read the notes of a scheduled job or a BI tool. The SQL layer had two mo
 | Give the fraction only under a cast | 19.00 silently becomes 19.99, where PostgreSQL keeps 19.00, and a subquery would change the answer |
 | Refuse every ratio before the job starts | It also refuses quotients that are always exact, on which all systems agree |
 | Fail a ratio, such as `x / y`, at its first remainder | Built, and taken out. It fails just where systems disagree, and left the 121 TPC queries alone. But it breaks jobs that rely on the documented integer, and does so on some night's data |
-| **Refuse a quotient that is used as a fraction** | Chosen. That is wrong whatever the data, so the error comes before the job starts |
+| Refuse a quotient that is used as a fraction | Chosen for 0.1.0, and taken out. It grew to 390 lines of guesses and still let `share * 100.0` be 0.0, since a share and a count of hours [have the same plan](bugs/a-share-from-a-with-query-is-zero.md) |
+| **Give the fraction under `dialect=2`, and refuse every such quotient without it** | Chosen. No answer changes unseen. An error alone would not do, since nobody can edit the SQL of a dbt package or a BI tool. None of the 121 TPC queries has such a quotient |
 
 [The guide](../docs/sql.md#dividing-integers) has the rule.
 
@@ -21,7 +22,15 @@ A wrong guess: the check looked like a pass of its own. Before coercion a `CASE`
 `CASE ... THEN 0 ELSE price END / 100` passes for integers. After it, a written cast cannot be told from the implied one in
 `x / 100 + rate`. So coercion calls it.
 
-**Still silent:** a quotient that is only selected, added or compared with a whole number, as in `cents / 100 AS dollars`. Nothing tells it from a bucket.
+## Whose dialect
+
+A dialect belongs to a text, and not to the job that reads it. A stored view or function has its author's as a mark, and one without a mark keeps the old rules. The `--catalog`
+file has the coordinator's default: to follow each job would let an analyst's option turn an admin's buckets into fractions. A Delta table's constraints have no mark, and may not divide.
+
+A view that was stored without the option is marked `unchosen`, and not `2`. Its quotient of doubles may later become one of integers, and must then be refused.
+
+A function is pasted into its caller's syntax, so its `/` becomes an operator of its own there. Planning puts a call around the divisor, and coercion, which first knows the types, takes it off.
+The catalog gets format 2 only with its first mark, so until then a warehouse can go back to 0.1.0.
 
 ## The others
 

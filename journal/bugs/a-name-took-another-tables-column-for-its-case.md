@@ -11,7 +11,7 @@ a selected column in any case.
 **Cost.** A query or a stored view that relied on the lower-case one is refused, as in DuckDB. Write its table, or quotes. `test_a_name_does_not_pass_over_the_column_that_is_spelled_just_so`
 had asserted that choice, and now asserts the refusal.
 
-**Open.** An alias still comes before an input column with a capital that has not been named yet, as in `QUALIFY`. `EXCLUDE` over a join takes the lower-case one of two. So does a query
+**Left open in 0.1.0.** An alias still comes before an input column with a capital that has not been named yet, as in `QUALIFY`. `EXCLUDE` over a join takes the lower-case one of two. So does a query
 over a subquery that gives both, in any clause: after a `LEFT JOIN` of `Id` with `id`, a further `JOIN ... USING (Id)` goes by the right side's key, and loses the unmatched rows.
 
 **Tried, and undone.** To give DuckDB's answer would silently change that of 31fb1c37, whose guide says that lower case comes first. So these names were refused as ambiguous
@@ -20,7 +20,10 @@ stored views broken, and plain queries refused, such as `GROUP BY 1 HAVING statu
 then for stored views and for groupings. It still refused that release's scripts, and its views when they were made again, as dbt does on each run. The text of a query does not tell
 which of the two its author meant, so all of it was undone. Only `EXCLUDE (t.amount)` stays, which now finds that table's `Amount`.
 
-**Tests.** `test_in_every_clause`, `test_a_merge_does_not_delete_every_row_for_a_name_that_both_sides_have`, and for what must keep working `test_lower_case_comes_first_beside_columns_in_quotes`.
-Expected to fail: `test_an_alias_does_not_hide_a_column_with_a_capital`, `test_a_later_column_in_lower_case_does_not_hide_one_with_a_capital`.
+**Mended in 0.2.0.** Stored views now have a mark of their dialect, so the refusal is back for all other text (`desugar/two_cases.rs`). It is plainer than the first: a table with a name
+in two cases needs quotes, however it came by them. An alias passes only where a grouping leaves no other meaning, or as the key that is computed from its own column in quotes.
+
+**Tests.** `test_in_every_clause`, `test_a_merge_does_not_delete_every_row_for_a_name_that_both_sides_have`, `test_a_name_with_two_meanings_is_refused_and_quotes_choose_one`,
+`test_a_name_that_can_have_only_one_meaning_needs_no_quotes`.
 
 **Found by** independent testing of SQL, at 5706267c.

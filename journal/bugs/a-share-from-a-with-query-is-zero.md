@@ -11,7 +11,8 @@ and `round(hours * 100.0, 2)`. These have the very plans of the wrong queries, s
 
 **Not chosen.** To follow every product would refuse `round(hours * rate, 2)`. To go by the divisor would not help: `items / per_box` is whole, and `n / 4` may be a share.
 
-**Tests.** For sound uses, `test_one_may_compute_with_named_buckets_and_whole_hours`. Expected to fail: `test_a_share_from_a_with_query_is_no_percentage_of_zero`, `test_a_named_share_of_an_amount_is_not_zero`,
-`test_a_named_quotient_is_not_rounded_or_cast_as_a_percentage_or_a_term`, `test_more_named_shares_are_not_zero`, `test_a_named_percentage_is_not_stored_as_zero_in_a_new_table`.
+**Fix.** The guesses are gone: [each quotient of integers](../quotients-of-integers.md) is a fraction under `dialect=2`, and is refused without it.
+
+**Tests.** `test_a_quotient_of_integers_is_refused_or_duckdbs`, `test_a_share_from_a_with_query_is_no_percentage_of_zero`.
 
 **Found by** independent testing of SQL, at 5706267c.

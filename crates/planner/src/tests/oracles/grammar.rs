@@ -184,7 +184,7 @@ impl Grammar {
     /// An expression of `#`, which may or may not keep the order of its values.
     fn conversion(&mut self, kind: Type) -> &'static str {
         let particular: &[_] = match kind {
-            Integer => &["-#", "# * -2", "# % 3", "#::BOOLEAN", "#::TINYINT", "#::DOUBLE", "abs(#)", "# / 2"],
+            Integer => &["-#", "# * -2", "# % 3", "#::BOOLEAN", "#::TINYINT", "#::DOUBLE", "abs(#)", "# // 2"],
             Double => &["-#", "TRY_CAST(# AS INT)", "#::FLOAT", "floor(#)", "round(#)", "#::BOOLEAN"],
             Decimal => &["-#", "#::INT", "#::FLOAT", "#::DECIMAL(4, 1)", "floor(#)", "round(#)"],
             Text => &["TRY_CAST(# AS INT)", "lower(#)", "# || 'a'", "(# LIKE 'a%')", "(# ILIKE 'b%')", "length(#)"],
