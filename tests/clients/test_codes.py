@@ -28,6 +28,8 @@ def code_of(call, *arguments, **how):
     ("script", "code"),
     [
         ("SELECT 1 +", "syntax"),
+        ("FROM absent", "unknown_table"),
+        ("DELETE FROM absent", "unknown_table"),
         ("SELECT m FROM t", "unknown_column"),
         ("SELECT n FROM t a, t b", "ambiguous_column"),
         ("SELECT absent(n) FROM t", "unknown_function"),

@@ -33,7 +33,7 @@ use crate::aliases::refuse_units_after_dates;
 use crate::diagnostics::diagnose;
 use crate::dialect::division::Division;
 use crate::dialect::typing::Typing;
-use crate::error::{suggest, unless_broken};
+use crate::error::{Code, coded_err, suggest, unless_broken};
 use crate::fixes::{
     self, ambiguous_call_names, series_arguments, subscripts, unique_keys, unnamed_subqueries, unnested_structs,
 };
@@ -363,7 +363,11 @@ impl<'a> Scope<'a> {
             },
             Some(Resolved::Path(location)) => return Ok(locate(&location, folder)),
             Some(_) => format!("{name} is a view, so it cannot be changed"),
-            None => format!("there is no table named {name}"),
+            None => {
+                let unknown =
+                    self.script.source.error_at(self.script.query()?.place, format!("there is no table named {name}"));
+                return Err(unknown.with_code(Code::UnknownTable));
+            }
         };
         Err(self.script.source.error_at(self.script.query()?.place, problem))
     }
@@ -607,7 +611,7 @@ impl ContextProvider for StatementScope<'_> {
                         hint if !hint.is_empty() && name.schema().is_none() => hint,
                         _ => format!("; to read a file or folder, write './{name}'"),
                     };
-                    return plan_err!("there is no table named {name}{hint}");
+                    return coded_err(Code::UnknownTable, format!("there is no table named {name}{hint}"));
                 }
             },
         };
