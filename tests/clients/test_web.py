@@ -283,3 +283,11 @@ def test_jobs_are_searched_by_id_state_and_script(page, tmp_path):
         expect(found).to_have_text(["friday"])
         page.get_by_role("link", name="Jobs").click()
         expect(found).to_have_count(3)
+
+
+def test_the_list_tells_of_a_commit_that_its_table_has_lost(page, tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.run(f"COPY (SELECT 1 AS n) TO '{tmp_path}/t' STORED AS DELTA")
+        shutil.rmtree(tmp_path / "t")
+        page.goto(f"http://{cluster.address}/")
+        expect(page.locator("main")).to_contain_text("no longer has the job's commit")

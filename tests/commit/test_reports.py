@@ -46,15 +46,39 @@ def test_status_tells_of_a_commit_that_went_with_a_restored_backup(tmp_path):
         assert "no longer has the job's commit" in cluster.command("status", "monday").stdout
 
 
-@open_bug("wrong", shows="no longer")
+def lost_commits(cluster):
+    return {job["id"] for job in cluster.records("jobs") if job["has_lost_commit"]}
+
+
 def test_jobs_tells_of_a_commit_that_went_with_a_restored_backup(tmp_path):
-    append_as_another_program(table := tmp_path / "table")
-    shutil.copytree(table, tmp_path / "backup")
-    with Cluster(tmp_path, workers=1) as cluster:
-        cluster.run(append(table), id="monday")
-        shutil.rmtree(table)
-        (tmp_path / "backup").rename(table)
-        assert "no longer" in cluster.command("jobs", "--json").stdout
+    lake = tmp_path / "warehouse"
+    writes = [append(lake / "table"), "INSERT INTO t VALUES (2)", "CREATE VIEW {0} AS SELECT 1"]
+    writes += [f"COPY (SELECT 1 AS n) TO '{lake}/a.csv' STORED AS CSV"]
+    with with_warehouse(tmp_path, workers=1) as cluster:
+        cluster.run("CREATE TABLE t AS SELECT 1 AS n")
+        for day in "monday", "tuesday":
+            if day == "tuesday":
+                shutil.copytree(lake, tmp_path / "backup")
+            for number, write in enumerate(writes):
+                cluster.run(write.format(day), id=f"{day}-{number}")
+        assert not lost_commits(cluster)
+        shutil.rmtree(lake)
+        (tmp_path / "backup").rename(lake)
+        lost = {f"tuesday-{number}" for number in range(len(writes))}
+        wait_for(lambda: lost_commits(cluster) == lost, "the tables to answer")
+        assert {it.split()[0] for it in cluster.command("jobs").stdout.splitlines() if "no longer" in it} == lost
+
+
+def test_jobs_reads_a_table_once_for_all_its_successes(tmp_path, s3):
+    append_as_another_program(s3.bucket("out") / "t")
+    asked = []
+    with proxy_before(s3, lambda *it: asked.append(it[:2])) as env, Cluster(tmp_path, 1, env=env) as cluster:
+        for night in range(5):
+            cluster.run(append("s3://out/t"), id=f"night-{night}")
+        wait_for((tmp_path / "state/jobs/night-4").exists, "the last job to be put away")
+        asked.clear()
+        cluster.command("jobs")
+    assert sum(path.endswith(f"{1:020}.json") for _, path in asked) == 1
 
 
 def test_status_calls_no_commit_lost_that_is_there(tmp_path):
@@ -74,6 +98,7 @@ def test_status_calls_no_commit_lost_that_is_there(tmp_path):
     with with_warehouse(tmp_path, workers=1) as cluster, Session(cluster) as sql:
         sql(*statements)
         assert len(jobs := states(cluster)) == len(statements)
+        assert not lost_commits(cluster)
         for id in jobs:
             assert "no longer" not in cluster.command("status", id).stdout
 

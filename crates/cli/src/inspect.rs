@@ -68,7 +68,8 @@ pub async fn jobs(cluster: Cluster) -> Result<()> {
     }
     let row = |job: &JobStatus| {
         let (state, priority) = (job.state.name().into(), job.priority.to_string());
-        [job.id.clone(), job.user.clone(), state, priority, ago(job.submitted_ms), duration(elapsed_ms(job))]
+        let loss = if job.has_lost_commit { "  (its output no longer has the job's commit)" } else { "" };
+        [job.id.clone(), job.user.clone(), state, priority, ago(job.submitted_ms), duration(elapsed_ms(job)) + loss]
     };
     print_columns(["JOB", "USER", "STATE", "PRIORITY", "SUBMITTED", "TIME"], jobs.iter().map(row))
 }

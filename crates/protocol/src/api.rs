@@ -200,6 +200,8 @@ pub struct JobStatus {
     pub runs: u32,
     /// What a `COPY` committed.
     pub commit: Option<Commit>,
+    /// Whether its table was asked, and no longer has that commit.
+    pub has_lost_commit: bool,
     /// How many parts the rows of a finished `SELECT` come in. The first has the schema, even if there are no rows.
     pub row_parts: u32,
     /// Malformed lines that were skipped, each counted once.

@@ -5,6 +5,7 @@ import { jobView } from "./job.js";
 import { badge, bytes, clock, duration, element, exact, fill, plural, table } from "./parts.js";
 
 const REFRESH_MS = 1000;
+const CHECK_MS = 60_000;
 const main = document.querySelector("main");
 const problem = document.querySelector("#problem");
 const search = document.querySelector("#search");
@@ -25,9 +26,23 @@ function matches(job) {
   return search.value.toLowerCase().split(/\s+/).every((word) => text.includes(word));
 }
 
+const runOf = (job) => JSON.stringify([job.user, job.id, job.submitted_ms]);
+let checked = { time: -Infinity, jobs: new Map() };
+
+/** The ended jobs as their tables last showed them. The tables are asked now and then, and no list waits for that. */
+function asChecked(jobs) {
+  if (performance.now() - checked.time > CHECK_MS) {
+    checked.time = performance.now();
+    const keep = (jobs) => (checked.jobs = new Map(jobs.filter((job) => job.ended_ms).map((job) => [runOf(job), job])));
+    get("api/jobs?checked=true").then(keep, () => {});
+  }
+  return jobs.map((job) => checked.jobs.get(runOf(job)) ?? job);
+}
+
 function showJobs(all) {
-  const jobs = all.filter(matches);
+  const jobs = asChecked(all).filter(matches);
   const outcome = (job) => {
+    if (job.has_lost_commit) return `${job.commit.location} no longer has the job's commit`;
     if (job.commit) return `${plural(job.commit.rows, "row")} to ${job.commit.location}`;
     return job.waiting_for ? `waiting for ${job.waiting_for}` : (job.error ?? job.script);
   };

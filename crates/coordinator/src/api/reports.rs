@@ -1,12 +1,14 @@
 //! What `status`, `jobs` and `events` tell. People act on these, so the cluster's record is first checked against the job log and the
-//! tables. Pages and clients that poll do without that.
+//! tables. Clients that poll do without that, and the web page asks for it only now and then.
 
+use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use itertools::Itertools;
 use reweave_protocol::User;
 use reweave_protocol::api::{JobState, JobStatus, Problem, is_generated_id};
 use reweave_tables::JobIdentity;
@@ -15,7 +17,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use super::handle::Coordinator;
 use super::ids::{LISTING, TABLE_PATIENCE, Told, as_slow, output_of, table_to_ask};
 use crate::jobs::event::{Event, EventKind};
-use crate::planning::Table;
+use crate::planning::{Output, Question, Table};
 use crate::rations::listings::{LISTED_AT_ONCE, bucket_of};
 
 const LOG_PATIENCE: Duration = Duration::from_millis(500);
@@ -35,24 +37,53 @@ impl Coordinator {
 
     /// As [`Self::as_its_table_shows`], and a success says so if its table has lost the commit.
     pub(super) async fn checked_status(&self, mut run: JobStatus, user: &User) -> JobStatus {
-        let Some((commit, output)) = run.commit.as_ref().zip(output_of(&run)) else {
-            return self.as_its_table_shows(run, user).await;
-        };
-        let (id, fingerprint) = (run.id.clone(), JobIdentity::ANY_SCRIPT);
-        let job = JobIdentity { id, fingerprint, had_table: false, user: run.user.clone() };
+        let Some(output) = committed_output(&run) else { return self.as_its_table_shows(run, user).await };
+        let job = identity_of(&run);
         if let Told::Uncommitted { .. } =
             self.ask_table(Table::Recorded(output), job, ("status", run.submitted_ms), user).await
         {
-            let causes = "it was deleted, replaced or restored from an older backup, or is not mounted";
-            run.notices.push(format!("{} no longer has the job's commit: {causes}", commit.location));
+            tell_of_lost_commit(&mut run);
         }
         run
     }
 
-    /// Shows each failure as its table does. A generated id is hardly ever run twice, so it comes last, and stands if no table tells.
+    /// Shows each job as its table does, as far as the tables answer in time.
     pub(super) async fn checked_jobs(&self, mut jobs: Vec<JobStatus>, user: &User) -> Vec<JobStatus> {
         let deadline = Instant::now() + TABLE_PATIENCE;
-        let mut failures: Vec<_> = jobs.iter_mut().filter(|run| table_to_ask(run).is_some()).collect();
+        let mut by_store = HashMap::<_, Vec<_>>::new();
+        for run in &mut jobs {
+            by_store.entry(output_of(run).as_ref().and_then(bucket_of)).or_default().push(run);
+        }
+        let check = async |runs: Vec<&mut JobStatus>| {
+            let (failures, others) = runs.into_iter().partition(|run| table_to_ask(run).is_some());
+            self.check_failures(failures, deadline, user).await;
+            let _ = timeout_at(deadline, self.check_successes(others, user)).await;
+        };
+        let stores: Vec<_> = by_store.into_values().map(check).collect();
+        join_all(stores).await;
+        jobs
+    }
+
+    /// Each table is asked once, about all its jobs.
+    async fn check_successes(&self, runs: Vec<&mut JobStatus>, user: &User) {
+        let by_table = runs.into_iter().filter_map(|run| committed_output(run).map(|it| ((it.table, it.name), run)));
+        let check = async |mut runs: Vec<&mut JobStatus>| {
+            let output = committed_output(runs[0]).unwrap_or_default();
+            let _place = self.process.lookups.listings.take(&user.name, bucket_of(&output)).await;
+            let question = Question::LostCommits(output, runs.iter().map(|run| identity_of(run)).collect());
+            for lost in self.preview::<Vec<JobIdentity>>(question, user).await.unwrap_or_default() {
+                runs.iter_mut()
+                    .filter(|run| run.id == lost.id && run.user == lost.user)
+                    .for_each(|run| tell_of_lost_commit(run));
+            }
+        };
+        let newest_first = by_table.into_group_map().into_values().sorted_by_key(|runs| Reverse(runs[0].submitted_ms));
+        let checks: Vec<_> = newest_first.map(check).collect();
+        stream::iter(checks).buffer_unordered(LISTED_AT_ONCE as usize).collect().await
+    }
+
+    /// A generated id is hardly ever run twice, so it comes last, and stands if no table tells.
+    async fn check_failures(&self, mut failures: Vec<&mut JobStatus>, deadline: Instant, user: &User) {
         failures.sort_by_key(|run| is_generated_id(&run.id));
         let check = async |run: &mut JobStatus| {
             let asking = timeout_at(deadline, self.as_shown_by(Table::Recorded, LISTING, run.clone(), user));
@@ -62,14 +93,8 @@ impl Coordinator {
                 *run = shown;
             }
         };
-        let mut by_store = HashMap::<_, Vec<_>>::new();
-        for run in failures {
-            by_store.entry(table_to_ask(run).as_ref().and_then(bucket_of)).or_default().push(check(run));
-        }
-        let in_turns = |checks| stream::iter(checks).buffer_unordered(LISTED_AT_ONCE as usize).collect::<()>();
-        let stores: Vec<_> = by_store.into_values().map(in_turns).collect();
-        join_all(stores).await;
-        jobs
+        let checks: Vec<_> = failures.into_iter().map(check).collect();
+        stream::iter(checks).buffer_unordered(LISTED_AT_ONCE as usize).collect().await
     }
 
     /// Has the events end in the commit of another run of the id, if the table has one, and not in this run's failure.
@@ -83,4 +108,18 @@ impl Coordinator {
         }
         Ok(())
     }
+}
+
+fn committed_output(run: &JobStatus) -> Option<Output> {
+    run.commit.as_ref().and(output_of(run))
+}
+
+fn identity_of(run: &JobStatus) -> JobIdentity {
+    JobIdentity { id: run.id.clone(), fingerprint: JobIdentity::ANY_SCRIPT, had_table: false, user: run.user.clone() }
+}
+
+fn tell_of_lost_commit(run: &mut JobStatus) {
+    let causes = "it was deleted, replaced or restored from an older backup, or is not mounted";
+    run.notices.extend(run.commit.iter().map(|it| format!("{} no longer has the job's commit: {causes}", it.location)));
+    run.has_lost_commit = true;
 }

@@ -282,6 +282,10 @@ impl Server {
                     _ => json(None::<()>),
                 }
             }
+            Question::LostCommits(output, jobs) => {
+                let finding = super::lost_commits::among(jobs, output, warehouse.as_deref(), stores);
+                json(limits::lifted_for(finding).await.map_err(failed)?)
+            }
             Question::LeaveSign { table, name, user } => {
                 let leaving = leave_sign(&table, &name, &user, warehouse.as_deref(), stores);
                 json(limits::lifted_for(leaving).await.map_err(rejected_for_now)?)

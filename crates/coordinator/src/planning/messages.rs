@@ -48,6 +48,8 @@ pub enum Question {
     /// It is refused as `Forbidden` if the log of that table may name the job. Otherwise the answer is that of a table
     /// without a verdict.
     SearchLog(Table, JobIdentity),
+    /// The answer is those of these jobs, which have all committed to this output, whose commits are gone.
+    LostCommits(Output, Vec<JobIdentity>),
     /// Leaves the [sign](crate::jobs::retries::Sign) of a retry. The answer is whether the user may.
     LeaveSign {
         table: String,

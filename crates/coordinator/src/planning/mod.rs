@@ -18,6 +18,7 @@ mod aborts;
 pub(crate) mod catalog;
 mod checkpoints;
 mod child;
+mod lost_commits;
 mod messages;
 mod pool;
 

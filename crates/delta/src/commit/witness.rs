@@ -122,6 +122,17 @@ pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Res
     }
 }
 
+impl Log {
+    /// Keeps the jobs of which the newest version has no commit. It replays the log once, however many they are.
+    pub async fn keep_uncommitted(&self, jobs: &mut Vec<JobIdentity>) -> Result<()> {
+        if let Some(newest) = self.load(None).await? {
+            let ids = self.transaction_ids(&newest).await?;
+            jobs.retain(|job| !ids.contains(&job.app_id("")));
+        }
+        Ok(())
+    }
+}
+
 /// For when [`find_commit`] has not lived to answer. It replays nothing, and so takes little memory.
 pub async fn may_have_committed(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<bool> {
     job.may_be_named_in(&open_to_ask(table, stores).await?).await

@@ -1,4 +1,6 @@
-//! What a log tells of its table's past: which files its versions had.
+//! What a log tells of its table's past: which files its versions had, and who has committed.
+
+use std::collections::HashSet;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
@@ -60,6 +62,24 @@ impl Log {
             }
         }
         Ok(false)
+    }
+
+    /// The id of each `txn` action that this version has.
+    pub(crate) async fn transaction_ids(&self, version: &Version) -> Result<HashSet<String>> {
+        let snapshot = version.snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
+        let read = || {
+            let (snapshot, engine) = (snapshot.clone(), self.log_store(version.cache.clone()).engine(None));
+            tokio::task::spawn_blocking(move || {
+                let txn = StructType::try_new([StructField::nullable("appId", DataType::STRING)])?;
+                let (schema, mut ids) = (StructType::try_new([StructField::nullable("txn", txn)])?, HashSet::new());
+                for batch in snapshot.log_segment().read_actions(&*engine, schema.into())? {
+                    let batch = batch?.actions.try_into_record_batch()?;
+                    ids.extend(batch["txn"].as_struct()["appId"].as_string::<i32>().iter().flatten().map(String::from));
+                }
+                Ok::<_, delta_kernel::Error>(ids)
+            })
+        };
+        self.in_turn(read).await.map_err(|error| self.explain(error))?.map_err(|error| self.explain(error))
     }
 
     /// The last removal of each file that the log remembers, with its time if the writer gave one.
