@@ -181,6 +181,7 @@ pub enum Reason {
     InputChanged,
     Failed,
     Speculative,
+    Preempted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -195,6 +196,8 @@ pub enum Ending {
     /// It read a version of its input that is not the current one.
     InputChanged,
     Failed(Failure),
+    /// It had to give its slot, or its room on the disks, to this job.
+    Preempted(JobId),
 }
 
 /// Why a worker is suspected or lost. It serializes to the word that events use.

@@ -143,6 +143,12 @@ pub(crate) fn withdraw(state: &mut State, attempt: Attempt) {
     state.order(attempt.worker, Order::Abort(attempt.id));
 }
 
+/// The same for the sake of another job. That says nothing against the task or its worker.
+pub(crate) fn preempt(state: &mut State, attempt: Attempt, by: JobId) {
+    end(state, attempt, Ending::Preempted(by));
+    state.order(attempt.worker, Order::Abort(attempt.id));
+}
+
 pub(crate) fn withdraw_unstarted(state: &mut State, worker: WorkerId) {
     for attempt in state.attempts_on(worker).into_iter().filter(|attempt| !attempt.has_started()) {
         withdraw(state, attempt);

@@ -11,10 +11,13 @@
 //!
 //! Invariant: no task that is computing, or that could start, loses the last copy of an input here, unless its job is set aside.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
 use crate::api::Ending;
 use crate::copies::drop_copy;
 use crate::graph::{Job, Stage};
-use crate::state::State;
+use crate::state::{NEGLIGIBLE_ONE_IN, State};
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability, Worker};
 use crate::{attempts, checkpoints, homes, need, overflow};
@@ -194,7 +197,7 @@ pub(crate) fn set_aside(state: &mut State, id: JobId, urgent: JobId) {
     let Some(job) = state.jobs.get_mut(&id) else { return };
     job.makes_room_for = Some(urgent);
     for task in job.tasks(id).map(|(task, _)| task).collect::<Vec<_>>() {
-        state.attempts_of(task).into_iter().for_each(|attempt| attempts::withdraw(state, attempt));
+        state.attempts_of(task).into_iter().for_each(|attempt| attempts::preempt(state, attempt, urgent));
         for holder in state.task(task).holders.clone() {
             state.stage_mut(task).is_evicted |= !state.task(task).is_saved;
             drop_copy(state, task, holder);
@@ -204,6 +207,28 @@ pub(crate) fn set_aside(state: &mut State, id: JobId, urgent: JobId) {
         state.stale_tasks.insert(task);
     }
     (0..state.jobs[&id].stages.len() as StageId).for_each(|stage| homes::release_stage(state, id, stage));
+}
+
+/// Sets less urgent jobs aside until these workers have room, from the least urgent and then the largest. Returns those jobs.
+pub(crate) fn clear_for(state: &mut State, urgent: JobId, workers: &[WorkerId]) -> Vec<JobId> {
+    let mut held = BTreeMap::<JobId, u64>::new();
+    for &task in workers.iter().flat_map(|id| &state.workers[id].outputs) {
+        *held.entry(task.job).or_default() += state.task(task).output_bytes();
+    }
+    let room: u64 = workers.iter().filter_map(|id| room_of(&state.workers[id])).sum();
+    held.retain(|job, bytes| {
+        state.jobs[job].priority < state.jobs[&urgent].priority && *bytes >= room / NEGLIGIBLE_ONE_IN
+    });
+    let mut jobs: Vec<JobId> = held.keys().copied().collect();
+    jobs.sort_by_key(|job| (state.jobs[job].priority, Reverse(held[job])));
+    jobs.retain(|&job| {
+        let is_crowded = workers.iter().any(|id| excess_bytes(&state.workers[id]) > 0);
+        if is_crowded {
+            set_aside(state, job, urgent);
+        }
+        is_crowded
+    });
+    jobs
 }
 
 /// An urgent job without a task to run is not waited for, since it may itself wait for something that the other holds.

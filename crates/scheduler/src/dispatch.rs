@@ -17,6 +17,7 @@ use crate::api::Record;
 use crate::estimates::{compute_ms, fetch_and_compute_ms, time_to_free_slot_ms, time_to_lone_input_ms};
 use crate::express::Lane;
 use crate::offers::{Offer, Offers, Turn};
+use crate::preemption::Preemption;
 use crate::queue::{Group, QueuedTask, Urgency};
 use crate::round::{HANDFUL, Round};
 use crate::shares::Shares;
@@ -34,6 +35,7 @@ pub(crate) struct Dispatcher {
     offers: Offers,
     lane: Lane,
     pub shares: Shares,
+    preemption: Preemption,
     /// For each job, the homes that have room and have not been found unable to use it. Some may be out of date.
     hungry_homes: BTreeMap<JobId, BTreeSet<Turn>>,
     /// The searches for a home to steal from, for a waiting task to take back, and for a worker to take a rerun.
@@ -54,6 +56,7 @@ impl Dispatcher {
         self.refresh(state);
         self.shares.handle_tick(state);
         self.lane.handle_tick(state);
+        self.preemption.handle_tick(state, &self.offers, &self.lane, &mut self.shares);
         [&self.steals, &self.take_backs, &self.reruns].into_iter().for_each(|round| round.handle_tick(state));
         self.hungry_homes.clear();
         state.jobs.values_mut().for_each(|job| job.queue.mark_all_homes());
@@ -100,7 +103,11 @@ impl Dispatcher {
     fn advance_lane(&mut self, state: &mut State) -> bool {
         // A small job keeps its turn between two stages, when it has nothing queued.
         let is_small = |job: JobId| self.lane.is_small(state, job);
-        let contenders = state.jobs.iter().filter(|(id, job)| job.queue.first().is_some() || is_small(**id));
+        let held_back = state.curb.held_back(state);
+        let contenders = state
+            .jobs
+            .iter()
+            .filter(|(id, job)| (job.queue.first().is_some() && !held_back.contains(id)) || is_small(**id));
         let is_their_turn =
             contenders.map(|(&id, _)| id).min_by(|&a, &b| self.shares.compare(state, a, b)).is_none_or(is_small);
         if !is_their_turn && self.lane.yield_a_slot(state) {

@@ -76,7 +76,7 @@ impl Lane {
     /// A job that has the cluster to itself is never small.
     pub fn is_small(&self, state: &State, id: JobId) -> bool {
         let (job, running_ms) = (&state.jobs[&id], self.running_ms.get(&id).unwrap_or(&0));
-        let is_brief = job.compute_ms + running_ms <= SMALL_JOB_MS;
+        let is_brief = job.compute_ms + running_ms <= SMALL_JOB_MS && !job.was_preempted;
         state.jobs.len() > 1 && is_brief && job.queue.len() as u64 <= self.cluster_slots
     }
 

@@ -28,6 +28,8 @@ pub(crate) struct Job {
     pub shuffle_bytes: u64,
     /// The workers that may hold anything of this job, and so must be told when it ends.
     pub workers: BTreeSet<WorkerId>,
+    /// Whether a running attempt was stopped for another job, so that it has computed for longer than `compute_ms` says.
+    pub was_preempted: bool,
 
     pub queue: Queue,
     /// The tasks that were taken from each home, which still has their input.

@@ -193,14 +193,16 @@ fn add_product(state: &mut State, id: TaskId, worker: WorkerId, product: Product
 
 /// Called while the attempt is still on its worker.
 fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bool, ending: &Ending) {
-    state.task_mut(id).launches_in_vain += u32::from(*ending != Ending::Died);
+    state.task_mut(id).launches_in_vain += u32::from(!matches!(ending, Ending::Died | Ending::Preempted(_)));
     let (launches, job) = (state.task(id).launches_in_vain, state.job_mut(id.job));
     job.most_launches_in_vain = job.most_launches_in_vain.max(launches);
+    job.was_preempted |= had_started && matches!(ending, Ending::Preempted(_));
     let reason = match ending {
         Ending::Withdrawn => return,
         Ending::Interrupted | Ending::Died => Reason::Interrupted,
         Ending::InputChanged => Reason::InputChanged,
         Ending::Failed(_) => Reason::Failed,
+        Ending::Preempted(_) => Reason::Preempted,
     };
     if had_started {
         state.task_mut(id).rerun_reason = Some(reason);
@@ -235,7 +237,7 @@ fn count_ending(state: &mut State, id: TaskId, worker: WorkerId, had_started: bo
         Ending::Failed(_) => {
             (failures.errors, failures.first_error) = (failures.errors + 1, failures.first_error.or(Some(now)))
         }
-        Ending::Withdrawn | Ending::Interrupted => {}
+        Ending::Withdrawn | Ending::Interrupted | Ending::Preempted(_) => {}
     }
 }
 

@@ -8,6 +8,7 @@
 //! | Part                   | What it decides                                              | Its own state        |
 //! |------------------------|--------------------------------------------------------------|----------------------|
 //! | `dispatch`             | Which queued task goes to which worker                       | Room on each worker  |
+//! | `preemption`           | Which attempts are stopped for a job that is kept waiting    | Who yields to whom   |
 //! | `express`              | Which slots are reserved for small jobs                      | Those slots          |
 //! | `shares`               | Which job goes next                                          | Each job's slot time |
 //! | `results`              | Whether a result counts, and what a failure leads to         |                      |
@@ -79,6 +80,7 @@ mod locations;
 mod need;
 mod offers;
 mod overflow;
+mod preemption;
 mod prepared;
 mod queue;
 mod results;

@@ -16,7 +16,7 @@ use crate::state::State;
 use crate::vocabulary::*;
 
 /// How many times the slots of one priority the next higher priority gets.
-const PRIORITY_WEIGHT: f64 = 12.0;
+pub(crate) const PRIORITY_WEIGHT: f64 = 12.0;
 /// How much slot time a newcomer is owed, which is enough for a small query. Nobody saves up more than this.
 const CREDIT_MS: f64 = 200.0;
 
@@ -48,11 +48,41 @@ fn weight(state: &State, job: JobId, other: JobId) -> f64 {
     PRIORITY_WEIGHT.powi(state.jobs[&job].priority.saturating_sub(state.jobs[&other].priority).clamp(-16, 16))
 }
 
+/// How many of the slots each job is due at this moment, if it wants so many. What one does not want goes to those beside it.
+pub(crate) fn divide(state: &State, wanted: &BTreeMap<JobId, usize>) -> BTreeMap<JobId, f64> {
+    let mut jobs: Vec<JobId> = wanted.keys().copied().collect();
+    jobs.sort_by_key(|job| (state.jobs[job].priority, &state.jobs[job].user));
+    let mut groups = vec![(&jobs[..], state.schedulable_slots() as f64)];
+    for tier in 0..3 {
+        let mut parts = Vec::new();
+        for (group, mut slots) in groups {
+            let claim = |part: &[JobId]| {
+                let count: f64 = part.iter().map(|job| wanted[job] as f64).sum();
+                (count, weight(state, part[0], group[group.len() - 1]))
+            };
+            let chunks = group.chunk_by(|&a, &b| common_tiers(state, a, b) > tier);
+            let mut claims: Vec<_> = chunks.map(|part| (part, claim(part))).collect();
+            claims.sort_by(|(_, a), (_, b)| (a.0 / a.1).total_cmp(&(b.0 / b.1)));
+            for (at, &(part, (count, weight))) in claims.iter().enumerate() {
+                let weights: f64 = claims[at..].iter().map(|(_, (_, weight))| weight).sum();
+                let share = count.min(slots * (weight / weights));
+                slots -= share;
+                parts.push((part, share));
+            }
+        }
+        groups = parts;
+    }
+    groups.into_iter().map(|(job, share)| (job[0], share)).collect()
+}
+
 impl Shares {
     /// Of the tasks that head their jobs' queues and fit, returns that of the job whose turn it is.
     pub fn next_task(&self, state: &State, fits: impl Fn(QueuedTask) -> bool) -> Option<QueuedTask> {
-        let heads = state.jobs.values().filter_map(|job| job.queue.first()).filter(|&head| fits(head));
-        heads.min_by(|a, b| self.compare(state, a.task.job, b.task.job))
+        let held_back = state.curb.held_back(state);
+        let heads = state.jobs.values().filter_map(|job| job.queue.first());
+        heads
+            .filter(|&head| !held_back.contains(&head.task.job) && fits(head))
+            .min_by(|a, b| self.compare(state, a.task.job, b.task.job))
     }
 
     /// The job whose turn comes first is the lesser.

@@ -11,12 +11,13 @@ use crate::config::Config;
 use crate::deaths::Deaths;
 use crate::fallback::Fallback;
 use crate::graph::{Job, Seat, Stage, Task};
+use crate::preemption::Curb;
 use crate::queue::{Group, QueuedTask, Urgency};
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability, Worker};
 
 /// Ending a job that holds less than one byte for this many of another's would make no room to speak of.
-const NEGLIGIBLE_ONE_IN: u64 = 100;
+pub(crate) const NEGLIGIBLE_ONE_IN: u64 = 100;
 /// For how long a worker's hang is remembered. This outlasts the longest exclusion.
 const HANG_MEMORY_MS: Millis = 600_000;
 
@@ -39,6 +40,7 @@ pub(crate) struct State {
     pub withheld: BTreeSet<TaskId>,
     pub deaths: Deaths,
     pub fallback: Fallback,
+    pub curb: Curb,
     /// Until when a successor expects more workers to come back and say what they have prefetched.
     pub homes_unknown_until: Millis,
     /// How many attempts this scheduler has launched, and how often it has reviewed a task.

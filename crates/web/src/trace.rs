@@ -247,6 +247,7 @@ impl Trace {
             (Reason::OutputLost, None) => {
                 format!("The output that it made on {name} was corrupt or missing, and was still needed.")
             }
+            (Reason::Preempted, _) => format!("Attempt {number} on {name} was stopped to make way for another job."),
             (Reason::InputChanged, _) => "One of its inputs came out differently when it ran again.".into(),
             (Reason::Speculative, _) => format!("Attempt {number} on {name} was slow for its input, so this raced it."),
             (Reason::Failed, _) => match cause.stopped.as_deref().unwrap_or("failed") {

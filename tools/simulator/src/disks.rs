@@ -23,6 +23,7 @@ impl World<'_> {
         let now = self.now;
         if self.disk_space(id).is_some_and(|disk| disk.free_bytes < bytes) {
             self.worker(id).full_until = now + FULL_AT_LEAST_MS;
+            self.oracle.disk_was_full = true;
         }
         now >= self.worker(id).full_until
     }

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use reweave_scheduler::*;
 
 use crate::workload::Flaw;
-use crate::{Outcome, Setup};
+use crate::{Job, Outcome, Setup};
 
 /// What reconnecting and late messages may add to an absence.
 pub const SLACK_MS: Millis = 3_000;
@@ -36,6 +36,8 @@ pub struct Oracle<'a> {
 
     rerunnable: BTreeSet<WorkerId>,
     slow: BTreeSet<WorkerId>,
+    /// The workers that have been under suspicion, or on which an attempt has failed.
+    troubled: BTreeSet<WorkerId>,
     /// The workers that hold up every task, so that it may need its input again for another attempt.
     unreliable: BTreeSet<WorkerId>,
     /// The workers that have rightly been excluded, and may still be on probation.
@@ -56,6 +58,8 @@ pub struct Oracle<'a> {
     /// The saved outputs that a reader could not get, and whether the store has ever been down.
     unreadable: BTreeSet<TaskId>,
     store_was_down: bool,
+    /// Whether a write has found no room on a small disk.
+    pub disk_was_full: bool,
     /// The workers that were lost or fell silent, and the tasks that have started three times.
     gone: BTreeSet<WorkerId>,
     third_runs: BTreeSet<TaskId>,
@@ -100,6 +104,8 @@ struct Task {
     last_attempt: u32,
     /// Whether the scheduler stopped the one attempt that was computing it, with nothing to take its place.
     abandoned: bool,
+    /// Whether its last run was stopped for another job, or its output dropped for one. That excuses one more.
+    was_preempted: bool,
 }
 
 impl<'a> Oracle<'a> {
@@ -113,6 +119,7 @@ impl<'a> Oracle<'a> {
             holdings: BTreeMap::new(),
             rerunnable: BTreeSet::new(),
             slow: BTreeSet::new(),
+            troubled: BTreeSet::new(),
             unreliable: BTreeSet::new(),
             offenders: BTreeMap::new(),
             slow_attempts: BTreeSet::new(),
@@ -126,6 +133,7 @@ impl<'a> Oracle<'a> {
             misread: BTreeSet::new(),
             unreadable: BTreeSet::new(),
             store_was_down: false,
+            disk_was_full: false,
             gone: BTreeSet::new(),
             third_runs: BTreeSet::new(),
             long_tasks: BTreeSet::new(),
@@ -275,6 +283,11 @@ impl<'a> Oracle<'a> {
         let is_live = record.job().is_none_or(|job| !self.has_ended(job));
         self.require(is_live, "an ended job stays ended", record);
         match *record {
+            Record::WorkerSuspected { worker, .. } => _ = self.troubled.insert(worker),
+            Record::AttemptEnded { worker, ending: Ending::Failed(_), .. } => _ = self.troubled.insert(worker),
+            _ => {}
+        }
+        match *record {
             Record::JobSubmitted { .. } => {}
             Record::StagePlanned { job, ref shape, .. } => {
                 self.tasks[job as usize].push(vec![Task::default(); shape.tasks.len()]);
@@ -292,8 +305,10 @@ impl<'a> Oracle<'a> {
                 *outcome.starts.entry(reason).or_default() += 1;
                 self.task_mut(attempt.task).attempts.insert(attempt.number, (worker, true));
                 self.require((run == 1) == (reason == Reason::First), "only a first run is called so", record);
+                let was_preempted = std::mem::take(&mut self.task_mut(attempt.task).was_preempted);
                 let follows_slow_attempt = |number| self.slow_attempts.contains(&AttemptId { number, ..attempt });
                 let has_excuse = run == 1
+                    || was_preempted
                     || self.failed.contains(&attempt.task)
                     || (1..attempt.number).any(follows_slow_attempt)
                     || !self.nothing_is_excused();
@@ -325,6 +340,10 @@ impl<'a> Oracle<'a> {
                 }
             }
             Record::AttemptEnded { attempt, run, worker, ref ending } => {
+                if let (Some(_), &Ending::Preempted(by)) = (run, ending) {
+                    self.check_preemption(attempt, by);
+                    self.task_mut(attempt.task).was_preempted = true;
+                }
                 outcome.moves += u64::from(run.is_none() && *ending == Ending::Withdrawn);
                 let is_waste = run.is_some()
                     && *ending == Ending::Withdrawn
@@ -342,6 +361,12 @@ impl<'a> Oracle<'a> {
             Record::OutputDropped { task, worker, .. } => {
                 self.task_mut(task).holders.retain(|&it| it != worker);
                 self.task_mut(task).was_evicted |= self.setup.disk_bytes.is_some();
+                let priority = self.setup.jobs[task.job as usize].priority;
+                let is_more_urgent = |(id, job): (JobId, &Job)| {
+                    job.priority > priority && !self.tasks[id as usize].is_empty() && !self.has_ended(id)
+                };
+                let is_set_aside = self.disk_was_full && (0..).zip(&self.setup.jobs).any(is_more_urgent);
+                self.task_mut(task).was_preempted |= is_set_aside;
             }
             Record::OutputSaved { task, bytes } => {
                 outcome.saved_bytes += bytes;
@@ -414,6 +439,22 @@ impl<'a> Oracle<'a> {
             let has_excuse = self.is_excused(worker) || (started && is_slow);
             self.require(has_excuse, "precise: doubled the attempt of a sound worker", attempt);
         }
+    }
+
+    /// Guarantee 9: a task is stopped only for a more urgent job, or for one as urgent that runs nothing on a sound worker.
+    fn check_preemption(&mut self, attempt: AttemptId, by: JobId) {
+        let [own, other] = [attempt.task.job, by].map(|job| self.setup.jobs[job as usize].priority);
+        let mut attempts = self.tasks[by as usize].iter().flatten().flat_map(|task| task.attempts.values());
+        let is_sound = |worker| {
+            !self.troubled.contains(&worker) && !self.stalls_ms.contains_key(&worker) && !self.is_excused(worker)
+        };
+        let has_a_slot = attempts.any(|&(worker, started)| started && is_sound(worker));
+        let is_due = other > own || (other == own && by != attempt.task.job && !has_a_slot);
+        self.require(
+            is_due && !self.has_ended(by),
+            "fair: stopped a task for a job that was not due its slot",
+            attempt,
+        );
     }
 
     fn is_at_hand(&self, id: TaskId, doubted: &Doubted) -> bool {

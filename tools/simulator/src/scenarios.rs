@@ -362,6 +362,7 @@ impl Player {
                 user: String::new(),
                 priority: priority.parse().unwrap(),
             }),
+            ["job", number, "ends"] => self.tell(Event::JobEnded(number.parse().unwrap())),
             ["in", "job", number] => self.job = number.parse().unwrap(),
             ["stage", name, tasks, ref rest @ ..] => self.plan(name, tasks.parse().unwrap(), rest),
             ["status"] => {

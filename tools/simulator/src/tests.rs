@@ -241,11 +241,11 @@ fn the_seeds_that_once_blamed_a_sound_worker_for_a_slow_link_keep_their_promises
     }
 }
 
-/// A known issue, so this is expected to fail. The slow reader has yet to take back what it reported while its source was stalled.
+/// A known issue, so this is expected to fail. The slow link is that of worker 0, and worker 4 is blamed.
 #[test]
 #[should_panic(expected = "precise: reran the output of a sound worker")]
 fn a_sound_worker_among_a_few_is_not_blamed_for_the_slow_link_of_another() {
-    run(&seeds::setup(1_056_887)).unwrap();
+    run(&seeds::setup(1_050_968)).unwrap();
 }
 
 /// A known issue, so this is expected to fail. A source that has paused is said to limp, on the word of one sick reader.
@@ -428,7 +428,14 @@ fn one_loss_after_another_piles_up_no_readers() {
 #[test]
 fn the_seeds_reach_every_kind_of_rerun() {
     let outcomes: Vec<Outcome> = (0..500).map(|seed| run(&seeds::setup(seed)).unwrap()).collect();
-    for reason in [Reason::Interrupted, Reason::OutputLost, Reason::InputChanged, Reason::Failed, Reason::Speculative] {
+    for reason in [
+        Reason::Interrupted,
+        Reason::OutputLost,
+        Reason::InputChanged,
+        Reason::Failed,
+        Reason::Speculative,
+        Reason::Preempted,
+    ] {
         assert!(outcomes.iter().any(|outcome| starts(outcome, reason) > 0), "no seed has {reason:?}");
     }
 }
@@ -709,6 +716,25 @@ fn small_queries_of_a_third_priority_do_not_starve_the_middle_one() {
         let wall_ms = run(&Setup::calm(workers, large.into_iter().chain(queries).collect())).unwrap().wall_ms;
         // The middle job has 3.75 s of work for every slot, which at one share in 13 takes 49 s.
         assert!(wall_ms[&1] < 58_000, "{workers} workers, and queries at {priority}: {wall_ms:?}");
+    }
+}
+
+#[test]
+fn neither_runaway_queries_nor_full_disks_hold_up_the_night_or_a_small_query() {
+    for (name, setup) in runaways::cases() {
+        let runaways::Figures { beside_ms, alone_ms, .. } = runaways::measure(&setup);
+        assert!(beside_ms.is_some_and(|ms| ms <= (alone_ms * 5 / 4).max(2_000)), "{name}: {beside_ms:?}, {alone_ms}");
+    }
+}
+
+#[test]
+fn a_long_task_ends_although_urgent_jobs_and_queries_never_stop_coming() {
+    for (workers, priority) in [(1, 0), (1, 1), (2, 1), (4, 1), (16, 1)] {
+        let tasks = if priority > 0 { 20 * workers } else { 1 };
+        let other = |turn: u64| Job { priority, submit_at: 8_000 * turn, ..runaways::plain("night", tasks, 200) };
+        let jobs = std::iter::once(runaways::plain("ann", 2, 30_000)).chain((1..60).map(other)).collect();
+        let wall_ms = run(&Setup::calm(workers, jobs)).unwrap().wall_ms;
+        assert!(wall_ms[&0] < 120_000, "{workers} workers, and others of priority {priority}: {wall_ms:?}");
     }
 }
 

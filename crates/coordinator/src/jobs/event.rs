@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reweave_operators::Report;
-use reweave_scheduler::{Ending, Evidence, Failure, Reason, Record, TaskId, WorkerId};
+use reweave_scheduler::{Ending, Evidence, Failure, JobId, Reason, Record, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +71,14 @@ pub enum EventKind {
         rows_out: u64,
         bytes_out: u64,
         cpu_ms: u64,
+    },
+    /// A running attempt had to make way for the job `by`, whose id is null once that is forgotten. A `task_stopped` follows.
+    TaskPreempted {
+        stage: u32,
+        task: u32,
+        attempt: u32,
+        worker: Arc<str>,
+        by: Option<String>,
     },
     /// A started attempt ended without a result.
     TaskStopped {
@@ -143,6 +151,19 @@ impl Event {
 }
 
 impl EventKind {
+    /// What comes before the decision's own event, if it has stopped a running attempt for another job.
+    pub(crate) fn preemption(
+        decision: &Record,
+        name: impl Fn(WorkerId) -> Arc<str>,
+        id: impl Fn(JobId) -> Option<String>,
+    ) -> Option<Self> {
+        let Record::AttemptEnded { attempt, run, worker, ending: Ending::Preempted(by) } = *decision else {
+            return None;
+        };
+        let TaskId { stage, index: task, .. } = attempt.task;
+        Some(Self::TaskPreempted { stage, task, attempt: run?, worker: name(worker), by: id(by) })
+    }
+
     /// How users are told of a decision, if they are. They know workers by name, and only attempts that have started.
     pub(crate) fn of(decision: &Record, report: Option<&Report>, name: impl Fn(WorkerId) -> Arc<str>) -> Option<Self> {
         use Record::*;
@@ -187,6 +208,7 @@ fn describe(ending: &Ending) -> String {
     match ending {
         Ending::Withdrawn => "withdrawn".into(),
         Ending::Interrupted | Ending::Died => "interrupted".into(),
+        Ending::Preempted(_) => "preempted".into(),
         Ending::InputChanged => "input_changed".into(),
         Ending::Failed(Failure::DiskFull) => "disk_full".into(),
         Ending::Failed(Failure::NeedsMemory(_)) => "needs_memory".into(),

@@ -329,10 +329,11 @@ impl Ledger {
 
     fn apply_decision(&self, time_ms: u64, decision: &scheduler::Record, mut report: Option<Report>) {
         let name = |worker: WorkerId| self.workers[&worker].name.clone();
-        let event = EventKind::of(decision, report.as_ref(), name);
+        let id = |job: JobId| Some(self.jobs.get(&job)?.borrow().status.id.clone());
+        let events = [EventKind::preemption(decision, name, id), EventKind::of(decision, report.as_ref(), name)];
         let change = |progress: &mut JobProgress| {
             progress.count(decision, report.take(), name);
-            progress.events.extend(event.clone().map(|kind| Event { time_ms, kind }));
+            progress.events.extend(events.iter().flatten().map(|kind| Event { time_ms, kind: kind.clone() }));
         };
         match decision.job() {
             Some(job) => update_without_waking(&self.jobs[&job], change),

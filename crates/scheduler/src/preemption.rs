@@ -1,0 +1,307 @@
+//! Stops tasks for a job that is kept waiting.
+//!
+//! The `shares` only say who gets the next free slot, and tasks that run for hours free none. So each tick also divides the
+//! slots themselves, by the same weights, among the jobs that want them. A job *lacks* slots while it has fewer than its
+//! share, rounded up, and less urgent jobs have more than theirs, or while it has none at all. When that has lasted a moment, each job
+//! in its way that has had a task running all that time *yields* to it, for the rest of its life. A job that yields loses
+//! its youngest attempts beyond its share whenever the other lacks slots, and all such jobs are *curbed* to their shares.
+//!
+//! Invariant: no job loses an attempt to a less urgent one, or falls below its own share, rounded down.
+//!
+//! Left out: jobs of one priority stop tasks only for their first slot, since their tasks are worth the same.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::config::TICK_MS;
+use crate::estimates::compute_ms;
+use crate::express::Lane;
+use crate::offers::Offers;
+use crate::queue::{QueuedTask, Urgency};
+use crate::shares::{self, PRIORITY_WEIGHT, Shares};
+use crate::state::State;
+use crate::vocabulary::*;
+use crate::worker::Attempt;
+use crate::{attempts, disks, retries};
+
+/// How long a job waits before any task is stopped for it, and for how long its share is kept between two stages.
+const PATIENCE_MS: Millis = 1_000;
+/// Once this many jobs have left one without a running task, its oldest is spared. Otherwise it might never end.
+const MOST_SETBACKS: usize = 3;
+/// An urgent job puts up with full disks on one slot in this many.
+const FULL_ONE_IN: u64 = 10;
+
+#[derive(Default)]
+pub(crate) struct Preemption {
+    standings: BTreeMap<JobId, Standing>,
+    last_tick: Millis,
+}
+
+#[derive(Default)]
+struct Standing {
+    /// How many slots it wanted lately, and when.
+    wanted: (usize, Millis),
+    /// The time in which it has lacked slots, less that in which it has not. The same for room on the disks.
+    lacking_ms: Millis,
+    crowded_ms: Millis,
+    /// How far it had got when tasks were last stopped for it, how often since then that has brought it no further, and
+    /// when it may be done again. Whatever keeps it from using the slots, others thus get ever longer to finish.
+    progress: (Millis, usize),
+    rounds_in_vain: u32,
+    next_round: Millis,
+    yields_to: BTreeSet<JobId>,
+    /// The most urgent of the jobs that have left it without a running task, from the least, with their priorities.
+    setbacks: BTreeSet<(i32, JobId)>,
+}
+
+impl Standing {
+    fn count_round(&mut self, now: Millis, progress: (Millis, usize)) {
+        self.rounds_in_vain = if progress > self.progress { 0 } else { self.rounds_in_vain + 1 };
+        self.progress = self.progress.max(progress);
+        self.next_round = now + (TICK_MS << self.rounds_in_vain.min(32));
+    }
+}
+
+/// For each priority, the jobs that must leave room for another just now, and how many attempts they may have together.
+#[derive(Default)]
+pub(crate) struct Curb(BTreeMap<i32, (Vec<JobId>, f64)>);
+
+impl Curb {
+    /// The jobs that may launch nothing for now.
+    pub fn held_back(&self, state: &State) -> Vec<JobId> {
+        let attempts = |job| state.jobs.get(job).map_or(0, |job| job.active_attempts);
+        // Shares that add up to a whole number may fall just short of it.
+        let full =
+            self.0.values().filter(|(jobs, most)| jobs.iter().map(attempts).sum::<u32>() >= (most + 1e-6) as u32);
+        full.flat_map(|(jobs, _)| jobs).copied().collect()
+    }
+}
+
+/// What a job has and wants, at one tick. Only the workers that may be given work count, but for the last two fields.
+#[derive(Default)]
+struct Part {
+    /// The attempts that have a slot, or for which one is idle, and those that are queued ahead.
+    holders: Vec<Attempt>,
+    ahead: Vec<Attempt>,
+    wanted: usize,
+    share: f64,
+    attempts_elsewhere: u32,
+    /// Whether it computes on any sound worker, or only has to fetch its input for that.
+    has_a_slot: bool,
+}
+
+impl Part {
+    fn is_over(&self) -> bool {
+        self.holders.len() as f64 > self.share
+    }
+}
+
+type Parts = BTreeMap<JobId, Part>;
+
+impl Preemption {
+    pub fn handle_tick(&mut self, state: &mut State, offers: &Offers, lane: &Lane, shares: &mut Shares) {
+        let elapsed_ms = state.now - std::mem::replace(&mut self.last_tick, state.now);
+        self.standings.retain(|job, _| state.jobs.contains_key(job));
+        for &job in state.jobs.keys() {
+            self.standings.entry(job).or_default().yields_to.retain(|other| state.jobs.contains_key(other));
+        }
+        if state.jobs.len() < 2 {
+            return state.curb = Curb::default();
+        }
+        let (mut parts, idle_slots) = self.divide(state, offers);
+        let mut jobs: Vec<JobId> = state.jobs.keys().copied().collect();
+        jobs.sort_by_key(|job| Reverse(state.jobs[job].priority));
+        for job in jobs {
+            for attempt in self.choose_victims(state, &mut parts, idle_slots, lane, job, elapsed_ms) {
+                shares.handle_attempt_finished(state, attempt.worker, attempt.id, attempt.running_ms(state.now));
+                // What is queued ahead there would take the slot back.
+                let is_alike =
+                    |other| other == attempt.id.task.job || state.jobs[&other].priority < state.jobs[&job].priority;
+                let yields = |other| is_alike(other) && self.standings[&other].yields_to.contains(&job);
+                let mut stopped = state.attempts_on(attempt.worker);
+                stopped.retain(|it| !it.has_started() && yields(it.id.task.job));
+                stopped.into_iter().chain([attempt]).for_each(|it| attempts::preempt(state, it, job));
+            }
+            for other in self.claim_disks(state, job, elapsed_ms) {
+                parts.insert(other, Part::default());
+                self.standing(other).yields_to.insert(job);
+            }
+        }
+        state.curb = self.curb(state, &parts, lane);
+    }
+
+    /// Also returns how many slots have no attempt.
+    fn divide(&mut self, state: &State, offers: &Offers) -> (Parts, usize) {
+        let (mut parts, mut idle_slots): (Parts, _) = (state.jobs.keys().map(|&it| (it, Part::default())).collect(), 0);
+        for worker in state.workers.values() {
+            let started = worker.attempts.values().filter(|it| it.has_started());
+            let next = worker.attempts.values().filter(|it| !it.has_started() && !it.is_blocked);
+            let is_schedulable = worker.is_schedulable();
+            for (place, &attempt) in (0..).zip(started.chain(next)) {
+                let part = parts.entry(attempt.id.task.job).or_default();
+                match is_schedulable {
+                    true if place < worker.slots.count => part.holders.push(attempt),
+                    true => part.ahead.push(attempt),
+                    false => part.attempts_elsewhere += 1,
+                }
+                part.has_a_slot |= (attempt.has_started() || worker.has_idle_slot()) && worker.evidence().is_none();
+            }
+            idle_slots += if is_schedulable { worker.slots.count.saturating_sub(worker.load()) as usize } else { 0 };
+        }
+        let (held_back, mut lately) = (state.curb.held_back(state), BTreeMap::new());
+        for (&id, part) in &mut parts {
+            let can_start = |it: QueuedTask| it.urgency < Urgency::Backup && state.missing_input(it.task).is_none();
+            // A job that may take a free slot and leaves it has tasks that wait for something else.
+            let queue = &state.jobs[&id].queue;
+            let is_waiting =
+                queue.first().is_some_and(can_start) && (offers.idle_workers == 0 || held_back.contains(&id));
+            part.wanted = part.holders.len() + part.ahead.len() + if is_waiting { queue.len() } else { 0 };
+            let remembered = &mut self.standing(id).wanted;
+            if part.wanted >= remembered.0 || state.now >= remembered.1 + PATIENCE_MS {
+                *remembered = (part.wanted, state.now);
+            }
+            lately.insert(id, remembered.0);
+        }
+        shares::divide(state, &lately).into_iter().for_each(|(job, share)| parts.entry(job).or_default().share = share);
+        (parts, idle_slots)
+    }
+
+    /// The attempts that must stop for this job. They are taken out of their parts.
+    fn choose_victims(
+        &mut self,
+        state: &State,
+        parts: &mut Parts,
+        idle_slots: usize,
+        lane: &Lane,
+        job: JobId,
+        elapsed_ms: Millis,
+    ) -> Vec<Attempt> {
+        let Part { wanted, share, has_a_slot, .. } = parts[&job];
+        let (priority, mut held) = (state.jobs[&job].priority, parts[&job].holders.len() + idle_slots);
+        let is_due_one = !has_a_slot && (share >= 1.0 || lane.is_small(state, job));
+        let may_take = |parts: &Parts, held: usize, other: JobId| {
+            let due = match state.jobs[&other].priority.cmp(&priority) {
+                Ordering::Less => (share.ceil() as usize).max(is_due_one.into()),
+                Ordering::Equal if other != job => is_due_one.into(),
+                _ => 0,
+            };
+            held < due.min(wanted) && parts[&other].is_over()
+        };
+        let in_the_way: Vec<JobId> = parts.keys().copied().filter(|&other| may_take(parts, held, other)).collect();
+        let lacking_ms = &mut self.standing(job).lacking_ms;
+        if in_the_way.is_empty() {
+            *lacking_ms = lacking_ms.saturating_sub(elapsed_ms);
+            return Vec::new();
+        }
+        *lacking_ms = (*lacking_ms + elapsed_ms).min(PATIENCE_MS);
+        let has_waited = *lacking_ms == PATIENCE_MS;
+        if state.now < self.standing(job).next_round {
+            return Vec::new();
+        }
+
+        let mut candidates = Vec::<Attempt>::new();
+        for other in in_the_way {
+            // An attempt that only waits may have a sick worker, which would do no better for an equal. To stop it would hide that.
+            let is_equal = state.jobs[&other].priority == priority;
+            let counts =
+                |it: &&Attempt| it.has_started() && !(is_equal && state.workers[&it.worker].vitals.is_idle(it));
+            let (holders, yields_to) =
+                (parts[&other].holders.iter().filter(counts), &mut self.standing(other).yields_to);
+            if has_waited && holders.clone().any(|it| it.running_ms(state.now) > PATIENCE_MS) {
+                yields_to.insert(job);
+            }
+            candidates.extend(holders.filter(|_| yields_to.contains(&job)));
+        }
+        let spared = self.spared(state, parts, job);
+        let next = state.jobs[&job].queue.first().map(|it| it.task).or(parts[&job].ahead.first().map(|it| it.id.task));
+        let suits = next.map(|task| retries::suits(state, task));
+        candidates.retain(|it| !spared.contains(&it.id) && suits.as_ref().is_some_and(|suits| suits(it.worker)));
+        // An attempt whose input has since been lost would have that redone too.
+        candidates.sort_by_cached_key(|it| (state.missing_input(it.id.task).is_some(), it.running_ms(state.now)));
+        candidates.retain(|&attempt| {
+            let other = attempt.id.task.job;
+            if !may_take(parts, held, other) {
+                return false;
+            }
+            let holders = &mut parts.entry(other).or_default().holders;
+            holders.retain(|it| it.id != attempt.id);
+            held += 1;
+            let stops = !is_nearly_done(state, attempt);
+            if stops && !holders.iter().any(Attempt::has_started) {
+                let setbacks = &mut self.standing(other).setbacks;
+                setbacks.insert((priority, job));
+                if setbacks.len() > MOST_SETBACKS {
+                    setbacks.pop_first();
+                }
+            }
+            stops
+        });
+        if !candidates.is_empty() {
+            let computing = parts[&job].holders.iter().filter(|it| it.has_started()).count();
+            self.standing(job).count_round(state.now, (state.jobs[&job].compute_ms, computing));
+        }
+        candidates
+    }
+
+    /// The oldest attempts of the jobs that others as urgent as this one have set back too often. They take no more than
+    /// the share of a lower priority, or one slot.
+    fn spared(&self, state: &State, parts: &Parts, job: JobId) -> Vec<AttemptId> {
+        let is_as_urgent = |&&(priority, by): &&(i32, JobId)| by != job && priority >= state.jobs[&job].priority;
+        let set_back =
+            self.standings.iter().filter(|(_, it)| it.setbacks.iter().filter(is_as_urgent).count() == MOST_SETBACKS);
+        let age = |it: &&Attempt| Reverse(it.running_ms(state.now));
+        let mut oldest: Vec<&Attempt> =
+            set_back.filter_map(|(id, _)| parts[id].holders.iter().min_by_key(age)).collect();
+        oldest.sort_by_key(age);
+        let most = (state.schedulable_slots() as f64 / (PRIORITY_WEIGHT + 1.0)).max(1.0);
+        oldest.into_iter().take(most as usize).map(|it| it.id).collect()
+    }
+
+    /// Sets aside the less urgent jobs that keep disks full while this one has tasks to run, and returns them.
+    fn claim_disks(&mut self, state: &mut State, job: JobId, elapsed_ms: Millis) -> Vec<JobId> {
+        let own = &state.jobs[&job];
+        if own.queue.first().is_none() || state.jobs.values().all(|other| other.priority >= own.priority) {
+            return Vec::new();
+        }
+        let full = state.workers_where(|it| it.disk_full_since.is_some());
+        let full_slots: u64 = full.iter().map(|id| u64::from(state.workers[id].slots.count)).sum();
+        // Disks fill and empty by turns, so no time is forgiven.
+        let crowded_ms = &mut self.standing(job).crowded_ms;
+        *crowded_ms += if full_slots * FULL_ONE_IN > full_slots + state.schedulable_slots() { elapsed_ms } else { 0 };
+        if *crowded_ms < PATIENCE_MS {
+            return Vec::new();
+        }
+        *crowded_ms = 0;
+        disks::clear_for(state, job, &full)
+    }
+
+    /// Holds the jobs that yield to their shares, while a job that they yield to may want the rest.
+    fn curb(&self, state: &State, parts: &Parts, lane: &Lane) -> Curb {
+        let needs_room = |job: JobId, other: JobId| {
+            let ([own, others], part) = ([job, other].map(|it| state.jobs[&it].priority), &parts[&job]);
+            let lacks_its_first = part.holders.is_empty() && part.share >= 1.0;
+            part.share > 0.0 && (own > others || own == others && (lacks_its_first || lane.is_small(state, job)))
+        };
+        let is_curbed = |(other, it): &(&JobId, &Standing)| {
+            parts[*other].share < it.wanted.0 as f64 && it.yields_to.iter().any(|&job| needs_room(job, **other))
+        };
+        let mut curb = Curb::default();
+        for (&job, _) in self.standings.iter().filter(is_curbed) {
+            let (jobs, most) = curb.0.entry(state.jobs[&job].priority).or_default();
+            jobs.push(job);
+            *most += parts[&job].share + f64::from(parts[&job].attempts_elsewhere);
+        }
+        curb
+    }
+
+    fn standing(&mut self, job: JobId) -> &mut Standing {
+        self.standings.get_mut(&job).expect("each job has one")
+    }
+}
+
+/// Whether its stage's other tasks say that it will free its slot in a moment, and has more behind it than before it.
+fn is_nearly_done(state: &State, attempt: Attempt) -> bool {
+    let (running_ms, worker) = (attempt.running_ms(state.now), &state.workers[&attempt.worker]);
+    let left_ms = compute_ms(state, worker, attempt.id.task).checked_sub(running_ms);
+    left_ms.is_some_and(|left_ms| left_ms < running_ms.min(PATIENCE_MS))
+}
