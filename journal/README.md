@@ -58,6 +58,8 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [An eighth of the night](an-eighth-of-the-night.md)
 - [Half of the night](half-of-the-night.md)
 - [The whole night](the-whole-night.md)
+- [The second run at 40 TB](the-second-run-at-40-tb.md)
+- [The limits of scale](limits-of-scale.md)
 - [Narrow, against 31a55ce](narrow-against-the-last-release.md)
 - [Reactions that cost less than the fault](reactions-that-cost-less.md)
 - [Going round a pause](going-round-a-pause.md)
@@ -155,6 +157,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [A small query beside the nightly job](sharing-slots.md)
 - [Forty analysts beside the nightly job](forty-analysts.md)
 - [Sharing slots with two mechanisms in place of five](fair-queueing.md)
+- [Stopping tasks for a job that is kept waiting](preemption.md)
 - [Flight SQL and the shell](flight-sql.md)
 - [What libraries and a search for repetition saved](libraries-and-size.md)
 - [What the drivers lose](what-drivers-lose.md)

@@ -4,6 +4,7 @@ Each page is one cause: how it showed, why, the fix, what that cost, and the tes
 in all has a page of its own. A page says what was open when it was written, and [the known issues](../../docs/known-issues.md) what is open today.
 Markers, the intent and the undo have since given way to [one verdict](../one-verdict.md), and their tests have new names.
 
+- [A user's column took the name of one of ours](a-column-took-the-name-of-one-of-ours.md)
 - [`--retry-failed` did not run what had failed before the upgrade](retry-failed-left-a-failure-of-the-last-release.md)
 - [`--retry-failed` undid the cancel of a run that had also failed](a-failure-hid-a-cancel-of-the-same-run.md)
 - [`--retry-failed` undid the cancel of another cluster's run](retry-failed-undid-a-cancel-elsewhere.md)

@@ -1,0 +1,62 @@
+# Stopping tasks for a job that is kept waiting
+
+**The problem.** On three slots, an analyst joined ten million scans to themselves by hub. The nightly job, at priority 1, started no
+task for five minutes. [Fair queueing](fair-queueing.md) only says who gets the next free slot, and that join's tasks would have
+run for hours. The same query kept every small query waiting too. Beside analysts who kept small disks full, the night did start,
+but did not end: only 24 failures of one task, on many workers, set another job aside.
+
+**The choice** is in [preemption.rs](../crates/scheduler/src/preemption.rs). Each tick divides the slots themselves among the jobs that want them, by the
+weights of the fair queue. A job that has lacked its share for a second makes the jobs in its way *yield* to it, if they have had a task running
+all that time. From then on it takes their youngest attempts whenever it lacks slots, and they are *curbed* to their shares. A job of the same priority
+does this only for its first slot. Nothing is stopped for a less urgent job.
+
+Stopping a task needs no new machinery. It is an attempt that ended, so [the one rule](recovery-policies.md) queues the task again.
+
+## What each part gains
+
+`simulate runaways`: the nightly job of 25 to 28 s arrives when the others have every slot. Cells are its time over its time alone. Each row changes one thing.
+The rows were measured before the last three changes below, which moved no cell of the first row by more than 0.01.
+
+| | 2 workers | 4 | 8 | 16 | 16, forty runaways | 100, forty runaways | 16, full disks | Tasks stopped in all |
+|---|---|---|---|---|---|---|---|---|
+| **What ships** | 1.04 | 1.04 | 1.03 | 1.09 | 1.18 | 1.13 | 1.24 | 1,254 |
+| No preemption | Never | Never | Never | Never | Never | Never | Never | 0 |
+| No curb | Never | Never | Never | Never | Never | Never | 1.25 | 20,242 |
+| Disks are not cleared | 1.04 | 1.04 | 1.03 | 1.09 | 1.18 | 1.13 | Never | 1,249 |
+| A wait of 3 s | 1.11 | 1.11 | 1.11 | 1.16 | 1.40 | 1.20 | 1.39 | 888 |
+| The share is rounded down | 2.00 | 1.38 | 1.20 | 1.17 | 1.27 | 1.14 | 1.25 | 1,318 |
+| To the nearest | 1.04 | 1.04 | 1.20 | 1.09 | 1.18 | 1.14 | 1.24 | 1,277 |
+| No slots are kept between stages | 1.04 | 1.05 | 1.04 | 1.09 | 1.19 | 1.12 | 1.24 | 1,527 |
+
+- **The curb is the larger half.** Without it the runaway is charged a few milliseconds for each stopped attempt, soon has the lowest lead, and takes the slot back.
+- **A second, and not a few.** A small query beside a runaway takes 1.1 s, against 3.1 s, and the target is 2. The price is a third more tasks stopped. With tasks of
+  ordinary length nothing is stopped at all: every row of `simulate sharing` is the same with and without preemption.
+- **Rounding up** means that on up to twelve slots, a job with long tasks stands still while a more urgent one wants them all. Jobs with short tasks never yield, and keep their thirteenth.
+- **Keeping slots between stages** gains no time in the simulator, where a stop is free. It spares a fifth of the stops, and a real one kills and starts a process.
+
+## What went wrong on the way
+
+| The first version | How it showed | Now |
+|---|---|---|
+| Held each job that yields to its own share, rounded down | Forty analysts with a fifth of a slot each would have stood still for the whole night. Seen by reading | They share one allowance |
+| Curbed a job for any job that it had yielded to | Two equals on one sound worker yielded to each other, and each was allowed half a slot. 17 of 25,000 seeds never ended | An equal curbs only while it is small or has no slot |
+| Counted attempts on sick workers as slots that a job wants | The same seeds: a sound slot was kept idle for an attempt that hung elsewhere | Only workers that may be given work count |
+| Took an attempt that was still fetching for the youngest, and took back all that its job had queued ahead | One small query aborted 15 fetches on 16 workers | Only running attempts are stopped, with what waits behind them |
+| Stopped an attempt that hung on its mount for an equal | That erased the evidence against the worker, and the next job hung there. With four of five workers sick, 5 of 1,000 clusters took 45 to 105 s, against 43 at worst before | An equal leaves idle attempts alone. The worst is 43 s again |
+| Took it for granted that a freed slot goes to the job that it was freed for | The suite's seeds passed, but 33 of 87,000 others never ended. Two equals stopped each other's fetches in turn, or a job of a lower priority used their allowance, 21,000 times over | Each priority has its own allowance, and a fetching job has its slot. Underneath, a job that gets no further by stopping tasks waits twice as long before each next time |
+
+## Never starving a long task
+
+The youngest attempts go first, and a job keeps its share, rounded down. That saves nothing whose share is under one slot. We weighed, on paper:
+
+- **Sparing a task after three stops.** A day of small queries would make every runaway immune before the night came.
+- **Doubling the time for which it is spared.** A runaway's grows as fast as anybody's.
+- **Counting by priority**, which ships. Once three jobs have left a job without a running task, its oldest attempt is spared by jobs that are no more urgent than those. Queries
+  cannot make anything immune to the night. Spared attempts take at most a thirteenth of the slots, or one.
+
+On one slot, a runaway can thus come to block small queries after the third. One slot cannot serve both. A new coordinator counts anew.
+
+## Not built
+
+- **A small query stops no task of an urgent job**, although it is due an eighth of the slots. With four workers and urgent tasks of 8 s it waits up to 9.9 s.
+- **Equals do not stop each other down to even shares.** Their tasks are worth the same, so that would only waste work.
