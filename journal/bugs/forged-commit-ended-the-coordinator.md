@@ -14,7 +14,8 @@ from a forged one. The coordinator then reads one action at a time, keeps only w
 **Cost.** Each new commit of over 1 MiB is parsed twice more, in a new process. A job that read its table fails if others have
 added about half a million files to it meanwhile. The bound is loose: a log that is just within every limit costs the coordinator
 two or three gigabytes, which [only one job at a time](logs-that-added-up.md) may take. A planner process still reads a forged commit, up to its own limit.
-Since then, the coordinator refuses any one file of over 256 MiB before it downloads it, because it holds a file more than once while that is tried.
+Since then, the coordinator refuses any one file of over 256 MiB before it downloads it. One commit of 1,000 MB took it 1.09 GB, and is now refused at 58 MB. The limit of the
+whole log is unchanged, so four commits of 250 MB still take 1.14 GB. The worst case was not measured again.
 
 **Tests.** `test_a_forged_commit_kills_no_coordinator` and the two after it in `tests/sharing/test_containment.py`, and
 `test_a_forged_commit_costs_the_coordinator_little_more_than_its_size` in `tests/output/test_delta_output.py`.

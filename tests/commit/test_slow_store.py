@@ -1,5 +1,6 @@
 """A store that is slow, but answers, keeps no outcome from being told."""
 
+import json
 import threading
 
 import psutil
@@ -26,7 +27,8 @@ def test_a_cancel_waits_for_a_script_that_is_slow_to_be_read(tmp_path):
             planner.suspend()
         try:
             job = cluster.submit("INSERT INTO t VALUES (1)", id="load")
-            wait_for(lambda: any(it["id"] == "load" for it in cluster.records("jobs")), "the job")
+            # `reweave jobs` asks the tables, and could take the suspended planner before the job does.
+            wait_for(lambda: any(it["id"] == "load" for it in json.loads(cluster.get("/api/jobs"))), "the job")
             threading.Timer(8, lambda: [planner.resume() for planner in planners]).start()
             cancel = cluster.command("cancel", "load", check=False)
         finally:

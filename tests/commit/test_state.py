@@ -115,7 +115,7 @@ def test_a_state_that_nobody_knows_to_be_old_does_not_double_the_rows_of_a_table
         cluster.add_worker()
         wait_for_state(cluster, job, "failed", "unknown", "succeeded")
         restore_the_rest()
-    assert who_is_in(tmp_path / "t").count("job") == 2
+    assert who_is_in(tmp_path / "t").count("job") == 1
 
 
 def test_a_new_run_can_double_the_rows_of_a_table_that_is_half_restored(tmp_path):
@@ -124,7 +124,7 @@ def test_a_new_run_can_double_the_rows_of_a_table_that_is_half_restored(tmp_path
         with Cluster(tmp_path / "another", workers=1) as cluster:
             cluster.run(append(tmp_path / "t"), id=job.id, code=None)
         restore_the_rest()
-    assert who_is_in(tmp_path / "t").count("job") == 1
+    assert who_is_in(tmp_path / "t").count("job") == 2
 
 
 def test_a_cancel_on_an_older_state_waits_for_a_table_that_is_slow(tmp_path, s3):

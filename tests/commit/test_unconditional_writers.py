@@ -33,7 +33,7 @@ def test_sparks_commit_in_a_folder_does_not_erase_a_confirmed_append(tmp_path):
         rows(alone(folder, append(table, "first")))
         spark_commits()
         done = spark_commits(lambda: alone(folder, append(table))) if overlaps else alone(folder, append(table))
-        assert done.returncode == 0 and "job" not in who_is_in(table)
+        assert ("job" in who_is_in(table)) == (done.returncode == 0), "a confirmed append is gone"
 
 
 def sparks_draft(table, version):
@@ -74,7 +74,7 @@ def test_a_commit_without_a_condition_can_erase_a_confirmed_append_in_a_bucket(t
     assert not commit_file(table, 1).exists()
     done = alone(tmp_path, append("s3://out/t"), env=s3.env)
     sparks_draft(table, 1).rename(commit_file(table, 1))
-    assert ("job" in who_is_in(table)) == (done.returncode == 0), "a confirmed append is gone"
+    assert done.returncode == 0 and "job" not in who_is_in(table)
 
 
 def test_an_id_that_is_sent_again_is_not_confirmed_while_spark_can_replace_its_commit(tmp_path):
