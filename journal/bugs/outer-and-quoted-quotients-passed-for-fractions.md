@@ -7,7 +7,6 @@
 **Fix.** It looks at all three. A quotient that is a key of `GROUP BY` is refused where that very column is rounded, cast to a fraction or compared with one.
 In other uses, such as `avg`, it counts as a bucket, since histograms do that.
 
-**Tests.** `test_more_quotients_do_not_pass_for_fractions` in `tests/sql/test_quotients.py`.
-`test_a_quotient_that_is_a_key_does_not_pass_for_a_fraction` has the key.
+**Since 0.2.0** no use of [a quotient](../quotients-of-integers.md) is guessed at, and `tests/sql/test_quotients.py` tests that rule.
 
 **Found by** independent testing of answers in plain use, at 50d8d599.

@@ -6,7 +6,6 @@
 
 **Fix.** One check takes the operands of any comparison from where coercion takes them, and looks both ways. A subquery's column is an operand too.
 
-**Tests.** `test_a_quotient_is_not_compared_with_a_fraction_in_any_form` and `test_a_quotient_that_meets_a_fraction_needs_two_slashes`, in
-`tests/sql/test_quotients.py`.
+**Since 0.2.0** no use of [a quotient](../quotients-of-integers.md) is guessed at, and `tests/sql/test_quotients.py` tests that rule.
 
 **Found by** independent testing of the fixes to SQL, at 81c1925e.

@@ -12,6 +12,6 @@ and structs, field by field.
 **What failed.** Looking for the writer's quotients in the analyzed plan found none, and let even the plain ones through. So the cast is still added
 before the analysis.
 
-**Tests.** `test_a_quotient_is_not_stored_as_a_fraction_beside_other_rows_or_nested`, in `tests/sql/test_quotients.py`.
+**Since 0.2.0** no use of [a quotient](../quotients-of-integers.md) is guessed at, and `tests/sql/test_quotients.py` tests that rule.
 
 **Found by** independent testing of the fixes to SQL, at 81c1925e.

@@ -7,7 +7,6 @@
 
 **Fix.** A fraction ends at `trunc`, `round` and a date. A compared column is traced to its values, to see if they are whole.
 
-**Tests.** `test_a_quotient_that_trunc_has_made_whole_may_be_used_in_any_way` and `test_a_quotient_may_meet_whole_numbers_of_any_type`, in
-`tests/sql/test_quotients.py`.
+**Since 0.2.0** no use of [a quotient](../quotients-of-integers.md) is guessed at, and `tests/sql/test_quotients.py` tests that rule.
 
 **Found by** independent testing of the fixes to SQL, at 81c1925e.

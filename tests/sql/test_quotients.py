@@ -7,6 +7,7 @@ from answers.cases import each_case
 from harness import assert_same_rows
 from harness.clients import flight
 from harness.command_line import alone, command, in_warehouse, rows
+from harness.package import package
 from harness.warehouse import with_warehouse
 
 ROWS = "(VALUES (1999, 2, 1.5::DOUBLE), (-7, 4, 0.5::DOUBLE)) t (c, n, rate)"
@@ -105,6 +106,11 @@ def test_explain_takes_the_option(tmp_path):
     (tmp_path / "q.sql").write_text("SELECT value / 2 FROM range(9)")
     assert_refused(command("explain", "q.sql", cwd=tmp_path))
     assert command("explain", "q.sql", "--option", "dialect=2", cwd=tmp_path).returncode == 0
+
+
+def test_python_takes_the_option(cluster):
+    result = package().connect(cluster.address).sql("SELECT 7 / 2 AS q", options=TWO)
+    assert pa.table(result).to_pylist() == [{"q": 3.5}]
 
 
 def prepared(connection):
