@@ -7,6 +7,7 @@ mod arithmetic;
 mod average;
 pub mod blame;
 pub mod casts;
+mod error;
 pub mod floats;
 mod formats;
 pub mod intervals;
@@ -46,6 +47,7 @@ use datafusion::error::Result;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::prelude::SessionConfig;
 
+pub use error::calls_error;
 pub use markers::{Marker, OF_ONE_ROW, has_unwritten_brackets};
 pub use random::seed_this_thread;
 pub use simple::Simple;
@@ -75,7 +77,7 @@ fn build() -> Result<SessionState> {
         &floats::ALL,
         &lookalikes::checks::ALL,
         &[quotients::FLOOR_DIVIDE, quotients::FRACTION],
-        &[blame::CAST, precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
+        &[error::ERROR, blame::CAST, precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
         &[uncopied::FIRST_KNOWN, uncopied::IS_BETWEEN, nested::FLOAT_BITS, nested::FROM_FLOAT_BITS],
     ]
     .concat();

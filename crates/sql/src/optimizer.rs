@@ -80,6 +80,7 @@ const BEFORE_OPTIMIZER: &[Pass] = &[
     Expressions(fixes::eager_evaluation::guard_arguments),
     Expressions(fixes::null_lists::keep_nulls),
     Expressions(fixes::interval_comparison::in_expression),
+    Operators(rules::stated_errors::keep_columns),
 ];
 
 /// These want filters pushed down and constants folded.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
 use datafusion::common::{DFSchema, Result};
 use datafusion::execution::SessionState;
@@ -16,6 +16,7 @@ use reweave_storage::Stores;
 use reweave_tables::{Format, Table};
 
 use crate::limits::lifted_for;
+use crate::plans::find_node;
 
 /// The tables that a query reaches, each by its location or by the position of its declaration.
 pub type Pinned = BTreeMap<String, Arc<Table>>;
@@ -77,6 +78,20 @@ pub async fn narrow(
             // The planner will report a filter that cannot be planned.
             predicates.extend(is_this(scanned).then(|| predicate_of(table, filters, state).ok().flatten()))
         });
+        // A scan that can give no rows has left the plan, but the types of its columns may still be stored.
+        let is_in_result = |at: usize| {
+            let own = table.schema.field(at).data_type();
+            own.is_nested() && plan.schema().fields().iter().any(|it| has_part(it.data_type(), own))
+        };
+        let has_column = |node: &LogicalPlan, at: usize| match node {
+            LogicalPlan::TableScan(scan) if scanned_table(scan).is_some_and(is_this) => {
+                scan.projection.as_ref().is_none_or(|columns| columns.contains(&at))
+            }
+            _ => false,
+        };
+        table.refuse_unreadable(|at| {
+            is_in_result(at) || find_node(&plan, |it| Ok(has_column(it, at))).is_ok_and(|it| it.is_some())
+        })?;
         let mut narrowed = lifted_for(table.narrow(&predicates, |name| keys.contains(name), stores)).await?;
         if predicates.is_empty() {
             narrowed.keep_declared_schema();
@@ -93,6 +108,15 @@ pub async fn narrow(
         *table = narrowed;
     }
     Ok(plan)
+}
+
+fn has_part(whole: &DataType, part: &DataType) -> bool {
+    whole == part
+        || match whole {
+            DataType::List(item) | DataType::Map(item, _) => has_part(item.data_type(), part),
+            DataType::Struct(fields) => fields.iter().any(|field| has_part(field.data_type(), part)),
+            _ => false,
+        }
 }
 
 /// The names of the columns that the planner may find a condition on while the job runs: the keys of joins and of a top

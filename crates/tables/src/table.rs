@@ -64,6 +64,9 @@ pub struct Table {
     /// The columns that a Delta log calls NOT NULL. They are only shown so, and no reader checks them.
     #[serde(skip)]
     pub(crate) required: Vec<String>,
+    /// The columns of a Delta table whose types would be read as others, each with what it has.
+    #[serde(skip)]
+    pub(crate) unreadable: Vec<(String, &'static str)>,
     /// It counts only while a job is prepared.
     #[serde(skip)]
     pub(crate) beside: Beside,
@@ -85,6 +88,7 @@ impl Table {
             notices: Vec::new(),
             lookalikes: inferred.lookalikes.clone(),
             required: Vec::new(),
+            unreadable: Vec::new(),
             beside: Beside::default(),
         }
     }

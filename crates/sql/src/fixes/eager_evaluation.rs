@@ -5,6 +5,7 @@
 
 use datafusion::common::{DFSchema, Result};
 use datafusion::logical_expr::{Expr, when};
+use reweave_functions::calls_error;
 
 use crate::rules::failures::may_fail;
 
@@ -22,7 +23,7 @@ pub fn guard_arguments(call: &mut Expr, schema: &DFSchema) -> Result<()> {
         *filter = std::mem::take(filter).is_true();
     }
     for value in arguments.iter_mut().chain(order.iter_mut().map(|key| &mut key.expr)) {
-        if value.any_column_refs() && may_fail(value, schema) {
+        if (value.any_column_refs() || calls_error(value)) && may_fail(value, schema) {
             *value = when(filter.clone(), value.clone()).end()?;
         }
     }

@@ -10,7 +10,7 @@ use datafusion::common::{DFSchema, Result, ScalarValue};
 use datafusion::logical_expr::expr::ScalarFunction;
 use datafusion::logical_expr::utils::split_binary_owned;
 use datafusion::logical_expr::{BinaryExpr, Case, Expr, ExprSchemable, Operator, binary_expr, lit};
-use reweave_functions::Marker;
+use reweave_functions::{Marker, calls_error};
 
 use super::simplify::keeps_every_value;
 use crate::plans::{compares, divisor, size_of};
@@ -45,7 +45,7 @@ pub fn may_fail(expr: &Expr, schema: &DFSchema) -> bool {
 pub fn may_fail_for_a_row(expr: &Expr, schema: &DFSchema) -> bool {
     let fails = |part: &Expr| match part {
         Expr::AggregateFunction(_) | Expr::WindowFunction(_) => Ok(false),
-        _ => Ok(!is_total(part, schema) && (part.any_column_refs() || part.contains_outer())),
+        _ => Ok(!is_total(part, schema) && (part.any_column_refs() || part.contains_outer() || calls_error(part))),
     };
     expr.exists(fails).unwrap_or(true)
 }
@@ -54,6 +54,7 @@ pub fn may_fail_for_a_row(expr: &Expr, schema: &DFSchema) -> bool {
 fn is_bound_of_subquery(part: &Expr) -> bool {
     !part.any_column_refs()
         && part.contains_scalar_subquery()
+        && !calls_error(part)
         && !part.exists(|inner| Ok(divisor(inner).is_some())).unwrap_or(true)
 }
 

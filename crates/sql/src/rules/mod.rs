@@ -10,6 +10,7 @@ pub mod narrowing;
 pub mod null_safe_keys;
 pub mod null_tests;
 pub mod simplify;
+pub mod stated_errors;
 mod unmatched_rows;
 
 use std::sync::Arc;

@@ -9,6 +9,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use reweave_functions::lookalikes::stored::noted_in;
 use reweave_storage::{Access, Stores, is_transient, list_folder, url_of};
+use serde_json::Value;
 use url::Url;
 
 use super::moment::{Moment, pinned};
@@ -65,6 +66,12 @@ pub(super) async fn pin(
     let mut options = TextOptions::parse(Format::Delta, &BTreeMap::new())?;
     let misspelled = fields.iter().flat_map(|field| misspellings(field, &declared, columns.fields()));
     options.header = misspelled.flat_map(<[String; 2]>::from).collect();
+    let stored: Value = serde_json::from_str(version.header.schema_text()).unwrap_or_default();
+    let unreadable =
+        stored["fields"].as_array().into_iter().flatten().filter_map(|column| {
+            Some((column["name"].as_str()?.to_owned(), foreign_type(column, !fields.is_empty())?))
+        });
+    let unreadable = unreadable.collect();
     let mut lookalikes = Vec::new();
     if fields.is_empty() {
         lookalikes.extend(columns.fields().iter().flat_map(|column| noted_in(column)));
@@ -113,7 +120,33 @@ pub(super) async fn pin(
         column_mapping: version.header.column_mapping(),
     };
     let required = columns.fields().iter().filter(|it| !it.is_nullable()).map(|it| it.name().clone()).collect();
-    Ok(Table { required, delta_version, statistics, lookalikes, ..Table::new(layout, files, &unsampled) })
+    Ok(Table { required, unreadable, delta_version, statistics, lookalikes, ..Table::new(layout, files, &unsampled) })
+}
+
+/// Names what a column or a type has, if we would read it as something else. A script that declares text means our own order of it.
+fn foreign_type(part: &Value, is_declared: bool) -> Option<&'static str> {
+    if part == "variant" {
+        return Some("a VARIANT");
+    }
+    let mut collations = part["metadata"]["__COLLATIONS"].as_object().into_iter().flatten();
+    if !is_declared && collations.any(|(_, name)| name != "spark.UTF8_BINARY") {
+        return Some("text with a collation");
+    }
+    let inner = ["type", "elementType", "keyType", "valueType"].into_iter().filter_map(|key| part.get(key));
+    inner.chain(part["fields"].as_array().into_iter().flatten()).find_map(|it| foreign_type(it, is_declared))
+}
+
+impl Table {
+    /// Fails if one of the columns that a query `uses` has a type that would be read as another.
+    pub fn refuse_unreadable(&self, uses: impl Fn(usize) -> bool) -> Result<()> {
+        match self.unreadable.iter().find(|(name, _)| find(self.schema.fields(), name).is_some_and(&uses)) {
+            Some((name, kind)) => Err(Error::Script(format!(
+                "{}: the column {name} has {kind}, which Reweave cannot read: select the other columns by their names",
+                self.layout.location
+            ))),
+            None => Ok(()),
+        }
+    }
 }
 
 /// Fails unless each large file has the size that the log gives it. A file is divided into tasks by that size, and one wrong

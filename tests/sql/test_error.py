@@ -1,0 +1,53 @@
+"""`error(text)` fails the job if a row reaches it, and only then."""
+
+import pytest
+from harness.command_line import folder_of
+
+TABLES = "".join(f"CREATE EXTERNAL TABLE {it} (n INT, hub TEXT) STORED AS CSV LOCATION '{it}.csv';" for it in "te")
+# Each of these reaches the call only for a row whose n is @.
+QUERIES = [
+    "SELECT CASE WHEN n = @ THEN error('bad row') ELSE n END FROM t",
+    "SELECT if(n = @, error('bad ' || hub), hub) FROM t",
+    "SELECT coalesce(nullif(n, @), error('bad row')) FROM t",
+    "SELECT n FROM t WHERE n <> @ OR error('bad row')",
+    "SELECT n FROM t WHERE n <> @ OR error('bad ' || (SELECT count(*) FROM t))",
+    "SELECT n = @ AND error('bad row') FROM t",
+    "SELECT error('bad row') FROM t WHERE n = @",
+    "SELECT error('bad row') + 1, CAST(error('bad row') AS DATE) FROM t WHERE n = @",
+    "SELECT n FROM t WHERE n = @ AND error('bad row') IS NULL",
+    "SELECT n FROM t WHERE n = @ AND error('bad row') = n",
+    "SELECT count(error('bad row')) FILTER (WHERE n = @) FROM t",
+    "SELECT count(*) FROM (SELECT CASE WHEN n = @ THEN error('bad row') END FROM t)",
+    "SELECT count(*) FROM (SELECT sum(CASE WHEN n = @ THEN error('bad row') ELSE n END) FROM t GROUP BY hub)",
+    "SELECT n FROM (SELECT n, max(CASE WHEN n = @ THEN error('bad row') ELSE n END) OVER () FROM t)",
+    "SELECT n FROM t ORDER BY CASE WHEN n = @ THEN error('bad row') ELSE n END",
+    "SELECT t.n FROM t JOIN t u ON t.n = u.n AND CASE WHEN u.n = @ THEN error('bad row') ELSE true END",
+    "SELECT CASE WHEN n = @ THEN (SELECT error('bad row')) END FROM t",
+    "SELECT CASE WHEN n = @ THEN error('bad ' || random()) END FROM t",
+    "SELECT CASE WHEN @ = 2 THEN error('bad row') ELSE 1 END",
+    "SELECT n FROM (SELECT n, (SELECT CASE WHEN max(n) = @ THEN error('bad row') END FROM t) FROM t)",
+    # A check of the whole input holds although no row is left to give.
+    "FROM e WHERE (SELECT CASE WHEN max(n) = @ THEN error('bad row') ELSE true END FROM t)",
+    "SELECT e.n FROM e, (SELECT CASE WHEN max(n) = @ THEN error('bad row') END FROM t)",
+    "SELECT t.n FROM t, (SELECT CASE WHEN count(*) + 2 = @ THEN error('bad row') END FROM e)",
+    "SELECT n FROM e UNION ALL SELECT error('bad row') FROM t HAVING max(n) = @",
+]
+
+
+@pytest.mark.parametrize("query", QUERIES)
+def test_it_fails_the_job_exactly_if_a_row_reaches_it(cluster, tmp_path, query):
+    folder_of(tmp_path, ".", {"t.csv": "n,hub\n1,Leeds\n2,row\n", "e.csv": "n,hub\n"})
+    cluster.run(TABLES + query.replace("@", "3"), cwd=tmp_path)
+    assert "bad " in cluster.run(TABLES + query.replace("@", "2"), cwd=tmp_path, code=1).stderr
+
+
+def test_a_message_that_is_null_fails_the_job_too(cluster):
+    cluster.run("SELECT error('bad ' || CAST(NULL AS TEXT))", code=1)
+
+
+def test_a_write_that_reaches_it_stores_nothing(cluster, tmp_path):
+    copy = "COPY (SELECT 1 AS n, CASE WHEN {} THEN error('bad row') ELSE 5 END AS kg) TO './out' STORED AS DELTA"
+    cluster.run(copy.format("false"), cwd=tmp_path)
+    assert "bad row" in cluster.run(copy.format("true"), cwd=tmp_path, code=1).stderr
+    cluster.run("COPY (SELECT 2 AS n, error('bad row') AS kg) TO './out' STORED AS DELTA", cwd=tmp_path, code=1)
+    assert cluster.query("FROM './out'", cwd=tmp_path).rows.to_pylist() == [{"n": 1, "kg": 5}]
