@@ -96,7 +96,7 @@ def test_a_runtime_filter_makes_up_no_rows_that_fail_the_job(cluster, days):
     """Every day has scans. If the list of days skipped partitions of `scans` alone, the other days would have none."""
     script = """
         CREATE VIEW per_scan AS
-            SELECT costs.day, cost / count(id) AS cost FROM costs LEFT JOIN scans ON scans.day = costs.day
+            SELECT costs.day, cost // count(id) AS cost FROM costs LEFT JOIN scans ON scans.day = costs.day
             GROUP BY costs.day, cost;
         SELECT day::TEXT, cost FROM per_scan
         JOIN (VALUES (DATE '2027-01-04'), (DATE '2027-01-11')) mondays (day) USING (day)"""
