@@ -358,7 +358,7 @@ In the first five, no complaint was of a row or an outcome. Three were [a panic 
 which also showed [a lost upload](bugs/an-upload-is-lost-just-after-a-restored-state.md). That judge accepted ten more failures for lost records, as guarantee 8 allows.
 With `--tamper`, the judge caught the doubled row, all 46 lies that it could plant, and 40 of 40 forged answers. The warehouse's judge can excuse versions that a `VACUUM` has made unreadable, but it read all 949 of 72101.
 
-**The 23 complaints of 72105 are not settled.** The judge crashed on a commit by Flight SQL whose job it did not know, and gave them once nine such commits had been matched to their calls by rows and times.
+**The 23 complaints of 72105 were not settled then**, but [later](#the-23-complaints-explained). The judge crashed on a commit by Flight SQL whose job it did not know, and gave them once nine such commits had been matched to their calls by rows and times.
 
 - Five are that failure of an upload.
 - Eleven say that a `RESTORE` brought back files which a queued `VACUUM` was to delete. The files could be read, and so could each table at the end. Two minutes with only wrong clocks gave 37 more (72301), and two with the other
@@ -371,3 +371,28 @@ Two more trials were stopped before their end, and those of bad links were not r
 
 The wheel, and an install from a git URL, each ran the nightly job outside the checkout. All 59 cases of `calm.py` held, P87 among them, with 31fb1c37 as the other version.
 The engine has not changed since this check. The dbt adapter has had [one change](bugs/a-retry-refused-harmless-hooks.md).
+
+## The 23 complaints explained
+
+The record of 72105 was not judged again. The judge was mended, and four short campaigns met the same faults, each with three workers on a crowded machine. Whoever changed the engine ran them, so they are no independent check.
+
+| Campaign | Program | Jobs | Faults | Late `RESTORE`s: refused, passed | Complaints |
+|---|---|---|---|---|---|
+| Wrong clocks, 3 minutes (81001) | 8f8b7ed8 | 460 | 18 | 0, 27 | 4 |
+| Also restored states, 3 minutes (81002) | 8f8b7ed8 | 214 | 18 | 3, 4 | 1 |
+| The same, with more upkeep (81003) | Mended | 297 | 14 | 8, 2 | 0 |
+| Wrong clocks on `test-s3`, with exports, 2 minutes (81004) | Mended | 181 | 12 | 5, 3 | 0 |
+
+**The calls by Flight SQL** drew no complaint once they were matched by id, in 207 calls. So those were the judge's fault.
+
+**A `RESTORE` passed for three reasons.** We had guessed only the first. In none had the `VACUUM` set out to take the files, and none was lost.
+
+1. A coordinator whose clock is behind dates its `VACUUM` back, since that goes by the earlier of two clocks.
+2. One whose clock is ahead dates a removal ahead, since that goes by the later. Both rules keep one wrong clock from deleting too early. Their price is [a limit](../docs/limits.md#outcomes).
+3. A file that had once been removed under a fast clock, and was restored and removed again, kept the first date. That was the engine's fault, and is behind all five complaints. A file's last removal now counts.
+
+The judge excuses only the first two: the log must date the last removal after the time in the `VACUUM`'s notice, and a clock must have been wrong in that direction just then. It catches two new lies, one for each of its new excuses.
+
+To date a removal by its commit's file would end the second reason. It was not built: a `VACUUM` and a `RESTORE` must agree on that time, wherever each runs, and a checkpoint does not have it.
+
+The five failed uploads are [a known bug](bugs/an-upload-is-lost-just-after-a-restored-state.md), which these campaigns did not meet.
