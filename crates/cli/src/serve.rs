@@ -36,6 +36,7 @@ pub struct WorkerArguments {
 pub async fn coordinator(options: Options) -> Result<()> {
     let mut interrupts = Interrupts::listen()?;
     let coordinator = start_coordinator(options).await?;
+    reweave_postgres::start(&coordinator).await.map_err(usage)?;
     tokio::select! {
         error = failure(&coordinator) => Err(error),
         () = interrupts.next() => Ok(()),
@@ -83,6 +84,11 @@ pub async fn up(UpArguments { local, coordinator }: UpArguments) -> Result<()> {
     let scheme = if coordinator.security.tls_cert.is_some() { "https" } else { "http" };
     let keeps_state = coordinator.state.is_some();
     let cluster = LocalCluster::start(&local, local.make_folder()?, coordinator).await?;
+    if let Err(error) = reweave_postgres::start(&cluster.coordinator).await {
+        cluster.coordinator.stop();
+        cluster.stop().await;
+        return Err(usage(error));
+    }
     let (workers, address) = (plural(local.count().into(), "worker"), cluster.coordinator.local_address());
     say!("{workers} started. Run a job with `reweave run --coordinator {address} FILE`.");
     say!("Watch it at {scheme}://{address}/, and stop the cluster with Ctrl-C.");

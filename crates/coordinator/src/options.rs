@@ -26,6 +26,9 @@ pub struct Options {
     /// Where to serve workers and clients. Port 0 takes any free port
     #[arg(long, env = "REWEAVE_LISTEN", value_name = "ADDR", default_value = DEFAULT_ADDRESS)]
     pub listen: String,
+    /// Also serve PostgreSQL's protocol here, for psql, JDBC and BI tools. The database is `reweave`, and the password a token
+    #[arg(long, env = "REWEAVE_POSTGRES_LISTEN", value_name = "ADDR")]
+    pub postgres_listen: Option<String>,
     /// A folder, or an s3://, gs:// or az:// location, for the job log, past jobs and query results
     #[arg(long, env = "REWEAVE_STATE", value_name = "URL")]
     pub state: Option<String>,

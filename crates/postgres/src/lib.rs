@@ -28,17 +28,9 @@ mod wire;
 use anyhow::{Result, anyhow};
 use reweave_coordinator::Coordinator;
 
-#[derive(Clone, Default, clap::Args)]
-#[group(id = "postgres-options")]
-pub struct Options {
-    /// Also serve PostgreSQL's protocol here, for psql, JDBC and BI tools. The database is `reweave`, and the password a token
-    #[arg(long, env = "REWEAVE_POSTGRES_LISTEN", value_name = "ADDR")]
-    pub postgres_listen: Option<String>,
-}
-
 /// Serves until the coordinator is stopped.
-pub async fn start(options: &Options, coordinator: &Coordinator) -> Result<()> {
-    let Some(address) = &options.postgres_listen else { return Ok(()) };
+pub async fn start(coordinator: &Coordinator) -> Result<()> {
+    let Some(address) = coordinator.postgres_address() else { return Ok(()) };
     let (for_drivers, keys) = (coordinator.for_drivers(), startup::CancelKeys::default());
     let serve = move |tcp, visitor| startup::serve(tcp, visitor, for_drivers.clone(), keys.clone());
     let address = coordinator

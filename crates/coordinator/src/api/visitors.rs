@@ -18,6 +18,10 @@ pub struct Visitor {
 }
 
 impl Coordinator {
+    pub fn postgres_address(&self) -> Option<&str> {
+        self.process.options.postgres_listen.as_deref()
+    }
+
     /// Calls `serve` for each connection to this address, until the coordinator is stopped.
     pub async fn listen<Serving: Future<Output = ()> + Send + 'static>(
         &self,
