@@ -1,308 +1,383 @@
-"""Flight SQL, as BI tools speak it: through the Arrow Flight SQL JDBC driver. jdbc/Client.java is the tool."""
+"""Java's tools, through PostgreSQL's JDBC driver. Each test has a schema of its own."""
 
+import json
 import re
-import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import ROOT, read_delta, wait_for
-from harness.clients import ENDLESS, SLOW_TO_FINISH, TOKENS, guarded_cluster, replace_the_worker_midway, write_catalog
-from harness.jdbc import JAVA, fetch_driver, needs_java
+from harness.clients import ENDLESS, SLOW_TO_FINISH, TOKENS, replace_the_worker_midway, write_catalog
+from harness.jdbc import jdbc, needs_java
+from harness.postgres import Reference, needs_postgresql, run, served
 
 pytestmark = needs_java
 
 
 @pytest.fixture(scope="module")
-def driver(tmp_path_factory):
-    return fetch_driver(tmp_path_factory)
-
-
-def start_cluster(folder, data):
-    catalog = ["--catalog", write_catalog(folder, data)]
-    return guarded_cluster(folder, read=[data.folder], tls=True, workers=1, coordinator_arguments=catalog)
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory, data):
-    with start_cluster(tmp_path_factory.mktemp("cluster"), data) as cluster:
+def cluster(tmp_path_factory):
+    with served(tmp_path_factory.mktemp("cluster"), guarded=True, tls=True) as cluster:
         yield cluster
 
 
-def start(driver, cluster, *arguments, login=f"user=alice&password={TOKENS['alice']}", zone="UTC"):
-    trust = f"useSystemTrustStore=false&tlsRootCerts={cluster.env['REWEAVE_TLS_CA']}"
-    url = f"jdbc:arrow-flight-sql://{cluster.coordinator.address}/?{trust}&{login}"
-    java = [*JAVA, f"-Duser.timezone={zone}", "-cp", driver, ROOT / "tests/jdbc/Client.java"]
-    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
-    return subprocess.Popen([*java, url, *arguments], text=True, **pipes)
+class Schema:
+    def __init__(self, cluster, name):
+        self.cluster, self.name = cluster, name
+        run(cluster, f"CREATE SCHEMA {name}")
+
+    def sql(self, *statements):
+        return run(self.cluster, f"SET search_path = {self.name}", *statements)
+
+    def java(self, code, settings="", **how):
+        return jdbc(self.cluster, code, settings=f"currentSchema={self.name}&{settings}", **how)
 
 
-def rows(client):
-    stdout, stderr = client.communicate()
-    assert client.returncode == 0, stderr
-    return [tuple(line.split("\t")) for line in stdout.splitlines()]
+@pytest.fixture
+def schema(cluster, request):
+    return Schema(cluster, re.sub(r"\W", "_", request.node.name))
 
 
-def as_text(relation):
-    return [tuple("null" if value is None else str(value) for value in row) for row in relation.fetchall()]
+def check(schema, cases, **how):
+    """Each case is the one line that is expected, a statement, and its values as Java writes them."""
+    code = "".join(f"run({', '.join([json.dumps(sql), *values])});\n" for _, sql, *values in cases)
+    said = schema.java(code, **how)
+    assert [(*case[1:], line) for case, line in zip(cases, said, strict=True) if line != case[0]] == []
 
 
-def test_a_query_with_a_token_and_a_copy_with_a_password(driver, cluster, data):
-    query = "SELECT event, count(*), max(delay_ms) FROM delays GROUP BY event ORDER BY event"
-    client = start(driver, cluster, "query", query, login=f"token={TOKENS['bob']}")
-    assert rows(client) == as_text(data.connect().sql(query))
-
-    output = cluster.folder / "output" / "events"
-    [(count,)] = rows(
-        start(driver, cluster, "update", f"COPY (SELECT DISTINCT event FROM scans) TO '{output}' STORED AS DELTA")
-    )
-    assert int(count) == len(read_delta(output)) > 0
+def date(text):
+    return f'Date.valueOf("{text}")'
 
 
-def test_statements_on_named_tables_are_updates(driver, tmp_path):
-    arguments = ["--warehouse", tmp_path / "output"]
-    with guarded_cluster(tmp_path, tls=True, workers=1, coordinator_arguments=arguments) as cluster:
-        statements = ["CREATE TABLE t AS FROM range(3)", "INSERT INTO t VALUES (1)", "DROP TABLE t"]
-        assert [rows(start(driver, cluster, "update", it)) for it in statements] == [[("3",)], [("1",)], [("0",)]]
+def time(text):
+    return f'Timestamp.valueOf("{text}")'
 
 
-def test_a_prepared_statement(driver, cluster, data):
-    query = "SELECT count(*) FROM scans WHERE hub_id = ? AND event <> ?"
-    expected = [as_text(data.connect().sql(query, params=[hub, "TEST"]))[0] for hub in (1, 2)]
-    assert rows(start(driver, cluster, "prepared", query)) == expected
+def decimal(text):
+    return f'new BigDecimal("{text}")'
 
 
-TIMES = """(SELECT value AS n, value::INT AS small, at, at::TIMESTAMP(9) AS fine, at::TIMESTAMPTZ AS zoned, at::TIME AS clock
+def test_errors(cluster):
+    assert "did you mean value" in jdbc(cluster, 'firstRow("SELECT valeu FROM range(1)");')[0]
+    [said] = jdbc(cluster, "", settings=f"password={TOKENS['alice']}x")
+    assert said.startswith("refused 28P01")
+
+
+def test_jdbcs_set_schema_is_obeyed(schema):
+    schema.sql("CREATE TABLE namesake AS SELECT 1 AS n", "CREATE TABLE public.namesake AS SELECT 2 AS n")
+    code = """connection.setSchema("%s"); say(connection.getSchema()); run("DELETE FROM namesake");"""
+    assert jdbc(schema.cluster, code % "missing") == ["null", "refused 42000"]
+    assert jdbc(schema.cluster, code % schema.name) == [schema.name, "1"]
+    assert (schema.sql("FROM namesake"), schema.sql("FROM public.namesake")) == ([], [(2,)])
+
+
+def test_a_write_that_a_rollback_should_undo_is_refused(schema):
+    schema.sql("CREATE TABLE t AS SELECT 1 AS n")
+    code = """connection.setAutoCommit(false); run("FROM t"); run("DELETE FROM t"); connection.rollback();
+        run("FROM t"); connection.createStatement().executeUpdate("DROP TABLE t");"""
+    *said, error = schema.java(code)
+    assert said == ["1", "refused 25001", "1"] and "setAutoCommit(true)" in error
+    assert schema.sql("FROM t") == [(1,)]
+
+
+def test_a_read_only_connection_refuses_writes(schema):
+    schema.sql("CREATE TABLE t AS SELECT 1 AS n")
+    code = """connection.setReadOnly(true); run("FROM t"); run("DELETE FROM t");
+        connection.setReadOnly(false); run("DELETE FROM t");"""
+    assert schema.java(code, "readOnlyMode=always") == ["1", "refused 25006", "1"]
+
+
+def test_the_driver_keeps_read_only_to_itself_under_autocommit_unless_its_url_says_otherwise(schema):
+    code = 'connection.setReadOnly(true); run("SHOW transaction_read_only");'
+    assert [schema.java(code, it) for it in ("", "readOnlyMode=always")] == [["off"], ["on"]]
+
+
+def test_a_batch_is_one_row_or_nothing(schema):
+    schema.sql("CREATE TABLE loads (hub TEXT)")
+    code = """var s = connection.prepareStatement("INSERT INTO loads VALUES (?)"); s.setString(1, "York"); s.addBatch();
+        say(s.executeBatch().length); say(s.executeBatch().length);
+        for (int row = 0; row < 1000; row++) { s.setString(1, "Hull"); s.addBatch(); }
+        s.executeBatch();"""
+    once, empty, many = schema.java(code)
+    assert (once, empty) == ("1", "0") and many.startswith("refused 25001")
+    assert schema.sql("FROM loads") == [("York",)]
+
+
+@pytest.mark.parametrize("how", ["setQueryTimeout(1)", "cancel()"])
+def test_jdbc_cancels_a_query_and_a_write(schema, how):
+    schema.sql("CREATE TABLE t AS SELECT 'a' AS x")
+    code = """for (String sql : new String[] {"%s", "DELETE FROM t WHERE x <> (%s)"}) {
+        var s = connection.createStatement();
+        s.%s;
+        var call = new Thread(() -> {
+            try { s.execute(sql); } catch (SQLException error) { say(error.getSQLState()); }
+        });
+        call.start();
+        while (call.isAlive()) { call.join(1000); s.%s; }
+    }"""
+    assert schema.java(code % (ENDLESS, ENDLESS, how, how)) == ["57014"] * 2
+    assert {job["state"] for job in schema.cluster.records("jobs")} <= {"succeeded", "failed", "cancelled"}
+    assert schema.sql("FROM t") == [("a",)]
+
+
+@pytest.mark.parametrize(("zone", "offset_s"), [("UTC", 0), ("Asia/Tokyo", 9 * 3600), ("America/St_Johns", -12600)])
+def test_times_are_right_in_any_zone_of_javas(schema, zone, offset_s):
+    schema.sql("CREATE TABLE t (plain TIMESTAMP, instant TIMESTAMPTZ, day DATE)")
+    code = """var at = Timestamp.valueOf("2027-01-05 01:00:00.0001"); var day = Date.valueOf("2027-01-05");
+        say(connection.getWarnings() != null);
+        run("INSERT INTO t VALUES (?, ?, ?)", at, at, day);
+        run("UPDATE t SET plain = ?, instant = ?, day = ? WHERE plain = ? AND instant = ? AND day = ?",
+            at, at, day, at, at, day);
+        run("SELECT CAST(? AS TIMESTAMP) = plain, ?::TIMESTAMPTZ = instant, CAST(? AS DATE) = day FROM t", at, at, day);
+        run("SELECT coalesce(?, ?)", at, at);
+        // The driver turns to binary values once a statement has run five times.
+        var s = connection.prepareStatement("SELECT *, from_unixtime(0, 'Asia/Tokyo') FROM t");
+        for (int round = 0; round < 7; round++) {
+            var row = s.executeQuery(); row.next();
+            say(at.equals(row.getTimestamp(1)) && at.equals(row.getTimestamp(2)) && day.equals(row.getDate(3))
+                && row.getTimestamp(4).getTime() == 0);
+        }"""
+    warned = "true" if offset_s else "false"
+    assert schema.java(code, zone=zone) == [warned, "1", "1", "t|t|t", "refused 42P18", *["true"] * 7]
+    stored = schema.sql("SELECT plain::TEXT, day::TEXT, round(epoch(plain) - epoch(instant)) FROM t")
+    assert stored == [("2027-01-05 01:00:00.0001", "2027-01-05", offset_s)]
+
+
+def test_each_kind_of_statement_is_one_job_and_counts_the_rows_that_it_changes(tmp_path):
+    counts = {
+        "CREATE SCHEMA s": 0,
+        "CREATE TABLE t AS SELECT value AS n FROM range(10)": 10,
+        "INSERT INTO t VALUES (20)": 1,
+        "/* Three. */ UPDATE t SET n = n + 100 WHERE n < 3": 3,
+        "DELETE FROM t WHERE n = 77": 0,
+        "DELETE FROM t WHERE false": 0,
+        "CREATE TEMP VIEW v AS SELECT 3 AS n": 0,
+        "DELETE FROM t WHERE n IN (FROM v)": 1,
+        "MERGE INTO t USING (FROM range(6)) s ON n = value WHEN MATCHED AND n > 4 THEN DELETE "
+        "WHEN NOT MATCHED AND value > 1 THEN INSERT VALUES (value)": 3,
+        "ALTER TABLE t ADD COLUMN x INT": 0,
+        "GRANT INSERT ON t TO bob": 0,
+        "CREATE VIEW w AS FROM t": 0,
+        f"COPY (FROM t) TO '{tmp_path}/out.csv' STORED AS CSV": 11,
+        "VACUUM t": 0,
+        "DELETE FROM t WHERE n = (SELECT min(n) FROM t)": 1,
+        "DELETE FROM t": 10,
+        "TRUNCATE t": 0,
+        "DROP TABLE t": 0,
+    }
+    with served(tmp_path) as cluster:
+        code = "".join(f'say(connection.createStatement().executeUpdate("{it}"));' for it in counts)
+        assert jdbc(cluster, code) == [str(count) for count in counts.values()]
+        assert [job["state"] for job in cluster.records("jobs")] == ["succeeded"] * len(counts)
+
+
+def test_a_statement_that_is_only_explained_gives_rows(schema):
+    schema.sql("CREATE TABLE t (n INT)")
+    statements = "FROM t", "INSERT INTO t SELECT 1", "CREATE TABLE u AS FROM t"
+    code = "".join(f'say(firstRow("EXPLAIN {it}").getString(1).isEmpty());' for it in statements)
+    assert schema.java(code) == ["false"] * 3
+    assert schema.sql("FROM t") == []
+
+
+TIMES = """(SELECT value AS n, value::INT AS small, at, at::TIMESTAMP(9) AS fine, at::TIMESTAMPTZ AS zoned,
+    at::TIME AS clock, value + 1152921504606846976 AS id
     FROM (SELECT value, TIMESTAMP '2027-01-01' + value * INTERVAL '25 hours' AS at FROM range(3)))"""
-SECOND_DAY = ["java.sql.Timestamp", "2027-01-02 01:00:00"]
+ID = 2**60 + 1
 
 
-def test_bound_times_and_integers_keep_their_values(driver, cluster):
-    query = f"SELECT at = ?, fine = ?, zoned = ?, clock = ?, small = ?, small + ? FROM {TIMES} WHERE n = 1"
-    values = [*SECOND_DAY * 3, "java.sql.Time", "01:00:00", *["java.lang.Long", str(2**32 + 1)] * 2]
-    assert rows(start(driver, cluster, "bind", query, *values)) == [("true",) * 4 + ("false", str(2**32 + 2))]
-
-
-@pytest.mark.parametrize(
-    ("kind", "value", "cast", "expected"),
-    [("java.lang.Integer", "30", "INT", "2026-12-02"), ("java.sql.Date", "2026-12-02", "DATE", "30")],
-)
-def test_what_is_taken_from_a_date_is_not_mistaken_for_another_type(driver, cluster, kind, value, cast, expected):
-    query = f"SELECT at::DATE - ? FROM {TIMES} WHERE n = 0"
-    assert start(driver, cluster, "bind", query, kind, value).communicate()[0].strip() in ("", expected)
-    query = query.replace("?", f"CAST(? AS {cast})")
-    assert rows(start(driver, cluster, "bind", query, "java.lang.String", value)) == [(expected,)]
-
-
-@pytest.mark.parametrize("column", ["fine::TIMESTAMP", "fine"])
-def test_nanoseconds_are_compared_with_a_bound_time_of_the_year_9999(driver, cluster, column):
-    query = f"SELECT count(*) FROM {TIMES} WHERE {column} < ?"
-    assert rows(start(driver, cluster, "bind", query, "java.sql.Timestamp", "9999-12-31 00:00:00")) == [("3",)]
-
-
-def test_a_fraction_can_be_bound_as_text(driver, cluster):
-    query = f"SELECT n FROM {TIMES} WHERE n >= CAST(? AS DOUBLE) OR at >= CAST(? AS TIMESTAMP)"
-    values = ["java.lang.String", "1.5", "java.lang.String", "2027-01-02 01:00:00.0001"]
-    assert rows(start(driver, cluster, "bind", query, *values)) == [("2",)]
-
-
-def test_a_fraction_beside_an_integer_is_not_cut(driver, cluster):
-    columns = "n * ?, ? + n, n * ? > ?, small >= ?, small = ?, small BETWEEN ? AND 2, small IN (?, 7)"
-    query = f"SELECT {columns} FROM {TIMES} WHERE n = (SELECT max(value) * ? FROM range(3))"
-    values = [
-        text for value in (0.5, 0.25, 0.5, 0.75, 1.5, 1.5, 1.5, 1.5, 0.5) for text in ("java.lang.Double", str(value))
+def test_a_bound_value_is_the_one_that_was_given(schema):
+    second = time("2027-01-02 01:00:00")
+    cases = [
+        ("t|t|t|t", "at = ?, fine = ?, zoned = ?, clock = ?", second, second, second, 'Time.valueOf("01:00:00")'),
+        ("f|t", "at = ?, at < ?", *[time("2027-01-02 01:00:00.0001")] * 2),
+        ("f|t", "at::DATE = ?, at > ?", second, date("2027-01-02")),
+        ("t|t", "fine < ?, fine::TIMESTAMP < ?", *[time("9999-12-31 00:00:00")] * 2),
+        (
+            "t|t",
+            "at = ?, zoned = ?",
+            "LocalDateTime.of(2027, 1, 2, 1, 0)",
+            'OffsetDateTime.parse("2027-01-02T03:00+02:00")',
+        ),
+        ("2026-12-03|2027-01-03|1", "at::DATE - ?, at::DATE + ?, at::DATE - ?::DATE", "30", "1", date("2027-01-01")),
+        ("2020-01-25", "CAST(? AS DATE) - 7", date("2020-02-01")),
+        ("refused 22P02", "? - 7", date("2020-02-01")),
+        ("f|t|t|t|f|f", "n = ?, n <> ?, NOT n = ?, n NOT IN (?, 7), small >= ?, small BETWEEN ? AND 2", *["1.5"] * 6),
+        ("0.5|1.25|0.5", "n * ?, ? + n, n * ? / 4", "0.5", "0.25", "2.0"),
+        ("f|f", "? <= ALL (SELECT 1), (SELECT sum(value * ?) FROM range(3)) >= 1.75", "1.5", "0.5"),
+        (f"f|{2**32 + 2}", "small = ?, small + ?", *[f"{2**32 + 1}L"] * 2),
+        (f"t|t|f|{ID + 1}", "id = ?, id > ?, id > ?, n + ?", f"{ID}L", f"{ID - 1}L", f"{ID}L", f"{ID}L"),
+        (
+            "t|t|t",
+            "floor(100 * n * ?) = 29, n::DECIMAL(10, 2) < ?, "
+            "(0.3::FLOAT * n = ?) = (0.3::FLOAT * n = 0.30::DECIMAL(2, 2))",
+            decimal("0.29"),
+            "2",
+            decimal("0.30"),
+        ),
+        ("0.123456789012|t", "n::FLOAT * ?, 0.1::FLOAT * n = ?", "0.123456789012", "0.1f"),
+        ("5|it's ${x}|null", "coalesce(nullif(n, 1), ?), ?, ?", "5", '"it\'s ${x}"', "null"),
     ]
-    assert rows(start(driver, cluster, "bind", query, *values)) == [("0.5", "1.25", *["false"] * 5)]
+    cases = [(expected, f"SELECT {columns} FROM {TIMES} WHERE n = 1", *values) for expected, columns, *values in cases]
+    pages = "LIMIT ? OFFSET ?", "OFFSET ? ROWS FETCH FIRST ? ROWS ONLY"
+    check(schema, cases + [("1", f"SELECT n FROM {TIMES} ORDER BY n {page}", "1", "1") for page in pages])
 
 
-@pytest.mark.parametrize(
-    "query",
-    [
-        f"SELECT count(*) FROM (SELECT 1 FROM {TIMES} HAVING sum(n * ?) >= ?)",
-        f"SELECT count(*) FROM {TIMES} WHERE abs(n * ?) >= ?",
-        f"SELECT count(*) FROM (SELECT v AS w FROM (SELECT n * ? AS v FROM {TIMES})) WHERE w >= ?",
-        f"SELECT count(*) FROM {TIMES} WHERE (SELECT sum(value * ?) FROM range(3)) >= ?",
-        f"SELECT count(*) FROM {TIMES} WHERE ? IN (SELECT 0::INT) OR ? <= ALL (SELECT 1::INT)",
-        f"SELECT count(*) FROM (SELECT 1::BIGINT AS v UNION ALL SELECT n * ? FROM {TIMES}) WHERE v >= ?",
-        f"SELECT count(*) FROM (SELECT unnest([n * ?]) AS v FROM {TIMES}) WHERE v >= ?",
-        f"WITH w AS (SELECT n * ? AS v FROM {TIMES}) SELECT count(*) FROM w a JOIN w b USING (v) WHERE b.v >= ?",
-        f"SELECT count(*) FROM (SELECT n * ? AS v FROM {TIMES}) WHERE EXISTS (SELECT 1 FROM range(1) WHERE v >= ?)",
-        f"SELECT count(*) FROM (SELECT max(n * ?) OVER () AS v FROM {TIMES}) WHERE v >= ?",
-        "SELECT count(*) FROM (VALUES (1, 1), (2, 3 * ?)) y(k, v) WHERE v >= ?",
-    ],
-    ids=["having", "call", "column", "subquery", "in and all", "union", "unnest", "with", "outer", "window", "values"],
-)
-def test_a_fraction_is_not_cut_further_from_its_integer(driver, cluster, query):
-    values = ["java.lang.Double", "0.5", "java.lang.Double", "1.75"]
-    assert rows(start(driver, cluster, "bind", query, *values)) == [("0",)]
-
-
-def test_an_alias_does_not_make_the_column_of_its_name_a_guess(driver, cluster):
-    query = f"SELECT sum(n * ?) AS n FROM {TIMES} WHERE n < ?"
-    values = ["java.lang.Integer", "2", "java.lang.Long", str(2**63 - 1)]
-    assert rows(start(driver, cluster, "bind", query, *values)) == [("6",)]
-
-
-@pytest.mark.parametrize(
-    ("value", "kind", "bound", "meant", "expected"),
-    [
-        ("n / ? = 1", "java.lang.Integer", "1", "INT", "true"),
-        ("at::DATE - ?", "java.sql.Date", "2027-01-01", "DATE", "1"),
-        ("at::DATE + ?", "java.lang.Integer", "1", "INT", "2027-01-03"),
-        ("coalesce(nullif(n, 1), ?)", "java.lang.Integer", "5", "INT", "5"),
-        ("coalesce(NULL::DATE, ?)", "java.sql.Date", "2027-01-01", "DATE", "2027-01-01"),
-        ("at > ?", "java.sql.Date", "2027-01-01", "DATE", "true"),
-        ("n::DECIMAL(10, 2) < ?", "java.lang.Integer", "2", "INT", "true"),
-        ("n::DECIMAL(10, 2) < ?", "java.math.BigDecimal", "1.5", "DECIMAL", "true"),
-        ("n + ?", "java.lang.Long", str(2**60 + 1), "BIGINT", str(2**60 + 2)),
-        ("? > ALL (SELECT 1)", "java.lang.Long", str(2**60), "BIGINT", "true"),
-        ("? IN (SELECT 1::INT)", "java.lang.Long", str(2**60), "BIGINT", "false"),
-        (f"n + {2**60} > ?", "java.lang.Long", str(2**60), "BIGINT", "true"),
-    ],
-)
-def test_a_value_of_another_kind_is_refused_unless_it_is_text_in_a_cast(
-    driver, cluster, value, kind, bound, meant, expected
-):
-    query = f"SELECT {value} FROM {TIMES} WHERE n = 1"
-    stdout, stderr = start(driver, cluster, "bind", query, kind, bound).communicate()
-    assert not stdout and re.search(r"Binding value of type|scale must equal|bind it as text to CAST", stderr), stderr
-    query = query.replace("?", f"CAST(? AS {meant})")
-    assert rows(start(driver, cluster, "bind", query, "java.lang.String", bound)) == [(expected,)]
-
-
-@pytest.mark.parametrize("page", ["LIMIT ? OFFSET ?", "OFFSET ? ROWS FETCH FIRST ? ROWS ONLY"])
-def test_a_page_of_rows_can_be_bound(driver, cluster, page):
-    query = f"SELECT n FROM {TIMES} ORDER BY n {page}"
-    assert rows(start(driver, cluster, "bind", query, *["java.lang.Integer", "1"] * 2)) == [("1",)]
-
-
-def test_a_bound_integer_stays_exact(driver, cluster):
-    large = 2**53 + 1
-    columns = "n * ?, n + ?, small < ?, id = ?, id IN (?, 0), id & ?, n + CAST(? AS BIGINT)"
-    query = f"SELECT {columns} FROM (SELECT *, n + {large - 1} AS id FROM {TIMES}) WHERE small = ?"
-    values = [("Integer", 3), ("Long", large - 2), ("Long", 2**63 - 1), *[("Long", large)] * 3, ("String", large)]
-    values = [text for kind, value in [*values, ("Integer", 1)] for text in (f"java.lang.{kind}", str(value))]
-    expected = ("3", str(large - 1), "true", "true", "true", str(large), str(large + 1))
-    assert rows(start(driver, cluster, "bind", query, *values)) == [expected]
-
-
-def test_a_fraction_that_is_compared_with_64_bits_is_not_cut(driver, cluster):
-    tests = ["n >= ?", "? <= n", "n BETWEEN ? AND 2", "coalesce(small, 0) >= ?", "coalesce(small, 0) = ?"]
-    tests += ["? <= ALL (SELECT 1)", "(SELECT count(*) FROM range(1)) >= ?"]
-    query = f"SELECT {', '.join(tests)} FROM {TIMES} WHERE n = 1"
-    assert rows(start(driver, cluster, "bind", query, *["java.lang.Double", "1.5"] * 7)) == [("false",) * 7]
-
-
-def test_a_decimal_beside_a_float_becomes_one(driver, cluster):
-    query = f"SELECT 0.3::FLOAT * n = ? FROM {TIMES} WHERE n = 1"
-    assert rows(start(driver, cluster, "bind", query, "java.math.BigDecimal", "0.30")) == [("true",)]
-
-
-def test_a_double_beside_a_float_keeps_its_digits(driver, cluster):
-    query = f"SELECT n::FLOAT * ?, 0.1::FLOAT * n = ? FROM {TIMES} WHERE n = 1"
-    values = ["java.lang.Double", "0.123456789012", "java.lang.Float", "0.1"]
-    assert rows(start(driver, cluster, "bind", query, *values)) == [("0.123456789012", "true")]
-
-
-def test_a_huge_integer_is_compared_where_its_rounding_cannot_matter(driver, cluster):
-    tests = "n + 1 < ?, ? > n * 2, n BETWEEN ? AND ?, small IN (?, 7), n + 1 <> ?, id > ?, id < ?"
-    query = f"SELECT {tests} FROM (SELECT *, n + {2**60} AS id FROM {TIMES}) WHERE n <= ? AND small = 1"
-    most = 2**63 - 1
-    values = [most, most, -most - 1, most, most, most, 2**60 - 1000, 2**60 - 1000, most]
-    values = [text for value in values for text in ("java.lang.Long", str(value))]
-    assert rows(start(driver, cluster, "bind", query, *values)) == [(*["true"] * 3, "false", "true", "true", "false")]
-
-
-@pytest.mark.parametrize("value", ["n + ?", "id > ?", "? <= id", "id + 0 = ?"])
-def test_a_huge_integer_fails_where_its_rounding_could_matter(driver, cluster, value):
-    query = f"SELECT {value} FROM (SELECT n, n + {2**60} AS id FROM {TIMES})"
-    client = start(driver, cluster, "bind", query, "java.lang.Long", str(2**60 + 1))
-    assert "bind it as text to CAST(? AS BIGINT)" in client.communicate()[1]
-
-
-@pytest.mark.parametrize(
-    ("value", "kind", "bound", "changed", "meant", "expected"),
-    [
-        ("n * ? / 4", "java.lang.Double", "2.0", "0", "DOUBLE", "0.5"),
-        ("floor(100 * n * ?) = 29", "java.math.BigDecimal", "0.29", "false", "DECIMAL(3, 2)", "true"),
-        ("? - 7", "java.sql.Date", "2020-02-01", "18286", "DATE", "2020-01-25"),
-        ("n <> ?", "java.lang.Double", "1.5", "false", "DOUBLE", "true"),
-        ("NOT n = ?", "java.lang.Double", "1.5", "false", "DOUBLE", "true"),
-        ("n NOT IN (?, 7)", "java.lang.Double", "1.5", "false", "DOUBLE", "true"),
-        ("at < ?", "java.sql.Timestamp", "2027-01-02 01:00:00.0001", "false", "TIMESTAMP", "true"),
-    ],
-)
-def test_the_driver_changes_a_value_unless_it_is_text_in_a_cast(
-    driver, cluster, value, kind, bound, changed, meant, expected
-):
-    """test_driver_limits.py shows that no server could tell."""
-    query = f"SELECT {value}, {value.replace('?', f'CAST(? AS {meant})')} FROM {TIMES} WHERE n = 1"
-    assert rows(start(driver, cluster, "bind", query, kind, bound, "java.lang.String", bound)) == [(changed, expected)]
-
-
-@pytest.mark.parametrize(
-    ("value", "shown"),
-    [
-        ("arrow_cast(200, 'UInt8')", "200"),
-        ("arrow_cast(60000, 'UInt16')", "60000"),
-        ("arrow_cast(4000000000, 'UInt32')", "4000000000"),
-        ("arrow_cast('18446744073709551615', 'UInt64')", "18446744073709551615"),
-        ("{'a': [arrow_cast(200, 'UInt8'), NULL], 'm': map([1], [arrow_cast(201, 'UInt8')])}", "[200,null]"),
-        ("map([1], [arrow_cast(201, 'UInt8')])", "201"),
-    ],
-)
-def test_an_unsigned_integer_is_not_read_as_a_negative_one(driver, cluster, value, shown):
-    [(text,)] = rows(start(driver, cluster, "object", f"SELECT {value}"))
-    assert shown in text and "-" not in text
-
-
-def test_the_driver_misreads_times_that_it_is_sent(driver, cluster):
-    """The server is not told Java's zone, nor which getter is used."""
-    query = "SELECT TIMESTAMP '2027-01-02'"
-    assert rows(start(driver, cluster, "object", query)) == [("2027-01-02 00:00:00.0",)]
-    assert rows(start(driver, cluster, "object", query, zone="Asia/Tokyo")) == [("2027-01-01 15:00:00.0",)]
-    query = "SELECT TIMESTAMPTZ '2027-01-02'"
-    stdout, stderr = start(driver, cluster, "object", query).communicate()
-    assert not stdout and "not implemented" in stderr, stderr
-    assert rows(start(driver, cluster, "object", f"{query}::TIMESTAMP")) == [("2027-01-02 00:00:00.0",)]
-
-
-def test_explain(driver, cluster):
-    query = "SELECT hub_id, count(*) FROM scans GROUP BY 1"
-    drawn = cluster.command("explain", "-", input=query).stdout.splitlines()
-    assert rows(start(driver, cluster, "query", f"EXPLAIN {query}")) == [(line,) for line in drawn]
-
-
-def test_browsing(driver, cluster):
-    assert rows(start(driver, cluster, "browse")) == [
-        ("Reweave", '"'),
-        ("reweave",),
-        ("public", "reweave"),
-        ("TABLE",),
-        ("VIEW",),
-        *[("delays", "VIEW"), ("parcels", "TABLE"), ("ranked", "VIEW"), ("scans", "TABLE")],
-        *[("scan_id", "BIGINT"), ("parcel_id", "BIGINT"), ("hub_id", "INTEGER"), ("operator_id", "INTEGER")],
+def test_bound_values_are_stored(schema):
+    schema.sql(
+        "CREATE TABLE t (k BIGINT, n SMALLINT, x DOUBLE, f FLOAT, m DECIMAL(20, 2), b BOOLEAN, y BYTEA, s TEXT, d DATE)"
+    )
+    row = [
+        f"{ID}L",
+        "7",
+        "0.1",
+        "0.5f",
+        decimal("123456789012345678.29"),
+        "true",
+        "new byte[] {1}",
+        '"a"',
+        date("2027-01-04"),
     ]
+    merge = """MERGE INTO t USING (SELECT ? AS k, ? AS n) s ON t.k = s.k WHEN MATCHED THEN UPDATE SET n = s.n, x = ?
+        WHEN NOT MATCHED THEN INSERT (k, n) VALUES (s.k, s.n)"""
+    cases = [
+        ("1", f"INSERT INTO t VALUES (?{', ?' * 8})", *row),
+        ("2", "INSERT INTO t (n, k) VALUES (?, ?), (?, ?)", "null", "2", "1L", "3"),
+        ("1", "INSERT INTO t (k, x, d) SELECT ?, ?, ?", "4", "4", '"2027-01-04"'),
+        ("1", "UPDATE t SET n = ?, f = ? WHERE k = ?", "-2", "0.25", "2"),
+        ("1", merge, "3", "30", "1.5"),
+        ("1", merge, "5", "50", "1.5"),
+        (f"{ID}|7|0.1|0.5|123456789012345678.29|t|\\x01|a|2027-01-04", "FROM t WHERE b"),
+    ]
+    check(schema, cases)
+    stored = schema.sql("SELECT k, n, x, f FROM t WHERE m IS NULL ORDER BY k")
+    assert stored == [(2, -2, None, 0.25), (3, 30, 1.5, None), (4, None, 4.0, None), (5, 50, None, None)]
 
 
-def test_errors(driver, cluster):
-    assert "did you mean hub_id" in start(driver, cluster, "query", "SELECT hub FROM scans").communicate()[1]
-    stranger = start(driver, cluster, "query", "SELECT 1", login="user=alice&password=wrong")
-    assert "UNAUTHENTICATED" in stranger.communicate()[1]
+def test_no_value_is_stored_or_compared_that_is_only_close_to_the_bound_one(schema):
+    schema.sql(
+        "CREATE TABLE t AS SELECT 0 AS k, 0::SMALLINT AS n, 0::DOUBLE AS x, 0::FLOAT AS f, DATE '2027-01-06' AS day"
+    )
+    before = schema.sql("FROM t")
+    changed = [("k", "1.5"), ("n", "1.5"), ("n", "70000"), ("f", "1e40"), ("f", "123456789"), ("x", f"{ID}L")]
+    changed += [("k", date("2027-01-05")), ("x", time("2027-01-05 00:00:00")), ("day", "20270105")]
+    changed += [("day", time("2027-01-05 10:00:00"))]
+    forms = "INSERT INTO t (%s) VALUES (?)", "UPDATE t SET %s = ?"
+    code = "".join(f'run("{form % column}", {value});' for form in forms for column, value in changed)
+    said = schema.java(code + 'run("DELETE FROM t WHERE day < ?", 20270105);')
+    assert [line[:7] for line in said] == ["refused"] * 21
+    assert schema.sql("FROM t") == before
 
 
-def test_cancelling(driver, cluster):
-    def state():
-        return next((job["state"] for job in cluster.records("jobs") if "md5" in job["script"]), None)
+def test_a_float_column_does_not_round_the_other_uses_of_a_bound_number(schema):
+    schema.sql("CREATE TABLE t (k BIGINT, x DOUBLE, f FLOAT)")
+    twice = "INSERT INTO t (%s) SELECT p, p FROM (SELECT ? AS p)"
+    cases = [
+        (twice % "x, f", "0.1"),
+        (twice % "k, f", "1234L"),
+        ("INSERT INTO t (f) VALUES (?)", "1234.5678f"),
+        ("INSERT INTO t (x, f) SELECT p * 1000000, p FROM (SELECT ? AS p)", "1234.5678"),
+        (twice % "k, f", "123456789L"),
+        (twice % "k, x", f"{ID}L"),
+    ]
+    said = schema.java("".join(f'run("{sql}", {value});' for sql, value in cases))
+    assert [line[:7] for line in said] == [*"111", *["refused"] * 3]
+    assert schema.sql("FROM t ORDER BY f") == [(None, 0.1, 0.1), (1234, None, 1234.0), (None, None, 1234.5677)]
 
-    with start(driver, cluster, "cancel", ENDLESS) as client:
-        wait_for(lambda: state() == "running", "the query to start")
-        print(file=client.stdin, flush=True)
-        wait_for(lambda: state() == "cancelled", "the query to be cancelled")
-        assert client.poll() is None
+
+def test_an_unsigned_integer_is_not_read_as_a_negative_one(schema):
+    values = {8: 200, 16: 60000, 32: 4000000000, 64: 2**64 - 1}
+    columns = ", ".join(f"arrow_cast('{value}', 'UInt{bits}')" for bits, value in values.items())
+    code = f"""var row = firstRow("SELECT {columns}, [arrow_cast(200, 'UInt8'), NULL]");
+        for (int at = 1; at <= 4; at++) say(row.getObject(at));
+        say(java.util.Arrays.toString((Object[]) row.getArray(5).getArray()));"""
+    assert schema.java(code) == [*map(str, values.values()), "[200, null]"]
 
 
-def test_a_query_outlasts_a_killed_worker(driver, tmp_path, data):
-    with start_cluster(tmp_path, data) as cluster:
-        client = start(driver, cluster, "query", SLOW_TO_FINISH)
+def test_a_prepared_statement_follows_a_table_that_is_replaced(schema):
+    code = """run("CREATE TABLE t AS SELECT 1 AS a, 2 AS b");
+        var s = connection.prepareStatement("SELECT * FROM t");
+        for (String columns : new String[] {"1 AS a, 2 AS b", "4 AS b, 3 AS a",
+                "5 AS c, 6 AS b", "'x' AS c, 0.5 AS b"}) {
+            connection.createStatement().execute("CREATE OR REPLACE TABLE t AS SELECT " + columns);
+            print(s.executeQuery(), "b");
+            say(s.executeQuery().getMetaData().getColumnName(1));
+            for (int round = 0; round < 5; round++) s.executeQuery();
+        }"""
+    assert schema.java(code) == ["1", "2", "a", "4", "b", "6", "c", "0.5", "c"]
+
+
+def test_rows_are_fetched_in_pages_beside_other_queries(schema):
+    code = """connection.setAutoCommit(false);
+        var s = connection.createStatement(); s.setFetchSize(1000);
+        var rows = s.executeQuery("FROM range(100500)"); long sum = 0;
+        while (rows.next()) { sum += rows.getLong(1); if (rows.getLong(1) == 5000) run("SELECT 1"); }
+        connection.commit(); say(sum);"""
+    assert schema.java(code) == ["1", str(sum(range(100500)))]
+
+
+TABLES = [
+    "CREATE SCHEMA sales",
+    "CREATE TABLE sales.orders (id BIGINT NOT NULL, n INT, few SMALLINT, price DECIMAL(12, 2), x DOUBLE PRECISION, "
+    "f REAL, paid BOOLEAN, note TEXT, raw BYTEA, day DATE, at TIMESTAMP, instant TIMESTAMPTZ, tags TEXT[])",
+    'CREATE TABLE "Order_Lines" (order_id BIGINT)',
+    "CREATE VIEW sales.late AS SELECT n, INTERVAL '1 day' AS span FROM sales.orders",
+]
+BROWSE = """var database = connection.getMetaData();
+    say(connection.getCatalog() + connection.getSchema() + connection.getTransactionIsolation()
+        + connection.isValid(60));
+    print(database.getSchemas(null, "%s%l%s"));
+    print(database.getTableTypes());
+    print(database.getTables(null, null, "%", new String[] {"TABLE", "VIEW"}));
+    print(database.getTables("reweave", "public", "Order\\\\_L%", null));
+    print(database.getColumns(null, "sales", null, null));
+    print(database.getColumns(null, "public", "Order_Lines", "%_id"));
+    print(database.getPrimaryKeys(null, "sales", "orders"));
+    print(database.getImportedKeys(null, "sales", "orders"));
+    print(database.getExportedKeys(null, "sales", "orders"));
+    print(database.getIndexInfo(null, "sales", "orders", false, true));
+    print(database.getBestRowIdentifier(null, "sales", "orders", 0, true));
+    print(database.getProcedures(null, "sales", "%"));
+    print(database.getUDTs(null, "sales", "money%", null));
+    var columns = connection.prepareStatement("SELECT *, n + ? AS more FROM sales.orders WHERE day = ?").getMetaData();
+    for (int at = 1; at < columns.getColumnCount(); at++) {
+        say(columns.getColumnName(at) + " " + columns.getColumnTypeName(at) + " " + columns.getPrecision(at));
+    }
+    var types = database.getTypeInfo();
+    while (types.next()) {
+        String name = types.getString(1);
+        if (name.matches("_?(int.|text|numeric|timestamptz|interval)")) say(name + " " + types.getInt(2));
+    }"""
+ASK_EVERYTHING = """var database = connection.getMetaData();
+    print(database.getCatalogs()); print(database.getSchemas());
+    for (var question : DatabaseMetaData.class.getDeclaredMethods()) {
+        Object[] values = java.util.Arrays.stream(question.getParameterTypes())
+            .map(type -> type == int.class ? (Object) 1 : type == boolean.class ? (Object) false : null).toArray();
+        try {
+            if (question.invoke(database, values) instanceof ResultSet rows) while (rows.next());
+        } catch (java.lang.reflect.InvocationTargetException failure) {
+            if (!(failure.getCause() instanceof SQLFeatureNotSupportedException))
+                say(question + ": " + failure.getCause());
+        }
+    }"""
+
+
+@needs_postgresql
+def test_browsing_gives_what_postgresql_gives_and_needs_no_worker(tmp_path):
+    with served(tmp_path) as cluster, Reference() as reference:
+        run(cluster, *TABLES), run(reference, *TABLES)
+        cluster.workers["w1"].process.kill()
+        expected = jdbc(reference, BROWSE)
+        assert len(expected) > 50 and not expected[-1].startswith("refused")
+        assert jdbc(cluster, BROWSE) == expected
+        schemas = [f"{name}|reweave" for name in ("pg_catalog", "public", "sales")]
+        assert jdbc(cluster, ASK_EVERYTHING) == ["reweave", *schemas]
+        assert len(cluster.records("jobs")) == len(TABLES)
+
+
+def test_a_query_of_the_catalog_files_tables_outlasts_a_killed_worker(tmp_path, data):
+    with served(tmp_path, flags=["--catalog", write_catalog(tmp_path, data)]) as cluster, ThreadPoolExecutor() as pool:
+        said = pool.submit(jdbc, cluster, f"run({json.dumps(SLOW_TO_FINISH)});")
         replace_the_worker_midway(cluster)
-        assert rows(client) == as_text(data.connect().sql(SLOW_TO_FINISH))
+        assert said.result() == [
+            "|".join(map(str, row)).replace("None", "null") for row in data.connect().sql(SLOW_TO_FINISH).fetchall()
+        ]
         assert cluster.records("jobs")[0]["lost_workers"] == ["w1"]
+        code = 'print(connection.getMetaData().getColumns(null, null, "scans", "%_id"), "COLUMN_NAME", "TYPE_NAME");'
+        assert jdbc(cluster, code) == ["scan_id|int8", "parcel_id|int8", "hub_id|int4", "operator_id|int4"]

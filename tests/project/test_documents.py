@@ -11,6 +11,7 @@ from deltalake import DeltaTable
 from harness import REWEAVE, ROOT, reweave
 from harness.clients import TOKENS, guarded_cluster
 from harness.documents import blocks, run_shell, with_free_ports
+from harness.postgres import needs_postgresql
 from harness.processes import Process
 
 
@@ -107,6 +108,11 @@ def test_the_crontab_line_tries_again_until_a_coordinator_answers_and_only_until
 def test_python_and_bi(tmp_path):
     [program] = blocks("docs/python-and-bi.md", "python")
     follow("docs/python-and-bi.md", tmp_path, epilogue=f"{sys.executable} - <<'END'\n{program}END\nkill %1; wait %1")
+
+
+@needs_postgresql
+def test_postgres(tmp_path):
+    follow("docs/postgres.md", tmp_path, epilogue="kill %1; wait %1")
 
 
 def test_deploying(tmp_path):

@@ -150,10 +150,10 @@ impl<'a> Contents<'a> {
     /// A table that cannot be read just now has none.
     fn attributes(&self, Listing { name, schema, .. }: &Listing) -> Option<Vec<Vec<ScalarValue>>> {
         let relation = self.relations.get(&(&*name.schema, &*name.table));
-        let (table, _) = *relation.filter(|_| &*name.catalog == DEFAULT_CATALOG)?;
+        let (table, is_view) = *relation.filter(|_| &*name.catalog == DEFAULT_CATALOG)?;
         Some(Vec::from_iter(schema.as_ref()?.fields().iter().zip(1..i16::MAX).map(|(column, number)| {
-            let its = Type::of(column.data_type());
-            row![table, &**column.name(), i64::from(its.oid()), its.size(), number, its.modifier, !column.is_nullable()]
+            let (its, is_not_null) = (Type::of(column.data_type()), !is_view && !column.is_nullable());
+            row![table, &**column.name(), i64::from(its.oid()), its.size(), number, its.modifier, is_not_null]
         })))
     }
 }

@@ -8,7 +8,8 @@ use std::sync::LazyLock;
 use bytes::Bytes;
 use chrono::{NaiveDate, NaiveDateTime, NaiveTime, Timelike};
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::datatypes::{DataType, i256};
+use datafusion::arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
+use datafusion::arrow::datatypes::{DataType, IntervalMonthDayNano, i256};
 use datafusion::arrow::ipc::writer::StreamWriter;
 use datafusion::common::ScalarValue;
 use regex::Regex;
@@ -173,13 +174,26 @@ fn from_text(scalar: Scalar, text: &str) -> Option<ScalarValue> {
                 _ => ScalarValue::TimestampNanosecond(Some(at.timestamp_nanos_opt()?), zone),
             }
         }
-        types::INTERVAL => {
-            let span = datafusion::arrow::compute::kernels::cast_utils::parse_interval_month_day_nano(text).ok()?;
-            // A bare number counts seconds in PostgreSQL, and months in Arrow.
-            text.trim_end().ends_with(char::is_alphabetic).then_some(ScalarValue::IntervalMonthDayNano(Some(span)))?
-        }
+        types::INTERVAL => ScalarValue::IntervalMonthDayNano(Some(interval(text)?)),
         _ => text.into(),
     })
+}
+
+/// Counts with their units, and then perhaps a clock, as in `-3 days 0:00:05.5`.
+fn interval(text: &str) -> Option<IntervalMonthDayNano> {
+    static FORM: LazyLock<Regex> = LazyLock::new(|| {
+        // A bare number would count seconds in PostgreSQL, and months in Arrow.
+        let form =
+            r"^((?:[-+]?[0-9.]{1,18} [a-z]+ ?)*)(?:([-+]?)([0-9]{1,9}):([0-9]{2})(?::([0-9]{2}(?:\.[0-9]{1,9})?))?)?$";
+        Regex::new(form).expect("a valid pattern")
+    });
+    let parts = FORM.captures(text.trim()).filter(|it| !it[0].is_empty())?;
+    let part = |at| parts.get(at).map_or("0", |it| it.as_str());
+    let sign = if part(2) == "-" { "-" } else { "" };
+    let clock = format!("{sign}{} hours {sign}{} minutes {sign}{} seconds", part(3), part(4), part(5));
+    let [units, clock] =
+        [if parts[1].is_empty() { "0 days" } else { &parts[1] }, &clock].map(parse_interval_month_day_nano);
+    units.ok()?.checked_add(clock.ok()?)
 }
 
 fn zone(scalar: Scalar) -> Option<std::sync::Arc<str>> {

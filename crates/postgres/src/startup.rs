@@ -52,9 +52,11 @@ impl CancelKeys {
 }
 
 pub async fn serve(tcp: TcpStream, visitor: Visitor, coordinator: Coordinator, keys: CancelKeys) {
-    let Ok((stream, first)) = secure(tcp, &visitor).await else { return };
+    let Ok((mut stream, first)) = secure(tcp, &visitor).await else { return };
     if version_of(&first) == CANCEL {
-        return keys.cancel(&first[8..]);
+        keys.cancel(&first[8..]);
+        // Its client waits for the end, which under TLS must be announced.
+        return drop(stream.shutdown().await);
     }
     let is_in_clear = matches!(stream, Stream::Left(_));
     let mut wire = Wire::new(stream);

@@ -47,7 +47,7 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
     let mut script = Script::parse(Source::fill(script, &BTreeMap::new())?)?.in_dialect(catalog.dialect);
     // Whether its query will run at all depends on what the warehouse has by then.
     if let (Some(Output { target: Target::Catalog(..), .. }), None) =
-        (&script.query()?.output, undescribed(&script.source))
+        (&script.query()?.output, undescribed(&script.source, &[]))
     {
         let rows = script.query()?.explain.as_ref().map_or_else(|| Schema::empty().into(), |how| how.schema());
         return Ok(Description { parameters: Schema::empty().into(), rows });
@@ -57,10 +57,11 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
     let scope = Scope::new(&declared, &script, &state);
     let tables = scope.pin(None, stores).await?;
     let planned = scope.plan_query(&tables);
+    let casts = planned.as_ref().ok().and_then(|plan| cast_parameters(plan).ok()).unwrap_or_default();
     let description =
         match planned.and_then(|plan| describe_plan(plan, &scope, &tables).map_err(|error| scope.diagnose(&error))) {
             Ok(description) => description,
-            Err(error) => undescribed(&script.source).ok_or(error)?,
+            Err(error) => undescribed(&script.source, &casts).ok_or(error)?,
         };
     Ok(match script.query()? {
         Query { explain: Some(how), .. } => Description { rows: how.schema(), ..description },
@@ -71,9 +72,11 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
 
 /// Without its values a statement may have no plan, since the parameters' types are only guessed from their neighbours.
 /// It is then taken on trust, and checked when it runs. Its one column tells drivers that it gives rows.
-fn undescribed(source: &Source) -> Option<Description> {
+fn undescribed(source: &Source, casts: &[(String, DataType)]) -> Option<Description> {
     let count = source.tokens().ok()?.iter().filter_map(number_of).max()?;
-    let parameters: Vec<_> = (1..=count).map(|number| Field::new(format!("${number}"), DataType::Null, true)).collect();
+    let casts: BTreeMap<_, _> = casts.iter().cloned().collect();
+    let parameter = |name: String| Field::new(&name, casts.get(&name).cloned().unwrap_or(DataType::Null), true);
+    let parameters: Vec<_> = (1..=count).map(|number| parameter(format!("${number}"))).collect();
     let rows = vec![Field::new("unknown", DataType::Null, true)];
     Some(Description { parameters: Arc::new(Schema::new(parameters)), rows: Arc::new(Schema::new(rows)) })
 }
@@ -84,6 +87,7 @@ fn number_of(token: &TokenWithSpan) -> Option<u16> {
 
 fn describe_plan(plan: LogicalPlan, scope: &Scope, tables: &Pinned) -> DataFusionResult<Description> {
     let mut types = plan.get_parameter_types()?;
+    types.extend(cast_parameters(&plan)?.into_iter().map(|(name, to)| (name, Some(to))));
     let mut quantities = quantities(&plan)?;
     let is_untyped = |guess: &Option<DataType>| guess.as_ref().is_none_or(DataType::is_null);
     if types.values().any(is_untyped) {
@@ -214,6 +218,21 @@ fn quantities(plan: &LogicalPlan) -> DataFusionResult<BTreeSet<String>> {
     };
     guessed_columns(plan, &BTreeSet::new(), &mut note)?;
     Ok(names)
+}
+
+/// The placeholders that are cast, each with its type.
+fn cast_parameters(plan: &LogicalPlan) -> DataFusionResult<Vec<(String, DataType)>> {
+    let mut found = Vec::new();
+    let mut note = |part: &Expr| {
+        if let Expr::Cast(cast) = part
+            && let Expr::Placeholder(parameter) = &*cast.expr
+        {
+            found.push((parameter.id.clone(), cast.field.data_type().clone()));
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    plan.apply_with_subqueries(|node| node.apply_expressions(|expression| expression.apply(&mut note)))?;
+    Ok(found)
 }
 
 /// The placeholders that are a LIMIT or an OFFSET, whose type DataFusion does not guess.

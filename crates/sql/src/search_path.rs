@@ -79,7 +79,8 @@ impl SearchPath {
     }
 
     pub async fn read(&self, statement: &str, catalog: &Catalog, stores: &Stores) -> Result<Reading> {
-        let own = declared_in(&Script::parse_declarations(Source::new(self.declarations.clone()))?);
+        let declared = Script::parse_declarations(Source::new(self.declarations.clone()))?;
+        let own = declared_in(&declared);
         let is_declaration = declared_by(statement, &BTreeMap::new())?.is_some_and(|it| !it.may_be_stored);
         let source = Source::fill(statement, &BTreeMap::new())?;
         let text = match self.schemas == [SCHEMA] && own.is_empty() && !is_declaration {
@@ -89,7 +90,7 @@ impl SearchPath {
                 self.write_out(&source, is_declaration, &own, &stored, &tables)?
             }
         };
-        let purpose = purpose_of(&text, is_declaration, &own)?;
+        let purpose = purpose_of(&text, is_declaration, &declared)?;
         Ok(Reading { text, purpose })
     }
 
@@ -129,7 +130,7 @@ impl SearchPath {
     }
 }
 
-fn purpose_of(text: &str, is_declaration: bool, own: &BTreeSet<Key>) -> Result<Purpose> {
+fn purpose_of(text: &str, is_declaration: bool, own: &Script) -> Result<Purpose> {
     let script = parse(Source::new(text.into()), is_declaration)?;
     if let Some(declared) = declared_by(text, &BTreeMap::new())?.filter(|_| is_declaration) {
         let name = declared_in(&script).first().map(|key| format!("{key:?}")).unwrap_or_default();
@@ -138,7 +139,7 @@ fn purpose_of(text: &str, is_declaration: bool, own: &BTreeSet<Key>) -> Result<P
     let query = script.query()?;
     Ok(match query.output.as_ref().filter(|_| query.explain.is_none()).map(|it| &it.target) {
         None => Purpose::Query,
-        Some(Target::Catalog(key, ddl)) if matches!(**ddl, Ddl::Edit(Action::Drop { .. })) && own.contains(key) => {
+        Some(Target::Catalog(key, ddl)) if matches!(**ddl, Ddl::Edit(Action::Drop { kind, .. }) if kind_in(own, key) == Some(kind)) => {
             Purpose::Undeclare { name: format!("{key:?}") }
         }
         Some(target) => {
@@ -159,6 +160,16 @@ fn purpose_of(text: &str, is_declaration: bool, own: &BTreeSet<Key>) -> Result<P
     })
 }
 
+/// What the session's latest declaration of this name is.
+fn kind_in(own: &Script, key: &Key) -> Option<Kind> {
+    let key_of = |name: &TableReference| Key::Relation(name.schema().unwrap_or(SCHEMA).into(), name.table().into());
+    match own.declarations.iter().rfind(|it| key_of(&it.name) == *key).map(|it| &it.statement) {
+        Some(Statement::CreateExternalTable(_)) => Some(Kind::Table),
+        Some(_) => Some(Kind::View),
+        None => declared_in(own).contains(key).then_some(Kind::Function),
+    }
+}
+
 fn parse(source: Source, is_declaration: bool) -> Result<Script> {
     if is_declaration { Script::parse_declarations(source) } else { Script::parse(source) }
 }
@@ -172,17 +183,13 @@ struct Name {
 fn names_without_schema(source: &Source, is_declaration: bool) -> Result<BTreeMap<Location, Name>> {
     let script = parse(source.clone(), is_declaration)?;
     let mut finder = Finder::default();
-    // The body of a function that is to be stored is parsed only as a declaration.
-    for script in [Some(&script), Script::parse_declarations(source.clone()).ok().as_ref()].into_iter().flatten() {
-        let views = script.declarations.iter().map(|it| &it.statement);
-        for statement in views.chain(script.query.iter().flat_map(|it| it.kind.statements())) {
-            match statement {
-                Statement::Statement(sql) if let Sql::CreateView(view) = &**sql => _ = view.query.visit(&mut finder),
-                Statement::Statement(sql) => _ = sql.visit(&mut finder),
-                _ => {}
-            }
+    let views = script.declarations.iter().map(|it| &it.statement);
+    for statement in views.chain(script.query.iter().flat_map(|it| it.kind.statements())) {
+        match statement {
+            Statement::Statement(sql) if let Sql::CreateView(view) = &**sql => _ = view.query.visit(&mut finder),
+            Statement::Statement(sql) => _ = sql.visit(&mut finder),
+            _ => {}
         }
-        script.macros.iter().for_each(|function| _ = function.body.visit(&mut finder));
     }
     let mut names = finder.names;
     if let Some((subject, is_new)) = subject_of(&script)

@@ -1,0 +1,56 @@
+# PostgreSQL's protocol, in place of Arrow's JDBC driver
+
+## The problem
+
+Eight open bugs had one cause: Arrow's JDBC driver sends nothing for `setSchema`, `rollback()` or the cancel of a write, and converts each bound value to the one type that the server asks for.
+[A server that only recorded](what-drivers-lose.md) showed that no server could make up for it. One of them lost data: a `DELETE` after `setSchema("staging")` emptied `public`'s table.
+
+| Option | Of ten cases, right or rightly refused | Verdict |
+|---|---|---|
+| Arrow's driver, 18.3 or 19.0 | 0 | Refused now |
+| A wrapper of our own round it, 56 lines | 10 | One more language and artifact, and only for Java |
+| PostgreSQL's driver, tried on PostgreSQL | 9. It keeps `setReadOnly` to itself under autocommit | Taken. `readOnlyMode=always` mends the tenth, and psql and psycopg come with it |
+| The crate `datafusion-postgres` | Not counted. Its `rollback()` kept the row, and `setSchema` changed nothing | It pretends |
+
+The server cannot tell Arrow's JDBC driver from other Flight clients in Java, so all of those are refused.
+
+## Decisions
+
+**The library gives the messages, and the conversation is ours.** PostgreSQL makes all messages up to a Sync one transaction, so a write may run only if a Sync comes next. `pgwire`'s handlers get one message at a time, and could
+have refused only the second write of a batch, after the first had committed. Its server also admits messages of 1 GiB, and its decoder replaces bytes that are not UTF-8. A client that sends a Flush may be waiting for us, so
+we wait 2 s for its Sync and then refuse.
+
+**The search path is written into the statement.** The other way was to carry it in the submission, the prepared script, the job's hash and each stored view. Written out once in a planner process, it needs none of those, and a view
+keeps its tables as in PostgreSQL. Our own parsers keep no positions, so the name of a statement's table is found by giving each word of that spelling a trial schema, and parsing again. Temporary views are in `pg_temp`. In `public`, as the shell has them,
+`public.t` would have meant the view.
+
+**`pg_catalog` is real tables, and DataFusion runs the queries in a planner process.** Matching a driver's texts would break with its next release. Jobs would need workers. The coordinator's own process has no limits of memory or time.
+We logged what the JDBC driver 42.7.8 sends to PostgreSQL 15 for every method of `DatabaseMetaData`. Those for keys, indexes and procedures use much that DataFusion lacks, such as `_pg_expandarray`, but each joins a table that is always empty here. So one rule answers
+them all: a SELECT that needs a row of an empty table, and does not aggregate, has no rows. Its columns are then all text, which PostgreSQL's are not.
+
+**Java's zone is accepted with a warning, and `SET TIME ZONE` is refused.** The driver cannot be told not to send it, so a refusal would keep out every machine outside UTC. It sends dates and times as text without a type, with an offset. An instant needs that
+offset, and a plain time must ignore it, so the statement is described first to learn which is meant. Where it does not tell, we refuse. PostgreSQL cuts a timestamp that is compared with a date, and we do not.
+
+**A query starts when its portal is described.** Its job tells the columns, so it is planned once.
+
+**A time finer than a microsecond is an error.** Text could carry nine digits, but the JDBC driver turns to binary after five runs of a statement, so that would have worked five times.
+
+## Speed
+
+These are rough. The build had little optimization of our own crates, and the machine had a load of 55 on 32 cores. The two servers were asked in turn, through libpq on loopback.
+
+| | Reweave, with two workers | Beside it |
+|---|---|---|
+| A million rows of five columns, as text, seven runs | 1.09 to 1.39 s, median 1.22 | PostgreSQL 15: 0.83 to 1.33 s, median 1.12 |
+| The CPU time of the process that sends them | 0.53 to 0.64 s | 0.71 to 0.93 s |
+| `SELECT 1`, the median of 60 | 88 ms | Flight SQL through ADBC: 122 ms |
+| The same with a bound text | 97 ms | 126 ms |
+
+So a small query costs no more than over Flight SQL. The million rows took a tenth longer than from PostgreSQL, and have yet to be timed with a full build on a quiet machine. Unlike PostgreSQL's, they wait for the whole query first.
+
+## Wrong guesses
+
+- That DataFusion takes a parameter's type from its `CAST`. It does not, so the advice in our own error did not work until the description did that.
+- That a cancel's connection can just be closed. Under TLS, libpq calls the cancel failed unless the end is announced.
+- That Arrow reads an interval as clients write it. It has no `0:00:05`, and takes a bare number for months.
+- That a view's column may be listed as NOT NULL. PostgreSQL never says so, which the comparison with it showed.
