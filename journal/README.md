@@ -159,6 +159,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Sharing slots with two mechanisms in place of five](fair-queueing.md)
 - [Stopping tasks for a job that is kept waiting](preemption.md)
 - [Flight SQL and the shell](flight-sql.md)
+- [PostgreSQL's protocol, in place of Arrow's JDBC driver](postgresqls-protocol.md)
 - [What libraries and a search for repetition saved](libraries-and-size.md)
 - [What the drivers lose](what-drivers-lose.md)
 - [The Python package runs the program](a-thin-python-package.md)
