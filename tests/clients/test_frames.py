@@ -233,6 +233,22 @@ def test_a_frame_hides_a_table_from_its_script_but_not_from_a_stored_view(client
     assert sql(f"FROM {t} ORDER BY n") == [(1,), (2,)]
 
 
+def test_a_frame_does_not_answer_for_a_quoted_name_in_another_case(client, sql, t):
+    sql(f"CREATE TABLE {t} AS SELECT 'table' AS origin")
+    frame = t.upper()
+
+    def origins(script):
+        return client.sql(script, frames={frame: pa.table({"origin": ["frame"], t: ["own"]})})[0].to_pylist()
+
+    assert origins(f'FROM "{t}"') == ["table"]
+    assert origins(f'FROM "{frame}"') == origins(f"FROM {frame}") == origins(f"FROM {t}") == ["frame"]
+    assert origins(f'SELECT a.origin || b.origin FROM "{t}" a, "{frame}" b') == ["tableframe"]
+    assert origins(f'SELECT "{t}" FROM {frame}') == ["own"]
+    for script in f'FROM {frame} a, public."{t}" b', f'CREATE VIEW v AS FROM "{t}"; SELECT origin AS {t} FROM v':
+        with refused("would hide the table"):
+            origins(script)
+
+
 @pytest.mark.parametrize("mode", ["create", "create_append"])
 def test_an_id_uploads_once_and_not_other_rows(client, sql, t, mode):
     for _ in range(2):

@@ -229,7 +229,7 @@ impl Script {
     }
 
     /// Its views and its query, each with its place.
-    fn queries(&self) -> impl Iterator<Item = (&Sql, SourceSpan)> {
+    pub(crate) fn queries(&self) -> impl Iterator<Item = (&Sql, SourceSpan)> {
         let views = self.declarations.iter().map(|it| (&it.statement, it.place));
         let own = self.query.iter().flat_map(|query| query.kind.statements().into_iter().map(|it| (it, query.place)));
         views
