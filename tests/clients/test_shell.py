@@ -230,3 +230,16 @@ def test_a_long_result_is_cut_short_only_as_a_table_on_a_terminal(cluster, tmp_p
         terminal.type(query.format(100), "| 99    |\r\n+-------+\r\njob ")
         terminal.type(".format csv\r" + query.format(200), "\n199\r\n", "succeeded")
     assert "| 199 " in cluster.command("sql", "-c", query.format(200)).stdout
+
+
+def test_a_script_that_writes_refuses_an_id_since_it_would_write_again(tmp_path):
+    def run(text, **how):
+        return reweave("sql", "--workers", 1, "--warehouse", "w", "--format", "csv", "-c", text, cwd=tmp_path, **how)
+
+    run("CREATE TABLE t (n INT)")
+    named = {"REWEAVE_JOB_ID": "load-2027-01-04"}
+    insert, copy = "INSERT INTO t VALUES (1)", "SELECT 1; /* out */ copy (FROM t) TO 'out.csv'"
+    for text in f"{insert}; {insert}", f"WITH w AS (SELECT 1) {insert}", copy, "CREATE VIEW v AS FROM t":
+        done = run(text, env=named, check=False)
+        assert done.returncode == 2 and "REWEAVE_JOB_ID" in done.stderr and not done.stdout
+    assert run("CREATE VIEW v AS FROM t; SELECT count(*) AS n FROM v", env=named).stdout.split() == ["n", "0"]

@@ -40,6 +40,8 @@ End each statement with a semicolon.
   Up, Down, Ctrl-R                    history
   Ctrl-C                              cancel the query, or clear the line
   Ctrl-D or .quit                     leave";
+/// `reweave run` takes its id from this variable.
+const JOB_ID: &str = "REWEAVE_JOB_ID";
 /// Those that need no dot.
 const COMMANDS: [&str; 3] = ["quit", "exit", "help"];
 /// How many rows of a table are printed on a terminal.
@@ -199,6 +201,16 @@ impl Shell<'_> {
         let rest = &statements[declared.iter().take_while(|it| matches!(it, Ok(Some(_)))).count()..];
         let is_change = |statement: &&str| Statement::of(statement, &parameters) == Statement::Change;
         let may_store = if rest.is_empty() { !is_file } else { rest.iter().any(is_change) };
+        let writes = |(statement, declared): (&&str, &Result<Option<Declared>, _>)| match declared {
+            Ok(Some(it)) => may_store && it.may_be_stored,
+            _ => Statement::of(statement, &parameters).writes(),
+        };
+        if std::env::var_os(JOB_ID).is_some_and(|id| !id.is_empty()) && statements.iter().zip(&declared).any(writes) {
+            return Err(usage(format!(
+                "nothing was written, since {JOB_ID} is set and `reweave sql` would write again for the same id: give each \
+                 write to `reweave run` with an id of its own, or unset it"
+            )));
+        }
         for (statement, declared) in statements.into_iter().zip(declared) {
             ensure!(!self.was_interrupted, "interrupted");
             match declared.map_err(usage)? {
