@@ -282,3 +282,14 @@ def test_sync_all_columns_takes_a_struct_with_fewer_fields_and_text_for_a_list(c
     project.model("m", "select [{a: 3}] v, 'x' tags", materialized="incremental", on_schema_change="sync_all_columns")
     project.ok("run")
     assert sql(cluster, "from shop.m order by tags") == ['[{a: 1}],"[1, 2]"', "[{a: 3}],x"]
+
+
+def test_a_profile_may_choose_the_dialect(cluster):
+    for options in {}, {"dialect": 2}:
+        project = Project(cluster, options=options)
+        project.model("half", "select 7 / 2 as n")
+        project.model("m", "select n, 1 / 2 as part from {{ ref('half') }}", materialized="incremental")
+        assert options or "dialect=2" in project.dbt("run").stdout
+    project.ok("run")
+    project.ok("run")
+    assert sql(cluster, "from shop.m") == ["3.5,0.5"] * 2
