@@ -23,15 +23,15 @@ const TEXTS: &[(u32, &str)] = &[
 /// The facts that are true: support for SQL, for cancelling, and for the syntax of ordinary queries.
 const TRUE: &[u32] = &[4, 9, 506, 515, 516, 518, 520, 521, 523, 524, 532, 539];
 /// The facts that are false: being read-only, and support for Substrait, making catalogs, procedures,
-/// transactions, batches and named parameters.
+/// transactions that write, batches and named parameters.
 const FALSE: &[u32] = &[3, 5, 11, 500, 519, 527, 536, 537, 556, 563, 565, 566, 572, 573, 574, 575, 576];
 /// Those that are true with a warehouse: support for ingestion, and for making and dropping schemas and tables.
 const OF_WAREHOUSE: &[u32] = &[10, 501, 502];
-/// The facts that are 0: the limits, since there are none, and the level of isolation, since there are no transactions.
+/// The facts that are 0: the limits, since there are none, and the level of isolation, since each statement sees the newest commits.
 const ZERO: &[u32] =
     &[541, 542, 543, 544, 545, 546, 547, 548, 549, 550, 551, 552, 553, 554, 555, 557, 558, 559, 560, 561, 562];
 const CHOICES: &[(u32, i32)] = &[
-    (8, 0),        // transactions: none
+    (8, 1),        // transactions, which only read, without savepoints
     (503, 3),      // unquoted names are put in lower case
     (507, 0),      // nulls sort high
     (522, 0b11),   // GROUP BY takes any column

@@ -34,6 +34,7 @@ impl Call {
         if self.coordinator.warehouse().is_none() {
             return Err(unsupported("ingestion without --warehouse"));
         }
+        self.admit_write()?;
         let mut submission = Submission { options: self.options.clone(), ..statement_of(command)? };
         let upload = Arc::new(self.coordinator.upload(&submission.id, submission.nonce, &self.user).map_err(status)?);
         let (mut messages, mut cutter, mut parts) = (stream::iter([Ok(first)]).chain(rest), Cutter::default(), vec![]);
@@ -59,8 +60,8 @@ impl Call {
 }
 
 fn statement_of(command: CommandStatementIngest) -> Result<Submission> {
-    if command.temporary || command.transaction_id.is_some_and(|id| !id.is_empty()) || !command.options.is_empty() {
-        return Err(unsupported("ingestion into a temporary table, in a transaction, or with options"));
+    if command.temporary || !command.options.is_empty() {
+        return Err(unsupported("ingestion into a temporary table, or with options"));
     }
     let how = command.table_definition_options.unwrap_or_default();
     let (verb, link) = match (how.if_not_exist(), how.if_exists()) {

@@ -2,10 +2,10 @@
 //!
 //! A query is an ordinary job. `GetFlightInfo` submits it and returns its id as the ticket, and `DoGet` waits for it
 //! and streams its rows. A prepared statement's handle holds its text and values, and all that is kept here between
-//! calls is which values have yet to run. So there are no sessions to expire, and statements and tickets stay good when a
-//! standby takes over. Values must then be bound again, as drivers do for each run.
+//! calls is which values have yet to run, and whether a connection is in a transaction. So there are no sessions to expire, and
+//! statements and tickets stay good when a standby takes over. Values must then be bound again, as drivers do for each run.
 //!
-//! Left out: transactions and Substrait plans.
+//! Left out: transactions that write, and Substrait plans.
 
 mod browse;
 mod info;
@@ -13,7 +13,10 @@ mod ingest;
 mod ipc;
 mod query;
 mod replies;
+mod transactions;
 mod unsigned;
+
+use std::sync::Arc;
 
 use arrow_flight::sql::{
     ActionCancelQueryResult, Command, DoPutPreparedStatementResult, DoPutUpdateResult, TicketStatementQuery,
@@ -31,7 +34,7 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use futures::{StreamExt, TryStreamExt, stream};
 use prost::Message;
-use reweave_coordinator::{Coordinator, Received};
+use reweave_coordinator::{Coordinator, Peer, Received};
 use reweave_protocol::User;
 use reweave_protocol::http::token;
 use reweave_sql::{DEFAULT_CATALOG, DEFAULT_SCHEMA};
@@ -43,6 +46,7 @@ use crate::query::{Call, Handle, UnusedBindings};
 use crate::replies::{
     LARGEST_MESSAGE, Replies, Result, decode, invalid, one, pack, status, unpack, unsupported, unsupported_command,
 };
+use crate::transactions::Connection;
 
 /// A header such as `reweave-option-on_malformed: skip` does what `run --option` does.
 const OPTION_HEADER: &str = "reweave-option-";
@@ -69,7 +73,9 @@ async fn answer(
     let agent = request.headers().get(USER_AGENT).and_then(|agent| agent.to_str().ok());
     let is_from_java = agent.is_some_and(|agent| agent.contains("grpc-java"));
     let received = request.extensions().get::<Received>().cloned().unwrap_or_default();
-    let call = &Call { coordinator, unused_bindings, user, received, options: options.collect(), is_from_java };
+    let connection = Connection::of(request.extensions().get::<Arc<Peer>>().expect("each request has its peer"));
+    let call =
+        &Call { coordinator, unused_bindings, user, received, connection, options: options.collect(), is_from_java };
     match method.as_str() {
         "Handshake" => handshake(request).await,
         "GetFlightInfo" => serve(request, |descriptor, _| call.flight_info(descriptor)).await,
@@ -128,6 +134,7 @@ async fn handshake(request: Request) -> Response {
 impl Call {
     async fn flight_info(&self, descriptor: FlightDescriptor) -> Result<Replies<FlightInfo>> {
         let (command, mut info) = (unpack(&descriptor.cmd)?, FlightInfo::new().with_ordered(true));
+        self.connection.notice(&command);
         let ticket = match query::statement_of(&command)? {
             // A query's schema is left to its stream, so that its tables need not be listed twice.
             Some(statement) => pack(TicketStatementQuery { statement_handle: self.submit(statement).await?.into() }),
@@ -165,6 +172,7 @@ impl Call {
         let nameless =
             || invalid("the driver has sent no command, as for data without any batch: give it one empty batch");
         let command = unpack(&first.flight_descriptor.as_ref().ok_or_else(nameless)?.cmd)?;
+        self.connection.notice(&command);
         let reply = |message: Vec<u8>| Ok(one(PutResult { app_metadata: message.into() }));
         if let Command::CommandStatementIngest(ingest) = command {
             return reply(DoPutUpdateResult { record_count: self.ingest(ingest, first, rest).await? }.encode_to_vec());
@@ -185,9 +193,14 @@ impl Call {
     }
 
     async fn act(&self, action: Action) -> Result<Replies<arrow_flight::Result>> {
-        let body = match (action.r#type.as_str(), unpack(&action.body)) {
+        let command = unpack(&action.body).inspect(|command| self.connection.notice(command));
+        let body = match (action.r#type.as_str(), command) {
             ("CreatePreparedStatement", Ok(Command::ActionCreatePreparedStatementRequest(request))) => {
                 pack(self.prepare(request.query).await?)
+            }
+            ("BeginTransaction", _) => pack(self.connection.begin()),
+            ("EndTransaction", Ok(Command::ActionEndTransactionRequest(request))) => {
+                return self.connection.end(&request).map(|()| stream::empty().boxed());
             }
             ("ClosePreparedStatement", _) => return Ok(stream::empty().boxed()),
             ("CancelFlightInfo", _) => {
@@ -197,7 +210,7 @@ impl Call {
             ("CancelQuery", Ok(Command::ActionCancelQueryRequest(request))) => {
                 pack(ActionCancelQueryResult { result: self.cancel(decode(&request.info)?).await?.into() })
             }
-            (name @ ("CreatePreparedStatement" | "CancelQuery"), _) => {
+            (name @ ("CreatePreparedStatement" | "CancelQuery" | "EndTransaction"), _) => {
                 return Err(invalid(format!("a malformed {name}")));
             }
             (other, _) => return Err(unsupported(other)),

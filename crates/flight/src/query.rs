@@ -22,6 +22,7 @@ use tonic::Status;
 
 use crate::ipc::{self, Piece};
 use crate::replies::{Replies, Result, decode, internal, invalid, one, status, unpack};
+use crate::transactions::Connection;
 use crate::unsigned::signed_batch;
 
 /// The protocol has no warnings, so a job's notices are in the metadata of its result's schema, under this key.
@@ -128,6 +129,7 @@ pub struct Call {
     pub unused_bindings: UnusedBindings,
     pub user: User,
     pub received: Received,
+    pub connection: Connection,
     pub options: BTreeMap<String, String>,
     pub is_from_java: bool,
 }
@@ -161,6 +163,7 @@ impl Call {
                  nothing new was run: bind one row of values for each run"
             )));
         }
+        self.admit(&statement.script)?;
         let submission = Submission {
             id: statement.job_id.clone().unwrap_or_default(),
             has_new_id: true,

@@ -1,0 +1,94 @@
+"""An ADBC connection without autocommit is in a transaction, which may only read."""
+
+import pandas
+import pyarrow
+import pytest
+from adbc_driver_flightsql import dbapi
+from adbc_driver_manager import Error as DriverError
+from harness.site import SMALL, Site, query, wait_until
+
+REFUSAL = "connect with autocommit=True"
+ROWS = pyarrow.table({"n": [2]})
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with Site(tmp_path) as cluster:
+        cluster.leader = cluster.coordinator("--warehouse", tmp_path / "warehouse")
+        cluster.workers(1, *SMALL)
+        query(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        yield cluster
+
+
+def connect(cluster, **how):
+    return dbapi.connect(f"grpc://{cluster.addresses[0]}", **how)
+
+
+@pytest.mark.filterwarnings("error:Cannot disable autocommit")
+def test_no_write_runs_in_a_transaction_so_a_rollback_is_true(cluster):
+    writes = [
+        "DELETE FROM t; -- all",
+        "WITH w AS (SELECT 2) INSERT INTO t FROM w",
+        "CREATE TEMP VIEW v AS SELECT 2; INSERT INTO t FROM v",
+        f"/* out */ copy (FROM t) TO '{cluster.folder}/out.csv' STORED AS CSV",
+        "CREATE VIEW v AS FROM t",
+        "DROP TABLE t",
+    ]
+    with connect(cluster) as link, link.cursor() as first, link.cursor() as second:
+        # A cursor that has had values bound takes no script.
+        for cursor, end in (first, link.rollback), (second, link.commit):
+            for write in writes:
+                for send in cursor.execute, cursor.executescript:
+                    with pytest.raises(DriverError, match=REFUSAL):
+                        send(write)
+            with pytest.raises(DriverError, match=REFUSAL):
+                cursor.execute("INSERT INTO t VALUES (?)", [2])
+            with pytest.raises(DriverError, match=REFUSAL):
+                cursor.executemany("INSERT INTO t VALUES (?)", [[2]])
+            with pytest.raises(DriverError, match=REFUSAL):
+                cursor.adbc_ingest("t", ROWS, mode="replace")
+            end()
+            read = "CREATE VIEW v AS FROM t; SELECT n FROM v WHERE 'delete' <> ?; -- done"
+            assert cursor.execute(read, ["x"]).fetchall() == [(1,)]
+    assert not (cluster.folder / "out.csv").exists()
+
+
+def test_a_to_sql_that_replaces_a_table_fails_before_its_drop(cluster):
+    with connect(cluster) as link:
+        for if_exists in "replace", "delete_rows", "append":
+            with pytest.raises((DriverError, pandas.errors.DatabaseError)):
+                ROWS.to_pandas().to_sql("t", link, index=False, if_exists=if_exists)
+        with pytest.raises(pandas.errors.DatabaseError, match="no table named typo"):
+            pandas.read_sql_query("FROM typo", link)
+        assert pandas.read_sql_query("FROM t", link)["n"].tolist() == [1]
+
+
+def test_a_transaction_binds_only_its_connection_and_only_while_it_is_open(cluster):
+    with connect(cluster), connect(cluster, autocommit=True) as link, link.cursor() as cursor:
+        cursor.execute("INSERT INTO t VALUES (?)", [2]).fetchall()
+        link.adbc_connection.set_autocommit(False)
+        with pytest.raises(DriverError, match=REFUSAL):
+            cursor.execute("INSERT INTO t VALUES (?)", [3])
+        link.adbc_connection.set_autocommit(True)
+        cursor.adbc_ingest("t", ROWS, mode="append")
+    assert query(cluster, "FROM t ORDER BY 1") == ["1", "2", "2"]
+
+
+def test_a_rollback_is_true_or_fails_after_the_driver_has_connected_anew(cluster):
+    def is_back(link):
+        try:
+            return link.adbc_get_table_types()
+        except DriverError:
+            return False
+
+    with connect(cluster) as dropping, connect(cluster) as ingesting:
+        cluster.leader.kill()
+        cluster.coordinator("--warehouse", cluster.folder / "warehouse", address=cluster.addresses[0])
+        wait_until(lambda: is_back(dropping) and is_back(ingesting), "the drivers to connect")
+        with dropping.cursor() as cursor, pytest.raises(DriverError, match=REFUSAL):
+            cursor.execute("DROP TABLE t")
+        dropping.rollback()
+        with ingesting.cursor() as cursor:
+            cursor.adbc_ingest("t", ROWS, mode="append")
+        with pytest.raises(DriverError, match="nothing was undone"):
+            ingesting.rollback()
