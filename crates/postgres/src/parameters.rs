@@ -192,7 +192,7 @@ fn interval(text: &str) -> Option<IntervalMonthDayNano> {
     let sign = if part(2) == "-" { "-" } else { "" };
     let clock = format!("{sign}{} hours {sign}{} minutes {sign}{} seconds", part(3), part(4), part(5));
     let [units, clock] =
-        [if parts[1].is_empty() { "0 days" } else { &parts[1] }, &clock].map(parse_interval_month_day_nano);
+        [if parts[1].is_empty() { "0 days" } else { parts[1].trim_end() }, &clock].map(parse_interval_month_day_nano);
     units.ok()?.checked_add(clock.ok()?)
 }
 
