@@ -350,8 +350,8 @@ def test_only_its_owner_retries_a_job(tmp_path):
     flags = ["--users", tmp_path / "users", "--allow-write", tmp_path / "t"]
     with Cluster(tmp_path, 1, env=tokens["ada"], coordinator_arguments=flags) as cluster:
         cluster.run("SELECT nothing", id="monday", code=2)
-        refused = cluster.run("SELECT 1", id="monday", arguments=RETRY, env=tokens["bob"], code=2)
-        assert "belongs to ada" in refused.stderr and "--retry" not in refused.stderr
+        cluster.run("SELECT 1", id="monday", arguments=RETRY, env=tokens["bob"])
+        assert [job["state"] for job in cluster.records("status", "ada/monday")] == ["failed"]
         cluster.run("SELECT 1", id="monday", arguments=RETRY)
 
 

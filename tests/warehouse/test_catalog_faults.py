@@ -241,7 +241,7 @@ def test_an_id_has_one_verdict_though_its_name_moves_under_a_run_without_a_stake
             for other in meanwhile:
                 cluster.run(other)
             same_user, other_user = (cluster, store) if step == "stake" else (store, cluster)
-            assert "belongs to" in other_user.run(statement, id="x", arguments=RETRY * is_retry, code=2).stderr
+            other_user.run("CREATE TABLE IF NOT EXISTS t (n BIGINT)", id="x", arguments=RETRY * is_retry)
             second = same_user.run(statement, id="x", arguments=RETRY * is_retry, code=None).code
             cluster.run("INSERT INTO t VALUES (2)")
             first = finish_first()

@@ -45,8 +45,8 @@ impl Cluster {
 
 #[derive(clap::Args)]
 pub struct Job {
-    /// The job's id
-    #[arg(value_parser = |id: &str| api::check_job_id(id).map(|()| id.to_owned()))]
+    /// The job's id, or USER/ID for that user's job
+    #[arg(value_parser = |name: &str| api::check_job_id(name.rsplit('/').next().unwrap_or(name)).map(|()| name.to_owned()))]
     job: String,
     #[command(flatten)]
     cluster: Cluster,
@@ -110,7 +110,7 @@ pub async fn status(Job { job, cluster }: Job) -> Result<()> {
 }
 
 pub async fn cancel(Job { job, cluster }: Job) -> Result<()> {
-    let status = cluster.client()?.cancel(&job).await?;
+    let status = cluster.client()?.cancel_named(&job, false).await?;
     if cluster.json { print_json(&[status]) } else { print_lines(summary(&status).pop()) }
 }
 

@@ -266,7 +266,7 @@ impl Call {
         let waited = async {
             while !job.state.has_ended() {
                 job.check_outcome_is_knowable()?;
-                job = self.coordinator.wait(id, Duration::from_secs(3600)).await?;
+                job = self.coordinator.wait(id, Duration::from_secs(3600), &self.user).await?;
             }
             Ok(())
         };

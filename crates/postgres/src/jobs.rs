@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use reweave_coordinator::Coordinator;
 use reweave_protocol::User;
-use reweave_protocol::api::{Code, JobState, JobStatus, Problem, ProblemKind, Submission};
+use reweave_protocol::api::{self, Code, JobState, JobStatus, Problem, ProblemKind, Submission};
 
 use crate::connection::Connection;
 use crate::errors::{CANCELLED, Error, OUTCOME_UNKNOWN, Result};
@@ -36,16 +36,18 @@ impl Connection {
             ),
             false => problem.into(),
         };
+        let name = api::own_job(&id);
         match coordinator.submit(submission, &user).await {
             Err(problem) if problem.kind == ProblemKind::Unavailable => {
-                let was_refused = coordinator.status(&id).await.is_err_and(|it| it.kind == ProblemKind::NotFound);
+                let was_refused =
+                    coordinator.status(&name, &user).await.is_err_and(|it| it.kind == ProblemKind::NotFound);
                 return Err(if was_refused { problem.into() } else { unknown(problem) });
             }
             submitted => submitted?,
         };
-        let (ended, interruption) = match self.unless_interrupted(wait(&coordinator, &id)).await {
+        let (ended, interruption) = match self.unless_interrupted(wait(&coordinator, &name, &user)).await {
             Ok(ended) => (ended, None),
-            Err(interruption) => (cancel(&coordinator, &id, &user).await, Some(interruption)),
+            Err(interruption) => (cancel(&coordinator, &name, &user).await, Some(interruption)),
         };
         let job = coordinator.shown_to(&user, ended.map_err(unknown)?);
         for note in job.notes() {
@@ -61,9 +63,9 @@ impl Connection {
     }
 }
 
-async fn wait(coordinator: &Coordinator, id: &str) -> Result<JobStatus, Problem> {
+async fn wait(coordinator: &Coordinator, name: &str, user: &User) -> Result<JobStatus, Problem> {
     loop {
-        let job = coordinator.wait(id, Duration::from_secs(3600)).await?;
+        let job = coordinator.wait(name, Duration::from_secs(3600), user).await?;
         job.check_outcome_is_knowable()?;
         if job.state.has_ended() {
             return Ok(job);
@@ -72,10 +74,10 @@ async fn wait(coordinator: &Coordinator, id: &str) -> Result<JobStatus, Problem>
 }
 
 /// Returns the job as it has ended, whether or not the cancel was in time.
-async fn cancel(coordinator: &Coordinator, id: &str, user: &User) -> Result<JobStatus, Problem> {
+async fn cancel(coordinator: &Coordinator, name: &str, user: &User) -> Result<JobStatus, Problem> {
     loop {
-        let _ = coordinator.cancel(id, user, false).await;
-        let job = coordinator.wait(id, BETWEEN_CANCELS).await?;
+        let _ = coordinator.cancel(name, user, false).await;
+        let job = coordinator.wait(name, BETWEEN_CANCELS, user).await?;
         job.check_outcome_is_knowable()?;
         if job.state.has_ended() {
             return Ok(job);

@@ -16,6 +16,9 @@
 //! | `POST /api/drain` with `true`, or `false` to end it | How many jobs are live, or still being put away. With `?again=true`, a drain that was ended stays so |
 //! | `POST /api/explain` with a [`Submission`] | [`StageOutline`] of each stage |
 //!
+//! `ID` means the asker's job, or else that of the only user who has the id. With `own=true` it means the asker's alone, and
+//! `USER%2FID` names anybody's.
+//!
 //! Any of them may answer with a [`Problem`] instead. Every request may be repeated without harm.
 
 use std::collections::BTreeMap;
@@ -31,7 +34,7 @@ pub const LARGEST_FRAME_PART: usize = 21 << 20;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Submission {
-    /// The same id again attaches to that job, and is refused with another script, other parameters or another user.
+    /// The same id from the same user attaches to that job, and is refused with another script or other parameters.
     /// If it is empty, the coordinator makes one up.
     pub id: String,
     pub script: String,
@@ -105,6 +108,11 @@ pub fn new_job_id() -> String {
 /// Whether the id looks like one of [`new_job_id`]'s, rather than one that a user chose.
 pub fn is_generated_id(id: &str) -> bool {
     id.len() == 20 && id.starts_with(char::is_alphabetic) && id.bytes().all(|byte| byte.is_ascii_hexdigit())
+}
+
+/// The name of the asker's own job. A bare id would mean another user's if the asker has none, and `USER/ID` names anybody's.
+pub fn own_job(id: &str) -> String {
+    format!("/{id}")
 }
 
 /// Checks that an id is fit for file names and addresses.
@@ -218,6 +226,11 @@ pub struct JobStatus {
 }
 
 impl JobStatus {
+    /// Tells it from other users' jobs with its id.
+    pub fn full_name(&self) -> String {
+        format!("{}/{}", self.user, self.id)
+    }
+
     /// How many rows a MERGE, an UPDATE or a DELETE changes. Its commit counts all the rows of its new files.
     pub fn changed_rows(&self) -> Option<u64> {
         const READS_EDITS: &str = "list the files to rewrite";

@@ -106,20 +106,26 @@ impl Client {
 
     /// The id's status. If its run on this cluster has failed, the table is asked whether another has committed.
     pub async fn status_of_id(&self, job: &str) -> Result<JobStatus, Problem> {
-        parse(self.get_checked(&format!("jobs/{job}")).await?)
+        parse(self.get_checked(&format!("jobs/{}", escaped(job))).await?)
     }
 
-    /// The status of the id's latest run on this cluster, once that has ended, or after `wait`.
+    /// The status of this user's latest run of the id on this cluster, once that has ended, or after `wait`.
     pub async fn status(&self, job: &str, wait: Duration) -> Result<JobStatus, Problem> {
-        let path = format!("jobs/{job}?this_run=true&wait_ms={}", wait.as_millis());
+        let path = format!("jobs/{job}?this_run=true&wait_ms={}&own=true", wait.as_millis());
         parse(self.request(Method::GET, &path, wait, Bytes::new()).await?)
     }
 
-    /// Goes on asking while the cancel is about to be final. The coordinator limits how long that lasts.
+    /// Cancels this user's job.
     pub async fn cancel(&self, job: &str) -> Result<JobStatus, Problem> {
+        self.cancel_named(job, true).await
+    }
+
+    /// Goes on asking while the cancel is about to be final. The coordinator limits how long that lasts.
+    pub async fn cancel_named(&self, job: &str, must_be_own: bool) -> Result<JobStatus, Problem> {
         let began = Instant::now();
         loop {
-            let path = format!("jobs/{job}/cancel?patient={}", began.elapsed() < CANCEL_TIME);
+            let path =
+                format!("jobs/{}/cancel?patient={}&own={must_be_own}", escaped(job), began.elapsed() < CANCEL_TIME);
             match self.request(Method::POST, &path, Duration::ZERO, Bytes::new()).await {
                 Err(Problem { kind: ProblemKind::Busy, .. }) => sleep(Duration::from_millis(200)).await,
                 answer => return parse(answer?),
@@ -128,7 +134,7 @@ impl Client {
     }
 
     pub async fn set_priority(&self, job: &str, priority: i32) -> Result<JobStatus, Problem> {
-        let path = format!("jobs/{job}/priority/{priority}");
+        let path = format!("jobs/{}/priority/{priority}", escaped(job));
         parse(self.request(Method::POST, &path, Duration::ZERO, Bytes::new()).await?)
     }
 
@@ -159,17 +165,17 @@ impl Client {
 
     /// Returns the job's events, as one JSON object a line.
     pub async fn events(&self, job: &str) -> Result<Vec<u8>, Problem> {
-        self.get(&format!("jobs/{job}/events")).await
+        self.get(&format!("jobs/{job}/events?own=true")).await
     }
 
     /// The same, but they end in the commit of another run of the id, if its table has one.
     pub async fn events_of_id(&self, job: &str) -> Result<Vec<u8>, Problem> {
-        self.get_checked(&format!("jobs/{job}/events")).await
+        self.get_checked(&format!("jobs/{}/events", escaped(job))).await
     }
 
     /// One of a finished query's [`JobStatus::row_parts`], as an Arrow IPC stream.
     pub async fn rows(&self, job: &JobStatus, part: u32) -> Result<Vec<u8>, Problem> {
-        let path = format!("jobs/{}/rows/{part}?ended_ms={}", job.id, job.ended_ms.unwrap_or_default());
+        let path = format!("jobs/{}/rows/{part}?ended_ms={}&own=true", job.id, job.ended_ms.unwrap_or_default());
         // The coordinator reads a whole part before it answers, and hanging up stops that. So each try waits about twice
         // as long as the last, or a slow store would never get through.
         let wait_after = |waited| if waited < self.patience { waited } else { Duration::ZERO };
@@ -309,6 +315,12 @@ async fn within<T>(
 
 fn json(submission: &Submission) -> Result<Bytes, Problem> {
     serde_json::to_vec(submission).map(Bytes::from).map_err(|error| Problem::new(ProblemKind::BadRequest, error))
+}
+
+/// A job's name as one part of a path. It may begin with a user's name, which may have any letter.
+fn escaped(job: &str) -> String {
+    let (user, id) = job.split_at(job.rfind('/').map_or(0, |at| at + 1));
+    user.bytes().map(|byte| format!("%{byte:02X}")).chain([id.into()]).collect()
 }
 
 fn parse<T: DeserializeOwned>(body: Vec<u8>) -> Result<T, Problem> {

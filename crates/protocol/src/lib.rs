@@ -19,7 +19,7 @@ pub use client::Client;
 pub use listener::Listener;
 pub use security::{Gate, Security, Stream};
 pub use strangers::{Stranger, Strangers};
-pub use users::User;
+pub use users::{ANONYMOUS, User};
 
 /// Checks a flag's `host:port`, which would otherwise be retried as if its server were down.
 pub fn parse_address(text: &str) -> Result<String, &'static str> {

@@ -19,7 +19,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 use tokio_util::either::Either;
 
-use crate::users::{User, UsersFile};
+use crate::users::{ANONYMOUS, User, UsersFile};
 
 /// How often the certificates are read again, while connections are being made.
 const TLS_READ_INTERVAL: Duration = Duration::from_secs(1);
@@ -224,7 +224,7 @@ impl Gate {
     /// The user who bears `token`. Without a users file, everyone is one anonymous admin.
     pub fn identify(&self, token: Option<&str>) -> Option<User> {
         if self.settings.users.is_none() {
-            return User::new("anonymous", &["admin"]);
+            return User::new(ANONYMOUS, &["admin"]);
         }
         // Every token is compared, so that the time does not tell which one matched.
         self.users()

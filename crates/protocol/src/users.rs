@@ -7,7 +7,10 @@ use std::path::Path;
 use crate::api::{Problem, ProblemKind};
 use crate::security::is_token;
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The one user of a cluster that has no users file.
+pub const ANONYMOUS: &str = "anonymous";
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct User {
     pub name: String,
     /// An admin may fetch the rows of other users' jobs, cancel them and change their priority, and has no limits of

@@ -238,10 +238,10 @@ pub async fn await_verdict(outputs: &Outputs, job: &JobIdentity, stores: &Stores
         Some((_, Verdict::Aborted(runs) | Verdict::Barred(runs))) => runs.saturating_add(1),
         None => 1,
     };
-    let stake = reweave_delta::commit::stake_name(&job.id, next_run);
     let check = async |table: &String| -> Result<()> {
         let log = reweave_delta::log::Log::open(&parse_location(table)?, reweave_storage::Access::Read, stores).await?;
-        if log.head(&log.root.clone().join(&*stake)).await?.is_some() {
+        let stake = reweave_delta::commit::stake_name(&job.at(&log.location).id, next_run);
+        if log.head(&log.root.clone().join(stake)).await?.is_some() {
             let remedy = "to take its place, cancel this job and send it with --retry";
             let doubt = format!("another run of job {} may yet commit to {table}; {remedy}", job.id);
             return Err(reweave_tables::Error::InDoubt(doubt).into());

@@ -95,10 +95,10 @@ impl Write<'_> {
         }
         catalog.check_outside(self.location, place).await?;
         let mut registered = catalog.relations()?;
-        registered.retain(|(_, table)| self.is_guarded(table));
+        registered.retain(|(_, table)| table.reads_delta() || self.is_guarded(table));
         let locate = |(key, table): (Key, Entry)| {
-            let (location, right) =
-                (catalog.registered_location(&table)?, self.user.check_has(self.needs, &key, &table));
+            let location = catalog.registered_location(&table)?;
+            let right = if self.is_guarded(&table) { self.user.check_has(self.needs, &key, &table) } else { Ok(()) };
             // No link is followed for an admin, who may write everywhere.
             Some(async move { (table.reads_delta(), Place::of_pattern(&location, !self.user.is_admin).await, right) })
         };

@@ -2,11 +2,14 @@
 //! So each run has a *venue*: a file that names the one log which gives its verdict. Whoever prepares the run first creates it.
 //!
 //! Invariant: a run's commit and its abort are sent only to its venue, which never changes.
+//!
+//! Each user's ids are their own. The first user who has an id keeps the plain name, for a venue's file and in the catalog's log,
+//! as all did in earlier releases. Any other gets the [qualified](qualified_id) one. A file says who was first, and never changes.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use reweave_delta::commit::{JobIdentity, Verdict, find_commit, open_to_ask, run_name};
+use reweave_delta::commit::{JobIdentity, Verdict, find_commit, open_to_ask, qualified_id, run_name};
 use reweave_delta::log::Log;
 use reweave_delta::{Error, Result};
 use reweave_storage::{Access, Stores, create_if_absent, parse_location, show_location};
@@ -42,21 +45,34 @@ impl Warehouse {
         for earlier in 1..number {
             create_if_absent(&*venues.store, &path_in(&venues, name, job_id, earlier), wished.clone().into()).await?;
         }
-        let file = path_in(&venues, name, job_id, number);
-        if create_if_absent(&*venues.store, &file, wished.into()).await? {
-            return Ok(None);
+        let (mut venue, first) = self.settle(&venues, &path_in(&venues, name, job_id, number), &wished).await?;
+        if first != user.name {
+            // In one table they would share the run. Whoever does can abort it, and only an admin may cancel another's job.
+            if venue == *log && *log != catalog && !user.is_admin {
+                let advice = "a table knows an id without its user, so use a new --job-id";
+                return Err(Error::Script(format!("in the table {name}, job {job_id} belongs to {first}; {advice}")));
+            }
+            create_if_absent(&*venues.store, &sign_of_sharing(&venues, name, job_id), "".into()).await?;
+            let own = path_in(&venues, name, &qualified_id(job_id, &user.name), number);
+            (venue, _) = self.settle(&venues, &own, &wished).await?;
         }
-        let deleted = || Error::Transient(format!("/{file} has just been deleted"));
-        let (venue, owner) = self.read_venue(&venues, &file).await?.ok_or_else(deleted)?;
         if venue == *log {
-            return may_join(user, &owner, job_id).map(|()| None);
+            return Ok(None);
         }
         // The venue may be a newer table than the caller has seen.
         if venue == catalog || self.read(stores).await?.ever_named(name)?.contains(&venue) {
-            return (owner == user.name).then_some(Some(venue)).ok_or_else(|| taken(job_id, &owner));
+            return Ok(Some(venue));
         }
         let gone = "which was dropped and deleted with its outcome";
         Err(Error::Script(format!("job {job_id} has run on an earlier table {name}, {gone}; use a new --job-id")))
+    }
+
+    /// Creates the file unless it is there, and returns what it says.
+    async fn settle(&self, venues: &Log, file: &Path, wished: &str) -> Result<(Url, String)> {
+        if create_if_absent(&*venues.store, file, wished.to_owned().into()).await? {
+            return self.parse_venue(venues, wished.as_bytes());
+        }
+        self.read_venue(venues, file).await?.ok_or_else(|| Error::Transient(format!("/{file} has just been deleted")))
     }
 
     async fn venue_text(&self, log: &Url, user: &User, stores: &Stores) -> Result<String> {
@@ -78,7 +94,7 @@ impl Warehouse {
     /// user has a list, or anybody could use up another's id on a table of their own.
     pub async fn refuse_used_id(&self, job_id: &str, user: &User, log: &Url, stores: &Stores) -> Result<()> {
         let uses = Log::open(&self.root.uses(), Access::Write, stores).await?;
-        let job = JobIdentity { id: job_id.into(), fingerprint: JobIdentity::ANY_SCRIPT, ..Default::default() };
+        let job = JobIdentity::of_any_script(job_id, &user.name);
         let mut is_listed = false;
         for number in 1.. {
             let file = uses.root.clone().join(format!("_{}", run_name(&format!("{}/{job_id}", user.name), number)));
@@ -87,7 +103,11 @@ impl Warehouse {
             }
             let Some((used, _)) = self.read_venue(&uses, &file).await? else { break };
             is_listed |= used == *log;
-            if used != *log && matches!(find_commit(&used, &job, stores).await?, Some(Verdict::Committed(_))) {
+            if used == *log {
+                continue;
+            }
+            let job = if used == self.root.catalog() { &self.identify(&job, stores).await? } else { &job };
+            if matches!(find_commit(&used, job, stores).await?, Some(Verdict::Committed(_))) {
                 let (used, advice) = (show_location(&used), "other work needs a new --job-id");
                 return Err(Error::Script(format!("job {job_id} has already committed to {used}; {advice}")));
             }
@@ -95,8 +115,8 @@ impl Warehouse {
         Ok(())
     }
 
-    /// Takes the catalog from `logs` if only another user's job has had the id there, and this user's is for a table.
-    pub async fn leave_out_others_statement(
+    /// Takes from `logs`, which have all had the name, those that can have no verdict on the job.
+    pub async fn narrow(
         &self,
         logs: &mut Vec<String>,
         present: Option<&String>,
@@ -104,40 +124,13 @@ impl Warehouse {
         job: &JobIdentity,
         stores: &Stores,
     ) -> Result<()> {
-        let catalog = show_location(&self.root.catalog());
-        if present == Some(&catalog) || !logs.contains(&catalog) {
-            return Ok(());
-        }
-        let venues = Log::open(&self.root.venues(), Access::Read, stores).await?;
-        if self.read_venue(&venues, &hold_in(&venues, &job.id, 1)).await?.is_some_and(|(_, owner)| owner != job.user)
-            && !self.venues(name, &job.id, stores).await?.contains(&self.root.catalog())
-        {
-            logs.retain(|log| *log != catalog);
-        }
-        Ok(())
+        self.leave_out_strangers(logs, present, name, job, stores).await?;
+        self.leave_out_deleted(logs, present, name, job, stores).await?;
+        self.leave_out_others_tables(logs, present, name, job, stores).await
     }
 
-    /// Takes from `logs` the registered tables that once had the name, unless the id has run there. Their stores may be long gone.
-    pub async fn leave_out_strangers(
-        &self,
-        logs: &mut Vec<String>,
-        present: Option<&String>,
-        name: &Key,
-        job_id: &str,
-        stores: &Stores,
-    ) -> Result<()> {
-        let (catalog, tables) = (show_location(&self.root.catalog()), show_location(&self.root.tables()) + "/");
-        let is_kept = |log: &String| Some(log) == present || *log == catalog || log.starts_with(&tables);
-        if !logs.iter().all(is_kept) {
-            let venues = self.venues(name, job_id, stores).await?;
-            logs.retain(|log| is_kept(log) || venues.iter().any(|venue| show_location(venue) == *log));
-        }
-        Ok(())
-    }
-
-    /// Takes from `logs` the former tables that are gone or broken, unless the id has run there. [`JobIdentity::had_table`] does not
-    /// speak of those.
-    pub async fn leave_out_deleted(
+    /// Takes from `logs` the former tables that know the id only from another user's job.
+    async fn leave_out_others_tables(
         &self,
         logs: &mut Vec<String>,
         present: Option<&String>,
@@ -150,7 +143,55 @@ impl Warehouse {
         if former.is_empty() {
             return Ok(());
         }
-        let venues: Vec<_> = self.venues(name, &job.id, stores).await?.iter().map(show_location).collect();
+        let (own, was_later) = self.read_venues(name, job, stores).await?;
+        let venues = Log::open(&self.root.venues(), Access::Read, stores).await?;
+        let is_shared = was_later || venues.head(&sign_of_sharing(&venues, name, &job.id)).await?.is_some();
+        if !is_shared && self.first_in_catalog(&job.id, stores).await?.is_none_or(|first| first == job.user) {
+            return Ok(());
+        }
+        let job = JobIdentity::of_any_script(&job.id, &job.user);
+        for table in former.into_iter().filter(|table| own.iter().all(|venue| show_location(venue) != *table)) {
+            if !matches!(find_commit(&parse_location(&table)?, &job, stores).await?, Some(Verdict::Committed(_))) {
+                logs.retain(|log| *log != table);
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes from `logs` the registered tables that once had the name, unless the id has run there. Their stores may be long gone.
+    async fn leave_out_strangers(
+        &self,
+        logs: &mut Vec<String>,
+        present: Option<&String>,
+        name: &Key,
+        job: &JobIdentity,
+        stores: &Stores,
+    ) -> Result<()> {
+        let (catalog, tables) = (show_location(&self.root.catalog()), show_location(&self.root.tables()) + "/");
+        let is_kept = |log: &String| Some(log) == present || *log == catalog || log.starts_with(&tables);
+        if !logs.iter().all(is_kept) {
+            let venues = self.venues(name, job, stores).await?;
+            logs.retain(|log| is_kept(log) || venues.iter().any(|venue| show_location(venue) == *log));
+        }
+        Ok(())
+    }
+
+    /// Takes from `logs` the former tables that are gone or broken, unless the id has run there. [`JobIdentity::had_table`] does not
+    /// speak of those.
+    async fn leave_out_deleted(
+        &self,
+        logs: &mut Vec<String>,
+        present: Option<&String>,
+        name: &Key,
+        job: &JobIdentity,
+        stores: &Stores,
+    ) -> Result<()> {
+        let catalog = show_location(&self.root.catalog());
+        let former: Vec<_> = logs.iter().filter(|&log| Some(log) != present && *log != catalog).cloned().collect();
+        if former.is_empty() {
+            return Ok(());
+        }
+        let venues: Vec<_> = self.venues(name, job, stores).await?.iter().map(show_location).collect();
         // If a run had a table but no venue, any of them may be its own.
         if job.had_table && venues.is_empty() {
             return Ok(());
@@ -171,26 +212,65 @@ impl Warehouse {
         Ok(())
     }
 
-    /// Keeps other users from a run that has its verdict in the catalog. Their statements need not have its name, or any.
-    pub async fn hold_in_catalog(&self, job_id: &str, run: u32, user: &User, stores: &Stores) -> Result<()> {
+    /// Settles how the catalog knows the job, and returns it so. Call it before anything of the job is written there.
+    pub async fn hold_in_catalog(&self, job: &JobIdentity, stores: &Stores) -> Result<JobIdentity> {
         let venues = Log::open(&self.root.venues(), Access::Write, stores).await?;
-        let file = hold_in(&venues, job_id, run);
-        let own = serde_json::to_string(&Venue { log: String::new(), user: user.name.clone() });
-        if create_if_absent(&*venues.store, &file, own.expect("plain data always encodes").into()).await? {
-            return Ok(());
-        }
-        self.read_venue(&venues, &file).await?.map_or(Ok(()), |(_, owner)| may_join(user, &owner, job_id))
+        let own = serde_json::to_string(&Venue { log: String::new(), user: job.user.clone() });
+        let (_, first) =
+            self.settle(&venues, &hold_in(&venues, &job.id), &own.expect("plain data always encodes")).await?;
+        self.identify_after(&first, job, stores).await
     }
 
-    /// The venues of all runs of the id.
-    pub async fn venues(&self, name: &Key, job_id: &str, stores: &Stores) -> Result<Vec<Url>> {
-        let (venues, mut all) = (Log::open(&self.root.venues(), Access::Read, stores).await?, Vec::new());
-        while let Some((venue, _)) =
-            self.read_venue(&venues, &path_in(&venues, name, job_id, all.len() as u32 + 1)).await?
-        {
-            all.push(venue);
+    /// The job as the catalog knows it. While nobody has the id there, another user may yet come first.
+    pub async fn identify(&self, job: &JobIdentity, stores: &Stores) -> Result<JobIdentity> {
+        self.identify_after(self.first_in_catalog(&job.id, stores).await?.as_ref().unwrap_or(&job.user), job, stores)
+            .await
+    }
+
+    async fn identify_after(&self, first: &str, job: &JobIdentity, stores: &Stores) -> Result<JobIdentity> {
+        let is_shared = first != job.user && !self.has_committed_plain_id(job, stores).await?;
+        Ok(JobIdentity { shared_catalog: is_shared.then(|| self.root.catalog()), ..job.clone() })
+    }
+
+    /// In earlier releases a user could commit under the plain id after another had had it, as by `--retry`.
+    async fn has_committed_plain_id(&self, job: &JobIdentity, stores: &Stores) -> Result<bool> {
+        let (catalog, any) = (self.root.catalog(), JobIdentity::of_any_script(&job.id, &job.user));
+        let Some(Verdict::Committed(found)) = find_commit(&catalog, &any, stores).await? else { return Ok(false) };
+        let log = Log::open(&catalog, Access::Read, stores).await?;
+        if log.commit_at(found.version, &log.new_cache()).await?.is_some_and(|it| it.user.is_some()) {
+            return Ok(true);
         }
-        Ok(all)
+        // The log is cleaned of the commit, so only the fingerprint tells whose it was.
+        let same = JobIdentity { fingerprint: job.fingerprint.max(0), ..any };
+        Ok(matches!(find_commit(&catalog, &same, stores).await?, Some(Verdict::Committed(_))))
+    }
+
+    async fn first_in_catalog(&self, job_id: &str, stores: &Stores) -> Result<Option<String>> {
+        let venues = Log::open(&self.root.venues(), Access::Read, stores).await?;
+        Ok(self.read_venue(&venues, &hold_in(&venues, job_id)).await?.map(|(_, user)| user))
+    }
+
+    /// The venues of all the user's runs of the id.
+    pub async fn venues(&self, name: &Key, job: &JobIdentity, stores: &Stores) -> Result<Vec<Url>> {
+        Ok(self.read_venues(name, job, stores).await?.0)
+    }
+
+    /// The same, and whether another user had the id for this name first.
+    async fn read_venues(&self, name: &Key, job: &JobIdentity, stores: &Stores) -> Result<(Vec<Url>, bool)> {
+        let venues = Log::open(&self.root.venues(), Access::Read, stores).await?;
+        let (mut all, mut is_shared) = (Vec::new(), false);
+        for run in 1.. {
+            match self.read_venue(&venues, &path_in(&venues, name, &job.id, run)).await? {
+                None => break,
+                Some((venue, first)) if first == job.user => all.push(venue),
+                Some(_) => {
+                    let own = path_in(&venues, name, &qualified_id(&job.id, &job.user), run);
+                    all.extend(self.read_venue(&venues, &own).await?.map(|(venue, _)| venue));
+                    is_shared = true;
+                }
+            }
+        }
+        Ok((all, is_shared))
     }
 
     async fn read_venue(&self, venues: &Log, file: &Path) -> Result<Option<(Url, String)>> {
@@ -198,18 +278,13 @@ impl Warehouse {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
             text => text.map_err(|error| venues.explain(error))?,
         };
-        let Venue { log, user } = serde_json::from_slice(&text).map_err(|error| venues.explain(error))?;
-        Ok(Some((self.root.catalog().join(&log).map_err(|error| venues.explain(error))?, user)))
+        self.parse_venue(venues, &text).map(Some)
     }
-}
 
-/// Whoever shares a run can abort it, and only an admin may cancel another's job.
-fn may_join(user: &User, owner: &str, job_id: &str) -> Result<()> {
-    if user.is_admin || user.name == owner { Ok(()) } else { Err(taken(job_id, owner)) }
-}
-
-fn taken(job_id: &str, owner: &str) -> Error {
-    Error::Script(format!("job {job_id} belongs to {owner}; use a new --job-id"))
+    fn parse_venue(&self, venues: &Log, text: &[u8]) -> Result<(Url, String)> {
+        let Venue { log, user } = serde_json::from_slice(text).map_err(|error| venues.explain(error))?;
+        Ok((self.root.catalog().join(&log).map_err(|error| venues.explain(error))?, user))
+    }
 }
 
 /// It is hidden, since a catalog is made only in a folder that shows no files.
@@ -217,6 +292,12 @@ fn path_in(venues: &Log, name: &Key, job_id: &str, run: u32) -> Path {
     venues.root.clone().join(format!("_{}", run_name(&format!("{}/{job_id}", name.stored()), run)))
 }
 
-fn hold_in(venues: &Log, job_id: &str, run: u32) -> Path {
-    venues.root.clone().join(format!("_{}", run_name(job_id, run)))
+/// An empty file that tells the first user that another has had the id for this name too.
+fn sign_of_sharing(venues: &Log, name: &Key, job_id: &str) -> Path {
+    path_in(venues, name, job_id, 0)
+}
+
+/// The file that names the first user who has had the id in the catalog.
+fn hold_in(venues: &Log, job_id: &str) -> Path {
+    venues.root.clone().join(format!("_{}", run_name(job_id, 1)))
 }

@@ -20,6 +20,9 @@ async function get(path) {
   return response.json();
 }
 
+/** Several users may have a job with one id. */
+const nameOf = (job) => (job.user === "anonymous" ? job.id : `${job.user}/${job.id}`);
+
 /** Whether the job has every word that is searched for. */
 function matches(job) {
   const text = [job.id, job.user, job.state, job.script, job.error, job.commit?.location].join("\n").toLowerCase();
@@ -47,7 +50,7 @@ function showJobs(all) {
     return job.waiting_for ? `waiting for ${job.waiting_for}` : (job.error ?? job.script);
   };
   const columns = [
-    ["Job", (job) => element("a", { href: `#${new URLSearchParams({ job: job.id })}` }, job.id)],
+    ["Job", (job) => element("a", { href: `#${new URLSearchParams({ job: nameOf(job) })}` }, job.id)],
     ["State", (job) => badge(job.state)],
     ["User", (job) => job.user],
     ["Priority", (job) => job.priority || "", "number"],

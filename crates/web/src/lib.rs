@@ -72,7 +72,7 @@ struct Pages {
 /// has expired, and because a new coordinator rebuilds the list from the log.
 #[derive(PartialEq)]
 struct TraceKey {
-    id: String,
+    name: String,
     submitted_ms: u64,
     resumed: u32,
 }
@@ -96,10 +96,14 @@ async fn job(
 
 impl Pages {
     async fn view(&self, id: &str, zoom: Zoom, user: &User) -> Result<Value, Problem> {
-        let status = self.coordinator.as_its_table_shows(self.coordinator.status(id).await?, user).await;
+        let status = self.coordinator.as_its_table_shows(self.coordinator.status(id, user).await?, user).await;
         let status = self.coordinator.shown_to(user, status);
         let mut trace = self.trace_of(&status).lock_owned().await;
-        let events = if trace.has_ended { Vec::new() } else { self.coordinator.events(id, trace.events).await? };
+        let events = if trace.has_ended {
+            Vec::new()
+        } else {
+            self.coordinator.events(&status.full_name(), trace.events, user).await?
+        };
         // This can take long, and must not hold up the threads that also handle the workers' heartbeats.
         let summarize = tokio::task::spawn_blocking(move || {
             events.into_iter().for_each(|event| trace.add(event));
@@ -109,7 +113,7 @@ impl Pages {
     }
 
     fn trace_of(&self, status: &JobStatus) -> Arc<tokio::sync::Mutex<Trace>> {
-        let key = TraceKey { id: status.id.clone(), submitted_ms: status.submitted_ms, resumed: status.resumed };
+        let key = TraceKey { name: status.full_name(), submitted_ms: status.submitted_ms, resumed: status.resumed };
         let mut recent = self.recent.lock();
         let known = recent.iter().position(|(other, _)| *other == key).and_then(|place| recent.remove(place));
         recent.push_front(known.unwrap_or_else(|| (key, Arc::default())));

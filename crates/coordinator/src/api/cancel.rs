@@ -10,10 +10,12 @@ use reweave_protocol::api::{Code, JobState, JobStatus, Problem, ProblemKind};
 use reweave_scheduler::JobId;
 use tokio::time::{Instant, timeout};
 
-use super::handle::{Coordinator, Found, find};
+use super::handle::{Coordinator, Found, find, owned_by};
 use super::ids::{as_slow, was_prepared};
+use super::names::resolve;
 use crate::active::Active;
 use crate::jobs::ledger::{End, Job, JobProgress, Naming, wait_for};
+use crate::jobs::rights::rival;
 use crate::jobs::vacuum;
 use crate::log::record::{Outcome, Record};
 use crate::planning::{Cancel, Table};
@@ -27,11 +29,12 @@ impl Coordinator {
     /// A script or a table may be slow to read, in no known outage. A client that `is_patient` is then told to ask again.
     pub async fn cancel(&self, name: &str, user: &User, is_patient: bool) -> Result<JobStatus, Problem> {
         let (active, began) = (self.active()?, Instant::now());
-        self.own_status(name, user).await?;
+        let key = resolve(&active, name, user).await?;
+        let known = owned_by(user, self.status_at(&key).await?)?;
         // A retry is accepted either before this, and is then found below, or after it, and is then cancelled as it comes.
-        let has_retry = self.process.retries.cancel(name, user);
+        let has_retry = self.process.retries.cancel(&known, user);
         let mut is_settled = false;
-        if let Found::Live(id, job) = find(&active, name)?
+        if let Found::Live(id, job) = find(&active, &key)?
             && !job.borrow().status.state.has_ended()
         {
             stop(&active, id, &job, user, is_patient).await?;
@@ -39,7 +42,7 @@ impl Coordinator {
             // Whoever has aborted the same run first may have begun the next.
             is_settled = (progress.target().is_some() || progress.has_new_id) && !progress.has_met_abort;
         }
-        let mut status = self.status(name).await?;
+        let mut status = self.status_at(&key).await?;
         let slow = || Problem::new(ProblemKind::Busy, "the output's storage is slow to confirm the cancel");
         let is_late = !is_settled && began.elapsed() > WAIT_FOR_JOB;
         if !is_settled && !is_late {
@@ -50,11 +53,12 @@ impl Coordinator {
             };
         }
         match status.state {
-            JobState::Succeeded => {
-                Err(Problem::coded(Code::TooLateToCancel, format!("too late to cancel: job {name} has succeeded")))
-            }
+            JobState::Succeeded => Err(Problem::coded(
+                Code::TooLateToCancel,
+                format!("too late to cancel: job {} has succeeded", known.id),
+            )),
             state if state.has_ended() && !is_late => {
-                self.process.retries.confirm(name);
+                self.process.retries.confirm(&known);
                 Ok(status)
             }
             _ => {
@@ -69,7 +73,13 @@ impl Coordinator {
         let by = reweave_warehouse::User { name: user.name.clone(), is_admin: user.admin };
         let number = run.runs.saturating_add((!was_prepared(&run)).into()).max(1);
         let cancelled_run = (run.state == JobState::Cancelled).then_some(number);
-        let table = |output| match self.process.options.throwaway {
+        // Another user's job would take the abort for its own. Its verdict ends this run as well.
+        let has_rival = self
+            .active()
+            .ok()
+            .zip(run.table.as_ref())
+            .and_then(|(active, table)| rival(&active, &run.id, &run.user, table));
+        let table = |output| match self.process.options.throwaway || has_rival.is_some() {
             true => Table::Recorded(output),
             false => Table::Cancelling(output, Cancel { by, cancelled_run, has_retry }),
         };

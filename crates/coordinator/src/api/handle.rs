@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use futures::FutureExt;
+use reweave_delta::commit::unqualified_id;
 use reweave_protocol::User;
 use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
 use reweave_scheduler::JobId;
@@ -23,10 +24,11 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::drain::Drain;
 use super::ids::{TABLE_PATIENCE, other_work};
+use super::names::resolve;
 use crate::active::Active;
 use crate::jobs::driver;
 use crate::jobs::event::Event;
-use crate::jobs::history::{DamagedRows, Forgotten, History};
+use crate::jobs::history::{DamagedRows, Forgotten, History, key_of};
 use crate::jobs::ledger::{Job, Waiters, wait_for};
 use crate::jobs::submission::{dialect_of, read_options, script_hash};
 use crate::log::holder::Holder;
@@ -233,7 +235,8 @@ impl Coordinator {
             submitted_ms,
             needs_waiter,
         };
-        look_again_if_unknown(&active, &name).await;
+        let key = resolve(&active, &api::own_job(&name), user).await?;
+        look_again_if_unknown(&active, &key).await;
         // A job that its table has refused for using another's id must not keep that id from its owner.
         let is_impostor = |known: &JobStatus| {
             known.id_was_taken && (&known.user, &known.script_hash) != (&request.user, &request.script_hash)
@@ -243,7 +246,7 @@ impl Coordinator {
                 && known.user == request.user
                 && submission.retry == Some(known.submitted_ms)
         };
-        let replaced_ms = match self.status(&name).await {
+        let replaced_ms = match self.status_at(&key).await {
             Ok(known) => {
                 self.check_repeat(&known, &submission, &request, user).await?;
                 (is_impostor(&known)
@@ -257,7 +260,7 @@ impl Coordinator {
         // Another request may have replaced the same job first, and this one then attaches to the new run.
         let is_replaced = |job: &Job| Some(job.borrow().status.submitted_ms) == replaced_ms;
         let freeing = async {
-            while let Ok(Found::Live(_, job)) = find(&active, &name)
+            while let Ok(Found::Live(_, job)) = find(&active, &key)
                 && is_replaced(&job)
             {
                 job.borrow().nudge.notify_waiters();
@@ -268,21 +271,21 @@ impl Coordinator {
         timeout(REPEAT_WAITS_FOR_DRIVER, freeing).await.map_err(still_held)?;
         let room = self.check_room(&submission, user).await;
         if let Some(replaced_ms) = replaced_ms
-            && status_in(&active, &name).await.is_ok_and(|it| it.submitted_ms == replaced_ms)
+            && status_in(&active, &key).await.is_ok_and(|it| it.submitted_ms == replaced_ms)
         {
             // A request that is refused leaves the record as it is.
             room.clone().and(self.check_takes_jobs()).and(active.decide(|state| state.check_queue(&request, user)))?;
-            active.history.retire(&name, replaced_ms).await.map_err(unavailable)?;
+            active.history.retire(&key, replaced_ms).await.map_err(unavailable)?;
         }
-        request.submitted_ms = submitted_ms.max(active.history.next_run_ms(&name));
-        let opened = active.decide(|state| match find(&active, &name) {
+        request.submitted_ms = submitted_ms.max(active.history.next_run_ms(&key));
+        let opened = active.decide(|state| match find(&active, &key) {
             Ok(_) => Ok(None),
             Err(_) => room
                 .and_then(|()| self.check_takes_jobs())
                 .and_then(|()| state.submit(&request, user))
                 .map(|id| Some((id, active.ledger.lock().accept(id, &request, &submission)))),
         })?;
-        self.process.retries.has_come(&submission);
+        self.process.retries.has_come(&submission, &user.name);
         let repeated = match opened {
             Some((id, job)) => {
                 tracing::info!(job = name, user = user.name, "job submitted");
@@ -294,7 +297,7 @@ impl Coordinator {
         let is_repeat = repeated.is_some();
         // The id may be another job's, and the client must not take that job's success for its own.
         // If its record has expired just now, the client must ask again, and not take that for a failure.
-        let status = status_in(&active, &name).await.map_err(|it| Problem::new(ProblemKind::Unavailable, it))?;
+        let status = status_in(&active, &key).await.map_err(|it| Problem::new(ProblemKind::Unavailable, it))?;
         let conflict = if status.user != request.user {
             format!("job {name} belongs to {}", status.user)
         } else if status.script_hash != request.script_hash {
@@ -338,35 +341,42 @@ impl Coordinator {
 
     /// Fails unless the user owns the job, or is an admin.
     pub async fn own_status(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
-        owned_by(user, self.status(name).await?)
+        owned_by(user, self.status(name, user).await?)
     }
 
-    pub async fn status(&self, name: &str) -> Result<JobStatus, Problem> {
-        status_in(&*self.active()?, name).await
+    /// Here and below, a job's `name` is its id, or [says whose it is](api::own_job).
+    pub async fn status(&self, name: &str, user: &User) -> Result<JobStatus, Problem> {
+        self.status_at(&resolve(&*self.active()?, name, user).await?).await
+    }
+
+    pub(super) async fn status_at(&self, key: &str) -> Result<JobStatus, Problem> {
+        status_in(&*self.active()?, key).await
     }
 
     /// The status, once the job has ended, its outcome is unknown, or `limit` has passed.
-    pub async fn wait(&self, name: &str, limit: Duration) -> Result<JobStatus, Problem> {
+    pub async fn wait(&self, name: &str, limit: Duration, user: &User) -> Result<JobStatus, Problem> {
         let active = self.active()?;
-        if let Found::Live(_, job) = find(&active, name)? {
+        let key = resolve(&active, name, user).await?;
+        if let Found::Live(_, job) = find(&active, &key)? {
             let _waiter = job.borrow().waiters.as_ref().filter(|_| !limit.is_zero()).map(Waiters::join);
             let is_over = |state: JobState| state.has_ended() || state == JobState::Unknown;
             let ended = wait_for(&job, |it| is_over(it.status.state).then_some(()));
             let _ = active.term_ended.run_until_cancelled(timeout(limit, ended)).await.ok_or_else(standby)?;
         }
-        self.status(name).await
+        self.status_at(&key).await
     }
 
     /// Returns once the new priority is in the log, or the job has ended.
     pub async fn set_priority(&self, name: &str, priority: i32, user: &User) -> Result<JobStatus, Problem> {
         let active = self.active()?;
-        let state = self.own_status(name, user).await?.state;
+        let key = resolve(&active, name, user).await?;
+        let state = owned_by(user, self.status_at(&key).await?)?.state;
         user.check_priority(priority)?;
         // A successor would forget such a job, and its client would submit it again with its first priority.
         if state == JobState::Preparing {
             return Err(Problem::new(ProblemKind::Busy, format!("job {name} is still preparing: try again shortly")));
         }
-        if let Found::Live(id, job) = find(&active, name)? {
+        if let Found::Live(id, job) = find(&active, &key)? {
             active.decide(|state| state.set_priority(id, priority));
             tracing::info!(job = name, user = user.name, priority, "priority set");
             let logged =
@@ -374,7 +384,7 @@ impl Coordinator {
             // Another change may overtake this one unseen. The client then asks again.
             timeout(TAKEOVER_AFTER, logged).await.map_err(|error| unavailable(error.into()))?;
         }
-        self.status(name).await
+        self.status_at(&key).await
     }
 
     /// Live jobs and the latest ended ones, newest first, without their stages.
@@ -388,7 +398,7 @@ impl Coordinator {
         jobs.extend(active.history.newest(LISTED_JOBS, |id| !api::is_generated_id(id)).await.map_err(unavailable)?);
         // A live job comes first, and hides an earlier run of its id.
         let mut ids = HashSet::new();
-        jobs.retain(|job| ids.insert(job.id.clone()));
+        jobs.retain(|job| ids.insert(job.full_name()));
         jobs.sort_by(|a, b| (b.submitted_ms, &b.id).cmp(&(a.submitted_ms, &a.id)));
         Ok(jobs)
     }
@@ -398,12 +408,13 @@ impl Coordinator {
     }
 
     /// The job's events, without the first `skip`. Unless the log is held up, none is missing from before the call.
-    pub async fn events(&self, name: &str, skip: usize) -> Result<Vec<Event>, Problem> {
+    pub async fn events(&self, name: &str, skip: usize, user: &User) -> Result<Vec<Event>, Problem> {
         let active = self.active()?;
         let _ = timeout(EVENTS_PATIENCE, active.desk.catch_up()).await;
-        match find(&active, name)? {
+        let key = resolve(&active, name, user).await?;
+        match find(&active, &key)? {
             Found::Live(_, job) => Ok(job.borrow().events.get(skip..).unwrap_or_default().to_vec()),
-            Found::Past => Ok(active.history.events(name).await.map_err(unavailable)?.into_iter().skip(skip).collect()),
+            Found::Past => Ok(active.history.events(&key).await.map_err(unavailable)?.into_iter().skip(skip).collect()),
         }
     }
 
@@ -413,10 +424,11 @@ impl Coordinator {
     /// had expired, and that run has other rows or cuts them otherwise.
     pub async fn rows_part(&self, name: &str, ended_ms: Option<u64>, part: u32, user: &User) -> Result<Bytes, Problem> {
         let active = self.active()?;
-        let found = find(&active, name)?;
+        let key = resolve(&active, name, user).await?;
+        let (found, name) = (find(&active, &key)?, unqualified_id(&key));
         let status = match &found {
             Found::Live(_, job) => job.borrow().status.clone(),
-            Found::Past => active.history.summary(name).await.map_err(unavailable)?,
+            Found::Past => active.history.summary(&key).await.map_err(unavailable)?,
         };
         if ended_ms.is_some() && status.ended_ms != ended_ms {
             return Err(Problem::new(ProblemKind::NotFound, format!("job {name} has been run again")));
@@ -428,7 +440,7 @@ impl Coordinator {
         let (id, rows) = match found {
             Found::Live(id, job) => (id, job.borrow().rows[part as usize].clone()),
             Found::Past => {
-                let past = active.history.parts(name).await.map_err(unavailable)?;
+                let past = active.history.parts(&key).await.map_err(unavailable)?;
                 if past.parts.len() != count as usize {
                     return Err(unavailable(DamagedRows.into()));
                 }
@@ -487,8 +499,8 @@ impl Coordinator {
 }
 
 /// Whoever sends an id again may just have mended its table, and should not get the answer from before that.
-async fn look_again_if_unknown(active: &Active, name: &str) {
-    if let Ok(Found::Live(_, job)) = find(active, name)
+async fn look_again_if_unknown(active: &Active, key: &str) {
+    if let Ok(Found::Live(_, job)) = find(active, key)
         && job.borrow().status.state == JobState::Unknown
     {
         job.borrow().nudge.notify_waiters();
@@ -499,9 +511,9 @@ async fn look_again_if_unknown(active: &Active, name: &str) {
 
 /// It does not ask for the lease. A job that was just accepted may go on after a lapse, so its client must not be told that
 /// this is a standby, which would be leave to send it again under a new id.
-async fn status_in(active: &Active, name: &str) -> Result<JobStatus, Problem> {
-    match find(active, name)? {
-        Found::Past => active.history.status(name).await.map_err(unavailable),
+pub(super) async fn status_in(active: &Active, key: &str) -> Result<JobStatus, Problem> {
+    match find(active, key)? {
+        Found::Past => active.history.status(key).await.map_err(unavailable),
         Found::Live(_, job) => {
             let status = job.borrow().full_status();
             Ok(with_reason_to_wait(status, active.decide(|state| state.is_waiting_for_workers())))
@@ -510,15 +522,17 @@ async fn status_in(active: &Active, name: &str) -> Result<JobStatus, Problem> {
 }
 
 /// A job enters the history before it leaves the ledger, so looking in this order never misses one.
-pub(super) fn find(active: &Active, name: &str) -> Result<Found, Problem> {
-    if let Some((id, job)) = active.ledger.lock().jobs.iter().find(|(_, job)| job.borrow().status.id == name) {
+pub(super) fn find(active: &Active, key: &str) -> Result<Found, Problem> {
+    let name = unqualified_id(key);
+    let is_meant = |job: &JobStatus| job.id == name && key_of(name, &job.user) == key;
+    if let Some((id, job)) = active.ledger.lock().jobs.iter().find(|(_, job)| is_meant(&job.borrow().status)) {
         return Ok(Found::Live(*id, job.clone()));
     }
     let unknown = || Problem::new(ProblemKind::NotFound, format!("there is no job {name}"));
-    active.history.has(name).then_some(Found::Past).ok_or_else(unknown)
+    active.history.has(key).then_some(Found::Past).ok_or_else(unknown)
 }
 
-fn owned_by(user: &User, status: JobStatus) -> Result<JobStatus, Problem> {
+pub(super) fn owned_by(user: &User, status: JobStatus) -> Result<JobStatus, Problem> {
     if user.admin || status.user == user.name {
         return Ok(status);
     }

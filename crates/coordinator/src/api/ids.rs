@@ -4,6 +4,7 @@
 
 use std::time::Duration;
 
+use reweave_delta::commit::qualified_id;
 use reweave_protocol::User;
 use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, Submission};
 use reweave_tables::{JobIdentity, Verdict};
@@ -76,7 +77,7 @@ fn in_doubt(run: JobStatus, why: &str) -> JobStatus {
 impl Coordinator {
     /// The one way in which a request asks a table about an id. Those with the same `purpose` may share an answer.
     pub(super) async fn ask_table(&self, table: Table, job: JobIdentity, purpose: (&str, u64), user: &User) -> Told {
-        let key = (format!("{}/{}", job.id, purpose.0), job.fingerprint, purpose.1);
+        let key = (format!("{}/{}", qualified_id(&job.id, &job.user), purpose.0), job.fingerprint, purpose.1);
         let (coordinator, user, is_for_listing) = (self.clone(), user.clone(), purpose.0 == LISTING);
         let lookup = async move {
             let listings = &coordinator.process.lookups.listings;
@@ -223,8 +224,7 @@ impl Coordinator {
         user: &User,
     ) -> Option<JobStatus> {
         let Some(output) = table_to_ask(&run) else { return Some(run) };
-        let (id, fingerprint) = (run.id.clone(), JobIdentity::ANY_SCRIPT);
-        let job = JobIdentity { id, fingerprint, had_table: run.had_table, user: run.user.clone() };
+        let job = JobIdentity { had_table: run.had_table, ..JobIdentity::of_any_script(&run.id, &run.user) };
         let why = match self.ask_table(table(output), job, (purpose, run.submitted_ms), user).await {
             Told::Committed(commit) => {
                 let (id, state) = (&run.id, run.state.name());
@@ -235,8 +235,12 @@ impl Coordinator {
                 // That run may have had another script.
                 return Some(JobStatus { script: String::new(), script_hash: String::new(), ..run });
             }
+            Told::IdTaken => {
+                run.notices.push(format!("another user's job has committed to its table under the id {}", run.id));
+                return Some(run);
+            }
             // A table outside this cluster's prefixes has no run of this cluster's.
-            Told::IdTaken | Told::Uncommitted { .. } | Told::NoTable | Told::OutOfReach(_) => return Some(run),
+            Told::Uncommitted { .. } | Told::NoTable | Told::OutOfReach(_) => return Some(run),
             Told::NotYet => return None,
             Told::Unasked(why) => why,
         };
@@ -251,12 +255,7 @@ impl Coordinator {
         if !submission.may_have_committed() {
             return Ok(Some(0));
         }
-        let job = JobIdentity {
-            id: submission.id.clone(),
-            fingerprint: JobIdentity::ANY_SCRIPT,
-            had_table: false,
-            user: user.name.clone(),
-        };
+        let job = JobIdentity::of_any_script(&submission.id, &user.name);
         let purpose = ("retry", submission.nonce);
         Ok(match self.ask_table(Table::Of(submission), job, purpose, user).await {
             Told::Uncommitted { aborted_runs } => Some(aborted_runs),

@@ -6,6 +6,7 @@ pub(crate) mod grpc;
 pub(crate) mod handle;
 mod ids;
 pub(crate) mod metrics;
+mod names;
 mod reports;
 pub(crate) mod routes;
 pub(crate) mod server;

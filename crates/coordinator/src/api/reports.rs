@@ -98,11 +98,11 @@ impl Coordinator {
     }
 
     /// Has the events end in the commit of another run of the id, if the table has one, and not in this run's failure.
-    pub(super) async fn check_last_event(&self, events: &mut [Event], user: &User) -> Result<(), Problem> {
+    pub(super) async fn check_last_event(&self, name: &str, events: &mut [Event], user: &User) -> Result<(), Problem> {
         if let Some(Event { kind, .. }) = events.last_mut()
-            && let EventKind::JobFailed { job, .. } = kind
+            && let EventKind::JobFailed { .. } = kind
             && let JobStatus { state: JobState::Succeeded, id, commit, .. } =
-                self.as_its_table_shows(self.status(job).await?, user).await
+                self.as_its_table_shows(self.status(name, user).await?, user).await
         {
             *kind = EventKind::JobCommitted { job: id, version: commit.map(|commit| commit.version) };
         }
@@ -115,7 +115,7 @@ fn committed_output(run: &JobStatus) -> Option<Output> {
 }
 
 fn identity_of(run: &JobStatus) -> JobIdentity {
-    JobIdentity { id: run.id.clone(), fingerprint: JobIdentity::ANY_SCRIPT, had_table: false, user: run.user.clone() }
+    JobIdentity::of_any_script(&run.id, &run.user)
 }
 
 fn tell_of_lost_commit(run: &mut JobStatus) {

@@ -6,8 +6,9 @@ use std::task::{Poll, ready};
 use std::time::Duration;
 
 use axum::body::{Body, Bytes};
-use axum::extract::{DefaultBodyLimit, FromRequest, Path, Query, Request, State};
+use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Path, Query, Request, State};
 use axum::http::header::{CONTENT_TYPE, HOST, ORIGIN, WWW_AUTHENTICATE};
+use axum::http::request::Parts;
 use axum::http::uri::Authority;
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{Next, from_fn_with_state};
@@ -15,7 +16,7 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use futures::{StreamExt, TryFutureExt};
-use reweave_protocol::api::{FramePart, JobState, JobStatus, LARGEST_FRAME_PART, Problem, ProblemKind};
+use reweave_protocol::api::{FramePart, JobState, JobStatus, LARGEST_FRAME_PART, Problem, ProblemKind, own_job};
 use reweave_protocol::http::{accept_control, token};
 use reweave_protocol::{Gate, Stranger, User, control};
 use reweave_scheduler::JobId;
@@ -42,6 +43,19 @@ type Here = State<Coordinator>;
 type Asker = Extension<User>;
 
 struct ErrorResponse(Problem);
+
+/// The job that a route names. With `own=true` it is the asker's, and never another's with that id.
+struct JobName(String);
+
+impl<S: Send + Sync> FromRequestParts<S> for JobName {
+    type Rejection = Response;
+
+    async fn from_request_parts(request: &mut Parts, state: &S) -> Result<Self, Response> {
+        let path = Path::<Vec<String>>::from_request_parts(request, state).await.map_err(|it| it.into_response())?;
+        let query = Query::<Parameters>::try_from_uri(&request.uri).map_err(|it| it.into_response())?;
+        Ok(JobName(if query.own { own_job(&path[0]) } else { path[0].clone() }))
+    }
+}
 
 #[derive(Deserialize)]
 struct Repetition {
@@ -71,7 +85,7 @@ struct Patience {
 pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
     let submit =
         async |here: Here, user: Asker, Json(submission)| shown(&here, &user, here.submit(submission, &user).await);
-    let cancel = async |here: Here, user: Asker, job: Path<String>, Query(Patience { patient })| {
+    let cancel = async |here: Here, user: Asker, JobName(job): JobName, Query(Patience { patient })| {
         shown(&here, &user, here.cancel(&job, &user, patient).await)
     };
     let aborted_runs =
@@ -193,6 +207,7 @@ fn shown(coordinator: &Coordinator, user: &User, status: Result<JobStatus, Probl
 struct Parameters {
     wait_ms: u64,
     this_run: bool,
+    own: bool,
     checked: bool,
     skip: usize,
     ended_ms: Option<u64>,
@@ -206,12 +221,12 @@ async fn jobs(here: Here, user: Asker, query: Query<Parameters>) -> Answer<Json<
     Ok(Json(jobs.into_iter().map(|job| here.shown_to(&user, job)).collect()))
 }
 
-async fn status(here: Here, user: Asker, job: Path<String>, query: Query<Parameters>) -> Answer<Json<JobStatus>> {
+async fn status(here: Here, user: Asker, JobName(job): JobName, query: Query<Parameters>) -> Answer<Json<JobStatus>> {
     if query.checked {
         here.confirm_term().await?;
-        return shown(&here, &user, Ok(here.checked_status(here.status(&job).await?, &user).await));
+        return shown(&here, &user, Ok(here.checked_status(here.status(&job, &user).await?, &user).await));
     }
-    let run = here.wait(&job, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT)).await?;
+    let run = here.wait(&job, Duration::from_millis(query.wait_ms).min(LONGEST_WAIT), &user).await?;
     shown(&here, &user, Ok(if query.this_run { run } else { here.as_its_table_shows(run, &user).await }))
 }
 
@@ -219,13 +234,13 @@ async fn set_priority(here: Here, user: Asker, Path((job, priority)): Path<(Stri
     shown(&here, &user, here.set_priority(&job, priority, &user).await)
 }
 
-async fn events(here: Here, user: Asker, job: Path<String>, query: Query<Parameters>) -> Answer<Response> {
+async fn events(here: Here, user: Asker, JobName(job): JobName, query: Query<Parameters>) -> Answer<Response> {
     if query.checked {
         here.confirm_term().await?;
     }
-    let mut events = here.events(&job, query.skip).await?;
+    let mut events = here.events(&job, query.skip, &user).await?;
     if query.checked {
-        here.check_last_event(&mut events, &user).await?;
+        here.check_last_event(&job, &mut events, &user).await?;
     }
     let room = here.process.intake.hold_events(&user.name, events.iter().map(event::Event::weight).sum())?;
     let chunks = (0..events.len()).step_by(EVENTS_PER_CHUNK).map(move |first| {
@@ -239,7 +254,8 @@ async fn events(here: Here, user: Asker, job: Path<String>, query: Query<Paramet
 async fn rows(
     here: Here,
     user: Asker,
-    Path((job, part)): Path<(String, u32)>,
+    JobName(job): JobName,
+    Path((_, part)): Path<(String, u32)>,
     query: Query<Parameters>,
 ) -> Answer<Response> {
     let rows = here.rows_part(&job, query.ended_ms, part, &user).await?;

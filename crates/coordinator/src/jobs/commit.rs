@@ -68,7 +68,7 @@ pub async fn decide(
             deciding.await
         }
     };
-    let identity = job.borrow().request().identity();
+    let identity = table.identify(job.borrow().request().identity());
     table.site().tidy(&identity, end, &active.process.stores).await;
     if !matches!(end, End::Open | End::Forgotten) {
         withdraw_notice(active, table, matches!(end, End::Committed(_)), NOTICE_PATIENCE).await;
@@ -126,7 +126,7 @@ async fn run_decision(active: &Active, id: JobId, job: &Job, table: &Destination
     let mut turn = None;
     exclude_vacuums(active, table, &mut turn).await;
     let (options, stores, began) = (&active.process.options, &active.process.stores, Instant::now());
-    let identity = job.borrow().request().identity();
+    let identity = table.identify(job.borrow().request().identity());
     let nudge = job.borrow().nudge.clone();
     let (files, rewritten) = (files(job), rewritten_files(job));
     let computed_ms = job.borrow().status.started_ms.map_or(0, |ms| unix_ms().saturating_sub(ms));

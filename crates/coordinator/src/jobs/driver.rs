@@ -18,7 +18,7 @@ use reweave_protocol::User;
 use reweave_protocol::api::{Code, JobState, Problem, ProblemKind, Submission};
 use reweave_scheduler::{JobId, StageId};
 use reweave_storage::{HUNG, parse_location, show_location};
-use reweave_tables::{Destination, WrittenFile};
+use reweave_tables::{Destination, WrittenFile, shown_output};
 use reweave_warehouse::Warehouse;
 use serde::de::DeserializeOwned;
 use tokio::sync::OwnedSemaphorePermit;
@@ -267,7 +267,9 @@ impl Driver {
             };
             self.end_naming().await;
             let withdrawn = submission.is_withdrawn.then(|| Outcome::Cancelled { by: self.asker().user });
-            if let Some(cancel) = withdrawn.or_else(|| self.active.process.retries.outcome_of(&submission)) {
+            if let Some(cancel) =
+                withdrawn.or_else(|| self.active.process.retries.outcome_of(&submission, &self.asker().user))
+            {
                 return Ok(Some(cancel));
             }
             self.job.send_modify(|it| it.status.runs = run.saturating_sub(1));
@@ -494,6 +496,13 @@ impl Driver {
         if let Some((venue, run)) = elsewhere {
             return Ok(Enqueued::Elsewhere(venue, run));
         }
+        if let Some(table) = destination.as_ref().map(|it| show_location(it.site().location))
+            && let Some(other) = rights::rival(&self.active, &submission.id, &self.asker().user, &table)
+        {
+            let advice = "a table knows an id without its user, so use a new --job-id";
+            let refusal = format!("in {}, job {} belongs to {other}; {advice}", shown_output(&table), submission.id);
+            return Err(Problem::new(ProblemKind::BadRequest, refusal));
+        }
         *self.room.lock() = room;
         if let Some(destination) = destination.as_ref().filter(|it| may_have_successor || it.gives_notice()) {
             self.claim_site(destination).await?;
@@ -508,7 +517,7 @@ impl Driver {
     }
 
     async fn claim_site(&self, destination: &Destination) -> Result<(), Problem> {
-        let (job, began) = (self.job.borrow().request().identity(), Instant::now());
+        let (job, began) = (destination.identify(self.job.borrow().request().identity()), Instant::now());
         if destination.gives_notice() {
             self.noticed.get_or_init(|| Arc::new(destination.clone()));
         }

@@ -9,8 +9,9 @@
 //! | `rows/ID-PART` | A large part, stored by a worker while the job ran. It is deleted at once if the job fails |
 //! | `rows/query-ended-ID` | The names of the large parts. It also dates them, and they are kept for as long as it is |
 //!
-//! NAME is the job's id. Once that is [run anew](History::retire) it is `ID,TIME`, and only the latest answers for the id. So no
-//! run writes over another's files, and no late write brings an earlier run back.
+//! NAME is the job's [key](key_of). Once that is [run anew](History::retire) it is `KEY,TIME`, and only the latest answers for it. So
+//! no run writes over another's files, and no late write brings an earlier run back. Earlier releases went by the id alone.
+//! Such files keep their names, and are [given to their user](History::find_key) in memory.
 //!
 //! Lists and parts end in a checksum, since an Arrow stream has none, and takes zeros for its end.
 //!
@@ -18,6 +19,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::io::{BufReader, BufWriter};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -27,7 +29,9 @@ use itertools::Itertools;
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
+use reweave_delta::commit::{qualified_id, unqualified_id};
 use reweave_operators::Rows;
+use reweave_protocol::ANONYMOUS;
 use reweave_protocol::api::{Code, JobState, JobStatus, unix_ms};
 use reweave_scheduler::JobId;
 use reweave_storage::{delete_if_present, get_if_present};
@@ -101,7 +105,7 @@ impl Folder {
             || serde_json::Deserializer::from_reader(zstd::Decoder::new(&bytes[..]).ok()?).into_iter().next();
         Ok(match kind {
             "jobs" | "jobs-copy" => {
-                serde_json::from_slice::<JobStatus>(&bytes).is_ok_and(|status| status.id == Run::of_file(name).id)
+                serde_json::from_slice::<JobStatus>(&bytes).is_ok_and(|status| status.id == Run::of_file(name).id())
             }
             "events" => matches!(first_event(), Some(Ok(Event { .. }))),
             _ => checked(kind, name, &bytes).is_some(),
@@ -180,22 +184,41 @@ pub struct History {
     readings: Arc<Semaphore>,
 }
 
-/// One run of an id. The time is 0 for the first that the history knows of.
+/// What a cluster knows a job by. Each user's ids are their own, and a cluster without users needs only the id.
+pub fn key_of(id: &str, user: &str) -> String {
+    if user == ANONYMOUS { id.into() } else { qualified_id(id, user) }
+}
+
+/// One run of a key. The time is 0 for the first that the history knows of.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Run {
-    id: String,
+    key: String,
+    /// It does not if an earlier release wrote it, so those runs come first.
+    file_names_user: bool,
     time_ms: u64,
 }
 
 impl Run {
+    fn new(key: &str, time_ms: u64) -> Run {
+        Run { key: key.into(), file_names_user: unqualified_id(key) != key, time_ms }
+    }
+
+    fn all_of(key: &str) -> RangeInclusive<Run> {
+        Run { file_names_user: false, ..Run::new(key, 0) }..=Run::new(key, u64::MAX)
+    }
+
     fn of_file(name: &str) -> Run {
-        let later =
-            name.split_once(',').and_then(|(id, time)| Some(Run { id: id.into(), time_ms: time.parse().ok()? }));
-        later.unwrap_or_else(|| Run { id: name.into(), time_ms: 0 })
+        let later = name.split_once(',').and_then(|(key, time)| Some(Run::new(key, time.parse().ok()?)));
+        later.unwrap_or_else(|| Run::new(name, 0))
+    }
+
+    fn id(&self) -> &str {
+        unqualified_id(&self.key)
     }
 
     fn file(&self) -> String {
-        if self.time_ms == 0 { self.id.clone() } else { format!("{},{}", self.id, self.time_ms) }
+        let name = if self.file_names_user { &self.key } else { self.id() };
+        if self.time_ms == 0 { name.into() } else { format!("{name},{}", self.time_ms) }
     }
 }
 
@@ -230,13 +253,39 @@ impl History {
         })
     }
 
-    fn latest(&self, id: &str) -> Run {
-        let run = |time_ms| Run { id: id.into(), time_ms };
-        self.known.lock().range(run(0)..=run(u64::MAX)).next_back().map_or_else(|| run(0), |(run, _)| run.clone())
+    /// The key of a user's job. Call it before the history is asked about that, so that an earlier release's record is found.
+    pub async fn find_key(&self, id: &str, user: &str) -> Result<String> {
+        if user == ANONYMOUS || self.known.lock().range(Run::all_of(id)).next().is_none() {
+            return Ok(key_of(id, user));
+        }
+        let owner = match self.summary(id).await {
+            Err(error) if error.is::<Forgotten>() => self.stored(&self.latest(id)).await?.unwrap_or_default().user,
+            summary => summary?.user,
+        };
+        let mut known = self.known.lock();
+        let runs = Vec::from_iter(known.extract_if(Run::all_of(id), |_, _| !owner.is_empty()));
+        known.extend(runs.into_iter().map(|(run, entry)| (Run { key: key_of(id, &owner), ..run }, entry)));
+        Ok(key_of(id, user))
     }
 
-    fn archived(&self, id: &str) -> Archived {
-        let run = self.latest(id);
+    /// The keys of all users who have had the id.
+    pub fn keys_of(&self, id: &str) -> Vec<String> {
+        let known = self.known.lock();
+        let runs = known.range(Run::new(id, 0)..).map(|(run, _)| run);
+        runs.take_while(|run| run.id() == id).map(|run| run.key.clone()).dedup().collect()
+    }
+
+    async fn stored(&self, run: &Run) -> Result<Option<JobStatus>> {
+        let stored = get_if_present(&self.state.store, &self.state.path("jobs", &run.file())).await?;
+        Ok(stored.and_then(|bytes| serde_json::from_slice(&bytes).ok()))
+    }
+
+    fn latest(&self, key: &str) -> Run {
+        self.known.lock().range(Run::all_of(key)).next_back().map_or_else(|| Run::new(key, 0), |(run, _)| run.clone())
+    }
+
+    fn archived(&self, key: &str) -> Archived {
+        let run = self.latest(key);
         Archived { time_ms: self.known.lock().get(&run).map(|entry| entry.archived_ms), run }
     }
 
@@ -244,14 +293,14 @@ impl History {
     fn if_still_there<T>(&self, job: &Archived, then: impl FnOnce(&mut Entry) -> T) -> Result<T> {
         match self.known.lock().get_mut(&job.run) {
             Some(entry) if Some(entry.archived_ms) == job.time_ms => Ok(then(entry)),
-            Some(_) => bail!("another job has just taken the id {}", job.run.id),
-            None => Err(Forgotten(job.run.id.clone()).into()),
+            Some(_) => bail!("another job has just taken the id {}", job.run.id()),
+            None => Err(Forgotten(job.run.id().into()).into()),
         }
     }
 
     fn run_of(&self, status: &JobStatus) -> Run {
-        let time_ms = if self.latest(&status.id).time_ms == 0 { 0 } else { status.submitted_ms };
-        Run { id: status.id.clone(), time_ms }
+        let key = key_of(&status.id, &status.user);
+        Run::new(&key, if self.latest(&key).time_ms == 0 { 0 } else { status.submitted_ms })
     }
 
     pub fn has(&self, name: &str) -> bool {
@@ -267,23 +316,22 @@ impl History {
     /// Keeps the run from ever answering for its id again. This comes before the next run is accepted,
     /// so an id whose next run is lost has no job, just as one whose first is.
     pub async fn retire(&self, name: &str, submitted_ms: u64) -> Result<()> {
-        let next = Run { id: name.into(), time_ms: submitted_ms + 1 };
+        let next = Run::new(name, submitted_ms + 1);
         let retired = self.summary(name).await.ok().filter(|it| it.submitted_ms == submitted_ms);
         let JobStatus { user, runs, .. } = retired.filter(JobStatus::has_failed_by_itself).unwrap_or_default();
-        let preparing = JobStatus { id: name.into(), user, runs, ..JobStatus::default() };
+        let preparing = JobStatus { id: next.id().into(), user, runs, ..JobStatus::default() };
         self.state.put_unless_foreign("jobs", &next.file(), serde_json::to_vec(&preparing)?).await?;
         self.known.lock().insert(next, Entry { archived_ms: unix_ms(), is_void: true, summary: None });
         Ok(())
     }
 
     /// How many runs the id has had, if the last was a failure of this user's that was retired, and no other has ended since.
-    pub async fn runs_before_lost_retry(&self, name: &str, user: &str) -> Result<Option<u32>> {
-        let next = self.latest(name);
+    pub async fn runs_before_lost_retry(&self, id: &str, user: &str) -> Result<Option<u32>> {
+        let next = self.latest(&key_of(id, user));
         if next.time_ms == 0 {
             return Ok(None);
         }
-        let stored = get_if_present(&self.state.store, &self.state.path("jobs", &next.file())).await?;
-        let status = stored.and_then(|bytes| serde_json::from_slice::<JobStatus>(&bytes).ok());
+        let status = self.stored(&next).await?;
         Ok(status.filter(|it| !it.state.has_ended() && it.user == user && it.runs > 0).map(|it| it.runs))
     }
 
@@ -336,7 +384,7 @@ impl History {
         for kind in ["jobs", "jobs-copy"] {
             let stored = self.state.get(kind, &run.file()).await;
             let status = stored.as_ref().ok().and_then(|bytes| serde_json::from_slice::<JobStatus>(bytes).ok());
-            if let Some(status) = status.filter(|status| status.id == run.id && status.state.has_ended()) {
+            if let Some(status) = status.filter(|status| status.id == run.id() && status.state.has_ended()) {
                 return self.if_still_there(job, |_| with_code(status));
             }
             if let Err(error) = stored
@@ -348,7 +396,7 @@ impl History {
         readable?;
         self.if_still_there(job, |entry| {
             entry.is_void |= entry.summary.is_none();
-            entry.summary.as_deref().cloned().ok_or_else(|| Forgotten(run.id.clone()).into())
+            entry.summary.as_deref().cloned().ok_or_else(|| Forgotten(run.id().into()).into())
         })?
     }
 
@@ -370,9 +418,9 @@ impl History {
             let wanted = known
                 .iter()
                 .rev()
-                .dedup_by(|a, b| a.0.id == b.0.id)
-                .filter(|(run, it)| !it.is_void && is_wanted(&run.id));
-            wanted.k_largest_by_key(count, |(_, it)| it.archived_ms).map(|(run, _)| run.id.clone()).collect()
+                .dedup_by(|a, b| a.0.key == b.0.key)
+                .filter(|(run, it)| !it.is_void && is_wanted(run.id()));
+            wanted.k_largest_by_key(count, |(_, it)| it.archived_ms).map(|(run, _)| run.key.clone()).collect()
         };
         // Only a job that is forgotten is left out, or a reader would conclude that the others never ran.
         let summary = async |name: String| match self.summary(&name).await {
@@ -526,7 +574,7 @@ mod tests {
         for (id, name) in jobs {
             let job = Job::default();
             job.send_modify(|progress| {
-                progress.status.state = JobState::Succeeded;
+                (progress.status.state, progress.status.user) = (JobState::Succeeded, ANONYMOUS.into());
                 (progress.status.id, progress.rows) = (name.into(), vec![Rows::Inline(name.into())])
             });
             history.add(id, &job).await.unwrap();

@@ -254,7 +254,9 @@ impl Ledger {
             }),
             Record::Submitted(job, request) => {
                 // Only a replay still has the job that this one was sent in place of, whose cancel is spent now.
-                let is_spent = |it: &JobProgress| it.is_unprepared() && it.status.id == request.name;
+                let is_spent = |it: &JobProgress| {
+                    it.is_unprepared() && (&it.status.id, &it.status.user) == (&request.name, &request.user)
+                };
                 self.jobs.retain(|&id, earlier| id >= job || !is_spent(&earlier.borrow()));
                 self.open(job, &request).send_modify(|it| it.first_entry = Some(entry))
             }

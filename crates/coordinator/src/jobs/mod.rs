@@ -10,7 +10,7 @@ mod makers;
 pub(crate) mod overflow;
 pub(crate) mod refusals;
 pub(crate) mod retries;
-mod rights;
+pub(crate) mod rights;
 pub(crate) mod submission;
 pub(crate) mod time_left;
 pub mod uploads;

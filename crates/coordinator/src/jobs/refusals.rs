@@ -13,7 +13,7 @@ use reweave_protocol::api::JobStatus;
 const MAX_BYTES: usize = 32 << 20;
 const BYTES_PER_ENTRY: usize = 1 << 10;
 
-/// The errors, the latest first, each with its job's id and time of submission.
+/// The errors, the latest first, each with its job's full name and time of submission.
 #[derive(Default)]
 pub struct Refusals(Mutex<VecDeque<(String, u64, String)>>);
 
@@ -26,7 +26,7 @@ impl Refusals {
             place_of(&error).map(|(line, column)| format!(" at line {line}, column {column}")).unwrap_or_default()
         );
         let (mut errors, mut bytes) = (self.0.lock(), 0);
-        errors.push_front((job.id.clone(), job.submitted_ms, error));
+        errors.push_front((job.full_name(), job.submitted_ms, error));
         errors.retain(|(.., error)| {
             bytes += BYTES_PER_ENTRY + error.len();
             bytes <= MAX_BYTES
@@ -36,8 +36,8 @@ impl Refusals {
 
     pub fn show(&self, user: &User, mut job: JobStatus) -> JobStatus {
         if job.bad_script && (user.admin || user.name == job.user) {
-            let errors = self.0.lock();
-            let kept = errors.iter().find(|(id, submitted_ms, _)| (id, *submitted_ms) == (&job.id, job.submitted_ms));
+            let (errors, name) = (self.0.lock(), job.full_name());
+            let kept = errors.iter().find(|(of, submitted_ms, _)| (of, *submitted_ms) == (&name, job.submitted_ms));
             job.error = kept.map(|(.., error)| error.clone()).or(job.error);
         }
         job

@@ -80,6 +80,17 @@ async fn check(process: &Process, job: &Job, table: &Destination, needs: &[Privi
     if is_by_name && !is_named { Err(stray("a table")) } else { Ok(()) }
 }
 
+/// The other user whose live job is about to commit to this table under the same id. Two such jobs would share their run, so that
+/// either's failure or cancel would end both.
+pub fn rival(active: &Active, id: &str, user: &str, table: &str) -> Option<String> {
+    let writes_there = |it: Arc<Destination>| !it.edits_catalog() && show_location(it.site().location) == table;
+    active.ledger.lock().jobs.values().find_map(|job| {
+        let job = job.borrow();
+        let is_namesake = job.status.id == id && job.status.user != user && !job.status.state.has_ended();
+        (is_namesake && job.target().is_some_and(writes_there)).then(|| job.status.user.clone())
+    })
+}
+
 /// Tells its table what a committed job has changed about who may write it.
 pub async fn mark_table(process: &Process, job: &Job, table: &Destination) {
     tokio::join!(leave_fence(process, job, table), leave_mark(process, job, table));

@@ -116,8 +116,8 @@ impl JobRequest {
         JobIdentity {
             id: self.name.clone(),
             fingerprint: (hash >> 1) as i64,
-            had_table: false,
             user: self.user.clone(),
+            ..Default::default()
         }
     }
 }

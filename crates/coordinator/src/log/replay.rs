@@ -73,8 +73,9 @@ pub async fn replay(batches: impl Stream<Item = Result<StoredBatch>>) -> Result<
 pub async fn forget_archived(ledger: &mut Ledger, history: &History) {
     for (id, job) in ledger.jobs.clone().into_iter().filter(|(_, job)| job.borrow().is_damaged) {
         let request = job.borrow().request();
-        if history.has(&request.name)
-            && history.summary(&request.name).await.is_ok_and(|past| past.submitted_ms >= request.submitted_ms)
+        if let Ok(key) = history.find_key(&request.name, &request.user).await
+            && history.has(&key)
+            && history.summary(&key).await.is_ok_and(|past| past.submitted_ms >= request.submitted_ms)
         {
             ledger.jobs.remove(&id);
         }

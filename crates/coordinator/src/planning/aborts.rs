@@ -4,6 +4,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::ObjectStoreExt;
 use reweave_delta::commit::check_writable;
 use reweave_delta::log::Log;
+use reweave_sql::limits::lifted_for;
 use reweave_sql::{Result, TABLES_ASKED_AT_ONCE, find_verdict};
 use reweave_storage::{Access, Stores, parse_location, show_location};
 use reweave_tables::{Destination, Error, JobIdentity, Verdict};
@@ -13,8 +14,8 @@ use super::messages::{Cancel, Output};
 use crate::jobs::retries::has_begun;
 
 pub struct Cancelling<'a> {
-    pub output: Output,
-    pub cancel: Cancel,
+    pub output: &'a Output,
+    pub cancel: &'a Cancel,
     pub job: &'a JobIdentity,
     pub warehouse: Option<&'a Warehouse>,
     pub stores: &'a Stores,
@@ -34,7 +35,7 @@ impl Cancelling<'_> {
             None => 1,
         };
         let is_due = self.cancel.has_retry || Some(run) <= self.cancel.cancelled_run;
-        let ask = async |table: &String| has_begun(&parse_location(table)?, &self.job.id, run, self.stores).await;
+        let ask = async |table: &String| has_begun(&parse_location(table)?, self.job, run, self.stores).await;
         let answers: Vec<_> = stream::iter(tables).map(ask).buffered(TABLES_ASKED_AT_ONCE).try_collect().await?;
         let mut venue = tables.iter().zip(answers).rfind(|&(_, has_begun)| has_begun).map(|(table, _)| table);
         if let Some(table) = self.output.table.as_ref().filter(|_| is_due && venue.is_none())
@@ -69,14 +70,48 @@ impl Cancelling<'_> {
             let run = Run { name: &Key::Relation(schema, name), job_id: &job.id, user, number: run };
             log = warehouse.choose_venue(run, &log, self.stores).await?.unwrap_or(log);
         }
-        if let Some(warehouse) = self.warehouse.filter(|it| it.root.catalog() == log) {
-            warehouse.hold_in_catalog(&job.id, run, user, self.stores).await?;
-        }
         let table = show_location(&log);
+        let job = &before_abort(self.warehouse, &table, job, self.stores).await?;
         match reweave_sql::abort_run(&table, job, run, self.stores).await {
             Err(error) if !error.is_transient() => Err(Error::InDoubt(format!("it refuses the abort: {error}")).into()),
             verdict => Ok(Some((table, verdict?))),
         }
+    }
+}
+
+/// Asks `tables` about the user's own job. The catalog may be among them, where another user may have had its id first.
+pub async fn ask_as_own<T>(
+    warehouse: Option<&Warehouse>,
+    tables: &[String],
+    job: &JobIdentity,
+    stores: &Stores,
+    ask: impl AsyncFn(&JobIdentity) -> Result<T>,
+) -> Result<T> {
+    let Some(warehouse) = warehouse.filter(|it| tables.contains(&show_location(&it.root.catalog()))) else {
+        return ask(job).await;
+    };
+    let catalog = warehouse.root.catalog();
+    let identify = || lifted_for(stores.watch_mount(&catalog, warehouse.identify(job, stores)));
+    let known_as = identify().await?;
+    let answer = ask(&known_as).await;
+    if known_as.shared_catalog.is_some() {
+        return answer;
+    }
+    // The other may have come just now, and the answer is then about that job.
+    let known_as = identify().await?;
+    if known_as.shared_catalog.is_some() { ask(&known_as).await } else { answer }
+}
+
+/// The job as its abort in `table` must name it.
+pub async fn before_abort(
+    warehouse: Option<&Warehouse>,
+    table: &str,
+    job: &JobIdentity,
+    stores: &Stores,
+) -> Result<JobIdentity> {
+    match warehouse.filter(|it| show_location(&it.root.catalog()) == table) {
+        Some(warehouse) => Ok(lifted_for(warehouse.hold_in_catalog(job, stores)).await?),
+        None => Ok(job.clone()),
     }
 }
 

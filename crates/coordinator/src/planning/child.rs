@@ -27,7 +27,7 @@ use reweave_warehouse::{Key, Run, User, Warehouse};
 use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
-use super::aborts::{Cancelling, leave_sign};
+use super::aborts::{Cancelling, ask_as_own, before_abort, leave_sign};
 use super::messages::{CatalogText, Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::jobs::submission::{dialect_of, failed, read_options};
 use crate::log::record::PlannedStage;
@@ -158,12 +158,10 @@ impl Server {
         let outputs_of = async |it: Submission, job: Option<&JobIdentity>| {
             let mut outputs =
                 reweave_sql::outputs_of(&it.script, &it.parameters, it.folder.as_deref(), catalog, stores).await?;
-            if let (Some(warehouse), Outputs { name: Some(name), all, present, .. }) = (&warehouse, &mut outputs) {
-                warehouse.leave_out_strangers(all, present.as_ref(), name, &it.id, stores).await?;
-                if let Some(job) = job {
-                    warehouse.leave_out_others_statement(all, present.as_ref(), name, job, stores).await?;
-                    limits::lifted_for(warehouse.leave_out_deleted(all, present.as_ref(), name, job, stores)).await?;
-                }
+            if let (Some(warehouse), Some(job), Outputs { name: Some(name), all, present, .. }) =
+                (&warehouse, job, &mut outputs)
+            {
+                limits::lifted_for(warehouse.narrow(all, present.as_ref(), name, job, stores)).await?;
             }
             reweave_sql::Result::Ok(outputs)
         };
@@ -176,13 +174,10 @@ impl Server {
                     if let Some((warehouse, (schema, name))) = warehouse.as_ref().zip(name) {
                         let name = &Key::Relation(schema, name);
                         let (venues, now) =
-                            tokio::try_join!(warehouse.venues(name, &job.id, stores), warehouse.read(stores))?;
+                            tokio::try_join!(warehouse.venues(name, job, stores), warehouse.read(stores))?;
                         let others = [venues, now.ever_named(name)?, vec![warehouse.root.catalog()]].concat();
                         all = all.into_iter().chain(others.iter().map(show_location)).unique().collect();
-                        warehouse.leave_out_strangers(&mut all, table.as_ref(), name, &job.id, stores).await?;
-                        warehouse.leave_out_others_statement(&mut all, table.as_ref(), name, job, stores).await?;
-                        limits::lifted_for(warehouse.leave_out_deleted(&mut all, table.as_ref(), name, job, stores))
-                            .await?;
+                        limits::lifted_for(warehouse.narrow(&mut all, table.as_ref(), name, job, stores)).await?;
                     }
                     Ok(all)
                 }
@@ -222,15 +217,16 @@ impl Server {
                     }
                     _ => None,
                 };
+                let mut job = JobIdentity::of_any_script(&submission.id, &user.name);
                 if let Some(warehouse) = self.warehouse.as_ref().filter(|_| elsewhere.is_none())
                     && prepared.destination().is_some_and(|it| it.edits_catalog())
                 {
-                    let holding = warehouse.hold_in_catalog(&submission.id, run, &user, stores);
+                    let holding = limits::lifted_for(warehouse.hold_in_catalog(&job, stores));
                     let held = stores.watch_mount(&warehouse.root.catalog(), holding).await;
-                    held.map_err(|error| rejected_for_now(error.into()))?;
+                    job = held.map_err(|error| rejected_for_now(error.into()))?.at(&warehouse.root.catalog());
                 }
                 let elsewhere = elsewhere.map(|venue| (show_location(&venue), run));
-                prepared.begin_run(&submission.id, run, may_have_successor);
+                prepared.begin_run(&job.id, run, may_have_successor);
                 let (text, destination) = (prepared.text(), prepared.destination().cloned());
                 let mut notices = prepared.notices();
                 notices.extend(destination.as_ref().and_then(|it| it.notice.clone()));
@@ -245,19 +241,32 @@ impl Server {
             }
             Question::FindCommit(table, job) => {
                 let found = async {
+                    let warehouse = warehouse.as_deref();
                     match table {
                         Table::Aborting(table, run) => {
+                            let job = before_abort(warehouse, &table, &job, stores).await?;
                             reweave_sql::abort_run(&table, &job, run, stores).await.map(|it| Some((table, it)))
                         }
                         Table::Cancelling(ref output, ref cancel) => {
-                            let (output, cancel, warehouse) = (output.clone(), cancel.clone(), warehouse.as_deref());
+                            let (output, cancel) = (output.clone(), cancel.clone());
                             let tables = locate(table, &job).await?;
-                            Cancelling { output, cancel, job: &job, warehouse, stores }.verdict_among(&tables).await
+                            let ask = async |job: &_| {
+                                Cancelling { output: &output, cancel: &cancel, job, warehouse, stores }
+                                    .verdict_among(&tables)
+                                    .await
+                            };
+                            ask_as_own(warehouse, &tables, &job, stores, ask).await
                         }
                         Table::Awaited(it) => {
-                            reweave_sql::await_verdict(&outputs_of(it, Some(&job)).await?, &job, stores).await
+                            let outputs = outputs_of(it, Some(&job)).await?;
+                            let ask = async |job: &_| reweave_sql::await_verdict(&outputs, job, stores).await;
+                            ask_as_own(warehouse, &outputs.all, &job, stores, ask).await
                         }
-                        _ => reweave_sql::find_verdict(&locate(table, &job).await?, &job, stores).await,
+                        _ => {
+                            let tables = locate(table, &job).await?;
+                            let ask = async |job: &_| reweave_sql::find_verdict(&tables, job, stores).await;
+                            ask_as_own(warehouse, &tables, &job, stores, ask).await
+                        }
                     }
                 };
                 json(found.await.map_err(|error| match error {
@@ -269,7 +278,10 @@ impl Server {
             }
             Question::SearchLog(table, job) => {
                 let is_named = match locate(table, &job).await {
-                    Ok(tables) => reweave_sql::may_have_committed(&tables, &job, stores).await,
+                    Ok(tables) => {
+                        let ask = async |job: &_| reweave_sql::may_have_committed(&tables, job, stores).await;
+                        ask_as_own(warehouse.as_deref(), &tables, &job, stores, ask).await
+                    }
                     // Without the warehouse's catalog, nobody knows which table to ask.
                     Err(error) if !error.is_bad_script() => Err(error),
                     Err(_) => Ok(false),

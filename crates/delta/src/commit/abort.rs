@@ -17,7 +17,7 @@ use crate::{Error, Result};
 
 /// Races the run's commit with its abort, and returns the verdict. After an error the abort may yet land.
 pub async fn abort_run(location: &Url, job: &JobIdentity, run: u32, stores: &Stores) -> Result<Verdict> {
-    let log = Log::open(location, Access::Write, stores).await?;
+    let (log, job) = (Log::open(location, Access::Write, stores).await?, &job.at(location));
     let mut newest = log.load(None).await?;
     if newest.is_none() && !job.had_table && Gates::create(&*log.store, &log, job, run, Side::Abort).await? {
         // A table may have been made meanwhile, and a commit to a table passes no gate.

@@ -61,7 +61,8 @@ impl NewTable<'_> {
             return Ok(Some(format!("the job's new file {} was deleted or changed before the commit", file.path)));
         }
         let now = chrono::Utc::now().timestamp_millis();
-        let lines: String = match self.first_version.commit_actions(&TableState::default(), job, now) {
+        let lines: String = match self.first_version.commit_actions(&TableState::default(), &job.at(self.location), now)
+        {
             Ok(actions) => actions.iter().map(|action| format!("{action}\n")).collect(),
             Err(unsuitable) => return Ok(Some(unsuitable)),
         };
@@ -79,7 +80,8 @@ impl NewTable<'_> {
         let named = log.transaction(newest, job.app_id(NAMED)).await?;
         if named == Some(self.hash()) {
             let table = Log::open(self.location, Access::Write, stores).await?;
-            match job.read(&table, table.load(None).await?.as_ref(), self.first_version.added).await? {
+            match job.at(self.location).read(&table, table.load(None).await?.as_ref(), self.first_version.added).await?
+            {
                 Reading::Committed(own) => return Ok(Reading::Committed(FoundCommit { is_of_new_table: true, ..own })),
                 broken @ Reading::Broken(_) => return Ok(broken),
                 _ => {}

@@ -45,4 +45,6 @@ pub use site::{
     SITE_FOLDER, Site, check_writable, discard, gate_of_stake, is_passed_gate, open_to_ask, run_name, stake_name,
     store_time_ms, tag_start,
 };
-pub use witness::{FoundCommit, JobIdentity, Verdict, find_commit, look_for, may_have_committed};
+pub use witness::{
+    FoundCommit, JobIdentity, Verdict, find_commit, look_for, may_have_committed, qualified_id, unqualified_id,
+};

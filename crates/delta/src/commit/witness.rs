@@ -9,6 +9,9 @@
 //! | `reweave/ID/version`, `reweave/ID/files`, `reweave/ID/rows` | What it committed |
 //! | `reweave/ID/named` | In a catalog, a hash of the location of the table that it has made |
 //! | `reweave/ID/aborted` | The runs up to this number never commit |
+//!
+//! A table knows an id without its user. All users share a catalog, so there `ID` is [qualified](qualified_id) for each but the
+//! first who has it.
 
 use std::collections::{BTreeMap, HashMap};
 
@@ -20,6 +23,7 @@ use reweave_storage::{Stores, show_location};
 use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use twox_hash::XxHash3_64;
 use url::Url;
 
 use super::drafts::Drafts;
@@ -53,6 +57,17 @@ pub struct JobIdentity {
     pub had_table: bool,
     /// Whose name its versions bear.
     pub user: String,
+    /// The catalog, if another user had the id there first.
+    pub shared_catalog: Option<Url>,
+}
+
+/// Tells one user's id from the same id of another. No id has this mark in it, and a user's name may have any letter.
+pub fn qualified_id(id: &str, user: &str) -> String {
+    format!("{id}!{:016x}", XxHash3_64::oneshot(user.as_bytes()))
+}
+
+pub fn unqualified_id(id: &str) -> &str {
+    id.split_once('!').map_or(id, |(id, _)| id)
 }
 
 /// What a table has on record of a job.
@@ -81,7 +96,7 @@ pub struct FoundCommit {
 
 /// What the newest version of the table says of the job. A table that has never existed says nothing.
 pub async fn find_commit(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<Option<Verdict>> {
-    let log = open_to_ask(table, stores).await?;
+    let (log, job) = (open_to_ask(table, stores).await?, &job.at(table));
     let read = async || {
         let settled = Drafts::settle(&log).await;
         match job.read(&log, log.load(None).await?.as_ref(), &[]).await? {
@@ -127,7 +142,8 @@ impl Log {
     pub async fn keep_uncommitted(&self, jobs: &mut Vec<JobIdentity>) -> Result<()> {
         if let Some(newest) = self.load(None).await? {
             let ids = self.transaction_ids(&newest).await?;
-            jobs.retain(|job| !ids.contains(&job.app_id("")));
+            let qualified = |job: &JobIdentity| format!("{PREFIX}{}", qualified_id(&job.id, &job.user));
+            jobs.retain(|job| !ids.contains(&job.app_id("")) && !ids.contains(&qualified(job)));
         }
         Ok(())
     }
@@ -135,7 +151,7 @@ impl Log {
 
 /// For when [`find_commit`] has not lived to answer. It replays nothing, and so takes little memory.
 pub async fn may_have_committed(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<bool> {
-    job.may_be_named_in(&open_to_ask(table, stores).await?).await
+    job.at(table).may_be_named_in(&open_to_ask(table, stores).await?).await
 }
 
 /// The files that are no longer as they were written, and the store's time for the newest of the rest.
@@ -194,8 +210,19 @@ async fn lost_file(log: &Log, version: u64, files: &[WrittenFile]) -> Result<Opt
 }
 
 impl JobIdentity {
-    /// The fingerprint of one who only asks whether the id has committed, with whatever script.
+    /// The fingerprint of one who only asks whether the user has committed the id, with whatever script.
     pub const ANY_SCRIPT: i64 = i64::MIN;
+
+    pub fn of_any_script(id: &str, user: &str) -> Self {
+        JobIdentity { id: id.into(), user: user.into(), fingerprint: Self::ANY_SCRIPT, ..Default::default() }
+    }
+
+    /// The job as the log at this location knows it.
+    pub fn at(&self, log: &Url) -> JobIdentity {
+        let id = unqualified_id(&self.id);
+        let is_shared = self.shared_catalog.as_ref().is_some_and(|it| show_location(it) == show_location(log));
+        JobIdentity { id: if is_shared { qualified_id(id, &self.user) } else { id.into() }, ..self.clone() }
+    }
 
     pub(super) fn app_id(&self, detail: &str) -> String {
         format!("{PREFIX}{}{detail}", self.id)
@@ -234,6 +261,10 @@ impl JobIdentity {
     ) -> Result<Reading> {
         let commit =
             log.sound_commit_at(found.version, &newest.fork_cache()).await?.filter(|it| self.is_committed_by(it));
+        let is_anothers = |commit: &Commit| commit.user.as_ref().is_some_and(|user| *user != self.user);
+        if self.fingerprint == Self::ANY_SCRIPT && commit.as_ref().is_some_and(is_anothers) {
+            return Ok(Reading::IdTaken);
+        }
         let logged: Option<Vec<_>> =
             commit.map(|commit| commit.added.iter().map(|(file, _)| WrittenFile::of(file)).collect());
         if let Some(file) = lost_file(log, found.version, logged.as_deref().unwrap_or(own_files)).await? {

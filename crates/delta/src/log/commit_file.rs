@@ -15,6 +15,8 @@ use crate::{Error, Result};
 #[derive(Default)]
 pub struct Commit {
     pub operation: Option<String>,
+    /// Its `userName`.
+    pub user: Option<String>,
     /// Its `operationParameters`.
     pub parameters: Value,
     /// Whether it says that it appends without having read the table. Some writers give only their mode.
@@ -46,6 +48,7 @@ impl Commit {
         let info = take("commitInfo");
         if let Some(info) = &info {
             self.operation = self.operation.take().or_else(|| text(&info["operation"]));
+            self.user = text(&info["userName"]);
             let is_append = info["operationParameters"]["mode"] == "Append";
             self.is_blind_append = info["isBlindAppend"].as_bool().unwrap_or(is_append);
         }

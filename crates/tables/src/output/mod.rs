@@ -181,6 +181,7 @@ impl Destination {
     /// Numbers the run. One that `may_have_successor` gets a stake, which [`Site::claim`] must then make.
     pub fn begin_run(&mut self, job_id: &str, run: u32, may_have_successor: bool) {
         self.stake = may_have_successor.then(|| stake_name(job_id, run));
+        self.note_job_id(job_id);
         let (Run::Numbered(number) | Run::Named(number, _) | Run::Export(number, _)) = &mut self.run;
         *number = run;
     }

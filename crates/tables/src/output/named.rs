@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::datatypes::{DataType, Field, Schema};
 use itertools::Itertools;
-use reweave_delta::commit::{Change, EntryChange, NewTable};
+use reweave_delta::commit::{Change, EntryChange, JobIdentity, NewTable};
 use reweave_storage::{Stores, show_location};
 use reweave_warehouse::{Edit, Privilege, Root, Snapshot};
 use serde::{Deserialize, Serialize};
@@ -47,6 +47,8 @@ struct CatalogCommit {
     root: Root,
     table: Destination,
     edit: Edit,
+    /// What the catalog knows the job by, once its run has begun.
+    job_id: Option<String>,
 }
 
 /// Plans are sent without the names of fields, and the JSON within a catalog's edit or a RESTORE cannot be read without them.
@@ -88,7 +90,7 @@ impl Destination {
                 options: WriteOptions { mode: super::Mode::Append, ..WriteOptions::default() },
                 ..self.clone()
             };
-            CatalogCommit { root: catalog.root.clone(), table, edit }
+            CatalogCommit { root: catalog.root.clone(), table, edit, job_id: None }
         });
         self.run = Run::Named(1, Box::new(Named { columns, catalog, ..Named::default() }));
     }
@@ -148,6 +150,19 @@ impl Destination {
         }
     }
 
+    pub(super) fn note_job_id(&mut self, id: &str) {
+        if let Run::Named(_, named) = &mut self.run
+            && let Some(commit) = &mut named.catalog
+        {
+            commit.job_id = Some(id.into());
+        }
+    }
+
+    /// The job as the log that gives this run's verdict knows it.
+    pub fn identify(&self, job: JobIdentity) -> JobIdentity {
+        JobIdentity { id: self.catalog().and_then(|it| it.job_id.clone()).unwrap_or(job.id), ..job }
+    }
+
     pub fn edits_catalog(&self) -> bool {
         self.catalog().is_some()
     }
@@ -165,7 +180,7 @@ impl Destination {
                     commit.table.table_id.as_deref() == warehouse.table_id() && warehouse.table_id().is_some();
                 let table = Destination { location: root.catalog(), ..commit.table.clone() };
                 let location = commit.edit.new_folder().map_or(Ok(root.catalog()), |folder| root.table(folder))?;
-                named.catalog = Some(CatalogCommit { root: root.clone(), table, edit: commit.edit.clone() });
+                named.catalog = Some(CatalogCommit { root: root.clone(), table, ..commit.clone() });
                 is_same.then_some(location)
             }
             _ => warehouse.counterpart(&self.location, self.table_id.as_deref(), stores).await?,

@@ -54,7 +54,9 @@ impl<'a> Records<'a> {
             let aborted_runs = own().map(|abort| abort.run).max().or(Some(0));
             return Ok(Reading::Uncommitted(Standing { aborted_runs, ..Standing::default() }));
         };
-        if ![commit.fingerprint, JobIdentity::ANY_SCRIPT].contains(&self.job.fingerprint) {
+        if ![commit.fingerprint, JobIdentity::ANY_SCRIPT].contains(&self.job.fingerprint)
+            || commit.user != self.job.user
+        {
             return Ok(Reading::IdTaken);
         }
         let lost = match ExportedFile::of(&self.site, self.stores)? {

@@ -1,0 +1,51 @@
+//! Each user's ids are their own. So a request's name for a job is turned into its [key](key_of) once, here.
+//!
+//! | Name | Means |
+//! |---|---|
+//! | `USER/ID` | That user's job |
+//! | `/ID` | The asker's. A client that acts on what it is told of its own job must use this |
+//! | `ID` | The asker's, or else that of the only user who has the id |
+
+use itertools::Itertools;
+use reweave_protocol::api::{self, Problem, ProblemKind};
+use reweave_protocol::{ANONYMOUS, User};
+
+use super::handle::{find, status_in, unavailable};
+use crate::active::Active;
+use crate::jobs::history::key_of;
+
+/// There need be no job with the key.
+pub(super) async fn resolve(active: &Active, name: &str, asker: &User) -> Result<String, Problem> {
+    let (owner, id) = name.rsplit_once('/').map_or((None, name), |(owner, id)| (Some(owner), id));
+    api::check_job_id(id).map_err(|_| Problem::new(ProblemKind::NotFound, format!("there is no job {name}")))?;
+    let own = active.history.find_key(id, &asker.name).await.map_err(unavailable)?;
+    match owner {
+        Some("") => Ok(own),
+        // Where there are no users, an earlier release's record stays under its id, whoever had it.
+        Some(owner) if asker.name == ANONYMOUS && status_in(active, id).await.is_ok_and(|it| it.user == owner) => {
+            Ok(own)
+        }
+        Some(owner) => Ok(key_of(id, owner)),
+        None if find(active, &own).is_ok() => Ok(own),
+        None => Ok(only_key(active, id).await?.unwrap_or(own)),
+    }
+}
+
+async fn only_key(active: &Active, id: &str) -> Result<Option<String>, Problem> {
+    let live = Vec::from_iter(active.ledger.lock().jobs.values().map(|job| key_of(id, &job.borrow().status.user)));
+    let mut jobs = Vec::new();
+    for key in live.into_iter().chain(active.history.keys_of(id)).unique().collect_vec() {
+        match status_in(active, &key).await {
+            Err(Problem { kind: ProblemKind::NotFound, .. }) => {}
+            status => jobs.push((status?.full_name(), key)),
+        }
+    }
+    if jobs.len() > 1 {
+        let names = jobs.iter().map(|(name, _)| name).sorted().join(" or ");
+        return Err(Problem::new(
+            ProblemKind::BadRequest,
+            format!("several users have a job {id}: name it as {names}"),
+        ));
+    }
+    Ok(jobs.pop().map(|(_, key)| key))
+}
