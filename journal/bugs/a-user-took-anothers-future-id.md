@@ -4,8 +4,6 @@
 
 **Cause.** A cluster has one record for each id, and it belonged to whoever came first. A statement of bo's in the catalog also answered for ada's table.
 
-**Still open.** Only the catalog's part is mended: it is not asked about a write to a table if only another user has had the id there.
-
 **Tried, and undone.** An ended job gave its id up to another user's write, unless it had run on that very table. We guessed that its own table would answer for
 it, and that only a line of `jobs` would go. Independent testing showed that the record is needed:
 
@@ -16,10 +14,15 @@ it, and that only a line of `jobs` would go. Independent testing showed that the
 
 The first and third do more harm than the bug, which is a refusal that runs nothing.
 
-**Not tried.** Ids of each user's own, which would remove the cause. Every address, the history's files and the tables' `txn` actions know an id without its user,
-and an admin must be able to name any job.
+**Mended** by ids of each user's own, which erases no record.
 
-**Tests.** `tests/sharing/test_others_ids.py` has those four scenes. `test_a_user_does_not_take_the_id_of_anothers_nightly_job`,
-`test_no_job_of_one_who_may_not_write_a_table_takes_the_id_of_its_load` and `test_a_users_view_does_not_take_the_id_of_anothers_new_table` are expected to fail.
+- A request's name becomes a key once, at the edge: the id and a hash of the user. Files of earlier releases keep their names, and are given to their user in memory when
+  the id is next used. Renaming them would have needed a migration that survives a crash, and reading them all would have slowed a takeover.
+- In the catalog and among the venues, the first user keeps the plain id, and later ones get the qualified one. Qualifying all would have made every lookup read two ids, to
+  find what earlier releases committed. An earlier release could commit a user's job under an id that another had first, so that case is still looked for.
+- Tables' `txn` ids stay, since they are kept for ever. So `status`, which asks a table about an id with any script, took another user's commit for this one's. It now compares the commit's user.
+- Two users' live jobs on one table would share a run, and one's cancel would end both. A cluster refuses the second.
+
+**Tests.** `tests/sharing/test_others_ids.py` has those four scenes, and the relatives.
 
 **Found by** independent testing of the operator's tools, at 31fb1c37.
