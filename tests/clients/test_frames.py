@@ -15,7 +15,6 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from harness.open_bugs import open_bug
 from harness.package import package
 from harness.warehouse import Session, commits_of, with_warehouse
 
@@ -292,7 +291,6 @@ def test_adbc_takes_names_as_they_are_and_serves_the_libraries(sql, t):
     assert sql(f"FROM {t} ORDER BY n") == [(1,), (2,)]
 
 
-@open_bug("promise", shows="note is Utf8 in the table, but Float64", error=reweave.Error)
 def test_a_frames_column_without_values_fits_a_column_of_text(client: reweave.Connection, t: str) -> None:
     for note in ["fragile", ""]:
         client.upload(t, pd.read_csv(io.StringIO(f"id,note\n1,{note}\n")), mode="create_append")

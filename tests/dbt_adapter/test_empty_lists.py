@@ -4,7 +4,6 @@ import json
 
 from harness.command_line import both
 from harness.dbt import Project
-from harness.open_bugs import open_bug
 from harness.site import sql, warehouse
 
 
@@ -45,7 +44,6 @@ def test_lists_and_fields_without_values_keep_their_shape_beside_stored_structs(
         assert found == ["1,36,1,x,false", "0,,0,y,false", "1,,,y,false", ",,,,true"]
 
 
-@open_bug("promise", shows="Unsupported TRY_CAST")
 def test_an_empty_list_inside_a_list_of_structs_takes_the_stored_type(tmp_path):
     with warehouse(tmp_path) as cluster:
         sql(cluster, "create schema shop", "create table shop.m as select [{'parts': [{'a': 9}]}] as n")

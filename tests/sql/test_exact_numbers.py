@@ -3,7 +3,6 @@
 from decimal import Decimal
 
 import pytest
-from harness.open_bugs import open_bug
 
 AMOUNTS = "(SELECT 1 AS id, '1234567890123456.78'::DECIMAL(18, 2) AS amount) a"
 
@@ -12,7 +11,6 @@ def values(cluster, query):
     return cluster.query(query).rows.column(0).to_pylist()
 
 
-@open_bug("wrong", shows="became a double")
 def test_a_rate_in_a_with_query_keeps_an_amount_exact(cluster):
     query = f"WITH r AS (SELECT 0.15 AS rate) SELECT amount * rate FROM {AMOUNTS}, r"
     assert values(cluster, query) == [Decimal("185185183518518.5170")], "the amount became a double"

@@ -197,15 +197,22 @@ def test_a_time_in_quotes_is_united_with_times_as_one(answer):
     assert answer(f"{CUTOFFS} SELECT min(x) FROM (SELECT cutoff AS x FROM c UNION ALL SELECT '8:00')") == ["08:00:00"]
 
 
-@pytest.mark.parametrize(("amount", "exact"), [("price", 4461221.01), ("n * 1000.0", 4461221000), ("n * 9", 40150989)])
-def test_an_amount_that_a_float_would_round_fails_unless_that_is_cast(cluster, amount, exact):
-    rows = "(VALUES (4461221, 4461221.01::DECIMAL(12, 2), 1::FLOAT)) v (n, price, rate)"
-    for product in [f"{amount} * rate", f"rate + {amount}"]:
-        assert "CAST the FLOAT to DOUBLE" in cluster.run(f"SELECT {product} FROM {rows}", code=1).stderr
-    assert cluster.query(f"SELECT {amount} * rate::DOUBLE AS x FROM {rows}").rows.to_pylist() == [{"x": exact}]
+BESIDE_FLOAT = "(VALUES (4461221, 4461221.01::DECIMAL(12, 2), 1::FLOAT)) v (n, price, rate)"
 
 
-def test_a_short_amount_becomes_a_float_beside_one(cluster):
+def test_an_integer_that_a_float_would_round_fails_unless_that_is_cast(cluster):
+    for product in ["n * 9 * rate", "rate + n * 9"]:
+        assert "CAST the FLOAT to DOUBLE" in cluster.run(f"SELECT {product} FROM {BESIDE_FLOAT}", code=1).stderr
+    assert cluster.query(f"SELECT n * 9 * rate::DOUBLE AS x FROM {BESIDE_FLOAT}").rows.to_pylist() == [{"x": 40150989}]
+
+
+@pytest.mark.parametrize(("amount", "exact"), [("price", 4461221.01), ("n * 1000.0", 4461221000)])
+def test_a_decimal_keeps_its_digits_beside_a_float(cluster, amount, exact):
+    found = cluster.query(f"SELECT {amount} * rate AS x, rate + {amount} AS y FROM {BESIDE_FLOAT}").rows
+    assert found.to_pylist() == [{"x": exact, "y": exact + 1}]
+
+
+def test_a_short_amount_is_computed_with_a_float(cluster):
     rows = "(VALUES (3, 19.99::DECIMAL(38, 18), 0.5::FLOAT), (NULL, NULL, 1::FLOAT)) v (n, price, rate)"
     found = cluster.query(f"SELECT (n * rate)::TEXT AS a, (price * rate)::TEXT AS b FROM {rows} ORDER BY n").rows
     assert found.to_pydict() == {"a": ["1.5", None], "b": ["9.995", None]}

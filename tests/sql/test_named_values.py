@@ -2,7 +2,6 @@
 
 import pytest
 from harness.command_line import answer, in_warehouse, rows
-from harness.open_bugs import open_bug
 
 
 @pytest.mark.parametrize(
@@ -50,7 +49,6 @@ def test_a_float_finds_its_constant_in_a_list_with_an_integer_column(tmp_path, t
     assert answer(tmp_path, query + test) == ["1"], "the row is lost"
 
 
-@open_bug("wrong", shows="the row is lost")
 def test_a_constant_finds_its_float_beside_a_decimal_bound(tmp_path):
     query = "SELECT count(*) FROM (VALUES (0.15::FLOAT, 1::DECIMAL(9, 2))) v (f, m) WHERE "
     assert answer(tmp_path, query + "0.15 >= f AND 0.15 <= m") == ["1"]

@@ -1,7 +1,7 @@
 """Statements keep their meaning where types meet, or tables of one name."""
 
 import pytest
-from harness.command_line import answer, both, in_warehouse, rows
+from harness.command_line import alone, answer, both, in_warehouse, is_refused, rows
 from harness.site import exit_code, sql, warehouse
 
 
@@ -49,11 +49,10 @@ def test_an_amount_times_a_rate_in_a_view_keeps_its_digits_beside_a_float(tmp_pa
         "12.5::DECIMAL(38, 18) * (1 - fee) * 40.25::DECIMAL(38, 18)",
     ],
 )
-def test_a_product_with_a_rate_still_runs(tmp_path, value):
-    for folder, is_triggered in both(tmp_path):
-        cast = "" if is_triggered else "::DOUBLE"
-        rates = f"0.002{cast} AS fee, 0.9216589861751{cast} AS fx"
-        answer(folder, f"WITH r AS (SELECT {rates}) SELECT {value} FROM r")
+def test_a_product_of_long_decimals_fails_with_advice_that_works(tmp_path, value):
+    query = "WITH r AS (SELECT 0.002{0} AS fee, 0.9216589861751{0} AS fx) SELECT {1} FROM r"
+    assert is_refused(alone(tmp_path, query.format("", value)), "::DOUBLE")
+    answer(tmp_path, query.format("::DOUBLE", value))
 
 
 @pytest.mark.parametrize(
@@ -71,11 +70,16 @@ def test_a_rate_still_goes_into_the_doubles_that_the_same_script_made(tmp_path, 
         each(folder, view, f"CREATE TABLE t (x {column})", f"INSERT INTO t {query}")
 
 
-def test_a_nightly_append_outlasts_a_change_of_its_rate(tmp_path):
-    load = """CREATE OR APPEND TABLE t AS WITH r AS (SELECT {} AS rate)
-        SELECT value * rate AS fee FROM range(1, 4), r"""
-    for folder, is_triggered in both(tmp_path):
-        each(folder, load.format("0.5"), load.format("0.25" if is_triggered else "0.5"))
+def test_a_nightly_append_never_rounds_a_finer_rate(tmp_path):
+    load = """CREATE OR APPEND TABLE {} AS WITH r AS (SELECT {} AS rate)
+        SELECT value * rate AS fee FROM range(1, 2), r"""
+    assert is_refused(in_warehouse(tmp_path, load.format("t", "0.5")), "dialect=2")
+    rows(in_warehouse(tmp_path, load.format("t", "0.5"), dialect=2))
+    assert is_refused(in_warehouse(tmp_path, load.format("t", "0.25"), dialect=2), "fee does not fit")
+    assert each(tmp_path, "FROM t") == ["0.5"]
+    # A table that 0.1.0 made of this script has doubles.
+    each(tmp_path, load.format("u", "0.5::DOUBLE"), load.format("u", "0.25"))
+    assert each(tmp_path, "FROM u ORDER BY fee") == ["0.25", "0.5"]
 
 
 @pytest.mark.parametrize(

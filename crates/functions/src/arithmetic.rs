@@ -136,6 +136,13 @@ fn compute(
         }
         _ => None,
     };
+    let kernel = |left: &dyn Datum, right: &dyn Datum| match (kernel(left, right), call.return_type()) {
+        // Arrow would show the operands without their points.
+        (Err(ArrowError::ArithmeticOverflow(_)), result @ DataType::Decimal128(..)) => {
+            Err(ArrowError::ArithmeticOverflow(format!("a result does not fit in {result}")))
+        }
+        (outcome, _) => outcome,
+    };
     let slowly = || apply(left, right, kernel).map_err(|error| blame(error, call.args.get(2)));
     quick.map_or_else(slowly, |result| Ok(result.into()))
 }

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::{Array, ArrayData, ArrayRef, AsArray, make_array, new_empty_array};
+use datafusion::arrow::array::{Array, ArrayData, ArrayRef, AsArray, NullArray, make_array, new_empty_array};
 use datafusion::arrow::compute::kernels::cmp::distinct;
 use datafusion::arrow::datatypes::{DataType, Field, FieldRef, Fields, Float64Type, Int64Type, TimeUnit};
 use datafusion::arrow::util::display::array_value_to_string;
@@ -21,7 +21,8 @@ use crate::texts::{
 };
 use crate::times::{TIMESTAMP, UTC, tick_of};
 
-pub(crate) const ALL: [Simple; 4] = [PREPARED_ITEMS, UNCHANGED_BY_CAST, WHOLE_MICROSECONDS, NEAREST_FLOAT];
+pub(crate) const ALL: [Simple; 5] =
+    [PREPARED_ITEMS, UNCHANGED_BY_CAST, WITHOUT_VALUES, WHOLE_MICROSECONDS, NEAREST_FLOAT];
 
 /// `value`, made ready for a cast. Arrow's casts cut off a fraction where DuckDB's and PostgreSQL's round, and spell
 /// times in another way.
@@ -29,7 +30,7 @@ pub fn prepared(value: Expr, from: &DataType, to: &DataType) -> Result<Expr> {
     Ok(match preparation(from, to) {
         Some(function) => function.call([value]),
         None if respelled(from, to)? != *from
-            || from.is_nested() && has_part(from, to, drops_zone)
+            || from.is_nested() && has_part(from, to, |from, to| drops_zone(from, to) || nests_text(from, to))
             || has_part(from, to, |from, to| preparation(from, to).is_some() || is_coarser(from, to)) =>
         {
             PREPARED_ITEMS.call([value, any_value_of(to)?])
@@ -90,8 +91,16 @@ fn drops_zone(from: &DataType, to: &DataType) -> bool {
     matches!((from, to), (DataType::Timestamp(_, Some(zone)), DataType::Timestamp(_, None)) if &**zone != UTC)
 }
 
+/// Whether text is cast to a list or a struct. Only NULL can be, as a file's column is text if it has no value.
+pub fn nests_text(from: &DataType, to: &DataType) -> bool {
+    from.is_string() && to.is_nested()
+}
+
 /// A time that loses its zone goes by that zone's clocks, as one that is not nested does.
 fn prepare_item(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    if nests_text(values.data_type(), to) {
+        return as_nulls(values).map_or_else(|| exec_err!("text cannot be cast to {to}, unless it is NULL"), Ok);
+    }
     let (DataType::Timestamp(unit, _), true) = (values.data_type(), drops_zone(values.data_type(), to)) else {
         return prepare(values, to);
     };
@@ -217,6 +226,35 @@ fn refuse_changes(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     let Some(row) = changed else { return Ok(values.clone()) };
     let value = array_value_to_string(values, row)?;
     exec_err!("'{value}' is needed as {to} here, which cannot hold all of it; CAST it to the type that you mean")
+}
+
+/// `value`, whose parts have the type NULL where `to` has. It fails the job if one of those has a value.
+pub fn without_values(value: Expr, to: &DataType, column: &str) -> Result<Expr> {
+    Ok(WITHOUT_VALUES.call([value, any_value_of(to)?, lit(column)]))
+}
+
+const WITHOUT_VALUES: Simple = Simple {
+    name: "without_values",
+    naming: Naming::Argument,
+    result: |arguments| {
+        Some(map_parts(&new_empty_array(arguments.first()?), arguments.get(1)?, drop_type).ok()?.data_type().clone())
+    },
+    body: Arrays(|values, _| {
+        map_parts(&values[0], values[1].data_type(), drop_type).or_else(|_| {
+            exec_err!(
+                "{} had no value in the rows that were sampled, but has one later; declare the file's columns, or CAST it",
+                array_value_to_string(&values[2], 0)?
+            )
+        })
+    }),
+};
+
+fn drop_type(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
+    if to.is_null() { as_nulls(values).map_or_else(|| exec_err!("it has a value"), Ok) } else { Ok(values.clone()) }
+}
+
+fn as_nulls(values: &ArrayRef) -> Option<ArrayRef> {
+    (values.logical_null_count() == values.len()).then(|| Arc::new(NullArray::new(values.len())) as _)
 }
 
 /// The text of a time, which fails the job if it has digits that a table's timestamp would lose.

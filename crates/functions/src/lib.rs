@@ -7,6 +7,7 @@ mod arithmetic;
 mod average;
 pub mod blame;
 pub mod casts;
+pub mod constants;
 mod error;
 pub mod floats;
 mod formats;
@@ -78,13 +79,18 @@ fn build() -> Result<SessionState> {
         &lookalikes::checks::ALL,
         &[quotients::FLOOR_DIVIDE, quotients::FRACTION],
         &[error::ERROR, blame::CAST, precision::CHECKED, OF_ONE_ROW, nested::WITHOUT_HIDDEN_VALUES, nested::SORT_KEY],
+        &[constants::MEETS_AS_FLOAT],
         &[uncopied::FIRST_KNOWN, uncopied::IS_BETWEEN, nested::FLOAT_BITS, nested::FROM_FLOAT_BITS],
     ]
     .concat();
     let markers =
         [Marker::Sealed, Marker::SpelledOut, Marker::Nullable, Marker::OrElse, Marker::Whole].map(Marker::function);
     let ours = simple.into_iter().map(Simple::function).chain(markers).chain(trims::functions());
-    for function in ours.chain(random::functions()).chain(strict::functions()).chain([series::range()]) {
+    for function in ours
+        .chain(random::functions())
+        .chain(strict::functions())
+        .chain([series::range(), constants::decimal_constant()])
+    {
         state.register_udf(function)?;
     }
     // The first three go round our casts. `to_time` misreads `%f`, and `nvl2` casts its results to the type of what it

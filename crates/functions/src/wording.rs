@@ -31,6 +31,10 @@ pub fn reword(message: &str) -> String {
             r"^Cast error: Format error",
             "the format has a field that is unknown, or that its value lacks, such as %Z".into(),
         ),
+        (
+            r"(?s)^.*(?:a result does not fit in Decimal|would exceed max scale of).*",
+            "$0; a decimal has at most 38 digits, so make a double of one operand, as in 0.15::DOUBLE".to_owned(),
+        ),
         (r"^Divide by zero error.*", "$0; x / NULLIF(y, 0) gives NULL instead".to_owned()),
         (
             r#"(?s)^(.* must be in GROUP BY or an aggregate function): While expanding wildcard, column "(.*?)" must appear.*"#,

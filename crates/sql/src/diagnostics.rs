@@ -37,7 +37,7 @@ pub fn diagnose(error: &DataFusionError, source: &Source, statement: SourceSpan)
         }
     };
     let place = innermost_place(error).or(place).unwrap_or(statement);
-    source.error_at(place, unnamed_subqueries::ADDED.replace_all(&message, "")).with_code(code_of(error))
+    source.error_at(place, unnamed_subqueries::without_added(&message)).with_code(code_of(error))
 }
 
 fn code_of(error: &DataFusionError) -> Code {

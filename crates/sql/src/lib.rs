@@ -49,10 +49,12 @@ mod warehouse;
 mod words;
 
 use std::collections::BTreeMap;
+use std::future::ready;
 use std::path::Path;
 use std::sync::Arc;
 
 use chrono::{DateTime, SubsecRound, Utc};
+use datafusion::arrow::datatypes::Schema;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -61,6 +63,7 @@ use reweave_tables::{Destination, JobIdentity, Verdict};
 use serde::{Deserialize, Serialize};
 
 pub use catalog::Catalog;
+use dialect::{changed_types, valueless};
 pub use error::{Error, Result};
 pub use information_schema::{CATALOG as DEFAULT_CATALOG, Listing, SCHEMA as DEFAULT_SCHEMA};
 pub use placeholders::{Bound, Description, MAY_BE_FRACTION, bind, describe};
@@ -157,6 +160,7 @@ pub async fn prepare(
         None => None,
         Some((output, location)) if let Some(export) = output.export => {
             warehouse.check_write(output, &location, None).await?;
+            changed_types::refuse(&plan, script.query()?, &scope, &tables, ready(Schema::empty())).await?;
             let destination = Destination::prepare_export(&location, plan.schema().as_arrow(), export, stores);
             let mut destination = limits::lifted_for(stores.watch_mount(&location, destination)).await?;
             destination.schema = lookalikes::with_notes((*destination.schema).clone(), &scope, &tables)?.into();
@@ -164,15 +168,26 @@ pub async fn prepare(
         }
         Some((output, location)) => {
             warehouse.check_write(output, &location, definition.as_ref()).await?;
-            let rows = match tables.get(edits::TARGET) {
-                Some(table) => datafusion::arrow::datatypes::Schema::new(upkeep::own_columns(table)),
-                None => lookalikes::offered_columns(&plan, &state).map_err(|it| scope.diagnose(&it))?,
-            };
-            let rows = &lookalikes::with_notes(rows, &scope, &tables)?;
             let (partition_by, options) = match definition.as_ref().and_then(|it| it.options.as_ref()) {
                 Some(options) if definition.as_ref().is_some_and(|it| it.query.is_some()) => (&[][..], options),
                 options => (&output.partition_by[..], options.unwrap_or(&output.options)),
             };
+            // Any trouble with the table is reported below.
+            let kept_columns = async || match options.keeps_columns() {
+                true => limits::lifted_for(warehouse.columns_at(&location))
+                    .await
+                    .map_or(Schema::empty(), Arc::unwrap_or_clone),
+                false => Schema::empty(),
+            };
+            changed_types::refuse(&plan, script.query()?, &scope, &tables, kept_columns()).await?;
+            let rows = match tables.get(edits::TARGET) {
+                Some(table) => Schema::new(upkeep::own_columns(table)),
+                None => {
+                    let offered = lookalikes::offered_columns(&plan, &state).map_err(|it| scope.diagnose(&it))?;
+                    valueless::offer(offered, &plan, kept_columns()).await
+                }
+            };
+            let rows = &lookalikes::with_notes(rows, &scope, &tables)?;
             let plan_condition =
                 |text: &str, kind, schema: &_| limits::restored_for(|| conditions::plan(text, kind, schema, &state));
             let destination = Destination::prepare(&location, rows, partition_by, options, plan_condition, stores);

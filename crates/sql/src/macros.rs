@@ -88,11 +88,13 @@ pub struct Macros<'a> {
     in_catalog: usize,
     /// That of the statement in which they are expanded.
     dialect: Dialect,
+    /// What stands for [`Dialect::Unchosen`].
+    unchosen: Dialect,
 }
 
 impl<'a> Macros<'a> {
-    pub fn new(catalog: &'a [Macro], script: &'a [Macro], dialect: Dialect) -> Self {
-        Macros { all: catalog.iter().chain(script).collect(), in_catalog: catalog.len(), dialect }
+    pub fn new(catalog: &'a [Macro], script: &'a [Macro], dialect: Dialect, unchosen: Dialect) -> Self {
+        Macros { all: catalog.iter().chain(script).collect(), in_catalog: catalog.len(), dialect, unchosen }
     }
 
     pub fn expand(&self, statement: &mut Statement) -> Result<()> {
@@ -139,8 +141,9 @@ impl<'a> Macros<'a> {
             return plan_err!("{} calls itself, through another function", self.all[index].name);
         }
         let mut body = self.all[index].body.clone();
-        if self.all[index].dialect != self.dialect {
-            keep_rules(&mut body, self.all[index].dialect);
+        let dialect = Some(self.all[index].dialect).filter(|it| *it != Dialect::Unchosen).unwrap_or(self.unchosen);
+        if dialect != self.dialect {
+            keep_rules(&mut body, &self.all[index].parameters, dialect);
         }
         self.expand_in(&mut body, &[callers, &[index]].concat()).map(|()| body)
     }

@@ -33,6 +33,7 @@ use crate::aliases::refuse_units_after_dates;
 use crate::diagnostics::diagnose;
 use crate::dialect::division::Division;
 use crate::dialect::typing::Typing;
+use crate::dialect::{constants, constants_in_syntax};
 use crate::error::{Code, coded_err, suggest, unless_broken};
 use crate::fixes::{
     self, ambiguous_call_names, series_arguments, subscripts, unique_keys, unnamed_subqueries, unnested_structs,
@@ -60,6 +61,10 @@ pub struct Scope<'a> {
     view_columns: Vec<OnceLock<Vec<String>>>,
     /// What each `unnest` has been found to be, by the position of its statement and its number there.
     unnested_fields: Mutex<BTreeMap<(usize, usize), FieldNames>>,
+    /// The rules for what has chosen no dialect.
+    unchosen: Dialect,
+    /// Set once a statement that has a decimal constant has been planned.
+    has_decimal_constant: OnceLock<()>,
 }
 
 /// The key under which the columns of an INSERT's table are pinned.
@@ -128,7 +133,20 @@ impl<'a> Scope<'a> {
             clauses: OnceLock::new(),
             view_columns,
             unnested_fields: Default::default(),
+            unchosen: Dialect::Unchosen,
+            has_decimal_constant: OnceLock::new(),
         }
+    }
+
+    /// The scope in which 0.1.0 would have planned the script, unless that has chosen its dialect.
+    pub fn as_released(&self) -> Option<Self> {
+        let released = || Scope { unchosen: Dialect::Released, ..Scope::new(self.catalog, self.script, self.state) };
+        (self.script.dialect == Dialect::Unchosen).then(released)
+    }
+
+    /// It tells of the query only once that has been planned.
+    pub fn has_decimal_constant(&self) -> bool {
+        self.has_decimal_constant.get().is_some()
     }
 
     /// Pins what the script's query reaches.
@@ -452,12 +470,15 @@ impl<'a> Scope<'a> {
     /// The macros that the declaration at `index`, or the query, can call.
     fn macros_for(&self, index: usize) -> Macros<'_> {
         let own = if self.is_in_catalog(index) { &[][..] } else { &self.script.macros };
-        Macros::new(&self.catalog.macros, own, self.dialect_at(index))
+        Macros::new(&self.catalog.macros, own, self.dialect_at(index), self.unchosen)
     }
 
     /// The rules for the declaration at `index`, or for the query.
     fn dialect_at(&self, index: usize) -> Dialect {
-        self.declarations.get(index).map_or(self.script.dialect, |it| it.dialect)
+        match self.declarations.get(index).map_or(self.script.dialect, |it| it.dialect) {
+            Dialect::Unchosen => self.unchosen,
+            chosen => chosen,
+        }
     }
 
     fn for_statement(&'a self, visible: usize, tables: &'a Pinned) -> StatementScope<'a> {
@@ -478,8 +499,16 @@ impl StatementScope<'_> {
     fn plan(&self, statement: &Statement) -> DataFusionResult<LogicalPlan> {
         let mut statement = statement.clone();
         self.rewrite(&mut statement, &self.scope.labels)?;
+        let is_released = self.scope.dialect_at(self.visible) == Dialect::Released;
+        if let (Statement::Statement(sql), false) = (&mut statement, is_released) {
+            constants_in_syntax::as_decimals(sql);
+            if constants_in_syntax::has_decimal(sql) {
+                self.scope.has_decimal_constant.get_or_init(|| ());
+            }
+        }
         let options = ParserOptions::from(&self.options().sql_parser).with_collect_spans(true);
-        SqlToRel::new_with_options(self, options).statement_to_plan(statement)
+        let plan = SqlToRel::new_with_options(self, options).statement_to_plan(statement)?;
+        if is_released { constants::meet_as_floats(plan) } else { Ok(plan) }
     }
 
     /// Returns the names of the statement's columns.

@@ -100,8 +100,14 @@ impl Intent {
                 for clause in &clauses {
                     let Clause::Assign(pairs) = clause else { continue };
                     for &(column, value) in pairs {
-                        let (column, value) = (tables[TARGET].schema.field(column), offered.field(value));
-                        check_assignment(column, value.data_type()).map_err(refuse)?;
+                        let column = tables[TARGET].schema.field(column);
+                        let given = crate::dialect::valueless::offered_to(
+                            column.data_type(),
+                            &offered.fields()[value],
+                            plan,
+                            value,
+                        );
+                        check_assignment(column, &given).map_err(refuse)?;
                     }
                 }
                 Work::Edit(clauses)

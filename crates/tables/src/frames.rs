@@ -182,12 +182,41 @@ pub async fn pin(name: &str, parts: Vec<File>, stores: &Stores) -> Result<Table>
     let (schema, batches) = decode(download(Source::open_as(first, Access::Internal, stores)?).await?)?;
     let rows: f64 = batches.iter().map(|batch| batch.num_rows() as f64).sum();
     let mut table = Table::without_rows(schema.fields().iter().map(|field| (**field).clone()).collect());
+    let untyped = schema.fields().iter().enumerate().filter_map(|(at, field)| {
+        let known = by_values(field.data_type(), &batches.iter().map(|batch| batch.column(at)).collect_vec());
+        (known != *field.data_type()).then(|| Field::new(field.name(), known, true))
+    });
+    table.layout.options.untyped = untyped.collect();
     if let Some(sample) = batches.into_iter().flat_map(|it| plain_batches(it, schema.clone())).next().transpose()? {
         let scanned = first.size as f64 * sample.num_rows() as f64 / rows;
         table.column_weights = sample.columns().iter().map(|column| bytes_of(column) as f64 / scanned).collect();
     }
     (table.layout.location, table.layout.format) = (format!("the data frame {name}"), Format::Frame);
     Ok(Table { files: parts, ..table })
+}
+
+/// The type of a frame's column with NULL for the parts of which the frame's first part has no value, if there are any.
+pub fn sampled_type<'a>(table: &'a Table, column: &str) -> Option<&'a DataType> {
+    let untyped = &table.layout.options.untyped;
+    untyped.iter().find(|it| table.layout.format == Format::Frame && it.name() == column).map(Field::data_type)
+}
+
+fn by_values(own: &DataType, columns: &[&ArrayRef]) -> DataType {
+    let inside = |field: &FieldRef, child: &dyn Fn(&ArrayRef) -> Option<&ArrayRef>| {
+        let children: Option<Vec<_>> = columns.iter().map(|it| child(it)).collect();
+        let known = children.map_or_else(|| field.data_type().clone(), |it| by_values(field.data_type(), &it));
+        Arc::new((**field).clone().with_data_type(known))
+    };
+    match own {
+        _ if columns.iter().all(|it| it.logical_null_count() == it.len()) => DataType::Null,
+        DataType::List(item) => DataType::List(inside(item, &|list| {
+            list.as_list_opt::<i32>().map(|it| it.values()).or(list.as_list_opt::<i64>().map(|it| it.values()))
+        })),
+        DataType::Struct(fields) => DataType::Struct(
+            fields.iter().map(|it| inside(it, &|row| row.as_struct_opt()?.column_by_name(it.name()))).collect(),
+        ),
+        _ => own.clone(),
+    }
 }
 
 pub(crate) fn read(scan: Arc<Scan>, source: Source, read_ahead: ReadAhead) -> Sections {

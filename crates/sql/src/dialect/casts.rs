@@ -104,7 +104,11 @@ fn prepared(mut value: Expr, to: &DataType, schema: &DFSchema) -> Result<Expr> {
     }
     let from = value.get_type(schema)?;
     // Arrow would make a list of one item, even of '[1, 2]' and of a NULL.
-    if casts::has_part(&from, to, |from, to| to.is_list() && !from.is_nested() && !from.is_null()) {
+    let is_one_value = |from: &DataType, to: &DataType| to.is_list() && !from.is_nested() && !from.is_null();
+    let is_refused_inside = |from: &DataType, to: &DataType| {
+        to.is_list() && !from.is_nested() && !from.is_null() && !casts::nests_text(from, to)
+    };
+    if is_one_value(&from, to) || casts::has_part(&from, to, is_refused_inside) {
         return plan_err!("{from} cannot be cast to a list; write [x] for a list of one item, or split(text, ',')");
     }
     casts::prepared(value, &from, to)

@@ -3,7 +3,10 @@
 
 pub mod averages;
 pub mod casts;
+pub mod changed_types;
 pub mod coercion;
+pub mod constants;
+pub mod constants_in_syntax;
 pub mod constraints;
 pub mod distinct_texts;
 pub mod division;
@@ -16,14 +19,19 @@ pub mod spellings;
 pub mod subquery_order;
 pub mod substrings;
 pub mod typing;
+pub mod valueless;
 pub mod weekdays;
 pub mod written_bounds;
 
-use datafusion::sql::sqlparser::ast::Expr;
+use datafusion::sql::sqlparser::ast::{DataType, Expr};
 
 use crate::Dialect;
 
 /// Has a function's body keep the rules of its own dialect, in a statement that has another.
-pub fn keep_rules(body: &mut Expr, dialect: Dialect) {
+pub fn keep_rules(body: &mut Expr, parameters: &[(String, DataType)], dialect: Dialect) {
+    match dialect {
+        Dialect::Released => constants_in_syntax::as_released(body, parameters),
+        _ => constants_in_syntax::as_decimals(body),
+    }
     division::keep_rules(body, dialect);
 }

@@ -171,7 +171,7 @@ fn rows_in_as_exists(condition: &mut Expr) {
 }
 
 /// A double would lose digits of a number such as 12345678901234567.89.
-fn long_as_decimal(digits: &str) -> Option<Expr> {
+pub fn long_as_decimal(digits: &str) -> Option<Expr> {
     let digits = digits.replace('_', "");
     let (whole, fraction) = digits.split_once('.').unwrap_or((&digits, ""));
     let (precision, scale) = (whole.len() + fraction.len(), fraction.len());
@@ -290,7 +290,7 @@ pub fn in_expression(expr: &mut Expr) {
     }
 }
 
-fn is_text(data_type: &DataType) -> bool {
+pub fn is_text(data_type: &DataType) -> bool {
     ["CHAR", "TEXT", "STRING"].iter().any(|word| data_type.to_string().contains(word))
 }
 

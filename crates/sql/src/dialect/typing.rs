@@ -17,6 +17,7 @@ use reweave_functions::numbers::{DECIMAL_AS_DOUBLE, ROOM_FOR_HALF};
 use reweave_functions::strict::concat_lists;
 use reweave_functions::times::{DATE_OR_TIME, TIMESTAMP, UTC};
 
+use super::constants;
 use crate::syntax::take;
 
 /// A double holds every number of this many digits.
@@ -57,11 +58,20 @@ impl ExprPlanner for Typing {
         if matches!(operation.op, Plus | Minus) {
             [&mut operation.left, &mut operation.right].into_iter().for_each(|it| put_time_first(it, schema));
         }
+        // A choice among constants may be a key of the GROUP BY, and must stay as it is until it has been found there.
+        let may_be_key =
+            [&operation.left, &operation.right].iter().any(|it| digits_of(it).is_some() && it.any_column_refs());
+        if operation.op == Divide && !may_be_key {
+            [&mut operation.left, &mut operation.right].into_iter().for_each(|it| constants::in_quotient(it, schema));
+        }
         let (Ok(left_type), Ok(right_type)) = (operation.left.get_type(schema), operation.right.get_type(schema))
         else {
             return Ok(PlannerResult::Original(operation));
         };
         let RawBinaryExpr { op, mut left, mut right } = operation;
+        if op != StringConcat && !may_be_key {
+            constants::in_arithmetic([&mut left, &mut right], [&left_type, &right_type]);
+        }
         let scaled = |span, factor| Ok(PlannerResult::Planned(SCALE_INTERVAL.call([span, factor])));
         let joined = |one, other| Ok(PlannerResult::Planned(concat_lists().call(vec![one, other])));
         match op {
@@ -232,9 +242,24 @@ pub fn finer_time(time: &DataType, span: &Expr, span_type: &DataType) -> Option<
     may_have_fraction.then(|| DataType::Timestamp(TimeUnit::Microsecond, zone.clone()))
 }
 
-/// In `price * 0.07`, `price * (1 + 0.07)` and `items * 0.07` the constant is a decimal, so that the result is exact.
+/// In `price * 0.070`, `price * (1 + 7e-2)` and `items * 0.07` the constant is a decimal with no more digits than it needs, so that
+/// the result is exact, and has room.
 pub fn make_exact(value: &mut Expr, value_type: &DataType, is_factor: bool, other: &Expr, other_type: &DataType) {
     let Some((whole, scale)) = digits_of(value) else { return };
+    if constants::has_decimal(value) {
+        let mut short = value.clone();
+        constants::as_doubles(&mut short);
+        let doubles = short.clone();
+        if digits_of(other).is_none() || !constants::has_decimal(&mut other.clone()) {
+            make_exact(&mut short, &DataType::Float64, is_factor, other, other_type);
+        }
+        match short {
+            _ if short == doubles => {}
+            Expr::Cast(exact) => *value = cast(std::mem::take(value), exact.field.data_type().clone()),
+            literal => *value = literal,
+        }
+        return;
+    }
     let is_short = whole + scale <= DOUBLE_DIGITS;
     let fits = match *other_type {
         DataType::Decimal128(_, places) if is_factor => is_short && scale + places <= MOST_PLACES_OF_PRODUCT,
@@ -272,6 +297,7 @@ pub fn digits_of(value: &Expr) -> Option<(i8, i8)> {
         digits.into_iter().reduce(|most, own| (own.0.max(most.0), own.1.max(most.1)))
     };
     let (whole, scale) = match value {
+        _ if let Some((number, _)) = constants::parts_of(value) => return digits_of(&lit(number)),
         Expr::Literal(number @ (ScalarValue::Float64(Some(_)) | ScalarValue::Int64(Some(_))), _) => {
             let text = number.to_string();
             let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));

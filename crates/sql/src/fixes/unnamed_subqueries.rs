@@ -11,9 +11,15 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use itertools::Itertools;
 use regex::Regex;
 
-/// Finds such a name before that of a column, and such an ending.
-pub static ADDED: LazyLock<Regex> =
-    LazyLock::new(|| Regex::new(r"__ǂside_\d+(__ǂunique_\d+)?\.|__ǂunique_\d+").expect("a valid pattern"));
+/// Finds such a name before that of a column, such an ending, and the call round a [constant](crate::dialect::constants).
+static ADDED: LazyLock<Regex> = LazyLock::new(|| {
+    let constant = r"decimal_constant\((?<number>Float64\([^()]*\)|[-.\d]+), ?(Int64\(\d+\)|\d+)\)";
+    Regex::new(&format!(r"__ǂside_\d+(__ǂunique_\d+)?\.|__ǂunique_\d+|{constant}")).expect("a valid pattern")
+});
+
+pub fn without_added(text: &str) -> String {
+    ADDED.replace_all(text, "$number").into_owned()
+}
 
 /// The name of the table at this position in a FROM.
 pub fn name_for(position: usize) -> String {
@@ -30,7 +36,7 @@ pub fn hide_added_names(plan: LogicalPlan) -> Result<LogicalPlan> {
     if !columns.iter().any(|column| ADDED.is_match(&column.name)) {
         return Ok(plan);
     }
-    let mut names = columns.iter().map(|column| ADDED.replace_all(&column.name, "").into_owned()).collect_vec();
+    let mut names = columns.iter().map(|column| without_added(&column.name)).collect_vec();
     if !names.iter().all_unique() {
         // A table that stored the mark could not be read again.
         names = columns.iter().map(|column| column.name.replace(crate::own_names::MARK, "__")).collect();

@@ -69,6 +69,11 @@ impl WriteOptions {
         }
     }
 
+    /// Whether a table that is there keeps the types of its columns.
+    pub fn keeps_columns(&self) -> bool {
+        !self.overwrite_schema
+    }
+
     fn replaces_all(&self) -> bool {
         self.mode == Mode::Overwrite && self.replace_where.is_none()
     }

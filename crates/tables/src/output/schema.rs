@@ -3,7 +3,8 @@
 //! Timestamps are in microseconds, and stay without a zone if they had none. Unsigned integers widen, but a 64-bit one
 //! cannot. A table that exists keeps its own types, to which a column of the same kind is cast.
 //!
-//! Invariant: a value is stored exactly, or it fails the job. Beside a decimal, a float stands for its shortest digits.
+//! Invariant: a value is stored exactly, or it fails the job. Beside a decimal, a float stands for its shortest digits. The one
+//! exception is a decimal with a fraction, which becomes the nearest double, as it does wherever it meets one.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use arrow::compute::{cast_with_options, is_null, nullif, take};
 use arrow::datatypes::{DataType, Decimal128Type, Field, FieldRef, Float64Type, Schema, TimeUnit};
 use datafusion::common::{Result, exec_datafusion_err, exec_err};
 use itertools::Itertools;
+use reweave_functions::casts::prepare;
 
 use crate::decimals::parse_exactly;
 use crate::types::{adapt, find, plain, strictly};
@@ -106,14 +108,24 @@ pub(super) fn is_same_kind(from: &DataType, to: &DataType) -> bool {
     }
 }
 
+/// As [`is_same_kind`], but it does not look inside lists and structs.
+fn is_same_shape(from: &DataType, to: &DataType) -> bool {
+    is_same_kind(from, to) || from.is_nested() && std::mem::discriminant(from) == std::mem::discriminant(to)
+}
+
 pub fn cast_exactly(column: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
     use DataType::*;
     if column.logical_null_count() == column.len() {
         return Ok(new_null_array(to, column.len()));
     }
     let mut column = adapt(column, &plain(column.data_type()), false)?;
-    if column.data_type().is_string() && to.is_nested() {
-        return exec_err!("it has text, which is no {to}: cast it");
+    // Such a column was taken to have no values.
+    match column.data_type() {
+        Utf8 if to.is_nested() => return exec_err!("it has text, which is no {to}: cast it"),
+        from if !from.is_string() && !is_same_shape(from, to) => {
+            return exec_err!("it has {from}, which is no {to}: cast it");
+        }
+        _ => {}
     }
     if matches!(to, List(_) | Map(..)) {
         // This drops the items that no row has, such as those beyond a slice, which must not fail the job.
@@ -181,6 +193,7 @@ fn cast_values(column: ArrayRef, to: &DataType) -> Result<ArrayRef> {
     };
     let (result, back) = match (from, to) {
         (Float32 | Float64, &Decimal128(_, scale)) => return as_decimals(&column, to, scale),
+        (Decimal128(_, 1..), Float64) => return Ok(cast(&prepare(&column, to)?, to)?),
         (&Decimal128(_, scale), Float32 | Float64) => {
             let floats = cast(&cast(&column, &Utf8)?, to)?;
             (floats.clone(), as_decimals(&floats, from, scale)?)

@@ -95,9 +95,11 @@ def with_empty_texts_as_in(sql: str, other: str, values: str, is_empty: Callable
     """The type, with what the `other` has in the place of each text that has no value. `values` selects them as `v`."""
 
     def of_part(it: str, to: str, value: str) -> str:
-        # `with_empty_texts_nested` sees to these.
-        is_uncastable = it == "text" and "<" in to
-        return it if is_uncastable else with_empty_texts_as_in(it, to, f"select {value} as v from ({values})", is_empty)
+        return (
+            it
+            if it == "text" and has_map(to)
+            else with_empty_texts_as_in(it, to, f"select {value} as v from ({values})", is_empty)
+        )
 
     if sql == "text":
         return other if other not in ("", "text") and is_empty(values) else sql
@@ -109,25 +111,6 @@ def with_empty_texts_as_in(sql: str, other: str, values: str, is_empty: Callable
         fields = (f"{name} {of_part(it, to, f'v.{name}')}" for name, it, to in _paired(parts, others))
         return f"struct<{', '.join(fields)}>"
     return f"array<{of_part(parts[0], others[0], 'unnest(v)')}>"
-
-
-def with_empty_texts_nested(value: str, sql: str, other: str, is_empty: Callable[[str], bool]) -> str:
-    """The `value`, with a NULL of the `other` type's list or struct for each text without values. No cast does that."""
-    (kind, _, inside), (other_kind, _, other_inside) = sql.partition("<"), other.partition("<")
-    if kind == other_kind == "struct":
-        pairs = _paired(_parts(inside[:-1]), _parts(other_inside[:-1]))
-        fields = {name: with_empty_texts_nested(f"{value}.{name}", it, to, is_empty) for name, it, to in pairs}
-        if any(it != f"{value}.{name}" for name, it in fields.items()):
-            listed = ", ".join(f"{name}: {it}" for name, it in fields.items())
-            return f"case when {value} is not null then {{{listed}}} end"
-    elif has_map(other):
-        return value
-    elif sql == "text" and other_inside and is_empty(value):
-        return f"cast(null as {other})"
-    elif sql == "array<text>" and other_kind == "array" and "<" in other_inside and is_empty(f"unnest({value})"):
-        nulls = f"array_repeat(cast(null as {other_inside[:-1]}), array_length({value}))"
-        return f"case when {value} is not null then {nulls} end"
-    return value
 
 
 def has_map(sql: str) -> bool:

@@ -2,7 +2,7 @@
 //!
 //! | These | Meet as |
 //! |---|---|
-//! | A decimal and a constant such as `0.1` | Decimals |
+//! | A decimal and a double that is a constant, such as `1e-1` | Decimals |
 //! | A decimal and any other float | Doubles |
 //! | A FLOAT and a constant that it is compared with | FLOATs, as in DuckDB. Otherwise a stored 0.7 would be less than 0.7 |
 //! | A number and a number in quotes | Numbers, as if the quotes were not there |
@@ -25,6 +25,7 @@ use reweave_functions::precision::digits_and_scale;
 use reweave_functions::texts::without_exponent;
 use reweave_functions::times::TIMESTAMP;
 
+use crate::dialect::constants;
 use crate::dialect::typing::{DOUBLE_DIGITS, digits_of, is_date, is_span};
 use crate::rules::simplify::Simplifier;
 
@@ -79,7 +80,7 @@ impl Operand {
         let mut operand = Operand {
             data_type: value.get_type(schema)?,
             digits: digits_of(value),
-            literal: value.as_literal().cloned(),
+            literal: value.as_literal().cloned().or(constants::parts_of(value).map(|(number, _)| number.into())),
             constant: None,
             is_column: value.any_column_refs() || value.contains_outer() || value.contains_scalar_subquery(),
             is_hash: matches!(value, Expr::ScalarFunction(it) if it.name().starts_with("sha") || it.name() == "digest"),

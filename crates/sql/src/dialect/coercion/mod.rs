@@ -8,6 +8,7 @@
 //! and each step sees the final types of what is below it.
 
 mod common;
+mod pairs;
 
 use std::sync::Arc;
 
@@ -37,10 +38,12 @@ use self::common::{
     Meeting, Operand, choose_types, floats_in_pairs, in_microseconds, is_float_among_mixed, may_round_to_equal,
     narrow_constants,
 };
+use super::constants;
 use super::division;
 use super::typing::{
     DOUBLE_DIGITS, computed_as_written, digits_of, finer_time, has_own_zone, is_date, make_exact, may_have_hours,
 };
+use crate::dialect::valueless;
 use crate::plans::{
     branches_of, columns_of, compared_parts, compares, is_set_operation, project_as, rewrite_expressions,
 };
@@ -101,12 +104,14 @@ fn in_operator(mut node: LogicalPlan) -> Result<LogicalPlan> {
         }
         LogicalPlan::Join(join) => {
             if is_set_operation(join) {
+                valueless::give_way(vec![&mut join.left, &mut join.right], join.on.len())?;
                 unite_sides(join)?;
             }
             let schema = merge_schema(&[&join.left, &join.right]);
             join.on.iter_mut().try_for_each(|(left, right)| compare(vec![left, right], &schema))?
         }
         LogicalPlan::Union(union) => {
+            valueless::give_way(union.inputs.iter_mut().collect(), union.schema.fields().len())?;
             let mut branches = vec![Vec::new(); union.inputs.len()];
             for position in 0..union.schema.fields().len() {
                 let mut operands = union.inputs.iter().map(|rows| Operand::in_rows(rows, position)).collect_vec();
@@ -209,6 +214,15 @@ pub fn with_types(schema: &DFSchema, types: &[DataType]) -> Result<DFSchemaRef> 
 fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
     if let Some(exact) = computed_as_written(part) {
         *part = lit(exact);
+    } else if let Some(exact) = constants::folded(part) {
+        *part = exact;
+    }
+    let coerced = |mut test| {
+        in_expression(&mut test, schema)?;
+        TypeCoercionRewriter::new(schema).f_up(test).data()
+    };
+    if pairs::write_out(part, schema, coerced)? && !matches!(part, Expr::Case(_)) {
+        return Ok(());
     }
     match part {
         // `-(0.1)` is a constant as `-0.1` is.
@@ -225,6 +239,7 @@ fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
         }
         Expr::InSubquery(InSubquery { expr, subquery, .. })
         | Expr::SetComparison(SetComparison { expr, subquery, .. }) => {
+            constants::as_double(expr);
             let mut operands = [Operand::of(expr, schema)?, Operand::in_rows(&subquery.subquery, 0)];
             if let Some(key) = ExactKey::of(&operands) {
                 let (rows, columns) = (subquery.subquery.clone(), subquery.subquery.schema().clone());
@@ -245,9 +260,7 @@ fn in_expression(part: &mut Expr, schema: &DFSchema) -> Result<()> {
                 && !value.is_volatile()
                 && changes_kind(&value.get_type(schema)?, &tested.get_type(schema)?) =>
         {
-            let mut test = value.clone().eq(tested.clone());
-            in_expression(&mut test, schema)?;
-            let test = TypeCoercionRewriter::new(schema).f_up(test)?.data;
+            let test = coerced(value.clone().eq(tested.clone()))?;
             *part = when(test.is_not_true(), value.clone()).end()?;
             Ok(())
         }
@@ -280,6 +293,7 @@ fn in_lag(arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
         return plan_err!("the offset {} of lag or lead is not a whole number", offset.human_display());
     }
     let [values, _, default] = arguments else { return Ok(()) };
+    beside_floats(&mut [&mut *values, &mut *default], schema)?;
     match values.get_type(schema)? {
         given if given.is_temporal() && default.get_type(schema)?.is_numeric() => {
             plan_err!("the default {} is a number, where a date or a time is needed", default.human_display())
@@ -318,6 +332,14 @@ fn in_operation(BinaryExpr { left, op, right }: &mut BinaryExpr, schema: &DFSche
     if !is_bitwise && !op.is_numerical_operators() {
         return Ok(());
     }
+    let meets_as_float = [&mut **left, &mut **right].map(constants::take_mark).contains(&true);
+    match op {
+        Divide => [&mut **left, &mut **right].into_iter().for_each(|it| constants::in_quotient(it, schema)),
+        _ => {
+            let types = [left.get_type(schema)?, right.get_type(schema)?];
+            constants::in_arithmetic([left, right], types.each_ref())
+        }
+    }
     let types = [left.get_type(schema)?, right.get_type(schema)?];
     if is_bitwise {
         return match types.iter().find(|given| given.is_floating() || given.is_decimal()) {
@@ -346,6 +368,9 @@ fn in_operation(BinaryExpr { left, op, right }: &mut BinaryExpr, schema: &DFSche
         [one, other] if *op == Divide && (one.is_decimal() || other.is_decimal()) => {
             let mut decimals = operands.into_iter().zip(&types).filter(|(_, given)| given.is_decimal());
             decimals.try_for_each(|(value, _)| convert(value, &DataType::Float64, schema))
+        }
+        [DataType::Float32, exact] | [exact, DataType::Float32] if exact.is_decimal() && !meets_as_float => {
+            operands.iter_mut().try_for_each(|value| convert(value, &DataType::Float64, schema))
         }
         // The exact number becomes a FLOAT. A constant may be rounded, as when it is compared with one.
         [DataType::Float32, exact] | [exact, DataType::Float32] if scale(exact).is_some() => {
@@ -410,6 +435,7 @@ fn unit_of<'a>(step: &'a Expr, schema: &DFSchema) -> &'a Expr {
 fn in_call(function: &str, arguments: &mut [Expr], schema: &DFSchema) -> Result<()> {
     match (function, &mut *arguments) {
         ("nullif", values) => {
+            beside_floats(&mut values.iter_mut().collect_vec(), schema)?;
             let mut operands: Vec<_> = values.iter().map(|value| Operand::of(value, schema)).try_collect()?;
             narrow_constants(&mut operands);
             values.iter_mut().zip(operands).try_for_each(|(value, it)| convert(value, &it.data_type, schema))?;
@@ -530,6 +556,7 @@ fn convert_arguments(function: &impl UDFCoercionExt, arguments: &mut [Expr], sch
             (_, DataType::Null) if matches!(function.name(), "sum" | "avg" | "bit_and" | "bit_or" | "bit_xor") => {
                 *value = cast(std::mem::take(value), DataType::Int64)
             }
+            (given, DataType::Float64) if given.is_decimal() => constants::as_double(value),
             // A function of doubles is not exact anyway.
             (given, DataType::Float32 | DataType::Float64) if given.is_integer() => {}
             (given, wanted) if given.is_nested() && wanted.is_string() && function.name() != "string_agg" => {
@@ -580,7 +607,19 @@ fn with_known_offset(time: Expr, schema: &DFSchema) -> Expr {
     if is_zoned { IN_CALENDAR.call([time]) } else { time }
 }
 
+/// Beside a float or text, a constant is a double.
+fn beside_floats(values: &mut [&mut Expr], schema: &DFSchema) -> Result<()> {
+    let types: Vec<_> = values.iter().map(|value| value.get_type(schema)).try_collect()?;
+    if types.iter().map(base_type).any(|given| given.is_floating() || given.is_string()) {
+        values.iter_mut().for_each(|value| constants::as_double(value));
+    }
+    Ok(())
+}
+
 fn compare(mut values: Vec<&mut Expr>, schema: &DFSchema) -> Result<()> {
+    if matches!(values[..], [_, _, ..]) {
+        values.iter_mut().for_each(|value| constants::as_double(value));
+    }
     let operands: Vec<_> = values.iter().map(|value| Operand::of(value, schema)).try_collect()?;
     match ExactKey::of(&operands) {
         Some(key) => values.into_iter().try_for_each(|value| key.replace(value, schema)),
@@ -641,6 +680,7 @@ fn unify(mut values: Vec<&mut Expr>, meeting: Meeting, schema: &DFSchema) -> Res
     {
         return (0..width).try_for_each(|at| unify(rows.iter_mut().map(|row| &mut row[at]).collect(), meeting, schema));
     }
+    beside_floats(&mut values, schema)?;
     let mut operands: Vec<_> = values.iter().map(|value| Operand::of(value, schema)).try_collect()?;
     if meeting == Meeting::Compared && may_round_to_equal(&operands) {
         return values.into_iter().try_for_each(|value| ExactKey::Halves.replace(value, schema));
