@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from harness.clients import ENDLESS, SLOW_TO_FINISH, TOKENS, replace_the_worker_midway, write_catalog
-from harness.jdbc import jdbc, needs_java
+from harness.jdbc import ARROW, java, jdbc, needs_java
 from harness.postgres import Reference, needs_postgresql, run, served
 
 pytestmark = needs_java
@@ -52,6 +52,15 @@ def time(text):
 
 def decimal(text):
     return f'new BigDecimal("{text}")'
+
+
+def test_arrows_driver_is_refused_with_the_new_url(tmp_path):
+    with served(tmp_path) as cluster:
+        run(cluster, "CREATE TABLE t AS SELECT 1 AS n")
+        address = f"jdbc:arrow-flight-sql://{cluster.coordinator.address}/?useEncryption=false"
+        [said] = java(address, 'connection.createStatement().executeUpdate("DELETE FROM t");', artifact=ARROW)
+        assert f"jdbc:postgresql://HOST:{cluster.postgres.split(':')[1]}/reweave" in said
+        assert run(cluster, "FROM t") == [(1,)]
 
 
 def test_errors(cluster):

@@ -67,7 +67,7 @@ impl Call {
                 let mut rows = wanted.into_builder();
                 for Listing { name, is_view, schema } in tables {
                     // A table that cannot be read just now is listed without columns.
-                    let columns = self.sent_schema(schema.clone().unwrap_or_else(|| Schema::empty().into()));
+                    let columns = schema.clone().unwrap_or_else(|| Schema::empty().into());
                     let kind = if *is_view { "VIEW" } else { "TABLE" };
                     rows.append(&name.catalog, &name.schema, &name.table, kind, &ipc::plain_schema(&columns))?;
                 }

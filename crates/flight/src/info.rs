@@ -1,6 +1,4 @@
 //! What kind of server this is, by the numbers of `SqlInfo` in FlightSql.proto, and which types it has.
-//!
-//! The list is long because the JDBC driver throws an exception when a tool asks for a fact that is missing.
 
 use std::collections::BTreeMap;
 

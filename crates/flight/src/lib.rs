@@ -1,4 +1,4 @@
-//! Arrow Flight SQL on the coordinator's port, for Python and BI tools.
+//! Arrow Flight SQL on the coordinator's port, for Python.
 //!
 //! A query is an ordinary job. `GetFlightInfo` submits it and returns its id as the ticket, and `DoGet` waits for it
 //! and streams its rows. A prepared statement's handle holds its text and values, and all that is kept here between
@@ -14,7 +14,6 @@ mod ipc;
 mod query;
 mod replies;
 mod transactions;
-mod unsigned;
 
 use std::sync::Arc;
 
@@ -37,7 +36,6 @@ use prost::Message;
 use reweave_coordinator::{Coordinator, Peer, Received};
 use reweave_protocol::User;
 use reweave_protocol::http::token;
-use reweave_sql::{DEFAULT_CATALOG, DEFAULT_SCHEMA};
 use tonic::server::Grpc;
 use tonic::{Status, Streaming};
 use tonic_prost::ProstCodec;
@@ -62,20 +60,16 @@ async fn answer(
     Path(method): Path<String>,
     request: Request,
 ) -> Response {
-    if let Some(setting) = other_namespace(request.headers()) {
-        let advice = "leave it out, and write each table's schema before its name";
-        return invalid(format!("a connection cannot have the setting {setting}: {advice}")).into_http();
+    if is_from_java(request.headers()) {
+        return refusal_of_java(&coordinator).into_http();
     }
     let user = request.extensions().get::<User>().expect("the coordinator has checked who is asking").clone();
     let options = request.headers().iter().filter_map(|(name, value)| {
         Some((name.as_str().strip_prefix(OPTION_HEADER)?.to_owned(), value.to_str().ok()?.to_owned()))
     });
-    let agent = request.headers().get(USER_AGENT).and_then(|agent| agent.to_str().ok());
-    let is_from_java = agent.is_some_and(|agent| agent.contains("grpc-java"));
     let received = request.extensions().get::<Received>().cloned().unwrap_or_default();
     let connection = Connection::of(request.extensions().get::<Arc<Peer>>().expect("each request has its peer"));
-    let call =
-        &Call { coordinator, unused_bindings, user, received, connection, options: options.collect(), is_from_java };
+    let call = &Call { coordinator, unused_bindings, user, received, connection, options: options.collect() };
     match method.as_str() {
         "Handshake" => handshake(request).await,
         "GetFlightInfo" => serve(request, |descriptor, _| call.flight_info(descriptor)).await,
@@ -92,19 +86,20 @@ async fn answer(
     }
 }
 
-/// The JDBC driver sends the keys of its URL that it does not know as headers. If one that chooses a schema or a database
-/// elsewhere were ignored, statements would change the namesakes of the tables that were meant.
-fn other_namespace(headers: &HeaderMap) -> Option<&str> {
-    let mut others = headers.iter().filter(|(name, value)| {
-        let word = name.as_str().replace(['_', '-'], "");
-        let own = match word.trim_start_matches("current").trim_start_matches("default") {
-            "schema" | "dbschema" | "searchpath" => DEFAULT_SCHEMA,
-            "database" | "databasename" | "dbname" | "db" => DEFAULT_CATALOG,
-            _ => return false,
-        };
-        !value.is_empty() && !value.as_bytes().eq_ignore_ascii_case(own.as_bytes())
-    });
-    others.next().map(|(name, _)| name.as_str())
+/// Arrow's JDBC driver sends nothing for a schema, a rollback or a cancel, and changes values that are bound. No server could
+/// make up for that, and none can tell it from other clients in Java.
+fn is_from_java(headers: &HeaderMap) -> bool {
+    headers.get(USER_AGENT).and_then(|agent| agent.to_str().ok()).is_some_and(|agent| agent.contains("grpc-java"))
+}
+
+fn refusal_of_java(coordinator: &Coordinator) -> Status {
+    let port = coordinator.postgres_address().and_then(|it| it.rsplit(':').next());
+    let url = format!("jdbc:postgresql://HOST:{}/reweave?readOnlyMode=always", port.unwrap_or("PORT"));
+    let flag = if port.is_some() { "" } else { ", once the coordinator has --postgres-listen HOST:PORT" };
+    invalid(format!(
+        "Arrow's JDBC driver can change the wrong table, so Java is not served here. Use PostgreSQL's driver with {url}, and \
+         your token as the password{flag}"
+    ))
 }
 
 /// On the wire every kind of gRPC method is a stream each way. `method` gets the first message and the rest.
@@ -151,8 +146,7 @@ impl Call {
     async fn schema(&self, descriptor: FlightDescriptor) -> Result<Replies<SchemaResult>> {
         let command = unpack(&descriptor.cmd)?;
         let schema = match query::statement_of(&command)?.map(Handle::into_script) {
-            Some(script) => self
-                .sent_schema(self.coordinator.describe(script, &self.options, &self.user).await.map_err(status)?.rows),
+            Some(script) => self.coordinator.describe(script, &self.options, &self.user).await.map_err(status)?.rows,
             None => self.browsed_schema(command)?,
         };
         Ok(one(SchemaResult { schema: ipc::schema_bytes(&schema)? }))

@@ -5,7 +5,6 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use arrow::array::{ArrayRef, Int64Array, RecordBatch};
-use arrow::datatypes::{DataType, Field, Schema, TimeUnit};
 use arrow::ipc::reader::StreamReader;
 use arrow_flight::sql::{ActionCreatePreparedStatementResult, Command};
 use arrow_flight::{CancelStatus, FlightInfo};
@@ -15,7 +14,6 @@ use prost::Message;
 use reweave_coordinator::{Coordinator, Received};
 use reweave_protocol::User;
 use reweave_protocol::api::{JobState, JobStatus, Problem, ProblemKind, Submission, new_job_id};
-use reweave_sql::MAY_BE_FRACTION;
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
@@ -23,7 +21,6 @@ use tonic::Status;
 use crate::ipc::{self, Piece};
 use crate::replies::{Replies, Result, decode, internal, invalid, one, status, unpack};
 use crate::transactions::Connection;
-use crate::unsigned::signed_batch;
 
 /// The protocol has no warnings, so a job's notices are in the metadata of its result's schema, under this key.
 const NOTICES_KEY: &str = "reweave.notices";
@@ -83,22 +80,6 @@ pub fn statement_of(command: &Command) -> Result<Option<Handle>> {
     })
 }
 
-/// A parameter with a type in which the JDBC driver can send its value. That writes milliseconds whatever the unit, wraps
-/// an integer around to make it fit, and could give only NULL for an unknown type. It also cuts a fraction for an integer,
-/// but takes any number for a double, and sends the parameter's metadata back with it.
-fn as_bound(parameter: &Field, is_from_java: bool) -> Field {
-    parameter.clone().with_data_type(match parameter.data_type() {
-        _ if is_from_java && parameter.metadata().contains_key(MAY_BE_FRACTION) => DataType::Float64,
-        DataType::Null => DataType::Utf8,
-        DataType::Timestamp(_, zone) => DataType::Timestamp(TimeUnit::Millisecond, zone.clone()),
-        DataType::Time32(_) | DataType::Time64(_) => DataType::Time32(TimeUnit::Millisecond),
-        DataType::Date64 => DataType::Date32,
-        DataType::List(item) => DataType::List(as_bound(item, is_from_java).into()),
-        integer if integer.is_integer() && *integer != DataType::UInt64 => DataType::Int64,
-        other => other.clone(),
-    })
-}
-
 /// A view or a function is stored only if it ends its script. One that no query follows was meant to be.
 fn refuse_unstored_definitions(script: &str) -> Result<()> {
     let defines = |statement: &&str| {
@@ -131,18 +112,15 @@ pub struct Call {
     pub received: Received,
     pub connection: Connection,
     pub options: BTreeMap<String, String>,
-    pub is_from_java: bool,
 }
 
 impl Call {
     pub async fn prepare(&self, script: String) -> Result<ActionCreatePreparedStatementResult> {
         let description = self.coordinator.describe(script.clone(), &self.options, &self.user).await.map_err(status)?;
-        let parameters = description.parameters.fields().iter().map(|it| as_bound(it, self.is_from_java));
-        let parameters = Schema::new(parameters.collect::<Vec<_>>());
         Ok(ActionCreatePreparedStatementResult {
             prepared_statement_handle: Handle::unbound(script).encode_to_vec().into(),
-            dataset_schema: ipc::schema_bytes(&self.sent_schema(description.rows))?,
-            parameter_schema: ipc::schema_bytes(&parameters)?,
+            dataset_schema: ipc::schema_bytes(&description.rows)?,
+            parameter_schema: ipc::schema_bytes(&description.parameters)?,
         })
     }
 
@@ -202,14 +180,13 @@ impl Call {
     /// Streams the job's rows in order, and reads one part ahead. The first batch is empty, and has the schema.
     fn read_parts(&self, job: JobStatus) -> Replies<Piece> {
         let (coordinator, user) = (self.coordinator.clone(), self.user.clone());
-        let (parts, job, is_from_java) = (job.row_parts, Arc::new(job), self.is_from_java);
+        let (parts, job) = (job.row_parts, Arc::new(job));
         let read = move |part| {
             let (coordinator, job, user) = (coordinator.clone(), job.clone(), user.clone());
             AbortOnDropHandle::new(tokio::spawn(async move {
                 let bytes = coordinator.rows_part(&job.id, job.ended_ms, part, &user).await;
                 let bytes = bytes.map_err(|problem| status(job.explain_missing_rows(problem)))?;
                 if part > 0
-                    && !is_from_java
                     && let Some(batches) = ipc::encoded_batches(bytes.clone())
                 {
                     return Ok(stream::iter(batches).map(Ok).boxed());
@@ -217,15 +194,13 @@ impl Call {
                 let reader = StreamReader::try_new(std::io::Cursor::new(bytes), None).map_err(internal)?;
                 let header = (part == 0).then(|| Ok(RecordBatch::new_empty(reader.schema())));
                 let batches = stream::iter(header.into_iter().chain(reader)).map_err(internal);
-                let batches = batches.map(move |batch| if is_from_java { signed_batch(batch?) } else { batch });
                 Result::Ok(batches.map_ok(Piece::Batch).boxed())
             }))
         };
         stream::iter(0..parts).map(read).buffered(2).map(|read| read.map_err(internal)?).try_flatten().boxed()
     }
 
-    /// Returns how many rows it wrote or changed. It is never -1, the protocol's "unknown": JDBC takes that for a statement
-    /// with rows, and runs it again to get them.
+    /// Returns how many rows it wrote or changed.
     pub async fn update(&self, statement: Handle) -> Result<i64> {
         let job = self.wait_for_success(&self.submit(statement).await?).await?;
         let edits = job.changed_rows();
