@@ -93,6 +93,26 @@ def test_a_table_keeps_its_place_and_history_when_it_is_altered_replaced_and_ren
     assert operations == ["CREATE TABLE", "ADD COLUMNS", "ADD COLUMNS", "CREATE OR REPLACE TABLE"]
 
 
+def test_a_table_keeps_its_partitions_and_limits_when_a_column_is_dropped_or_renamed(sql):
+    sql("CREATE TABLE t (hub INT NOT NULL, old TEXT, code VARCHAR(2), day DATE) PARTITIONED BY (day)")
+    sql("INSERT INTO t VALUES (1, 'x', 'ab', '2027-01-04')", "ALTER TABLE t DROP COLUMN old")
+    sql("ALTER TABLE t RENAME COLUMN hub TO depot", "ALTER TABLE t RENAME COLUMN day TO night")
+    sql("INSERT OVERWRITE t PARTITION (night = '2027-01-05') SELECT 2, 'cd'", "ALTER TABLE IF EXISTS x DROP COLUMN n")
+    for statement, why in [
+        ("INSERT INTO t VALUES (NULL, 'ab', '2027-01-04')", "NULL"),
+        ("INSERT INTO t VALUES (3, 'abc', '2027-01-04')", "varchar"),
+        ("ALTER TABLE t DROP COLUMN night", "partitioned by night"),
+        ("ALTER TABLE t DROP COLUMN old", "no column named old"),
+        ("ALTER TABLE t RENAME COLUMN depot TO code", "already has a column"),
+    ]:
+        refused(sql, statement, why)
+    assert read_delta(sql.location("t")).sort_by("depot").to_pydict() == {
+        "depot": [1, 2],
+        "code": ["ab", "cd"],
+        "night": [datetime.date(2027, 1, 4), datetime.date(2027, 1, 5)],
+    }
+
+
 def test_a_statement_that_is_refused_or_has_nothing_to_do_changes_nothing(sql, cluster):
     sql("CREATE SCHEMA s", "CREATE TABLE s.t AS SELECT 1 AS n", "CREATE VIEW v AS FROM s.t", "CREATE VIEW w AS FROM v")
     for statement, why in [
@@ -128,7 +148,7 @@ def test_a_statement_that_is_refused_or_has_nothing_to_do_changes_nothing(sql, c
         ("DROP SCHEMA public CASCADE", "always there"),
         ("ALTER VIEW w RENAME TO v", "already exists"),
         ("ALTER TABLE s.t ADD COLUMN m INT NOT NULL", "cannot be NOT NULL"),
-        ("ALTER TABLE s.t DROP COLUMN n", "write CREATE OR REPLACE TABLE s.t AS"),
+        ("ALTER TABLE s.t DROP COLUMN n", "only column"),
         ("GRANT INSERT ON s.t TO PUBLIC", "one user's name"),
         ("SHOW CREATE TABLE s.t", "use DESCRIBE"),
         ("SHOW CREATE VIEW s.t", "no view named"),

@@ -151,7 +151,10 @@ fn purpose_of(text: &str, is_declaration: bool, own: &Script) -> Result<Purpose>
                 Target::Catalog(_, ddl) => match &**ddl {
                     Ddl::Edit(Action::Create(entry, _)) => format!("CREATE {}", entry.kind).to_uppercase(),
                     Ddl::Edit(Action::Drop { kind, .. }) => format!("DROP {kind}").to_uppercase(),
-                    Ddl::CreateTable { .. } | Ddl::Register { .. } | Ddl::AddColumns { .. } => format!("{verb} TABLE"),
+                    Ddl::CreateTable { .. }
+                    | Ddl::Register { .. }
+                    | Ddl::AddColumns { .. }
+                    | Ddl::ChangeColumn { .. } => format!("{verb} TABLE"),
                     Ddl::Edit(_) => verb,
                 },
                 _ => verb,

@@ -50,7 +50,7 @@ mod types;
 pub use file::{File, FilePart, Format};
 pub use output::export::{Export, Pending, abort_run, find_commit, may_have_committed, shown_output};
 pub use output::{
-    CATALOG_COLUMN, Clause, Columns, ConditionKind, Destination, Verb, Work, WriteOptions, cast_exactly,
+    CATALOG_COLUMN, Clause, ColumnChange, Columns, ConditionKind, Destination, Verb, Work, WriteOptions, cast_exactly,
     check_assignment, full_file_bytes, with_notes, write,
 };
 pub use pin::Moment;

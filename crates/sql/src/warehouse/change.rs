@@ -3,7 +3,7 @@
 //! | Statement | Writes its rows to | Its verdict is in |
 //! |---|---|---|
 //! | COPY, INSERT and their like | The table | The table |
-//! | CREATE OR REPLACE or OR APPEND of a Delta table that exists, and ADD COLUMN | The table, which so keeps its history | The table |
+//! | CREATE OR REPLACE or OR APPEND of a Delta table that exists, and ADD, DROP or RENAME COLUMN | The table, which so keeps its history | The table |
 //! | Any other CREATE TABLE without a LOCATION | A new folder | The catalog |
 //! | All others, which have no rows | | The catalog |
 
@@ -12,7 +12,7 @@ use std::path::Path;
 
 use itertools::Itertools;
 use reweave_storage::{parse_location, parse_unambiguous, show_location};
-use reweave_tables::{CATALOG_COLUMN, Columns, Destination, WriteOptions};
+use reweave_tables::{CATALOG_COLUMN, ColumnChange, Columns, Destination, WriteOptions};
 use reweave_warehouse::{Action, Edit, Entry, IfExists, Key, Kind, Root, Snapshot, Write};
 use url::Url;
 
@@ -190,7 +190,11 @@ impl Reader<'_> {
             {
                 Action::Nothing
             }
-            Ddl::AddColumns { if_table_exists: true, .. } if !exists => Action::Nothing,
+            Ddl::AddColumns { if_table_exists: true, .. } | Ddl::ChangeColumn { if_table_exists: true, .. }
+                if !exists =>
+            {
+                Action::Nothing
+            }
             Ddl::CreateTable { or_appends: true, .. } if let Some(table) = delta_table(catalog, key)? => {
                 // A table whose files are missing must not be begun anew.
                 lifted_for(self.columns_at(&table)).await?;
@@ -206,6 +210,18 @@ impl Reader<'_> {
                 let (location, entry) = (catalog.root.table(&new)?, Entry { folder: Some(new), ..Entry::default() });
                 let edit = Some((catalog.clone(), edit(Action::Create(entry, *if_exists))?));
                 return Ok(Definition { columns, edit, ..Definition::at(location) });
+            }
+            Ddl::ChangeColumn { name, new_name, .. } => {
+                let missing = || Error::BadScript(format!("the warehouse has no Delta table named {key}"));
+                let table = delta_table(catalog, key)?.ok_or_else(missing)?;
+                let change = lifted_for(ColumnChange::prepare(&table, name, new_name.as_deref(), self.stores)).await?;
+                let mut items = change.names.iter().map(|(old, new)| format!("{} AS {}", quoted(old), quoted(new)));
+                return Ok(Definition {
+                    query: Some(format!("SELECT {} FROM {}", items.join(", "), spelled(key))),
+                    options: WriteOptions::parse([("overwrite_schema", "true".into())]).ok(),
+                    columns: Some(Columns::Change(change)),
+                    ..Definition::at(table)
+                });
             }
             Ddl::AddColumns { if_not_exists, columns, .. } => {
                 let missing = || Error::BadScript(format!("the warehouse has no Delta table named {key}"));

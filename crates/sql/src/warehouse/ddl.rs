@@ -8,7 +8,7 @@ use itertools::Itertools;
 use reweave_tables::{Format, WriteOptions};
 use reweave_warehouse::{Action, DEFAULT_SCHEMA, Entry, IfExists, Key, Kind, Privilege};
 
-use super::{is_fit, literal, quoted};
+use super::{is_fit, literal, quoted, spelled};
 use crate::information_schema::CATALOG;
 use crate::script::{Output, Query, QueryKind, Target, parse_text};
 use crate::syntax::normalized;
@@ -36,6 +36,12 @@ pub enum Ddl {
         if_not_exists: bool,
         columns: Vec<Column>,
     },
+    /// Without a `new_name`, the column is dropped.
+    ChangeColumn {
+        if_table_exists: bool,
+        name: String,
+        new_name: Option<String>,
+    },
     Edit(Action),
 }
 
@@ -60,7 +66,7 @@ impl Ddl {
         match self {
             Ddl::CreateTable { lengths, .. } => lengths.clone(),
             Ddl::AddColumns { columns, .. } => lengths_of(columns),
-            Ddl::Register { .. } | Ddl::Edit(_) => Lengths::new(),
+            Ddl::Register { .. } | Ddl::ChangeColumn { .. } | Ddl::Edit(_) => Lengths::new(),
         }
     }
 }
@@ -95,7 +101,9 @@ pub fn parse(mut words: Words) -> Result<Option<Query>> {
         return Ok(None);
     };
     words.expect_end()?;
-    Ok(Some(statement(key, ddl, QueryKind::Rows(parse_text("SELECT 1")?))))
+    let rows =
+        if let Ddl::ChangeColumn { .. } = ddl { format!("SELECT 1 FROM {}", spelled(&key)) } else { "SELECT 1".into() };
+    Ok(Some(statement(key, ddl, QueryKind::Rows(parse_text(&rows)?))))
 }
 
 /// A view or a function is stored only if nothing follows it in its script, and it is not TEMPORARY.
@@ -311,12 +319,21 @@ fn alter(words: &mut Words, kind: Kind) -> Result<(Key, Ddl)> {
             }
             Ddl::AddColumns { if_table_exists: if_exists, if_not_exists, columns }
         }
-        _ if kind == Kind::Table && ["DROP COLUMN", "RENAME COLUMN", "ALTER COLUMN"].iter().any(|it| words.eat(it)) => {
+        _ if kind == Kind::Table && words.eat("DROP COLUMN") => {
+            Ddl::ChangeColumn { if_table_exists: if_exists, name: name(words)?, new_name: None }
+        }
+        _ if kind == Kind::Table && words.eat("RENAME COLUMN") => {
+            let (old, (), new) = (name(words)?, words.expect("TO")?, name(words)?);
+            Ddl::ChangeColumn { if_table_exists: if_exists, name: old, new_name: Some(new) }
+        }
+        _ if kind == Kind::Table && words.eat("ALTER COLUMN") => {
             return plan_err!(
-                "ALTER TABLE only adds columns; to change others, write CREATE OR REPLACE TABLE {key} AS SELECT ... FROM {key}"
+                "a column keeps its type: ADD COLUMN a new one, fill it with UPDATE, and then use DROP COLUMN and RENAME COLUMN"
             );
         }
-        _ if kind == Kind::Table => return words.expected("RENAME TO, ADD COLUMN or OWNER TO"),
+        _ if kind == Kind::Table => {
+            return words.expected("RENAME TO, ADD COLUMN, DROP COLUMN, RENAME COLUMN or OWNER TO");
+        }
         _ => return words.expected(if kind == Kind::View { "RENAME TO or OWNER TO" } else { "OWNER TO" }),
     };
     Ok((key, ddl))

@@ -113,7 +113,7 @@ impl Rules for Destination {
         } else if let Some(Work::Restore(restoration)) = self.work() {
             restoration.header_after(header)
         } else {
-            self.with_lengths(table, header)
+            self.with_definitions(table, header)
         }
     }
 

@@ -5,6 +5,7 @@
 
 mod change;
 mod cleanup;
+mod column_change;
 mod condition;
 pub mod export;
 mod failed_downloads;
@@ -32,6 +33,7 @@ use reweave_storage::{Access, Stores, show_location};
 use serde::{Deserialize, Serialize};
 use url::Url;
 
+pub use column_change::ColumnChange;
 pub use condition::ConditionKind;
 pub use header::with_notes;
 pub use named::{CATALOG_COLUMN, Columns};

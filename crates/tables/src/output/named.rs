@@ -13,7 +13,7 @@ use reweave_warehouse::{Edit, Privilege, Root, Snapshot};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use super::{Destination, Run, Work, WriteOptions, header};
+use super::{ColumnChange, Destination, Run, Work, WriteOptions, header};
 use crate::Result;
 use crate::delta::Header;
 
@@ -40,6 +40,7 @@ pub enum Columns {
     },
     /// It adds the last so many.
     Add(usize),
+    Change(ColumnChange),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -80,6 +81,9 @@ impl Destination {
                 self.schema.fields().iter().map(|it| (**it).clone().with_nullable(!not_null.contains(it.name())));
             self.schema = Arc::new(Schema::new_with_metadata(fields.collect_vec(), self.schema.metadata().clone()));
         }
+        if let Some(Columns::Change(change)) = &columns {
+            self.partition_by.clone_from(&change.partition_by);
+        }
         let catalog = edit.map(|(catalog, edit)| {
             let column = Field::new(CATALOG_COLUMN, DataType::Utf8, true);
             let table = Destination {
@@ -104,8 +108,16 @@ impl Destination {
         }
     }
 
+    /// Adds to the header what the job need not have enforced.
+    pub(super) fn with_definitions(&self, before: Option<&Header>, after: Header) -> Result<Header, String> {
+        match self.named().and_then(|named| named.columns.as_ref()) {
+            Some(Columns::Change(change)) => change.keep_definitions(before, after),
+            _ => self.with_lengths(before, after),
+        }
+    }
+
     /// Notes the limits of the new columns as Spark does. Those have no values yet, so the job need not have enforced them.
-    pub(super) fn with_lengths(&self, before: Option<&Header>, mut after: Header) -> Result<Header, String> {
+    fn with_lengths(&self, before: Option<&Header>, mut after: Header) -> Result<Header, String> {
         let Some(Named { lengths, columns, .. }) = self.named().filter(|it| !it.lengths.is_empty()) else {
             return Ok(after);
         };
@@ -198,6 +210,7 @@ impl Destination {
         let Some(Named { columns, catalog, work: None, .. }) = self.named() else { return copy };
         copy.operation = match columns {
             Some(Columns::Add(_)) => "ADD COLUMNS",
+            Some(Columns::Change(_)) => "REPLACE COLUMNS",
             _ if catalog.is_some() => "CREATE TABLE",
             _ => "CREATE OR REPLACE TABLE",
         };
