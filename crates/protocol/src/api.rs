@@ -87,15 +87,7 @@ impl Submission {
 
     /// Whether some table may hold the commit of an earlier run of this id.
     pub fn may_have_committed(&self) -> bool {
-        !self.has_new_id && self.may_commit()
-    }
-
-    /// It errs towards yes, and needs no parsing.
-    pub fn may_commit(&self) -> bool {
-        let mut texts = std::iter::once(&self.script).chain(self.parameters.values()).map(|it| it.to_ascii_lowercase());
-        let verbs =
-            "copy insert merge update delete optimize vacuum restore create replace alter drop truncate grant revoke";
-        !self.is_read_only && texts.any(|text| verbs.split(' ').any(|verb| text.contains(verb)))
+        !self.has_new_id && !self.is_read_only
     }
 }
 

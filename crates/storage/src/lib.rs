@@ -49,7 +49,7 @@ pub use kinds::{Kind, is_transient};
 pub use list::{MAX_FILES, is_hidden, list_folder};
 pub use location::{absolute_location, parse_location, parse_unambiguous, resolve_links, show_location, url_of};
 pub use messages::describe;
-pub use mounts::{HUNG, hung_mount};
+pub use mounts::hung_mount;
 pub use options::StorageOptions;
 pub use overflow::{OVERFLOW_PART_BYTES, Overflow, refuse_link_into_overflow};
 pub use private::WORKER_FOLDER;

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 pub(crate) const MOUNT_CHECK: Duration = Duration::from_secs(3);
 
 /// Follows the name of a place whose mount hangs.
-pub const HUNG: &str = ", which does not answer";
+pub(crate) const HUNG: &str = ", which does not answer";
 
 /// This process's calls that have not returned, the oldest first.
 static CALLS: Mutex<BTreeSet<(Instant, PathBuf)>> = Mutex::new(BTreeSet::new());

@@ -34,7 +34,7 @@ use crate::jobs::submission::{dialect_of, read_options, script_hash};
 use crate::log::holder::Holder;
 use crate::log::record::JobRequest;
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
-use crate::planning::{Asker, Output, Question};
+use crate::planning::{Asker, Awaited, Output, Question};
 use crate::process::Process;
 
 /// How many ended jobs a listing shows of those that were given an id, and how many of the others.
@@ -489,7 +489,7 @@ impl Coordinator {
         &self,
         question: Question,
         user: &User,
-        waiting_for: impl Fn(Option<String>) + Sync,
+        waiting_for: impl Fn(Option<Awaited>) + Sync,
     ) -> Result<T, Problem> {
         let Process { previews, catalog, planners, .. } = &*self.process;
         let _turn = previews.take(&user.name, matches!(question, Question::Explain(..))).await;

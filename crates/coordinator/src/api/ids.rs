@@ -13,7 +13,7 @@ use tokio::time::timeout;
 use super::handle::Coordinator;
 use crate::jobs::{commit, lookups};
 use crate::log::record::JobRequest;
-use crate::planning::{Output, Question, Table};
+use crate::planning::{Awaited, Output, Question, Table};
 use crate::rations::listings::bucket_of;
 
 /// A client takes a coordinator for stalled if its request is not answered within a little more than this.
@@ -87,7 +87,7 @@ impl Coordinator {
             };
             // An outage is told at once, and is not waited out while the client is kept.
             let (outages, mut outage) = tokio::sync::mpsc::unbounded_channel();
-            let waiting_for = |server: Option<String>| drop(server.map(|server| outages.send(server)));
+            let waiting_for = |storage: Option<Awaited>| drop(storage.map(|it| outages.send(it.shown)));
             let ask = |question| coordinator.ask(question, &user, waiting_for);
             tokio::select! {
                 answer = lookups::find_commit(&table, &job, ask) => answer,

@@ -12,12 +12,12 @@ use backon::Retryable;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use reweave_delta::commit::{OUTAGE_PATIENCE, Role, Verdict, Wish, next_run};
+use reweave_delta::commit::{FoundCommit, OUTAGE_PATIENCE, Role, Verdict, Wish, next_run};
 use reweave_planner::Settings;
 use reweave_protocol::User;
 use reweave_protocol::api::{Code, JobState, Problem, ProblemKind, Submission};
 use reweave_scheduler::{JobId, StageId};
-use reweave_storage::{HUNG, parse_location, show_location};
+use reweave_storage::{parse_location, show_location};
 use reweave_tables::{Destination, WrittenFile, shown_output};
 use reweave_warehouse::Warehouse;
 use serde::de::DeserializeOwned;
@@ -33,7 +33,7 @@ use crate::jobs::submission::{failed, read_options};
 use crate::jobs::{makers, rights, time_left, vacuum, volumes};
 use crate::log::record::{Outcome, PlannedStage, Record, Script};
 use crate::planning::{
-    Asker, Output, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind, Table,
+    Asker, Awaited, Output, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind, Table,
 };
 use crate::rations::room::Promise;
 use crate::state::stages::{Reports, Stages};
@@ -66,6 +66,8 @@ struct Driver {
     /// The table that it has given notice to, which is done before the job is logged.
     noticed: OnceLock<Arc<Destination>>,
     sign: parking_lot::Mutex<Option<Sign>>,
+    /// The mount that its question to a planner is waiting for.
+    hung_mount: parking_lot::Mutex<Option<String>>,
 }
 
 enum Enqueued {
@@ -94,6 +96,7 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<(Subm
         inline_room: None.into(),
         noticed: OnceLock::new(),
         sign: None.into(),
+        hung_mount: None.into(),
     };
     active.spawn(active.process.drivers.track_future(async move {
         let run = async {
@@ -132,9 +135,6 @@ impl Driver {
 
     async fn run(&self, submission: Option<Submission>) -> Ending {
         let is_alone = self.active.process.options.throwaway && submission.is_some();
-        let may_vacuum = submission
-            .iter()
-            .any(|it| it.parameters.values().chain([&it.script]).any(|text| text.to_lowercase().contains("vacuum")));
         let role = match self.job.borrow().computed {
             Some(_) => Role::Successor,
             None if is_alone => Role::Alone,
@@ -146,8 +146,7 @@ impl Driver {
         match submission {
             Some(submission) => match self.begin(submission).await {
                 Ok(None) => {}
-                Ok(Some(known)) if may_vacuum => return vacuum::finish(&self.active, self.id, &self.job, known).await,
-                Ok(Some(known)) => return Ending::Outcome(known),
+                Ok(Some(known)) => return known,
                 Err(problem) => return Ending::Outcome(self.failure(problem)),
             },
             // A job log that has lost its end looks whole, so the table is asked before a resumed job goes on.
@@ -218,7 +217,7 @@ impl Driver {
     }
 
     /// Starts the id's next run, unless its table has the outcome that is to be given.
-    async fn begin(&self, mut submission: Submission) -> Result<Option<Outcome>, Problem> {
+    async fn begin(&self, mut submission: Submission) -> Result<Option<Ending>, Problem> {
         if let Some(folder) = submission.folder.clone() {
             self.decide(|state| state.record(Record::Folder(self.id, folder)));
         }
@@ -248,19 +247,18 @@ impl Driver {
         if let Some((table, Verdict::Barred(run))) = found.clone().filter(|(table, _)| self.is_catalog(table)) {
             found = self.find_commit(Table::Aborting(table, run), &submission).await?;
         }
+        let ended = |outcome| Ok(Some(Ending::Outcome(outcome)));
         let problem = loop {
             let (run, failure) = match found {
-                Some((table, Verdict::Committed(found))) => {
-                    return Ok(Some(Outcome::FoundCommitted(commit::shown(found, table))));
-                }
-                Some((table, Verdict::IdTaken)) => return Ok(Some(Outcome::IdTaken { table })),
+                Some((table, Verdict::Committed(found))) => return Ok(Some(self.as_committed(found, table).await)),
+                Some((table, Verdict::IdTaken)) => return ended(Outcome::IdTaken { table }),
                 Some((table, Verdict::Barred(run))) if !submission.retries_after(run) => {
                     (run, Some(commit::found_aborted(&submission.id, run, &table)))
                 }
                 Some((table, Verdict::Aborted(runs) | Verdict::Barred(runs))) => {
                     match next_run(runs, submission.retries_after(runs)) {
                         Some(run) => (run, None),
-                        None => return Ok(Some(commit::found_aborted(&submission.id, runs, &table))),
+                        None => return ended(commit::found_aborted(&submission.id, runs, &table)),
                     }
                 }
                 None => (1, None),
@@ -270,7 +268,7 @@ impl Driver {
             if let Some(cancel) =
                 withdrawn.or_else(|| self.active.process.retries.outcome_of(&submission, &self.asker().user))
             {
-                return Ok(Some(cancel));
+                return ended(cancel);
             }
             self.job.send_modify(|it| it.status.runs = run.saturating_sub(1));
             if let Some(table) = output.clone().filter(|_| run > 1 && failure.is_none()) {
@@ -302,13 +300,22 @@ impl Driver {
             && let Some((table, Verdict::Committed(found))) =
                 self.find_commit(Table::Of(submission.clone()), &submission).await?
         {
-            return Ok(Some(Outcome::FoundCommitted(commit::shown(found, table))));
+            return Ok(Some(self.as_committed(found, table).await));
         }
         Err(problem)
     }
 
+    /// The run that committed a VACUUM may have died before it had deleted the files.
+    async fn as_committed(&self, found: FoundCommit, table: String) -> Ending {
+        let outcome = Outcome::FoundCommitted(commit::shown(found, table));
+        match found.is_vacuum {
+            true => vacuum::finish(&self.active, self.id, &self.job, outcome).await,
+            false => Ending::Outcome(outcome),
+        }
+    }
+
     async fn name_output(&self, submission: &Submission) -> Result<Output, Problem> {
-        if !submission.may_commit() {
+        if submission.is_read_only {
             return Ok(Output::default());
         }
         let naming = self.ask::<Output>(Question::Output(submission.clone()), submission, STORAGE_PATIENCE);
@@ -423,8 +430,12 @@ impl Driver {
     ) -> Result<(T, Bytes), Problem> {
         let (process, (priority, _)) = (&self.active.process, read_options(submission)?);
         let (mut errors, mut first_error) = (0, None);
-        let waiting_for =
-            |server| ledger::update_without_waking(&self.job, |progress| progress.status.waiting_for = server);
+        let waiting_for = |storage: Option<Awaited>| {
+            *self.hung_mount.lock() = storage.as_ref().filter(|it| it.is_mount).map(|it| it.shown.clone());
+            ledger::update_without_waking(&self.job, |progress| {
+                progress.status.waiting_for = storage.map(|it| it.shown)
+            });
+        };
         let ask = || async {
             // An urgent job never waits for others' scripts, which may be slow to prepare.
             let _turn = if priority > 0 { None } else { Some(process.preparing.take(&self.asker().user, false).await) };
@@ -438,7 +449,9 @@ impl Driver {
                 first_error.get_or_insert_with(Instant::now).elapsed() < patience || errors < STORAGE_ERRORS;
             problem.kind == ProblemKind::Unavailable && is_patient
         };
-        let tell = |problem: &Problem, _| waiting_for(Some(format!("the storage: {problem}")));
+        let tell = |problem: &Problem, _| {
+            waiting_for(Some(Awaited { shown: format!("the storage: {problem}"), is_mount: false }))
+        };
         ask.retry(commit::PAUSES).when(may_pass).notify(tell).await
     }
 
@@ -449,7 +462,7 @@ impl Driver {
             let mut seconds = 0;
             loop {
                 sleep(Duration::from_secs(1)).await;
-                match self.job.borrow().status.waiting_for.as_ref().filter(|it| it.ends_with(HUNG)) {
+                match &*self.hung_mount.lock() {
                     Some(mount) if seconds >= MOUNT_PATIENCE.as_secs() => {
                         return format!("gave up waiting for {mount}");
                     }

@@ -28,7 +28,7 @@ use serde::Serialize;
 use tokio::sync::{oneshot, watch};
 
 use super::aborts::{Cancelling, ask_as_own, before_abort, leave_sign};
-use super::messages::{CatalogText, Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
+use super::messages::{Awaited, CatalogText, Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
 use crate::jobs::submission::{dialect_of, failed, read_options};
 use crate::log::record::PlannedStage;
 use crate::options::{PlannerOptions, PlanningLimits};
@@ -390,7 +390,9 @@ impl Server {
 async fn report_waits(stores: Arc<Stores>, sender: Sender<Reply>) {
     loop {
         tokio::time::sleep(WAIT_REPORT_INTERVAL).await;
-        sender.send(&Reply::WaitingFor(stores.awaited().or_else(reweave_storage::hung_mount)));
+        let server = stores.awaited().map(|shown| Awaited { shown, is_mount: false });
+        let mount = || reweave_storage::hung_mount().map(|shown| Awaited { shown, is_mount: true });
+        sender.send(&Reply::WaitingFor(server.or_else(mount)));
     }
 }
 

@@ -113,13 +113,20 @@ pub enum Reply {
     /// It is in JSON, whose decoder limits nesting. So a deeply nested type cannot overflow the coordinator's stack.
     Answer(String),
     Failed(Problem),
-    /// The storage server that a question is waiting for, if any.
-    WaitingFor(Option<String>),
+    WaitingFor(Option<Awaited>),
     /// See [`reweave_sql::limits::Trials`].
     Trying(Option<u64>),
     Costs(CostModel),
     /// Asks for a stage to be run. Only the job's last stage has a result.
     Stage(Box<PlannedStage>, Option<ResultKind>),
+}
+
+/// The storage that a question is waiting for.
+#[derive(Serialize, Deserialize)]
+pub struct Awaited {
+    pub shown: String,
+    /// Unlike a server, a mount that hangs never gives an error.
+    pub is_mount: bool,
 }
 
 /// What the coordinator itself must know of a prepared script.

@@ -24,5 +24,5 @@ mod pool;
 
 pub use checkpoints::guard_logs;
 pub use child::serve_as_planner;
-pub use messages::{Cancel, Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
+pub use messages::{Awaited, Cancel, Output, PreparedScript, Question, Reply, Request, ResultKind, Table};
 pub use pool::{Asker, Planner, PlannerError, Planners, explain_alone};

@@ -22,7 +22,7 @@ use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
-use super::messages::{CatalogText, Question, Reply, Request};
+use super::messages::{Awaited, CatalogText, Question, Reply, Request};
 use crate::jobs::ledger::Job;
 use crate::jobs::submission::{failed, settings};
 use crate::options::PlannerOptions;
@@ -225,13 +225,13 @@ impl Planners {
         futures::future::join_all(idle.iter_mut().map(|it| it.planner.kill())).await;
     }
 
-    /// Returns the answer and its payload. `waiting_for` is told which storage server holds it up.
+    /// Returns the answer and its payload. `waiting_for` is told which storage holds it up.
     pub async fn ask<T: DeserializeOwned + Send>(
         &self,
         question: Question,
         catalog: CatalogText,
         asker: Asker,
-        waiting_for: impl Fn(Option<String>) + Sync,
+        waiting_for: impl Fn(Option<Awaited>) + Sync,
     ) -> Result<(T, Bytes), Problem> {
         let (job, mut lease) = (asker.job_id(), self.lease(asker));
         loop {
@@ -241,7 +241,7 @@ impl Planners {
             let outcome = async {
                 loop {
                     match planner.receive().await? {
-                        (Reply::WaitingFor(server), _) => waiting_for(server),
+                        (Reply::WaitingFor(storage), _) => waiting_for(storage),
                         (Reply::Trying(step), _) => trial = step,
                         (Reply::Answer(answer), payload) => return Ok((answer, payload)),
                         (Reply::Failed(problem), _) => return Err(PlannerError::Refused(problem)),

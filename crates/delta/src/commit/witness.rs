@@ -92,6 +92,7 @@ pub struct FoundCommit {
     pub has_own_files: bool,
     /// Whether this tells of the [table](super::NewTable) that the commit has named, and not of the commit itself.
     pub is_of_new_table: bool,
+    pub is_vacuum: bool,
 }
 
 /// What the newest version of the table says of the job. A table that has never existed says nothing.
@@ -265,6 +266,7 @@ impl JobIdentity {
         if self.fingerprint == Self::ANY_SCRIPT && commit.as_ref().is_some_and(is_anothers) {
             return Ok(Reading::IdTaken);
         }
+        let is_vacuum = commit.as_ref().is_some_and(|it| crate::log::Vacuum::in_parameters(&it.parameters).is_some());
         let logged: Option<Vec<_>> =
             commit.map(|commit| commit.added.iter().map(|(file, _)| WrittenFile::of(file)).collect());
         if let Some(file) = lost_file(log, found.version, logged.as_deref().unwrap_or(own_files)).await? {
@@ -276,7 +278,7 @@ impl JobIdentity {
         }
         let has_own_files =
             logged.is_some_and(|files| files.iter().map(|it| &it.path).eq(own_files.iter().map(|it| &it.path)));
-        Ok(Reading::Committed(FoundCommit { has_own_files, ..found }))
+        Ok(Reading::Committed(FoundCommit { has_own_files, is_vacuum, ..found }))
     }
 
     /// Searches a log that cannot be replayed. The answer is no only if its store has no such place, or if each of its versions is shown
