@@ -70,7 +70,7 @@ def test_no_rows_still_have_columns(cursor):
 
 def test_a_prepared_statement_runs_again_with_other_values(cursor, data):
     query = "SELECT scan_id FROM scans WHERE hub_id = ? AND event <> ? AND scanned_at > ?"
-    assert cursor.adbc_prepare(query).types[:2] == [pa.int64(), pa.string()]
+    assert cursor.adbc_prepare(query).types[:2] == [pa.int32(), pa.string()]
     for values in ([1, "TEST", datetime.datetime(2000, 1, 1)], [2, "' OR '1' = '1", datetime.datetime(2001, 1, 1)]):
         cursor.execute(query, values)
         rows = cursor.fetch_arrow_table()

@@ -3,21 +3,18 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::{Array, ArrayRef, AsArray};
-use datafusion::arrow::compute::kernels::cmp::eq;
 use datafusion::arrow::compute::{binary, try_binary};
 use datafusion::arrow::datatypes::DataType::{self, Decimal128, Decimal256, Float32, Float64, Int64, Null};
 use datafusion::arrow::datatypes::{
     Decimal128Type, Decimal256Type, Float32Type, Float64Type, Int32Type, Int64Type, i256,
 };
 use datafusion::arrow::error::ArrowError;
-use datafusion::arrow::util::display::array_value_to_string;
-use datafusion::common::{Result, exec_err};
+use datafusion::common::Result;
 
 use crate::casts::map_parts;
 use crate::simple::{Body::Arrays, Naming, Simple, as_first, cast};
 
-pub(crate) const ALL: [Simple; 15] = [
-    MAY_BE_ROUNDED,
+pub(crate) const ALL: [Simple; 14] = [
     ROOM_FOR_HALF,
     LOG,
     TRUNC_FLOAT,
@@ -54,28 +51,6 @@ pub fn canonical(values: &ArrayRef) -> Result<ArrayRef> {
         _ => Ok(values.clone()),
     })
 }
-
-/// A bound integer that a driver has sent as a double, followed by the values that it is compared with. Rounding keeps
-/// the order of numbers, so a comparison is right for each value but those that round to the same double.
-pub const MAY_BE_ROUNDED: Simple = Simple {
-    name: "may_be_rounded",
-    naming: Naming::Argument,
-    result: as_first,
-    body: Arrays(|values, _| {
-        let bound = cast(&values[0], &Float64)?;
-        let mut matters = values.len() == 1 && !bound.is_empty();
-        for compared in &values[1..] {
-            matters |= eq(&bound, &cast(compared, &Float64)?)?.true_count() > 0;
-        }
-        if matters {
-            return exec_err!(
-                "the driver may have rounded the parameter {}, which is 2^53 or more; bind it as text to CAST(? AS BIGINT)",
-                array_value_to_string(&values[0], 0)?
-            );
-        }
-        Ok(values[0].clone())
-    }),
-};
 
 /// Zero in place of a negative length, at which DataFusion's `lpad` and `rpad` panic.
 pub const NOT_NEGATIVE: Simple = Simple {

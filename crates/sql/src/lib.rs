@@ -66,7 +66,7 @@ pub use catalog::Catalog;
 use dialect::{changed_types, valueless};
 pub use error::{Error, Result};
 pub use information_schema::{CATALOG as DEFAULT_CATALOG, Listing, SCHEMA as DEFAULT_SCHEMA};
-pub use placeholders::{Bound, Description, MAY_BE_FRACTION, bind, describe};
+pub use placeholders::{Description, bind, describe};
 pub use plans::{find_node, is_materialized, is_wanted_once, may_vary};
 pub use reweave_tables::unshared;
 pub use reweave_warehouse::Dialect;

@@ -17,7 +17,7 @@ use datafusion::optimizer::analyzer::resolve_grouping_function::ResolveGroupingF
 use datafusion::optimizer::{AnalyzerRule, Optimizer, OptimizerConfig, OptimizerRule};
 
 use crate::plans::edit_expressions;
-use crate::{dialect, fixes, lookalikes, placeholders, rules, splitting, subqueries};
+use crate::{dialect, fixes, lookalikes, rules, splitting, subqueries};
 
 /// Rewrites one operator of a plan.
 type Rewrite = fn(LogicalPlan, &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>>;
@@ -34,7 +34,6 @@ use Pass::*;
 /// These see the query as it was written, without the casts that coercion adds.
 const BEFORE_COERCION: &[Pass] = &[
     Expressions(fixes::duplicate_names::settle_name),
-    Expressions(placeholders::check_rounded),
     Operators(subqueries::unnest::apply_to_rows),
     Operators(dialect::subquery_order::hand_to_calls),
     Operators(fixes::subscripts::take_from_lists),

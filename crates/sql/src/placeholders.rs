@@ -1,26 +1,18 @@
 //! Prepared statements: `?` and `$1`. Binding writes the values into the text, so a job is always a plain script.
-//!
-//! The JDBC driver converts each number to the type that it is asked for, and does not say what it was given. As an
-//! integer it would lose its fraction unseen, whereas a double shows whether it may have been rounded. So the driver is
-//! asked for a double, and an integer that may have been rounded fails the job unless the answer is the same anyway.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result as DataFusionResult, ScalarValue, plan_err};
-use datafusion::logical_expr::expr::{InSubquery, SetComparison};
+use datafusion::common::{Result as DataFusionResult, ScalarValue, plan_err};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
-use itertools::Itertools;
-use reweave_functions::numbers::MAY_BE_ROUNDED;
 use reweave_storage::Stores;
 use serde::{Deserialize, Serialize};
 
-use crate::plans::{compared_parts, compares};
 use crate::scan::Pinned;
 use crate::scope::Scope;
 use crate::script::{Output, Query, Script, Target};
@@ -28,11 +20,6 @@ use crate::source::{Source, SourceSpan, check_length};
 use crate::stored_parameters::stored_parameters;
 use crate::warehouse::excerpt::Reader;
 use crate::{Catalog, Result};
-
-/// The key of the metadata that marks a parameter beside an integer for which a client may send a double.
-pub const MAY_BE_FRACTION: &str = "reweave.may_be_fraction";
-
-const LAST_DAY_OF_9999: i32 = 2_932_896;
 
 /// What a statement takes and gives. A parameter whose type the statement does not imply has the type Null.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -88,13 +75,11 @@ fn number_of(token: &TokenWithSpan) -> Option<u16> {
 fn describe_plan(plan: LogicalPlan, scope: &Scope, tables: &Pinned) -> DataFusionResult<Description> {
     let mut types = plan.get_parameter_types()?;
     types.extend(cast_parameters(&plan)?.into_iter().map(|(name, to)| (name, Some(to))));
-    let mut quantities = quantities(&plan)?;
     let is_untyped = |guess: &Option<DataType>| guess.as_ref().is_none_or(DataType::is_null);
     if types.values().any(is_untyped) {
         for (name, stored) in stored_parameters(&plan, scope, tables) {
             if let Some(guess) = types.get_mut(&name).filter(|it| is_untyped(it)) {
                 *guess = Some(stored);
-                quantities.insert(name);
             }
         }
     }
@@ -109,15 +94,13 @@ fn describe_plan(plan: LogicalPlan, scope: &Scope, tables: &Pinned) -> DataFusio
             Some(DataType::Float32) if computed.contains(&name) => DataType::Float64,
             guessed => guessed.unwrap_or(unless_guessed),
         };
-        let may_be_fraction = data_type.is_integer() && quantities.contains(&name);
-        let metadata = may_be_fraction.then(|| (MAY_BE_FRACTION.to_owned(), "true".to_owned()));
-        Field::new(name, data_type, true).with_metadata(metadata.into_iter().collect())
+        Field::new(name, data_type, true)
     };
     let mut fields: Vec<_> = names.map(describe).collect();
     let nulls =
         fields.iter().map(|field| ScalarValue::try_from(field.data_type())).collect::<DataFusionResult<Vec<_>>>()?;
     let rows = scope.schema_of(plan.with_param_values(nulls)?)?;
-    // Both a date and a number of days can be taken from a date, and JDBC would silently make one of the other.
+    // Both a date and a number of days can be taken from a date.
     for field in fields.iter_mut().filter(|field| subtracted.contains(field.name())) {
         if matches!(field.data_type(), DataType::Date32 | DataType::Date64) {
             field.set_data_type(DataType::Null);
@@ -129,95 +112,6 @@ fn describe_plan(plan: LogicalPlan, scope: &Scope, tables: &Pinned) -> DataFusio
 fn computes(expr: &Expr) -> bool {
     use Operator::{Divide, Minus, Modulo, Multiply, Plus};
     matches!(expr, Expr::BinaryExpr(BinaryExpr { op: Plus | Minus | Multiply | Divide | Modulo, .. }))
-}
-
-/// The names of the plan's columns that are computed from a placeholder. Their types are guesses, since its type is one.
-///
-/// `visit` gets each part of each expression, with the guessed columns that it can see. Those include the `outer` ones.
-fn guessed_columns(
-    plan: &LogicalPlan,
-    outer: &BTreeSet<String>,
-    visit: &mut impl FnMut(&Expr, &BTreeSet<String>),
-) -> DataFusionResult<BTreeSet<String>> {
-    let (mut visible, mut positions) = (outer.clone(), BTreeSet::new());
-    // The second input of a lateral join or of a recursion sees the columns of the first.
-    for input in plan.inputs() {
-        let guessed = guessed_columns(input, &visible, visit)?;
-        positions.extend(input.schema().fields().iter().positions(|it| guessed.contains(it.name())));
-        visible.extend(guessed);
-    }
-    plan.apply_subqueries(|subquery| {
-        visible.extend(guessed_columns(subquery, &visible, visit)?);
-        Ok(TreeNodeRecursion::Continue)
-    })?;
-    let mut made = BTreeSet::new();
-    plan.apply_expressions(|expr| {
-        made.extend(is_guessed(expr, &visible).then(|| expr.qualified_name().1));
-        expr.apply(|part| {
-            visit(part, &visible);
-            Ok(TreeNodeRecursion::Continue)
-        })
-    })?;
-    let is_guessed_at = |(at, name): &(usize, &String)| match plan {
-        LogicalPlan::Projection(_) => made.contains(*name),
-        LogicalPlan::Union(_) | LogicalPlan::RecursiveQuery(_) | LogicalPlan::SubqueryAlias(_) => {
-            positions.contains(at)
-        }
-        LogicalPlan::Values(rows) => rows.values.iter().any(|row| is_guessed(&row[*at], &visible)),
-        LogicalPlan::Unnest(unnest) => positions.contains(&unnest.dependency_indices[*at]),
-        _ => made.contains(*name) || visible.contains(*name),
-    };
-    let names = plan.schema().fields().iter().map(|it| it.name());
-    Ok(names.enumerate().filter(is_guessed_at).map(|(_, name)| name.clone()).collect())
-}
-
-fn is_guessed(expr: &Expr, columns: &BTreeSet<String>) -> bool {
-    let is_source = |part: &Expr| match part {
-        Expr::BinaryExpr(it) => {
-            computes(part) && [&it.left, &it.right].iter().any(|it| matches!(***it, Expr::Placeholder(_)))
-        }
-        Expr::Column(it) | Expr::OuterReferenceColumn(_, it) => columns.contains(&it.name),
-        Expr::ScalarSubquery(subquery)
-        | Expr::InSubquery(InSubquery { subquery, .. })
-        | Expr::SetComparison(SetComparison { subquery, .. }) => {
-            subquery.subquery.schema().fields().iter().any(|it| columns.contains(it.name()))
-        }
-        _ => false,
-    };
-    expr.exists(|part| Ok(is_source(part))).unwrap_or(false)
-}
-
-/// The placeholders that are computed with, or compared. One that is only looked up in a column of 64 bits is left out,
-/// since it may be an id, which a double could not tell from its neighbours.
-fn quantities(plan: &LogicalPlan) -> DataFusionResult<BTreeSet<String>> {
-    use Operator::{Eq, IsDistinctFrom, IsNotDistinctFrom, NotEq};
-    let mut names = BTreeSet::new();
-    let mut note = |expr: &Expr, guessed: &BTreeSet<String>| {
-        let (operands, op): (Vec<&Expr>, _) = match expr {
-            Expr::BinaryExpr(it) if computes(expr) || compares(it.op) => (vec![&it.left, &it.right], it.op),
-            Expr::Between(it) => (vec![&it.expr, &it.low, &it.high], Operator::LtEq),
-            Expr::InList(it) => (it.list.iter().chain([it.expr.as_ref()]).collect(), Eq),
-            Expr::InSubquery(it) => (vec![&it.expr], Eq),
-            Expr::SetComparison(it) => (vec![&it.expr], it.op),
-            _ => return,
-        };
-        let is_plain = |it: &&Expr| {
-            use Expr::{Column, Literal, OuterReferenceColumn, Placeholder};
-            matches!(it, Column(_) | OuterReferenceColumn(..) | Literal(..) | Placeholder(_))
-        };
-        let is_lookup = matches!(op, Eq | NotEq | IsDistinctFrom | IsNotDistinctFrom)
-            && operands.iter().all(is_plain)
-            && !is_guessed(expr, guessed);
-        for operand in operands {
-            if let Expr::Placeholder(it) = operand
-                && !(is_lookup && it.field.as_ref().is_some_and(|it| it.data_type().primitive_width() == Some(8)))
-            {
-                names.insert(it.id.clone());
-            }
-        }
-    };
-    guessed_columns(plan, &BTreeSet::new(), &mut note)?;
-    Ok(names)
 }
 
 /// The placeholders that are cast, each with its type.
@@ -251,57 +145,6 @@ fn counts_of_rows(plan: &LogicalPlan) -> DataFusionResult<Vec<String>> {
     Ok(names)
 }
 
-/// A value as its client meant it.
-pub struct Bound {
-    value: ScalarValue,
-    /// Whether it stands for any of the integers that round to the same double.
-    may_be_rounded: bool,
-}
-
-impl Bound {
-    /// A client that was asked for a double in place of an integer sends its integers so too.
-    pub fn new(parameter: &Field, value: ScalarValue) -> Bound {
-        const EXACT_BELOW: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
-        match value {
-            ScalarValue::Float64(Some(number))
-                if parameter.metadata().contains_key(MAY_BE_FRACTION)
-                    && number.fract() == 0.0
-                    && number.abs() <= i64::MAX as f64 =>
-            {
-                Bound { value: (number as i64).into(), may_be_rounded: number.abs() >= EXACT_BELOW }
-            }
-            value => value.into(),
-        }
-    }
-}
-
-impl From<ScalarValue> for Bound {
-    fn from(value: ScalarValue) -> Bound {
-        Bound { value, may_be_rounded: false }
-    }
-}
-
-/// Shows each integer that may have been rounded the values that it is compared with. Any other use of one fails.
-pub fn check_rounded(part: &mut Expr, _: &DFSchema) -> DataFusionResult<()> {
-    if !matches!(part, Expr::BinaryExpr(_) | Expr::Between(_) | Expr::InList(_)) || part.is_volatile() {
-        return Ok(());
-    }
-    let mut operands = compared_parts(part);
-    let Some((first, others)) = operands.split_first_mut() else { return Ok(()) };
-    let show = |rounded: &mut Expr, other: &Expr| {
-        if MAY_BE_ROUNDED.is_called_by(rounded)
-            && let Expr::ScalarFunction(call) = rounded
-        {
-            call.args.push(other.clone())
-        }
-    };
-    for other in others {
-        show(other, first);
-        show(first, other);
-    }
-    Ok(())
-}
-
 /// The placeholders among the operands that `choose` takes from each step of arithmetic.
 fn operands(plan: &LogicalPlan, choose: fn(&BinaryExpr) -> Vec<&Expr>) -> DataFusionResult<Vec<String>> {
     let mut names = Vec::new();
@@ -320,7 +163,7 @@ fn operands(plan: &LogicalPlan, choose: fn(&BinaryExpr) -> Vec<&Expr>) -> DataFu
 }
 
 /// The script with a literal in place of each placeholder.
-pub fn bind(script: &str, values: &[Bound]) -> Result<String> {
+pub fn bind(script: &str, values: &[ScalarValue]) -> Result<String> {
     let source = Source::new(script.to_owned());
     let mut tokens = source.tokens()?;
     tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
@@ -335,7 +178,7 @@ pub fn bind(script: &str, values: &[Bound]) -> Result<String> {
     let is_integer = |key: &&TokenWithSpan| {
         number_of(key)
             .and_then(|number| values.get(usize::from(number).checked_sub(1)?))
-            .is_some_and(|bound| bound.value.data_type().is_integer())
+            .is_some_and(|value| value.data_type().is_integer())
     };
     if let Some(key) = whole_keys(&tokens).into_iter().find(is_integer) {
         let message =
@@ -347,15 +190,13 @@ pub fn bind(script: &str, values: &[Bound]) -> Result<String> {
         let Token::Placeholder(name) = &token.token else { continue };
         let place = SourceSpan::from(token.span);
         let value = name[1..].parse::<usize>().ok().and_then(|number| values.get(number.checked_sub(1)?));
-        let Bound { value, may_be_rounded } =
-            value.ok_or_else(|| source.error_at(place, format!("no value was given for {name}")))?;
+        let value = value.ok_or_else(|| source.error_at(place, format!("no value was given for {name}")))?;
         let is_offset = tokens.get(at + 1).is_some_and(|it| is(&it.token, &[Keyword::PRECEDING, Keyword::FOLLOWING]));
         let is_fetched = at >= 2 && is(&tokens[at - 2].token, &[Keyword::FETCH]);
         let is_fetched = is_fetched && is(&tokens[at - 1].token, &[Keyword::FIRST, Keyword::NEXT]);
         // DataFusion takes only a bare number for the offset of a frame, or the count of a FETCH.
         let literal = match (is_offset || is_fetched) && value.data_type().is_integer() {
             true => format!(" {value} "),
-            false if *may_be_rounded => format!("(may_be_rounded({value}))"),
             false => literal(value).map_err(|error| source.error_at(place, error.message()))?,
         };
         length += literal.len();
@@ -433,12 +274,6 @@ fn literal(value: &ScalarValue) -> DataFusionResult<String> {
         DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View => format!(" {} ", quoted(&text)),
         DataType::Binary | DataType::LargeBinary | DataType::BinaryView | DataType::FixedSizeBinary(_) => {
             format!("(X{})", quoted(&text))
-        }
-        // JDBC takes a number beside a date for its days since 1970.
-        _ if matches!(value, ScalarValue::Date32(Some(days)) if days > LAST_DAY_OF_9999) => {
-            return plan_err!(
-                "the bound date {text} may be a number such as 20270105: bind a date, or text to CAST(? AS DATE)"
-            );
         }
         DataType::Int64 => format!("({text})"),
         // A REPLACE WHERE may not call `arrow_cast`.

@@ -402,7 +402,7 @@ async fn announce(sender: Sender<Reply>, trial: Option<u64>) {
 }
 
 /// The values that a client binds: one row, or none.
-fn read_values(stream: &[u8]) -> anyhow::Result<Vec<reweave_sql::Bound>> {
+fn read_values(stream: &[u8]) -> anyhow::Result<Vec<ScalarValue>> {
     if stream.is_empty() {
         return Ok(Vec::new());
     }
@@ -417,10 +417,7 @@ fn read_values(stream: &[u8]) -> anyhow::Result<Vec<reweave_sql::Bound>> {
     let columns = row.schema_ref().fields().iter().zip(row.columns());
     columns
         .map(|(field, column)| {
-            Ok(reweave_sql::Bound::new(
-                field,
-                ScalarValue::try_from_array(&reweave_tables::frames::without_extension(field, column)?, 0)?,
-            ))
+            Ok(ScalarValue::try_from_array(&reweave_tables::frames::without_extension(field, column)?, 0)?)
         })
         .collect()
 }

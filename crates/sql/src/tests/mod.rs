@@ -247,9 +247,9 @@ fn placeholders_are_described_and_bound() {
     assert_eq!(description.rows.fields().len(), 3);
     assert_eq!(description.parameters.field(1).data_type().to_string(), "Int64");
     let values = ["x'); --".into(), ScalarValue::Float32(Some(1.5)), 5i64.into()];
-    let bound = bind(script, &values.map(Into::into)).unwrap();
+    let bound = bind(script, &values).unwrap();
     assert_eq!(rows_of(&bound), ["? 2 x'); --"]);
     let values = [ScalarValue::from(-1i64), 1i32.into()];
-    assert_eq!(rows_of(&bind("SELECT $2-$1", &values.map(Into::into)).unwrap()), ["2"]);
+    assert_eq!(rows_of(&bind("SELECT $2-$1", &values).unwrap()), ["2"]);
     assert!(bind(script, &[]).is_err());
 }
