@@ -20,7 +20,7 @@ use crate::usage;
 const NIGHTLY: &str = concat!(include_str!("../../../jobs/tables.sql"), include_str!("../../../jobs/nightly.sql"));
 const REPORT: &str = "
     CREATE EXTERNAL TABLE report STORED AS DELTA LOCATION '${output}';
-    SELECT hub_id, route_rank, route_id, scans, tail_scans, worst_delay_ms / 60000 AS worst_delay_minutes
+    SELECT hub_id, route_rank, route_id, scans, tail_scans, worst_delay_ms // 60000 AS worst_delay_minutes
     FROM report ORDER BY tail_scans DESC, hub_id, route_id LIMIT 10";
 /// The worker that first finishes this many tasks of one stage is the victim.
 const VICTIM_TASKS: u32 = 3;
