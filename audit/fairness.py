@@ -6,6 +6,7 @@ the time that its tasks ran, by its events, while all the jobs had some waiting.
 
 import contextlib
 import gzip
+import http.client
 import json
 import subprocess
 import sys
@@ -75,6 +76,16 @@ class Cluster(contextlib.AbstractContextManager):
     def run(self, job, user, priority=0):
         options = [f"--option=priority={priority}", "--option=task_bytes=1", "--format=csv"]
         return self.ask(user, "run", "-", f"--job-id={job}", *options, script=SCRIPT)
+
+    def gives_rows(self, job: str, user: str) -> bool:
+        """Whether any coordinator hands the user the job's rows."""
+        path, statuses = f"/api/jobs/{job.replace('/', '%2F')}/rows/1", []
+        for address in self.addresses.partition("=")[2].split(","):
+            connection = http.client.HTTPConnection(address, timeout=30)
+            with contextlib.closing(connection), contextlib.suppress(ConnectionError):
+                connection.request("GET", path, headers={"Authorization": f"Bearer {user * 16}"})
+                statuses.append(connection.getresponse().status)
+        return 200 in statuses
 
     def events(self, job):
         return [json.loads(line) for line in self.ask("ada", "events", job).stdout.splitlines()]
@@ -168,7 +179,8 @@ def check_owner(cluster, victim):
         cancel = cluster.ask("bo", "cancel", "mine")
     return {
         "another user cancelled it": cancel.returncode == 0 or call.result().stdout != ANSWER,
-        "another user fetched its rows": cluster.run("mine", "bo").stdout != "",
+        "another user fetched its rows": cluster.gives_rows("ada/mine", "bo")
+        or not cluster.gives_rows("ada/mine", "ada"),
         "a priority was taken without a grant": cluster.run("greedy", "cy", priority=1).returncode == 0,
     }
 
