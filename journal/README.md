@@ -28,6 +28,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Setting jobs aside, and planning again](setting-jobs-aside.md)
 - [Which builds may meet](which-builds-may-meet.md)
 - [No live job crosses a release](no-live-job-crosses-a-release.md)
+- [What a statement is, and which error it was](statements-and-codes.md)
 
 **Splitting hot keys**
 
