@@ -48,7 +48,7 @@ def test_the_architectures_line_counts_are_near_the_truth():
     stated = {}
     for names, figures in re.findall(r"^(\|.*)\n[-|]+\n([\d,*| ]+)$", (ROOT / "ARCHITECTURE.md").read_text(), re.M):
         figures = map(int, re.findall(r"\d+", figures.replace(",", "")))
-        stated.update(zip(re.findall(r"\w+", names.lower()), figures, strict=True))
+        stated.update(zip(re.findall(r"[\w-]+", names.lower()), figures, strict=True))
     core = list(stated)[: list(stated).index("core")]
     counted["core"] = sum(counted[name] for name in core)
     # The figures are rounded to hundreds.
