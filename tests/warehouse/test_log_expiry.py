@@ -1,6 +1,9 @@
 """A VACUUM cleans a bucket's log of its expired versions. No verdict goes with them, and no late write becomes one."""
 
 import json
+import os
+import re
+from pathlib import Path
 
 import deltalake
 import pytest
@@ -82,6 +85,40 @@ def test_the_log_stays_for_as_long_as_the_table_or_the_statement_says(site, prop
     assert rows(elsewhere(site, as_of(0))) == ["other"]
 
 
+@pytest.mark.parametrize(
+    "properties", [{"delta.logRetentionDuration": "interval 41 days"}, {"delta.enableExpiredLogCleanup": "false"}]
+)
+def test_a_retention_that_is_raised_after_a_first_vacuum_keeps_the_commits(site, properties):
+    append_as_another_program(site.table, times=3)
+    backdate_table(site.table, days=40)
+    rows(elsewhere(site, f"VACUUM '{URL}'"))
+    deltalake.DeltaTable(site.table).alter.set_table_properties(properties)
+    rows(elsewhere(site, FORCED))
+    assert versions(site) == [0, 1, 2, 3, 4, 5]
+
+
+def test_a_start_that_lies_ahead_lets_nothing_expire(site):
+    append_as_another_program(site.table, times=3)
+    deltalake.DeltaTable(site.table).create_checkpoint()
+    (site.table / f"_delta_log/{3:020}.json").write_text('{"txn": {"appId": "reweave-log-start", "version": 500}}\n')
+    rows(elsewhere(site, FORCED))
+    assert rows(elsewhere(site, as_of(0))) == ["other"]
+
+
+def test_a_huge_old_commit_stops_no_vacuum_and_is_not_downloaded(site):
+    append_as_another_program(site.table, times=2)
+    backdate_table(site.table, days=40)
+    written = (forged := site.table / f"_delta_log/{1:020}.json").stat().st_mtime
+    append_as_another_program(site.table)
+    deltalake.DeltaTable(site.table).create_checkpoint()
+    os.truncate(forged, 400 << 20)
+    os.utime(forged, (written, written))
+    site.up()
+    sql(site, FORCED)
+    status = Path(f"/proc/{site.nodes[0].pid}/status").read_text()
+    assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 400 << 10
+
+
 def test_the_hint_does_not_go_back_to_an_older_checkpoint(site):
     append_as_another_program(site.table, times=2)
     backdate_table(site.table, days=40)
@@ -131,6 +168,19 @@ def test_a_write_that_outlasts_the_retention_counts_for_nothing(site, version, f
     assert who_is_in(site.table) == ["late"] * (fate != "aborted") + ["other"] * (version + 2)
     rows(elsewhere(site, FORCED))
     assert version not in versions(site)
+
+
+def test_a_writer_whose_own_write_lands_in_a_freed_name_commits_again_and_is_listed_once(site):
+    append_as_another_program(site.table)
+    late = hold_once(site, lambda it: it.puts(f"{1:020}.json"))
+    late.wait(writer := start_alone(site, "late", append(URL, "late")))
+    append_as_another_program(site.table, times=2)
+    backdate_table(site.table / "_delta_log", days=40)
+    rows(elsewhere(site, FORCED))
+    late.release()
+    assert exit_code(writer, 100) == 0, output_of(site, "late")
+    assert versions(site) == [1, 2, 3, 4] and who_is_in(site.table) == ["late"] + ["other"] * 3
+    assert [line[0] for line in rows(elsewhere(site, f"DESCRIBE HISTORY '{URL}'"))] == ["4", "3", "2"]
 
 
 def test_a_paused_writer_does_not_follow_a_late_write_past_its_own_commit(site):

@@ -17,6 +17,8 @@ pub struct Commit {
     pub operation: Option<String>,
     /// Its `userName`.
     pub user: Option<String>,
+    /// Its `timestamp`, which is by its writer's clock.
+    pub written_ms: Option<i64>,
     /// Its `operationParameters`.
     pub parameters: Value,
     /// Whether it says that it appends without having read the table. Some writers give only their mode.
@@ -49,6 +51,7 @@ impl Commit {
         if let Some(info) = &info {
             self.operation = self.operation.take().or_else(|| text(&info["operation"]));
             self.user = text(&info["userName"]);
+            self.written_ms = info["timestamp"].as_i64();
             let is_append = info["operationParameters"]["mode"] == "Append";
             self.is_blind_append = info["isBlindAppend"].as_bool().unwrap_or(is_append);
         }
@@ -113,6 +116,11 @@ impl Log {
     async fn try_commit_at(&self, version: u64, cache: &LogCache) -> Result<Option<Commit>> {
         let bytes = match cache.get(&self.commit_path(version)).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            Err(object_store::Error::Generic { ref source, .. })
+                if let Some(Error::Data(too_large)) = source.downcast_ref() =>
+            {
+                return Err(Error::Data(too_large.clone()));
+            }
             found => found.map_err(|error| self.explain(error))?.bytes().await.map_err(|error| self.explain(error))?,
         };
         if bytes.is_empty() {

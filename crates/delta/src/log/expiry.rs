@@ -15,6 +15,7 @@ use itertools::Itertools;
 use object_store::ObjectMeta;
 
 use super::erasure::Checkpoints;
+use super::retention::ENDLESS;
 use super::{LOG_FOLDER, Log, Version};
 use crate::{Error, Result};
 
@@ -24,7 +25,26 @@ pub(super) const START: &str = "reweave-log-start";
 impl Log {
     /// The first version that no VACUUM has let expire.
     pub async fn start(&self, newest: &Version) -> Result<u64> {
-        Ok(self.transaction(newest, START.into()).await?.unwrap_or(0).try_into().unwrap_or(0))
+        let start = self.transaction(newest, START.into()).await?.and_then(|it| it.try_into().ok());
+        // One that lies ahead is another log's, as when the table was restored from a backup while its VACUUM ran.
+        Ok(start.filter(|it| *it <= newest.snapshot.version()).unwrap_or(0))
+    }
+
+    /// The commits from the log's start on. An earlier one may be a late write. A log that cannot be replayed shows all.
+    pub(super) async fn unexpired_commits(&self) -> Result<Vec<(u64, ObjectMeta)>> {
+        let mut commits = self.commits().await?;
+        let start = async {
+            match self.folder() {
+                None if let Some(newest) = self.load(None).await? => self.start(&newest).await,
+                _ => Ok(0),
+            }
+        };
+        match start.await {
+            Err(error) if error.is_transient() => return Err(error),
+            Ok(start) if commits.last().is_some_and(|it| it.0 >= start) => commits.retain(|it| it.0 >= start),
+            _ => {}
+        }
+        Ok(commits)
     }
 
     /// The version that was the newest at that time, if the log could start there, and does not yet.
@@ -36,9 +56,9 @@ impl Log {
         let later = commits.iter().filter(|(version, _)| *version > start);
         let old = later.take_while(|(_, file)| file.last_modified.timestamp_millis() <= time_ms).collect_vec();
         // It must be old by its file's time and by its writer's, since either may be wrong.
-        for commit in old.into_iter().rev() {
-            if let Some((version, _, info)) = self.own_entry(commit).await?
-                && info["timestamp"].as_i64().is_none_or(|written| written <= time_ms)
+        for &(version, _) in old.into_iter().rev() {
+            if let Some(commit) = self.sound_commit_at(version, &self.new_cache()).await?
+                && commit.written_ms.is_none_or(|written| written <= time_ms)
             {
                 return Ok(Some(version));
             }
@@ -47,12 +67,20 @@ impl Log {
     }
 
     /// Deletes what it can of the versions before the log's start, but none from `needed` on. What it leaves, a later VACUUM finds.
-    pub(super) async fn clean(&self, needed: impl Future<Output = u64>, checkpoints: Checkpoints) -> Result<()> {
-        let start = match self.folder() {
-            None if let Some(newest) = self.load(None).await? => self.start(&newest).await?,
+    /// It also leaves what the table's retention covers by `now_ms`, since that may have been raised after the start was set.
+    pub(super) async fn clean(
+        &self,
+        needed: impl Future<Output = u64>,
+        now_ms: i64,
+        checkpoints: Checkpoints,
+    ) -> Result<()> {
+        let (start, retention) = match self.folder() {
+            None if let Some(newest) = self.load(None).await? => {
+                (self.start(&newest).await?, newest.header.log_retention())
+            }
             _ => return Ok(()),
         };
-        if start == 0 || self.numbered_files().await?.range(..start).next().is_none() {
+        if start == 0 || retention == ENDLESS || self.numbered_files().await?.range(..start).next().is_none() {
             return Ok(());
         }
         if !self.checkpoints().await?.contains_key(&start) {
@@ -63,12 +91,11 @@ impl Log {
             Checkpoints::All => true,
             Checkpoints::SupersededBy(time_ms) => file.last_modified.timestamp_millis() <= time_ms,
         };
+        let is_old = |file: &ObjectMeta| now_ms - file.last_modified.timestamp_millis() >= retention.num_milliseconds();
         let bases = self.checkpoints().await?;
         let base = bases.range(..=start.min(needed.await)).rev().find_map(|(&version, parts)| {
-            Some((
-                version,
-                files.get(&version)?.iter().find(|file| parts.contains(&file.location) && is_settled(file))?,
-            ))
+            let files = files.get(&version).filter(|files| files.iter().any(is_old))?;
+            Some((version, files.iter().find(|file| parts.contains(&file.location) && is_settled(file))?))
         });
         let Some((first_kept, checkpoint)) = base else { return Ok(()) };
         if unless_damaged(self.read_back(first_kept).await)?.is_none() {

@@ -19,16 +19,16 @@ pub(crate) const FILE_TIME_STEP_MS: i64 = 1000;
 type Entry = (u64, i64, Value);
 
 impl Log {
-    /// The newest commits that are still there, from the last one back.
+    /// The newest commits that have not expired, from the last one back.
     pub async fn history(&self, limit: usize) -> Result<Vec<Entry>> {
-        let commits = self.commits().await?;
+        let commits = self.unexpired_commits().await?;
         let history = self.history_from(&commits, commits.len().saturating_sub(limit)).await?;
         Ok(history.try_collect::<Vec<_>>().await?.into_iter().rev().take(limit).collect())
     }
 
     /// The version that was the newest at that time, unless the log begins later.
     pub async fn version_at(&self, time_ms: i64) -> Result<Option<u64>> {
-        let commits = self.commits().await?;
+        let commits = self.unexpired_commits().await?;
         let is_past = |(_, file): &&(u64, ObjectMeta)| latest_time(file) + commits.len() as i64 <= time_ms;
         let last_past = commits.iter().take_while(is_past).count().saturating_sub(1);
         match self.search_from(&commits, last_past, time_ms).await? {
@@ -67,7 +67,7 @@ impl Log {
     }
 
     /// What one commit says by itself, unless it has just been cleaned away.
-    pub(super) async fn own_entry(&self, (version, file): &(u64, ObjectMeta)) -> Result<Option<Entry>> {
+    async fn own_entry(&self, (version, file): &(u64, ObjectMeta)) -> Result<Option<Entry>> {
         let bytes = get_if_present(&self.store, &file.location).await.map_err(|error| self.explain(error))?;
         let Some(bytes) = bytes else { return Ok(None) };
         let mut actions = serde_json::Deserializer::from_slice(&bytes).into_iter::<Value>().map_while(Result::ok);

@@ -143,7 +143,7 @@ impl Vacuum {
 
     /// The last step, for a table in a bucket. `needed` is the first version that a live job depends on.
     pub async fn clean_log(&self, log: &Log, needed: impl Future<Output = u64>) -> Result<()> {
-        log.clean(needed, self.checkpoints()).await
+        log.clean(needed, self.planned_ms.unwrap_or(self.before_ms), self.checkpoints()).await
     }
 
     /// Deletes before the commit, on a disk that could not take that. It has abandoned no job yet, so no row is at risk.
