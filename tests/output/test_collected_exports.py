@@ -113,6 +113,20 @@ def test_a_late_request_does_not_deliver_a_part_twice(tmp_path, may_delete):
         assert (exit_code(second, 60), shown(out)) == (0, ["_SUCCESS"])
 
 
+def test_one_slow_deletion_does_not_leave_a_draft_for_a_late_copy(tmp_path):
+    script, copies, deletions = export(1, "s3://lake/out/"), [], []
+    with Bucket(tmp_path) as site:
+        late = site.hold(lambda it: it.publishes() and not copies and not copies.append(it))
+        late.wait(first := start_alone(site, "night", script))
+        first.kill()
+        site.hold(lambda it: it.deletes("draft-probe") and not deletions and not deletions.append(it))
+        rows(alone(tmp_path, script, "--job-id", "night", env=site.env))
+        (site.lake / "out/part-000000.csv").unlink()
+        late.release()
+        wait_until(lambda: copies[0].is_answered, "the late copy")
+        assert deletions and shown(site.lake / "out") == ["_SUCCESS"]
+
+
 @pytest.mark.parametrize("may_delete", [True, False])
 def test_a_job_that_died_after_its_success_does_not_deliver_its_parts_again(tmp_path, may_delete):
     script = "COPY (FROM range(100000) ORDER BY value DESC) TO 's3://lake/out/' STORED AS CSV"

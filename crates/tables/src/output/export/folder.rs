@@ -179,13 +179,14 @@ async fn place_all(parts: &[Part<'_>], stores: &Stores) -> Result<Option<Path>> 
         return first_lost(parts.iter().map(Part::rename_or_copy).collect()).await;
     }
     let tickets = site.root.clone().join(format!("uploads-of-{}", draft.filename().unwrap_or_default()));
-    let (agreed, may_delete) = tokio::join!(read_json(site, &tickets), may_delete(site));
+    let (agreed, has_deleted) = tokio::join!(read_json(site, &tickets), may_delete(site));
     let lost = match agreed? {
-        None if may_delete => first_lost(parts.iter().map(Part::rename_or_copy).collect()).await?,
+        None if has_deleted => first_lost(parts.iter().map(Part::rename_or_copy).collect()).await?,
         None => complete_uploads(parts, agree_on_uploads(parts, &tickets, stores).await?, stores).await?,
         Some(uploads) => complete_uploads(parts, uploads, stores).await?,
     };
-    if lost.is_none() && may_delete {
+    // The store may only have been slow, and a predecessor's copy may then be on its way.
+    if lost.is_none() && (has_deleted || may_delete(site).await) {
         site.delete_all(parts.iter().map(|part| part.draft.clone()).collect()).await?;
     }
     Ok(lost)
