@@ -51,4 +51,14 @@ One that was paused for a month could follow a late write in place of its own id
 
 **The order matters**, since that check expects the oldest commit to go first. So versions are deleted one at a time, each after a look at the checkpoint, in case the table was restored meanwhile. That is two requests for each version.
 
-`DESCRIBE HISTORY` lists whatever commits are there, and so also a late write until the next `VACUUM`. The model of the commit was not extended.
+The model of the commit was not extended.
+
+**What independent testing found.** No confirmed row was lost, and no id committed twice. In 100 s, with a retention of 0 and writes to the log held for up to 3 s, two clusters
+ran 162 appends and 58 queries beside 11 forced `VACUUM`s of a third, and none failed. An append, a `DELETE` and an abort whose writes landed in freed names were each written again. Four faults were mended:
+
+| Fault | Cause |
+|---|---|
+| A retention that was raised after a first `VACUUM`, or a cleaning that was switched off, saved no commit | The deletion went by the recorded start alone |
+| A start beyond the newest version expired every version, and had fresh commits deleted | It was trusted, though it may come from another log |
+| The history listed a late write, and so its job twice | It went by the listing. It now begins at the start, as do reads by time |
+| One old commit of over 256 MiB failed every `VACUUM`, also behind a checkpoint | Its refusal passed for the store's, and not for damage. And the search for a start downloaded commits without that bound |

@@ -53,3 +53,7 @@ What is left: a copy that the store began before the draft's deletion and ends a
 
 **A folder that appears at once** was considered for disks, and not built. Its verdict is inside it, and no rename puts a folder in its own parent's place. One beside it may be outside the allowed prefixes, and the folder may be a mount point, or have
 an owner and a mode that a new one would lack. All drafts are now looked for before the first is moved, so at least a lost one leaves no part to be seen.
+
+**Independent testing found** that one slow answer to the probe's deletion passed for a store that forbids deletion. The drafts then stayed for good, and a dead coordinator's late copy
+delivered a part twice. The probe is now repeated after the uploads. A store that fails both probes still keeps its drafts. A `_SUCCESS` that somebody else writes
+into the folder meanwhile is still taken for the export's own, even if a part then cannot be placed.

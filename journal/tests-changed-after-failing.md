@@ -995,3 +995,17 @@ Most of these pinned a bug. Independent testing read the changes that are marked
 | The simulator's seeds that are expected to fail | Each is a case of its own | Acceptable, but six seeds of one bug are no longer run |
 | The refusals of names in two cases | They went with the fix that was undone | Weaker, as the engine is. Only `QUALIFY` has an expected failure |
 | `test_a_restore_is_not_bound_by_the_memory_for_planning` | This expected failure once passed, since its list of 70 MB can just fit 128 MiB. It now has 32 MiB, and failed at its `RESTORE` in 53 runs of 53 | |
+
+## Commits, cleaned logs and upgrades in 0.2.0
+
+The reader wrote none of these changes, and judged them by their diffs.
+
+| Change | Was the old test wrong, and is the new one as strict? |
+|---|---|
+| Seven expected failures became tests of limits: a commit without a condition, two short vacuums, a shallow clone, a table made anew, a half-restored table, and an id on a second table | Each demanded knowledge that no writer has. Each now pins today's exact outcome. Two assertions had been inverted in their neighbours for a while, and are back as they were |
+| An exported folder that appears at once | Its assertion stands, now on both stores. The limit has a test of its own |
+| A `VACUUM` of a full disk deletes nothing before its commit | Such a disk cannot take the commit first. The new tests demand that a cancel succeeds exactly if nothing was deleted |
+| A row is erased from a bucket's log | Weaker in time, as the guide says: it waits for the log's retention. It also checks the checkpoint, and that nothing goes early |
+| `jobs` after a restored backup | Stricter: four kinds of write, and no other job is marked |
+| `test_a_cancel_waits_for_a_script_that_is_slow_to_be_read` polls the API | Only its wait changed |
+| Live jobs at an upgrade are forgotten | The old tests demanded the removed resumption. The new ones demand one commit, and a true word on whether it was there. Weaker for two scenes of 31a55ce, whose tables hold no abort. 0.1.0 was also crashed at four steps of eight kinds of write, and each id then committed once |
