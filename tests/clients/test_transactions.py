@@ -24,6 +24,19 @@ def connect(cluster, **how):
     return dbapi.connect(f"grpc://{cluster.addresses[0]}", **how)
 
 
+def restart(cluster):
+    """It answers as a standby until it leads, which a query waits for."""
+    cluster.coordinator("--warehouse", cluster.folder / "warehouse", address=cluster.addresses[0])
+    query(cluster, "SELECT 1")
+
+
+def is_back(link):
+    try:
+        return link.adbc_get_table_types()
+    except DriverError:
+        return False
+
+
 @pytest.mark.filterwarnings("error:Cannot disable autocommit")
 def test_no_write_runs_in_a_transaction_so_a_rollback_is_true(cluster):
     writes = [
@@ -75,16 +88,13 @@ def test_a_transaction_binds_only_its_connection_and_only_while_it_is_open(clust
 
 
 def test_a_rollback_is_true_or_fails_after_the_driver_has_connected_anew(cluster):
-    def is_back(link):
-        try:
-            return link.adbc_get_table_types()
-        except DriverError:
-            return False
-
-    with connect(cluster) as dropping, connect(cluster) as ingesting:
+    with connect(cluster) as dropping, connect(cluster) as ingesting, connect(cluster) as preparing:
+        prepared = preparing.cursor()
+        prepared.adbc_prepare("DELETE FROM t")
         cluster.leader.kill()
-        cluster.coordinator("--warehouse", cluster.folder / "warehouse", address=cluster.addresses[0])
-        wait_until(lambda: is_back(dropping) and is_back(ingesting), "the drivers to connect")
+        cluster.leader.wait()
+        restart(cluster)
+        wait_until(lambda: all(map(is_back, (dropping, ingesting, preparing))), "the drivers to connect")
         with dropping.cursor() as cursor, pytest.raises(DriverError, match=REFUSAL):
             cursor.execute("DROP TABLE t")
         dropping.rollback()
@@ -92,3 +102,20 @@ def test_a_rollback_is_true_or_fails_after_the_driver_has_connected_anew(cluster
             cursor.adbc_ingest("t", ROWS, mode="append")
         with pytest.raises(DriverError, match="nothing was undone"):
             ingesting.rollback()
+        with prepared:
+            prepared.execute("DELETE FROM t").fetchall()
+        with pytest.raises(DriverError, match="nothing was undone"):
+            preparing.rollback()
+
+
+def test_a_driver_that_connects_while_no_coordinator_answers_only_warns_and_then_commits(cluster):
+    cluster.leader.kill()
+    cluster.leader.wait()
+    with pytest.warns(Warning, match="Cannot disable autocommit"):
+        link = connect(cluster)
+    restart(cluster)
+    with link, link.cursor() as cursor:
+        wait_until(lambda: is_back(link), "the driver to connect")
+        cursor.executescript("DELETE FROM t")
+        link.rollback()
+    assert query(cluster, "FROM t") == []
