@@ -161,7 +161,7 @@ def test_a_retry_finds_a_stamp_beside_queries_and_sends_none_of_them_twice(tmp_p
         assert "no table named gate" in project.dbt("run").stdout
         sql(cluster, GATE)
         assert project.dbt("retry").stdout.count("counted") == 2
-        assert sql(cluster, "select n, (select count(*) from calls) from shop.m") == ["2,3"]
+        assert sql(cluster, "select n, (select count(*) from calls) from shop.m") == ["2,2"]
 
 
 def test_a_retrys_post_hook_keeps_rows_that_another_model_has_stamped(tmp_path):

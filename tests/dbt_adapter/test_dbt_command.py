@@ -197,8 +197,9 @@ def test_a_retry_runs_a_statement_that_has_failed(home, env, tmp_path, before, r
         assert project.rows() == rows
 
 
-def test_a_retry_fails_if_it_may_have_deleted_the_earlier_rows(home, env, tmp_path):
-    model = "{{ config(post_hook='from absent') }} {% do run_query('delete from m where n = 2') %}" + APPEND
+def test_a_retry_fails_if_its_models_text_has_changed_the_table_again(home, env, tmp_path):
+    merge = "merge into m using (select 3 as new) on false when not matched then insert values (new)"
+    model = f"{{{{ config(post_hook='from absent') }}}} {{% do run_query('{merge}') %}}" + APPEND
     with with_warehouse(tmp_path, workers=1) as cluster:
         project = Project(home, env, cluster, model)
         cluster.submit("CREATE TABLE m AS SELECT 1 AS n").wait()

@@ -35,7 +35,7 @@ def test_every_template_of_every_retry_has_the_first_id_and_time_and_a_new_run_h
     sql(cluster, GATE)
     said = project.ok("retry", "--no-partial-parse")
     [stamp] = sql(cluster, "from shop.m")
-    assert sql(cluster, "from seen") == [stamp] * 5
+    assert sql(cluster, "from seen") == [stamp] * 3
     assert f"keeps the first try's invocation_id, {stamp.split()[0]}" in said
     project.ok("run")
     assert not set(sql(cluster, "from shop.m")[0].split()[::2]) & set(stamp.split())

@@ -4,7 +4,7 @@ import json
 
 import pytest
 from harness.command_line import both
-from harness.dbt import Project, at_own_risk
+from harness.dbt import DAYS, MICROBATCH, Project, at_own_risk
 from harness.site import sql, warehouse
 
 
@@ -85,3 +85,38 @@ def test_a_pre_hook_may_add_rows_or_change_another_table_or_accept_the_risk(tmp_
         (project := Project(cluster)).model("m", "select 4 as day", materialized="incremental", pre_hook=hooks)
         project.ok("run")
         assert sql(cluster, "from shop.m order by 1") == ["2", "3", "4"]
+
+
+OWN = """{% materialization own, default %}
+    {% do run_hooks(pre_hooks, inside_transaction=false) %}{% do run_hooks(pre_hooks) %}
+    {% call statement('main') %}{{ create_table_as(false, this, sql) }}{% endcall %}
+    {% do run_hooks(post_hooks) %}{{ return({'relations': [this.incorporate(type='table')]}) }}
+{% endmaterialization %}"""
+
+
+def test_nor_may_a_models_text_or_the_pre_hook_of_an_own_materialization_remove_its_rows(tmp_path):
+    delete, in_text = "delete from {{ this }} where day = 1", REMOVALS[-1] + " from absent"
+    refused = {
+        "hooked": ("from absent", {"materialized": "own", "pre_hook": delete}),
+        "headed": ("from absent", {"materialized": "own", "sql_header": "delete from shop.headed;"}),
+        "own": (in_text, {"materialized": "own"}),
+        "plain": (in_text, {"materialized": "incremental"}),
+        "batched": (in_text, MICROBATCH | {"event_time": "day"}),
+    }
+    with warehouse(tmp_path) as cluster:
+        sql(
+            cluster, "create schema shop", *(f"create table shop.{it} as select 1 as day" for it in [*refused, "risky"])
+        )
+        (project := Project(cluster)).write("macros/own.sql", OWN)
+        for name, (query, config) in refused.items():
+            project.model(name, query, **config)
+        project.model(
+            "risky", "from range(3) t (day)", materialized="own", pre_hook=at_own_risk(delete), post_hook=delete
+        )
+        project.dbt("run", *DAYS)
+        # dbt puts a batch's error only there.
+        said = (project.folder / "logs/dbt.log").read_text()
+        for name in refused:
+            assert sql(cluster, f"from shop.{name}") == ["1"], name
+            assert f'would remove or change rows of "reweave"."shop"."{name}"' in said, name
+        assert sql(cluster, "from shop.risky order by 1") == ["0", "2"]
