@@ -42,5 +42,9 @@ as in a hashed key: `0.5` among `0.25`s is now `0.50`. That is refused too, in e
 About 3,100 queries put a constant, written out and as a column, into every function and beside every type, on both releases and on DuckDB. That found two places where DataFusion wants a bare literal,
 the first item of a row and the offset of a frame, and the names of calls by a function's second name, which showed the call. The suite found that a choice among constants must not be retyped before it has been matched with its `GROUP BY`.
 
+A second reader ran about 700 statements on both releases, among them writes, constraints, and views and functions that 0.1.0 had stored. Scans skip the same files and row groups.
+A CSV column of only `""` counted as without values, and then failed a `UNION` for having one. It is now NULL there, as in a column of numbers. Three changes were missing from the changelog:
+a half that is cast to an integer, the text of a bare constant, and `SET f = f * amount` for a `FLOAT`.
+
 Of the 39 TPC-H and TPC-DS queries that have such a constant, 38 keep their plans. TPC-DS 75 reads 25% more rows at scale 0.1, and took 154 and 188 ms of CPU against 124 and 134 ms, on a busy machine.
 Its `WITH` query is now computed for each of its two uses. The likely cause is that `coalesce(amount, 0.0)` passed for a double before coercion, so that its sum seemed to depend on the order of rows, and was stored. That is not mended.

@@ -27,4 +27,9 @@ It now goes by the zone's clocks, as DataFusion's did (`test_date_trunc_goes_by_
 **Found by a later attack.** A timestamp in milliseconds still lost a microsecond that was added to it, if it came from a `UNION` whose first
 branch was a bare `NULL`. Coercion now makes it finer too (`test_a_column_keeps_its_digits`, in `tests/sql/test_corners.py`).
 
+**A fix that went too far.** `from_unixtime(n)` did not equal `from_unixtime(n, zone)`, since the `TIMESTAMP` was read by the zone's clocks. The fix read dates and texts
+in UTC too, so `date_trunc('day', zoned) = DATE '2027-01-15'` was silently false for every row. It is true in DuckDB, with or without `AT TIME ZONE`, and was in 0.1.0.
+A comparison of the two releases showed it. Now only a `TIMESTAMP` is in UTC, also as the bound of a series in `FROM`, which the fix had missed. One that is visibly made of a date, as by `date_trunc`, is refused.
+A script that meant the zone's clocks by any other `TIMESTAMP` still gets another answer: one type cannot have both readings, and the guide has always said that the session's zone is UTC.
+
 **Found by** the outside review of 63ed452, which gave the first cases.

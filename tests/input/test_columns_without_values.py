@@ -30,6 +30,13 @@ def test_a_file_without_rows_does_not_decide_the_types_of_a_set_operation(sql, t
     assert rows.schema.types == [pa.int64(), pa.float64()] and rows.to_pylist() == [{"id": 1, "kg": 9.5}]
 
 
+def test_an_empty_field_in_quotes_is_no_value_beside_numbers_and_stays_text_beside_text(sql, tmp_path):
+    (tmp_path / "quoted.csv").write_text('"id","kg"\n"2",""\n')
+    query = f"FROM (FROM '{tmp_path}/quoted.csv' UNION ALL {{}}) ORDER BY id"
+    assert sql(query.format(TYPED)) == [(1, 9.5), (2, None)]
+    assert sql(query.format("SELECT 1, 'x'")) == [(1, "x"), (2, "")]
+
+
 def test_an_empty_list_and_a_null_field_take_the_types_of_a_union(sql, tmp_path):
     (tmp_path / "a.json").write_text('{"n": [], "legs": [{"km": null, "stops": [], "to": "x"}]}\n')
     typed = "SELECT [1] AS n, [{'km': 2, 'stops': [{'at': 3}], 'to': 'y'}] AS legs"

@@ -169,8 +169,11 @@ def test_a_time_that_is_moved_into_a_summer_past_2099_is_an_error(cluster, decla
     "test",
     [
         "{utc} = {zoned} AND {zoned} <= {utc} AND epoch_ms(n * 1000) = {zoned}",
-        "{zoned} = TIMESTAMP '2027-01-15 08:00' AND {zoned} = '2027-01-15 08:00' AND {zoned} = '2027-01-15 03:00-05'",
-        "{zoned} - INTERVAL 8 HOUR = DATE '2027-01-15'",
+        "{zoned} = TIMESTAMP '2027-01-15 08:00' AND {zoned} = '2027-01-15 03:00-05'",
+        "date_trunc('day', {zoned}) = DATE '2027-01-15' AND date_trunc('day', {zoned}) = {zoned}::DATE",
+        "{zoned} = '2027-01-15 03:00' AND date_trunc('day', {zoned}) IN ('2027-01-14', '2027-01-15')",
+        "{zoned} - INTERVAL 4 HOUR BETWEEN DATE '2027-01-14' AND DATE '2027-01-15'",
+        "hour(coalesce(CASE WHEN n < 0 THEN {zoned} END, DATE '2027-01-15')) = 0",
         "{zoned} BETWEEN {utc} AND {utc} AND {utc} IN ({zoned}, NULL) AND {utc} IS NOT DISTINCT FROM {zoned}",
         "epoch({utc} - {zoned}) = 0",
         "to_unixtime(coalesce({utc}, {zoned})) = n AND to_unixtime(CASE WHEN n < 0 THEN {zoned} ELSE {utc} END) = n",
@@ -181,9 +184,22 @@ def test_a_time_that_is_moved_into_a_summer_past_2099_is_an_error(cluster, decla
         "{zoned}::TIMESTAMP = TIMESTAMP '2027-01-15 03:00'",
     ],
 )
-def test_a_time_without_a_zone_is_in_utc_beside_one_in_another_zone(answer, test):
+def test_beside_a_zoned_time_a_timestamp_is_in_utc_and_a_date_in_that_zone(answer, test):
     test = test.format(utc="from_unixtime(n)", zoned="from_unixtime(n, 'America/New_York')")
     assert answer(f"WITH v (n) AS (SELECT value FROM range(1800000000, 1800000001)) SELECT {test} FROM v") == ["true"]
+
+
+@cases("start", ["date_trunc('month', DATE '2027-01-15')", "DATE '2027-01-01'::TIMESTAMP", "{month}::TIMESTAMP"])
+def test_a_timestamp_that_is_made_by_clocks_needs_a_cast_beside_a_zoned_time(cluster, answer, start):
+    month = "date_trunc('month', from_unixtime(1800000000, 'Asia/Tokyo'))"
+    start = start.format(month=month)
+    assert "two meanings" in cluster.run(f"SELECT {month} = {start}", code=2).stderr
+    assert answer(f"SELECT {month}::TIMESTAMP = {start}, {month} = {start}::TIMESTAMPTZ") == ["true,false"]
+
+
+def test_a_timestamp_that_ends_a_zoned_series_is_in_utc(answer):
+    series = "generate_series(from_unixtime(0, 'Asia/Tokyo'), from_unixtime(7200), INTERVAL 1 HOUR)"
+    assert answer(f"SELECT count(*), len({series}) FROM {series}") == ["3,3"]
 
 
 def test_a_time_past_2099_is_given_where_its_offset_is_known(answer):

@@ -250,7 +250,13 @@ const WITHOUT_VALUES: Simple = Simple {
 };
 
 fn drop_type(values: &ArrayRef, to: &DataType) -> Result<ArrayRef> {
-    if to.is_null() { as_nulls(values).map_or_else(|| exec_err!("it has a value"), Ok) } else { Ok(values.clone()) }
+    // A CSV file may write a missing number as `""`.
+    let is_blank = |text: Option<&str>| text.is_none_or(|it| it.trim().is_empty());
+    match values.as_string_opt::<i32>() {
+        _ if !to.is_null() => Ok(values.clone()),
+        Some(texts) if texts.iter().all(is_blank) => Ok(Arc::new(NullArray::new(values.len()))),
+        _ => as_nulls(values).map_or_else(|| exec_err!("it has a value"), Ok),
+    }
 }
 
 fn as_nulls(values: &ArrayRef) -> Option<ArrayRef> {

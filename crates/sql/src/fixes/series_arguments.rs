@@ -9,7 +9,7 @@ use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
 use itertools::Itertools;
 use reweave_functions::intervals::AS_INTERVAL;
-use reweave_functions::times::END_OF_RULES;
+use reweave_functions::times::{END_OF_RULES, UTC};
 
 use crate::dialect::typing::has_own_zone;
 use crate::optimizer::optimize;
@@ -22,6 +22,9 @@ pub fn evaluate(arguments: Vec<Expr>, state: &SessionState) -> Result<Vec<Expr>>
         _ => None,
     });
     let typed = |value: ScalarValue| match (value.data_type(), &timestamp) {
+        (DataType::Timestamp(unit, None), Some(timestamp)) => {
+            value.cast_to(&DataType::Timestamp(unit, Some(UTC.into())))?.cast_to(timestamp)
+        }
         (DataType::Timestamp(..) | DataType::Date32, Some(timestamp)) => value.cast_to(timestamp),
         (DataType::Duration(_), _) => value_of(AS_INTERVAL.call([lit(value)]), state),
         (given, _) if given.is_integer() && value.is_null() => Ok(ScalarValue::Null),
