@@ -119,6 +119,9 @@ ORDERS = """WITH t ("Id", "Amount", "Qty") AS (VALUES (1, 9, 1), (2, 1, 9), (3, 
         ('SELECT * REPLACE (0 AS @id) FROM j WHERE "Qty" = 1', ["1,9,1,0,200"]),
         ('SELECT @id FROM (FROM t, l WHERE t."Id" = l.id)', ["1", "2"]),
         ("SELECT count(*) FROM j JOIN l USING (@id)", ["2"]),
+        ('SELECT @id FROM (FROM (t JOIN l ON t."Id" = l.id))', ["1", "2"]),
+        ('SELECT @id FROM (FROM t JOIN c USING ("Id") JOIN l ON l.id = c."Id")', ["1"]),
+        ('SELECT @id FROM (SELECT j.* FROM j JOIN c ON c."Id" = j.@id)', ["1"]),
     ],
 )
 def test_a_name_with_two_meanings_is_refused_and_quotes_choose_one(cluster, query, expected):
