@@ -1009,3 +1009,18 @@ The reader wrote none of these changes, and judged them by their diffs.
 | `jobs` after a restored backup | Stricter: four kinds of write, and no other job is marked |
 | `test_a_cancel_waits_for_a_script_that_is_slow_to_be_read` polls the API | Only its wait changed |
 | Live jobs at an upgrade are forgotten | The old tests demanded the removed resumption. The new ones demand one commit, and a true word on whether it was there. Weaker for two scenes of 31a55ce, whose tables hold no abort. 0.1.0 was also crashed at four steps of eight kinds of write, and each id then committed once |
+
+## The dialect and decimal constants
+
+The reader wrote none of these changes but the last, and judged them by their diffs.
+
+| Change | Was the old test wrong, and is the new one as strict? |
+|---|---|
+| The tests of the guesses about quotients | They demanded the guesses. Stricter: each query must be refused, run with `//`, and equal DuckDB under dialect 2 |
+| `/` became `//` in other tests and in the audits | The same answers are demanded |
+| The refusal of an `UPDATE`'s quotient names its operands | As strict |
+| Lower case comes first | It demanded the tie-break. Each new case must be refused, and give the old answer in quotes. It had lost three joins, which are back |
+| A product of long decimals, and a finer rate in a nightly append | They demanded doubles. The new ones demand the refusal, that its advice works, and that nothing is rounded |
+| A decimal beside a `FLOAT`, and one for a `DOUBLE` column | A refusal became the exact value. The integer's refusal stays, and two are new |
+| `0.0` and `9.5` became doubles in two tests, and `29.0` became `29` | They test what they did |
+| A date or a text is in UTC beside a zoned time | That new test [pinned a wrong answer](bugs/functions-of-times-lost-hours-and-years.md). Four cases demand the answers of 0.1.0. Nobody else has checked this change |
