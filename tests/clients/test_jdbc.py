@@ -303,7 +303,7 @@ def test_a_prepared_statement_follows_a_table_that_is_replaced(schema):
     code = """run("CREATE TABLE t AS SELECT 1 AS a, 2 AS b");
         var s = connection.prepareStatement("SELECT * FROM t");
         for (String columns : new String[] {"1 AS a, 2 AS b", "4 AS b, 3 AS a",
-                "5 AS c, 6 AS b", "'x' AS c, 0.5 AS b"}) {
+                "5 AS c, 6 AS b", "'x' AS c, 0.5::DOUBLE AS b"}) {
             connection.createStatement().execute("CREATE OR REPLACE TABLE t AS SELECT " + columns);
             print(s.executeQuery(), "b");
             say(s.executeQuery().getMetaData().getColumnName(1));

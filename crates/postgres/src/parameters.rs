@@ -84,7 +84,12 @@ impl Parameter {
             .ok_or_else(|| invalid("22P03"));
         }
         let text = str::from_utf8(bytes).map_err(|_| Error::new("22021", format!("${number} is not in UTF-8")))?;
-        if !is_untyped(self.declared) {
+        if self.declared == UUID {
+            // Clients spell one with its dashes or without.
+            let digits = Some(text.replace('-', "")).filter(|it| it.len() == 32 && !it.starts_with('+'));
+            let number = digits.and_then(|it| u128::from_str_radix(&it, 16).ok());
+            return number.map(|it| uuid(it.to_be_bytes())).ok_or_else(|| invalid("22P02"));
+        } else if !is_untyped(self.declared) {
             return from_text(scalar, text).ok_or_else(|| invalid("22P02"));
         }
         match (scalar, Moment::parse(text)) {
