@@ -136,6 +136,13 @@ def test_times_are_right_in_any_zone_of_javas(schema, zone, offset_s):
             at, at, day, at, at, day);
         run("SELECT CAST(? AS TIMESTAMP) = plain, ?::TIMESTAMPTZ = instant, CAST(? AS DATE) = day FROM t", at, at, day);
         run("SELECT coalesce(?, ?)", at, at);
+        // No plan can be made without the number of days.
+        run("SELECT day + ? = ?::DATE, CAST(? AS TIMESTAMP) = plain, CAST(? AS TIMESTAMP WITH TIME ZONE) = instant "
+            + "FROM t", 0, day, at, at);
+        // The first branch does not have the type of the whole.
+        run("SELECT CASE WHEN day IS NULL THEN plain ELSE instant END = ?, "
+            + "CASE WHEN day IS NULL THEN '9999-12-31' ELSE plain END = ? FROM t", at, at);
+        run("SELECT count(*) FROM (SELECT day AS x FROM t UNION ALL SELECT instant FROM t) WHERE x = ?", at);
         // The driver turns to binary values once a statement has run five times.
         var s = connection.prepareStatement("SELECT *, from_unixtime(0, 'Asia/Tokyo') FROM t");
         for (int round = 0; round < 7; round++) {
@@ -144,7 +151,8 @@ def test_times_are_right_in_any_zone_of_javas(schema, zone, offset_s):
                 && row.getTimestamp(4).getTime() == 0);
         }"""
     warned = "true" if offset_s else "false"
-    assert schema.java(code, zone=zone) == [warned, "1", "1", "t|t|t", "refused 42P18", *["true"] * 7]
+    compared = ["t|t|t", "refused 42P18", "t|t|t", "t|t", "1"]
+    assert schema.java(code, zone=zone) == [warned, "1", "1", *compared, *["true"] * 7]
     stored = schema.sql("SELECT plain::TEXT, day::TEXT, round(epoch(plain) - epoch(instant)) FROM t")
     assert stored == [("2027-01-05 01:00:00.0001", "2027-01-05", offset_s)]
 
@@ -212,20 +220,22 @@ def test_a_bound_value_is_the_one_that_was_given(schema):
         ("f|f", "? <= ALL (SELECT 1), (SELECT sum(value * ?) FROM range(3)) >= 1.75", "1.5", "0.5"),
         (f"f|{2**32 + 2}", "small = ?, small + ?", *[f"{2**32 + 1}L"] * 2),
         (f"t|t|f|{ID + 1}", "id = ?, id > ?, id > ?, n + ?", f"{ID}L", f"{ID - 1}L", f"{ID}L", f"{ID}L"),
-        (
-            "t|t|t",
-            "floor(100 * n * ?) = 29, n::DECIMAL(10, 2) < ?, "
-            "(0.3::FLOAT * n = ?) = (0.3::FLOAT * n = 0.30::DECIMAL(2, 2))",
-            decimal("0.29"),
-            "2",
-            decimal("0.30"),
-        ),
+        ("t|t", "floor(100 * n * ?) = 29, n::DECIMAL(10, 2) < ?", decimal("0.29"), "2"),
         ("0.123456789012|t", "n::FLOAT * ?, 0.1::FLOAT * n = ?", "0.123456789012", "0.1f"),
         ("5|it's ${x}|null", "coalesce(nullif(n, 1), ?), ?, ?", "5", '"it\'s ${x}"', "null"),
     ]
     cases = [(expected, f"SELECT {columns} FROM {TIMES} WHERE n = 1", *values) for expected, columns, *values in cases]
     pages = "LIMIT ? OFFSET ?", "OFFSET ? ROWS FETCH FIRST ? ROWS ONLY"
     check(schema, cases + [("1", f"SELECT n FROM {TIMES} ORDER BY n {page}", "1", "1") for page in pages])
+
+
+@needs_postgresql
+def test_a_decimal_meets_a_float_as_in_postgresql(cluster):
+    code = """var near = new BigDecimal("0.30");
+        run("SELECT f = ?, f > ?, f = CAST(? AS REAL), half = ? FROM (SELECT 0.3::REAL AS f, 0.5::REAL AS half) AS t",
+            near, near, near, new BigDecimal("0.50"));"""
+    with Reference() as reference:
+        assert jdbc(cluster, code) == jdbc(reference, code) == ["f|t|t|t"]
 
 
 def test_bound_values_are_stored(schema):

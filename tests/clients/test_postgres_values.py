@@ -93,6 +93,11 @@ def test_text_is_read_as_the_type_that_its_place_implies(session):
         session.execute("FROM t WHERE n = %s", ["five"])
 
 
+def test_text_that_spells_an_instant_stays_text_where_no_type_is_implied(session):
+    texts = ("2027-01-05T09:00:00Z", "2027-01-05T09:00:00+09:00")
+    assert session.execute("SELECT %s AS a, upper(%s) AS b", texts).fetchone() == texts
+
+
 @pytest.mark.parametrize("binary", [False, True])
 def test_what_postgresql_has_no_type_for_is_json(session, binary):
     nested = (

@@ -93,12 +93,11 @@ impl Parameter {
             return from_text(scalar, text).ok_or_else(|| invalid("22P02"));
         }
         match (scalar, Moment::parse(text)) {
-            (_, Some(Moment { offset: Some(_), .. })) if self.implied.is_null() => Err(Error::new(
-                "42P18",
-                format!(
-                    "${number} may be a date, a local time or an instant: put it in a CAST to the type that you mean"
-                ),
-            )),
+            // Java adds its zone's offset to all three. It writes no `T` or `Z`, so text with those is as its user wrote it.
+            (_, Some(Moment { offset: Some(_), .. })) if self.implied.is_null() && !text.contains(['T', 'Z']) => {
+                let advice = "put it in a CAST to the type that you mean";
+                Err(Error::new("42P18", format!("${number} may be a date, a local time or an instant: {advice}")))
+            }
             // It is not cut to fit its neighbour.
             (types::DATE, Some(Moment { time: Some(time), .. })) if time != NaiveTime::MIN => {
                 from_text(types::TIMESTAMP, text).ok_or_else(|| invalid("22007"))

@@ -3,22 +3,25 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef, TimeUnit};
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Result as DataFusionResult, ScalarValue, plan_err};
 use datafusion::logical_expr::{BinaryExpr, Expr, LogicalPlan, Operator};
+use datafusion::sql::sqlparser::ast::{self, TimezoneInfo};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 use reweave_storage::Stores;
 use serde::{Deserialize, Serialize};
 
+use crate::dialect::coercion::coerce;
 use crate::scan::Pinned;
 use crate::scope::Scope;
 use crate::script::{Output, Query, Script, Target};
 use crate::source::{Source, SourceSpan, check_length};
 use crate::stored_parameters::stored_parameters;
 use crate::warehouse::excerpt::Reader;
+use crate::words::Words;
 use crate::{Catalog, Result};
 
 /// What a statement takes and gives. A parameter whose type the statement does not imply has the type Null.
@@ -60,12 +63,40 @@ pub async fn describe(script: &str, catalog: &Catalog, stores: &Stores) -> Resul
 /// Without its values a statement may have no plan, since the parameters' types are only guessed from their neighbours.
 /// It is then taken on trust, and checked when it runs. Its one column tells drivers that it gives rows.
 fn undescribed(source: &Source, casts: &[(String, DataType)]) -> Option<Description> {
-    let count = source.tokens().ok()?.iter().filter_map(number_of).max()?;
-    let casts: BTreeMap<_, _> = casts.iter().cloned().collect();
+    let mut tokens = source.tokens().ok()?;
+    tokens.retain(|it| !matches!(it.token, Token::Whitespace(_)));
+    let count = tokens.iter().filter_map(number_of).max()?;
+    let casts: BTreeMap<_, _> = casts_to_times(&tokens, source).chain(casts.iter().cloned()).collect();
     let parameter = |name: String| Field::new(&name, casts.get(&name).cloned().unwrap_or(DataType::Null), true);
     let parameters: Vec<_> = (1..=count).map(|number| parameter(format!("${number}"))).collect();
     let rows = vec![Field::new("unknown", DataType::Null, true)];
     Some(Description { parameters: Arc::new(Schema::new(parameters)), rows: Arc::new(Schema::new(rows)) })
+}
+
+/// The placeholders that the text casts to a date or a time. Java sends those without a type, so even a statement that has
+/// no plan must tell it.
+fn casts_to_times(tokens: &[TokenWithSpan], source: &Source) -> impl Iterator<Item = (String, DataType)> {
+    // The longest name of such a type is `TIMESTAMP(6) WITHOUT TIME ZONE`.
+    const MOST_TOKENS: usize = 8;
+    (1..tokens.len()).filter_map(move |at| {
+        let name = format!("${}", number_of(&tokens[at])?);
+        let mut rest = Words::new(&tokens[at + 1..tokens.len().min(at + 1 + MOST_TOKENS)], source);
+        if !(rest.eat("::") || tokens[at - 1].token == Token::LParen && rest.eat("AS")) {
+            return None;
+        }
+        let data_type = match rest.parse(|it| it.parse_data_type()).ok()? {
+            ast::DataType::Date => DataType::Date32,
+            ast::DataType::Time(..) => DataType::Time64(TimeUnit::Nanosecond),
+            ast::DataType::Timestamp(_, TimezoneInfo::Tz | TimezoneInfo::WithTimeZone) => {
+                DataType::Timestamp(TimeUnit::Microsecond, Some("+00:00".into()))
+            }
+            ast::DataType::Timestamp(..) | ast::DataType::Datetime(_) => {
+                DataType::Timestamp(TimeUnit::Microsecond, None)
+            }
+            _ => return None,
+        };
+        Some((name, data_type))
+    })
 }
 
 fn number_of(token: &TokenWithSpan) -> Option<u16> {
@@ -74,6 +105,16 @@ fn number_of(token: &TokenWithSpan) -> Option<u16> {
 
 fn describe_plan(plan: LogicalPlan, scope: &Scope, tables: &Pinned) -> DataFusionResult<Description> {
     let mut types = plan.get_parameter_types()?;
+    // A guess is made before coercion, when a CASE or a UNION still has the type of its first branch.
+    if types.values().flatten().any(|guess| guess.is_temporal() || guess.is_string()) {
+        for (name, to) in coerce(plan.clone()).and_then(|it| cast_parameters(&it)).unwrap_or_default() {
+            if let (Some(Some(guess)), DataType::Timestamp(_, zone)) = (types.get_mut(&name), &to)
+                && (guess.is_string() || guess.is_temporal() && zone.is_some())
+            {
+                *guess = to;
+            }
+        }
+    }
     types.extend(cast_parameters(&plan)?.into_iter().map(|(name, to)| (name, Some(to))));
     let is_untyped = |guess: &Option<DataType>| guess.as_ref().is_none_or(DataType::is_null);
     if types.values().any(is_untyped) {
