@@ -1,13 +1,16 @@
 """PostgreSQL's protocol, through psycopg and psql: what a session means, and that nothing is accepted and not done."""
 
 import re
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
+from faults.proxy import proxy_before
 from harness import reweave, wait_for
 from harness.clients import ENDLESS, TOKENS
 from harness.command_line import made
+from harness.commits import append, append_as_another_program, who_is_in
 from harness.postgres import connect, needs_postgresql, psql, run, served
 from harness.processes import accepts_connections, free_address
 from harness.site import Site, role
@@ -108,6 +111,16 @@ def test_no_write_begins_where_it_could_not_be_undone(cluster, session, opening,
     assert not any("job" in notice for notice in notices)
     session.execute(opening)
     assert rows(session, "SELECT n AS delete FROM t WHERE 'insert' <> 'drop'") == [(1,)]
+
+
+def test_read_only_ends_with_its_transaction(session):
+    session.execute("BEGIN READ ONLY; COMMIT; CREATE TABLE t AS SELECT 1 AS n")
+    assert rows(session, "FROM t") == [(1,)]
+
+
+def test_a_subquery_of_the_catalog_does_not_choose_among_its_rows(session):
+    assert "has given several" in str(refusal(session, "SELECT (SELECT typname FROM pg_type)"))
+    assert rows(session, "SELECT (SELECT typname FROM pg_type WHERE oid = 25)") == [("text",)]
 
 
 def test_a_write_must_end_its_text_or_its_batch(session):
@@ -241,6 +254,30 @@ def test_a_cancel_or_a_hang_up_stops_the_job(cluster, session):
     [job] = wait_for(lambda: endless_jobs(cluster), "the job to start")
     session.pgconn.finish()
     wait_for(lambda: cluster.records("status", job["id"])[0]["state"] == "cancelled", "the job to be cancelled")
+
+
+def test_a_write_whose_cancel_loses_to_its_commit_has_succeeded(tmp_path, s3):
+    append_as_another_program(table := s3.bucket("out") / "t")
+    is_committing, go_on = threading.Event(), threading.Event()
+
+    def hold_the_commit(method, path, _):
+        if method == "PUT" and path.endswith(".json") and cluster.records("jobs")[0]["state"] == "committing":
+            is_committing.set()
+            go_on.wait(120)
+
+    with (
+        proxy_before(s3, hold_the_commit) as env,
+        served(tmp_path, env=env) as cluster,
+        connect(cluster) as session,
+        ThreadPoolExecutor() as pool,
+    ):
+        write = pool.submit(session.execute, append("s3://out/t"))
+        assert is_committing.wait(120)
+        session.cancel_safe()
+        go_on.set()
+        assert write.result().statusmessage == "COPY 1"
+        assert rows(session, "SELECT 1") == [(1,)]
+    assert who_is_in(table) == ["job", "other"]
 
 
 def test_a_write_whose_coordinator_loses_its_place_is_not_said_to_have_failed(tmp_path):

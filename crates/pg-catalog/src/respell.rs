@@ -21,6 +21,7 @@ use crate::tables::{self, Contents};
 
 /// Comes between a column's name and a number, since DataFusion wants no two alike.
 const NUMBERED: char = '\u{1}';
+const SEVERAL_ROWS: &str = "a subquery that stands for one value has given several";
 const OF_SESSION: &[&str] = &[
     "current_catalog",
     "current_database",
@@ -185,7 +186,9 @@ impl Respeller<'_> {
                     && let [SelectItem::UnnamedExpr(value) | SelectItem::ExprWithAlias { expr: value, .. }] =
                         &mut select.projection[..]
                 {
-                    *value = sql(&format!("max({value})"))?;
+                    // The cast fails if there is a choice.
+                    let doubt = format!("CASE WHEN min({value}) <> max({value}) THEN '{SEVERAL_ROWS}' END");
+                    *value = sql(&format!("CASE WHEN CAST({doubt} AS BOOLEAN) IS NULL THEN max({value}) END"))?;
                 }
                 None
             }

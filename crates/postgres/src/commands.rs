@@ -225,6 +225,7 @@ impl Connection {
                     None => self.session.rollback(),
                 }
                 self.portals.clear();
+                self.is_transaction_read_only = None;
                 if commits { "COMMIT" } else { "ROLLBACK" }
             }
             Command::Savepoint(name) => self.session.savepoint(name).map(|()| "SAVEPOINT")?,
