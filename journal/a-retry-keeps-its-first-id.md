@@ -31,6 +31,7 @@ A retry that is killed leaves no results, so the history of the strategy's store
 
 **A pre-hook that removes the model's rows** asks for a transaction, and gets none. It is refused unless it says `transaction: false`. An `UPDATE` and a `sql_header` count too, since they lose values in the same way.
 Independent testing extended the rule to a `run_query` in the model's text, and to the hooks of a project's own materialization, for which the adapter replaces dbt's `run_hooks`.
+The text may still drop its whole schema, since dbt's suite for adapters does that.
 
 ## An INSERT that all tries come by
 
