@@ -1024,3 +1024,18 @@ The reader wrote none of these changes but the last, and judged them by their di
 | A decimal beside a `FLOAT`, and one for a `DOUBLE` column | A refusal became the exact value. The integer's refusal stays, and two are new |
 | `0.0` and `9.5` became doubles in two tests, and `29.0` became `29` | They test what they did |
 | A date or a text is in UTC beside a zoned time | That new test [pinned a wrong answer](bugs/functions-of-times-lost-hours-and-years.md). Four cases demand the answers of 0.1.0. Nobody else has checked this change |
+
+## dbt's retries and Flight SQL's transactions
+
+The reader wrote none of the first five changes. The last three are the reader's own, and have had no second reading.
+
+| Change | Was the old test wrong? | Is the new one as strict? |
+|---|---|---|
+| `test_inherited_stamps.py` and `test_undone_hooks.py` demand success and the rows, and the test of the refusal's advice went | They demanded a refusal that is gone | Stricter |
+| The inbox's retry is refused, and the advised run loads all | It relied on a time that differed between tries | It loses nothing, but a retry that used to pass now fails |
+| The watermark's case "forgotten" gave way to "tidied" and "killed" | The list of jobs is no longer read | Yes. "forgotten view" stays |
+| Pre-hooks that delete have `transaction: false` | They are refused without it | Yes, and the refusal has 15 forms |
+| Three of ADBC's limits assert what happens, and its rollback moved to `test_transactions.py` | No server can meet the three | Yes. The rollback's is stricter |
+| An `INSERT` in a model's text counts once, and one in `on-run-end` too | They pinned a row for each try, under one id | Exact counts, now those of a calm run |
+| A model's text changes its table by a `MERGE`, where it had a `DELETE` | The `DELETE` is now refused in the first try | The same check of the retry is reached |
+| The test of a reconnection also has a prepared write, and waits until the new coordinator leads | It failed now and then, since a standby refused its ingest | Stricter |
