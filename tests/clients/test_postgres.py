@@ -258,12 +258,18 @@ def test_a_cancel_or_a_hang_up_stops_the_job(cluster, session):
 
 def test_a_write_whose_cancel_loses_to_its_commit_has_succeeded(tmp_path, s3):
     append_as_another_program(table := s3.bucket("out") / "t")
-    is_committing, go_on = threading.Event(), threading.Event()
+    is_committing, is_aborting = threading.Event(), threading.Event()
 
     def hold_the_commit(method, path, _):
-        if method == "PUT" and path.endswith(".json") and cluster.records("jobs")[0]["state"] == "committing":
+        """The commit waits for the cancel's abort, which then waits for the commit."""
+        if method != "PUT" or not path.endswith(".json"):
+            return
+        if is_committing.is_set():
+            is_aborting.set()
+            wait_for(lambda: "job" in who_is_in(table), "the commit")
+        elif cluster.records("jobs")[0]["state"] == "committing":
             is_committing.set()
-            go_on.wait(120)
+            is_aborting.wait(120)
 
     with (
         proxy_before(s3, hold_the_commit) as env,
@@ -274,8 +280,7 @@ def test_a_write_whose_cancel_loses_to_its_commit_has_succeeded(tmp_path, s3):
         write = pool.submit(session.execute, append("s3://out/t"))
         assert is_committing.wait(120)
         session.cancel_safe()
-        go_on.set()
-        assert write.result().statusmessage == "COPY 1"
+        assert write.result().statusmessage == "COPY 1" and is_aborting.is_set()
         assert rows(session, "SELECT 1") == [(1,)]
     assert who_is_in(table) == ["job", "other"]
 
