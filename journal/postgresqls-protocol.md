@@ -48,6 +48,22 @@ These are rough. The build had little optimization of our own crates, and the ma
 
 So a small query costs no more than over Flight SQL. The million rows took a tenth longer than from PostgreSQL, and have yet to be timed with a full build on a quiet machine. Unlike PostgreSQL's, they wait for the whole query first.
 
+## What a second reader found
+
+About 300 statements went through psycopg and the JDBC driver. No write hit another table than the search path names, and none ran where a rollback should undo it.
+Four connections raced 311 inserts against a cancel or a timeout: 151 were reported as successes and are there once, and 160 as cancelled and are not there. Ten coordinators were killed or stopped during an insert.
+Each client saw a broken connection, and `status` of the notice's id did not contradict the table.
+
+| Found | Now |
+|---|---|
+| Outside UTC, a time that Java binds was compared wrongly with a `CASE` or a `UNION` whose first branch has another type | Its type is taken after coercion |
+| A statement that has no plan without its values lost its casts, and was refused with the advice to add them | Casts to dates and times are read from the text |
+| psycopg's text `2027-01-05T09:00:00Z` was refused where no type is implied | Only Java's spelling is |
+| A scalar subquery of `pg_catalog` with several values gave the greatest | It fails |
+| `BEGIN READ ONLY; COMMIT` refused a write later in the same text | It does not |
+| A UUID that was bound as text kept its client's spelling | It has dashes |
+| A query that `pg_catalog` answers has DataFusion's arithmetic, so an overflow wraps round | Open |
+
 ## Wrong guesses
 
 - That DataFusion takes a parameter's type from its `CAST`. It does not, so the advice in our own error did not work until the description did that.

@@ -1039,3 +1039,15 @@ The reader wrote none of the first five changes. The last three are the reader's
 | An `INSERT` in a model's text counts once, and one in `on-run-end` too | They pinned a row for each try, under one id | Exact counts, now those of a calm run |
 | A model's text changes its table by a `MERGE`, where it had a `DELETE` | The `DELETE` is now refused in the first try | The same check of the retry is reached |
 | The test of a reconnection also has a prepared write, and waits until the new coordinator leads | It failed now and then, since a standby refused its ingest | Stricter |
+
+## PostgreSQL's protocol
+
+The reader wrote only the last two changes, and nobody else has checked those. The move of the JDBC tests was judged by the new tests and the old ones' names, not case by case.
+
+| Change | Was the old test wrong, and is the new one as strict? |
+|---|---|
+| The tests of Arrow's JDBC driver moved to PostgreSQL's, or went with the driver | Those that pinned a changed value now demand the right one. Nine of eleven shapes of a bound fraction are gone, as are unsigned integers in a struct through Java |
+| Flight SQL describes a parameter beside an `INT` as 32 bits | The widening served only the refused driver. As strict |
+| A replaced table has `0.5::DOUBLE` | The constant is now a decimal. It tests what it did |
+| A `BigDecimal` beside a `FLOAT` | Its replacement compared two of our own answers. It now demands four exact ones, which a real PostgreSQL must give too. The old answer, that 0.30 equals a `FLOAT` of 0.3, is gone with the driver's conversion |
+| A cancel that loses to the commit | Its first version held only the commit, and failed with a pause added, since the abort then rightly won. It now orders the two |

@@ -1,5 +1,6 @@
 """PostgreSQL's protocol, through psycopg and psql: what a session means, and that nothing is accepted and not done."""
 
+import contextlib
 import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -11,6 +12,7 @@ from harness import reweave, wait_for
 from harness.clients import ENDLESS, TOKENS
 from harness.command_line import made
 from harness.commits import append, append_as_another_program, who_is_in
+from harness.open_bugs import open_bug
 from harness.postgres import connect, needs_postgresql, psql, run, served
 from harness.processes import accepts_connections, free_address
 from harness.site import Site, role
@@ -121,6 +123,13 @@ def test_read_only_ends_with_its_transaction(session):
 def test_a_subquery_of_the_catalog_does_not_choose_among_its_rows(session):
     assert "has given several" in str(refusal(session, "SELECT (SELECT typname FROM pg_type)"))
     assert rows(session, "SELECT (SELECT typname FROM pg_type WHERE oid = 25)") == [("text",)]
+
+
+@open_bug("wrong", shows="-9223372036854775808")
+def test_an_overflow_beside_a_function_of_the_session_is_an_error(session):
+    with contextlib.suppress(psycopg.errors.DataError, psycopg.errors.ProgrammingError):
+        [(total, _)] = rows(session, "SELECT 9223372036854775807 + 1, current_user")
+        assert total == 2**63
 
 
 def test_a_write_must_end_its_text_or_its_batch(session):
