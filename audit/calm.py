@@ -352,7 +352,7 @@ def p26_synced_before_exit():
     ), synced
 
 
-def p30_another_job_under_one_id():
+def p30_p168_another_job_under_one_id():
     guarded(), worker()
     script = copy("SELECT ${n} AS n", "out/t", "'mode' 'append'")
     run(script, "--job-id", "one", "--set", "n=1"), run(script, "--job-id", "one", "--set", "n=1")
@@ -360,6 +360,8 @@ def p30_another_job_under_one_id():
         run(script, "--job-id", "one", "--set", "n=2", code=2),
         run(script, "--job-id", "one", "--set", "n=1", code=2, REWEAVE_TOKEN=USERS["cy"]),
     )
+    run(copy("SELECT 5 AS n", "out/other"), "--job-id", "one", REWEAVE_TOKEN=USERS["cy"])
+    assert column("out/other") == [5]
     del os.environ["REWEAVE_COORDINATOR"]
     (
         run(script, "--job-id", "two", "--set", "n=3", "--workers", 1),
@@ -502,7 +504,8 @@ def p70_p71_p76_limits_and_owners():
     assert until(lambda: records("status", "first"))[0]["priority"] == 1
     worker()
     assert [client.wait(60) for client in clients] == [0, 0, 0] and not Path("out/never/_delta_log").exists()
-    run("SELECT 1", "--job-id", "first", code=2, **cy)
+    assert run("SELECT 2 AS n", "--job-id", "first", **cy)["n"].to_pylist() == [2]  # It is a job of cy's own.
+    assert sorted(job["user"] for job in records("jobs") if job["id"] == "first") == ["bo", "cy"]
 
 
 def p72_small_queries():

@@ -6,6 +6,7 @@ A job with an `upload` sends its rows as a data frame, and no script.
 import importlib
 import json
 import os
+import re
 import subprocess
 import sys
 import threading
@@ -15,16 +16,17 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import psycopg
 import pyarrow as pa
 import pyarrow.flight
 import reference
 from adbc_driver_flightsql import dbapi
 from records import Job
-from traffic import LEDGER, PROGRAM
+from traffic import LEDGER, PROGRAM, connect_postgres
 
 Answer = tuple[int, str]
 ONE_INGEST = threading.Lock()  # Nothing else tells their jobs apart.
-TAKEN_IDS: set[str] = set()  # Those that a call by Flight SQL has found to be its own.
+TAKEN_IDS: set[str] = set()  # Those that a driver's call has found to be its own.
 BULK = pa.table({"n": np.arange(-750_000, 750_001)})  # It travels in several parts, and sums to 0.
 FRAMED = "(SELECT id, v + (SELECT sum(n) FROM bulk) AS v FROM f)"
 
@@ -78,9 +80,27 @@ def flight(cluster: Any, job: Job, script: str) -> Answer:
                     cursor.adbc_ingest(table, frame(job), job["upload"], db_schema_name=schema)
         except Exception as error:
             job["driver_error"] = str(error)
-        found = ended_job(cluster, id, mark)
-        job["id"], job["is_listed"] = found.get("id", id or job["id"]), bool(found)
-        TAKEN_IDS.add(job["id"])
+        return outcome(cluster, job, id, mark)
+
+
+def postgres(cluster: Any, job: Job, script: str) -> Answer:
+    """A notice tells the write's id. The input's declaration is sent by itself, as the guide says."""
+    (declaration, _, statement), mark = script.partition(";"), f"/* {job['name']} */"
+    notices: list[str] = []
+    try:
+        with connect_postgres(cluster, cluster.tokens[job["user"]]) as connection:
+            connection.execute(declaration)
+            connection.add_notice_handler(lambda notice: notices.append(notice.message_primary or ""))
+            connection.execute(mark + statement)
+    except psycopg.Error as error:
+        job["driver_error"] = str(error)
+    return outcome(cluster, job, next(iter(re.findall("this write is job (.*)", "\n".join(notices))), None), mark)
+
+
+def outcome(cluster: Any, job: Job, id: str | None, mark: str) -> Answer:
+    found = ended_job(cluster, id, mark)
+    job["id"], job["is_listed"] = found.get("id", id or job["id"]), bool(found)
+    TAKEN_IDS.add(job["id"])
     return int("driver_error" in job and found.get("state") != "succeeded"), job.get("driver_error", "")
 
 

@@ -113,6 +113,16 @@ def busy(events, begin, end):
     return total
 
 
+def ran_again(job: str, events: list[dict], priorities: dict[str, int]) -> bool:
+    """Whether a task started again other than once for each stop for another job that is no less urgent."""
+    rivals = {other for other, priority in priorities.items() if other != job and priority >= priorities[job]}
+    stops = [(it["stage"], it["task"]) for it in events if it["event"] == "task_preempted" and it["by"] in rivals]
+    reruns = [it for it in events if it.get("reason", "first") != "first"]
+    return sorted((it["stage"], it["task"], it["reason"]) for it in reruns) != sorted(
+        (*task, "preempted") for task in stops
+    )
+
+
 def unfair(shares, due):
     return any(abs(share - its_due) * WORKERS * SLOTS > 1 for share, its_due in zip(shares, due, strict=True))
 
@@ -135,13 +145,14 @@ def check_shares(cluster, crowd, victim):
     end = min(max(starts(its_events)) for its_events in events)
     times = [busy(its_events, begin, end) for its_events in events]
     shares, due = [its_time / max(sum(times), 1) for its_time in times], [share for *_, share in crowd]
-    again = any(event.get("reason", "first") != "first" for its_events in events for event in its_events)
+    priorities = {job: priority for job, (_, priority, _) in zip(jobs, crowd, strict=True)}
+    again = any(ran_again(job, its_events, priorities) for job, its_events in zip(jobs, events, strict=True))
     return shares, {
         "the shares are unfair": unfair(shares, due),
         "even shares would have passed too": not unfair([1 / len(due)] * len(due), due),
         "the jobs competed for under 3 s": end - begin < 3000,
         "an answer is wrong": any(call.result().stdout != ANSWER for call in calls.values()),
-        "a task was stopped or ran twice": again and not victim,
+        "a task ran twice, and had not made way": again and not victim,
     }
 
 

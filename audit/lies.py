@@ -299,6 +299,41 @@ def an_eviction_of_an_output_that_was_yet_to_be_read(it: Forgery) -> Expected:
     return "eviction", "had yet to read"
 
 
+def preempt(it: Forgery, *events: Event, priority: int = 1, lasts: float = 9) -> None:
+    """The reader is stopped for a rival, and starts again. These events follow."""
+    start = it.append()["start"]
+    rival = {"name": "rival.0", "id": "rival.0", "kind": "hostile", "code": 0, "tries": [], "priority": priority}
+    it.record["jobs"].append(rival | {"start": start, "end": start + lasts})
+    it.append()["priority"] = 0
+    stop = task("preempted", 1, "a") | {"by": "rival.0"}, task("stopped", 1, "a") | {"cause": "preempted"}
+    it.retell(task("started", 1, "a"), *stop, task("started", 1, "b") | {"reason": "preempted"}, *events)
+
+
+def a_task_stopped_for_a_less_urgent_job(it: Forgery) -> Expected:
+    preempt(it, priority=-1)
+    return "fair", "less urgent"
+
+
+def a_task_stopped_for_a_job_that_had_ended(it: Forgery) -> Expected:
+    preempt(it, lasts=0.1)
+    return "fair", "no other live job"
+
+
+def a_task_stopped_for_nobody(it: Forgery) -> Expected:
+    preempt(it, task("stopped", 1, "b") | {"cause": "preempted"})
+    return "fair", "no event says for whom"
+
+
+def a_task_stopped_once_that_started_twice(it: Forgery) -> Expected:
+    preempt(it, task("started", 1, "c") | {"reason": "preempted"})
+    return "precise", "with no stop for that"
+
+
+def a_stop_that_cost_a_finished_output(it: Forgery) -> Expected:
+    preempt(it, task("started", 0, "c"))
+    return "precise", "held it"
+
+
 def saving(event: str = "output_saved") -> Event:
     return {"event": event, "stage": 0, "task": 0}
 
@@ -417,6 +452,29 @@ def a_late_restore_that_no_wrong_clock_explains(it: Forgery) -> Expected:
     job, _, _ = it.statement("restore", lambda job: job["kind"] == "sweeps")
     job |= {"is_too_late": True, "announced": float("inf")}
     return "retention", "had set out to delete"
+
+
+def a_late_restore_after_an_early_notice_under_sound_clocks(it: Forgery) -> Expected:
+    job, _, _ = it.statement("restore", lambda job: job["kind"] == "sweeps")
+    job |= {"is_too_late": True, "announced": 0}
+    it.record["faults"] = [fault for fault in it.record["faults"] if "clock" not in fault["kind"]]
+    return "retention", "had set out to delete"
+
+
+def a_drivers_call_that_failed_and_committed_before_a_state_was_lost(it: Forgery) -> Expected:
+    job = it.job("names", lambda job: job.get("driver") == "flight")
+    job["is_listed"], job["tries"][0]["code"] = False, 1
+    it.record["rollbacks"] = [{"since": 0, "at": job["end"] + 1}]
+    return "once", "it exited with [1"
+
+
+def a_change_of_rights_long_after_its_statement(it: Forgery) -> Expected:
+    job, _, version = it.statement("revoke")
+    log = it.record["warehouse"]["tables"][version["entries"][job["target"]]["folder"]]
+    fence = {"authors": [], "aborts": [], "is_fence": True, "user": job["user"], "added": {}, "removed": []}
+    log.append(log[-1] | fence | {"time": job["end"] + 9999})
+    it.record["rollbacks"] = []
+    return "once", "nobody's rights"
 
 
 def a_drivers_call_that_failed_and_committed_under_a_sound_state(it: Forgery) -> Expected:

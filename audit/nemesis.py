@@ -2,7 +2,7 @@
 
 Each node is a process in a network namespace of its own. The clients, and the judge of their answers and tables, are in
 traffic.py. The judges believe only DuckDB, the tables, the exit codes and their own list of what was broken: a rerun's
-`reason` is never read. Needs root, ip, nft, tc, cc, duckdb, deltalake, numpy and adbc-driver-flightsql, and `test-s3` beside the program.
+`reason` alone excuses nothing. Needs root, ip, nft, tc, cc, duckdb, deltalake, numpy, psycopg and adbc-driver-flightsql, and `test-s3` beside the program.
 usage, from the project's root: nemesis.py [--seed N] [--minutes N] [--store s3] [--faults A,B] [--lanes A,B] [--keep DIR] [--recheck] [--tamper]
 
 README.md, beside this file, lists the campaigns.
@@ -41,6 +41,7 @@ import drains
 import exports
 import lies
 import meanings
+import preemptions
 import reference
 import statements
 import traffic
@@ -308,7 +309,10 @@ class Cluster:
         )
         self.tokens = {user: os.urandom(16).hex() for user in meanings.USERS}
         (self.folder / "users").write_text(
-            "".join(f"{user} {token}{' admin' * (user == meanings.ADMIN)}\n" for user, token in self.tokens.items())
+            "".join(
+                f"{user} {token} {'admin' if user == meanings.ADMIN else 'priority=1'}\n"
+                for user, token in self.tokens.items()
+            )
         )
         token = self.tokens["bo"]
         os.environ.update(REWEAVE_TOKEN=token, REWEAVE_TLS_CA=f"{self.folder}/tls.crt", REWEAVE_TLS_NAME="reweave")
@@ -409,6 +413,7 @@ class Cluster:
             "coordinator",
             "--listen",
             host.listen,
+            f"--postgres-listen={host.address}:{traffic.POSTGRES_PORT}",
             *self.insecure,
             "--state",
             self.state,
@@ -1052,7 +1057,7 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
     return {"kind": kind, "start": start, "end": time.time(), "nodes": [one["node"] for one in hits], "note": note}
 
 
-def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
+def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False, objection=lambda by, time: f"{by}"):
     """Replays a job's events. Work may be redone only if it is needed, and each worker that had it was harmed and said to be."""
     readers, holders, running = (
         collections.defaultdict(set),
@@ -1123,6 +1128,7 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
         return losses >= 10 and sound < 4 and any(STORE in held for held in holders.values())
 
     done, planned, evicted, starts = set(), set(), set(), collections.defaultdict(list)
+    preempted = collections.defaultdict(set)  # The workers on which each task was stopped, and has yet to start again.
     may_differ = job["kind"] == "restless" and job.get("differed")
     for event in events:
         kind, worker, task, now = (
@@ -1135,7 +1141,19 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
             evicted.add(event["stage"])
         if kind == "stage_planned":
             planned.add(event["stage"])
+        elif kind == "task_preempted":
+            if why := objection(event["by"], now):
+                yield "fair", f"{task} was stopped at {now - job['start']:.1f} s for {why}"
+            preempted[task].add(worker)
+        elif kind == "task_stopped" and event["cause"] == "preempted":
+            if worker not in preempted[task]:
+                yield "fair", f"{task} was stopped at {now - job['start']:.1f} s, and no event says for whom"
         elif kind == "task_started":
+            if event.get("reason") == "preempted":
+                if not preempted[task]:
+                    yield "precise", f"{task} started as preempted at {now - job['start']:.1f} s, with no stop for that"
+                for other in preempted.pop(task):
+                    running[task].pop(other, None)
             if task in done and not needed(task, {}) and not may_differ:
                 yield (
                     "precise",
@@ -1244,7 +1262,8 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False):
                 yield "no storms", f"{worker} reported the dead {source} again, and had not been cut off since"
             reported[worker, source] = now
         if kind in ("task_finished", "job_committed", "job_failed"):
-            if now - progress > GRACE + 15 and not felt(None, progress) & {"head", "store"}:
+            is_late = now - progress > GRACE + 15 and job["kind"] != "runaway"  # Its tasks are endless.
+            if is_late and not felt(None, progress) & {"head", "store"}:
                 yield (
                     "it ends",
                     f"no task finished for {now - progress:.0f} s, until {now - job['start']:.0f} s, with only workers at fault",
@@ -1317,9 +1336,9 @@ def judge(record, story):
                 and it["start"] < job["end"]
                 and job["start"] < it["end"]
             }
-        if "flight" in (job["kind"], job.get("driver")) and {"head", "store"} & set(harms):
+        if {job["kind"], job.get("driver")} & {*traffic.DRIVERS} and {"head", "store"} & set(harms):
             return True  # A driver knows one address.
-        if job["kind"] == "flight" and "drain" in said:
+        if job["kind"] in traffic.DRIVERS and "drain" in said:
             return drains.was_closed(record, job["start"], job["end"])
         if record.get("disk") and "--overflow" in record["argv"] and re.search("disk is full|disks cannot hold", said):
             # The disks alone could not hold it, and the store was harmed until the last.
@@ -1356,7 +1375,7 @@ def judge(record, story):
         if (
             (waited := min(fault["end"], job.get("end", FOREVER)) - max(fault["start"], job["start"])) > GRACE
             and fault["kind"] in OUTLIVED
-            and job["kind"] not in ("flight", "foreign")
+            and job["kind"] not in (*traffic.DRIVERS, "foreign", "runaway")
         ):
             yield "it ends", job["name"], f"it waited for {waited:.0f} s of {fault['kind']} {fault['note'] or ''}"
     yield from (("no crash", death["node"], f"it ended unasked, with {death['code']}") for death in record["deaths"])
@@ -1373,7 +1392,8 @@ def judge(record, story):
         and not traffic.is_forgotten(job, [it | {"since": it["at"]} for it in record["rollbacks"]])
     ):
         hits = [h for h in record["hits"] if h["start"] < job["end"] + PATIENCE and job["start"] - 480 < h["end"]]
-        found = judge_recovery(job, story(job), hits, takeovers, bool(record.get("disk")))
+        objection = functools.partial(preemptions.objection, record, job)
+        found = judge_recovery(job, story(job), hits, takeovers, bool(record.get("disk")), objection)
         yield from ((promise, job["name"], why) for promise, why in itertools.islice(found, 3))
 
 
@@ -1415,6 +1435,8 @@ def verdict(record, folder, tamper):
         count(f"{job['kind']}:{job.get('code')}" for job in record["jobs"]),
         count(job.get("manner") for job in ours),
     )
+    stops = [job["preempted"] for job in ours if job.get("preempted")]
+    print(f"{sum(stops)} tasks of {len(stops)} jobs were stopped for another job")
     if tries := [one for job in ours if job["kind"] == "build" for one in job["tries"]]:
         settled = sum(one["said"].count("by an earlier try") for one in tries)
         print("dbt:", count(one["command"] for one in tries), f"{settled} models were written by an earlier try")
@@ -1587,9 +1609,10 @@ if __name__ == "__main__":
         "--lanes",
         type=words,
         default=LANES,
-        help=f"what each client sends: {','.join(LANES)}, or hostile, cleaner, with --store s3 restless, "
+        help=f"what each client sends: {','.join(LANES)}, or hostile, cleaner, runaway, slow, urgent, small, postgres, "
+        "with --store s3 restless, "
         "and with --secure names, inserts, edits, sweeps, look, outsider, export, views, drivers, uploads, twins, "
-        "restorer, latecomer, or in place of those build",
+        "restorer, latecomer, psycopg, or in place of those build",
     )
     parser.add_argument("--keep", type=Path, help="a new folder for the logs, the tables and record.json")
     # This saves a new campaign, a gain that was not measured. It is off because it tests nothing new of the engine.

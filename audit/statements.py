@@ -136,6 +136,10 @@ class Statements(traffic.Traffic):
         """Sends any statement from Python or by Flight SQL."""
         getattr(self, rng.choice(["names", "define", "inserts", "edits"]))(rng, **some_driver(rng))
 
+    def psycopg(self, rng: Random) -> None:
+        """Sends any statement by PostgreSQL's protocol."""
+        getattr(self, rng.choice(["names", "define", "inserts", "edits"]))(rng, driver="postgres", manner="plain")
+
     def uploads(self, rng: Random) -> None:
         how = some_driver(rng) | {"frame": True}
         if rng.random() < 0.2:

@@ -19,12 +19,13 @@ import tempfile
 import threading
 import time
 import urllib.parse
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import deltalake
 import duckdb
 import numpy as np
+import psycopg
 import pyarrow as pa
 import pyarrow.parquet as pq
 import reference
@@ -36,6 +37,7 @@ HERE = Path(__file__).resolve().parent
 PROGRAM = os.path.abspath(os.environ.get("REWEAVE", "target/release/reweave"))
 DAYS, EPOCH = range(4), 150  # Tables are begun anew every EPOCH seconds, so that writers also race to create them.
 SHORT_EPOCH = 1.5
+DRIVERS, POSTGRES_PORT = ("flight", "postgres"), 8302  # These talk to one coordinator, which chooses their ids.
 MANNERS = ["plain", "plain", "plain", "plain", "killed", "doubled", "cancelled", "cancelled", "terminated", "impatient"]
 SIZES = [
     {},
@@ -104,6 +106,8 @@ HOSTILE = {
     "pattern": "SELECT count(*) FROM numbers WHERE regexp_like(pad, '((((a{100}){100}){100}){100})' || k)",
     "too_long": "SELECT 1 /* " + "x" * 3_000_000 + " */",
 }
+# It equals `length`, and takes long to find that out.
+SLOWLY = "levenshtein(repeat(pad, {length} // 32), repeat('x', {length}))"
 
 
 def writes(job):
@@ -226,6 +230,15 @@ class Inputs:
         )
         sql = "SELECT id, k FROM numbers ORDER BY k DESC, pad"
         self.long = Query("long", self.tables["numbers"], sql, db.sql(sql).to_arrow_table(), ordered=True)
+        sql, slowly = "SELECT count(*) AS n FROM numbers WHERE id < 1000", SLOWLY.format(length=128)
+        self.small = Query("small", self.tables["numbers"], sql, db.sql(sql).to_arrow_table())
+        self.slow = [
+            Query(name, self.tables["numbers"], sql.format(slowly), db.sql(sql.format(128)).to_arrow_table())
+            for name, sql in {
+                "slow-write": "SELECT id, k FROM numbers WHERE (id + {}) % 100 = 0",
+                "slow-shuffle": "SELECT k % 16 AS bucket, CAST(sum(id + {}) AS BIGINT) AS n FROM numbers GROUP BY 1",
+            }.items()
+        ]
         self.ranked = "(SELECT id, CAST(row_number() OVER (PARTITION BY k ORDER BY pad) AS BIGINT) AS v FROM numbers)"
         self.ranks = (
             db.sql(f"SELECT v FROM {self.ranked} WHERE id < 2000 ORDER BY id").to_arrow_table()["v"].to_pylist()
@@ -307,6 +320,22 @@ def cancel_at(coordinators, id, env=None):
     start, command = time.time(), [PROGRAM, "cancel", id, "--coordinator", coordinators]
     done = subprocess.run(command, capture_output=True, text=True, env=env)
     return {"code": done.returncode, "said": (done.stdout + done.stderr)[-200:], "start": start, "end": time.time()}
+
+
+def connect_postgres(cluster, token):
+    """Names both coordinators, of which the standby refuses. Keepalives end a connection to a host that is gone."""
+    return psycopg.connect(
+        host=",".join(head.address for head in sorted(cluster.heads, key=lambda head: not cluster.is_active(head))),
+        port=POSTGRES_PORT,
+        dbname="reweave",
+        password=token,
+        sslmode="require" if cluster.tls else "disable",
+        autocommit=True,
+        connect_timeout=20,
+        keepalives_idle=10,
+        keepalives_interval=5,
+        tcp_user_timeout=60_000,
+    )
 
 
 class Traffic:
@@ -405,6 +434,7 @@ class Traffic:
         """Only a story in which something happened is worth its disk."""
         starts = re.findall(rb'"task_started","stage":(\d+),"task":(\d+)', text)
         assert starts or b"task_started" not in text
+        is_rerun = len(starts) - text.count(b'"reason":"preempted"') > len(set(starts))
         last = max(map(int, re.findall(rb'"stage_planned","stage":(\d+).*"durable":true', text)), default=-1)
         job |= {
             "computed": f'"task_finished","stage":{last},'.encode() in text,
@@ -417,8 +447,9 @@ class Traffic:
             "differed": b'"input_changed"' in text,
             "told": [int(n) for n in re.findall(rb'"job_committed".*"version":(\d+)', text)],
             "events": len(starts) > len(set(starts))
-            or bool(re.search(rb'"event":"(worker_|job_resumed|source_|output_|saved_|task_stopped)', text)),
-            "struck": len(starts) > len(set(starts)) or bool(re.search(rb'"event":"(worker_|job_resumed)', text)),
+            or bool(re.search(rb'"event":"(worker_|job_resumed|source_|output_|saved_|task_stopped|task_pre)', text)),
+            "preempted": text.count(b'"task_preempted"'),
+            "struck": is_rerun or bool(re.search(rb'"event":"(worker_|job_resumed)', text)),
         }
         self.heard[job["name"]] = np.array([hash(line) for line in text.splitlines()])
         if job["events"]:
@@ -433,6 +464,7 @@ class Traffic:
 
     def submit(self, job, script, options, rng, pause=0):
         (self.cluster.folder / "jobs" / f"{job['name']}.sql").write_text(script)
+        options = options | {key: job[key] for key in ["priority"] if key in job}
         job |= {
             "manner": (manner := job.get("manner") or rng.choice(MANNERS)),
             "flags": [f"--option={key}={value}" for key, value in ({"broadcast_limit": 0} | options).items()],
@@ -471,9 +503,9 @@ class Traffic:
         if manner == "plain":
             self.took[job["kind"]] += 0.2 * (min(job["end"] - job["start"], 8) - self.took[job["kind"]])
 
-    def report(self, rng, kind="report"):
-        query = rng.choice({"wide": self.inputs.wide, "restless": self.inputs.restless}.get(kind, self.inputs.queries))
-        job = self.begin(kind, query=query.name, table=self.table("report"), mode="overwrite", days=None)
+    def report(self, rng, kind="report", **fields):
+        query = rng.choice(self.inputs.queries if kind == "report" else getattr(self.inputs, kind))
+        job = self.begin(kind, query=query.name, table=self.table("report"), mode="overwrite", days=None, **fields)
         self.asked[job["name"]], job["rows"] = query, {f"- {job['name']}": [query.answer.num_rows, 0]}
         self.submit(
             job,
@@ -489,6 +521,36 @@ class Traffic:
 
     def restless(self, rng):
         self.report(rng, "restless")
+
+    def slow(self, rng):
+        """Has tasks that last long enough to be stopped, some with half-written files."""
+        self.report(rng, "slow", priority=rng.choice([-1, 0, 0, 1]))
+
+    def urgent(self, rng, **fields):
+        rng.choice([self.report, self.ledger])(rng, priority=1, **fields)
+
+    def small(self, rng, **fields):
+        self.asked[(job := self.begin("select", query="small", **fields))["name"]] = query = self.inputs.small
+        self.submit(job, f"{query.tables}\n{query.sql}", {}, rng)
+
+    def runaway(self, rng):
+        """Fills every slot for hours, and is cancelled only once an urgent job and a small query have got past it."""
+        time.sleep(rng.uniform(0, 20))
+        job = self.begin("runaway", manner="plain", priority=rng.choice([-1, 0, 0]), goes_on=True)
+        script = f"{self.inputs.tables['numbers']} SELECT sum({SLOWLY.format(length=32_000)}) FROM numbers"
+        with ThreadPoolExecutor(1) as pool:
+            running = pool.submit(self.submit, job, script, {"task_bytes": "128KiB"}, rng)
+            while not running.done() and b'"task_started"' not in self.query("events", job).stdout:
+                time.sleep(0.3)
+            self.urgent(rng, manner="plain")
+            self.small(rng, manner="plain")
+            while not running.done():
+                job["cancel"] = cancel_at(self.cluster.addresses, job["id"])
+                wait([running], 2)
+            running.result()
+        for old in [it for it in self.jobs if it["kind"] == "runaway"][-3:]:
+            if is_forgotten(old, self.cluster.rollbacks):  # An older `--state` may have brought it back.
+                cancel_at(self.cluster.addresses, old["id"])
 
     def hostile(self, rng):
         """It is cancelled if it lasts 15 s."""
@@ -548,6 +610,25 @@ class Traffic:
         job |= {"tries": [one | {"end": time.time()}], "code": one["code"], "end": time.time()}
         time.sleep(one["code"])
 
+    def postgres(self, rng):
+        query = rng.choice([self.inputs.long, self.inputs.small, *rng.sample(self.inputs.queries, 4)])
+        job = self.begin("postgres", query=query.name, manner="plain", priority=rng.choice([0, 0, 1]))
+        options = {"broadcast_limit": 0, "priority": job["priority"]} | rng.choice(SIZES) | query.options
+        one = {"start": time.time(), "interrupt": None, "said": "", "code": 0}
+        try:
+            with connect_postgres(self.cluster, os.environ.get("REWEAVE_TOKEN")) as connection:
+                for key, value in options.items():
+                    connection.execute(f"SET reweave.{key} = '{value}'")
+                for declaration in query.tables.split(";\n"):
+                    connection.execute(declaration.replace("CREATE VIEW", "CREATE TEMP VIEW"))
+                rows = connection.execute(query.sql, binary=rng.random() < 0.5).fetchall()
+            columns = [pa.array([row[n] for row in rows], it.type) for n, it in enumerate(query.answer.schema)]
+            one["wrong"] = wrong_rows(query, pa.table(columns, query.answer.column_names))
+        except psycopg.Error as error:
+            one |= {"code": 1, "said": str(error)[:500]}
+        job |= {"tries": [one | {"end": time.time()}], "code": one["code"], "end": time.time()}
+        time.sleep(one["code"])
+
     def copy(self, job, sql, rng, before=""):
         mode = (
             f"'replace_where' 'day IN ({', '.join(map(str, job['days']))})'"
@@ -562,7 +643,7 @@ class Traffic:
             rng,
         )
 
-    def ledger(self, rng, table=None, doomed=False):
+    def ledger(self, rng, table=None, doomed=False, **fields):
         """Writes without reading. A few of these jobs divide by zero."""
         mode = (
             "append"
@@ -576,6 +657,7 @@ class Traffic:
             mode=mode,
             doomed=doomed or (not table and count > 1 and rng.random() < 0.05),
             days={"append": [], "overwrite": None, "overwrite_partitions": days[:count], "replace_where": days}[mode],
+            **fields,
         )
         job["rows"] = digest((days[id % len(days)], job["name"], id, self.inputs.ranks[id]) for id in range(count))
         day = " ".join(f"WHEN {n} THEN {day}" for n, day in enumerate(days))
@@ -720,6 +802,7 @@ class Traffic:
             if (done := self.query("events", job)).returncode == 0:
                 lost = np.setdiff1d(self.heard[job["name"]], [hash(line) for line in done.stdout.splitlines()])
                 job["events_lost"] = max(len(lost), job.get("events_lost", 0))
+                job["unnamed"] = max(done.stdout.count(b'"by":null'), job.get("unnamed", 0))
         job.setdefault("states", []).append(self.status(job))
         flags = ["--retry"] * (job["code"] == 0 and random.random() < 0.5)
         job["tries"].append(self.ask(job, *flags) | {"again": True})
@@ -946,7 +1029,8 @@ def judge(record, may_fail):
             and not is_forgotten(job, record["rollbacks"])
             and not lost_records(job, record)
         ):
-            yield "events", name, f"{job['events_lost']} were told, and then forgotten"
+            why = f"{job['events_lost']} were told, and then forgotten. {job.get('unnamed', 0)} stops now name no job"
+            yield "events", name, why
         if "target" in job or "place" in job:
             continue  # warehouse.py or exports.py judges the rest.
         told = {one["version"] for one in sure if one.get("version") is not None} | set(job["told"])

@@ -72,7 +72,8 @@ class Judge:
 
     def is_lost(self, job: Job) -> bool:
         """Whether it is a driver's call whose job went with `--state`, so that nobody could tell its outcome."""
-        return job.get("is_listed") is False and traffic.is_forgotten(job, self.record["rollbacks"])
+        is_met = any(job["start"] < it["at"] < job.get("end", NEVER) for it in self.record["rollbacks"])
+        return job.get("is_listed") is False and is_met
 
     def by_name(self, versions: list[Version]) -> list[Version]:
         keys = "authors", "aborts"
@@ -131,8 +132,7 @@ class Judge:
         elif not version["authors"] and version.get("is_fence") and log != CATALOG:
             if version["added"] or version["removed"] or version["columns"] != self.logs[log][number - 1]["columns"]:
                 yield "atomic", "a change of rights has changed the table"
-            changes = (it for it in self.jobs.values() if it.get("verb") in ("revoke", "give"))
-            if not any(it["user"] == version["user"] and it["start"] < version["time"] + 1 for it in changes):
+            if not any(self.may_fence(job, log, version) for job in self.jobs.values()):
                 yield "once", f"{version['user']} has taken nobody's rights"
         elif len(version["authors"]) != 1 or not (job := self.jobs.get(version["authors"][0])):
             yield "once", f"it is claimed by {version['authors']}"
@@ -140,6 +140,17 @@ class Judge:
             if job["kind"] != "foreign" and version["user"] != job["user"]:
                 yield "owners", f"it names {version['user']}, and {job['user']} made it"
             yield from self.change_of_names(job, number) if log == CATALOG else self.change_of_rows(job, log, number)
+
+    def may_fence(self, job: Job, folder: str, version: Version) -> bool:
+        """Whether this job of the version's user had taken rights on this table, and could still be running."""
+        if job.get("verb") not in ("revoke", "give") or job["user"] != version["user"]:
+            return False
+        is_live = version["time"] < job.get("end", NEVER) or traffic.is_forgotten(job, self.record["rollbacks"])
+        return is_live and any(
+            self.entries(number).get(job["target"], {}).get("folder") == folder
+            and self.catalog[number]["time"] <= version["time"]
+            for _, number in self.commits[job["name"]]
+        )
 
     def change_of_names(self, job: Job, number: int) -> Iterator[tuple[str, str]]:
         before, after = self.entries(number - 1), self.entries(number)
