@@ -84,7 +84,10 @@ def flight(cluster: Any, job: Job, script: str) -> Answer:
 
 
 def postgres(cluster: Any, job: Job, script: str) -> Answer:
-    """A notice tells the write's id. The input's declaration is sent by itself, as the guide says."""
+    """A notice tells the write's id. The input's declaration is sent by itself, as the guide says.
+
+    Only a broken connection or the code 08007 leaves the outcome open. After any other error it must not commit.
+    """
     (declaration, _, statement), mark = script.partition(";"), f"/* {job['name']} */"
     notices: list[str] = []
     try:
@@ -93,8 +96,9 @@ def postgres(cluster: Any, job: Job, script: str) -> Answer:
             connection.add_notice_handler(lambda notice: notices.append(notice.message_primary or ""))
             connection.execute(mark + statement)
     except psycopg.Error as error:
-        job["driver_error"] = str(error)
-    return outcome(cluster, job, next(iter(re.findall("this write is job (.*)", "\n".join(notices))), None), mark)
+        job["driver_error"], job["is_denied"] = str(error), error.sqlstate not in (None, "08007")
+    code, said = outcome(cluster, job, next(iter(re.findall("this write is job (.*)", "\n".join(notices))), None), mark)
+    return code or int(job.get("is_denied", False)), said
 
 
 def outcome(cluster: Any, job: Job, id: str | None, mark: str) -> Answer:

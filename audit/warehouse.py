@@ -73,7 +73,7 @@ class Judge:
     def is_lost(self, job: Job) -> bool:
         """Whether it is a driver's call whose job went with `--state`, so that nobody could tell its outcome."""
         is_met = any(job["start"] < it["at"] < job.get("end", NEVER) for it in self.record["rollbacks"])
-        return job.get("is_listed") is False and is_met
+        return job.get("is_listed") is False and is_met and not job.get("is_denied")
 
     def by_name(self, versions: list[Version]) -> list[Version]:
         keys = "authors", "aborts"
