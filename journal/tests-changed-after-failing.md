@@ -1051,3 +1051,19 @@ The reader wrote only the last two changes, and nobody else has checked those. T
 | A replaced table has `0.5::DOUBLE` | The constant is now a decimal. It tests what it did |
 | A `BigDecimal` beside a `FLOAT` | Its replacement compared two of our own answers. It now demands four exact ones, which a real PostgreSQL must give too. The old answer, that 0.30 equals a `FLOAT` of 0.3, is gone with the driver's conversion |
 | A cancel that loses to the commit | Its first version held only the commit, and failed with a pause added, since the abort then rightly won. It now orders the two |
+
+## The outside check's judges since 8f8b7ed8
+
+The reader wrote none of these changes (88a6643a, 4849d94b and 5edf9686).
+
+| Change | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| A Flight SQL call's job is found by its ticket, where it was by its time | Yes, under wrong clocks | Stricter |
+| A driver's call that got an error may have committed, if `--state` has lost its job | Yes. Nobody can tell that outcome | It was not. A `--state` that was emptied at any later time excused the call, also one that had been refused minutes before. The loss must now fall within the call, and a new lie shows that |
+| A late `RESTORE` may pass if a wrong clock kept its files from the `VACUUM` | Yes. It took each file for one that the `VACUUM` had set out to delete | Yes, but it believes the engine's own notice for the `VACUUM`'s time. Its lie did not reach the condition on clocks, and a second one now does |
+| A `CHANGE RIGHTS` version needs no job's id | Yes. That version is new | It was not. One `REVOKE`, even a refused one, excused any number of them on any table for ever, and no lie tested it. The statement must now have taken effect on that table, and not have ended. It has a lie |
+| `fairness.py` asks for another user's rows by `USER/ID` | Yes. Running the id now makes a job of one's own | Stricter, since the owner must get them by the same request |
+| `/` became `//` | It is refused | The same errors are demanded |
+
+Three changes are the reader's own, and have had no second reading. A stop for a live job that is no less urgent excuses one more start, in `nemesis.py` and in `fairness.py`.
+In `calm.py`, another user's same id must now give that user's own rows, where it had to be refused. The rule that some task finishes each minute skips the new endless query, which has none that can.

@@ -396,3 +396,33 @@ The judge excuses only the first two: the log must date the last removal after t
 To date a removal by its commit's file would end the second reason. It was not built: a `VACUUM` and a `RESTORE` must agree on that time, wherever each runs, and a checkpoint does not have it.
 
 The five failed uploads are [a known bug](bugs/an-upload-is-lost-just-after-a-restored-state.md), which these campaigns did not meet.
+
+## The check of 0.2.0
+
+An independent check, on a machine of 32 cores whose load was 80 to 150. Each campaign had a new seed, and none was repeated. The judge now knows [preemption](../audit/preemptions.py).
+Each campaign had an endless query that is cancelled only once an urgent job and a small query have got past it. So if it held them up, they would never end.
+
+These ran on an unoptimized build of e2222f39, which has preemption, ids for each user and PostgreSQL's protocol, but not yet decimal constants.
+
+| Campaign | Minutes | Jobs | Struck | Faults | Tasks preempted | Complaints |
+|---|---|---|---|---|---|---|
+| A folder, with most faults and `--tamper` (91001) | 1.5 | 274 | 103 | 15 | 34 | 5, and the doubled row |
+| A warehouse on `test-s3`, with psycopg (91002) | 1.5 | 274 | 91 | 14 | 33 | 0 |
+| `test-s3`, with most faults (91003) | 6 | 608 | 324 | 60 | 115 | 2 |
+| A warehouse in a folder, with wrong clocks and restored states (91004) | 6 | 1,188 | 363 | 38 | 164 | 0 |
+| A folder, with most faults (91005) | 6 | 640 | 322 | 65 | 75 | 1 |
+| `test-s3`, with small and full disks, waves and churn (91006) | 4 | 472 | 204 | 35 | 79 | 2 |
+
+None of the ten complaints was of a wrong row, a commit or a time. The judge excuses none of them.
+
+- **Three: a stop loses the name of the job that it was for.** After a change of coordinator, `by` is null if that job has ended, although `status` still knows it. A coordinator that was started on the
+  state of 91001 showed two events so changed. The id is looked up as the log is replayed, and a replay leaves ended jobs out.
+- **One: a start after a stop had the reason `interrupted`.** An older attempt of the task was still open on a worker that had vanished. The rerun itself was due.
+- **Two: jobs gave up all their outputs, on sound disks too.** One or two disks of five had been filled from outside, and an urgent job was live. That suits [being set aside](../docs/scheduling.md#when-tasks-are-stopped-for-another-job),
+  but no event says so. One job lost 153 outputs at once, and the other all of its own twice in about 6 s.
+- **Four were the check's own fault.** Its new client sent several `CREATE VIEW`s in one text, which PostgreSQL's protocol refuses, as its guide says. It now sends each by itself, as a temporary view.
+
+In 91004, 15 late `RESTORE`s were refused, and 7 passed under wrong clocks. Eleven calls of drivers were not listed after a `--state` had been put back while they waited, so the judge would have accepted a commit or none.
+It caught all 47 lies that it could plant in 91001, five of them about preemption, and in 91004 the five about the warehouse's new excuses.
+
+Of the 59 cases of `calm.py`, 57 held, with 8f8b7ed8 as the other version. One still expected another user's id to be refused, and holds as rewritten. The demo failed for a `/` of integers, which 3c5f72ee mends.
