@@ -144,6 +144,15 @@ def test_a_later_file_in_the_other_order_unsettles_a_column(tmp_path):
     assert is_doubted(tmp_path, "DELETE FROM t WHERE v > '2027-03-01'")
 
 
+def test_text_that_release_0_1_0_added_to_a_declared_column_widens_no_delete_even_in_a_copy(tmp_path):
+    note = [entry("Added", "American") | {"kind": "PlainTimes", "examples": ["1:11"]}]
+    column = pa.field("v", pa.string(), metadata={"reweave.inferred_text": json.dumps(note)})
+    write_deltalake(tmp_path / "t", pa.table([["1:10", "01:10", "3:16"]], pa.schema([column])))
+    answer(tmp_path, "COPY (FROM './t') TO './copied' STORED AS DELTA")
+    for table in "t", "copied":
+        assert is_doubted(tmp_path, f"DELETE FROM './{table}' WHERE v = '1:10'"), table
+
+
 def entry(origin, reading):
     known = {"path": [], "name": "", "kind": "Dates", "has_ids": False, "is_empty": False, "examples": ["11/11/1111"]}
     return known | {"origin": origin, "readings": [reading]}

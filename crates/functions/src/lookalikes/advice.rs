@@ -162,7 +162,7 @@ fn remedy(lookalike: &Lookalike, reading: Reading, texts: &[&str]) -> Remedy {
         _ if lookalike.kind == Kind::Unseen => false,
         Origin::Csv => true,
         Origin::Json => option.ends_with("_format"),
-        Origin::Folder | Origin::Table => false,
+        Origin::Folder | Origin::Table | Origin::Added => false,
     };
     Remedy { cast, options: options.filter(|options| !is_translated && options.iter().all(is_taken)) }
 }

@@ -18,7 +18,8 @@ use super::nested::{map_texts, map_texts_at, texts_at, texts_in};
 use super::reading::{Value, has_digit, is_foreign_date, is_plain_integer, write_key_of_integer};
 use super::rests::{self, Started};
 use super::{
-    Kind, Lookalike, Reading, advice, is_hidden, is_lost, is_missing, measures, starts_as_iso_date, starts_with_year,
+    Kind, Lookalike, Origin, Reading, advice, is_hidden, is_lost, is_missing, measures, starts_as_iso_date,
+    starts_with_year,
 };
 use crate::simple::{Body, Naming, Simple, are_constants, as_first};
 
@@ -371,7 +372,8 @@ fn compare_answers(values: &[ArrayRef], (count, used_as, lookalike): (usize, Use
     let comparators =
         answers[1..].iter().map(|it| make_comparator(&comparable(of_text), &comparable(it), SortOptions::default()));
     let comparators: Vec<_> = comparators.try_collect()?;
-    let may_take_values = used_as != Use::Proof && !lookalike.readings.contains(&Reading::Stopwatch);
+    let may_take_values =
+        used_as != Use::Proof && lookalike.origin != Origin::Added && !lookalike.readings.contains(&Reading::Stopwatch);
     let mut takes_values = vec![false; of_text.len()];
     let is_settled = lookalike.settled_order().is_some();
     let has_one_meaning = |value: Value| value.is_plain() || is_settled && value.is_whole_day();

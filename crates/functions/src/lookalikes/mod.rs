@@ -61,6 +61,14 @@ pub enum Origin {
     Folder,
     /// A table that a COPY made of one of those.
     Table,
+    /// A column of a table to whose other text release 0.1.0 added some. Its checks fail a statement, or leave its answer alone.
+    Added,
+}
+
+impl Origin {
+    pub fn is_stored(self) -> bool {
+        matches!(self, Origin::Table | Origin::Added)
+    }
 }
 
 /// What the sample holds. Where two lookalikes meet, the later kind counts.
@@ -177,7 +185,7 @@ impl Lookalike {
 
     /// Whether it is text only because a sample had no value, even if that was the sample of the file that its table was made of.
     pub fn is_untyped(&self) -> bool {
-        self.is_empty || self.origin == Origin::Table && self.kind == Kind::Unseen && self.examples == [""]
+        self.is_empty || self.origin.is_stored() && self.kind == Kind::Unseen && self.examples == [""]
     }
 
     /// Whether it is text whose values can be asked.
@@ -199,7 +207,8 @@ impl Lookalike {
         let values = self.examples.iter().filter_map(|it| Value::of(it)).collect_vec();
         // A number such as `9.50` rules out a reading too, but says nothing of dates.
         let has_number = values.iter().any(|it| matches!(it, Value::Number { .. }));
-        (!has_number && values.iter().any(|it| it.is_whole_day() && !it.is_plain())).then_some(reading)
+        (!has_number && self.origin != Origin::Added && values.iter().any(|it| it.is_whole_day() && !it.is_plain()))
+            .then_some(reading)
     }
 
     /// The two readings that must agree, if rows can be sorted by its values.
@@ -215,7 +224,7 @@ impl Lookalike {
     pub fn lacks_dates(&self) -> bool {
         let is_partial = |text: &String| Value::of(text).is_some_and(|it| it.is_partial_date());
         let are_lost =
-            self.kind == Kind::Unseen && self.origin != Origin::Table && self.examples.iter().any(|it| is_lost(it));
+            self.kind == Kind::Unseen && !self.origin.is_stored() && self.examples.iter().any(|it| is_lost(it));
         are_lost
             || matches!(self.kind, Kind::Numbers | Kind::Codes | Kind::Measures)
             || self.examples.iter().any(is_partial)
@@ -235,6 +244,9 @@ impl Lookalike {
         if self.kind == Kind::Measures && other.kind == Kind::Unseen {
             other.readings.retain(|it| matches!(it, Reading::Measure { .. }));
             other.has_ids = true;
+        }
+        if other.origin == Origin::Added {
+            self.origin = Origin::Added;
         }
         self.has_ids &= other.has_ids;
         self.is_cut |= other.is_cut;

@@ -23,7 +23,7 @@ pub fn note(lookalikes: Vec<Lookalike>) -> Option<String> {
     };
     let stored = lookalikes.into_iter().filter(|it| it.kind != Kind::Codes).map(|it| Lookalike {
         name: String::new(),
-        origin: Origin::Table,
+        origin: if it.origin == Origin::Added { Origin::Added } else { Origin::Table },
         is_empty: false,
         examples: match it.is_empty {
             true => vec![String::new()],
@@ -45,7 +45,8 @@ fn decoded(note: &str) -> Option<Vec<Lookalike>> {
     let entries = listed.first().and_then(|it| it["in_full"].as_array()).unwrap_or(&listed);
     let read = |entry: &Json| {
         let mut own = entry.as_object()?.clone();
-        own.insert("origin".into(), json!(Origin::Table));
+        let origin = if entry["origin"] == "Table" { Origin::Table } else { Origin::Added };
+        own.insert("origin".into(), json!(origin));
         let lookalike: Lookalike = serde_json::from_value(own.into()).ok()?;
         let has_sample = entries.iter().any(|it| it["path"] == entry["path"] && it["origin"] != "Added");
         Some(if has_sample { lookalike } else { Lookalike { kind: Kind::Unseen, examples: Vec::new(), ..lookalike } })

@@ -163,7 +163,7 @@ impl Checker<'_> {
         }
 
         let chooses = matches!(&expr, Expr::ScalarFunction(call) if CHOOSERS.contains(&call.name()));
-        let are_words_text = marks.iter().any(|it| it.has_ids && it.origin == Origin::Table);
+        let are_words_text = marks.iter().any(|it| it.has_ids && it.origin.is_stored());
         // One column's order of day and month says nothing of another's.
         let is_other_column = |text: &Expr| text.any_column_refs() && self.lineage.marks(text).is_empty();
         let used_as =

@@ -12,7 +12,7 @@ use datafusion::functions::core::expr_fn::get_field;
 use datafusion::logical_expr::utils::{grouping_set_to_exprlist, split_binary};
 use datafusion::logical_expr::{BinaryExpr, Distinct, Expr, ExprSchemable, LogicalPlan, Operator, Subquery};
 use itertools::Itertools;
-use reweave_functions::lookalikes::{Kind, Lookalike, Origin};
+use reweave_functions::lookalikes::{Kind, Lookalike};
 
 use crate::plans::is_set_operation;
 use crate::scanned_table;
@@ -209,8 +209,7 @@ impl Lineage {
             LogicalPlan::TableScan(scan) if let Some(table) = scanned_table(scan) => {
                 // Another program may have converted a column and kept its note, or spelled its name in another case.
                 let row = DataType::Struct(table.schema.fields().clone());
-                let fitted =
-                    |it: Lookalike| if it.origin == Origin::Table { as_spelled_in(&row, it) } else { Some(it) };
+                let fitted = |it: Lookalike| if it.origin.is_stored() { as_spelled_in(&row, it) } else { Some(it) };
                 let marks = table.lookalikes.iter().cloned().filter_map(fitted).collect_vec();
                 fields.iter().map(|field| inside(&marks, field.name())).collect()
             }
