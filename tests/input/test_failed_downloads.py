@@ -258,3 +258,59 @@ def test_an_inferred_header_without_rows_may_replace_rows_if_its_names_are_known
     for lines in "1,5\n", "":
         (tmp_path / "a.csv").write_text(f"{header}\n{lines}")
         rows(in_warehouse(tmp_path, write))
+
+
+MANY = 300
+
+
+def many_files(root, format):
+    return folder_of(root, "in", {f"day={day % 2}/{day}.txt": GOOD[format] for day in range(MANY)})
+
+
+@pytest.mark.parametrize(
+    "format, text",
+    [("JSON", '{"error":"%s"}' % ("expired " * 9)), ("JSON", " \n" * 50), ("CSV", "\n" * 50), ("CSV", MESSAGE)],
+    ids=["message", "blank json", "blank csv", "csv message"],
+)
+@pytest.mark.parametrize("query", ["FROM t", "SELECT count(*) * 6 AS kg FROM t", "SELECT kg, input_file_name() AS file FROM t"])
+def test_a_failed_download_is_noticed_if_many_sound_files_are_smaller(cluster, tmp_path, format, text, query):
+    def load(more="", code=0):
+        script = f"{table(format, f'{BY_DAY} {more}')} COPY ({query}) TO 'out' STORED AS DELTA"
+        return cluster.run(script, cwd=tmp_path, code=code).stderr
+
+    files = many_files(tmp_path, format)
+    load()
+    folder_of(files, "day=1", {"1.txt": text})
+    problem = load(code=1)
+    assert "day=1/1.txt" in problem and ("failed download" in problem or "header" in problem), problem
+    assert cluster.query("SELECT sum(kg) AS kg FROM './out'", cwd=tmp_path).rows.to_pylist() == [{"kg": 12 * MANY}]
+    if text != MESSAGE:
+        load("OPTIONS ('may_be_empty' 'true')")
+        folder_of(files, "day=1", {"_SUCCESS": ""})
+        load()
+
+
+def test_an_overwrite_does_not_open_each_small_file_twice(tmp_path, s3):
+    many_files(s3.bucket("lake"), "JSON")
+    answer(tmp_path, load := table("JSON", BY_DAY, "s3://lake/in/") + OVERWRITE, env=s3.env)
+    first = s3.requests()["downloads"]
+    answer(tmp_path, load, env=s3.env)
+    assert s3.requests()["downloads"] - 2 * first < MANY // 2
+    assert answer(tmp_path, TOTAL) == [str(12 * MANY)]
+
+
+def test_a_folder_that_is_spread_over_buckets_may_have_only_an_empty_part_in_one(tmp_path, s3):
+    for bucket, folder, text in ("in0", "scans", JSON), ("in1", "scans", ""), ("in1", "other", ""):
+        (folder_of(s3.bucket(bucket), folder) / "a.json.gz").write_bytes(gzip.compress(text.encode()))
+    for _ in range(2):
+        answer(tmp_path, table("JSON", location="s3://in{0..1}/scans/") + OVERWRITE, env=s3.env)
+    done = alone(tmp_path, table("JSON", location="s3://{in0/scans,in1/other}/") + OVERWRITE, env=s3.env)
+    assert is_refused(done, "other/a.json.gz: it has no text"), done.stderr
+
+
+def test_a_missing_day_that_a_subquery_picks_looks_like_one_without_rows(tmp_path):
+    """This is one of the limits."""
+    folder_of(tmp_path, "in", {"day=1/a.csv": CSV})
+    for day in 1, 2:
+        answer(tmp_path, table(more=BY_DAY) + OVERWRITE.replace("FROM t", f"FROM t WHERE day = (SELECT {day})"))
+    assert answer(tmp_path, "SELECT count(*) FROM './out'") == ["0"]

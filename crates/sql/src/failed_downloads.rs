@@ -12,17 +12,19 @@ use reweave_tables::Destination;
 
 use crate::Result;
 use crate::limits::lifted_for;
-use crate::scan::{for_each_scan, predicate_of};
+use crate::scan::{Pinned, for_each_scan, predicate_of};
 use crate::script::Script;
 
 /// The `scripts` are the statement's own, and the one with the views that it may use.
+/// Returns whether it has told any of the `tables` to have its tasks judge files.
 pub async fn refuse(
     plan: &LogicalPlan,
+    tables: &mut Pinned,
     scripts: [&Script; 2],
     to: &mut Destination,
     state: &SessionState,
     stores: &Stores,
-) -> Result<()> {
+) -> Result<bool> {
     let tokens = scripts.iter().flat_map(|script| script.source.tokens().unwrap_or_default()).map(|it| it.token);
     let tokens = tokens.filter(|it| !matches!(it, Token::Whitespace(_))).chain([Token::EOF]);
     let names = tokens.tuple_windows().filter_map(|pair| match pair {
@@ -31,12 +33,19 @@ pub async fn refuse(
     });
     let (names, mut scans) = (names.collect_vec(), Vec::new());
     for_each_scan(plan, |table, filters| scans.push((table.clone(), filters.to_vec())));
+    let mut has_changed = false;
     for (table, filters) in
         scans.into_iter().unique_by(|(table, filters)| (Arc::as_ptr(table) as usize, filters.clone()))
     {
         // The planner will report a filter that cannot be planned.
         let predicate = predicate_of(&table, &filters, state).ok().flatten();
-        lifted_for(to.refuse_failed_downloads(&table, predicate.as_ref(), &names, stores)).await?;
+        let unopened = lifted_for(to.refuse_failed_downloads(&table, predicate.as_ref(), &names, stores)).await?;
+        let Some(bytes) = unopened else { continue };
+        // A scan may have a copy of its table, with the names of the files.
+        for pinned in tables.values_mut().filter(|it| it.has_location_of(&table)) {
+            Arc::make_mut(pinned).judge_from(bytes);
+        }
+        has_changed = true;
     }
-    Ok(())
+    Ok(has_changed)
 }

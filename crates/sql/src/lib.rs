@@ -153,7 +153,7 @@ pub async fn prepare(
         return Err(reweave_tables::Error::Transient("a name that the statement uses has just changed".into()).into());
     }
     let plan = optimized_plan(&scope, &tables)?;
-    let plan = scan::narrow(plan, &mut tables, &state, stores).await?;
+    let mut plan = scan::narrow(plan, &mut tables, &state, stores).await?;
     let location = scope.output_location(folder)?.as_deref().map(parse_unambiguous).transpose()?;
     let location = location.or(definition.as_ref().map(|it| it.location.clone()));
     let mut destination = match script.query()?.output.as_ref().zip(location) {
@@ -221,8 +221,10 @@ pub async fn prepare(
             Some(destination)
         }
     };
-    if let Some(destination) = &mut destination {
-        failed_downloads::refuse(&plan, [&script, &declared], destination, &state, stores).await?;
+    if let Some(destination) = &mut destination
+        && failed_downloads::refuse(&plan, &mut tables, [&script, &declared], destination, &state, stores).await?
+    {
+        plan = optimized_plan(&scope, &tables)?;
     }
     let plan = stored::convert_for(plan, destination.as_ref(), &scope)?;
     let (catalog_dialect, dialect) = (catalog.script.dialect, script.dialect);

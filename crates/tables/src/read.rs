@@ -53,7 +53,9 @@ pub fn read(scan: Scan, parts: Vec<FilePart>, stores: Arc<Stores>, skipped: Arc<
         let source = Source::open_as(&part.file, access, &stores)?;
         let (file, scan, schema) = (source.file.clone(), scan.clone(), schema.clone());
         let sections = match scan.layout.format {
-            Format::Json | Format::Csv => text::read(&scan, source, &part, skipped.clone(), read_ahead.clone())?,
+            Format::Json | Format::Csv => {
+                text::read(&scan, source, &part, skipped.clone(), read_ahead.clone(), stores.clone())?
+            }
             Format::Frame => crate::frames::read(scan.clone(), source, read_ahead.clone()),
             Format::Parquet | Format::Delta => {
                 columnar::read(scan.clone(), source, part, read_ahead.clone(), stores.clone(), prefilter.clone())

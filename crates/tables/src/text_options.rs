@@ -64,6 +64,9 @@ pub(crate) struct TextOptions {
     /// It counts only while a job is prepared, and so is not stored.
     #[serde(skip)]
     pub may_be_empty: bool,
+    /// A task refuses a file of at least this size if it shows no column. Smaller ones were judged when the job was prepared.
+    #[serde(default)]
+    pub judged_from_bytes: Option<u64>,
 }
 
 impl TextOptions {
@@ -88,6 +91,7 @@ impl TextOptions {
             inference_records: 10_000,
             spelling: None,
             may_be_empty: false,
+            judged_from_bytes: None,
         };
         for (key, value) in given {
             let name = key.to_ascii_lowercase();

@@ -3,11 +3,13 @@
 //! In a statement that can remove or change stored rows, each scan's constant filters must leave at least one file, and each CSV or
 //! JSON file that they leave must show one of its table's columns. Otherwise it needs a `_SUCCESS`, or the option `may_be_empty`.
 //! The one exception is a blank compressed file in a folder where another file passes. What the query does with the rows plays no part.
+//!
+//! The smallest files are judged here, and blank ones are among those. Each of the others is judged by the task that reads it.
 
 use std::collections::HashSet;
 
 use datafusion::physical_expr::PhysicalExprRef;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::future::try_join_all;
 use itertools::Itertools;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
@@ -21,68 +23,71 @@ use super::options::Mode;
 use super::{Destination, Verb, header};
 use crate::delta::Log;
 use crate::listing::{LISTINGS_AT_ONCE, Listed, has_receipt};
-use crate::text::{Sign, failed_download};
+use crate::text::{REMEDY, Sign, failed_download};
 use crate::types::letters;
 use crate::{Error, File, Format, Result, Table, partitions};
 
-/// Of the files that are larger, only the smallest few are opened, so that the check does not grow with a large input.
-const LONGEST_LIKELY_MESSAGE_BYTES: u64 = 1 << 20;
-const LARGER_FILES_OPENED: usize = 16;
+/// Files are opened from the smallest up until so many have had rows, so that preparing does not grow with a large input.
+const SOUND_FILES_OPENED: usize = 64;
 /// A larger exported file is taken to have rows.
 const LONGEST_EMPTY_EXPORT_BYTES: u64 = 256 << 10;
 const LONGEST_FOOTER_BYTES: u64 = 16 << 20;
 
-const REMEDY: &str = "as after a failed download, and stored rows could be lost: if it is meant to be so, \
-    put an empty file named _SUCCESS in its folder, or declare its table with OPTIONS ('may_be_empty' 'true')";
-
 impl Destination {
     /// Applies the rule to one scan. `words` are the names that the statement spells.
+    /// If it leaves files to the tasks, it returns the size of the smallest, for [`Table::judge_from`].
     pub async fn refuse_failed_downloads(
         &self,
         table: &Table,
         predicate: Option<&PhysicalExprRef>,
         words: &[String],
         stores: &Stores,
-    ) -> Result<()> {
+    ) -> Result<Option<u64>> {
         let keeps_rows =
             matches!(self.options.mode, Mode::Append | Mode::Statement(Verb::Merge { only_inserts: true }));
         let layout = &table.layout;
         if keeps_rows || layout.options.may_be_empty || matches!(layout.format, Format::Delta | Format::Frame) {
-            return Ok(());
+            return Ok(None);
         }
         let files = table.files_matching(predicate);
         if files.is_empty() && left_by(predicate, &table.beside.receipts, table).is_empty() {
             let missing = format!("{}: the partitions that the query reads have no file, {REMEDY}", layout.location);
-            return if self.has_rows_to_lose(stores).await? { Err(Error::Data(missing)) } else { Ok(()) };
+            return if self.has_rows_to_lose(stores).await? { Err(Error::Data(missing)) } else { Ok(None) };
         }
         let strays = left_by(predicate, &table.beside.strays, table);
         let texts = if layout.format == Format::Parquet { Vec::new() } else { files };
         if texts.is_empty() && strays.is_empty() || !self.has_rows_to_lose(stores).await? {
-            return Ok(());
+            return Ok(None);
         }
-        let mut suspects = self.suspects(texts, table, words, stores).await?;
+        let (mut suspects, unopened) = self.suspects(texts, table, words, stores).await?;
         suspects.extend(strays.iter().map(|file| (*file, "it has no bytes")));
         for (file, sign) in suspects.into_iter().unique_by(|(file, _)| folder_of(file)).collect_vec() {
             if !has_receipt(&file.url, stores).await? {
                 return Err(Error::about(&file.url, format!("{sign}, {REMEDY}")));
             }
         }
-        Ok(())
+        Ok(unopened)
     }
 
-    /// The files of text that show no column, each with what is wrong with it.
+    /// The files of text that show no column, each with what is wrong with it, and the least size of those that were not opened.
     async fn suspects<'a>(
         &self,
         mut files: Vec<&'a File>,
         table: &Table,
         words: &[String],
         stores: &Stores,
-    ) -> Result<Vec<(&'a File, &'static str)>> {
+    ) -> Result<(Vec<(&'a File, &'static str)>, Option<u64>)> {
         let layout = &table.layout;
         files.sort_by_key(|file| file.size);
-        let opened = files.partition_point(|file| file.size <= LONGEST_LIKELY_MESSAGE_BYTES) + LARGER_FILES_OPENED;
-        let signs = stream::iter(0..opened.min(files.len())).map(|at| failed_download(files[at], layout, stores));
-        let mut signs: Vec<_> = signs.buffered(LISTINGS_AT_ONCE).try_collect().await?;
+        let (mut signs, mut sound) = (Vec::new(), 0);
+        while sound < SOUND_FILES_OPENED && signs.len() < files.len() {
+            let next = &files[signs.len()..files.len().min(signs.len() + LISTINGS_AT_ONCE)];
+            let opened =
+                try_join_all(next.iter().map(|file| failed_download(file, layout, stores)).collect_vec()).await?;
+            sound += opened.iter().filter(|sign| matches!(sign, Sign::Rows(_))).count();
+            signs.extend(opened);
+        }
+        let unopened = files.get(signs.len()).map(|file| file.size);
         signs.resize_with(files.len(), || Sign::Rows(Vec::new()));
 
         // A header without rows may be a message, and inferred columns may stem from it. So something else must have one of its names.
@@ -103,13 +108,12 @@ impl Destination {
             Sign::Blank { .. } => false,
         };
         let (sound, others): (Vec<_>, Vec<_>) = files.into_iter().zip(signs).partition(|(_, sign)| passes(sign));
-        let sound_folders: HashSet<_> = sound.iter().map(|(file, _)| folder_of(file)).collect();
+        let sound_folders: HashSet<_> = sound.iter().map(|(file, _)| shared_folder_of(file)).collect();
         let judge = |(file, sign): (&'a File, Sign)| match sign {
-            Sign::Blank { is_compressed: true } if sound_folders.contains(folder_of(file)) => None,
-            Sign::Blank { .. } => Some((file, if file.size == 0 { "it has no bytes" } else { "it has no text" })),
-            _ => Some((file, "it names none of the columns")),
+            Sign::Blank { is_compressed: true } if sound_folders.contains(&shared_folder_of(file)) => None,
+            _ => Some((file, sign.problem(file))),
         };
-        Ok(others.into_iter().filter_map(judge).collect())
+        Ok((others.into_iter().filter_map(judge).collect(), unopened))
     }
 
     async fn has_rows_to_lose(&self, stores: &Stores) -> Result<bool> {
@@ -135,6 +139,25 @@ impl Destination {
         let columns = log.load(None).await?.and_then(|table| header::schema(&table.header).ok());
         Ok(columns.iter().flat_map(|it| it.fields()).map(|field| field.name().clone()).collect())
     }
+}
+
+impl Table {
+    pub fn has_location_of(&self, other: &Table) -> bool {
+        self.layout.location == other.layout.location
+    }
+
+    /// Has its tasks judge the files of at least this size.
+    pub fn judge_from(&mut self, bytes: u64) {
+        let options = &mut self.layout.options;
+        if !options.may_be_empty {
+            options.judged_from_bytes = Some(options.judged_from_bytes.map_or(bytes, |least| least.min(bytes)));
+        }
+    }
+}
+
+/// Folders of one name in several buckets count as one, since a table that is spread over stores may leave one with only an empty part.
+fn shared_folder_of(file: &File) -> &str {
+    file.url.path().rsplit_once('/').map(|(folder, _)| folder).filter(|it| !it.is_empty()).unwrap_or(folder_of(file))
 }
 
 fn folder_of(file: &File) -> &str {

@@ -5,11 +5,15 @@ use jiter::{Jiter, JiterError};
 use reweave_storage::Stores;
 
 use super::csv::{CsvLayout, length_of_start};
-use super::lines::{Lines, compression_if_empty};
+use super::lines::{Block, Lines, compression_if_empty};
 use crate::fetch::Source;
+use crate::listing::has_receipt;
 use crate::text_options::Compression;
 use crate::types::letters;
-use crate::{File, FilePart, Format, Layout, Result};
+use crate::{Error, File, FilePart, Format, Layout, Result};
+
+pub(crate) const REMEDY: &str = "as after a failed download, and stored rows could be lost: if it is meant to be so, \
+    put an empty file named _SUCCESS in its folder, or declare its table with OPTIONS ('may_be_empty' 'true')";
 
 /// What a file shows. Names are as [`letters`] gives them.
 pub(crate) enum Sign {
@@ -22,6 +26,32 @@ pub(crate) enum Sign {
     },
 }
 
+impl Sign {
+    /// What is wrong with a file that does not pass.
+    pub fn problem(&self, file: &File) -> &'static str {
+        match self {
+            Sign::Blank { .. } if file.size == 0 => "it has no bytes",
+            Sign::Blank { .. } => "it has no text",
+            _ => "it names none of the columns",
+        }
+    }
+}
+
+/// For the task that reads the file's start. It consumes none of `lines`, and a sound file costs it no request.
+pub(super) async fn judge(lines: &mut Lines, file: &File, layout: &Layout, stores: &Stores) -> Result<()> {
+    let start = lines.read_until(|text| length_of_start(text, &layout.options).is_some()).await?;
+    if !start.text.trim_ascii().is_empty() && matches!(sign_in(&start, layout), Sign::Rows(_)) {
+        return Ok(());
+    }
+    let mut known = layout.schema.fields().iter().map(|field| field.name()).chain(&layout.options.header);
+    match failed_download(file, layout, stores).await? {
+        Sign::Rows(_) => Ok(()),
+        Sign::Names(names) if known.any(|name| names.contains(&letters(name))) => Ok(()),
+        _ if has_receipt(&file.url, stores).await? => Ok(()),
+        sign => Err(Error::about(&file.url, format!("{}, {REMEDY}", sign.problem(file)))),
+    }
+}
+
 /// Reads the file as far as its first row with one of the columns.
 pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Stores) -> Result<Sign> {
     let options = &layout.options;
@@ -30,15 +60,29 @@ pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Store
         return Ok(Sign::Blank { is_compressed: compression.is_some_and(|it| it != Compression::Plain) });
     }
     let mut lines = Lines::new(Source::open(file, stores)?, &FilePart::whole(file), options.compression);
-    let start = lines.read_until(|text| length_of_start(text, options).is_some()).await?;
-    if start.is_last && start.text.trim_ascii().is_empty() {
+    let mut block = lines.read_until(|text| length_of_start(text, options).is_some()).await?;
+    if block.is_last && block.text.trim_ascii().is_empty() {
         return Ok(Sign::Blank { is_compressed: lines.compression != Compression::Plain });
     }
+    loop {
+        let sign = sign_in(&block, layout);
+        if block.is_last || matches!(sign, Sign::Rows(_)) {
+            return Ok(sign);
+        }
+        let length = block.text.len();
+        lines.consume(length);
+        block = lines.next().await?;
+    }
+}
+
+/// What one block shows. In CSV it must be the first, and has rows unless it is the last too.
+fn sign_in(start: &Block, layout: &Layout) -> Sign {
+    let options = &layout.options;
     if layout.format == Format::Csv {
         let fields: Vec<Field> = layout.stored_columns().map(|at| layout.schema.field(at).clone()).collect();
         // A faulty start fails the task that reads it, with a better message.
         let Ok(csv) = CsvLayout::decide(start.text, start.line_end, options, &fields) else {
-            return Ok(Sign::Rows(Vec::new()));
+            return Sign::Rows(Vec::new());
         };
         let (top, rows) = start.text.split_at(csv.rows_start);
         let skipped = String::from_utf8_lossy(if options.has_header == Some(false) { top } else { b"" });
@@ -46,19 +90,11 @@ pub(crate) async fn failed_download(file: &File, layout: &Layout, stores: &Store
         let names = names.map(letters).filter(|name| !name.is_empty()).collect();
         let is_row = |line: &[u8]| !line.trim_ascii().is_empty() && line.first() != options.comment.as_ref();
         let has_rows = !start.is_last || rows.split(|&byte| byte == b'\n').any(is_row);
-        return Ok(if has_rows { Sign::Rows(names) } else { Sign::Names(names) });
+        return if has_rows { Sign::Rows(names) } else { Sign::Names(names) };
     }
     let columns: Vec<_> = layout.schema.fields().iter().map(|field| letters(field.name())).collect();
-    let mut block = start;
-    while !block.text.split(|&byte| byte == b'\n').any(|line| has_key(line, &columns).unwrap_or(false)) {
-        if block.is_last {
-            return Ok(Sign::Names(Vec::new()));
-        }
-        let length = block.text.len();
-        lines.consume(length);
-        block = lines.next().await?;
-    }
-    Ok(Sign::Rows(Vec::new()))
+    let has_rows = start.text.split(|&byte| byte == b'\n').any(|line| has_key(line, &columns).unwrap_or(false));
+    if has_rows { Sign::Rows(Vec::new()) } else { Sign::Names(Vec::new()) }
 }
 
 fn has_key(line: &[u8], among: &[String]) -> Result<bool, JiterError> {

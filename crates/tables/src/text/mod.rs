@@ -31,9 +31,9 @@ use arrow::error::ArrowError;
 use futures::{FutureExt, StreamExt, TryFutureExt, stream};
 use itertools::Itertools;
 use memchr::{memchr, memchr_iter};
-use reweave_storage::show_location;
+use reweave_storage::{Stores, show_location};
 
-pub(crate) use failed_downloads::{Sign, failed_download};
+pub(crate) use failed_downloads::{REMEDY, Sign, failed_download};
 pub(crate) use inference::infer;
 pub(crate) use inferred_type::InferredType;
 pub(crate) use sampled_texts::SampledTexts;
@@ -228,6 +228,7 @@ pub(crate) fn read(
     part: &FilePart,
     skipped: Arc<Mutex<SkippedLines>>,
     read_ahead: ReadAhead,
+    stores: Arc<Stores>,
 ) -> Result<Sections> {
     let layout = &scan.layout;
     if part.file.is_truncated {
@@ -261,6 +262,10 @@ pub(crate) fn read(
     let requests = lines.request_ahead(read_ahead).map(|()| stream::empty()).flatten_stream();
     let (layout, part, skip_malformed) = (layout.clone(), part.clone(), scan.skip_malformed);
     let batches = async move {
+        let is_file_start = part.range_of(part.file.size).start == 0;
+        if is_file_start && layout.options.judged_from_bytes.is_some_and(|least| part.file.size >= least) {
+            failed_downloads::judge(&mut lines, &part.file, &layout, &stores).await?;
+        }
         let (csv_layout, rows_start) = match layout.format {
             Format::Csv => {
                 let fields = columns.iter().map(|column| column.field.clone()).collect_vec();
@@ -268,7 +273,6 @@ pub(crate) fn read(
             }
             _ => (None, None),
         };
-        let is_file_start = part.range_of(part.file.size).start == 0;
         let reader = Reader {
             file: source.file.clone(),
             lines,
