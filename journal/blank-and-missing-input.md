@@ -13,7 +13,7 @@ for a day that a join picked, a name such as `done` passed for a flag, and a mis
 |---|---|
 | Trace plans more finely | Five repairs had done that. The text of a query does not tell whether its author expects an empty input |
 | Refuse blank files in every query, as for Parquet | DuckDB and Spark read them, and a query loses nothing |
-| Judge each file in the task that reads it | Not built. It would cover files of any size at no cost, but whether a `_SUCCESS` vouches would have to travel with each file, and the refusal would come after the work |
+| Judge each file in the task that reads it | Built for all but the smallest files. A task knows nothing of a file's neighbours, and its refusal comes after work has been done |
 | **Judge each file as the job is prepared, whatever the query does with it** | Chosen. It is one sentence, in [the guide](../docs/reading-files.md#blank-and-missing-input) |
 
 ## What the sentence left open
@@ -24,10 +24,19 @@ for a day that a join picked, a name such as `done` passed for a flag, and a mis
 - **A table's own `_SUCCESS` does not vouch for a missing day**, since yesterday's job may have left it. A `_SUCCESS` counts as a file of its folder, and the
   filters must leave it.
 - **An inferred header is its own witness.** `error,token expired` shows both of its table's columns. So one of its names must be known from elsewhere.
-- **The nightly job has 400,000 files**, and the coordinator cannot open them all. It opens those of up to 1 MiB, which a message nearly always is, and the 16
-  smallest of the rest. That costs a request for each small file, in an overwrite only. It was not timed.
+- **The nightly job has 400,000 files**, and the coordinator cannot open them all. It opens the smallest until 64 have had rows, and blank files are among those.
+  Each other file is judged by the task that reads it, from the block that it has anyway.
 - **Names of flags are still known in one place.** Under the option `compression`, a query passes over an empty `done` where it would call any other file
   truncated. The rule judges that file all the same.
+
+## What independent testing found
+
+- **Preparing grew with the input.** At first the coordinator opened every file of up to 1 MiB, and only 16 larger ones. An overwrite from 20,000 small files, in a store that
+  answers after 20 ms, made 40,100 downloads for 0.1.0's 20,101, and took 10.8 s to prepare for 1.3 s (one run each, on a loaded machine). It now makes 20,148.
+- **The nightly job was refused** over an existing report, on 320 shards that 0.1.0 had generated: some stores had only an empty part. Folders of one name in several buckets now count as one.
+  On a disk, `in{0..319}/scans/` cannot be told from a folder for each day, so such a shard needs a `_SUCCESS`.
+- A missing day that only a subquery picks still erases the stored day, since no constant filter names it. That is among the limits.
+- No row, constraint, note or grant was lost by `DROP COLUMN` or `RENAME COLUMN`, also beside an append, a `DELETE` or another `ALTER`.
 
 ## What it costs
 

@@ -1067,3 +1067,16 @@ The reader wrote none of these changes (88a6643a, 4849d94b and 5edf9686).
 
 Three changes are the reader's own, and have had no second reading. A stop for a live job that is no less urgent excuses one more start, in `nemesis.py` and in `fairness.py`.
 In `calm.py`, another user's same id must now give that user's own rows, where it had to be refused. The rule that some task finishes each minute skips the new endless query, which has none that can.
+
+## Blank files, and text that is added to a column
+
+The reader did not write the changes.
+
+| Test | Second reading |
+|---|---|
+| `test_empty_corrections.py` and `test_empty_downloads_in_subqueries.py`, deleted | Sound. We ran both on the new program. The 35 cases that failed are all in tests that demand an exemption which the rule has ended |
+| The exemptions in `test_failed_downloads.py` and `test_empty_partitions.py` | Sound: their replacements refuse more. None had more files than are opened at first, so we added such cases |
+| The copy of a table's files, and a new Parquet column | Sound. Each asserts the refusal, and the old answer once its remedy is taken |
+| Five limits in `test_silent_misreadings.py` and `test_renamed_columns.py` | Sound. They assert exact answers |
+| Settled dates in `test_lookalikes.py`, and the loads in `test_lookalike_property.py` | Sound. The right answer takes the place of a refusal |
+| The tests of the note on added text, deleted | Sound for new tables. But `test_added_text_never_widens_a_delete_even_in_a_copy_of_its_table` also guarded what 0.1.0 had stored, and that had broken. It is back for such a table |

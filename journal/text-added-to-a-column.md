@@ -54,6 +54,9 @@ the dates had gone. DuckDB, Spark and PostgreSQL all order a declared `TEXT` col
 file *made* keeps its note, which later files still widen.
 
 Passing over the notes that 0.1.0 stored would have let a `DELETE` that it refused go by the alphabet. So such a note is read as that of a column whose
-sample had no value, which is nearly the same check and needs no code of its own.
+sample had no value, which is nearly the same check.
 
 In the same release, a column whose sample settles the order of day and month compares as dates. Only its rows are trusted: a date in the other order fails the job.
+
+Independent testing found that the notes of 0.1.0 had lost one promise: that a check of added text never changes an answer. In a declared column, `v = '1:10'` also matched `01:10`,
+so a `DELETE` took both, where 0.1.0 had refused it. Such notes keep an origin of their own again. No new one is made.
