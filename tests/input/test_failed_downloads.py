@@ -272,7 +272,9 @@ def many_files(root, format):
     [("JSON", '{"error":"%s"}' % ("expired " * 9)), ("JSON", " \n" * 50), ("CSV", "\n" * 50), ("CSV", MESSAGE)],
     ids=["message", "blank json", "blank csv", "csv message"],
 )
-@pytest.mark.parametrize("query", ["FROM t", "SELECT count(*) * 6 AS kg FROM t", "SELECT kg, input_file_name() AS file FROM t"])
+@pytest.mark.parametrize(
+    "query", ["FROM t", "SELECT count(*) * 6 AS kg FROM t", "SELECT kg, input_file_name() AS file FROM t"]
+)
 def test_a_failed_download_is_noticed_if_many_sound_files_are_smaller(cluster, tmp_path, format, text, query):
     def load(more="", code=0):
         script = f"{table(format, f'{BY_DAY} {more}')} COPY ({query}) TO 'out' STORED AS DELTA"
