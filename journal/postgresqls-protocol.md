@@ -46,7 +46,20 @@ These are rough. The build had little optimization of our own crates, and the ma
 | `SELECT 1`, the median of 60 | 88 ms | Flight SQL through ADBC: 122 ms |
 | The same with a bound text | 97 ms | 126 ms |
 
-So a small query costs no more than over Flight SQL. The million rows took a tenth longer than from PostgreSQL, and have yet to be timed with a full build on a quiet machine. Unlike PostgreSQL's, they wait for the whole query first.
+So a small query costs no more than over Flight SQL. The million rows took a tenth longer than from PostgreSQL. Unlike PostgreSQL's, they wait for the whole query first.
+
+A second reader timed it again, in turns, on the same crowded machine. Each server had a stored table of two integers, a double, 32 letters and a timestamp, and one run to warm up. Reweave had two workers of one slot.
+
+| Build | Load | A million rows as text, s: ours, PostgreSQL's | In binary | `SELECT 1`, median of 30, ms: this protocol, Flight SQL |
+|---|---|---|---|---|
+| Optimized | 77 | 1.39, 0.96 | 1.06, 0.92 | 73, 95 |
+| | 75 | 0.93, 0.79 | 0.84, 0.62 | 27, 44 |
+| | 78 | 0.86, 0.82 | 1.08, 0.81 | 50, 63 |
+| Little optimized | 114 | 1.80, 0.99 | 0.94, 0.67 | 50, 75 |
+| | 117 | 1.39, 1.00 | 1.25, 0.79 | 51, 72 |
+| | 120 | 1.00, 0.90 | 1.41, 0.78 | 73, 106 |
+
+**The goal of a million rows as fast as from PostgreSQL is not met.** The optimized build was slower in all six pairs, by 5 to 45%. A quiet machine has not been tried.
 
 ## What a second reader found
 
