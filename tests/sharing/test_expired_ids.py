@@ -46,7 +46,7 @@ def reuse_expired_id(folder, is_late, user, query):
     """
     with Shared(folder) as cluster:
         cluster.s3("state")
-        store, record = LateAnswer(cluster.store.address), folder / "s3/state/s/jobs/report"
+        store, records = LateAnswer(cluster.store.address), folder / "s3/state/s/jobs"
         cluster.env["AWS_ENDPOINT_URL"] = store.url
         (folder / "input/pay.csv").write_text("pay\n100\n")
         cluster.up("--retention", "4s", state="s3://state/s")
@@ -55,7 +55,7 @@ def reuse_expired_id(folder, is_late, user, query):
             return cluster.by(user, query, "--job-id", "report")
 
         assert rows(fetch("ada", "FROM 'input/pay.csv'")) == ["100"]
-        wait_until(record.exists, "the job to be put away")
+        wait_until(lambda: any(records.glob("report!*")), "the job to be put away")
         time.sleep(1.5)
         store.hold = b"GET /state/s/results/report" if is_late else None
         with ThreadPoolExecutor() as background:
@@ -64,7 +64,7 @@ def reuse_expired_id(folder, is_late, user, query):
             store.release.set()
         (folder / "input/pay.csv").write_text("pay\n2000\n")
         rows(fetch(user, query))
-        wait_until(record.exists, "the new job to be put away")
+        wait_until(lambda: any(records.glob("report!*")), "the new job to be put away")
         time.sleep(1)
         return rows(fetch(user, query))
 
@@ -72,6 +72,10 @@ def reuse_expired_id(folder, is_late, user, query):
 def test_a_user_who_takes_an_expired_id_does_not_get_its_former_owners_rows(tmp_path):
     for is_late in [False, True]:
         assert reuse_expired_id(tmp_path / str(is_late), is_late, "bo", "SELECT 7 AS own") == ["7"], is_late
+
+
+def test_a_user_who_takes_her_own_expired_id_does_not_get_its_former_rows(tmp_path):
+    assert reuse_expired_id(tmp_path, True, "ada", "FROM 'input/pay.csv'") == ["2000"]
 
 
 def rows_of_the_next_job(folder, is_slow, first, second, server=(), first_flags=(), second_flags=()):

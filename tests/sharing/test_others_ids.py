@@ -243,3 +243,27 @@ def test_a_statement_that_an_earlier_release_committed_after_anothers_run_is_not
         assert cluster.by("ada", "DROP TABLE IF EXISTS t", *ID).returncode == 2
         rows(cluster.by("ada", *drop))
         assert len(cluster.do("ada", "FROM t")) == 2
+
+
+@pytest.mark.parametrize("leaving", ["ALTER TABLE t RENAME TO u", "DROP TABLE t"])
+def test_a_load_keeps_its_success_when_another_user_commits_its_id_to_the_names_next_table(tmp_path, leaving):
+    """A refusal would have her send the load again with a new id."""
+    load = ["CREATE OR APPEND TABLE t AS SELECT 1 AS n", *ID]
+    with Shared(tmp_path) as cluster:
+        rows(cluster.up().by("ada", *load))
+        cluster.do("ada", leaving)
+        rows(cluster.by("bo", *load))
+        cluster.down()
+        cluster.up(state=tmp_path / "new-state")
+        assert [cluster.by(user, *load).returncode for user in ("ada", "bo", "root")] == [0, 0, 2]
+        assert cluster.do("ada", "FROM t") == ["1"]
+
+
+def test_an_admins_cancel_of_his_own_refused_repeat_does_not_pass_for_that_of_the_live_job(tmp_path):
+    write = "COPY (SELECT 1 AS n) TO 'output/t' STORED AS DELTA"
+    with Shared(tmp_path) as cluster:
+        hers = cluster.up(workers=0).submit("nightly", write, "--token", TOKENS["ada"])
+        cluster.wait_for("nightly", "queued", "running")
+        assert is_refused(cluster.by("root", write, "--job-id", "nightly"), "belongs to ada")
+        assert is_refused(cancel(cluster, "nightly"), "name it as ada/nightly or root/nightly")
+        assert (cancel(cluster, "ada/nightly").returncode, hers.wait(100)) == (0, 1)

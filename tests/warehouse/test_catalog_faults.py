@@ -250,6 +250,23 @@ def test_an_id_has_one_verdict_though_its_name_moves_under_a_run_without_a_stake
     assert ("already committed" in first.stderr) == is_retry
 
 
+@pytest.mark.parametrize("is_retry", [False, True], ids=["again", "retry"])
+@pytest.mark.parametrize("step", ["stake", "commit"])
+def test_another_users_same_statement_leaves_a_run_alone_whose_name_has_moved(tmp_path, s3, step, is_retry):
+    store, (before, statement, meanwhile) = Store(tmp_path, s3), MOVES["insert"]
+    with store.cluster() as cluster:
+        cluster.run(before)
+        with held_run(store, s3, statement, step) as finish_first:
+            for other in meanwhile:
+                cluster.run(other)
+            same_user, other_user = (cluster, store) if step == "stake" else (store, cluster)
+            other_user.run(statement, id="x", arguments=RETRY * is_retry)
+            assert finish_first().code == 0
+        for user in same_user, other_user:
+            user.run(statement, id="x", arguments=RETRY * is_retry)
+        assert [cluster.run(f"FROM {table}").rows[0].to_pylist() for table in "tu"] == [[1], [1]]
+
+
 @pytest.mark.parametrize("move", MOVES)
 def test_a_retry_that_comes_too_late_to_abort_a_run_elsewhere_reports_its_commit(tmp_path, s3, move):
     store, (before, statement, meanwhile) = Store(tmp_path, s3), MOVES[move]

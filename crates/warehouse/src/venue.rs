@@ -129,7 +129,7 @@ impl Warehouse {
         self.leave_out_others_tables(logs, present, name, job, stores).await
     }
 
-    /// Takes from `logs` the former tables that know the id only from another user's job.
+    /// Takes from `logs` the tables that know the id only from another user's job.
     async fn leave_out_others_tables(
         &self,
         logs: &mut Vec<String>,
@@ -150,10 +150,19 @@ impl Warehouse {
             return Ok(());
         }
         let job = JobIdentity::of_any_script(&job.id, &job.user);
-        for table in former.into_iter().filter(|table| own.iter().all(|venue| show_location(venue) != *table)) {
-            if !matches!(find_commit(&parse_location(&table)?, &job, stores).await?, Some(Verdict::Committed(_))) {
+        let mut has_committed = false;
+        for table in former {
+            if matches!(find_commit(&parse_location(&table)?, &job, stores).await?, Some(Verdict::Committed(_))) {
+                has_committed = true;
+            } else if own.iter().all(|venue| show_location(venue) != table) {
                 logs.retain(|log| *log != table);
             }
+        }
+        // The present table would refuse the id, and so hide the user's own commit.
+        if let Some(table) = present.filter(|&table| has_committed && *table != catalog)
+            && matches!(find_commit(&parse_location(table)?, &job, stores).await?, Some(Verdict::IdTaken))
+        {
+            logs.retain(|log| log != table);
         }
         Ok(())
     }

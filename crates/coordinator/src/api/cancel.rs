@@ -12,7 +12,7 @@ use tokio::time::{Instant, timeout};
 
 use super::handle::{Coordinator, Found, find, owned_by};
 use super::ids::{as_slow, was_prepared};
-use super::names::resolve;
+use super::names::{check_cancel, resolve};
 use crate::active::Active;
 use crate::jobs::ledger::{End, Job, JobProgress, Naming, wait_for};
 use crate::jobs::rights::rival;
@@ -31,6 +31,7 @@ impl Coordinator {
         let (active, began) = (self.active()?, Instant::now());
         let key = resolve(&active, name, user).await?;
         let known = owned_by(user, self.status_at(&key).await?)?;
+        check_cancel(&active, name, &known, user)?;
         // A retry is accepted either before this, and is then found below, or after it, and is then cancelled as it comes.
         let has_retry = self.process.retries.cancel(&known, user);
         let mut is_settled = false;

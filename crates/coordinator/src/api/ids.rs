@@ -5,8 +5,8 @@
 use std::time::Duration;
 
 use reweave_delta::commit::qualified_id;
-use reweave_protocol::User;
 use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, Submission};
+use reweave_protocol::{ANONYMOUS, User};
 use reweave_tables::{JobIdentity, Verdict};
 use tokio::time::timeout;
 
@@ -15,6 +15,9 @@ use crate::jobs::{commit, lookups};
 use crate::log::record::JobRequest;
 use crate::planning::{Awaited, Output, Question, Table};
 use crate::rations::listings::bucket_of;
+
+/// The user of a run without a cluster.
+const LOCAL_USER: &str = "local";
 
 /// A client takes a coordinator for stalled if its request is not answered within a little more than this.
 pub(super) const TABLE_PATIENCE: Duration = Duration::from_secs(4);
@@ -224,8 +227,16 @@ impl Coordinator {
         user: &User,
     ) -> Option<JobStatus> {
         let Some(output) = table_to_ask(&run) else { return Some(run) };
-        let job = JobIdentity { had_table: run.had_table, ..JobIdentity::of_any_script(&run.id, &run.user) };
-        let why = match self.ask_table(table(output), job, (purpose, run.submitted_ms), user).await {
+        let ask = |table, owner| {
+            let job = JobIdentity { had_table: run.had_table, ..JobIdentity::of_any_script(&run.id, owner) };
+            self.ask_table(table, job, (purpose, run.submitted_ms), user)
+        };
+        let told = match ask(table(output.clone()), &run.user).await {
+            // Where there are no users, whoever runs the id anew without the cluster is nobody else.
+            Told::IdTaken if run.user == ANONYMOUS => ask(Table::Recorded(output), LOCAL_USER).await,
+            told => told,
+        };
+        let why = match told {
             Told::Committed(commit) => {
                 let (id, state) = (&run.id, run.state.name());
                 run.notices

@@ -7,12 +7,13 @@
 //! | `ID` | The asker's, or else that of the only user who has the id |
 
 use itertools::Itertools;
-use reweave_protocol::api::{self, Problem, ProblemKind};
+use reweave_protocol::api::{self, JobStatus, Problem, ProblemKind};
 use reweave_protocol::{ANONYMOUS, User};
 
 use super::handle::{find, status_in, unavailable};
 use crate::active::Active;
 use crate::jobs::history::key_of;
+use crate::jobs::ledger::Job;
 
 /// There need be no job with the key.
 pub(super) async fn resolve(active: &Active, name: &str, asker: &User) -> Result<String, Problem> {
@@ -31,6 +32,23 @@ pub(super) async fn resolve(active: &Active, name: &str, asker: &User) -> Result
     }
 }
 
+/// An admin who has once sent a schedule's id by hand has a job of that id too. The cancel of that ended job would succeed, and
+/// pass for that of the live one.
+pub(super) fn check_cancel(active: &Active, name: &str, found: &JobStatus, asker: &User) -> Result<(), Problem> {
+    if name != found.id || !asker.admin || !found.state.has_ended() {
+        return Ok(());
+    }
+    let is_meant = |job: &JobStatus| job.id == name && job.user != found.user && !job.state.has_ended();
+    let name_if_meant = |job: &Job| Some(&job.borrow().status).filter(|it| is_meant(it)).map(JobStatus::full_name);
+    let live = active.ledger.lock().jobs.values().find_map(name_if_meant);
+    live.map_or(Ok(()), |live| Err(ambiguous(name, [found.full_name(), live].iter())))
+}
+
+fn ambiguous<'a>(id: &str, names: impl Iterator<Item = &'a String>) -> Problem {
+    let names = names.sorted().join(" or ");
+    Problem::new(ProblemKind::BadRequest, format!("several users have a job {id}: name it as {names}"))
+}
+
 async fn only_key(active: &Active, id: &str) -> Result<Option<String>, Problem> {
     let live = Vec::from_iter(active.ledger.lock().jobs.values().map(|job| key_of(id, &job.borrow().status.user)));
     let mut jobs = Vec::new();
@@ -41,11 +59,7 @@ async fn only_key(active: &Active, id: &str) -> Result<Option<String>, Problem> 
         }
     }
     if jobs.len() > 1 {
-        let names = jobs.iter().map(|(name, _)| name).sorted().join(" or ");
-        return Err(Problem::new(
-            ProblemKind::BadRequest,
-            format!("several users have a job {id}: name it as {names}"),
-        ));
+        return Err(ambiguous(id, jobs.iter().map(|(name, _)| name)));
     }
     Ok(jobs.pop().map(|(_, key)| key))
 }
