@@ -18,10 +18,10 @@ TABLES = 60
 export = "COPY (SELECT {} AS n) TO 'output/{}' STORED AS CSV".format
 
 
-def start_with_mounts_of_its_own(site):
+def start_with_mounts_of_its_own(site, write="output"):
     """Returns the coordinator, and the start of a command that runs among its mounts."""
     site.addresses.append(address := free_address())
-    site.prefixes = ["--allow-read", "input", "--allow-write", "output,warehouse"]
+    site.prefixes = ["--allow-read", "input", "--allow-write", f"{write},warehouse"]
     flags = ["--listen", address, "--state", "state", "--warehouse", "warehouse", "--users", "users"]
     head = site.start("head", "unshare", "--mount", REWEAVE, "coordinator", *flags, *site.prefixes)
     wait_until(lambda: accepts_connections(address), "the coordinator")
@@ -81,3 +81,14 @@ def test_registered_files_are_not_written_while_their_link_lies_on_a_hung_mount(
         subprocess.run([*inside, "umount", "-lc", nfs], check=True)
         assert his.wait(100) == 2
         assert site.do("root", "FROM feed") == ["1"]
+
+
+def test_a_hung_mount_holds_up_no_write_to_a_bucket(tmp_path):
+    with Shared(tmp_path) as site:
+        site.s3("lake")
+        _, inside = start_with_mounts_of_its_own(site, write="s3://lake")
+        nfs = folder_of(tmp_path / "input", "nfs", {"a.csv": "n\n1\n"})
+        site.do("root", "CREATE TABLE feed USING CSV LOCATION 'input/nfs/'")
+        site.start("mount", *inside, sys.executable, "-c", HANG_MOUNT, nfs)
+        wait_until(lambda: "mounted" in output_of(site, "mount"), "the mount to hang")
+        assert site.do("bo", "COPY (SELECT 2 AS n) TO 's3://lake/t' STORED AS DELTA", "FROM 's3://lake/t'") == ["2"]

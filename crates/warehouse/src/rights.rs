@@ -96,11 +96,12 @@ impl Write<'_> {
         catalog.check_outside(self.location, place).await?;
         let mut registered = catalog.relations()?;
         registered.retain(|(_, table)| table.reads_delta() || self.is_guarded(table));
+        // An admin may write everywhere, and no link leads into a bucket.
+        let follows_links = !self.user.is_admin && place.real.starts_with('/');
         let locate = |(key, table): (Key, Entry)| {
             let location = catalog.registered_location(&table)?;
             let right = if self.is_guarded(&table) { self.user.check_has(self.needs, &key, &table) } else { Ok(()) };
-            // No link is followed for an admin, who may write everywhere.
-            Some(async move { (table.reads_delta(), Place::of_pattern(&location, !self.user.is_admin).await, right) })
+            Some(async move { (table.reads_delta(), Place::of_pattern(&location, follows_links).await, right) })
         };
         let (mut is_delta_table, mut as_files) = (false, Ok(()));
         for (is_delta, held, right) in join_all(registered.into_iter().filter_map(locate)).await {
