@@ -6,7 +6,7 @@ import pytest
 from faults import FailingCalls
 from harness.command_line import in_warehouse, rows
 from harness.samples import TWO_ROWS, write_to
-from harness.site import wait_until
+from harness.site import ends, output_of, wait_until
 from harness.users import TOKENS, Shared, SharedFiles
 
 
@@ -100,3 +100,20 @@ def test_a_revoke_spares_the_commit_of_one_who_keeps_her_right(tmp_path):
         rows(in_warehouse(tmp_path, "REVOKE UPDATE ON t FROM bo"))
         calls.heal()
         assert (job.wait(60), cluster.do("root", "FROM t")) == (0, ["2"])
+
+
+@pytest.mark.parametrize("meanwhile", ["ALTER TABLE t RENAME TO u", "DROP TABLE t"])
+def test_a_revoke_is_not_reported_while_its_table_takes_no_write(tmp_path, meanwhile):
+    for statement in "CREATE TABLE t AS SELECT 1 AS n", "GRANT INSERT ON t TO bo":
+        rows(in_warehouse(tmp_path, statement))
+    calls = FailingCalls(tmp_path, fail="sync */tables/*/_delta_log/*.json*")
+    with Shared(tmp_path) as cluster:
+        revoke = cluster.up("--max-running", 1, env=calls.env).submit("revoke", "REVOKE INSERT ON t FROM bo")
+        wait_until(lambda: "old rights" in str(cluster.ask("status", "revoke")), "the REVOKE to wait")
+        cluster.do("root", meanwhile)
+        if "RENAME" in meanwhile:
+            assert not ends(revoke, 6)
+            calls.heal()
+        assert revoke.wait(100) == 0
+        assert "may still land" not in output_of(cluster, "revoke")
+        assert "DROP" in meanwhile or "CHANGE RIGHTS" in cluster.do("root", "DESCRIBE HISTORY u")[0]

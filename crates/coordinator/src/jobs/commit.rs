@@ -50,8 +50,6 @@ pub enum Ending {
 }
 
 /// Returns `None` only if the wish is to compute, and the table has no verdict.
-///
-/// A job that waits for its table needs no planner and no further worker. So if that takes long, the next job may start.
 pub async fn decide(
     active: &Active,
     id: JobId,
@@ -60,14 +58,7 @@ pub async fn decide(
     wish: Wish,
     role: Role,
 ) -> Option<Ending> {
-    let mut deciding = pin!(run_decision(active, id, job, table, wish, role));
-    let end = match timeout(PLACE_PATIENCE, &mut deciding).await {
-        Ok(end) => end,
-        Err(_) => {
-            active.decide(|state| state.set_waits_for_table(id, true));
-            deciding.await
-        }
-    };
+    let end = giving_way(active, id, pin!(run_decision(active, id, job, table, wish, role))).await;
     let identity = table.identify(job.borrow().request().identity());
     table.site().tidy(&identity, end, &active.process.stores).await;
     if !matches!(end, End::Open | End::Forgotten) {
@@ -81,7 +72,7 @@ pub async fn decide(
     }
     if let End::Committed(_) = end {
         volumes::note(&active.process, table).await;
-        rights::mark_table(&active.process, job, table).await;
+        giving_way(active, id, pin!(rights::mark_table(&active.process, job, table))).await;
     }
     let is_new_table = matches!(end, End::Committed(FoundCommit { is_of_new_table: true, .. }));
     let location = show_location(if is_new_table { &table.location } else { table.site().location });
@@ -113,6 +104,15 @@ pub async fn decide(
             return None;
         }
     }))
+}
+
+/// A job that waits for its table needs no planner and no further worker. So if that takes long, the next job may start.
+async fn giving_way<F: Future + Unpin>(active: &Active, id: JobId, mut work: F) -> F::Output {
+    if let Ok(done) = timeout(PLACE_PATIENCE, &mut work).await {
+        return done;
+    }
+    active.decide(|state| state.set_waits_for_table(id, true));
+    work.await
 }
 
 /// A VACUUM that began before a RESTORE may be deleting the very files that it brings back.

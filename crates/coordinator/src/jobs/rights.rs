@@ -1,6 +1,6 @@
 //! A job may wait for days between being prepared and its commit. This judges it again, by the warehouse as it is by then.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use backon::Retryable;
@@ -97,27 +97,36 @@ pub async fn mark_table(process: &Process, job: &Job, table: &Destination) {
 }
 
 /// Stops the commits that are on their way to a table on which a committed job has taken rights away. The job is reported only
-/// after this, but a table that takes no writes does not keep it for ever.
+/// after this, however long the storage is out, unless the table is dropped meanwhile.
 async fn leave_fence(process: &Process, job: &Job, table: &Destination) {
     let (Some(warehouse), Some(edit), stores) = (&process.warehouse, table.catalog_edit(), &process.stores) else {
         return;
     };
     let Some(key) = edit.table_that_loses_writers() else { return };
-    let identity = job.borrow().request().identity();
+    // The name may pass to another table between two tries.
+    let (identity, first_found) = (job.borrow().request().identity(), OnceLock::new());
     let fence = || async {
         let catalog = warehouse.read(stores).await?;
-        match catalog.get(key)?.map(|entry| catalog.location_of(&entry)).transpose()?.flatten() {
-            Some(location) => add_fence(&location, &identity, stores).await,
-            None => Ok(()),
-        }
+        let named = catalog.get(key)?.map(|entry| catalog.location_of(&entry)).transpose()?.flatten();
+        let Some(location) = first_found.get_or_init(|| named) else { return Ok(()) };
+        let is_there = |(_, entry): &(_, _)| catalog.location_of(entry).is_ok_and(|it| it.as_ref() == Some(location));
+        if catalog.relations()?.iter().any(is_there) { add_fence(location, &identity, stores).await } else { Ok(()) }
     };
-    let problem = match timeout(STORAGE_PATIENCE, fence.retry(commit::PAUSES).when(Error::is_transient)).await {
-        Ok(Ok(())) => return,
-        Ok(Err(error)) => error.to_string(),
-        Err(_) => "its storage does not answer".into(),
+    let silence = |_| Error::Transient("it does not answer".into());
+    let in_time = || async { timeout(STORAGE_PATIENCE, fence()).await.map_err(silence)? };
+    let tell = |error: &Error, _| {
+        let why = format!("the storage of {key}, to stop commits by the old rights: {error}");
+        job.send_modify(|it| it.status.waiting_for = Some(why))
     };
-    let notice = format!("the rights have changed, but a commit that is on its way to {key} may still land: {problem}");
-    job.send_modify(|it| it.status.notices.push(notice));
+    let fenced = in_time.retry(commit::PAUSES).when(Error::is_transient).notify(tell).await;
+    // No wait would help a cluster that may not write the table.
+    let notice = fenced.err().map(|problem| {
+        format!("the rights have changed, but a commit that is on its way to {key} may still land: {problem}")
+    });
+    job.send_modify(|it| {
+        it.status.waiting_for = None;
+        it.status.notices.extend(notice)
+    });
 }
 
 /// Lets other clusters learn whose table a committed job has registered, or has written by its name. The latter is for a table that
