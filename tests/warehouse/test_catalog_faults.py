@@ -241,30 +241,13 @@ def test_an_id_has_one_verdict_though_its_name_moves_under_a_run_without_a_stake
             for other in meanwhile:
                 cluster.run(other)
             same_user, other_user = (cluster, store) if step == "stake" else (store, cluster)
-            other_user.run("CREATE TABLE IF NOT EXISTS t (n BIGINT)", id="x", arguments=RETRY * is_retry)
+            assert "belongs to" in other_user.run(statement, id="x", arguments=RETRY * is_retry, code=2).stderr
             second = same_user.run(statement, id="x", arguments=RETRY * is_retry, code=None).code
             cluster.run("INSERT INTO t VALUES (2)")
             first = finish_first()
         rows = cluster.run("FROM t UNION ALL FROM u ORDER BY n").rows[0].to_pylist()
     assert (rows, first.code, second) == (([1, 2], 0, 0) if is_retry else ([2], 1, 1))
     assert ("already committed" in first.stderr) == is_retry
-
-
-@pytest.mark.parametrize("is_retry", [False, True], ids=["again", "retry"])
-@pytest.mark.parametrize("step", ["stake", "commit"])
-def test_another_users_same_statement_leaves_a_run_alone_whose_name_has_moved(tmp_path, s3, step, is_retry):
-    store, (before, statement, meanwhile) = Store(tmp_path, s3), MOVES["insert"]
-    with store.cluster() as cluster:
-        cluster.run(before)
-        with held_run(store, s3, statement, step) as finish_first:
-            for other in meanwhile:
-                cluster.run(other)
-            same_user, other_user = (cluster, store) if step == "stake" else (store, cluster)
-            other_user.run(statement, id="x", arguments=RETRY * is_retry)
-            assert finish_first().code == 0
-        for user in same_user, other_user:
-            user.run(statement, id="x", arguments=RETRY * is_retry)
-        assert [cluster.run(f"FROM {table}").rows[0].to_pylist() for table in "tu"] == [[1], [1]]
 
 
 @pytest.mark.parametrize("move", MOVES)

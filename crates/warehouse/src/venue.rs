@@ -46,7 +46,7 @@ impl Warehouse {
             create_if_absent(&*venues.store, &path_in(&venues, name, job_id, earlier), wished.clone().into()).await?;
         }
         let (mut venue, first) = self.settle(&venues, &path_in(&venues, name, job_id, number), &wished).await?;
-        if first != user.name {
+        if !shares_ids(&first, &user.name) {
             // In one table they would share the run. Whoever does can abort it, and only an admin may cancel another's job.
             if venue == *log && *log != catalog && !user.is_admin {
                 let advice = "a table knows an id without its user, so use a new --job-id";
@@ -55,6 +55,9 @@ impl Warehouse {
             create_if_absent(&*venues.store, &sign_of_sharing(&venues, name, job_id), "".into()).await?;
             let own = path_in(&venues, name, &qualified_id(job_id, &user.name), number);
             (venue, _) = self.settle(&venues, &own, &wished).await?;
+        } else if first != user.name && venue != *log {
+            // The other's commit there would not pass for this one's, so there is nothing to follow.
+            return Err(Error::Script(format!("job {job_id} belongs to {first}; use a new --job-id")));
         }
         if venue == *log {
             return Ok(None);
@@ -146,7 +149,8 @@ impl Warehouse {
         let (own, was_later) = self.read_venues(name, job, stores).await?;
         let venues = Log::open(&self.root.venues(), Access::Read, stores).await?;
         let is_shared = was_later || venues.head(&sign_of_sharing(&venues, name, &job.id)).await?.is_some();
-        if !is_shared && self.first_in_catalog(&job.id, stores).await?.is_none_or(|first| first == job.user) {
+        if !is_shared && self.first_in_catalog(&job.id, stores).await?.is_none_or(|first| shares_ids(&first, &job.user))
+        {
             return Ok(());
         }
         let job = JobIdentity::of_any_script(&job.id, &job.user);
@@ -237,7 +241,7 @@ impl Warehouse {
     }
 
     async fn identify_after(&self, first: &str, job: &JobIdentity, stores: &Stores) -> Result<JobIdentity> {
-        let is_shared = first != job.user && !self.has_committed_plain_id(job, stores).await?;
+        let is_shared = !shares_ids(first, &job.user) && !self.has_committed_plain_id(job, stores).await?;
         Ok(JobIdentity { shared_catalog: is_shared.then(|| self.root.catalog()), ..job.clone() })
     }
 
@@ -271,7 +275,7 @@ impl Warehouse {
         for run in 1.. {
             match self.read_venue(&venues, &path_in(&venues, name, &job.id, run)).await? {
                 None => break,
-                Some((venue, first)) if first == job.user => all.push(venue),
+                Some((venue, first)) if shares_ids(&first, &job.user) => all.push(venue),
                 Some(_) => {
                     let own = path_in(&venues, name, &qualified_id(&job.id, &job.user), run);
                     all.extend(self.read_venue(&venues, &own).await?.map(|(venue, _)| venue));
@@ -294,6 +298,11 @@ impl Warehouse {
         let Venue { log, user } = serde_json::from_slice(text).map_err(|error| venues.explain(error))?;
         Ok((self.root.catalog().join(&log).map_err(|error| venues.explain(error))?, user))
     }
+}
+
+/// A run without a cluster and a cluster without users name nobody, so they have their ids in common.
+fn shares_ids(one: &str, other: &str) -> bool {
+    one == other || [one, other].iter().all(|user| matches!(*user, "local" | "anonymous"))
 }
 
 /// It is hidden, since a catalog is made only in a folder that shows no files.
