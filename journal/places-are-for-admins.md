@@ -26,3 +26,10 @@ read the table, and reads again when it meets that version. Plain files have no 
 
 **A secret in a prefix.** The server hid the files that its links had led to, but forgot them at a restart. Storing that list would miss copies. So a
 secret inside a prefix is refused from the start, and a link is not followed there. The file is still hidden until the restart.
+
+## What an independent test found
+
+- The `REVOKE` gave up on its version after a minute, and succeeded with a note. An outage is just when commits hang on their way, so it now waits, and gives up its place among the
+  running jobs. It follows the table that it first found, also through a rename, and ends if that is dropped. A cluster that is refused the write still gives the note, since no wait would help it.
+- A hung mount also held up writes to buckets, to which no link leads. It no longer does.
+- Thirteen spellings of a location, such as links, `..`, braces and patterns of buckets, and nine placings of the users file, gave no user a writable place or a secret in a prefix.

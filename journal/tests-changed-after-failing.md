@@ -1080,3 +1080,14 @@ The reader did not write the changes.
 | Five limits in `test_silent_misreadings.py` and `test_renamed_columns.py` | Sound. They assert exact answers |
 | Settled dates in `test_lookalikes.py`, and the loads in `test_lookalike_property.py` | Sound. The right answer takes the place of a refusal |
 | The tests of the note on added text, deleted | Sound for new tables. But `test_added_text_never_widens_a_delete_even_in_a_copy_of_its_table` also guarded what 0.1.0 had stored, and that had broken. It is back for such a table |
+
+## Users' ids and rights
+
+| Test | Change | Verdict |
+|---|---|---|
+| Two fault tests in `test_hung_registered_tables.py` | A user's export to a folder now waits while another's registered table hangs, where it had to succeed | The old demand was the hole: a link on that mount may lead to the export. The bound on threads and the guard afterwards stay. A write to a bucket must still succeed, and now has a test |
+| `test_an_id_has_one_verdict_though_its_name_moves_under_a_run_without_a_stake` | The other user sent a harmless statement, where the same one had to be refused | Weaker, and it hid a fault: a run without a cluster had become a stranger to a cluster without users. The system is mended, and the test is as it was |
+| `test_a_user_who_takes_an_expired_id_does_not_get_its_former_owners_rows` | It waits for the record under its new name. Since bo's id is now another key, a second case has ada reuse her own | Changed by the tester, and not yet checked by another |
+| `test_a_revoke_stops_a_commit_that_is_on_its_way` | The `REVOKE` comes from a run without the cluster, since the held call would hold its version too | Stricter: it checks the exit code, and `OWNER TO` |
+| `test_only_its_owner_retries_a_job`, and the test of who cancels in `test_security.py` | Another user's same id is a job of its own | Sound. They still check that the first job is untouched |
+| Four tests in `test_changed_tables.py` and `test_cleanup.py` | They read our files without their log through `plain_values`, which adds a `_SUCCESS` for the query alone | As strict. The append meets the same folder as before, and a log still hides other files beside a `_SUCCESS` (tried) |

@@ -26,3 +26,14 @@ The first and third do more harm than the bug, which is a refusal that runs noth
 **Tests.** `tests/sharing/test_others_ids.py` has those four scenes, and the relatives.
 
 **Found by** independent testing of the operator's tools, at 31fb1c37.
+
+**What an independent test found.** It ran 0.1.0 itself with named users, whose jobs committed, failed or were cancelled, and repeated each as three users after the upgrade,
+with the old `--state` and with a new one. No id committed twice in that. These were wrong, and are mended.
+
+- `local` and `anonymous` counted as two users. So a statement that a cluster without users had cancelled committed from a run without a cluster, and `status` missed such a run's commit.
+  Sixteen cases of older tests showed it. Those two name nobody, and have their ids in common again.
+- ada's load committed, its table lost the name, and bo committed the same id to the name's next table. Her repeat was then refused, since his commit and hers ranked alike and his
+  table was asked first. She would have loaded again under a new id. Her own commit now wins.
+- An admin sent a live job's id by hand, was refused, and so had a failed job of that id. His `cancel` then succeeded on that one, and the live job committed. It now asks for `USER/ID`.
+
+A table that another user renamed to the name can still refuse an id. That user could as well have kept the name, and asking each former table once more would slow every write, so it is a limit.
