@@ -426,3 +426,20 @@ In 91004, 15 late `RESTORE`s were refused, and 7 passed under wrong clocks. Elev
 It caught all 47 lies that it could plant in 91001, five of them about preemption, and in 91004 the five about the warehouse's new excuses.
 
 Of the 59 cases of `calm.py`, 57 held, with 8f8b7ed8 as the other version. One still expected another user's id to be refused, and holds as rewritten. The demo failed for a `/` of integers, which 3c5f72ee mends.
+All 21 cases of `fairness.py` held.
+
+The last two campaigns ran on an optimized build of 3c5f72ee, which has all the features of 0.2.0, at a load of 60 to 110. There the demo held, as did six cases of `calm.py` about values.
+
+| Campaign | Minutes | Jobs | Struck | Faults | Tasks preempted | Complaints |
+|---|---|---|---|---|---|---|
+| A folder, with most faults (91007) | 8 | 1,776 | 474 | 58 | 111 | 2 |
+| A warehouse on `test-s3`, with wrong clocks, restored states and lost answers to commits (91008) | 6 | 1,933 | 424 | 50 | 170 | 1 |
+
+Both complaints of 91007 were again a null `by` after a change of coordinator. That of 91008 was an upload from Python that began 0.3 s before an older `--state` was put back. It failed for a deleted file, and stored nothing.
+That looks like [the known bug](bugs/an-upload-is-lost-just-after-a-restored-state.md), but we did not trace who deleted the file. In 91008, 29 late `RESTORE`s were refused and 4 passed under wrong clocks, and 23 calls of drivers might have committed or not.
+
+In 91007, one job of priority 0 had 17 attempts stopped, and took two minutes through four changes of coordinator. The judge does not check that a job's oldest task is spared in the end.
+
+In all, the eight campaigns ran 7,165 jobs and struck 2,305. None had a wrong row or a wrong commit.
+
+**The engine has changed since 3c5f72ee**, in a dozen commits or more, and no campaign ran on those. Nor did any run dbt, zones, `--overflow`, `--lasting`, a cleaned log, `spot_checks.py`, `many_workers.py` or real machines.
