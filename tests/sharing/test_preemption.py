@@ -58,6 +58,20 @@ def test_a_raised_priority_stops_tasks_also_after_a_takeover(tmp_path):
         assert cluster.events(runaway).of("task_preempted", by=job.id)
 
 
+def test_the_events_name_the_urgent_job_after_the_log_has_forgotten_it(tmp_path):
+    with Cluster(tmp_path, SLOTS) as cluster:
+        runaway = fill_every_slot(cluster)
+        job = cluster.submit(REPORT, options=URGENT)
+        job.wait()
+        # By the end of another, the first is in the history.
+        cluster.run(REPORT, options=URGENT)
+        before = cluster.events(runaway).of("task_preempted", by=job.id)
+        cluster.coordinator.process.kill()
+        cluster.coordinator.start()
+        wait_for(lambda: cluster.events(runaway).of("job_resumed"), "the restart")
+        assert before and cluster.events(runaway).of("task_preempted", by=job.id) == before
+
+
 def test_a_write_that_was_stopped_commits_each_row_once(tmp_path):
     """Its tasks are stopped with half-written files, by one job after another, until they are spared."""
     rows = 12_000_000

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use reweave_operators::Report;
-use reweave_scheduler::{Ending, Evidence, Failure, JobId, Reason, Record, TaskId, WorkerId};
+use reweave_scheduler::{Ending, Evidence, Failure, Reason, Record, TaskId, WorkerId};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -72,13 +72,13 @@ pub enum EventKind {
         bytes_out: u64,
         cpu_ms: u64,
     },
-    /// A running attempt had to make way for the job `by`, whose id is null once that is forgotten. A `task_stopped` follows.
+    /// A running attempt had to make way for the job `by`. A `task_stopped` follows.
     TaskPreempted {
         stage: u32,
         task: u32,
         attempt: u32,
         worker: Arc<str>,
-        by: Option<String>,
+        by: String,
     },
     /// A started attempt ended without a result.
     TaskStopped {
@@ -152,16 +152,12 @@ impl Event {
 
 impl EventKind {
     /// What comes before the decision's own event, if it has stopped a running attempt for another job.
-    pub(crate) fn preemption(
-        decision: &Record,
-        name: impl Fn(WorkerId) -> Arc<str>,
-        id: impl Fn(JobId) -> Option<String>,
-    ) -> Option<Self> {
-        let Record::AttemptEnded { attempt, run, worker, ending: Ending::Preempted(by) } = *decision else {
+    pub(crate) fn preemption(decision: &Record, name: impl Fn(WorkerId) -> Arc<str>, by: &str) -> Option<Self> {
+        let Record::AttemptEnded { attempt, run, worker, ending: Ending::Preempted(_) } = *decision else {
             return None;
         };
         let TaskId { stage, index: task, .. } = attempt.task;
-        Some(Self::TaskPreempted { stage, task, attempt: run?, worker: name(worker), by: id(by) })
+        Some(Self::TaskPreempted { stage, task, attempt: run?, worker: name(worker), by: by.into() })
     }
 
     /// How users are told of a decision, if they are. They know workers by name, and only attempts that have started.

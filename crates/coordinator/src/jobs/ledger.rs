@@ -115,6 +115,8 @@ pub struct JobProgress {
     /// The parts of a finished query's result. The first holds only the schema.
     pub rows: Vec<Rows>,
     pub events: Vec<Event>,
+    /// See [`Record::Preemptor`].
+    preemptor: String,
     /// Whether an attempt ended without a result or was cut short by the job's end. It may still be writing.
     pub may_have_orphans: bool,
     /// The [weight](reweave_tables::WrittenFile::weight) of the files that its tasks have reported.
@@ -262,6 +264,7 @@ impl Ledger {
             }
             Record::Output(job, table) => self.change(job, |progress| progress.status.table = Some(table)),
             Record::Folder(job, folder) => self.change(job, |progress| progress.status.folder = Some(folder)),
+            Record::Preemptor(job, id) => self.change(job, |progress| progress.preemptor = id),
             Record::TableName(job, name) => self.change(job, |progress| progress.status.table_name = Some(name)),
             Record::Prepared(job, script) => self.change(job, |progress| {
                 progress.status.state = JobState::Queued;
@@ -331,11 +334,11 @@ impl Ledger {
 
     fn apply_decision(&self, time_ms: u64, decision: &scheduler::Record, mut report: Option<Report>) {
         let name = |worker: WorkerId| self.workers[&worker].name.clone();
-        let id = |job: JobId| Some(self.jobs.get(&job)?.borrow().status.id.clone());
-        let events = [EventKind::preemption(decision, name, id), EventKind::of(decision, report.as_ref(), name)];
+        let event = EventKind::of(decision, report.as_ref(), name);
         let change = |progress: &mut JobProgress| {
             progress.count(decision, report.take(), name);
-            progress.events.extend(events.iter().flatten().map(|kind| Event { time_ms, kind: kind.clone() }));
+            let events = [EventKind::preemption(decision, name, &progress.preemptor), event.clone()];
+            progress.events.extend(events.into_iter().flatten().map(|kind| Event { time_ms, kind }));
         };
         match decision.job() {
             Some(job) => update_without_waking(&self.jobs[&job], change),

@@ -56,6 +56,8 @@ pub enum Record {
     TableName(JobId, (String, String)),
     /// What the relative paths of its script are relative to.
     Folder(JobId, std::path::PathBuf),
+    /// The id of the job for which the next decision stops an attempt. The log may forget that job first.
+    Preemptor(JobId, String),
 }
 
 impl Record {
@@ -68,7 +70,7 @@ impl Record {
             }
             Computed(job, ..) | Ended(job, _) | Archived(job) | Priority(job, _) | Replan(job, _) => Some(*job),
             SetAside(job, ..) | TimeLeft(job, _) | Ending(job, ..) | Stopping(job, _) => Some(*job),
-            Output(job, _) | TableName(job, _) | Folder(job, _) => Some(*job),
+            Output(job, _) | TableName(job, _) | Folder(job, _) | Preemptor(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | ResumedIn(_) => None,
         }
@@ -79,7 +81,7 @@ impl Record {
         match self {
             Decision(scheduler::Record::SourceReported { .. }, _) | Worker(..) => Urgency::None,
             Submitted(..) | Stage(..) | Decision(..) | StageFinished(..) | Archived(_) | TimeLeft(..) => Urgency::Soon,
-            Output(..) | TableName(..) | Folder(..) => Urgency::Soon,
+            Output(..) | TableName(..) | Folder(..) | Preemptor(..) => Urgency::Soon,
             _ => Urgency::Awaited,
         }
     }

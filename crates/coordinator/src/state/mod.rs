@@ -304,6 +304,12 @@ impl CoordinatorState {
             }
         }
         match decision {
+            scheduler::Record::AttemptEnded {
+                attempt, run: Some(_), ending: scheduler::Ending::Preempted(by), ..
+            } => {
+                let id = self.jobs.get(&by).map(|job| job.request.name.clone());
+                self.record(Record::Preemptor(attempt.task.job, id.unwrap_or_default()))
+            }
             scheduler::Record::WorkerSuspected { worker, evidence, ref detail } => {
                 tracing::warn!(worker = &*self.workers[&worker].identity.name, ?evidence, detail, "worker suspected")
             }
