@@ -4,6 +4,7 @@
 use std::cell::RefCell;
 use std::collections::HashSet;
 
+use datafusion::arrow::datatypes::DataType;
 use datafusion::common::DFSchema;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
@@ -24,8 +25,13 @@ type Followed = RefCell<HashSet<(*const LogicalPlan, usize)>>;
 
 /// What ends the name of a stand-in for this column, which would otherwise hide its constants as a table does.
 pub fn ending_for(rows: &LogicalPlan, at: usize) -> &'static str {
-    let is_float = base_type(rows.schema().field(at).data_type()).is_floating();
-    if is_float && !column_has_true_float(rows, at, &Followed::default()) { WRITTEN } else { "" }
+    let is_fraction = is_fraction(rows.schema().field(at).data_type());
+    if is_fraction && !column_has_true_float(rows, at, &Followed::default()) { WRITTEN } else { "" }
+}
+
+/// A constant such as `0.5` is a decimal until it meets a double.
+fn is_fraction(kind: &DataType) -> bool {
+    base_type(kind).is_floating() || base_type(kind).is_decimal()
 }
 
 pub fn mark(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
@@ -72,7 +78,7 @@ fn has_true_float(value: &Expr, schema: &DFSchema, inputs: &[&LogicalPlan], foll
     let is_widened = |part: &Expr| matches!(part, Expr::Cast(it) if !is_float(&it.expr) && !part.any_column_refs());
     let mut floats = Vec::new();
     let visited = value.apply_children(|part| {
-        floats.extend((is_float(part) && !is_widened(part)).then_some(part));
+        floats.extend((part.get_type(schema).is_ok_and(|it| is_fraction(&it)) && !is_widened(part)).then_some(part));
         Ok(TreeNodeRecursion::Continue)
     });
     visited.is_err()
