@@ -5,8 +5,9 @@
 use std::error::Error;
 use std::hash::Hasher;
 
-const CRATES: [&str; 11] = [
+const CRATES: [&str; 12] = [
     "child",
+    "codes",
     "delta",
     "functions",
     "operators",
