@@ -10,7 +10,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 from faults.calls import FailingCalls, make_older
 from harness import Cluster, run_local, wait_for
-from harness.delta import copy
+from harness.delta import copy, plain_values
 
 
 def status(cluster, id):
@@ -134,10 +134,10 @@ def test_an_append_to_a_folder_of_plain_parquet_is_refused_whoever_wrote_the_fil
             archive.mkdir()
             shutil.copy(file, archive / name)
             make_older(archive, days=30)
-            assert values(cluster, f"FROM '{archive}'") == [1]
+            assert plain_values(cluster, archive) == [1]
             if cluster.run(copy("SELECT 2 AS n", archive, mode="append"), code=None).code == 0:
                 cluster.run(f"VACUUM '{archive}'")
-            assert (1 in values(cluster, f"FROM '{archive}'"), (archive / name).exists()) == (True, True), name
+            assert (1 in plain_values(cluster, archive), (archive / name).exists()) == (True, True), name
 
 
 def test_a_vacuum_deletes_nothing_from_a_backup_that_has_taken_its_tables_place(tmp_path):
@@ -169,4 +169,4 @@ def test_an_append_to_a_fresh_copy_of_a_tables_files_is_refused(tmp_path):
         cluster.run(copy("SELECT 1 AS n", tmp_path / "t"))
         shutil.copytree(tmp_path / "t", tmp_path / "archive", ignore=shutil.ignore_patterns("_*"))
         cluster.run(copy("SELECT 2 AS n", tmp_path / "archive", mode="append"), code=None)
-        assert 1 in values(cluster, f"FROM '{tmp_path}/archive'"), "the copied rows are hidden"
+        assert 1 in plain_values(cluster, tmp_path / "archive"), "the copied rows are hidden"

@@ -11,7 +11,7 @@ import pyarrow.parquet as pq
 import pytest
 from faults import FailingCalls, make_older
 from harness import Cluster, run_local, wait_for
-from harness.delta import actions, copy, set_property
+from harness.delta import actions, copy, plain_values, set_property
 
 
 @pytest.fixture(scope="module")
@@ -51,10 +51,10 @@ def test_a_folder_of_earlier_output_without_its_log_is_not_emptied(cluster, tmp_
     run_and_tidy(cluster, copy("SELECT 1 AS day, 10 AS n", tmp_path, "day"))
     shutil.rmtree(tmp_path / "_delta_log")
     make_older(tmp_path, days=8)
-    assert cluster.query(f"SELECT n FROM '{tmp_path}/'").rows["n"].to_pylist() == [10]
+    assert plain_values(cluster, tmp_path) == [10]
     append = copy("SELECT 2 AS day, 20 AS n", tmp_path, "day", mode="append")
     assert "not empty" in cluster.run(append, code=1).stderr
-    assert cluster.query(f"SELECT n FROM '{tmp_path}/'").rows["n"].to_pylist() == [10]
+    assert plain_values(cluster, tmp_path) == [10]
     assert list((tmp_path / "day=1").glob("*.parquet"))
 
 
@@ -62,9 +62,9 @@ def test_an_append_to_recent_output_without_its_log_deletes_none_of_it(cluster, 
     run_and_tidy(cluster, copy("SELECT 1 AS day, 10 AS n", tmp_path, "day"))
     shutil.rmtree(tmp_path / "_delta_log")
     make_older(tmp_path, days=7)
-    assert cluster.query(f"SELECT n FROM '{tmp_path}/'").rows["n"].to_pylist() == [10]
+    assert plain_values(cluster, tmp_path) == [10]
     cluster.run(copy("SELECT 2 AS day, 20 AS n", tmp_path, "day", mode="append"), code=1)
-    assert cluster.query(f"SELECT n FROM '{tmp_path}/'").rows["n"].to_pylist() == [10]
+    assert plain_values(cluster, tmp_path) == [10]
     assert list((tmp_path / "day=1").glob("*.parquet"))
 
 

@@ -32,3 +32,12 @@ def set_property(table, name, value):
     (metadata,) = actions(table, 0, "metaData")
     metadata["configuration"][name] = value
     commit(table, {"metaData": metadata})
+
+
+def plain_values(cluster, folder):
+    """What a query gives for a folder of our files without their log. It needs a `_SUCCESS`, which is taken away again."""
+    (folder / "_SUCCESS").touch()
+    try:
+        return sorted(cluster.query(f"SELECT n FROM '{folder}/'").rows["n"].to_pylist())
+    finally:
+        (folder / "_SUCCESS").unlink()
