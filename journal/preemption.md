@@ -45,6 +45,24 @@ The rows were measured before the last three changes below, which moved no cell 
 | Stopped an attempt that hung on its mount for an equal | That erased the evidence against the worker, and the next job hung there. With four of five workers sick, 5 of 1,000 clusters took 45 to 105 s, against 43 at worst before | An equal leaves idle attempts alone. The worst is 43 s again |
 | Took it for granted that a freed slot goes to the job that it was freed for | The suite's seeds passed, but 33 of 87,000 others never ended. Two equals stopped each other's fetches in turn, or a job of a lower priority used their allowance, 21,000 times over | Each priority has its own allowance, and a fetching job has its slot. Underneath, a job that gets no further by stopping tasks waits twice as long before each next time |
 
+## What a tester found
+
+The cases above had few runaways for their slots, and sound workers. These never ended in the simulator:
+
+| Case | Why | Now, over its time alone |
+|---|---|---|
+| The night beside 40 runaways on 3 or 4 slots, or beside one more each second on 16 | A freed slot went to a runaway that had not yet yielded. The stops counted as in vain, and the waits doubled without end | After two stops in vain, the others launch nothing until the next tick: 1.2 to 1.5 |
+| The night beside 64 runaways of one task each | The same, also through the express lane | 1.2 on 16 slots, and 1.9 on 3 |
+| A query of 15 s beside one runaway of its own priority | Its task was queued behind the runaway. That worker counted as unsuitable, and a slot freed elsewhere went back | The task moves to the freed slot: 1.8 to 2.1 |
+| An urgent job that has lost a worker | The first task in its queue lacked its input, so the job seemed to want no slot | A job without any attempt wants slots for all that it has queued |
+| An urgent task that is slow or hangs on a sick worker | A second attempt did not count as a wanted slot | It does |
+| An urgent task that has failed on a broken worker | That worker's idle slot counted as the job's own | A job that stands still beside idle slots takes one from a less urgent job |
+
+The last three showed when runaways were added to the random seeds, whose own tasks all end. The ratios over 1.25 remain, since each runaway runs for a second before
+it yields. Sooner would stop small queries too. Also left: an equal that is neither small nor due a whole slot waits, and so did a few seeds in which most workers were broken.
+
+The first fix paused the others at every stop. That gained little, and played seeds 1001254 and 1168428 into the open bugs that blame a sound worker. Those bugs remain.
+
 ## Never starving a long task
 
 The youngest attempts go first, and a job keeps its share, rounded down. That saves nothing whose share is under one slot. We weighed, on paper:

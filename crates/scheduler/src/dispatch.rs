@@ -56,7 +56,7 @@ impl Dispatcher {
         self.refresh(state);
         self.shares.handle_tick(state);
         self.lane.handle_tick(state);
-        self.preemption.handle_tick(state, &self.offers, &self.lane, &mut self.shares);
+        self.preemption.handle_tick(state, &self.offers, &mut self.lane, &mut self.shares);
         [&self.steals, &self.take_backs, &self.reruns].into_iter().for_each(|round| round.handle_tick(state));
         self.hungry_homes.clear();
         state.jobs.values_mut().for_each(|job| job.queue.mark_all_homes());

@@ -91,7 +91,8 @@ impl Lane {
     /// query goes after everybody's first.
     pub fn next_task(&self, state: &State) -> Option<QueuedTask> {
         let mut counts = BTreeMap::<&str, u32>::new();
-        let small_jobs = state.jobs.iter().filter(|(id, _)| self.is_small(state, **id));
+        let small_jobs =
+            state.jobs.iter().filter(|(id, _)| self.is_small(state, **id) && !state.curb.paused.contains(id));
         let heads = small_jobs.filter_map(|(_, job)| {
             let place = *counts.entry(&job.user).and_modify(|count| *count += 1).or_default();
             Some((place, job.queue.first().filter(|head| self.admits(state, head.task))?))
@@ -147,7 +148,7 @@ impl Lane {
         self.reservations.entry(worker).and_modify(|it| it.last_busy = state.now);
     }
 
-    fn release(&mut self, state: &mut State, worker: WorkerId) {
+    pub fn release(&mut self, state: &mut State, worker: WorkerId) {
         self.reservations.remove(&worker);
         state.stale_workers.insert(worker);
     }

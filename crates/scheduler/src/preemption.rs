@@ -6,7 +6,7 @@
 //! in its way that has had a task running all that time *yields* to it, for the rest of its life. A job that yields loses
 //! its youngest attempts beyond its share whenever the other lacks slots, and all such jobs are *curbed* to their shares.
 //!
-//! Invariant: no job loses an attempt to a less urgent one, or falls below its own share, rounded down.
+//! Invariant: no job loses an attempt to a less urgent one, or falls below its own share, rounded down, unless a slot is idle.
 //!
 //! Left out: jobs of one priority stop tasks only for their first slot, since their tasks are worth the same.
 
@@ -17,7 +17,7 @@ use crate::config::TICK_MS;
 use crate::estimates::compute_ms;
 use crate::express::Lane;
 use crate::offers::Offers;
-use crate::queue::{QueuedTask, Urgency};
+use crate::queue::QueuedTask;
 use crate::shares::{self, PRIORITY_WEIGHT, Shares};
 use crate::state::State;
 use crate::vocabulary::*;
@@ -28,6 +28,8 @@ use crate::{attempts, disks, retries};
 const PATIENCE_MS: Millis = 1_000;
 /// Once this many jobs have left one without a running task, its oldest is spared. Otherwise it might never end.
 const MOST_SETBACKS: usize = 3;
+/// Once stops have been in vain this often, the others pause until the job has the freed slots. That costs them a tick each time.
+const ROUNDS_BEFORE_INSISTING: u32 = 2;
 /// An urgent job puts up with full disks on one slot in this many.
 const FULL_ONE_IN: u64 = 10;
 
@@ -62,18 +64,22 @@ impl Standing {
     }
 }
 
-/// For each priority, the jobs that must leave room for another just now, and how many attempts they may have together.
 #[derive(Default)]
-pub(crate) struct Curb(BTreeMap<i32, (Vec<JobId>, f64)>);
+pub(crate) struct Curb {
+    /// For each priority, the jobs that must leave room for another just now, and how many attempts they may have together.
+    allowances: BTreeMap<i32, (Vec<JobId>, f64)>,
+    /// The jobs that launch nothing until the next tick, so that the slots which this one has freed go to whom they were freed for.
+    pub paused: Vec<JobId>,
+}
 
 impl Curb {
     /// The jobs that may launch nothing for now.
     pub fn held_back(&self, state: &State) -> Vec<JobId> {
-        let attempts = |job| state.jobs.get(job).map_or(0, |job| job.active_attempts);
+        let attempts = |job: &JobId| state.jobs.get(job).map_or(0, |job| job.active_attempts);
         // Shares that add up to a whole number may fall just short of it.
-        let full =
-            self.0.values().filter(|(jobs, most)| jobs.iter().map(attempts).sum::<u32>() >= (most + 1e-6) as u32);
-        full.flat_map(|(jobs, _)| jobs).copied().collect()
+        let is_full =
+            |(jobs, most): &&(Vec<JobId>, f64)| jobs.iter().map(attempts).sum::<u32>() >= (most + 1e-6) as u32;
+        self.allowances.values().filter(is_full).flat_map(|(jobs, _)| jobs).chain(&self.paused).copied().collect()
     }
 }
 
@@ -99,7 +105,7 @@ impl Part {
 type Parts = BTreeMap<JobId, Part>;
 
 impl Preemption {
-    pub fn handle_tick(&mut self, state: &mut State, offers: &Offers, lane: &Lane, shares: &mut Shares) {
+    pub fn handle_tick(&mut self, state: &mut State, offers: &Offers, lane: &mut Lane, shares: &mut Shares) {
         let elapsed_ms = state.now - std::mem::replace(&mut self.last_tick, state.now);
         self.standings.retain(|job, _| state.jobs.contains_key(job));
         for &job in state.jobs.keys() {
@@ -111,16 +117,27 @@ impl Preemption {
         let (mut parts, idle_slots) = self.divide(state, offers);
         let mut jobs: Vec<JobId> = state.jobs.keys().copied().collect();
         jobs.sort_by_key(|job| Reverse(state.jobs[job].priority));
-        for job in jobs {
-            for attempt in self.choose_victims(state, &mut parts, idle_slots, lane, job, elapsed_ms) {
+        let mut served = None;
+        for &job in &jobs {
+            // One job at a time, or they would take each other's slots.
+            let may_stop = served.is_none();
+            for attempt in self.choose_victims(state, &mut parts, (idle_slots, may_stop), lane, job, elapsed_ms) {
                 shares.handle_attempt_finished(state, attempt.worker, attempt.id, attempt.running_ms(state.now));
                 // What is queued ahead there would take the slot back.
-                let is_alike =
-                    |other| other == attempt.id.task.job || state.jobs[&other].priority < state.jobs[&job].priority;
-                let yields = |other| is_alike(other) && self.standings[&other].yields_to.contains(&job);
+                let insists = self.standings[&job].rounds_in_vain >= ROUNDS_BEFORE_INSISTING;
+                let goes = |other| {
+                    let order = state.jobs[&other].priority.cmp(&state.jobs[&job].priority);
+                    let is_alike = other == attempt.id.task.job || order.is_lt();
+                    (is_alike && self.standings[&other].yields_to.contains(&job))
+                        || (insists && other != job && order.is_le())
+                };
                 let mut stopped = state.attempts_on(attempt.worker);
-                stopped.retain(|it| !it.has_started() && yields(it.id.task.job));
+                stopped.retain(|it| !it.has_started() && goes(it.id.task.job));
                 stopped.into_iter().chain([attempt]).for_each(|it| attempts::preempt(state, it, job));
+                if insists {
+                    hand_over(state, lane, attempt.worker, job, &mut parts.entry(job).or_default().ahead);
+                    served = Some(job);
+                }
             }
             for other in self.claim_disks(state, job, elapsed_ms) {
                 parts.insert(other, Part::default());
@@ -128,6 +145,10 @@ impl Preemption {
             }
         }
         state.curb = self.curb(state, &parts, lane);
+        if let Some(served) = served {
+            jobs.retain(|&job| job != served && state.jobs[&job].priority <= state.jobs[&served].priority);
+            state.curb.paused = jobs;
+        }
     }
 
     /// Also returns how many slots have no attempt.
@@ -150,7 +171,7 @@ impl Preemption {
         }
         let (held_back, mut lately) = (state.curb.held_back(state), BTreeMap::new());
         for (&id, part) in &mut parts {
-            let can_start = |it: QueuedTask| it.urgency < Urgency::Backup && state.missing_input(it.task).is_none();
+            let can_start = |it: QueuedTask| state.missing_input(it.task).is_none();
             // A job that may take a free slot and leaves it has tasks that wait for something else.
             let queue = &state.jobs[&id].queue;
             let is_waiting =
@@ -171,18 +192,22 @@ impl Preemption {
         &mut self,
         state: &State,
         parts: &mut Parts,
-        idle_slots: usize,
+        (idle_slots, may_stop): (usize, bool),
         lane: &Lane,
         job: JobId,
         elapsed_ms: Millis,
     ) -> Vec<Attempt> {
         let Part { wanted, share, has_a_slot, .. } = parts[&job];
-        let (priority, mut held) = (state.jobs[&job].priority, parts[&job].holders.len() + idle_slots);
+        // Slots that are idle while it stands still are of no use to it. They may be on the workers that its task has failed on.
+        let shuns_idle_slots = idle_slots > 0 && parts[&job].holders.is_empty() && !parts[&job].ahead.is_empty();
+        let priority = state.jobs[&job].priority;
+        let mut held = parts[&job].holders.len() + if shuns_idle_slots { 0 } else { idle_slots };
         let is_due_one = !has_a_slot && (share >= 1.0 || lane.is_small(state, job));
         let may_take = |parts: &Parts, held: usize, other: JobId| {
             let due = match state.jobs[&other].priority.cmp(&priority) {
+                Ordering::Less if shuns_idle_slots => return held == 0 && !parts[&other].holders.is_empty(),
                 Ordering::Less => (share.ceil() as usize).max(is_due_one.into()),
-                Ordering::Equal if other != job => is_due_one.into(),
+                Ordering::Equal if other != job && !shuns_idle_slots => is_due_one.into(),
                 _ => 0,
             };
             held < due.min(wanted) && parts[&other].is_over()
@@ -195,7 +220,7 @@ impl Preemption {
         }
         *lacking_ms = (*lacking_ms + elapsed_ms).min(PATIENCE_MS);
         let has_waited = *lacking_ms == PATIENCE_MS;
-        if state.now < self.standing(job).next_round {
+        if !may_stop || state.now < self.standing(job).next_round {
             return Vec::new();
         }
 
@@ -215,7 +240,9 @@ impl Preemption {
         let spared = self.spared(state, parts, job);
         let next = state.jobs[&job].queue.first().map(|it| it.task).or(parts[&job].ahead.first().map(|it| it.id.task));
         let suits = next.map(|task| retries::suits(state, task));
-        candidates.retain(|it| !spared.contains(&it.id) && suits.as_ref().is_some_and(|suits| suits(it.worker)));
+        let waits_on: BTreeSet<WorkerId> = parts[&job].ahead.iter().map(|it| it.worker).collect();
+        let is_of_use = |worker| waits_on.contains(&worker) || suits.as_ref().is_some_and(|suits| suits(worker));
+        candidates.retain(|it| !spared.contains(&it.id) && is_of_use(it.worker));
         // An attempt whose input has since been lost would have that redone too.
         candidates.sort_by_cached_key(|it| (state.missing_input(it.id.task).is_some(), it.running_ms(state.now)));
         candidates.retain(|&attempt| {
@@ -287,7 +314,7 @@ impl Preemption {
         };
         let mut curb = Curb::default();
         for (&job, _) in self.standings.iter().filter(is_curbed) {
-            let (jobs, most) = curb.0.entry(state.jobs[&job].priority).or_default();
+            let (jobs, most) = curb.allowances.entry(state.jobs[&job].priority).or_default();
             jobs.push(job);
             *most += parts[&job].share + f64::from(parts[&job].attempts_elsewhere);
         }
@@ -296,6 +323,23 @@ impl Preemption {
 
     fn standing(&mut self, job: JobId) -> &mut Standing {
         self.standings.get_mut(&job).expect("each job has one")
+    }
+}
+
+/// Sees to it that the job is next in a slot that was freed on the worker. `ahead` is what the job has queued behind others.
+fn hand_over(state: &mut State, lane: &mut Lane, worker: WorkerId, job: JobId, ahead: &mut Vec<Attempt>) {
+    if !state.jobs[&job].queue.first().is_some_and(|next| lane.admits(state, next.task)) {
+        lane.release(state, worker);
+    }
+    if let Some(at) = ahead.iter().position(|it| it.worker == worker) {
+        ahead.swap_remove(at);
+    } else if state.jobs[&job].queue.first().is_none()
+        && let Some(last) = ahead.pop()
+        && let Some(waiting) = state.find_attempt(last.worker, last.id)
+        && retries::suits(state, waiting.id.task)(worker)
+    {
+        attempts::withdraw(state, waiting);
+        state.set_home(waiting.id.task, Some(worker));
     }
 }
 

@@ -727,6 +727,40 @@ fn neither_runaway_queries_nor_full_disks_hold_up_the_night_or_a_small_query() {
     }
 }
 
+/// A freed slot must go to the job that it was freed for, however many others wait, and wherever its next task is queued.
+#[test]
+fn a_job_ends_beside_runaways_that_outnumber_the_slots_or_keep_coming() {
+    // The job's priority, how many runaways there are, their tasks, and the time between their arrivals.
+    let crowds = [(1, 40, 64, 0), (1, 64, 64, 1_000), (1, 64, 1, 0), (0, 1, 64, 0)];
+    for (workers, slots) in [(1, 4), (3, 1), (16, 1)] {
+        for (priority, count, tasks, gap_ms) in crowds {
+            let size = if priority > 0 { workers * slots } else { 1 };
+            let job = workload::fixed_nightly(20_000_000 * u64::from(size), 18 * size, 9 * size);
+            let runaway =
+                |it: u64| Job { submit_at: it * gap_ms, ..runaways::plain(&format!("u{it}"), tasks, 36_000_000) };
+            let jobs = std::iter::once(Job { priority, submit_at: 20_000, ..job }).chain((0..count).map(runaway));
+            let setup = Setup::calm(workers, jobs.collect());
+            let setup = Setup { slots, memory_bytes: 16 << 30, size_predicts_time: false, ..setup };
+            let case = (workers, slots, priority, count, tasks, gap_ms);
+            assert!(runaways::measure(&setup).beside_ms.is_some(), "{case:?}");
+        }
+    }
+}
+
+/// Its retry or its second attempt needs a runaway's slot, even if that of the broken worker is idle.
+#[test]
+fn an_urgent_job_gets_round_a_broken_worker_beside_a_runaway() {
+    for (defect, tasks) in [(Defect::MissingMount, 3), (Defect::HungMount, 64)] {
+        let night = Job { priority: 1, submit_at: 20_000, ..runaways::plain("night", 1, 500) };
+        for broken in 0..4 {
+            let jobs = vec![night.clone(), runaways::plain("ann", tasks, 36_000_000)];
+            let faults = vec![(19_000, Fault::Break(broken, defect)), (140_000, Fault::Cancel(1))];
+            let outcome = run(&Setup { faults, size_predicts_time: false, ..Setup::calm(4, jobs) }).unwrap();
+            assert!(outcome.wall_ms.get(&0).is_some_and(|&ms| ms < 100_000), "{defect:?} on {broken}");
+        }
+    }
+}
+
 #[test]
 fn a_long_task_ends_although_urgent_jobs_and_queries_never_stop_coming() {
     for (workers, priority) in [(1, 0), (1, 1), (2, 1), (4, 1), (16, 1)] {
