@@ -171,7 +171,9 @@ impl Preemption {
         }
         let (held_back, mut lately) = (state.curb.held_back(state), BTreeMap::new());
         for (&id, part) in &mut parts {
-            let can_start = |it: QueuedTask| state.missing_input(it.task).is_none();
+            // After a loss, the reruns that can start may be behind one that cannot, and only a free slot brings them out.
+            let can_start =
+                |it: QueuedTask| state.jobs[&id].active_attempts == 0 || state.missing_input(it.task).is_none();
             // A job that may take a free slot and leaves it has tasks that wait for something else.
             let queue = &state.jobs[&id].queue;
             let is_waiting =

@@ -761,6 +761,25 @@ fn an_urgent_job_gets_round_a_broken_worker_beside_a_runaway() {
     }
 }
 
+/// In each seed the first job loses a worker, and once waited for as long as the runaways ran.
+#[test]
+fn an_urgent_job_redoes_what_it_has_lost_beside_runaways() {
+    use rand::{Rng, SeedableRng};
+    for (seed, end_ms) in [(158, 360_000), (455, 885_000)] {
+        let (mut setup, random) = (seeds::setup(seed), &mut rand::rngs::StdRng::seed_from_u64(seed ^ 77));
+        setup.jobs.truncate(1);
+        setup.faults.retain(|(_, fault)| !matches!(fault, Fault::Cancel(_)));
+        (setup.jobs[0].priority, setup.size_predicts_time) = (2, false);
+        for user in 0..random.random_range(1..5) {
+            let (priority, submit_at) = (random.random_range(-1..=1), random.random_range(0..3_000));
+            let runaway = runaways::plain(&format!("u{user}"), random.random_range(1..40), 36_000_000);
+            setup.jobs.push(Job { priority, submit_at, ..runaway });
+            setup.faults.push((end_ms, Fault::Cancel(user + 1)));
+        }
+        assert!(run(&setup).unwrap().wall_ms.get(&0).is_some_and(|&ms| ms < end_ms - 10_000), "{seed}");
+    }
+}
+
 #[test]
 fn a_long_task_ends_although_urgent_jobs_and_queries_never_stop_coming() {
     for (workers, priority) in [(1, 0), (1, 1), (2, 1), (4, 1), (16, 1)] {
