@@ -1091,3 +1091,13 @@ The reader did not write the changes.
 | `test_a_revoke_stops_a_commit_that_is_on_its_way` | The `REVOKE` comes from a run without the cluster, since the held call would hold its version too | Stricter: it checks the exit code, and `OWNER TO` |
 | `test_only_its_owner_retries_a_job`, and the test of who cancels in `test_security.py` | Another user's same id is a job of its own | Sound. They still check that the first job is untouched |
 | Four tests in `test_changed_tables.py` and `test_cleanup.py` | They read our files without their log through `plain_values`, which adds a `_SUCCESS` for the query alone | As strict. The append meets the same folder as before, and a log still hides other files beside a `_SUCCESS` (tried) |
+
+## Preemption
+
+The reader did not write these changes.
+
+| Change | Was the old test wrong, and is the new one as strict? |
+|---|---|
+| The transcript of reserved slots waits 500 ms, not 1 s | Sound. It expects the same orders, and what follows at 1 s has a transcript of its own |
+| The oracle excuses one more run after a stop, or after an output was dropped for an urgent job | Needed. It is loose: any full disk earlier in the run excuses a drop beside a more urgent job, and it does not check the shares when a more urgent job stops a task |
+| The expected failure of a sound worker among a few has another seed | The old seed no longer shows the bug. Any seed of several jobs may stop showing it when sharing changes |

@@ -490,7 +490,7 @@ def test_a_commit_that_is_too_heavy_to_decode_is_not_made(tmp_path, much_memory)
     """The files are within a job's limit. But no reading could confirm their commit, so the job would never end."""
     with Cluster(tmp_path, workers=1) as cluster:
         result = cluster.run(heavy_files(tmp_path / "t", 200), options={"task_bytes": 50_000}, code=1)
-        assert "own commit, which was not made" in result.stderr
+        assert "too large to replay with this commit" in result.stderr
     assert not commit_file(tmp_path / "t", 0).exists()
     shutil.rmtree(tmp_path)
 

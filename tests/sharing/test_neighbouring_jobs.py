@@ -186,7 +186,6 @@ def distinct_hashes(folder, files, rows):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="small disks need root")
-@open_bug("promise", shows="every worker.*s disk is full")
 def test_an_urgent_job_of_small_tasks_that_the_disks_cannot_hold_fails_alone(tmp_path):
     ranks = "FROM (SELECT s, rank() OVER (PARTITION BY s ORDER BY s) r FROM t)"
     sound = distinct_hashes(tmp_path / "sound", 60, 6000) + f"SELECT max(md5(repeat(s || r::varchar, 600))) {ranks}"

@@ -12,9 +12,9 @@ ANSWER = [{"k": k, "n": 100_000} for k in range(7)]
 
 
 def fill_every_slot(cluster):
-    """Each task takes minutes."""
+    """Each task takes minutes. There is one for each slot, so no other can go before one that was stopped."""
     query = "SELECT s FROM t WHERE levenshtein(repeat(s, 70), repeat(s || 'x', 70)) = 0"
-    job = cluster.submit(work(cluster.folder / "input", 2 * SLOTS, 60_000, query), options={"task_bytes": 1})
+    job = cluster.submit(work(cluster.folder / "input", SLOTS, 60_000, query), options={"task_bytes": 1})
     wait_for(lambda: len(cluster.events(job).of("task_started")) >= SLOTS, "the query to have every slot")
     return job
 

@@ -154,8 +154,8 @@ async fn windows() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_key_with_only_nulls_stays_null_after_batches_with_none() {
     check(
-        "SELECT DISTINCT value // 9000, min(CASE WHEN value < 9000 THEN value + 1 END) OVER (PARTITION BY value // 9000) \
-         FROM range(9100)",
+        "SELECT DISTINCT k, min(CASE WHEN value < 9000 THEN value + 1 END) OVER (PARTITION BY k) \
+         FROM (SELECT value, CAST(value >= 9000 AS BIGINT) AS k FROM range(9100))",
     )
     .await;
 }
