@@ -223,7 +223,7 @@ async fn partition_folders_are_columns_and_prune() {
     assert_eq!(place.rows(&table, condition(&table, "day > '2027-01-03' AND n > 5")).await, ["NULL|1|2027-01-04"]);
     assert_eq!(place.rows(&table, condition(&table, "hub = 'a/b' OR n = 1")).await.len(), 2);
 
-    place.put("t/stray.json", "");
+    place.put("t/stray.json", lines(2..3));
     assert_has(place.pin(&definition).await.unwrap_err(), "stray.json: none of its folders is named day=");
 }
 
