@@ -104,7 +104,8 @@ class TestReplacing:
     def test_a_table_keeps_its_history_and_gets_its_grants(self, project):
         build("shared", "select 1 as n", materialized="table", grants={"insert": ["ann", "Bob"]})
         build("shared", "select 'x' as s", materialized="table", grants={"insert": ["Bob"], "delete": ["Bob"]})
-        assert versions(project, "shared") == 2
+        # The second run has revoked a grant, which adds a version without rows.
+        assert versions(project, "shared") == 3
         grants = ask(project, "show grants on {schema}.shared")
         assert sorted(grants) == [("Bob", "DELETE"), ("Bob", "INSERT"), ("anonymous", "OWNER")]
 
