@@ -1101,3 +1101,31 @@ The reader did not write these changes.
 | The transcript of reserved slots waits 500 ms, not 1 s | Sound. It expects the same orders, and what follows at 1 s has a transcript of its own |
 | The oracle excuses one more run after a stop, or after an output was dropped for an urgent job | Needed. It is loose: any full disk earlier in the run excuses a drop beside a more urgent job, and it does not check the shares when a more urgent job stops a task |
 | The expected failure of a sound worker among a few has another seed | The old seed no longer shows the bug. Any seed of several jobs may stop showing it when sharing changes |
+
+## A last reading, of the testers' own changes
+
+| Change | Verdict |
+|---|---|
+| `test_expired_ids.py` waits for `report!*` | The old wait was wrong, since a record's name now holds its user. It is as strict: another user's job no longer shares the key, and a new case of the same user covers that race. |
+| `test_first_try.py` counts 3 rows, not 5 (a1f598ef) | The old count pinned an `INSERT` for each try, which 0.2.0 removes. The new one is exact, but **slightly narrower**: it no longer sees the stamp that a retry renders in `on-run-end`, since that `INSERT` is passed over. |
+| `test_computed_in_jinja.py` expects `2,2`, not `2,3` | The old count pinned the same repeat. As strict. |
+| `test_dbt_command.py` has a `MERGE` in place of a `DELETE` | That `DELETE` is now refused in the first try, as the changelog says and another test demands. The retry must give the same refusal, so it is as strict. |
+| `test_transactions.py` waits until the new coordinator leads | The old test raced with the election. Stricter: it keeps every check, and adds a prepared write. |
+| Dates and texts beside zoned times (a53a732b) | The old cases were new today, and pinned a reading in UTC that made `date_trunc('day', zoned) = DATE '...'` false. The new ones are right by hand, tell the two readings apart, and are stricter. |
+| A `BigDecimal` beside a `FLOAT` | The first test demanded a conversion that 0.2.0 removes, and the second only compared two of our own answers. The third is stricter, with four exact answers that PostgreSQL must give too, but runs only where PostgreSQL is installed. |
+| A cancel that loses to the commit | The old test was wrong, since the abort could rightly win. Stricter: it orders the two, and demands that the abort was tried. |
+| `test_containment.py` expects "too large to replay" | The old message was out of date, since this commit is over the new limit of 256 MiB, and the test still demands a failure with no commit. **Weaker:** it no longer reaches the check that a commit of 32 to 256 MiB can be decoded, and no test names that check's message now. |
+| `test_preemption.py` has one task for each slot | The old test was wrong to count on a stopped task going before one that never started, which nothing promises. Its checks are the same, but it is **slightly narrower**: four tests lose their backlog of tasks, which the simulator's transcripts still have. |
+| `test_neighbouring_jobs.py` loses a mark of an open bug | Stricter, since the unchanged test must now pass. It needs root, and this reading did not run it. |
+| The planner's test of a key with only NULLs has no `//` | Sound, since its reference is plain DataFusion, and not our dialect. The groups are the same 9,000 and 100 rows, so it is as strict. |
+| The stray file in `crates/tables/src/tests/text.rs` has a row | As strict for a file with rows. An empty one outside the partitions used to fail a query and is now passed over, which agrees with the guide and has other tests, but is not in the changelog. |
+| `every_function.toml` lists `fraction_of_integers` as internal | Sound. Planning puts it in place of `/`, like `floor_divide`, and `test_quotients.py` reaches it. |
+| dbt's test of grants counts 3 versions, not 2 | The changelog says that a `REVOKE` adds a version. The count is exact, and as strict. |
+| `nemesis.py` excuses one start after a stop (92c66eb8) | Guarantee 4 needs that, but it **excuses more than guarantee 9**: any live job that is no less urgent will do, whatever its share, even one of equal priority that has slots. A rival with an unknown outcome counts as live for 180 s more, one that a restored `--state` forgot for ever, and any live driver's call may stand for an id that the cluster chose. |
+| `fairness.py` excuses one start after a stop (92c66eb8) | The old ban on all stops is gone with 0.2.0, and stops must match reruns one to one. It too **excuses more than guarantee 9**, since it accepts any number of stops between equals, although it still checks the shares. |
+| The endless query is spared two rules of progress, and PostgreSQL's calls may fail like Flight SQL's (92c66eb8) | Within the guarantees: a task has no limit of time, and a fault of the coordinator or the store can break a connection. The judge does not check how soon an urgent job gets past that query. |
+| The warehouse's two excuses, and another user's id in `calm.py` (92c66eb8) | Both excuses are narrower than before, and have planted lies. The id follows guarantee 3, and the same table must still refuse it. |
+| Only a broken connection or 08007 leaves a write open (bb67b643) | Stricter, and just what the guide promises. |
+| 32d9607a | It changes only the journal, and no judge. Likewise 98baa047, 499a7d0a and a16a8723 change no test: those changes are in a1f598ef and eafe63d3. |
+
+We tried to give the check of a commit's decoding a smaller case again. With 80 heavy files the commit is made, and with 125 or more the new limit on size refuses it first. So that check has no test.

@@ -442,4 +442,14 @@ In 91007, one job of priority 0 had 17 attempts stopped, and took two minutes th
 
 In all, the eight campaigns ran 7,165 jobs and struck 2,305. None had a wrong row or a wrong commit.
 
-**The engine has changed since 3c5f72ee**, in a dozen commits or more, and no campaign ran on those. Nor did any run dbt, zones, `--overflow`, `--lasting`, a cleaned log, `spot_checks.py`, `many_workers.py` or real machines.
+The testers' fixes followed, that of the null `by` among them. Two short campaigns then ran on an unoptimized build of the engine of 44dfb6bd.
+
+| Campaign | Minutes | Jobs | Struck | Faults | Tasks preempted | Complaints |
+|---|---|---|---|---|---|---|
+| A folder, with runaway, urgent and small jobs (92101) | 3 | 440 | 137 | 18 | 57 | 0 |
+| A warehouse on `test-s3`, with psycopg (92102) | 3 | 628 | 122 | 27 | 2 | 1 |
+
+The complaint is of a task that was stopped for a job which the judge did not know. The coordinator's log shows that job as live just then: it was the `DESCRIBE` by which a connection of PostgreSQL's protocol checks
+a declaration, and no client records that. The judge is unchanged, and will complain of it again.
+
+No campaign ran dbt, zones, `--overflow`, `--lasting`, a cleaned log, `spot_checks.py`, `many_workers.py` or real machines.
