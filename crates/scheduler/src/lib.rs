@@ -22,6 +22,7 @@
 //! | `lateness`             | Which workers are paused just now, and what a wait will cost | Since when           |
 //! | `health`               | Which workers are suspected or lost                          | Mass silence         |
 //! | `drains`               | What a worker that has had notice does, and saves first      | What is to be saved  |
+//! | `crowding`             | Which job gives way when the disks cannot hold them all      |                      |
 //! | `disks`                | Which outputs make room on a disk                            |                      |
 //! | `copies`               | Which outputs are copied or deleted                          | Copies under way     |
 //! | `checkpoints`          | Which stages are worth a second copy of every output         |                      |
@@ -60,6 +61,7 @@ mod checkpoints;
 mod churn;
 mod config;
 mod copies;
+mod crowding;
 mod deaths;
 mod disks;
 mod dispatch;
@@ -191,7 +193,7 @@ impl Scheduler {
             self.state.commands.push(Command::JobFailed { job, error });
         }
         while let Some((job, urgent)) = self.state.displaced_jobs.pop_first() {
-            disks::set_aside(&mut self.state, job, urgent);
+            crowding::set_aside(&mut self.state, job, urgent);
         }
         // Recovery needs no path of its own: a lost output is a missing output.
         match is_long {
@@ -272,8 +274,8 @@ impl Scheduler {
         self.stagnation.handle_tick(state);
         state.workers.values_mut().filter(|it| it.is_schedulable()).for_each(|it| it.last_schedulable = state.now);
         self.backoff.handle_tick(state);
-        disks::resume_jobs_that_made_room(state);
-        disks::fail_a_job_if_all_disks_stay_full(state);
+        crowding::resume_jobs_that_made_room(state);
+        crowding::fail_a_job_if_all_disks_stay_full(state);
         self.churn.handle_tick(state);
         copier.handle_tick(state);
         self.drains.handle_tick(state, copier);

@@ -16,7 +16,7 @@ use crate::graph::{Job, Stage, Task};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Reachability, Worker};
-use crate::{attempts, disks, homes, ledger, retries};
+use crate::{attempts, crowding, disks, homes, ledger, retries};
 
 /// How many saves a worker is given at once. More would only keep later and dearer ones waiting.
 const SAVES_AT_ONCE: usize = 16;
@@ -261,7 +261,7 @@ pub(crate) fn try_store_again(state: &mut State, id: JobId) {
     // What the full disks have led to so far is forgiven, in every job.
     let stages = state.jobs.values_mut().flat_map(|job| &mut job.stages);
     stages.flat_map(|stage| &mut stage.tasks).for_each(|task| task.failures.excused = 0);
-    disks::restart_grace(state);
+    crowding::restart_grace(state);
 }
 
 /// Whether the job would have failed but for [`try_store_again`], and has not got on since.

@@ -22,7 +22,7 @@ use crate::shares::{self, PRIORITY_WEIGHT, Shares};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::Attempt;
-use crate::{attempts, disks, retries};
+use crate::{attempts, crowding, retries};
 
 /// How long a job waits before any task is stopped for it, and for how long its share is kept between two stages.
 const PATIENCE_MS: Millis = 1_000;
@@ -301,7 +301,7 @@ impl Preemption {
             return Vec::new();
         }
         *crowded_ms = 0;
-        disks::clear_for(state, job, &full)
+        crowding::clear_for(state, job, &full)
     }
 
     /// Holds the jobs that yield to their shares, while a job that they yield to may want the rest.
