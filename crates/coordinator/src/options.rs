@@ -34,7 +34,7 @@ pub struct Options {
     pub state: Option<String>,
     // With this, jobs end on disks that are too small, and about twice as soon amid heavy churn. It is off because only the
     // operator can name a place. Set it on spot fleets and on small disks. See journal/saving-to-a-store.md.
-    /// A folder that all workers share, or an s3://, gs:// or az:// location, for the shuffle output that their disks cannot keep
+    /// A folder that all workers share, or an s3://, gs:// or az:// location, for the shuffle output that their disks cannot keep, or `none`
     #[arg(long, env = "REWEAVE_OVERFLOW", value_name = "URL")]
     pub overflow: Option<String>,
     /// A script of tables and views that every job may use

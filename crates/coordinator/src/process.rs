@@ -117,7 +117,8 @@ impl Process {
         let state =
             if options.throwaway { Folder { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };
         // Workers must find the same folder, whichever they were started in.
-        let overflow = options.overflow.as_deref().filter(|it| !it.is_empty()).map(parse_location).transpose();
+        let overflow =
+            options.overflow.as_deref().filter(|it| !["", "none"].contains(it)).map(parse_location).transpose();
         options.overflow = overflow.context("--overflow")?.as_ref().map(show_location);
         let overflow = options.overflow.as_deref().map(|location| Overflow::open(&stores, location)).transpose()?;
         let uploads =
