@@ -62,3 +62,45 @@ final aggregate was raised between their two runs. The load average was 60 to 17
 
 **What it cannot see:** a costly expression, a filter that keeps far more or less than a quarter, or a join that multiplies rows,
 until its stage begins. Nor does it know how many rounds a recursive query has.
+
+## After the run at 40 TB
+
+**Problem.** The estimate was 27% off on 8 real workers, 78% off in Narrow and 55% off at 40 TB. Amid churn it kept promising about 35 s.
+Deadlines were about to rest on it, and the target became 15%.
+
+**Method.** A build wrote out all that the estimate is made from, four times a second, for eleven jobs over 60 million scans: the three of `jobs/`,
+seven other queries, and a chain of six joins and aggregates. A copy of the estimate in Python replayed those, and the events of the run at 40 TB. In that
+run the stage that summarizes pieces took 566 s for a cause of its own, so it was cut out. The machine's load was 60 to 85 on 32 cores, and a job's
+share of a core swung between a third and all of it. So the *work* was judged by itself, against a clock that is the job's CPU time, and the *rate* on
+runs that are bound by their links.
+
+| Found | Change | By itself |
+|---|---|---|
+| The engine had become faster after its scan, and the costs had stayed. They gave 280 ns for each scan of the night's later stages, which took 140 and 193 on real machines | New costs, fitted by hand to all eleven jobs. Parsing text now also costs by the columns that are wanted | At 40 TB, mid-scan: +29% to +11% |
+| Rows were taken to be bytes over a typical width, and a partial aggregate was charged for the rows that it gives | Rows and widths are both measured | Not measured apart |
+| Each of the chain's aggregates was guessed to keep an eighth, after the first had kept four fifths | Later ones keep the geometric mean of the guess and of those so far | The chain's work: -26% to -10%. One grouping of a grouping: +24% to +29% |
+| A stage that only thins or moves rows was counted, and then again by the model | Its output replaces its input's | Two `count(DISTINCT)`: +38% to -28% on the noisy clock, -17% to +7% on the clock of CPU with the final costs |
+| A stage was extrapolated from its first task, and a sampling stage made the machine look three times slower | A stage counts from 8 tasks or 5%, and sampling stages say nothing of speed | A sort's work: +35% to +22% |
+| A stall of 30 s, early in the scan at 40 TB, filled a third of the window | The rate is measured as far back as the job has yet to go | +32% to +16% |
+| Later stages were taken to use 40% of their slots. Where links are slow, or workers share cores, they use far less | Removed. A scan from a slow store now makes the estimate too long, which is the safe side for a deadline | Most of the gains in the table below |
+| Reruns counted as progress, so churn kept the rate up | Only a task's first result counts | See below |
+| The rate lagged behind a fleet that had grown | It is measured for each slot, and multiplied by those that are there now, if they are more | Not measured apart |
+
+**A wrong guess** of the first design was the square root of the scan's excess. Between the 8 real workers and the 178, the scan's cost rose by 28% and that of
+the later stages by 38%. So cores explain it, and the excess now counts in full, up to a factor of two. On one machine the two rules could not be told apart.
+
+The work's worst error from a fifth of the way in is now 3 to 12% for nine of the jobs and 9% at 40 TB. It is +22% for the sort and +29% for the grouping of a grouping.
+
+Whole runs, on 12 workers with slow links, one of each:
+
+| Run | Length | Before | After |
+|---|---|---|---|
+| The nightly job | 26 s | -44% | +22% for a second, while the summaries waited. Otherwise -15 to +13% |
+| The chain | 30 s | -62% | -20% at worst, and mostly under 10% |
+| The nightly job begins on one worker, and eleven join | 42 s | -39% | -15% |
+| The fleet turns over every 27 s, and the job does not end | Given up at 108 s | 4 s at 19 s, 0 at 24 s, and then 33 to 45 | 9 s at 19 s, rising to 39 at 82 s |
+| 40 TB without that stage, replayed | 1,303 s | About +29%, or +53% at the stall | +11%, or +16% at the stall |
+
+Jobs of 10 to 25 s on the crowded machine itself were still 6 to 40% off, and one 110%. Their cores' speed changed by more than that while they ran.
+
+**Not tried:** correcting the costs by the last job of the same shape. It would make every night but the first exact, and needs a place to keep that.

@@ -23,22 +23,38 @@ use crate::window::sharing_a_sort;
 #[derive(Clone, Copy)]
 struct Cost(f64, f64);
 
-const READ_TEXT: Cost = Cost(0.0, 1.5);
-const READ_PARQUET: Cost = Cost(0.0, 1.0);
-const WRITE_RESULT: Cost = Cost(0.0, 3.0);
-const WRITE_SHUFFLE: Cost = Cost(15.0, 1.2);
+const READ_TEXT: Cost = Cost(0.0, 1.35);
+/// For the bytes of the columns that are wanted.
+const PARSE_TEXT: Cost = Cost(0.0, 2.0);
+const READ_PARQUET: Cost = Cost(0.0, 0.8);
+const WRITE_RESULT: Cost = Cost(0.0, 3.5);
+const WRITE_SHUFFLE: Cost = Cost(5.0, 1.5);
 const READ_SHUFFLE: Cost = Cost(0.0, 0.4);
-const EXPRESSIONS: Cost = Cost(2.0, 0.0);
-const JOIN: Cost = Cost(25.0, 0.6);
-const SORT: Cost = Cost(60.0, 1.0);
-const PARTIAL_AGGREGATE: Cost = Cost(15.0, 0.4);
+const EXPRESSIONS: Cost = Cost(1.0, 0.0);
+const JOIN: Cost = Cost(8.0, 0.45);
+const SORT: Cost = Cost(50.0, 0.2);
+const PARTIAL_AGGREGATE: Cost = Cost(8.0, 0.2);
 /// Rows that survive a partial aggregate have many keys, so they miss the processor's caches.
-const FINAL_AGGREGATE: Cost = Cost(40.0, 1.0);
+const FINAL_AGGREGATE: Cost = Cost(45.0, 0.5);
+/// One aggregate that keeps next to nothing says no more of the job's others than one that keeps this much.
+const LEAST_KEPT: f64 = 0.01;
 
 impl Cost {
-    fn of(self, rows: f64, width: f64) -> f64 {
+    fn of(self, Flow { rows, width }: Flow) -> f64 {
         rows * (self.0 + self.1 * width) / 1e6
     }
+
+    fn of_bytes(self, bytes: u64) -> f64 {
+        self.of(Flow { rows: 1.0, width: bytes as f64 })
+    }
+}
+
+/// The rows that come out of an operator.
+#[derive(Clone, Copy)]
+struct Flow {
+    rows: f64,
+    /// The bytes of each.
+    width: f64,
 }
 
 /// A job's logical operators, each after its inputs.
@@ -136,28 +152,35 @@ impl CostModel {
         self.operators.len() - 1
     }
 
-    /// `measured` has the bytes that the stages so far write, each under its [`Stage::last_operator`](crate::Stage).
-    pub fn estimate(&self, measured: &HashMap<usize, f64>) -> CpuEstimate {
+    /// `measured` has the rows and bytes that the stages so far write, each under its [`Stage::last_operator`](crate::Stage).
+    pub fn estimate(&self, measured: &HashMap<usize, [f64; 2]>) -> CpuEstimate {
         let mut is_measured: Vec<bool> = (0..self.operators.len()).map(|it| measured.contains_key(&it)).collect();
         for (position, operator) in self.operators.iter().enumerate().rev() {
             operator.inputs.iter().for_each(|&input| is_measured[input] |= is_measured[position]);
         }
-        let (mut rows, mut estimate) = (Vec::<f64>::new(), CpuEstimate::default());
+        // What each operator would give if it had not been measured, and what it does give.
+        let (mut guessed, mut flows) = (Vec::<Flow>::new(), Vec::<Flow>::new());
+        // A job's aggregates tend to be alike, so each is taken to keep the geometric mean of a guess and of those so far.
+        let (mut kept, mut aggregates) = (1.0 / SHRINKAGE as f64, 1.0);
+        let mut estimate = CpuEstimate::default();
         for (position, &Operator { kind, ref inputs, width }) in self.operators.iter().enumerate() {
             let mut charge = |payer: usize, ms: f64| match is_measured[payer] {
                 true => estimate.measured_ms += ms,
                 false => estimate.later_ms += ms,
             };
-            let bytes = inputs.iter().map(|&input| rows[input] * self.operators[input].width);
-            let is_broadcast = bytes.fold(f64::MAX, f64::min) <= self.broadcast_limit;
+            let is_broadcast = inputs.iter().any(|&it| flows[it].rows * flows[it].width <= self.broadcast_limit);
             let mut taken = Vec::new();
             for &input in inputs {
-                let (mut rows, width) = (rows[input], self.operators[input].width);
+                let mut flow = flows[input];
                 if let Kind::Aggregate { has_keys } = kind {
                     // The input's stage runs the partial aggregate, so its measured output has shrunk already.
-                    charge(input, PARTIAL_AGGREGATE.of(rows, width));
+                    let whole = Flow { rows: guessed[input].rows.max(flow.rows).max(1.0), ..guessed[input] };
+                    charge(input, PARTIAL_AGGREGATE.of(whole));
                     if !measured.contains_key(&input) {
-                        rows = if has_keys { rows / SHRINKAGE as f64 } else { 1.0 };
+                        flow = Flow { rows: if has_keys { flow.rows * kept } else { 1.0 }, width };
+                    } else if has_keys {
+                        aggregates += 1.0;
+                        kept *= ((flow.rows / whole.rows).max(LEAST_KEPT) / kept).powf(1.0 / aggregates);
                     }
                 }
                 let (cost, is_shuffled) = match kind {
@@ -167,15 +190,15 @@ impl CostModel {
                     Kind::Result => (WRITE_RESULT, false),
                     Kind::Scan { .. } | Kind::Map { .. } | Kind::Limit { .. } => (EXPRESSIONS, false),
                 };
-                charge(position, cost.of(rows, width));
+                charge(position, cost.of(flow));
                 if is_shuffled {
-                    charge(input, WRITE_SHUFFLE.of(rows, width));
-                    charge(position, READ_SHUFFLE.of(rows, width));
+                    charge(input, WRITE_SHUFFLE.of(flow));
+                    charge(position, READ_SHUFFLE.of(flow));
                 }
-                taken.push(rows);
+                taken.push(flow.rows);
             }
             let all: f64 = taken.iter().sum();
-            let estimated = match kind {
+            let rows = match kind {
                 Kind::Scan { rows, cpu_ms } => {
                     charge(position, cpu_ms);
                     rows
@@ -183,12 +206,20 @@ impl CostModel {
                 Kind::Map { kept } => all * kept,
                 Kind::Join { keeps_left_only: true } => taken[0],
                 Kind::Join { .. } => taken[0].max(taken[1]),
-                Kind::Aggregate { has_keys: true } => all / SHRINKAGE as f64,
+                Kind::Aggregate { has_keys: true } => all * kept,
                 Kind::Aggregate { has_keys: false } => 1.0,
                 Kind::Limit { rows } => all.min(rows),
                 Kind::Sort | Kind::Result => all,
             };
-            rows.push(measured.get(&position).map_or(estimated, |bytes| bytes / width.max(1.0)));
+            // Rows that came wider than is typical of their types stay so.
+            let mut width = width;
+            if !inputs.is_empty() && !matches!(kind, Kind::Aggregate { .. }) {
+                let typical: f64 = inputs.iter().map(|&input| self.operators[input].width).sum();
+                width *= inputs.iter().map(|&input| flows[input].width).sum::<f64>() / typical;
+            }
+            guessed.push(Flow { rows, width });
+            let real = measured.get(&position).map(|&[rows, bytes]| Flow { rows, width: bytes / rows.max(1.0) });
+            flows.push(real.unwrap_or(Flow { rows, width }));
         }
         estimate
     }
@@ -199,10 +230,11 @@ fn kind_of(plan: &LogicalPlan) -> Kind {
         LogicalPlan::TableScan(scan) => {
             let Some(table) = scanned_table(scan) else { return Kind::Scan { rows: 0.0, cpu_ms: 0.0 } };
             let files: Vec<_> = table.files.iter().collect();
-            let cpu_ms = match &scan.projection {
-                _ if scans_text(scan) => READ_TEXT.of(1.0, table.scan_bytes(&files) as f64),
-                Some(columns) => READ_PARQUET.of(1.0, table.decoded_bytes(&files, columns) as f64),
-                None => READ_PARQUET.of(1.0, table.scan_bytes(&files) as f64),
+            let all = table.scan_bytes(&files);
+            let wanted = scan.projection.as_ref().map_or(all, |columns| table.decoded_bytes(&files, columns));
+            let cpu_ms = match scans_text(scan) {
+                true => READ_TEXT.of_bytes(all) + PARSE_TEXT.of_bytes(wanted),
+                false => READ_PARQUET.of_bytes(wanted),
             };
             Kind::Scan { rows: table.rows(&files), cpu_ms }
         }

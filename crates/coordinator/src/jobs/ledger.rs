@@ -156,6 +156,9 @@ pub struct StageProgress {
     pub status: StageStatus,
     /// What its finished tasks wrote to the shuffle, as it would be in memory.
     pub decoded_bytes_out: u64,
+    /// The CPU time of each task's first attempt to finish, and how long those held their slots.
+    pub first_cpu_ms: u64,
+    pub first_slot_ms: u64,
     tasks: Vec<TaskProgress>,
 }
 
@@ -430,20 +433,29 @@ impl JobProgress {
             self.add_event(time_ms, EventKind::PartitionSplit { stage, source, pieces, rows, share, key });
         }
         let tasks = vec![TaskProgress::default(); planned.tasks.len()];
-        self.stages.push(StageProgress { planned, status, decoded_bytes_out: 0, tasks });
+        self.stages.push(StageProgress {
+            planned,
+            status,
+            decoded_bytes_out: 0,
+            first_cpu_ms: 0,
+            first_slot_ms: 0,
+            tasks,
+        });
     }
 
     fn count(&mut self, decision: &scheduler::Record, report: Option<Report>, name: impl Fn(WorkerId) -> Arc<str>) {
         use scheduler::Record::*;
         match (decision, report) {
             (TaskStarted { attempt, run: 2, .. }, _) => self.stages[attempt.task.stage as usize].status.rerun += 1,
-            (TaskFinished { attempt, .. }, Some(report)) => {
+            (TaskFinished { attempt, product, .. }, Some(report)) => {
                 assert!(self.computed.is_none(), "no report may change a result that is fixed");
                 self.status.skipped_lines += self.skipped_lines.merge(&report.skipped_lines);
                 self.status.skipped_examples = self.skipped_lines.examples().cloned().collect();
                 let (stage, index) = (&mut self.stages[attempt.task.stage as usize], attempt.task.index as usize);
                 if !stage.tasks[index].has_finished {
                     self.files_weight += report.files.iter().map(|file| file.weight()).sum::<u64>();
+                    stage.first_cpu_ms += report.cpu_ms;
+                    stage.first_slot_ms += product.compute_ms;
                 }
                 stage.accept(index, report);
             }

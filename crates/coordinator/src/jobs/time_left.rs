@@ -1,10 +1,11 @@
 //! Estimates when a running job will end: the CPU time that it still needs, over the rate at which it has been getting
-//! it.
+//! on.
 //!
 //! A stage with finished tasks is extrapolated from them, and the planner's cost model stands in for all the rest. The
-//! rate is measured, so it takes in the size of the cluster, other jobs, losses, and waits for storage and the network.
+//! rate is measured, so it takes in other jobs, and waits for storage and the network. A rerun is no progress, so the
+//! rate takes in losses too.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::HashMap;
 use std::time::Duration;
 
 use reweave_protocol::api::JobState;
@@ -16,42 +17,47 @@ use crate::jobs::ledger::{Job, JobProgress, update_without_waking};
 use crate::log::record::Record;
 
 const INTERVAL: Duration = Duration::from_millis(250);
-/// The rate is measured over this part of the job's time so far.
-const WINDOW_FRACTION: f64 = 1.0 / 3.0;
-/// A scan may wait for slow storage, which says nothing of later stages. Those are taken to use this much of a slot.
-const MIN_SLOT_USE: f64 = 0.4;
+/// The rate is measured as far back as the job has yet to go, and over at least this part of its time so far.
+const LEAST_WINDOW: f64 = 1.0 / 3.0;
+/// The history takes a point at most once in this many parts of the job's time so far.
+const POINTS: f64 = 100.0;
+/// A stage's first tasks are no guide to the rest until they are this many, or this part of it.
+const FEW_TASKS: u32 = 8;
+const SMALL_FRACTION: f64 = 0.05;
+/// Cores differ by this factor. A stage that is further from the model is so for its own data, which later ones do not have.
+const SPEEDS: f64 = 2.0;
 /// The logged estimates are at least a second apart, and at least this part of the job's time so far.
 const LOG_FRACTION: f64 = 0.05;
 
-/// The CPU time that a job has used and still needs, in milliseconds.
+/// The CPU time that a job has used for its tasks' first results, and still needs, in milliseconds.
 #[derive(Clone, Copy, Default)]
 struct Work {
     done: f64,
-    left_in_scans: f64,
-    left_elsewhere: f64,
+    left: f64,
 }
 
 /// Keeps the job's time left up to date, and logs it now and then. It never returns.
 pub async fn keep_estimating(active: &Active, id: JobId, job: &Job) {
     // What a predecessor did is no part of the rate.
-    let inherited: f64 = job.borrow().stages.iter().map(|stage| stage.status.cpu_ms as f64).sum();
-    let mut history = History::from([(Duration::ZERO, Work { left_in_scans: 1.0, ..Work::default() })]);
-    let (mut began, mut logged) = (Instant::now(), (Duration::ZERO, 0.0));
+    let inherited: f64 = job.borrow().stages.iter().map(|stage| stage.first_cpu_ms as f64).sum();
+    let (mut pace, mut began, mut logged) = (Pace::default(), Instant::now(), Duration::ZERO);
     loop {
         sleep(INTERVAL).await;
         let Some(work) = work_of(&job.borrow()).map(|work| Work { done: work.done - inherited, ..work }) else {
             began = Instant::now();
             continue;
         };
-        let (slots, elapsed) = (active.decide(|state| state.slots_per_job()), began.elapsed());
-        let remaining_ms = estimate(&mut history, elapsed, work, slots).filter(|_| has_a_rate(&job.borrow(), slots));
+        let (own_slots, workers) = active.decide(|state| (state.slots_per_job(), state.workers()));
+        let slots: u32 = workers.iter().filter(|(_, it)| it.state == "ready").map(|(_, it)| it.slots).sum();
+        let elapsed = began.elapsed();
+        let remaining_ms = pace.estimate(elapsed, work, slots.into()).filter(|_| has_a_rate(&job.borrow(), own_slots));
         update_without_waking(job, |progress| {
             progress.status.remaining_ms = remaining_ms.filter(|_| !progress.status.state.has_ended())
         });
 
-        let is_due = elapsed - logged.0 >= elapsed.mul_f64(LOG_FRACTION).max(Duration::from_secs(1));
-        if let Some(remaining_ms) = remaining_ms.filter(|_| is_due && work.done > logged.1) {
-            logged = (elapsed, work.done);
+        let is_due = elapsed - logged >= elapsed.mul_f64(LOG_FRACTION).max(Duration::from_secs(1));
+        if let Some(remaining_ms) = remaining_ms.filter(|_| is_due) {
+            logged = elapsed;
             active.decide(|state| state.record(Record::TimeLeft(id, remaining_ms)));
         }
     }
@@ -61,27 +67,42 @@ pub async fn keep_estimating(active: &Active, id: JobId, job: &Job) {
 fn has_a_rate(progress: &JobProgress, slots: f64) -> bool {
     let (finished, planned) =
         progress.stages.iter().fold((0, 0), |(a, b), it| (a + it.status.finished, b + it.status.tasks));
-    f64::from(finished) >= (2.0 * slots).min(f64::from(planned) / 2.0)
+    // Workers that join later must not take away an estimate that a deadline is held against.
+    progress.status.remaining_ms.is_some() || f64::from(finished) >= (2.0 * slots).min(f64::from(planned) / 2.0)
 }
 
-/// The job's work at recent times.
-type History = VecDeque<(Duration, Work)>;
+/// A moment of a job, with what it had done by then and what time the whole cluster's slots had had, in milliseconds.
+#[derive(Clone, Copy, Default)]
+struct Point {
+    time: f64,
+    done: f64,
+    slot_time: f64,
+}
 
-/// Gives `None` until a task has finished. While the job stands still, the estimate grows.
-fn estimate(history: &mut History, now: Duration, work: Work, slots: f64) -> Option<u64> {
-    if history.back().is_none_or(|(_, last)| last.done != work.done) {
-        history.push_back((now, work));
+#[derive(Default)]
+struct Pace {
+    /// Some of the moments at which the job had just got further.
+    history: Vec<Point>,
+    now: Point,
+}
+
+impl Pace {
+    /// Gives `None` until a task has finished. While the job stands still, the estimate grows.
+    fn estimate(&mut self, time: Duration, Work { done, left }: Work, slots: f64) -> Option<u64> {
+        let (time, before) = (time.as_millis() as f64, self.now);
+        self.now = Point { time, done, slot_time: before.slot_time + slots * (time - before.time) };
+        if done > before.done && self.history.last().is_none_or(|last| time > last.time * (1.0 + 1.0 / POINTS)) {
+            self.history.push(self.now);
+        }
+        let since = time * (1.0 - (left / done).max(LEAST_WINDOW));
+        // A point from before the window is taken, so that tasks which are longer than the window have a rate too.
+        let then = self.history.iter().rfind(|it| it.time <= since && it.done < done).copied().unwrap_or_default();
+        // Workers that have come count at once. Those that have gone are often replaced, so they count as the rate falls.
+        let span = (time - then.time).min((self.now.slot_time - then.slot_time) / slots);
+        // A stall is more likely to pass than to last.
+        let rate = ((done - then.done) / span).max(done / time / 2.0);
+        (done > 0.0).then(|| (left / rate) as u64)
     }
-    // One change from before the window is kept, so that tasks which are longer than the window have a rate too.
-    while history.get(1).is_some_and(|(time, _)| *time < now.mul_f64(1.0 - WINDOW_FRACTION)) && history.len() > 2 {
-        history.pop_front();
-    }
-    let &(since, then) = history.front().filter(|(_, then)| work.done > then.done)?;
-    let recent_rate = (work.done - then.done) / (now - since).as_millis() as f64;
-    // A stall is more likely to pass than to last.
-    let rate = recent_rate.max(work.done / now.as_millis() as f64 / 2.0);
-    let later_rate = if then.left_in_scans > 0.0 { rate.max(slots * MIN_SLOT_USE) } else { rate };
-    Some((work.left_in_scans / rate + work.left_elsewhere / later_rate) as u64)
 }
 
 fn work_of(progress: &JobProgress) -> Option<Work> {
@@ -89,19 +110,25 @@ fn work_of(progress: &JobProgress) -> Option<Work> {
         .costs
         .as_ref()
         .filter(|_| matches!(progress.status.state, JobState::Running | JobState::Committing))?;
-    let (mut work, mut measured) = (Work::default(), HashMap::new());
-    for stage in progress.stages.iter().filter(|stage| stage.status.finished_fraction() > 0.0) {
-        let (fraction, cpu_ms) = (stage.status.finished_fraction(), stage.status.cpu_ms as f64);
+    let (mut work, mut measured, mut measured_ms) = (Work::default(), HashMap::new(), 0.0);
+    let mut operators = Vec::<Option<usize>>::new();
+    for stage in &progress.stages {
+        let (status, cpu_ms) = (&stage.status, stage.first_cpu_ms as f64);
+        // The output of a stage that only moves or thins rows takes the place of its input.
+        let moved = status.inputs.first().filter(|_| !stage.planned.is_preliminary);
+        let operator = stage.planned.last_operator.or_else(|| operators[*moved? as usize]);
+        operators.push(operator);
         work.done += cpu_ms;
-        let left = if stage.status.inputs.is_empty() { &mut work.left_in_scans } else { &mut work.left_elsewhere };
-        *left += cpu_ms * (1.0 - fraction) / fraction;
-        measured.extend(stage.planned.last_operator.map(|it| (it, stage.decoded_bytes_out as f64 / fraction)));
+        let fraction = status.finished_fraction();
+        if fraction >= SMALL_FRACTION || fraction > 0.0 && status.finished >= FEW_TASKS {
+            work.left += cpu_ms * (1.0 - fraction) / fraction;
+            let output = [status.rows_out, stage.decoded_bytes_out].map(|it| it as f64 / fraction);
+            measured.extend(operator.map(|it| (it, output)));
+            measured_ms += operator.map_or(0.0, |_| cpu_ms / fraction);
+        }
     }
-    // If the stages so far cost more than the model says, the cause may be slow machines, which later stages will
-    // fraction, or their own data, which they will not. The square root is halfway between the two.
     let model = costs.estimate(&measured);
-    let excess = (work.done + work.left_in_scans + work.left_elsewhere + 1.0) / (model.measured_ms + 1.0);
-    work.left_elsewhere += model.later_ms * excess.sqrt().clamp(0.5, 3.0);
+    work.left += model.later_ms * ((measured_ms + 1.0) / (model.measured_ms + 1.0)).clamp(1.0 / SPEEDS, SPEEDS);
     Some(work)
 }
 
@@ -109,26 +136,33 @@ fn work_of(progress: &JobProgress) -> Option<Work> {
 mod tests {
     use super::*;
 
-    /// The last estimate in seconds, for a job on 10 slots that got these amounts of CPU in each second.
-    fn after(rates: impl IntoIterator<Item = f64>, left_in_scans: f64, left_elsewhere: f64) -> Option<u64> {
-        let (mut history, mut work) = (History::new(), Work { done: 0.0, left_in_scans, left_elsewhere });
-        let estimates = rates.into_iter().zip(1..).map(|(rate, second)| {
+    /// The last estimate in seconds, for a job that got so much further in each second, on a cluster of so many slots.
+    fn after(seconds: &[&[(f64, f64)]], left: f64) -> Option<u64> {
+        let (mut pace, mut work) = (Pace::default(), Work { done: 0.0, left: left * 1e3 });
+        let estimates = seconds.concat().into_iter().zip(1..).map(|((rate, slots), second)| {
             work.done += rate * 1e3;
-            estimate(&mut history, Duration::from_secs(second), work, 10.0)
+            pace.estimate(Duration::from_secs(second), work, slots)
         });
-        estimates.last()?.map(|ms| ms / 1000)
+        estimates.last()?.map(|ms| (ms + 500) / 1000)
     }
 
     #[test]
-    fn the_estimate_follows_the_recent_rate() {
-        assert_eq!(after([0.0; 9], 0.0, 80e3), None);
-        assert_eq!(after([8.0; 9], 0.0, 80e3), Some(10));
-        assert_eq!(after([[8.0; 30], [4.0; 30]].concat(), 0.0, 80e3), Some(20));
-        assert_eq!(after([[8.0; 30], [0.0; 30]].concat(), 0.0, 80e3), Some(40));
+    fn a_short_way_ahead_goes_by_the_recent_rate_and_a_long_one_by_the_mean() {
+        assert_eq!(after(&[&[(0.0, 10.0); 9]], 80.0), None);
+        assert_eq!(after(&[&[(8.0, 10.0); 9]], 80.0), Some(10));
+        assert_eq!(after(&[&[(8.0, 10.0); 30], &[(4.0, 10.0); 30]], 80.0), Some(20));
+        assert_eq!(after(&[&[(8.0, 10.0); 30], &[(4.0, 10.0); 30]], 600.0), Some(100));
     }
 
     #[test]
-    fn slow_storage_is_not_held_against_later_stages() {
-        assert_eq!(after([1.0; 9], 20e3, 80e3), Some(20 + 20));
+    fn the_estimate_grows_for_as_long_as_the_job_gets_no_further() {
+        let stalled = |seconds, slots| after(&[&[(8.0, 10.0); 30], &vec![(0.0, slots); seconds]], 80.0);
+        assert_eq!([30, 90, 270].map(|seconds| stalled(seconds, 10.0)), [40, 80, 200].map(Some));
+        assert_eq!(stalled(270, 0.0), Some(200));
+    }
+
+    #[test]
+    fn workers_that_have_come_count_at_once() {
+        assert_eq!(after(&[&[(1.0, 1.0); 60], &[(50.0, 50.0); 2]], 5000.0), Some(100));
     }
 }
