@@ -16,6 +16,7 @@ import shutil
 import signal
 import subprocess
 import sys
+import threading
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -183,11 +184,18 @@ class WorkerNode(Node):
                 start = self.read_marker(f"{number}/started")
                 faults = trial.draw_faults(self.options.workers, start["calm_s"])
                 worker.due = [(start["time"] + fault.after_s, fault.kind) for fault in faults if fault.worker == me]
+                for stage in trial.stages_that_lose(self.options.workers, me):
+                    threading.Thread(target=self.lose_late_in, args=(number, stage, worker), daemon=True).start()
                 self.read_marker(f"{number}/ended")
                 samples = sampler.stop()
             finally:
                 worker.stop()
-            self.hand_in(number, samples=samples, faults=worker.faults, log=worker.log.read_text()[-4000:])
+            log = worker.log.read_text()[-4000:]
+            self.hand_in(number, samples=samples, faults=worker.faults, log=log, name=names[0])
+
+    def lose_late_in(self, number, stage, worker):
+        wait_for(lambda: request(f"{self.markers}/{number}/late/{stage}") or worker.stopped.is_set())
+        worker.due.insert(0, (time.time(), "lose"))
 
     def help_to_fill(self, store):
         """Makes the parts that nobody else has claimed, and then spares the store any further offers of help."""
@@ -265,7 +273,7 @@ class HeadNode(Node):
             self.write_marker(f"{number}/started", time=start, calm_s=calm_s)
             time.sleep(max(0, start - time.time()))
             say(f"trial {number} starts on {self.ready_workers(address)} workers: {trial.text}")
-            exit_code, statuses = self.run_job(trial, name, address, log)
+            exit_code, statuses = self.run_job(number, trial, name, address, log)
             wall_s = time.time() - start
             say(f"trial {number} ended after {wall_s:.1f} s with exit code {exit_code}")
             self.write_marker(f"{number}/ended")
@@ -284,7 +292,7 @@ class HeadNode(Node):
     def ready_workers(self, address):
         return sum(worker["state"] == "ready" for worker in json.loads(request(f"http://{address}/api/workers") or "[]"))
 
-    def run_job(self, trial, name, address, log):
+    def run_job(self, number, trial, name, address, log):
         """Returns the client's exit code, and the job's status without its stages for each second."""
         command = [self.program(trial.build), "run", JOBS / "tables.sql", JOBS / f"{trial.job}.sql"]
         command += ["--coordinator", address, "--job-id", name, "--set", f"output=s3://out/{name}/table"]
@@ -299,6 +307,8 @@ class HeadNode(Node):
                     status = json.loads(request(f"http://{address}/api/jobs/{name}") or "{}")
                     numbers = {field: value for field, value in status.items() if isinstance(value, int)}
                     statuses.append(numbers | {"time": time.time()})
+                    for stage in trial.stages_near_their_end(status.get("stages", [])):
+                        self.write_marker(f"{number}/late/{stage}")
                     if len(statuses) % PROGRESS_EVERY_S == 0:
                         say(f"after {time.time() - start:.0f} s: {describe_progress(status)}")
         stop.unlink(missing_ok=True)

@@ -12,6 +12,7 @@ from collections import Counter, defaultdict
 from pathlib import Path
 
 import answers
+import phases
 from machine import Sample
 
 # The package that it is in would bring in all of the tests' dependencies.
@@ -26,6 +27,7 @@ class Machine:
         self.samples = [Sample(*sample) for sample in measured["samples"]]
         self.times = [sample.time for sample in self.samples]
         self.faults, self.log = measured.get("faults", []), measured.get("log", "")
+        self.name = measured.get("name")
 
     def at(self, counter, time):
         """The counter's value, interpolated between samples."""
@@ -81,6 +83,7 @@ class Measurements:
         self.begin = self.facts["start"]
         commits = [event["time_ms"] / 1000 for event in self.of("job_committed")]
         self.end = commits[-1] if commits else self.begin + self.facts["wall_s"]
+        self.used_by_name = {m.name: m.used for m in self.workers if m.name}
         faults = [fault for worker in self.workers for fault in worker.faults if fault["time"] < self.end]
         self.faults = sorted(faults, key=lambda fault: fault["time"])
         first = {}
@@ -291,6 +294,8 @@ def describe(trial, summary):
         yield f"Work redone or discarded: {wasted_s:.1f} s of the cluster"
     yield trial.reruns()
     yield trial.reactions()
+    if facts["exit_code"] == 0:
+        yield from phases.table(trial.events, trial.used_by_name)
 
 
 def summarize(results):

@@ -6,20 +6,25 @@
 | `lose`, `freeze`, `stall` | How many workers are silently lost, frozen with their machine, or stopped as a process |
 | `every` | Seconds between silent losses, from a random phase |
 | `during` | `FROM-UNTIL`, in seconds. The default is the duration of the latest calm trial of the same build and job |
+| `late` | The stages late in which a worker is silently lost, by the first words of their titles, such as `scan+join+window` |
 | `each` | Workers on each machine, which share its core and memory, and fail together. The default is 1 |
 | `seed` | Of the victims and the times |
 | In capitals | A variable in the environment of the coordinator and the workers |
 | Any other | An option of the job |
 
 Every machine draws the same faults from a trial and carries out its own, so a fault needs no message and comes on time.
+Only the victims of `late` wait for a word from the head.
 """
 
 import random
+import re
 from dataclasses import dataclass
 
 FAULT_KINDS = ("lose", "freeze", "stall")
 # A trial with `every` and no `during` goes on losing workers for this long.
 LONGEST_JOB_S = 3600
+# The share of a stage's tasks after which it is late in that stage.
+LATE_SHARE = 0.9
 
 
 @dataclass(order=True)
@@ -38,13 +43,14 @@ class Trial:
         self.seed = int(settings.pop("seed", 1))
         self.each = int(settings.pop("each", 1))
         self.victims = {kind: int(settings.pop(kind, 0)) for kind in FAULT_KINDS}
+        self.late = settings.pop("late").split("+") if "late" in settings else []
         self.every_s = float(settings.pop("every", 0))
         self.during_s = tuple(map(float, settings.pop("during").split("-"))) if "during" in settings else None
         self.environment = {name: value for name, value in settings.items() if name.isupper()}
         self.options = {"broadcast_limit": "0"} | {n: value for n, value in settings.items() if not n.isupper()}
 
     def is_calm(self):
-        return not self.every_s and not any(self.victims.values())
+        return not self.every_s and not self.late and not any(self.victims.values())
 
     def is_baseline_of(self, other):
         """Whether this is the other trial without its faults."""
@@ -53,6 +59,18 @@ class Trial:
 
     def needs_baseline(self):
         return any(self.victims.values()) and not self.during_s
+
+    def stages_that_lose(self, workers, worker):
+        """Those of `late` whose victim this worker is."""
+        victims = random.Random(f"late {self.seed}").sample(range(workers), workers)
+        return [stage for stage, victim in zip(self.late, victims, strict=False) if victim == worker]
+
+    def stages_near_their_end(self, stages):
+        """Those of `late` that have come so far. A stage that only samples its input does not count."""
+        for word in self.late:
+            named = (s for s in stages if re.split(r"\W", s["title"])[0] == word and "sample" not in s["title"])
+            if (stage := next(named, None)) and LATE_SHARE * stage["tasks"] <= stage["finished"] < stage["tasks"]:
+                yield word
 
     def draw_faults(self, workers, calm_s):
         """The faults in order of time. No machine has two, unless there are more faults than machines."""
