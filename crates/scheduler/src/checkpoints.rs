@@ -3,8 +3,8 @@
 //! A loss is mended by a chain of reruns, a few in each stage, back to the job's input. A *checkpoint* is a stage that is
 //! small beside all that it stems from. Once it has been copied, the chain ends there.
 //!
-//! A short chain costs less than the copies would. So checkpoints are copied only while losses are frequent, or in a job
-//! that has had outputs evicted, where the chain would come to stages that must be redone in full.
+//! A short chain costs less than the copies would. So checkpoints are copied only while losses are frequent, or when the
+//! disks cannot keep what lies behind them.
 //!
 //! A task needs all its producers at once. So when losses come about as fast as they are mended, some output is always
 //! missing, and no job ends. Then every stage that is in use is copied, and copied again after each loss.
@@ -43,11 +43,27 @@ fn checkpoints(job: &Job) -> Vec<bool> {
     checkpoints
 }
 
-/// For each stage, whether it will be read, or one loss could have it read again.
+/// For each stage, whether it will be read, or one loss could have it read again even with all checkpoints copied.
 pub(crate) fn exposed(job: &Job) -> Vec<bool> {
-    let (checkpoints, mut exposed) = (checkpoints(job), vec![false; job.stages.len()]);
+    let checkpoints = checkpoints(job);
+    exposed_behind(job, |id| checkpoints[id] && !job.stages[id].is_evicted)
+}
+
+/// The same, as things are now.
+pub(crate) fn exposed_now(job: &Job) -> Vec<bool> {
+    exposed_behind(job, |_| false)
+}
+
+/// Whether the job's checkpoints are copied for lack of room.
+pub(crate) fn are_needed_for_room(state: &State, job: &Job) -> bool {
+    state.config.copies != Copies::None && (state.outlook.is_short || job.stages.iter().any(|stage| stage.is_evicted))
+}
+
+fn exposed_behind(job: &Job, is_safe: impl Fn(usize) -> bool) -> Vec<bool> {
+    let mut exposed = vec![false; job.stages.len()];
+    let outlasts_a_loss = |it: &Stage| it.shape.durable || (it.lone.is_empty() && it.missing.is_empty());
     for (id, stage) in job.stages.iter().enumerate().rev() {
-        let may_rerun = |reader: usize| exposed[reader] && (!checkpoints[reader] || job.stages[reader].is_evicted);
+        let may_rerun = |reader: usize| exposed[reader] && !is_safe(reader) && !outlasts_a_loss(&job.stages[reader]);
         exposed[id] = job.is_in_use(stage) || stage.readers.iter().any(|&reader| may_rerun(reader as usize));
     }
     exposed
@@ -75,9 +91,9 @@ pub(crate) struct Worthy {
 pub(crate) fn worth_copying(state: &State, loss_interval_ms: Option<Millis>) -> Vec<Worthy> {
     let mut stages = Vec::new();
     for (&id, job) in state.jobs.iter().filter(|_| state.config.copies != Copies::None) {
-        let has_evicted = job.stages.iter().any(|stage| stage.is_evicted);
+        let lacks_room = are_needed_for_room(state, job);
         let copies_all = state.config.copies == Copies::All;
-        if !has_evicted && !copies_all && loss_interval_ms.is_none() {
+        if !lacks_room && !copies_all && loss_interval_ms.is_none() {
             continue;
         }
         let (checkpoints, exposed) = (checkpoints(job), exposed(job));
@@ -95,7 +111,7 @@ pub(crate) fn worth_copying(state: &State, loss_interval_ms: Option<Millis>) -> 
         for (age, (number, stage)) in latest_first().filter(|(at, it)| checkpoints[*at] && !it.is_evicted).enumerate() {
             let amid_losses = losses_come_within(REPAIRS_FOR_CHECKPOINTS, stage);
             let is_worthy =
-                if exposed[number] { has_evicted || amid_losses } else { amid_losses && age < KEPT_CHECKPOINTS };
+                if exposed[number] { lacks_room || amid_losses } else { amid_losses && age < KEPT_CHECKPOINTS };
             if is_worthy {
                 add(number, true);
             }

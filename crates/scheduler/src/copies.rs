@@ -1,4 +1,4 @@
-//! Copies outputs, and deletes those that are not wanted.
+//! Copies and moves outputs, and deletes those that are not wanted.
 //!
 //! Recovery is by lineage, so nothing depends on a copy arriving. An output counts on a worker only while its digest is
 //! the task's current one.
@@ -13,7 +13,7 @@ use crate::estimates::{TRANSFER_BYTES_PER_MS, redo_output_ms};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Drain, Reachability, Worker};
-use crate::{checkpoints, ledger, need, overflow};
+use crate::{checkpoints, disks, ledger, need, overflow};
 
 /// Few outputs are ever lost, so a copy must be this many times cheaper than a rerun.
 const COPY_ADVANTAGE: u64 = 20;
@@ -48,6 +48,8 @@ struct Transfer {
     from: WorkerId,
     to: WorkerId,
     bytes: u64,
+    /// Whether the sender's copy goes once this one has arrived.
+    is_move: bool,
 }
 
 impl Copier {
@@ -60,6 +62,8 @@ impl Copier {
             Copies::All => !state.config.has_overflow,
             // Larger stages may have spent the whole budget.
             Copies::Selective if spares_a_wait(state, task, product) => fits(2),
+            // The room is of more use to the lineage.
+            Copies::Selective if disks::excess_bytes(&state.workers[&holder]) > 0 => false,
             // Its input is kept, or redone, for a later stage in any case. So only its own short work is at stake.
             Copies::Selective if state.stage(task).shape.is_preliminary => false,
             Copies::Selective => {
@@ -73,16 +77,27 @@ impl Copier {
         }
     }
 
-    /// The digest is `None` if the copy failed.
-    pub fn handle_copy_ended(&mut self, state: &mut State, worker: WorkerId, task: TaskId, digest: Option<Digest>) {
-        if self.transfers.get(&task).is_none_or(|transfer| transfer.to != worker) {
-            return self.discard(state, worker, task);
-        }
+    /// The digest is `None` if the copy failed. If this completes a move, it returns the worker that the output has left.
+    pub fn handle_copy_ended(
+        &mut self,
+        state: &mut State,
+        worker: WorkerId,
+        task: TaskId,
+        digest: Option<Digest>,
+    ) -> Option<WorkerId> {
+        let Some(&Transfer { from, is_move, .. }) = self.transfers.get(&task).filter(|it| it.to == worker) else {
+            self.discard(state, worker, task);
+            return None;
+        };
         self.forget_transfers(task..=task, |_, _| true);
         if !digest.is_some_and(|digest| add_holder_if_current(state, worker, task, digest)) {
             state.task_mut(task).failures.failed_copies += 1;
             self.discard(state, worker, task);
+            return None;
         }
+        let emptied = (is_move && state.is_connected(from)).then_some(from)?;
+        drop_copy(state, task, emptied);
+        Some(emptied)
     }
 
     /// Makes the books agree with the outputs that a worker which has just connected says that it has.
@@ -150,7 +165,7 @@ impl Copier {
         among: impl RangeBounds<TaskId>,
         has_ended: impl Fn(&TaskId, &mut Transfer) -> bool,
     ) {
-        for (_, Transfer { from, to, bytes }) in self.transfers.extract_if(among, has_ended) {
+        for (_, Transfer { from, to, bytes, .. }) in self.transfers.extract_if(among, has_ended) {
             for (totals, worker, amount) in [(&mut self.sending, from, 1), (&mut self.receiving, to, bytes)] {
                 let left = totals.remove(&worker).expect("the transfer was counted") - amount;
                 totals.extend((left > 0).then_some((worker, left)));
@@ -185,7 +200,25 @@ impl Copier {
         let far = if state.has_had_several_zones { in_turn().find(is_far) } else { None };
         let Some((&to, _)) = far.or_else(|| in_turn().next()) else { return false };
         self.last_receiver = to;
-        self.transfers.insert(task, Transfer { from, to, bytes });
+        self.begin(state, task, Transfer { from, to, bytes, is_move: false });
+        true
+    }
+
+    pub fn is_moving(&self, task: TaskId, from: WorkerId) -> bool {
+        self.transfers.get(&task).is_some_and(|transfer| transfer.is_move && transfer.from == from)
+    }
+
+    /// Moves the output to the first of these workers that can receive it now. Returns whether one could.
+    pub fn move_to(&mut self, state: &mut State, task: TaskId, from: WorkerId, peers: &[WorkerId]) -> bool {
+        let takes_it = |id: &&WorkerId| self.receivers.contains(id) && !state.workers[id].outputs.contains(&task);
+        let Some(&to) = peers.iter().find(takes_it).filter(|_| self.may_copy(state, task)) else { return false };
+        let bytes = state.task(task).output_bytes().max(LEAST_COPY_BYTES);
+        self.begin(state, task, Transfer { from, to, bytes, is_move: true });
+        true
+    }
+
+    fn begin(&mut self, state: &mut State, task: TaskId, transfer @ Transfer { from, to, bytes, .. }: Transfer) {
+        self.transfers.insert(task, transfer);
         *self.sending.entry(from).or_default() += 1;
         *self.receiving.entry(to).or_default() += bytes;
         if self.receiving[&to] >= RECEIVER_WINDOW_BYTES {
@@ -193,7 +226,6 @@ impl Copier {
         }
         state.job_mut(task.job).workers.insert(to);
         state.order(to, Order::Copy { task, from });
-        true
     }
 
     /// Deletes an output that does not count, unless the order might hit one that is wanted on that worker.

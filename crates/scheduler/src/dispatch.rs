@@ -149,10 +149,14 @@ impl Dispatcher {
         let mut next = head;
         if head.urgency == Urgency::Ordinary {
             if let Some((next, home)) = self.next_at_home(state, head) {
+                homes::fetch_next_wave(state, next.task.job, home);
                 self.launch(state, next, home);
                 return true;
             }
-            let Some(homeless) = self.next_without_home(state, head) else { return false };
+            let Some(homeless) = self.next_without_home(state, head) else {
+                // A thief may have become the home of what it stole.
+                return !state.jobs[&head.task.job].queue.changed_homes.is_empty();
+            };
             next = homeless;
         }
         if disks::awaits_its_turn(state, next.task) {

@@ -38,18 +38,14 @@ pub(crate) fn compute_ms(state: &State, worker: &Worker, task: TaskId) -> Millis
     worker.speed.scale(usual_ms(state, task))
 }
 
-fn outputs_read(state: &State, task: TaskId) -> usize {
-    state.shape(task).dependencies.iter().map(|input| input.producers.len()).sum()
-}
-
 /// From how many workers the task fetches, at the most.
 pub(crate) fn sources(state: &State, task: TaskId) -> usize {
-    outputs_read(state, task).min(state.workers.len())
+    state.shape(task).outputs_read().min(state.workers.len())
 }
 
 /// What it takes to fetch the task's input, apart from its bytes. Most of that falls on the sources.
 pub(crate) fn overhead_ms(state: &State, task: TaskId) -> Millis {
-    sources(state, task) as u64 * REQUEST_MS + outputs_read(state, task) as u64 / READS_PER_MS
+    sources(state, task) as u64 * REQUEST_MS + state.shape(task).outputs_read() as u64 / READS_PER_MS
 }
 
 /// How long a worker with a free slot would take to fetch all of the task's input and to compute it.

@@ -18,6 +18,8 @@ use crate::vocabulary::*;
 
 /// After this many workers have died under it, a task is suspected of killing them.
 const SUSPECT_DEATHS: u32 = 2;
+/// See [`TaskShape::is_wide`].
+const WIDE_OUTPUTS: usize = 4_096;
 
 #[derive(Default)]
 pub(crate) struct Job {
@@ -34,6 +36,8 @@ pub(crate) struct Job {
     pub queue: Queue,
     /// The tasks that were taken from each home, which still has their input.
     pub stolen: BTreeMap<WorkerId, Vec<TaskId>>,
+    /// The homes that lack room for all the input of their tasks.
+    pub homes_in_waves: BTreeSet<WorkerId>,
     /// How many of its attempts are not blocked.
     pub active_attempts: u32,
     /// The most [`Task::launches_in_vain`] of any of its tasks.
@@ -146,6 +150,8 @@ pub(crate) struct Seat {
     pub queued: Option<Urgency>,
     /// The worker that it is kept for until its first launch, because that worker is prefetching its input.
     pub home: Option<WorkerId>,
+    /// Whether that worker has yet to be told to.
+    pub awaits_a_wave: bool,
     /// What its place in the queue and its homeless group take from its shape.
     pub smallness: u32,
     pub wide_inputs: u64,
@@ -184,6 +190,17 @@ pub(crate) struct Failures {
     pub failed_where_others_succeed: usize,
 }
 
+impl TaskShape {
+    pub(crate) fn outputs_read(&self) -> usize {
+        self.dependencies.iter().map(|input| input.producers.len()).sum()
+    }
+
+    /// Whether it reads so many outputs that finding its part of each costs more than moving the bytes.
+    pub(crate) fn is_wide(&self) -> bool {
+        self.outputs_read() >= WIDE_OUTPUTS
+    }
+}
+
 impl Seat {
     pub fn group(&self, stage: StageId) -> Group {
         self.home.map_or(Group::Homeless { stage, inputs: self.wide_inputs }, Group::Home)
@@ -218,10 +235,14 @@ impl Stage {
     pub fn new(shape: Arc<StageShape>, reads: &Reads) -> Self {
         let len = shape.tasks.len();
         let wide_inputs = WideInputs::among(&reads.producers, len);
+        // Tasks of about the usual size start in order, if it matters that they fetch together with their neighbours.
+        let mean = shape.tasks.iter().map(|task| task.input_bytes / len as u64).sum::<u64>();
+        let is_usual = |task: &TaskShape| task.is_wide() && task.input_bytes / 2 <= mean;
         let seat = |task: &TaskShape| Seat {
             queued: None,
             home: None,
-            smallness: task.input_bytes.leading_zeros(),
+            awaits_a_wave: false,
+            smallness: if is_usual(task) { mean } else { task.input_bytes }.leading_zeros(),
             wide_inputs: wide_inputs.read_by(task),
         };
         Stage {
@@ -266,7 +287,7 @@ impl Stage {
 
     /// The size of its whole output, judged by the tasks that have finished.
     pub fn bytes(&self) -> u64 {
-        self.totals.output_bytes / self.totals.attempts.max(1) * self.tasks.len() as u64
+        self.totals.mean_output_bytes() * self.tasks.len() as u64
     }
 
     /// Whether a reader of this output has yet to start. Until a stage has readers, the planner may want any of it.
@@ -333,6 +354,10 @@ impl Task {
 impl Totals {
     pub fn mean_ms(&self) -> Millis {
         self.compute_ms / self.attempts.max(1)
+    }
+
+    pub fn mean_output_bytes(&self) -> u64 {
+        self.output_bytes / self.attempts.max(1)
     }
 
     /// How long a task of this size takes, if time is in proportion to size.

@@ -29,6 +29,7 @@
 //! | `overflow`             | When the store is asked to hold an output, and counted on    | Saves under way      |
 //! | `churn`                | How often workers are lost, and which tasks are hedged       | The latest losses    |
 //! | `homes`                | Which worker prefetches which part of a shuffle              |                      |
+//! | `waves`                | How much of that it fetches at a time                        |                      |
 //! | `need`                 | Which tasks must run, first or again. **Read this first**    |                      |
 //! | `attempts`, `ledger`   | Nothing: they change the facts, and log each change          |                      |
 //! | `retries`              | Where a retry may go, and when a task is itself at fault     |                      |
@@ -97,6 +98,7 @@ mod sums;
 mod vitals;
 mod vocabulary;
 mod waits;
+mod waves;
 mod worker;
 mod zones;
 
@@ -148,6 +150,7 @@ impl Scheduler {
             // The log does not say why an output went, and to take a corrupt one for evicted costs little.
             if let Record::OutputDropped { task, .. } = record
                 && !scheduler.state.task(task).is_saved
+                && scheduler.state.task(task).holders.is_empty()
             {
                 scheduler.state.stage_mut(task).is_evicted = true;
             }
@@ -209,14 +212,14 @@ impl Scheduler {
         match news {
             News::Heartbeat(heartbeat) => {
                 overflow::handle_heartbeat(state, worker, &heartbeat);
-                disks::handle_heartbeat(state, worker, &heartbeat);
+                disks::handle_heartbeat(state, copier, worker, &heartbeat);
                 stragglers.handle_heartbeat(state, health, worker, heartbeat);
             }
             News::Ready(attempt) => attempts::handle_ready(state, worker, attempt),
             News::Computing(attempt) => _ = attempts::handle_start(state, worker, attempt),
             News::Finished(attempt, product) => self.handle_result(worker, attempt, product),
             News::Failed(attempt, failure) => {
-                results::handle_failure(state, &mut self.backoff, worker, attempt, failure)
+                results::handle_failure(state, copier, &mut self.backoff, worker, attempt, failure)
             }
             News::SourceUnreachable { source, retries } => stragglers.waits.handle_cut(state, worker, source, retries),
             News::SourceReachable { source } => stragglers.handle_healed_cut(state, health, worker, source),
@@ -227,13 +230,15 @@ impl Scheduler {
                 results::handle_bad_copy(state, &mut self.backoff, worker, task, holder)
             }
             News::Copied { task, digest } => {
-                copier.handle_copy_ended(state, worker, task, Some(digest));
+                if let Some(emptied) = copier.handle_copy_ended(state, worker, task, Some(digest)) {
+                    disks::make_room(state, copier, emptied);
+                }
                 drains.handle_copy_ended(state, copier, task);
             }
-            News::CopyFailed { task } => copier.handle_copy_ended(state, worker, task, None),
+            News::CopyFailed { task } => _ = copier.handle_copy_ended(state, worker, task, None),
             News::SaveEnded { task, digest } => {
                 overflow::handle_save_ended(state, worker, task, digest);
-                disks::make_room(state, worker);
+                disks::make_room(state, copier, worker);
                 drains.handle_copy_ended(state, copier, task);
             }
             News::Draining { left_ms } => drains.handle_notice(state, copier, worker, left_ms),
@@ -258,7 +263,7 @@ impl Scheduler {
             holdups::handle_task_finished(state, backoff, task, product.compute_ms);
             dispatcher.shares.handle_attempt_finished(state, worker, attempt, product.compute_ms);
             homes::handle_task_finished(state, worker, task);
-            disks::make_room(state, worker);
+            disks::make_room(state, copier, worker);
             copier.handle_task_finished(state, worker, task, product);
         }
         drains.handle_result(state, copier, worker);
@@ -276,6 +281,7 @@ impl Scheduler {
         self.backoff.handle_tick(state);
         crowding::resume_jobs_that_made_room(state);
         crowding::fail_a_job_if_all_disks_stay_full(state);
+        state.outlook = disks::Outlook::of(state);
         self.churn.handle_tick(state);
         copier.handle_tick(state);
         self.drains.handle_tick(state, copier);

@@ -22,7 +22,7 @@ use crate::shares::{self, PRIORITY_WEIGHT, Shares};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::Attempt;
-use crate::{attempts, crowding, retries};
+use crate::{attempts, crowding, disks, retries};
 
 /// How long a job waits before any task is stopped for it, and for how long its share is kept between two stages.
 const PATIENCE_MS: Millis = 1_000;
@@ -292,7 +292,7 @@ impl Preemption {
         if own.queue.first().is_none() || state.jobs.values().all(|other| other.priority >= own.priority) {
             return Vec::new();
         }
-        let full = state.workers_where(|it| it.disk_full_since.is_some());
+        let full = state.workers_where(|it| disks::is_out_of_room(state, it));
         let full_slots: u64 = full.iter().map(|id| u64::from(state.workers[id].slots.count)).sum();
         // Disks fill and empty by turns, so no time is forgiven.
         let crowded_ms = &mut self.standing(job).crowded_ms;

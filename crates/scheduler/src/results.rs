@@ -89,6 +89,7 @@ fn invalidate(state: &mut State, copier: &mut Copier, task: TaskId) -> bool {
 
 pub(crate) fn handle_failure(
     state: &mut State,
+    copier: &mut Copier,
     backoff: &mut Backoff,
     worker: WorkerId,
     id: AttemptId,
@@ -112,7 +113,7 @@ pub(crate) fn handle_failure(
     };
     match failure {
         Failure::Query(error) => state.fail_job(id.task.job, error),
-        Failure::DiskFull => disks::handle_disk_state(state, worker, true),
+        Failure::DiskFull => disks::handle_failure(state, copier, worker, id.task),
         _ if is_repeat => backoff.delay(state, id.task, task.failures.failed_on.len()),
         Failure::NeedsMemory(_) | Failure::Overrun(_) | Failure::Access(_) => {}
         Failure::Transient(_) => {

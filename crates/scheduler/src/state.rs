@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::api::Command;
 use crate::config::Config;
 use crate::deaths::Deaths;
+use crate::disks::Outlook;
 use crate::fallback::Fallback;
 use crate::graph::{Job, Seat, Stage, Task};
 use crate::preemption::Curb;
@@ -38,6 +39,7 @@ pub(crate) struct State {
     pub store_trusted_until: Millis,
     /// The outputs that readers get only once they are saved.
     pub withheld: BTreeSet<TaskId>,
+    pub outlook: Outlook,
     pub deaths: Deaths,
     pub fallback: Fallback,
     pub curb: Curb,

@@ -145,11 +145,19 @@ pub enum Probe {
     Gone,
 }
 
-/// The room that a worker's outputs have is the sum of the two.
+/// The room that a worker's outputs have is the sum of the three.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskSpace {
     pub free_bytes: u64,
     pub output_bytes: u64,
+    pub prefetched_bytes: u64,
+}
+
+impl DiskSpace {
+    /// What further outputs could take, since prefetched input gives way to them.
+    pub fn spare_bytes(self) -> u64 {
+        self.free_bytes + self.prefetched_bytes
+    }
 }
 
 /// What a worker says of itself at regular intervals.
@@ -255,7 +263,7 @@ pub enum Order {
         job: JobId,
         inputs: Vec<Dependency>,
         rank: u64,
-        /// While the producers are still running: about how large the inputs will be in the end.
+        /// About how large the inputs are, if no attempt needs them yet.
         expected_bytes: Option<u64>,
     },
     /// Delete what was prefetched of this stage's outputs: these buckets, or else everything.

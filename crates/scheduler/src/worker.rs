@@ -194,7 +194,7 @@ impl Worker {
     /// Counts an output that it has gained, or with a negative size lost.
     pub fn count_output(&mut self, bytes: i64) {
         self.largest_output_bytes = self.largest_output_bytes.max(bytes.max(0) as u64);
-        if let Some(DiskSpace { free_bytes, output_bytes }) = &mut self.disk {
+        if let Some(DiskSpace { free_bytes, output_bytes, .. }) = &mut self.disk {
             *free_bytes = free_bytes.saturating_add_signed(-bytes);
             *output_bytes = output_bytes.saturating_add_signed(bytes);
         }

@@ -16,14 +16,16 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Place, Section, Want};
 use reweave_scheduler::{Digest, JobId, Product, StageId, TaskId};
 use reweave_shuffle::{Output, Span, whole_blocks};
 use reweave_storage::{Reach, read_onto};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
 
 use crate::folder::{DiskQueue, TempPath};
+use crate::kept_index::{self, KeptIndex};
 use crate::meter::Meter;
 use crate::neighbours::Neighbourhood;
 
@@ -52,11 +54,11 @@ pub struct TaskResult {
 pub struct StoredOutput {
     pub digest: Digest,
     pub bytes: u64,
-    /// What was reported when the output was made here. A copy has none. This and the index are forgotten if the block
-    /// store has no memory for them.
+    /// What was reported when the output was made here. A copy has none. It is forgotten if the block store has no
+    /// memory for it.
     pub made: Option<TaskResult>,
-    index: Option<Output>,
-    /// The memory that the index and the report take.
+    index: KeptIndex,
+    /// The memory that the report takes.
     room: Option<OwnedSemaphorePermit>,
     /// The file, which stays open after its first read if a descriptor can be spared.
     kept: OnceLock<(File, OwnedSemaphorePermit)>,
@@ -68,18 +70,18 @@ impl StoredOutput {
     pub fn open(temp: TempPath, digest: Digest) -> io::Result<Self> {
         let index = Output::open_expecting(&temp.path, digest)?;
         let bytes = index.bytes;
-        Ok(Self { digest, bytes, made: None, index: Some(index), room: None, kept: OnceLock::new(), temp })
+        Ok(Self { digest, bytes, made: None, index: KeptIndex::new(index), room: None, kept: OnceLock::new(), temp })
     }
 
     fn spans(&self, part: &Part, reach: Reach, spans: &mut VecDeque<Span>) -> io::Result<()> {
-        match (part, &self.index) {
-            (Part::File, _) => spans.push_back(Span::of_file(self.bytes)),
-            (Part::Buckets(buckets), Some(index)) => {
-                spans.extend(buckets.iter().flat_map(|buckets| index.spans(buckets.clone())))
-            }
-            (Part::Buckets(_), None) if reach == Reach::Cache => return Err(io::ErrorKind::WouldBlock.into()),
-            (Part::Buckets(buckets), None) => {
-                let index = Output::open_expecting(&self.temp.path, self.digest)?;
+        let load = || match reach {
+            Reach::Cache => Err(io::ErrorKind::WouldBlock.into()),
+            Reach::Disk => Output::open_expecting(&self.temp.path, self.digest),
+        };
+        match part {
+            Part::File => spans.push_back(Span::of_file(self.bytes)),
+            Part::Buckets(buckets) => {
+                let index = self.index.get_or_load(load)?;
                 spans.extend(buckets.iter().flat_map(|buckets| index.spans(buckets.clone())))
             }
         }
@@ -90,6 +92,8 @@ impl StoredOutput {
 pub struct BlockStore {
     outputs: RwLock<BTreeMap<TaskId, Arc<StoredOutput>>>,
     room: Arc<Semaphore>,
+    least_room: usize,
+    last_sweep: Mutex<Instant>,
     descriptors: Arc<Semaphore>,
     readers: DiskQueue,
 }
@@ -100,6 +104,8 @@ impl BlockStore {
         Self {
             outputs: RwLock::default(),
             room: Arc::new(Semaphore::new(room)),
+            least_room: room / 8,
+            last_sweep: Mutex::new(Instant::now()),
             descriptors: Arc::new(Semaphore::new(descriptors)),
             readers: DiskQueue::new(READERS, meter),
         }
@@ -112,18 +118,25 @@ impl BlockStore {
 
     /// Stores `held` unless the task has an output here already. Returns the one that stays.
     pub fn keep(&self, task: TaskId, mut held: StoredOutput) -> Arc<StoredOutput> {
-        let bytes =
-            held.index.as_ref().map_or(0, Output::index_bytes) + held.made.as_ref().map_or(0, |made| made.report.len());
-        held.room = self.take_room(bytes);
-        if held.room.is_none() {
-            (held.index, held.made) = (None, None);
-        }
+        self.forget_idle_indexes();
+        held.room = self.take_room(held.made.as_ref().map_or(0, |made| made.report.len()));
+        held.made.take_if(|_| held.room.is_none());
+        held.index.count_against(&self.room);
         self.outputs.write().entry(task).or_insert_with(|| Arc::new(held)).clone()
     }
 
     /// Takes from the memory that is set aside for indexes, if enough is left.
     pub fn take_room(&self, bytes: usize) -> Option<OwnedSemaphorePermit> {
-        self.room.clone().try_acquire_many_owned(bytes.try_into().unwrap_or(u32::MAX)).ok()
+        kept_index::take_room(&self.room, bytes)
+    }
+
+    /// Does so only if little room is left, and at most ten times in the time that makes an index idle.
+    fn forget_idle_indexes(&self) {
+        let mut last_sweep = self.last_sweep.lock();
+        if self.room.available_permits() < self.least_room && last_sweep.elapsed() >= kept_index::IDLE / 10 {
+            *last_sweep = Instant::now();
+            self.outputs.read().values().for_each(|held| held.index.forget_if_idle());
+        }
     }
 
     pub fn get(&self, task: TaskId) -> Option<Arc<StoredOutput>> {
@@ -159,6 +172,7 @@ impl BlockStore {
 
     /// Begins to answer a request.
     pub fn read(&self, job: JobId, wants: &[Want]) -> Reading {
+        self.forget_idle_indexes();
         let outputs = self.outputs.read();
         let mut segments = VecDeque::new();
         for Want { stage, part, producers } in wants {

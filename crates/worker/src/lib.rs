@@ -22,6 +22,7 @@ mod event;
 mod feed;
 mod folder;
 mod gather;
+mod kept_index;
 mod locations;
 mod machine;
 mod meter;

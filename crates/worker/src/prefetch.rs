@@ -126,12 +126,20 @@ impl Prefetches {
         self.0.retain(|prefetch| is_wanted(prefetch.job, prefetch.staging.inputs[prefetch.input].stage));
     }
 
-    pub fn release(&self, worker: &Worker, job: JobId, stage: StageId, buckets: Range<u32>) {
-        for Prefetch { staging, input, .. } in self.0.iter().filter(|prefetch| prefetch.job == job) {
-            if staging.inputs[*input].stage == stage {
+    /// Gives up these buckets, and forgets the prefetches that then have none.
+    pub fn release(&mut self, worker: &Worker, job: JobId, stage: StageId, buckets: Range<u32>) {
+        self.0.retain(|Prefetch { job: own_job, staging, input, .. }| {
+            let is_concerned = (*own_job, staging.inputs[*input].stage) == (job, stage);
+            if is_concerned {
                 staging.release(worker, *input, buckets.clone());
             }
-        }
+            !is_concerned || !staging.buckets(*input).is_empty()
+        });
+    }
+
+    /// What releasing them all would free on the disk.
+    pub fn disk_bytes(&self) -> u64 {
+        self.0.iter().map(|prefetch| prefetch.staging.disk_bytes(prefetch.input)).sum()
     }
 
     /// Divides an input's buckets, in order, into those that some prefetch has and those that none has.

@@ -187,7 +187,11 @@ impl Session {
         let ms = |duration: Duration| duration.as_millis() as u64;
         Heartbeat {
             disk_full: folder.is_full(),
-            disk: folder.free_bytes().map(|free_bytes| DiskSpace { free_bytes, output_bytes: block_store.bytes() }),
+            disk: folder.free_bytes().map(|free_bytes| DiskSpace {
+                free_bytes,
+                output_bytes: block_store.bytes(),
+                prefetched_bytes: self.prefetches.disk_bytes(),
+            }),
             elapsed_ms: ms(elapsed),
             computing_ms: ms(usage.busy),
             cpu_ms: ms(usage.cpu),

@@ -48,7 +48,7 @@ pub struct Staging {
     pub inputs: Vec<Dependency>,
     /// Whether it is kept for attempts that may be far in the future.
     is_prefetch: bool,
-    /// For a prefetch that began before its producers had finished, an estimate of its final size.
+    /// For a prefetch that began before any attempt needed it, an estimate of its final size.
     expected_bytes: Option<u64>,
     max_bucket_bytes: u64,
     state: Mutex<State>,
@@ -138,6 +138,12 @@ impl Staging {
             start = end.saturating_add(1);
         }
         ranges
+    }
+
+    pub fn disk_bytes(&self, input: usize) -> u64 {
+        let state = self.state.lock();
+        let extents = state.buckets.range((input, 0)..(input + 1, 0)).flat_map(|(_, bucket)| &bucket.on_disk);
+        extents.map(|extent| extent.bytes as u64).sum()
     }
 
     /// Gives up these buckets, and frees their memory and their part of the scratch file.

@@ -19,7 +19,7 @@ pub struct Batches {
     size: usize,
     /// The producers whose location has not been given yet, and how many they are.
     is_unlocated: Vec<bool>,
-    unlocated: usize,
+    pub unlocated: usize,
     /// For each source, the outputs that are still too few to be worth a request.
     waiting: BTreeMap<WorkerId, Vec<u32>>,
 

@@ -18,6 +18,7 @@ pub struct Serving {
 impl World<'_> {
     /// Returns when the sources will have read a part of this many outputs.
     pub fn serve(&mut self, reads: u64) -> Millis {
+        self.outcome.parts_read += reads;
         let (us, serving) = (reads * self.setup.read_us / u64::from(self.setup.workers.max(1)), &mut self.serving);
         serving.asked_us += us;
         serving.busy_until_us = serving.busy_until_us.max(self.now * 1_000) + us;
@@ -65,8 +66,10 @@ impl World<'_> {
             setup.work(id.task).compute_ms
         } else {
             let stage = setup.stage(id.task);
-            let all_ms: Millis = stage.work.iter().map(|work| work.compute_ms).sum();
-            let all_bytes: u64 = stage.shape.tasks.iter().map(|task| task.input_bytes).sum();
+            let (all_ms, all_bytes) = *self.stage_totals.entry((id.task.job, id.task.stage)).or_insert_with(|| {
+                let all_ms = stage.work.iter().map(|work| work.compute_ms).sum();
+                (all_ms, stage.shape.tasks.iter().map(|task| task.input_bytes).sum())
+            });
             (all_ms as f64 * setup.shape(id.task).input_bytes as f64 / all_bytes.max(1) as f64) as Millis
         };
         if takes_ms > 3 * (predicted_ms * 100 / setup.speed_percent[setup.speed_percent.len() / 2]) {

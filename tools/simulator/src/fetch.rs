@@ -46,7 +46,7 @@ impl World<'_> {
             let bytes = self.setup.bytes_read(task.job, input);
             all_bytes += bytes;
             let (parts, gaps) = self.cover(id, task.job, input);
-            if gaps.is_empty() && !parts.iter().any(|part| part.borrow().has_released_any_of(&input.buckets)) {
+            if gaps.is_empty() {
                 prefetched.push(parts);
             } else {
                 fetched_bytes += bytes;

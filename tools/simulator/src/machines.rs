@@ -75,6 +75,8 @@ pub struct Worker {
     pub disk: BTreeMap<TaskId, Output>,
     /// Counts the changes to the disk that can make a read fail.
     pub deletions: u64,
+    /// The bytes of its outputs, and how many outputs and deletions it had when they were added up.
+    pub disk_total: std::cell::Cell<((usize, u64), u64)>,
     pub tables: BTreeMap<(JobId, StageId), TableId>,
     pub prefetches: Vec<SharedPrefetch>,
     /// The sources that fail or keep it waiting, and since when.
@@ -146,10 +148,6 @@ pub struct Prefetch {
 }
 
 impl Prefetch {
-    pub fn has_released_any_of(&self, buckets: &Range<u32>) -> bool {
-        self.spent.iter().any(|spent| spent.start.max(buckets.start) < spent.end.min(buckets.end))
-    }
-
     pub fn is_complete(&self, now: Millis) -> bool {
         self.batches.is_none() && self.gathering.is_complete(now)
     }

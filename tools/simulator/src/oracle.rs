@@ -326,6 +326,7 @@ impl<'a> Oracle<'a> {
                 );
             }
             Record::TaskFinished { attempt, worker, product, .. } => {
+                outcome.scans_finished += u64::from(attempt.task.stage == 0);
                 if let Some(probation) = self.offenders.get_mut(&worker).filter(|it| it.attempts.contains(&attempt)) {
                     probation.compute_ms += product.compute_ms;
                 }

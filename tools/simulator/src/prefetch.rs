@@ -12,13 +12,31 @@ use crate::machines::{Gathering, Prefetch, SharedPrefetch};
 use crate::world::World;
 
 impl Prefetch {
-    /// The buckets that have not been released.
-    pub fn inventory(&self) -> Vec<(JobId, Dependency)> {
-        let is_kept = |&bucket: &u32| !self.is_released && !self.has_released_any_of(&(bucket..bucket + 1));
-        let kept: Vec<u32> = self.input.buckets.clone().filter(is_kept).collect();
-        let input = |run: &[u32]| Dependency { buckets: run[0]..run[0] + run.len() as u32, ..self.input.clone() };
-        kept.chunk_by(|bucket, next| bucket + 1 == *next).map(|run| (self.job, input(run))).collect()
+    /// The buckets that have not been released, in order.
+    fn kept(&self) -> Vec<Range<u32>> {
+        if self.is_released { Vec::new() } else { gaps(&self.input.buckets, self.spent.clone()) }
     }
+
+    pub fn kept_buckets(&self) -> u64 {
+        self.kept().iter().map(|buckets| buckets.len() as u64).sum()
+    }
+
+    pub fn inventory(&self) -> Vec<(JobId, Dependency)> {
+        self.kept().into_iter().map(|buckets| (self.job, Dependency { buckets, ..self.input.clone() })).collect()
+    }
+}
+
+/// What none of the parts covers.
+fn gaps(all: &Range<u32>, mut parts: Vec<Range<u32>>) -> Vec<Range<u32>> {
+    parts.sort_by_key(|part| part.start);
+    let (mut gaps, mut next) = (Vec::new(), all.start);
+    for part in parts {
+        gaps.push(next..part.start.min(all.end));
+        next = next.max(part.end);
+    }
+    gaps.push(next..all.end);
+    gaps.retain(|gap| !gap.is_empty());
+    gaps
 }
 
 impl World<'_> {
@@ -29,7 +47,9 @@ impl World<'_> {
                 let input = Dependency { buckets, ..input.clone() };
                 let segment_bytes = self.setup.bytes_read(job, &input) / input.producers.len().max(1) as u64;
                 let mut wants = self.wants(id, job, &input);
-                let unlocated = wants.extract_if(.., |want| is_early && want.source.is_none()).next();
+                let is_whole =
+                    input.producers.len() == self.setup.jobs[job as usize].stages[input.stage as usize].work.len();
+                let unlocated = wants.extract_if(.., |want| is_early && is_whole && want.source.is_none()).next();
                 // Only homes with the same size of batch share the work of simulating them, so it is rounded.
                 let size = (REQUEST_BYTES * 3 / 4 / segment_bytes.max(1)).next_power_of_two() as usize;
                 let batches = unlocated.map(|it| self.tables.batches(&it, input.producers.end as usize, size));
@@ -59,21 +79,17 @@ impl World<'_> {
 
     /// The prefetches that hold a part of this input, and the buckets that none of them holds.
     pub fn cover(&self, id: WorkerId, job: JobId, input: &Dependency) -> (Vec<SharedPrefetch>, Vec<Range<u32>>) {
-        let overlaps = |prefetch: &&SharedPrefetch| {
-            let Prefetch { job: own_job, input: own, is_released, .. } = &*prefetch.borrow();
-            (*own_job, own.stage, &own.producers, *is_released) == (job, input.stage, &input.producers, false)
-                && own.buckets.start.max(input.buckets.start) < own.buckets.end.min(input.buckets.end)
+        let overlaps = |own: &Range<u32>| own.start.max(input.buckets.start) < own.end.min(input.buckets.end);
+        let holds_some = |prefetch: &&SharedPrefetch| {
+            let prefetch @ Prefetch { input: own, .. } = &*prefetch.borrow();
+            (prefetch.job, own.stage, &own.producers) == (job, input.stage, &input.producers)
+                && overlaps(&own.buckets)
+                && prefetch.kept().iter().any(overlaps)
         };
         let mut parts: Vec<SharedPrefetch> =
-            self.workers[id as usize].prefetches.iter().filter(overlaps).cloned().collect();
+            self.workers[id as usize].prefetches.iter().filter(holds_some).cloned().collect();
         parts.sort_by_key(|part| part.borrow().input.buckets.start);
-        let (mut gaps, mut next) = (Vec::new(), input.buckets.start);
-        for buckets in parts.iter().map(|part| part.borrow().input.buckets.clone()) {
-            gaps.push(next..buckets.start);
-            next = buckets.end;
-        }
-        gaps.push(next..input.buckets.end);
-        gaps.retain(|gap| !gap.is_empty());
+        let gaps = gaps(&input.buckets, parts.iter().flat_map(|part| part.borrow().kept()).collect());
         (parts, gaps)
     }
 
@@ -88,8 +104,13 @@ impl World<'_> {
     pub fn release_buckets(&mut self, id: WorkerId, job: JobId, stage: StageId, buckets: Range<u32>) {
         for prefetch in &self.worker(id).prefetches {
             let prefetch = &mut *prefetch.borrow_mut();
-            if (prefetch.job, prefetch.input.stage) == (job, stage) {
-                prefetch.spent.push(buckets.clone());
+            let own = buckets.start.max(prefetch.input.buckets.start)..buckets.end.min(prefetch.input.buckets.end);
+            if (prefetch.job, prefetch.input.stage) == (job, stage) && !own.is_empty() {
+                match prefetch.spent.last_mut() {
+                    Some(last) if last.end == own.start => last.end = own.end,
+                    _ => prefetch.spent.push(own),
+                }
+                prefetch.is_released |= prefetch.kept_buckets() == 0;
             }
         }
     }

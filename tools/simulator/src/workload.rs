@@ -139,6 +139,7 @@ const SAMPLE: StageId = 2;
 pub const JOIN: StageId = 3;
 const SUMMARIES: StageId = 4;
 const CONDENSED: StageId = 5;
+pub const WINDOW: StageId = 6;
 /// How many neighbouring summaries are condensed into one.
 const SUMMARIES_PER_GROUP: u32 = 64;
 /// One scan in this many has the hot parcel.

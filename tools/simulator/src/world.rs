@@ -47,6 +47,8 @@ pub struct World<'a> {
     pub cuts: BTreeMap<(Option<WorkerId>, Option<WorkerId>), Millis>,
     pub storage_errs_until: Millis,
     pub serving: Serving,
+    /// The time and the input of all the tasks of each stage, once they have been needed.
+    pub stage_totals: BTreeMap<(JobId, StageId), (Millis, u64)>,
     pub coordinator: Coordinator,
     /// Every process that ever ran, by id.
     pub workers: Vec<Worker>,
@@ -67,6 +69,7 @@ impl<'a> World<'a> {
             cuts: BTreeMap::new(),
             storage_errs_until: 0,
             serving: Serving::default(),
+            stage_totals: BTreeMap::new(),
             coordinator: Coordinator::default(),
             workers: Vec::new(),
             tables: Tables::default(),
