@@ -60,6 +60,8 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Half of the night](half-of-the-night.md)
 - [The whole night](the-whole-night.md)
 - [The second run at 40 TB](the-second-run-at-40-tb.md)
+- [The third run at 40 TB](the-third-run-at-40-tb.md)
+- [Where the night's time goes, beside the limit](where-the-nights-time-goes.md)
 - [The limits of scale](limits-of-scale.md)
 - [Narrow, against 31a55ce](narrow-against-the-last-release.md)
 - [Reactions that cost less than the fault](reactions-that-cost-less.md)
@@ -68,6 +70,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Tiny shares: a shuffle in two hops](shuffles-in-two-hops.md)
 - [What a storm of losses costs](waiting-out-a-storm-of-losses.md)
 - [Small disks: what to evict, and when](small-disks.md)
+- [Shuffles on a lean fleet](shuffles-on-a-lean-fleet.md)
 - [Deaths by chance, and tasks that kill](deaths-by-chance.md)
 - [Working through a notice](working-through-a-notice.md)
 - [Copying more amid churn](copying-amid-churn.md)

@@ -17,3 +17,11 @@ output that finds no room keeps only its digest and its size.
 
 Nothing is evicted, and an output that found no room does not get it later. So a long job's first outputs stay quick and
 its last pay a read for each request. A cache would share the room better; none was built or measured.
+
+## Later: idle indexes give way
+
+Once [the lineage stayed on small disks](shuffles-on-a-lean-fleet.md), first come first served was the wrong way round. At 40 TB on 178 workers an index has 268 KB, a worker
+has 110 MB for them, and it holds about 400 outputs of the two large shuffles. So the scan's, which only a loss would read, would have kept out the last of the join's and all of the window's.
+
+Now, when under an eighth of the room is left, [an index](../crates/worker/src/kept_index.rs) that has not been used for 10 s is forgotten, and one that is read from its file is kept if there is room.
+Least recently used was not taken: homes go round a stage's outputs in turn, which is its worst case. The gain was not measured by itself.
