@@ -275,6 +275,20 @@ def test_18_the_description_of_a_shuffle_does_not_grow_with_maps_times_buckets(c
     assert len(tasks) > 500 and max(len(task["reads"]) for task in tasks) <= 5
 
 
+@pytest.mark.parametrize("key", ["0", "NULL"])
+@pytest.mark.parametrize(
+    "over", ["PARTITION BY k ORDER BY o DESC NULLS FIRST", "PARTITION BY k::VARCHAR ORDER BY o % 3, v", "ORDER BY o"]
+)
+def test_a_window_of_counts_reads_its_rows_once(cluster, tmp_path, key, over):
+    tables = hub(
+        tmp_path, 30_000, key=key, order="nullif(i * 7 % 101, 5)", value="nullif(i % 13, 2)", rows_per_file=900
+    )
+    query = windows("rank()", "percent_rank()", "cume_dist()", "count(v)", "count(*) FILTER (WHERE v > 5)", over=over)
+    result = tables.check(cluster, query, task_bytes=40_000)
+    titles = [stage["title"] for stage in result.events.stages().values()]
+    assert splits(result) and [it for it in titles if "summarize" in it] == ["summarize counts, shuffle"]
+
+
 def test_each_of_fifty_warm_keys_is_named(cluster, tmp_path):
     tables = Tables(tmp_path).add("t", "SELECT i AS id, i % 50 AS k, i AS o FROM range(30000) r(i)", rows_per_file=5000)
     result = tables.check(cluster, windows("rank()"), task_bytes=8000)

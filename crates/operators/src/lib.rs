@@ -64,4 +64,5 @@ pub use profile::{OperatorMetrics, Profile};
 pub use recursion::Recursion;
 pub use task::{Context, run};
 pub use unnest::Unnest;
+pub use window::tally::{AddTallies, Tally};
 pub use window::{Bound, Frame, Units, Window, WindowCall, WindowFunction};

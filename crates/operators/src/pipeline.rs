@@ -26,6 +26,7 @@ use crate::profile::Profiler;
 use crate::selection::Selection;
 use crate::spill::Spillable;
 use crate::streams::execute;
+use crate::window::tally;
 use crate::{Aggregate, Emit, Expression, Node, Operator, sort};
 
 /// Once a filter's conditions have left one row in this many, the next is tested on those rows alone.
@@ -148,6 +149,10 @@ fn open_holder(
             Operator::Sort { keys, .. } => sort::sort(inputs.remove(0), &schemas[0], keys, usize::MAX, &output, memory),
             Operator::Window(window) => return window.evaluate(inputs, schemas, output, memory),
             Operator::Summarize(window) => window.summarize(inputs, schemas, output, memory),
+            Operator::AddTallies(work) => tally::add_up(work, inputs.remove(0), &schemas[0], output),
+            Operator::SummarizeTallies { window, pieces } => {
+                tally::summarize(window, pieces, inputs.remove(0), &schemas[0], output, memory)
+            }
             other => Err(internal_datafusion_err!("{other:?} holds no rows")),
         };
         Ok(Box::new(std::iter::once(whole)) as Batches)

@@ -1,6 +1,7 @@
 //! What the planner asks of a task, and what the task answers. Columns have positions and types, but no names, so
 //! that two uses of one subquery make equal plans.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::datatypes::{DataType, SchemaRef};
@@ -10,7 +11,9 @@ use reweave_shuffle::{OutputStatistics, Read, Routing, SortKey};
 use reweave_tables::{Destination, FilePart, Layout, SkippedLines, WrittenFile};
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, BloomFilter, Expression, Join, Patch, Profile, Recursion, Unnest, Window, WindowCall};
+use crate::{
+    AddTallies, Aggregate, BloomFilter, Expression, Join, Patch, Profile, Recursion, Tally, Unnest, Window, WindowCall,
+};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct StagePlan {
@@ -82,6 +85,12 @@ pub enum Operator {
     /// Reduces a piece of a hot key to the summary that its other pieces need. It takes the same inputs as `Window`,
     /// and so can also merge summaries.
     Summarize(Window),
+    AddTallies(AddTallies),
+    /// Makes the summaries that these pieces read, from the tallies of all pieces.
+    SummarizeTallies {
+        window: Window,
+        pieces: Range<u32>,
+    },
     /// Drops the rows whose rank, by the window's one call, is sure to be above `most`. It holds `chunk_bytes` of rows
     /// at a time.
     RankLimit {
@@ -101,6 +110,8 @@ pub enum Sink {
         routing: Routing,
         run_bytes: u64,
         sample_bytes: u64,
+        /// What to count for a window. The counts go to the bucket after the routing's last.
+        tally: Option<Box<Tally>>,
     },
     /// Gathers output statistics, and keeps no rows.
     Sample {

@@ -39,10 +39,13 @@ impl Sink {
         context: &Context,
     ) -> Result<Report> {
         match self {
-            Sink::Shuffle { routing, run_bytes, sample_bytes } => {
+            Sink::Shuffle { routing, run_bytes, sample_bytes, tally } => {
                 let run_bytes = if memory.can_hold(*run_bytes as usize)? { *run_bytes } else { memory.planned / 16 };
                 let file = OnDisk(on_disk(|| File::create(&context.output))?);
-                shuffle(batches, Writer::new(file, routing, run_bytes, *sample_bytes, seed), *sample_bytes)
+                let mut writer = Writer::new(file, routing, run_bytes, *sample_bytes, seed);
+                let Some(tally) = tally else { return shuffle(batches, writer, *sample_bytes) };
+                tally.write(batches, types, routing, context.index, &mut writer)?;
+                finish(writer, *sample_bytes)
             }
             Sink::Sample { routing, sample_bytes } => {
                 let report = shuffle(
@@ -88,6 +91,10 @@ fn shuffle(batches: Batches, mut writer: Writer<impl Write>, sample_bytes: u64) 
     for batch in batches {
         writer.write(batch?)?;
     }
+    finish(writer, sample_bytes)
+}
+
+fn finish(writer: Writer<impl Write>, sample_bytes: u64) -> Result<Report> {
     let (mut statistics, digest, bytes_out) = writer.finish()?;
     statistics.shrink_samples(sample_bytes);
     Ok(Report { rows_out: statistics.rows, bytes_out, digest, statistics, ..Report::default() })

@@ -5,9 +5,10 @@
 //! rows have the same order value, a cut falls inside that tie, and sends a given fraction of those rows to each side.
 //! Where the rows of a tie must keep their order, it gets a bucket of its own instead, which can be read in slices.
 //!
-//! Invariant: the cuts are in order, and fewer than `MAX_BUCKETS`. Any such cuts give right answers, so a poor sample
-//! costs only balance.
+//! Invariant: the cuts are in order, and leave one of `MAX_BUCKETS` free for tallies. Any such cuts give right answers,
+//! so a poor sample costs only balance.
 
+use reweave_operators::Window;
 use reweave_shuffle::{Cut, MAX_BUCKETS, Point, SortKey};
 
 /// How an operator needs its input divided among tasks: by these keys, and within a key by this order.
@@ -21,6 +22,8 @@ pub struct Distribution {
     pub whole_keys_for: Option<String>,
     /// Whether rows that tie must stay in the order in which they came.
     pub keeps_order_of_ties: bool,
+    /// The window for which the pieces of hot keys are [tallied](crate::tallies) as they are written.
+    pub tallied_for: Option<Window>,
 }
 
 /// A sampled row's place in the range, and how many bytes of rows it stands for.
@@ -50,7 +53,7 @@ pub fn cuts(mut points: Vec<Weighted>, step: u64, heavy: u64, distribution: &Dis
     loop {
         // A hot key makes up to three more cuts than its bytes call for, so the count is known only by trying.
         let cuts = cuts_every(&points, step, (heavy as f64).max(step), distribution);
-        if cuts.len() < MAX_BUCKETS as usize {
+        if cuts.len() + 1 < MAX_BUCKETS as usize {
             assert!(cuts.is_sorted(), "rows are routed by a binary search of the cuts");
             return cuts;
         }

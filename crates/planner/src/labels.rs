@@ -61,7 +61,8 @@ fn label_of(operator: &Operator, plan: Option<&LogicalPlan>) -> String {
         Operator::Aggregate(it) if matches!(it.emit, Emit::Values) => "aggregate",
         Operator::Aggregate(_) => "partial aggregate",
         Operator::Window(_) => "window",
-        Operator::Summarize(_) => "summarize a window",
+        Operator::Summarize(_) | Operator::SummarizeTallies { .. } => "summarize a window",
+        Operator::AddTallies(_) => "add up counts",
         Operator::RankLimit { .. } => "top rows of each key",
     };
     match (operator, plan) {

@@ -57,6 +57,7 @@ mod stage;
 mod subquery;
 mod subquery_guards;
 mod summaries;
+mod tallies;
 #[cfg(test)]
 mod tests;
 mod trace;

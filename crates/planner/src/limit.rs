@@ -108,7 +108,7 @@ impl Planner<'_> {
         };
         let window = Window { keys: Vec::new(), order: Vec::new(), calls: vec![call] };
         let (width, splits) = (stored.types.len(), vec![stored.split(0..1, slices.len(), &[])]);
-        let key_groups = KeyGroups { exchange: Arc::new(stored), groups: vec![slices], splits };
+        let key_groups = KeyGroups { exchange: Arc::new(stored), groups: vec![slices], sources: Vec::new(), splits };
         let neighbours =
             self.summarize_neighbours(&key_groups, &window).await?.expect("a summary of counts is never too large");
         let mut rows = evaluating(&window, &key_groups, &neighbours, &[DataType::Int64])?.step("limit");

@@ -35,6 +35,8 @@ pub type KeyGroup = Vec<SizedRead>;
 pub struct KeyGroups {
     pub exchange: Arc<Exchange>,
     pub groups: Vec<KeyGroup>,
+    /// That exchange, and one for each of its buckets that was repartitioned, if the groups read it.
+    pub sources: Vec<Arc<Exchange>>,
     /// What to tell the user of each hot key, in the order of their groups.
     pub splits: Vec<Split>,
 }
@@ -99,7 +101,8 @@ impl Planner<'_> {
         } else if is_divided && !distribution.keys.is_empty() {
             routing.spread = Spread::Even(self.settings.buckets(total, fragment.peak_bytes));
         }
-        self.partition_exchange(self.exchange(fragment, routing, total).await?, distribution).await
+        let exchange = self.tallied_exchange(fragment, routing, total, distribution.tallied_for.as_ref()).await?;
+        self.partition_exchange(exchange, distribution).await
     }
 
     /// Runs a sampling stage. Returns cuts from its sample, and a better estimate of the fragment's size.
@@ -180,7 +183,8 @@ impl Planner<'_> {
         groups.extend(singles(&whole_keys));
         let read: usize = groups.iter().flatten().map(|piece| piece.read.buckets.len()).sum();
         assert_eq!(read, buckets.len(), "every bucket must be in exactly one piece");
-        Ok(KeyGroups { exchange, groups, splits })
+        let sources = buckets.into_iter().map(|bucket| bucket.exchange).unique_by(Arc::as_ptr).collect();
+        Ok(KeyGroups { exchange, groups, sources, splits })
     }
 
     /// Returns the buckets in order, with each oversized one replaced by the finer ones of a repartition.
@@ -214,7 +218,8 @@ impl Planner<'_> {
         }
 
         let moved = moves.iter().map(|(buckets, _)| buckets.start as usize).collect_vec();
-        let finer = self.repartition(exchange, moves, exchange.bytes, "repartition (skew)").await?;
+        let window = distribution.tallied_for.as_ref();
+        let finer = self.repartition(exchange, moves, exchange.bytes, "repartition (skew)", window).await?;
         let mut buckets = buckets.into_iter().map(|bucket| vec![bucket]).collect_vec();
         for (position, finer) in moved.into_iter().zip(finer) {
             buckets[position] = bucket_ranges(&Arc::new(finer), buckets[position][0].continues).collect();

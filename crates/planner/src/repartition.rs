@@ -18,7 +18,8 @@ use std::ops::Range;
 
 use datafusion::common::Result;
 use itertools::Itertools;
-use reweave_shuffle::Routing;
+use reweave_operators::{Tally, Window};
+use reweave_shuffle::{Routing, Spread};
 
 use crate::Planner;
 use crate::exchange::{Exchange, end_to_end};
@@ -26,20 +27,33 @@ use crate::fragment::Fragment;
 
 impl Planner<'_> {
     /// Runs one stage that moves each of these ranges of buckets by its new routing, and returns the new buckets of each
-    /// range. Buckets in no range are left where they are. `total` is as for [`Self::exchange`].
+    /// range. Buckets in no range are left where they are. `total` and `window` are as for
+    /// [`Self::tallied_exchange`].
     pub(crate) async fn repartition(
         &self,
         from: &Exchange,
         moves: Vec<(Range<u32>, Routing)>,
         total: u64,
         step: &'static str,
+        window: Option<&Window>,
     ) -> Result<Vec<Exchange>> {
         let slices_of = |buckets: Range<u32>| buckets.map(|bucket| self.even_slices(from, bucket)).collect_vec();
         let slices = moves.iter().map(|(buckets, _)| slices_of(buckets.clone())).collect_vec();
         let groups = slices.iter().map(|slices| from.task_group(&slices.concat())).collect();
         let bytes = moves.iter().map(|(buckets, _)| from.read(buckets.clone()).bytes).sum();
         let fragment = Fragment { bytes, ..from.fragment(groups) }.step(step);
-        let sink = |group: usize| self.shuffle_sink(&moves[group].1, self.settings.sample_bytes(total));
+        let sink = |group: usize| {
+            let (buckets, routing) = &moves[group];
+            let cut_before = |bucket: u32| match &from.routing.spread {
+                Spread::Cuts(cuts) => {
+                    cuts.get(bucket.checked_sub(1)? as usize).filter(|cut| cut.is_inside_key()).cloned()
+                }
+                Spread::Even(_) => None,
+            };
+            let outer_cuts = [buckets.start, buckets.end].into_iter().filter_map(cut_before).collect();
+            let tally = window.map(|window| Tally { window: window.clone(), outer_cuts });
+            self.shuffle_sink(routing, self.settings.sample_bytes(total), tally)
+        };
         let finished = self.run(fragment, "shuffle", sink).await?;
 
         let mut tasks_of_buckets = end_to_end(slices.iter().flatten().map(Vec::len)).into_iter();
@@ -61,6 +75,6 @@ impl Planner<'_> {
         total: u64,
         step: &'static str,
     ) -> Result<Exchange> {
-        Ok(self.repartition(from, vec![(from.buckets(), routing)], total, step).await?.remove(0))
+        Ok(self.repartition(from, vec![(from.buckets(), routing)], total, step, None).await?.remove(0))
     }
 }

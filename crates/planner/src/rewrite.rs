@@ -147,7 +147,7 @@ impl Planner<'_> {
         };
         let mut tasks = runs.iter().flat_map(|run| table.divide(run, usual)).map(task).collect_vec();
         if !moves.is_empty() {
-            let moved = self.repartition(edits, moves, edits.bytes, "repartition (skew)").await?;
+            let moved = self.repartition(edits, moves, edits.bytes, "repartition (skew)", None).await?;
             for (edits, stretches) in moved.iter().zip(divided) {
                 tasks.extend(stretches.iter().zip(0..).map(|(stretch, bucket)| Task {
                     reads: vec![edits.read(bucket..bucket + 1).read],

@@ -2,6 +2,7 @@
 //!
 //! A first stage reduces each piece to a *summary* of a few rows: counts, partial aggregates, and the rows at its edges
 //! that a frame can reach. A piece is then evaluated between the summaries of the pieces before and after it.
+//! A window that needs only counts usually has [no need](crate::tallies) of that stage.
 //!
 //! If every piece read every other summary, the cost would be the square of their number. So neighbouring pieces form
 //! groups. A piece reads the summaries of its own group, one summary of all the groups before, and one of all the
@@ -35,7 +36,15 @@ const MIN_GROUP_BYTES: u64 = 32 << 10;
 
 /// The summaries that one piece reads, in order: of all the earlier groups, of the earlier pieces of its own group, of
 /// the later pieces of its own group, and of all the later groups. Any of them may be empty.
-pub type Neighbours = [SizedRead; 4];
+type Neighbours = [SizedRead; 4];
+
+/// What the pieces of hot keys read of each other.
+pub struct Neighbourhood {
+    /// Reads one summary.
+    pub reader: Node,
+    /// For each piece, its summaries in order. Half of them come before it.
+    pub reads: Vec<Vec<SizedRead>>,
+}
 
 struct SummaryTree<'a> {
     planner: &'a Planner<'a>,
@@ -56,7 +65,13 @@ impl Planner<'_> {
         &self,
         key_groups: &KeyGroups,
         window: &Window,
-    ) -> Result<Option<Vec<Neighbours>>> {
+    ) -> Result<Option<Neighbourhood>> {
+        let reader = reader(&window.summary_types(&key_groups.exchange.types)?);
+        let neighbours = self.summarize_pieces(key_groups, window).await?;
+        Ok(neighbours.map(|all| Neighbourhood { reader, reads: all.into_iter().map(Vec::from).collect() }))
+    }
+
+    async fn summarize_pieces(&self, key_groups: &KeyGroups, window: &Window) -> Result<Option<Vec<Neighbours>>> {
         let (tasks, types) = (key_groups.hot_tasks(), &key_groups.exchange.types);
         if tasks.is_empty() {
             return Ok(Some(Vec::new()));

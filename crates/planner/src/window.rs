@@ -1,9 +1,9 @@
 //! Plans window functions, also where one key is too large for a task.
 //!
 //! The rows are [partitioned](crate::partition) by the window's key and order, so a hot key becomes pieces that follow
-//! each other in that order. Its pieces are read twice. One stage [summarizes](crate::summaries) each. The next
-//! evaluates each piece between the summaries of the others, and evaluates the small keys as usual. The `window` module
-//! of `reweave_operators` explains why summaries are enough.
+//! each other in that order. One stage [summarizes](crate::summaries) each piece, unless the [counts](crate::tallies)
+//! of the tasks that wrote it will do. The next evaluates each piece between the summaries of the others, and evaluates the
+//! small keys as usual. The `window` module of `reweave_operators` explains why summaries are enough.
 //!
 //! A key is kept whole if a call cannot work from summaries, such as `nth_value`, or if a sliding frame is wider than a
 //! task. The job then fails early, with the key's name, unless one task can hold that key.
@@ -31,7 +31,7 @@ use crate::exchange::task_of;
 use crate::fragment::{Fragment, TaskGroup, unshrunk};
 use crate::nodes::{extend, reader, types_of, width_of};
 use crate::partition::KeyGroups;
-use crate::summaries::Neighbours;
+use crate::summaries::Neighbourhood;
 
 impl Planner<'_> {
     /// `filter` is a condition that the result must pass later. It is not applied here, but one such as `rank <= 10`
@@ -76,9 +76,15 @@ impl Planner<'_> {
             order: window.order.clone(),
             whole_keys_for,
             keeps_order_of_ties: !has_order || has_unnest(input)?,
+            tallied_for: window.needs_only_counts().then(|| window.clone()),
         };
         let (mut key_groups, neighbours) = loop {
             let key_groups = partitioner.partition(rows.clone(), &distribution).await?;
+            if distribution.tallied_for.is_some()
+                && let Some(neighbours) = self.summarize_tallies(&key_groups, &window).await?
+            {
+                break (key_groups, neighbours);
+            }
             if let Some(neighbours) = self.summarize_neighbours(&key_groups, &window).await? {
                 break (key_groups, neighbours);
             }
@@ -87,7 +93,8 @@ impl Planner<'_> {
             distribution.whole_keys_for = Some(reason.to_owned());
             rows.splits.clear();
         };
-        let (task_bytes, mut sizes) = (settings.task_bytes(key_groups.exchange.bytes), neighbours.iter().map(task_of));
+        let (task_bytes, mut sizes) =
+            (settings.task_bytes(key_groups.exchange.bytes), neighbours.reads.iter().map(task_of));
         for split in key_groups.splits.iter_mut().filter(|_| window.slides()) {
             let widest = sizes.by_ref().take(split.pieces as usize).map(|around| around.bytes).max();
             split.frame_bytes = widest.filter(|&bytes| bytes > task_bytes);
@@ -107,14 +114,18 @@ pub fn has_unnest(plan: &LogicalPlan) -> Result<bool> {
 pub fn evaluating(
     window: &Window,
     key_groups: &KeyGroups,
-    neighbours: &[Neighbours],
+    neighbours: &Neighbourhood,
     results: &[DataType],
 ) -> Result<Fragment> {
     let types = &key_groups.exchange.types;
     let alone = extend(reader(types), Operator::Window(window.clone()), results);
     let mut between = alone.clone();
-    between.inputs.extend(vec![reader(&window.summary_types(types)?); 4]);
-    let hot = key_groups.hot_keys().flatten().zip(neighbours).map(|(piece, around)| task_of(once(piece).chain(around)));
+    between.inputs.extend(vec![neighbours.reader.clone(); neighbours.reads.first().map_or(0, Vec::len)]);
+    let hot = key_groups
+        .hot_keys()
+        .flatten()
+        .zip(&neighbours.reads)
+        .map(|(piece, around)| task_of(once(piece).chain(around)));
     let groups = vec![
         TaskGroup::new(alone, key_groups.whole_tasks(), unshrunk),
         TaskGroup::new(between, hot.collect(), unshrunk),

@@ -122,6 +122,11 @@ impl<'a, W: Write> Writer<'a, W> {
     }
 
     pub fn write(&mut self, batch: RecordBatch) -> Result<(), ArrowError> {
+        self.write_routed(batch).map(drop)
+    }
+
+    /// Writes the rows, and returns the bucket of each that was kept.
+    pub fn write_routed(&mut self, batch: RecordBatch) -> Result<Vec<u16>, ArrowError> {
         let batch = self.router.routing.kept_rows(batch)?;
         let first_row = self.first_row.wrapping_add(self.statistics.rows);
         let buckets = self.router.route(&batch, first_row)?;
@@ -129,7 +134,29 @@ impl<'a, W: Write> Writer<'a, W> {
         let new_buffer = || RunBuffer::new(batch.schema(), self.router.routing.buckets(), self.run_bytes);
         let buffer = self.buffer.get_or_insert_with(new_buffer);
         buffer.push(&batch, &buckets)?;
-        if buffer.is_full() { self.write_run() } else { Ok(()) }
+        if buffer.is_full() {
+            self.write_run()?;
+        }
+        Ok(buckets)
+    }
+
+    /// Writes rows of any types to the bucket after the routing's last, as a run of their own. The statistics leave them out.
+    pub fn write_beside(&mut self, batch: &RecordBatch) -> Result<(), ArrowError> {
+        if batch.num_rows() == 0 {
+            return Ok(());
+        }
+        let bucket = u16::try_from(self.router.routing.buckets()).expect("the planner leaves a bucket free");
+        let mut buffer = RunBuffer::new(batch.schema(), 1, crate::MAX_BLOCK_BYTES as u64);
+        buffer.push(batch, &vec![0; batch.num_rows()])?;
+        let (start, mut encoded, mut scratch, mut chain) = (self.written, Vec::new(), Scratch::default(), 0);
+        buffer.drain((crate::MAX_BLOCK_BYTES / buffer.row_bytes).min(block::MAX_ROWS), |buffer, _, rows| {
+            let hash = block::encode(bucket, buffer, rows, &mut scratch, &mut encoded);
+            self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
+            chain = block::link(chain, hash as u32);
+            self.append(&mut encoded)
+        })?;
+        self.index.runs.push(Run::new(start, &[(bucket.into(), (self.written - start) as u32, chain)]));
+        Ok(())
     }
 
     /// Returns the statistics, the digest and the size of the file.

@@ -28,6 +28,7 @@ fn rows_out(node: &Node, bytes: u64) -> f64 {
         Operator::Read { stored } => (bytes / width(&Node { types: stored.clone(), ..node.clone() })) as f64,
         Operator::Aggregate(_) => first_input() * AGGREGATE_SHARE,
         Operator::Summarize(_) => 3.0,
+        Operator::AddTallies(work) => first_input().min(work.pieces.into()),
         _ => first_input(),
     }
 }

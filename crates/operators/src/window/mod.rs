@@ -19,6 +19,8 @@
 //! Invariant: a row gets the same result between summaries as it would between the rows that they stand for. A summary
 //! of neighbouring summaries is a summary of all their pieces, and is no larger than one piece's would be.
 //!
+//! A window that needs only counts gets its summaries from [`tally`], and its pieces write none.
+//!
 //! The functions in `whole_keys` cannot work from summaries, so the planner does not split their keys.
 
 mod extremes;
@@ -29,6 +31,7 @@ mod ranges;
 mod rank_limit;
 mod sorted;
 mod summary;
+pub(crate) mod tally;
 #[cfg(test)]
 mod tests;
 mod whole_keys;

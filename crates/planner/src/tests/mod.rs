@@ -5,6 +5,7 @@ mod memory;
 mod oracles;
 mod runner;
 mod scale;
+mod tallies;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -85,7 +85,7 @@ impl Work {
         let routing = Routing::new(vec![0], Vec::new(), Spread::Even(BUCKETS));
         let (sink, reads) = match self {
             Self::Read(reads) => (Sink::Value { max_bytes: u64::MAX }, reads),
-            _ => (Sink::Shuffle { routing, run_bytes: 4 << 20, sample_bytes: 1 << 30 }, Vec::new()),
+            _ => (Sink::Shuffle { routing, run_bytes: 4 << 20, sample_bytes: 1 << 30, tally: None }, Vec::new()),
         };
         (StagePlan { branches: vec![Branch { node, sink }], seed: 0, memory: 0 }, Task { reads, ..Task::default() })
     }
@@ -101,7 +101,7 @@ fn compute(plan: &StagePlan, _: &Task, context: Context) -> Result<Report, Error
     let Branch { node: PlanNode { operator: Operator::Values(work), .. }, sink } = &plan.branches[0] else { panic!() };
     match postcard::from_bytes(work).unwrap() {
         Work::Make(numbers) => {
-            let Sink::Shuffle { routing, run_bytes, sample_bytes } = sink else { panic!() };
+            let Sink::Shuffle { routing, run_bytes, sample_bytes, .. } = sink else { panic!() };
             let mut writer = Writer::new(File::create(&context.output).unwrap(), routing, *run_bytes, *sample_bytes, 0);
             let column: ArrayRef = Arc::new(Int64Array::from_iter_values(numbers.map(scramble)));
             writer.write(RecordBatch::try_from_iter([("n", column)]).unwrap()).unwrap();
