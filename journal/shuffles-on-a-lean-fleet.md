@@ -54,7 +54,7 @@ buckets. They used to start by size, in powers of two, which cut the real window
 | The same, with a store | 1.70, 1.75 | 1.42, 1.08 |
 | 0.8 of those two, with a store | 1.40, 1.10 | 1.29, 1.06 |
 
-**It has a price.** With a store, the nightly job is slower than it was in the model. It saves less, so there is more to redo, and a home that lacks the later waves must wait for a lost worker's reruns.
+**It has a price.** With a store, the nightly job is slower than it was in the model. It moves more, and a home that lacks its later waves must wait for a lost worker's reruns. Which counts more was not traced.
 The model's store is quick and costs nothing, which flatters the old rule.
 
 On real processes (24 workers on four busy cores, disks of 75 MiB, one run), the job amid losses took 30.8 s and scanned 1.06 times, where ample disks took 29.0 and 1.08. It had taken 63 s or never ended, and scanned 2.8 to 4.9 times.

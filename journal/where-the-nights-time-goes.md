@@ -26,7 +26,7 @@ the shares are its report's, for the whole phase. With tails this short, that di
 | Summaries | 561.8 | 564.9 | 565.2 | 3% | 37% | **53%** | 7% | All waited for input |
 | Window | 159.1 | 161.9 | 163.4 | 51% | 31% | 11% | 7% | 14 waited for input, and 4 were slower |
 | Merge | 20.9 | 22.8 | 25.8 | 29% | 46% | 11% | 14% | All were slower |
-| Listing, planning, short stages, commit | | | 19 | | | | | |
+| Listing, planning, short stages, commit | | | 15 | | | | | |
 
 **There is no long tail**: all five come to 8 s. The idle machines waited for their sources' disks, which read 4.4 bytes for each one sent. So:
 
