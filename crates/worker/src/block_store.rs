@@ -339,7 +339,13 @@ impl Cursor {
 
 fn open(path: &Path, reach: Reach) -> io::Result<File> {
     match reach {
-        Reach::Disk => File::options().read(true).custom_flags(NO_ACCESS_TIME).open(path),
+        Reach::Disk => {
+            let file = File::options().read(true).custom_flags(NO_ACCESS_TIME).open(path)?;
+            // What lies after a reader's part is for a later wave, and would leave the page cache before then.
+            #[cfg(target_os = "linux")]
+            let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+            Ok(file)
+        }
         #[cfg(target_os = "linux")]
         Reach::Cache => {
             use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
