@@ -59,6 +59,9 @@ The model's store is quick and costs nothing, which flatters the old rule.
 
 On real processes (24 workers on four busy cores, disks of 75 MiB, one run), the job amid losses took 30.8 s and scanned 1.06 times, where ample disks took 29.0 and 1.08. It had taken 63 s or never ended, and scanned 2.8 to 4.9 times.
 
+**Reading ahead is off for outputs.** The test machines read up to 8 MB ahead. On one of them, 178 readers each took two waves of 30 KB from 20 files. The disk read 1.49 times that by default, and 1.07 times with
+`POSIX_FADV_RANDOM`. A read took about 230 µs either way, of which 90 were CPU, which bears out the model's fitted figure.
+
 ## Each change in turn, on the model of 40 TB
 
 The model still has the summaries' pass over the rows.
