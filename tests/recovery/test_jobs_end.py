@@ -101,12 +101,8 @@ def amid_losses(folder, query, every_s, limit_s, *flags):
 
 
 @pytest.mark.long
-@open_bug("promise", shows="amid losses, the job gave None")
 def test_a_job_ends_while_one_worker_of_twelve_vanishes_every_second(tmp_path):
-    """One worker of 12 falls silent every second, and is replaced. With default settings, a chain of joins that takes
-    10 s when calm has not ended after 90 s, and has had over a thousand reruns. With --overflow it has a few
-    hundred. Cause: scheduler/src/checkpoints.rs copies outputs only to other workers, which are lost as fast.
-    """
+    """Copies on other workers are lost as fast as they are made, so this takes the default store."""
     query, answer = chain_of(16, tmp_path, 4_000_000)
     for folder, loses_workers in both(tmp_path):
         seconds, lost, found, events = in_own_network(

@@ -190,7 +190,7 @@ def test_an_urgent_job_of_small_tasks_that_the_disks_cannot_hold_fails_alone(tmp
     ranks = "FROM (SELECT s, rank() OVER (PARTITION BY s ORDER BY s) r FROM t)"
     sound = distinct_hashes(tmp_path / "sound", 60, 6000) + f"SELECT max(md5(repeat(s || r::varchar, 600))) {ranks}"
     huge = distinct_hashes(tmp_path / "huge", 120, 12_000) + f"SELECT max(r) {ranks}"
-    with Cluster(tmp_path, 0, coordinator_arguments=["--grace", "10s"]) as cluster:
+    with Cluster(tmp_path, 0, coordinator_arguments=["--grace", "10s", "--overflow", "none"]) as cluster:
         add_small_disks(cluster, 3)
         job = cluster.submit(sound, options={"task_bytes": 30_000})
         wait_for(lambda: cluster.events(job).of("task_finished", stage=1), "some outputs")

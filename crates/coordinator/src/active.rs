@@ -100,6 +100,7 @@ impl Active {
             };
         };
 
+        overflow::mark(&active.process, term).await;
         let jobs = active.ledger.lock().jobs.len();
         if jobs > 0 {
             active.decide(|state| state.record(Record::ResumedIn(term.epoch)));
@@ -238,6 +239,10 @@ impl Active {
     async fn count_free(self: Arc<Self>) {
         loop {
             self.process.room.count_free().await;
+            if self.process.options.overflows_beside_log {
+                let free_bytes = self.process.room.spare_bytes().await;
+                self.desk.ask(move |state| state.note_store_space(free_bytes)).await;
+            }
             sleep(LEASE_INTERVAL).await;
         }
     }

@@ -10,6 +10,7 @@ use clap::builder::FalseyValueParser;
 use clap::{Args, FromArgMatches};
 use humantime::parse_duration;
 use reweave_protocol::Security;
+use reweave_protocol::control::OverflowPlace;
 use reweave_scheduler::Copies;
 use reweave_storage::{StorageOptions, parse_location, parse_unambiguous, show_location};
 use reweave_warehouse::Warehouse;
@@ -32,11 +33,12 @@ pub struct Options {
     /// A folder, or an s3://, gs:// or az:// location, for the job log, past jobs and query results
     #[arg(long, env = "REWEAVE_STATE", value_name = "URL")]
     pub state: Option<String>,
-    // With this, jobs end on disks that are too small, and about twice as soon amid heavy churn. It is off because only the
-    // operator can name a place. Set it on spot fleets and on small disks. See journal/saving-to-a-store.md.
-    /// A folder that all workers share, or an s3://, gs:// or az:// location, for the shuffle output that their disks cannot keep, or `none`
+    /// A folder that all workers share, or an s3://, gs:// or az:// location, for the shuffle output that their disks cannot keep, or `none` [default: --warehouse if that is no folder, or else --state]
     #[arg(long, env = "REWEAVE_OVERFLOW", value_name = "URL")]
     pub overflow: Option<String>,
+    /// Whether `overflow` is by default the folder of `--state`, which has the job log too, and which workers may lack.
+    #[arg(skip)]
+    pub overflows_beside_log: bool,
     /// A script of tables and views that every job may use
     #[arg(long, env = "REWEAVE_CATALOG", value_name = "FILE")]
     pub catalog: Option<PathBuf>,
@@ -189,6 +191,29 @@ impl Options {
         }
         self.warehouse = Some(location);
         Ok(())
+    }
+
+    /// Spells `--overflow` in full, since workers must find the same folder wherever they were started, or chooses it.
+    ///
+    /// Workers write to a warehouse in any case. A cluster for one client has only the disk that its workers use.
+    pub(crate) fn settle_overflow(&mut self, state: &Url) -> anyhow::Result<()> {
+        let place = match self.overflow.as_deref().unwrap_or_default() {
+            "none" => None,
+            "" if self.throwaway => None,
+            "" => {
+                let warehouse = self.warehouse.as_deref().map(parse_location).transpose()?;
+                let place = warehouse.filter(Url::has_host).unwrap_or(state.clone());
+                self.overflows_beside_log = !place.has_host();
+                Some(place)
+            }
+            given => Some(parse_location(given).context("--overflow")?),
+        };
+        self.overflow = place.as_ref().map(show_location);
+        Ok(())
+    }
+
+    pub(crate) fn overflow_place(&self) -> Option<OverflowPlace> {
+        Some(OverflowPlace { location: self.overflow.clone()?, is_marked: self.overflows_beside_log })
     }
 
     /// A job's own options, with the default of each that it does not give.

@@ -116,13 +116,11 @@ impl Process {
         let rows = Folder { store, root };
         let state =
             if options.throwaway { Folder { store: Arc::new(InMemory::new()), ..rows.clone() } } else { rows.clone() };
-        // Workers must find the same folder, whichever they were started in.
-        let overflow =
-            options.overflow.as_deref().filter(|it| !["", "none"].contains(it)).map(parse_location).transpose();
-        options.overflow = overflow.context("--overflow")?.as_ref().map(show_location);
+        let named_overflow = options.overflow.clone().filter(|it| it != "none");
+        options.settle_overflow(&location)?;
         let overflow = options.overflow.as_deref().map(|location| Overflow::open(&stores, location)).transpose()?;
         let uploads =
-            [&options.uploads, &options.overflow, &options.warehouse].into_iter().flatten().find(|it| !it.is_empty());
+            [&options.uploads, &named_overflow, &options.warehouse].into_iter().flatten().find(|it| !it.is_empty());
         let uploads_location = uploads.map_or(Ok(location.clone()), |it| parse_location(it)).context("--uploads")?;
         let uploads = Overflow::open(&stores, &show_location(&uploads_location))?.folder("uploads");
         guard_logs(options.for_planners());

@@ -57,6 +57,14 @@ pub enum FromWorker {
     Crossed(Vec<(JobId, u64)>),
 }
 
+/// Where outputs may be saved.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OverflowPlace {
+    pub location: String,
+    /// Whether it is a folder that nobody has named, and so may be only on the coordinator's machine. That leaves a mark in it.
+    pub is_marked: bool,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ToWorker {
     /// Answers `Hello`. Worker ids, and so the location tables, start afresh with each connection.
@@ -64,8 +72,7 @@ pub enum ToWorker {
         term: Term,
         id: WorkerId,
         live: LiveStages,
-        /// What `--overflow` names, if anything.
-        overflow: Option<String>,
+        overflow: Option<OverflowPlace>,
     },
     /// Answers `Hello`. The worker must not try again.
     Refused(String),

@@ -103,7 +103,8 @@ fn reserve_bytes(state: &State, worker: &Worker) -> u64 {
 /// Whether the worker's disk is full, or will be since nothing on it has anywhere to go.
 pub(crate) fn is_out_of_room(state: &State, worker: &Worker) -> bool {
     let is_tight = lacking_bytes(worker, reserve_bytes(state, worker)) > 0;
-    worker.disk_full_since.is_some() || (is_tight && state.outlook.is_short && !state.config.has_overflow)
+    worker.disk_full_since.is_some()
+        || (is_tight && state.outlook.is_short && !overflow::has_room(state, worker.largest_output_bytes))
 }
 
 pub(crate) fn handle_heartbeat(state: &mut State, copier: &mut Copier, id: WorkerId, heartbeat: &Heartbeat) {
@@ -201,7 +202,7 @@ fn evict(state: &mut State, id: WorkerId, goes: impl Fn(&mut State, Use, TaskId)
 fn send_away(state: &mut State, copier: &mut Copier, id: WorkerId, outputs: &[(Use, TaskId)], is_urgent: bool) -> bool {
     let worker = &state.workers[&id];
     // The peers would soon be as full, and the store is slow to take much at once.
-    let prefers_store = state.config.has_overflow && state.outlook.is_short;
+    let prefers_store = overflow::has_room(state, worker.largest_output_bytes) && state.outlook.is_short;
     let mut lacking = lacking_bytes(worker, reserve_bytes(state, worker))
         .max(if prefers_store { excess_bytes(worker) } else { 0 })
         .max(if worker.disk_full_since.is_some() { worker.largest_output_bytes } else { 0 });

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use crate::api::Reason;
 use crate::home_map::{CommonInputs, HomeMap, ReadersByBucket};
 use crate::locations::LocationTable;
-use crate::overflow::Doubt;
 use crate::prepared::{Read, Reads};
 use crate::queue::{Group, Queue, Urgency, WideInputs};
 use crate::sums::{Demand, Sums};
@@ -28,6 +27,8 @@ pub(crate) struct Job {
     pub stages: Vec<Stage>,
     pub compute_ms: Millis,
     pub shuffle_bytes: u64,
+    /// What it has put in the store, where it stays until the job ends.
+    pub saved_bytes: u64,
     /// The workers that may hold anything of this job, and so must be told when it ends.
     pub workers: BTreeSet<WorkerId>,
     /// Whether a running attempt was stopped for another job, so that it has computed for longer than `compute_ms` says.
@@ -46,7 +47,6 @@ pub(crate) struct Job {
     pub last_hang: Option<Millis>,
     /// How many of its stages had finished when `overflow` last kept full disks from failing it.
     pub outgrew_disks_at: Option<usize>,
-    pub doubt: Option<Doubt>,
     /// The more urgent job for which `disks` has set it aside.
     pub makes_room_for: Option<JobId>,
 }

@@ -61,7 +61,8 @@ pub(crate) fn apply(state: &mut State, record: &Record) {
             state.worker_mut(worker).outputs.remove(&task);
             remove_holder(state, task, worker);
         }
-        Record::OutputSaved { task, .. } => {
+        Record::OutputSaved { task, bytes } => {
+            state.job_mut(task.job).saved_bytes += bytes;
             state.task_mut(task).is_saved = true;
             state.stale_tasks.insert(task);
         }

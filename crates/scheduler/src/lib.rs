@@ -26,6 +26,7 @@
 //! | `disks`                | Which outputs make room on a disk                            |                      |
 //! | `copies`               | Which outputs are copied or deleted                          | Copies under way     |
 //! | `checkpoints`          | Which stages are worth a second copy of every output         |                      |
+//! | `doubts`               | Whether the store is at fault, or a worker that reads it     | The check under way  |
 //! | `overflow`             | When the store is asked to hold an output, and counted on    | Saves under way      |
 //! | `churn`                | How often workers are lost, and which tasks are hedged       | The latest losses    |
 //! | `homes`                | Which worker prefetches which part of a shuffle              |                      |
@@ -66,6 +67,7 @@ mod crowding;
 mod deaths;
 mod disks;
 mod dispatch;
+mod doubts;
 mod drains;
 mod estimates;
 mod express;
@@ -126,6 +128,7 @@ pub struct Scheduler {
     copier: copies::Copier,
     drains: drains::Drains,
     churn: churn::Churn,
+    doubts: doubts::Doubts,
     backoff: backoff::Backoff,
     dispatcher: dispatch::Dispatcher,
 }
@@ -223,8 +226,9 @@ impl Scheduler {
             }
             News::SourceUnreachable { source, retries } => stragglers.waits.handle_cut(state, worker, source, retries),
             News::SourceReachable { source } => stragglers.handle_healed_cut(state, health, worker, source),
-            News::OutputBad { task, holder: STORE } => {
-                overflow::handle_bad_output(state, &mut self.backoff, worker, task)
+            News::OutputBad { task, holder: STORE } => self.doubts.handle_report(state, worker, task),
+            News::SaveChecked { task, is_sound } => {
+                self.doubts.handle_answer(state, &mut self.backoff, worker, task, is_sound)
             }
             News::OutputBad { task, holder } => {
                 results::handle_bad_copy(state, &mut self.backoff, worker, task, holder)
@@ -286,6 +290,7 @@ impl Scheduler {
         copier.handle_tick(state);
         self.drains.handle_tick(state, copier);
         overflow::handle_tick(state);
+        self.doubts.advance(state);
         copier.copy_checkpoints(state, self.churn.interval_ms(state));
         dispatcher.handle_tick(state);
         state.publish_due_locations();
@@ -390,6 +395,11 @@ impl Scheduler {
     /// task counts as having failed on all.
     pub fn note_inherited_worker(&mut self) {
         self.state.last_loss.get_or_insert(0);
+    }
+
+    /// Says how much of the store's disk is free for saved outputs, if they must leave room for others there.
+    pub fn note_store_space(&mut self, free_bytes: Option<u64>) {
+        overflow::set_free_bytes(&mut self.state, free_bytes);
     }
 
     /// Whether the worker's process is known to be there, even if it is paused. A host that answers after a silence may be another.

@@ -4,19 +4,18 @@
 //! `drains` say what is worth saving, and each does without the store when this refuses.
 //!
 //! Invariant: no job depends on the store unless its disks are too small. A save under way spares the copy to a peer only
-//! while saves end in time, and a worker whose save has failed is not asked for a while. A saved output that two workers cannot read, or
+//! while saves end in time, and a worker whose save has failed is not asked for a while. A saved output that `doubts` finds unreadable, or
 //! that is slower to read than to redo, is a lost one. After a few such losses it is no longer saved, until a job would fail for that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::api::Record;
-use crate::backoff::Backoff;
 use crate::estimates::{redo_output_ms, wall_ms};
 use crate::graph::{Job, Stage, Task};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Reachability, Worker};
-use crate::{attempts, crowding, disks, homes, ledger, retries};
+use crate::{crowding, disks, ledger};
 
 /// How many saves a worker is given at once. More would only keep later and dearer ones waiting.
 const SAVES_AT_ONCE: usize = 16;
@@ -33,11 +32,38 @@ const MOST_LOST_SAVES: u8 = 3;
 /// A slow store is borne for as long as a worker bears one that does not answer, however little there is to redo.
 const LEAST_WAIT_MS: Millis = 20_000;
 
+/// What limits a store that nobody has named. A successor learns it anew.
+#[derive(Default)]
+pub(crate) struct Store {
+    /// How much more may be saved, if that has a limit.
+    pub room_bytes: Option<u64>,
+    /// The workers that cannot see it. They could not read what others save, so nothing is saved while there is one.
+    unseen_by: BTreeSet<WorkerId>,
+}
+
+/// Whether there is a store, and every worker can see it.
+pub(crate) fn is_open(state: &State) -> bool {
+    state.config.has_overflow && state.store.unseen_by.is_empty()
+}
+
+pub(crate) fn has_room(state: &State, bytes: u64) -> bool {
+    is_open(state) && state.store.room_bytes.is_none_or(|room| bytes <= room)
+}
+
+/// Saved outputs take no more than they leave. That also covers what is written between two measurements.
+pub(crate) fn set_free_bytes(state: &mut State, free_bytes: Option<u64>) {
+    let under_way = state.workers.values().flat_map(|worker| worker.saves.under_way.keys());
+    let coming: u64 = under_way.filter_map(|&task| state.find_task(task)).map(Task::output_bytes).sum();
+    let saved: u64 = state.jobs.values().map(|job| job.saved_bytes).sum();
+    state.store.room_bytes = free_bytes.map(|free| (free.saturating_sub(saved) / 2).saturating_sub(coming));
+}
+
 /// One worker's dealings with the store. A successor begins them anew.
 #[derive(Default)]
 pub(crate) struct Saves {
     /// Those that have been ordered and have not ended, and when each is due.
     pub under_way: BTreeMap<TaskId, Millis>,
+    pub last_success: Option<Millis>,
     failures: u32,
     paused_until: Millis,
     /// The time in which the store kept its reads waiting, less that in which it read nothing or got answers.
@@ -60,6 +86,10 @@ impl Saves {
 
 /// A save that is long overdue counts as failed.
 pub(crate) fn handle_heartbeat(state: &mut State, id: WorkerId, heartbeat: &Heartbeat) {
+    match heartbeat.lacks_store {
+        true => state.store.unseen_by.insert(id),
+        false => state.store.unseen_by.remove(&id),
+    };
     let (now, holdup_ms) = (state.now, state.config.holdup_ms());
     let saves = &mut state.workers.get_mut(&id).expect("the worker is known").saves;
     if saves.under_way.values().any(|due| now >= due + holdup_ms) {
@@ -94,7 +124,7 @@ fn redo_input_if_quicker(state: &mut State, reader: TaskId, waited_ms: Millis) {
 
 /// Whether the output may be left to the store, now or when its holder has time.
 pub(crate) fn may_save(state: &State, task: TaskId, holder: WorkerId) -> bool {
-    state.config.has_overflow
+    has_room(state, state.task(task).output_bytes())
         && state.now >= state.workers[&holder].saves.paused_until
         && !was_lost_too_often(state.task(task))
 }
@@ -123,6 +153,7 @@ pub(crate) fn save(state: &mut State, task: TaskId, holder: WorkerId) -> bool {
     if begins {
         let due = state.now + SLACK_MS + redo_output_ms(state, task);
         state.worker_mut(holder).saves.under_way.insert(task, due);
+        state.store.room_bytes = state.store.room_bytes.map(|room| room - state.task(task).output_bytes());
         state.order(holder, Order::Save(task));
     }
     begins
@@ -136,6 +167,7 @@ pub(crate) fn handle_task_finished(state: &mut State, holder: WorkerId, task: Ta
 }
 
 pub(crate) fn handle_tick(state: &mut State) {
+    state.store.unseen_by.retain(|id| state.workers.get(id).is_some_and(|it| it.liveness.is_connected));
     // A store that is asked for nothing loses no trust.
     let is_content = |worker: &Worker| worker.saves.under_way.is_empty() && worker.saves.failures == 0;
     if state.now < state.store_trusted_until && state.schedulable_workers().all(|(_, it)| is_content(it)) {
@@ -169,7 +201,7 @@ pub(crate) fn handle_save_ended(state: &mut State, id: WorkerId, task: TaskId, d
     let was_wanted = due.is_some() && worker.outputs.contains(&task);
     if digest.is_some() {
         if due.is_some() {
-            worker.saves.failures = 0;
+            (worker.saves.failures, worker.saves.last_success) = (0, Some(now));
         }
         // A disk that is being emptied does not stay full.
         worker.disk_full_since = worker.disk_full_since.map(|_| now);
@@ -192,58 +224,13 @@ pub(crate) fn give_up(state: &mut State, task: TaskId) {
     }
 }
 
-/// One worker's word that the store does not give a job's outputs.
-#[derive(Clone, Copy)]
-pub(crate) struct Doubt {
-    reader: WorkerId,
-    believed_from: Millis,
-    /// A task that was taken from that worker for it.
-    moved: Option<TaskId>,
-}
-
-/// A reader did not get the saved output. Its own keys, mount or link may be at fault, so another worker tries first.
-pub(crate) fn handle_bad_output(state: &mut State, backoff: &mut Backoff, reader: WorkerId, task: TaskId) {
-    if !state.find_task(task).is_some_and(|task| task.is_saved) {
-        return;
-    }
-    // Once the task that was moved has got its input elsewhere, the store is cleared.
-    let is_settled = |doubt: &Doubt| doubt.moved.is_some_and(|moved| !state.task(moved).needs_input);
-    let open = state.jobs[&task.job].doubt.filter(|doubt| !is_settled(doubt));
-    let mut doubt = open.unwrap_or(Doubt { reader, believed_from: state.now + state.config.holdup_ms(), moved: None });
-    let could_try =
-        |(&id, worker): (&WorkerId, &Worker)| id != reader && state.is_connected(id) && !worker.is_leaving();
-    if doubt.reader != reader || !state.workers.iter().any(could_try) {
-        doubt.believed_from = 0;
-    }
-    if state.now < doubt.believed_from {
-        doubt.moved = doubt.moved.or(move_readers(state, backoff, reader, task));
-    }
-    state.job_mut(task.job).doubt = Some(doubt);
-    if state.now < doubt.believed_from {
-        return;
-    }
+/// `doubts` has found that the saved output cannot be had.
+pub(crate) fn handle_lost_output(state: &mut State, task: TaskId) {
     give_up(state, task);
     if state.find_task(task).is_some_and(was_lost_too_often) && has_no_other_way(&state.jobs[&task.job]) {
         let error = "the workers' disks cannot hold this job, and --overflow does not give back what is saved there";
         state.fail_job(task.job, error.into());
     }
-}
-
-/// Takes back what waits on the worker for this output, and lets it look again for the sake of later tasks. Returns one that it took.
-fn move_readers(state: &mut State, backoff: &mut Backoff, worker: WorkerId, output: TaskId) -> Option<TaskId> {
-    let mut moved = None;
-    let names_it = |input: &Dependency| input.stage == output.stage && input.producers.contains(&output.index);
-    for attempt in state.attempts_on(worker).into_iter().filter(|it| !it.has_started() && !it.is_ready) {
-        if attempt.id.task.job == output.job && state.shape(attempt.id.task).dependencies.iter().any(names_it) {
-            retries::note_holdup(state, attempt);
-            attempts::withdraw(state, attempt);
-            backoff.count_failure(state, worker);
-            moved = Some(attempt.id.task);
-        }
-    }
-    homes::release_worker(state, worker);
-    state.stage_mut(output).locations.repeat(output.index);
-    moved
 }
 
 /// The job that has most on the disks which is no longer saved, because the store has lost it too often.

@@ -12,6 +12,7 @@ use crate::deaths::Deaths;
 use crate::disks::Outlook;
 use crate::fallback::Fallback;
 use crate::graph::{Job, Seat, Stage, Task};
+use crate::overflow::Store;
 use crate::preemption::Curb;
 use crate::queue::{Group, QueuedTask, Urgency};
 use crate::vocabulary::*;
@@ -37,6 +38,7 @@ pub(crate) struct State {
     pub late_since: BTreeMap<WorkerId, Millis>,
     /// Until when saves are counted on, since one has lately ended in time.
     pub store_trusted_until: Millis,
+    pub store: Store,
     /// The outputs that readers get only once they are saved.
     pub withheld: BTreeSet<TaskId>,
     pub outlook: Outlook,

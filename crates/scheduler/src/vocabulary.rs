@@ -164,6 +164,8 @@ impl DiskSpace {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub disk_full: bool,
+    /// Whether the store is a folder that nobody has named, and this worker does not have it.
+    pub lacks_store: bool,
     /// `None` if its file system does not say.
     pub disk: Option<DiskSpace>,
     /// The time since its last heartbeat, which the next four fields cover.
@@ -227,6 +229,11 @@ pub enum News {
     Draining {
         left_ms: Millis,
     },
+    /// Answers [`Order::CheckSaved`].
+    SaveChecked {
+        task: TaskId,
+        is_sound: bool,
+    },
 }
 
 /// What a worker has, told each time it connects. It replaces whatever was believed of that worker.
@@ -285,6 +292,8 @@ pub enum Order {
     Leave,
     /// Write and read a byte, so that a disk which hangs shows in the heartbeats before any task needs it.
     CheckDisk,
+    /// Read all of this saved output, which another worker could not.
+    CheckSaved(TaskId, Saved),
 }
 
 impl Order {

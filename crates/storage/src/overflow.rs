@@ -7,7 +7,7 @@
 //! guard it, and the clusters that share a store guard each other's files too.
 
 use std::ops::Range;
-use std::os::unix::fs::DirBuilderExt;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -21,6 +21,7 @@ use crate::location::{on_disk, resolve_links};
 use crate::{Access, Error, Result, Stores, disk, parse_location};
 
 pub(crate) const FOLDER: &str = "_reweave_overflow";
+const MARK: &str = "mark";
 pub const OVERFLOW_PART_BYTES: u64 = 4 << 20;
 
 /// Some file systems ignore case.
@@ -79,6 +80,19 @@ impl Overflow {
         self.if_on_disk(|folder| std::fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)).await?;
         self.store.put(&self.part(name, offset), bytes.into()).await?;
         Ok(())
+    }
+
+    /// Leaves a file by which other machines can tell this folder from one of their own with the same path.
+    pub async fn mark(&self) -> Result<()> {
+        self.put(MARK, 0, Bytes::new()).await
+    }
+
+    /// Whether the mark is there and is this user's, so that whoever left it can delete what this process writes.
+    pub async fn has_mark(&self) -> bool {
+        let mark = on_disk(&self.part(MARK, 0));
+        // SAFETY: the call takes no arguments, and cannot fail.
+        let look = move || mark.metadata().is_ok_and(|it| it.uid() == unsafe { libc::geteuid() });
+        tokio::task::spawn_blocking(look).await.unwrap_or(false)
     }
 
     /// Reads from the start of the range, to its end or to that of the part. Returns `None` if those bytes are not there.

@@ -21,6 +21,7 @@ pub enum Event {
     Ended(AttemptId, tokio::task::Id, Outcome),
     Copied(TaskId, tokio::task::Id, io::Result<StoredOutput>),
     SaveEnded(TaskId, tokio::task::Id, Option<Digest>),
+    SaveChecked(TaskId, bool),
     Source(Incarnation, Finding),
     /// The machine is about to be reclaimed.
     Drain {

@@ -48,7 +48,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use reweave_protocol::api::{Problem, ProblemKind};
-use reweave_protocol::control::Term;
+use reweave_protocol::control::{OverflowPlace, Term};
 use reweave_protocol::{Gate, Listener};
 use reweave_storage::Stores;
 use tokio::net::UdpSocket;
@@ -129,7 +129,7 @@ struct Coordinator {
     /// Its term, which also says which job log the worker's outputs belong to.
     term: Option<Term>,
     address: String,
-    overflow: Option<String>,
+    overflow: Option<OverflowPlace>,
 }
 
 impl Worker {

@@ -8,6 +8,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
@@ -28,6 +29,7 @@ use crate::priority_semaphore::PrioritySemaphore;
 pub const INCARNATION: Incarnation = 0;
 /// How long one request may take, with its retries.
 const PATIENCE: Duration = Duration::from_secs(20);
+const MARK_INTERVAL: Duration = Duration::from_secs(5);
 const UPLOADS: usize = 4;
 /// How many readers have requests under way. Each has as many as its share of `Budget::fetches`.
 const READERS: usize = 2;
@@ -40,6 +42,7 @@ pub struct Access {
     readers: PrioritySemaphore,
     /// When a read last ran out of patience. For as long again, the readers after it do not try.
     last_hang: Mutex<Option<Instant>>,
+    lacks_mark: AtomicBool,
 }
 
 /// An output in the store, with its index once that has been read, if there is memory for it.
@@ -61,14 +64,64 @@ impl Access {
             uploads: Semaphore::new(UPLOADS),
             readers: PrioritySemaphore::new(READERS),
             last_hang: Mutex::default(),
+            lacks_mark: false.into(),
+        }
+    }
+
+    pub fn lacks_mark(&self) -> bool {
+        self.lacks_mark.load(Relaxed)
+    }
+
+    fn has_just_hung(&self) -> bool {
+        self.last_hang.lock().is_some_and(|time| time.elapsed() < PATIENCE)
+    }
+
+    fn note_failure(&self, error: &io::Error) {
+        if error.kind() == io::ErrorKind::TimedOut {
+            *self.last_hang.lock() = Some(Instant::now());
         }
     }
 }
 
+fn folder_of_log(worker: &Worker, log: u64) -> io::Result<Overflow> {
+    let place = worker.coordinator.borrow().overflow.clone();
+    let place = place.ok_or_else(|| io::Error::other("the coordinator has no --overflow"))?;
+    Ok(Overflow::open(&worker.overflow.stores, &place.location).map_err(io::Error::other)?.folder(log))
+}
+
 fn folder_of(worker: &Worker, log: u64, job: JobId) -> io::Result<Overflow> {
-    let location = worker.coordinator.borrow().overflow.clone();
-    let location = location.ok_or_else(|| io::Error::other("the coordinator has no --overflow"))?;
-    Ok(Overflow::open(&worker.overflow.stores, &location).map_err(io::Error::other)?.folder(log).folder(job))
+    Ok(folder_of_log(worker, log)?.folder(job))
+}
+
+/// Whether the place is a folder that only the coordinator may have, and this machine has not.
+async fn lacks_mark(worker: &Worker, log: u64) -> bool {
+    let is_marked = worker.coordinator.borrow().overflow.as_ref().is_some_and(|place| place.is_marked);
+    is_marked
+        && match folder_of_log(worker, log) {
+            Ok(folder) => !folder.has_mark().await,
+            Err(_) => true,
+        }
+}
+
+/// Keeps [`Access::lacks_mark`] up to date. A mount that hangs counts as absent, and is not asked again meanwhile.
+pub async fn watch_mark(worker: Arc<Worker>, log: u64) {
+    let note = |lacks: bool| {
+        if !worker.overflow.lacks_mark.swap(lacks, Relaxed) && lacks {
+            tracing::warn!(
+                "the coordinator's --state is not here, or is another user's, so the cluster saves no shuffle output. Give \
+                 the coordinator an --overflow that all workers share, or `--overflow none`"
+            );
+        }
+    };
+    loop {
+        let mut look = std::pin::pin!(lacks_mark(&worker, log));
+        let found = tokio::time::timeout(PATIENCE, &mut look).await;
+        note(found.as_ref().map_or(true, |&lacks| lacks));
+        if found.is_err() {
+            look.await;
+        }
+        tokio::time::sleep(MARK_INTERVAL).await;
+    }
 }
 
 fn name_of(task: TaskId, digest: Digest) -> String {
@@ -90,6 +143,9 @@ async fn ask<T>(request: impl Future<Output = reweave_storage::Result<T>>) -> io
 pub async fn save(worker: &Worker, log: u64, task: TaskId) -> io::Result<Option<Digest>> {
     let _turn = worker.overflow.uploads.acquire().await;
     let Some(held) = worker.block_store.get(task) else { return Ok(None) };
+    if ask(async { Ok(lacks_mark(worker, log).await) }).await? {
+        return Err(io::Error::other("the coordinator's --state is not here"));
+    }
     let (folder, name) = (folder_of(worker, log, task.job)?, name_of(task, held.digest));
     for start in (0..held.bytes).step_by(OVERFLOW_PART_BYTES as usize) {
         let part =
@@ -99,6 +155,28 @@ pub async fn save(worker: &Worker, log: u64, task: TaskId) -> io::Result<Option<
         worker.meter.count_transfer(length, 1);
     }
     Ok(Some(held.digest))
+}
+
+/// Whether all of a saved output can be read here, and is sound.
+pub async fn check(worker: &Worker, log: u64, task: TaskId, saved: Saved) -> bool {
+    let read_all = async {
+        let folder = folder_of(worker, log, task.job)?;
+        let file = File { worker, folder: &folder, task, output: SavedOutput::new(saved) };
+        let spans: Vec<Span> = file.index().await?.spans(0..u32::MAX).collect();
+        for mut span in spans {
+            let (Range { start, end }, mut unfinished) = (span.bytes.clone(), Vec::new());
+            for start in (start..end).step_by(OVERFLOW_PART_BYTES as usize) {
+                unfinished.extend(file.get(start..end.min(start + OVERFLOW_PART_BYTES)).await?);
+                let rest = unfinished.split_off(whole_blocks(&unfinished));
+                span.advance(&std::mem::replace(&mut unfinished, rest)).map_err(io::Error::other)?;
+            }
+            if !unfinished.is_empty() {
+                return Err(io::ErrorKind::InvalidData.into());
+            }
+        }
+        Ok(())
+    };
+    !worker.overflow.has_just_hung() && read_all.await.inspect_err(|error| worker.overflow.note_failure(error)).is_ok()
 }
 
 /// One request's worth of a segment.
@@ -181,15 +259,12 @@ pub async fn fetch(worker: &Worker, context: FetchContext, recipient: &mut impl 
         if left == 0 {
             return Ok(());
         }
-        let hangs = worker.overflow.last_hang.lock().is_some_and(|time| time.elapsed() < PATIENCE);
-        let outcome = match hangs {
+        let outcome = match worker.overflow.has_just_hung() {
             true => Err(io::Error::other("it has just failed to answer")),
             false => read(worker, context, wants, &mut left, recipient).await?,
         };
         if let Err(error) = outcome {
-            if error.kind() == io::ErrorKind::TimedOut {
-                *worker.overflow.last_hang.lock() = Some(Instant::now());
-            }
+            worker.overflow.note_failure(&error);
             tracing::warn!("cannot read a saved output from --overflow: {error}");
             // The store itself is at fault, and to wait for each of the others in turn would take far too long.
             let sections = vec![Section { length: 0, end: Some(End::Bad) }; left];

@@ -18,7 +18,7 @@ use anyhow::{Context, bail};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{BoxFuture, OptionFuture};
-use reweave_protocol::control::{FromWorker, Hello, Incarnation, LiveStages, Peer, Term, ToWorker};
+use reweave_protocol::control::{FromWorker, Hello, Incarnation, LiveStages, OverflowPlace, Peer, Term, ToWorker};
 use reweave_scheduler::{
     Allowance, AttemptId, Dependency, DiskSpace, Failure, Heartbeat, Inventory, JobId, MOST_OVERDUE_SOURCES, News,
     Order, Place, STORE, StageId, TaskId, WorkerId,
@@ -92,6 +92,9 @@ pub struct Session {
     attempts: BTreeMap<AttemptId, Attempt>,
     copies: HashMap<TaskId, AbortOnDropHandle<()>>,
     saves: HashMap<TaskId, AbortOnDropHandle<()>>,
+    /// The coordinator waits for only one [`Order::CheckSaved`] at a time.
+    check: Option<AbortOnDropHandle<()>>,
+    mark_watch: Option<AbortOnDropHandle<()>>,
     prefetches: Prefetches,
     /// These are not part of the connection, so that a source's failures are remembered across a change of coordinator.
     sources: HashMap<Incarnation, Arc<Source>>,
@@ -113,6 +116,8 @@ impl Session {
             attempts: BTreeMap::new(),
             copies: HashMap::new(),
             saves: HashMap::new(),
+            check: None,
+            mark_watch: None,
             prefetches: Prefetches::default(),
             sources: HashMap::new(),
             newest_entry: 0,
@@ -187,6 +192,7 @@ impl Session {
         let ms = |duration: Duration| duration.as_millis() as u64;
         Heartbeat {
             disk_full: folder.is_full(),
+            lacks_store: self.worker.overflow.lacks_mark(),
             disk: folder.free_bytes().map(|free_bytes| DiskSpace {
                 free_bytes,
                 output_bytes: block_store.bytes(),
@@ -271,7 +277,7 @@ impl Session {
         }
     }
 
-    fn join(&mut self, link: Link, term: Term, id: WorkerId, live: &LiveStages, overflow: Option<String>) {
+    fn join(&mut self, link: Link, term: Term, id: WorkerId, live: &LiveStages, overflow: Option<OverflowPlace>) {
         tracing::info!("{} joined the coordinator at {}", self.identity.name, link.address);
         self.newest_entry = term.epoch;
         let is_same_log = self.term().is_some_and(|known| known.log == term.log);
@@ -281,6 +287,8 @@ impl Session {
         // The inventory said nothing of copies, so the coordinator does not expect them.
         self.copies.clear();
         self.saves.clear();
+        self.mark_watch =
+            Some(AbortOnDropHandle::new(tokio::spawn(overflow::watch_mark(self.worker.clone(), term.log))));
         self.connection = Some(Connection {
             link,
             opened: Instant::now(),
@@ -365,6 +373,12 @@ impl Session {
                 None => self.tell(News::CopyFailed { task }),
             },
             ToWorker::Order(Order::Save(task)) => self.start_save(task),
+            ToWorker::Order(Order::CheckSaved(task, saved)) => {
+                let (worker, log) = (self.worker.clone(), self.term().expect("orders follow a welcome").log);
+                self.check = Some(AbortOnDropHandle::new(tokio::spawn(async move {
+                    worker.events.send(Event::SaveChecked(task, overflow::check(&worker, log, task, saved).await));
+                })));
+            }
             ToWorker::Order(Order::Drop(task)) => {
                 self.copies.remove(&task);
                 self.worker.block_store.remove(task);
@@ -469,6 +483,7 @@ impl Session {
                     self.tell(News::SaveEnded { task, digest });
                 }
             }
+            Event::SaveChecked(task, is_sound) => self.tell(News::SaveChecked { task, is_sound }),
             Event::Source(incarnation, finding) => self.report(incarnation, finding),
             Event::Drain { notice } => {
                 self.notice = notice;

@@ -160,36 +160,34 @@ w2 hangs on its mount in map/2#3, w1 hangs, wait 45s"
     assert!(dropped.contains("w3 is back"), "the sound worker stayed excluded: {dropped}");
 }
 
-/// A known issue, so this is expected to fail. The first report is of a prefetch, so no task moves whose success could clear the store.
+/// The first report is of a prefetch, so no task moves.
 #[test]
-#[should_panic(expected = "one reader was believed")]
 fn an_old_doubt_of_the_store_does_not_make_one_reader_believed() {
     let transcript = play(
         "= A worker fails to read from the store, and does so again much later
 given option overflow, 3 workers, stage map 1, finish all of map, w1 has saved map/0, w1 is killed
-given w2 cannot read saved map/0, wait 60s, stage out 2 reads map durable
+given w2 cannot read saved map/0, w3 finds saved map/0 sound, wait 60s, stage out 2 reads map durable
 w2 cannot read saved map/0",
     );
     assert!(!transcript.contains("launch map/0#2"), "one reader was believed: {transcript}");
 }
 
-/// A known issue, so this is expected to fail. The task that was moved gets its input by a rerun, which says nothing for the store.
 #[test]
-#[should_panic(expected = "the store was doubted anew")]
-fn a_confirmed_doubt_of_the_store_is_not_raised_again_for_the_next_output() {
+fn each_saved_output_that_is_gone_is_redone_without_a_wait_for_a_slot() {
     let transcript = play(
         "= Two saved outputs are gone, and the second is reported once the first reader has finished
 given option overflow, 1 workers, stage map 1, finish all of map, w1 has saved map/0
 given stage other 1, finish all of other, w1 has saved other/0, w2 joins, w3 joins, w1 is killed
 stage one 1 reads map durable
 w2 cannot read saved map/0
-w3 cannot read saved map/0
+w3 finds saved map/0 bad
 finish all of map
 finish all of one
 stage two 1 reads other durable
-w2 cannot read saved other/0",
+w2 cannot read saved other/0
+w3 finds saved other/0 bad",
     );
-    assert!(transcript.contains("launch other/0#2"), "the store was doubted anew: {transcript}");
+    assert!(transcript.contains("launch other/0#2"), "{transcript}");
 }
 
 /// Returns what follows once job 2 has had to make room for `out/0` of job 3.
@@ -347,6 +345,9 @@ impl Player {
                 self.config.has_overflow = true;
                 self.act("coordinator restarts");
             }
+            ["the", "store", "has", kilobytes, "KB", "free"] => {
+                self.scheduler.note_store_space(Some(kilobytes.parse::<u64>().unwrap() * 1_000))
+            }
             ["show", "locations"] => self.shows_locations = true,
             ["job", user] => self.act(&format!("job {user} priority 0")),
             ["job", user, "priority", priority] => {
@@ -486,6 +487,10 @@ impl Player {
             ["cannot", "read", "saved", task] => {
                 Event::News(id, News::OutputBad { task: self.task(task), holder: STORE })
             }
+            ["finds", "saved", task, how] => {
+                Event::News(id, News::SaveChecked { task: self.task(task), is_sound: how == "sound" })
+            }
+            ["lacks", "the", "store"] => self.change_heartbeat(id, |it| it.lacks_store = true),
             ["has", "copied", task] => {
                 Event::News(id, News::Copied { task: self.task(task), digest: self.versions[&self.task(task)] })
             }
@@ -636,6 +641,7 @@ impl Player {
                 Order::Abort(it) => format!("abort {} on w{id}", attempt(it)),
                 Order::Copy { task: it, from } => format!("copy {} from w{from} to w{id}", task(it)),
                 Order::Save(it) => format!("save {} from w{id}", task(it)),
+                Order::CheckSaved(it, _) => format!("check saved {} on w{id}", task(it)),
                 Order::Drop(it) => format!("drop {} on w{id}", task(it)),
                 Order::Prefetch { job, inputs, .. } => {
                     let list =

@@ -129,6 +129,7 @@ impl World<'_> {
         let moved_bytes = wanted_bytes.max(transfer_ms * speed / 100 * bytes_per_ms).min(bytes_per_ms * PULSE_MS);
         Heartbeat {
             disk_full: now < worker.full_until,
+            lacks_store: false,
             disk,
             elapsed_ms: PULSE_MS,
             computing_ms: if has_hung_mount { 0 } else { computing * PULSE_MS },

@@ -25,6 +25,8 @@ pub struct Store {
     /// The same for each read, and until when that keeps each worker waiting.
     pub read_delay_ms: Millis,
     waits_until: BTreeMap<WorkerId, Millis>,
+    /// What each worker is checking, and when it will know.
+    checks: BTreeMap<WorkerId, (TaskId, bool, Millis)>,
 }
 
 impl World<'_> {
@@ -47,6 +49,22 @@ impl World<'_> {
                 self.store.files.insert((task, output.product.digest), !output.corrupt);
             }
             self.say(id, News::SaveEnded { task, digest: output.map(|output| output.product.digest) });
+        }
+    }
+
+    pub fn start_check(&mut self, id: WorkerId, task: TaskId, saved: Saved) {
+        let answers = self.reaches_store(id) && self.store.read_delay_ms < PATIENCE_MS;
+        let is_sound = answers && self.store.files.get(&(task, saved.digest)) == Some(&true);
+        let reading_ms = REQUEST_MS + self.store.read_delay_ms + saved.bytes / self.setup.bytes_per_ms;
+        let due = self.now + if answers { reading_ms } else { PATIENCE_MS };
+        self.store.checks.insert(id, (task, is_sound, due));
+        self.at(due, Alarm::Wake(id));
+    }
+
+    pub fn complete_check(&mut self, id: WorkerId) {
+        if let Some(&(task, is_sound, _)) = self.store.checks.get(&id).filter(|(.., due)| *due <= self.now) {
+            self.store.checks.remove(&id);
+            self.say(id, News::SaveChecked { task, is_sound });
         }
     }
 

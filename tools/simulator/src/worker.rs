@@ -107,6 +107,7 @@ impl World<'_> {
             self.complete_copy(id, task, from);
         }
         self.complete_saves(id);
+        self.complete_check(id);
         self.fetch(id);
         self.fill_slots(id);
         self.check_memory(id);
@@ -133,6 +134,7 @@ impl World<'_> {
                 self.worker(id).copies.push((due, task, from));
             }
             Order::Save(task) => self.start_save(id, task),
+            Order::CheckSaved(task, saved) => self.start_check(id, task, saved),
             Order::Drop(task) => {
                 let worker = self.worker(id);
                 worker.deletions += u64::from(worker.disk.remove(&task).is_some());

@@ -13,6 +13,7 @@ use reweave_storage::{Overflow, Result};
 use tokio::time::timeout;
 
 use crate::active::Active;
+use crate::log::LEASE_INTERVAL;
 use crate::process::Process;
 use crate::state::first_job_of;
 
@@ -26,15 +27,38 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(24 * 3600);
 const SOONEST_ABANDONED: Duration = LONGEST_PAUSE.saturating_mul(3);
 const LAST_SWEEP: Duration = Duration::from_secs(10);
 
+/// Lets workers tell the folder of `--state` from one of their own. If this fails, nothing is saved there in this term.
+pub async fn mark(process: &Process, term: Term) {
+    let Some(overflow) = process.overflow.as_ref().filter(|_| process.options.overflows_beside_log) else { return };
+    let folder = overflow.folder(term.log);
+    let marking = tokio::spawn(async move {
+        if let Err(error) = folder.mark().await {
+            tracing::warn!("cannot prepare --state for saved outputs: {}", reweave_storage::describe(&error));
+        }
+    });
+    let _ = timeout(LEASE_INTERVAL, marking).await;
+}
+
 pub async fn keep_sweeping(active: Arc<Active>, term: Term) {
     let Some(overflow) = &active.process.overflow else { return };
     active.process.logs.lock().push(term.log);
     let mut pause = SHORTEST_PAUSE;
     loop {
-        if let Err(error) = sweep(&active, overflow, term).await {
-            tracing::warn!("cannot clean up --overflow: {}", reweave_storage::describe(&error));
+        let found = sweep(&active, overflow, term).await;
+        if let Err(error) = &found {
+            tracing::warn!("cannot clean up --overflow: {}", reweave_storage::describe(error));
         }
-        pause = match timeout(pause, active.job_ended.notified()).await {
+        // Most clusters never save, and must not pay two listings for each query.
+        let may_have_files = found.unwrap_or(true);
+        let files_are_due = async {
+            loop {
+                active.job_ended.notified().await;
+                if may_have_files || active.desk.ask(|state| state.has_ordered_a_save).await {
+                    return;
+                }
+            }
+        };
+        pause = match timeout(pause, files_are_due).await {
             Ok(()) => SHORTEST_PAUSE,
             Err(_) => LONGEST_PAUSE.min(2 * pause),
         };
@@ -49,7 +73,8 @@ pub async fn discard_all(process: &Process) {
     }
 }
 
-async fn sweep(active: &Active, overflow: &Overflow, term: Term) -> Result<()> {
+/// Returns whether a live job has files.
+async fn sweep(active: &Active, overflow: &Overflow, term: Term) -> Result<bool> {
     // A coordinator that has been replaced may not know it yet, and must leave its successor's jobs alone.
     let has_ended = |job: &JobId| {
         *job < first_job_of(Term { epoch: term.epoch + 1, ..term })
@@ -70,8 +95,8 @@ async fn sweep(active: &Active, overflow: &Overflow, term: Term) -> Result<()> {
             overflow.folder(log).delete().await?;
         }
     }
-    for job in live {
+    for job in &live {
         ours.folder(job).put("live", 0, Bytes::new()).await?;
     }
-    Ok(())
+    Ok(!live.is_empty())
 }

@@ -183,6 +183,12 @@ impl Room {
         ))
     }
 
+    /// What is free for saved outputs, beyond the log's reserve and the rows that are on their way.
+    pub async fn spare_bytes(&self) -> Option<u64> {
+        let promised = self.promised.load(Relaxed) + self.promised_inline.load(Relaxed);
+        self.disk().await.map(|disk| disk.free_for_files.saturating_sub(disk.reserve + promised))
+    }
+
     pub async fn count_free(&self) {
         let free = self.disk().await.map(|disk| (disk.free_inodes.unwrap_or(u64::MAX), disk.free));
         *self.free.lock() = free.unwrap_or((u64::MAX, u64::MAX));

@@ -90,6 +90,7 @@ pub struct CoordinatorState {
     wait_for_workers_until: Millis,
     /// When a worker last said anything, other than that it is stalled or that its disk is full.
     last_news: Millis,
+    pub has_ordered_a_save: bool,
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -181,6 +182,7 @@ impl CoordinatorState {
         let is_running = |job| jobs.get(&job).is_some_and(|job| matches!(job.phase, Phase::Running));
         let decisions = inherited.decisions.iter().filter(|it| it.job().is_none_or(is_running)).cloned();
         let mut scheduler = Scheduler::restore(options.scheduler_config(), 0, decisions);
+        scheduler.note_store_space(options.overflows_beside_log.then_some(0));
         for namesakes in ledger.workers.keys().sorted().into_group_map_by(|id| &ledger.workers[id].name).values() {
             namesakes[1..].iter().for_each(|&&id| scheduler.note_restart(id, *namesakes[0]));
         }
@@ -202,6 +204,7 @@ impl CoordinatorState {
             logged_workers: HashSet::new(),
             wait_for_workers_until: Millis::MAX,
             last_news: 0,
+            has_ordered_a_save: false,
         }
     }
 
@@ -247,6 +250,7 @@ impl CoordinatorState {
             let broadcasts = self.scheduler.broadcasts(attempt.task);
             self.send(worker, ToWorker::Task { attempt, task, broadcasts });
         }
+        self.has_ordered_a_save |= matches!(order, Order::Save(_));
         self.send(worker, ToWorker::Order(order));
     }
 
@@ -329,6 +333,10 @@ impl CoordinatorState {
             _ => {}
         }
         self.record(Record::Decision(decision, report));
+    }
+
+    pub fn note_store_space(&mut self, free_bytes: Option<u64>) {
+        self.scheduler.note_store_space(free_bytes);
     }
 
     pub fn tick(&mut self) {
@@ -605,7 +613,7 @@ impl CoordinatorState {
         let shared = |(&id, job): (&JobId, &LiveJob)| Some((id, job.stages.count_shared_with(same_log?.epoch)));
         let live = LiveStages(running.filter_map(shared).collect());
         let inventory = live.filter(inventory);
-        self.send(id, ToWorker::Welcome { term: self.term, id, live, overflow: self.options.overflow.clone() });
+        self.send(id, ToWorker::Welcome { term: self.term, id, live, overflow: self.options.overflow_place() });
         self.step(Event::Connected { worker: id, slots, memory: slot_memory * u64::from(slots), zone, inventory });
         self.admit();
         Ok(id)
