@@ -14,6 +14,7 @@ from harness import ROOT
 
 from . import analysts, fleets, jobs, losses, operators, overruns, parquet, queries, results, rough, sharing, sickness, stores
 from .bench import Bench
+from .cache import cache
 from .frames import frames
 from .merge import merge
 from .others import others
@@ -38,6 +39,7 @@ BENCHMARKS = [
     operators.operators,
     queries.tpch,
     queries.tpcds,
+    cache,
     analysts.web_logs,
     analysts.everyday,
     queries.traps,

@@ -13,11 +13,11 @@ pub fn observe_disk(observer: impl Fn(bool) + 'static) {
     OBSERVER.with(|cell| assert!(cell.set(Box::new(observer)).is_ok(), "a thread has one observer"));
 }
 
-/// Makes a call that may wait for the disk.
-pub(crate) fn on_disk<T>(call: impl FnOnce() -> io::Result<T>) -> io::Result<T> {
+/// Makes a call that may wait for the disk. It is repeated if the cache was in its way.
+pub(crate) fn on_disk<T>(call: impl FnMut() -> io::Result<T>) -> io::Result<T> {
     let tell = |is_calling| OBSERVER.with(|cell| cell.get().map_or((), |observer| observer(is_calling)));
     tell(true);
-    let outcome = call();
+    let outcome = reweave_cache::with_room(call);
     tell(false);
     outcome
 }

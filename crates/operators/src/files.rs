@@ -8,8 +8,9 @@ use arrow::array::RecordBatch;
 use datafusion::common::Result;
 use futures::StreamExt;
 use itertools::Itertools;
+use reweave_cache::Cache;
 use reweave_storage::Stores;
-use reweave_tables::{FilePart, Reading, Scan, SkippedLines};
+use reweave_tables::{CacheUse, FilePart, Reading, Scan, SkippedLines};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -23,6 +24,7 @@ const LEAST_AHEAD_BYTES: u32 = 8 << 20;
 pub(crate) struct Files {
     reading: Reading,
     pub skipped_lines: Arc<Mutex<SkippedLines>>,
+    pub cache: Option<Arc<CacheUse>>,
 }
 
 impl Files {
@@ -31,16 +33,18 @@ impl Files {
         node: &Node,
         parts: &[FilePart],
         memory: Memory,
-        ahead_bytes: Option<u32>,
+        limits: Limits,
         stores: &Arc<Stores>,
     ) -> Result<Option<Self>> {
         let Operator::Scan { layout, predicate, skip_malformed } = &node.operator else {
-            let below = node.inputs.iter().map(|input| Self::open(input, parts, memory, ahead_bytes, stores));
+            let below = node.inputs.iter().map(|input| Self::open(input, parts, memory, limits, stores));
             return below.flatten_ok().next().transpose();
         };
         // A disk answers at once. Reading far ahead of it would only touch more memory, and the first touch of a page
         // costs several times as much as reading into it.
-        let ahead_bytes = ahead_bytes.filter(|_| parts.iter().any(|part| part.file.url.has_host()));
+        let ahead_bytes = limits.ahead_bytes.filter(|_| parts.iter().any(|part| part.file.url.has_host()));
+        // A task that has run out of memory can spare none for segments.
+        let cache = (limits.uses_cache && memory.shrinks == 0).then(Cache::installed).flatten().map(CacheUse::new);
         let scan = Scan {
             layout: layout.clone(),
             projection: node.columns.iter().copied().sorted().dedup().collect(),
@@ -53,10 +57,11 @@ impl Files {
             expects_huge_pages: memory.shrinks == 1,
             ahead_bytes: ahead_bytes.unwrap_or(LEAST_AHEAD_BYTES),
             keeps_encodings: true,
+            cache: cache.clone(),
         };
         let skipped_lines = Arc::<Mutex<_>>::default();
         let reading = reweave_tables::read(scan, parts.to_vec(), stores.clone(), skipped_lines.clone());
-        Ok(Some(Self { reading, skipped_lines }))
+        Ok(Some(Self { reading, skipped_lines, cache }))
     }
 }
 
@@ -86,7 +91,7 @@ impl HeadStart {
         let files = BACKGROUND.spawn(async move {
             let (plan, task) = decode()?;
             let (node, memory) = (&plan.branches.get(task.branch as usize)?.node, Memory::new(plan.memory, limits));
-            let mut files = Files::open(node, &task.files, memory, limits.ahead_bytes, &stores).ok()??;
+            let mut files = Files::open(node, &task.files, memory, limits, &stores).ok()??;
             tokio::select! {
                 _ = wanted => {}
                 () = files.reading.get_ahead() => {}

@@ -26,6 +26,8 @@ pub struct Limits {
     pub shrinks: u8,
     /// What it may download ahead of its scan, besides its memory.
     pub ahead_bytes: Option<u32>,
+    /// Whether it reads its files through the cache.
+    pub uses_cache: bool,
 }
 
 #[derive(Clone, Copy)]

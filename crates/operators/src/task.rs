@@ -65,10 +65,11 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
 
     let memory = Memory::new(plan.memory, context.limits);
     let files = match context.head_start.take().and_then(HeadStart::finish) {
-        None => Files::open(&branch.node, &task.files, memory, context.limits.ahead_bytes, &context.stores)?,
+        None => Files::open(&branch.node, &task.files, memory, context.limits, &context.stores)?,
         begun => begun,
     };
     let skipped_lines = files.as_ref().map(|files| files.skipped_lines.clone()).unwrap_or_default();
+    let cache = files.as_ref().and_then(|files| files.cache.clone());
     let reads: Vec<_> = task.reads.iter().cloned().zip(std::mem::take(&mut context.staged)).collect();
     let mut sources = Sources {
         files,
@@ -79,8 +80,10 @@ fn compute(plan: &StagePlan, task: &Task, context: &mut Context) -> Result<Repor
         rows_in: Arc::new(AtomicU64::new(0)),
         profiler: Profiler::start(),
     };
-    let batches = pipeline::open(&branch.node, &mut sources)?;
-    let mut report = branch.sink.consume(batches, &branch.node.types, seed, memory, context)?;
+    let batches = pipeline::open(&branch.node, &mut sources);
+    let report = batches.and_then(|batches| branch.sink.consume(batches, &branch.node.types, seed, memory, context));
+    cache.map(|cache| reweave_storage::wait_for(cache.confirm())).transpose()?;
+    let mut report = report?;
     let skipped_lines = skipped_lines.lock().expect("counting does not panic").clone();
     let profile = sources.profiler.finish(task.branch, report.rows_out);
     let rewrites = matches!(branch.node.operator, Operator::Patch(_));

@@ -90,6 +90,8 @@ pub enum ToWorker {
         task: Bytes,
         /// Those of its inputs that other attempts are likely to read too.
         broadcasts: Vec<Dependency>,
+        /// Whether its files are worth caching, since an earlier job has read them.
+        uses_cache: bool,
     },
     Order(Order),
     Logged(AttemptId),

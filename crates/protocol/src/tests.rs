@@ -85,7 +85,12 @@ fn control_messages_survive_fuzzing() {
     fuzz(vec![
         ToWorker::Welcome { term, id: 4, live: crate::control::LiveStages([(1, 2)].into()), overflow: None },
         ToWorker::Peers(vec![Peer { id: 1, incarnation: 2, address: "host:1".into(), zone: "a".into() }]),
-        ToWorker::Task { attempt: ATTEMPT, task: Bytes::from_static(b"task"), broadcasts: Vec::new() },
+        ToWorker::Task {
+            attempt: ATTEMPT,
+            task: Bytes::from_static(b"task"),
+            broadcasts: Vec::new(),
+            uses_cache: true,
+        },
         ToWorker::Order(Order::Locations {
             job: 1,
             stage: 2,

@@ -56,7 +56,14 @@ pub(crate) fn fetch_and_compute_ms(state: &State, worker: &Worker, task: TaskId)
     let fetch_ms = if overhead_ms == 0 { 0 } else { bytes / TRANSFER_BYTES_PER_MS + overhead_ms };
     // Fetching is mostly CPU, so it is slower on a slow core too.
     let fetch_ms = worker.speed.scale(fetch_ms).max(totals.fetch_ms / totals.fetches.max(1));
-    fetch_ms + compute_ms(state, worker, task)
+    fetch_ms + compute_ms(state, worker, task) + miss_ms(state, worker, task)
+}
+
+/// How much longer the task takes on this worker because its files are in another's cache. A miss is taken to cost two hits.
+fn miss_ms(state: &State, worker: &Worker, task: TaskId) -> Millis {
+    let keeper = state.seat(task).keeper.and_then(|id| state.workers.get(&id));
+    let is_elsewhere = keeper.is_some_and(|keeper| !std::ptr::eq(keeper, worker));
+    if is_elsewhere { compute_ms(state, worker, task) } else { 0 }
 }
 
 /// How long it will be until one of the worker's slots is not computing.

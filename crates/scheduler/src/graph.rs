@@ -152,6 +152,8 @@ pub(crate) struct Seat {
     pub home: Option<WorkerId>,
     /// Whether that worker has yet to be told to.
     pub awaits_a_wave: bool,
+    /// If it uses the cache, the worker whose cache should have its files.
+    pub keeper: Option<WorkerId>,
     /// What its place in the queue and its homeless group take from its shape.
     pub smallness: u32,
     pub wide_inputs: u64,
@@ -243,6 +245,7 @@ impl Stage {
             home: None,
             awaits_a_wave: false,
             smallness: if is_usual(task) { mean } else { task.input_bytes }.leading_zeros(),
+            keeper: None,
             wide_inputs: wide_inputs.read_by(task),
         };
         Stage {

@@ -31,6 +31,7 @@
 //! | `churn`                | How often workers are lost, and which tasks are hedged       | The latest losses    |
 //! | `homes`                | Which worker prefetches which part of a shuffle              |                      |
 //! | `waves`                | How much of that it fetches at a time                        |                      |
+//! | `readings`             | Which tasks use the cache, and whose cache has their files   | The files read       |
 //! | `need`                 | Which tasks must run, first or again. **Read this first**    |                      |
 //! | `attempts`, `ledger`   | Nothing: they change the facts, and log each change          |                      |
 //! | `retries`              | Where a retry may go, and when a task is itself at fault     |                      |
@@ -88,6 +89,7 @@ mod overflow;
 mod preemption;
 mod prepared;
 mod queue;
+mod readings;
 mod results;
 mod retries;
 mod round;
@@ -107,6 +109,7 @@ mod zones;
 pub use api::*;
 pub use config::*;
 pub use prepared::PreparedShape;
+pub use readings::{FileSpan, MOST_CACHED_PARTS};
 pub use vocabulary::*;
 
 /// The scheduler's own clock advances by no more than this from one tick to the next. A longer gap means that the
@@ -130,6 +133,7 @@ pub struct Scheduler {
     churn: churn::Churn,
     doubts: doubts::Doubts,
     backoff: backoff::Backoff,
+    readings: readings::Readings,
     dispatcher: dispatch::Dispatcher,
 }
 
@@ -297,7 +301,7 @@ impl Scheduler {
     }
 
     fn handle_stage(&mut self, job: JobId, stage: StageId, shape: PreparedShape) {
-        let (state, PreparedShape { stage: mut new, reads, order }) = (&mut self.state, shape);
+        let (state, PreparedShape { stage: mut new, reads, order, spans }) = (&mut self.state, shape);
         let Some(known) = state.jobs.get(&job) else { return };
         if known.stages.len() > stage as usize {
             return need::set_void(state, job, stage, false);
@@ -309,6 +313,7 @@ impl Scheduler {
         disks::queue_behind_other_branches(state, known, &mut new);
         ledger::record_stage(state, job, stage, *new, &reads);
         homes::handle_stage_planned(state, job, stage);
+        self.readings.handle_stage_planned(state, job, stage, &spans);
         need::review_new_stage(state, job, stage, &reads.producers, &order);
         state.displaced_jobs.extend(state.jobs[&job].makes_room_for.map(|urgent| (job, urgent)));
         if state.is_finished(job, stage) {
@@ -415,6 +420,11 @@ impl Scheduler {
     /// The inputs of a task that its worker should fetch once for all its attempts that read them.
     pub fn broadcasts(&self, task: TaskId) -> Vec<Dependency> {
         self.state.broadcasts(task)
+    }
+
+    /// Whether the task should read its files through its worker's cache.
+    pub fn uses_cache(&self, task: TaskId) -> bool {
+        self.state.find_task(task).is_some() && self.state.seat(task).keeper.is_some()
     }
 
     /// Every worker that is not lost, by id.

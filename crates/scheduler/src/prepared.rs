@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use crate::graph::Stage;
 use crate::need;
+use crate::readings::FileSpan;
 use crate::vocabulary::{StageId, StageShape};
 
 /// A stage that is ready to be added to a job.
@@ -16,6 +17,7 @@ pub struct PreparedShape {
     pub(crate) reads: Reads,
     /// Its tasks, in the order of the queue.
     pub(crate) order: Vec<u32>,
+    pub(crate) spans: Vec<Vec<FileSpan>>,
 }
 
 /// What a stage's tasks read between them. Each list is in the order of the stages, and names a range once.
@@ -52,7 +54,14 @@ impl From<Arc<StageShape>> for PreparedShape {
         need::prepare_new_stage(&mut stage);
         let mut order: Vec<u32> = (0..stage.must_run).collect();
         order.sort_by_key(|&index| stage.seats[index as usize].smallness);
-        Self { stage, reads, order }
+        Self { stage, reads, order, spans: Vec::new() }
+    }
+}
+
+impl PreparedShape {
+    /// Says which parts of files each task reads, if workers can cache those.
+    pub fn reading(self, spans: Vec<Vec<FileSpan>>) -> Self {
+        Self { spans, ..self }
     }
 }
 

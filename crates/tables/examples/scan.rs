@@ -58,6 +58,7 @@ async fn main() -> Result<()> {
             expects_huge_pages: false,
             ahead_bytes: 32 << 20,
             keeps_encodings: false,
+            cache: None,
         };
         let batches = read(scan, table.divide(&files, u64::MAX).concat(), stores.clone(), Arc::default());
         lines = batches.try_fold(0, async |lines, batch| Ok(lines + batch.num_rows())).await?;

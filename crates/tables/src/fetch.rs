@@ -12,7 +12,7 @@
 
 use std::hash::Hasher;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::{BufMut, Bytes, BytesMut};
@@ -85,6 +85,14 @@ impl Source {
             Some(bytes) => std::future::ready(Ok(bytes)).boxed(),
             None => start(&self.runtime, self.clone().get(range)),
         }
+    }
+
+    /// Whether the file's version will differ once its contents do. Some file systems keep times to two seconds, and so give
+    /// a file that has only just been written the same version after another write. A local file must have been read from.
+    pub fn has_telling_version(&self) -> bool {
+        let is_old = |found: std::fs::Metadata| chrono::Utc::now().timestamp().abs_diff(found.ctime()) > 2;
+        let is_old = || self.opened.get().is_some_and(|file| file.metadata().is_ok_and(is_old));
+        self.file.url.has_host() || self.file.checksum.is_some() || is_old()
     }
 
     /// Copies a range of a local file at once, if the kernel has all of it in memory and the file has not changed. The
@@ -279,7 +287,10 @@ impl Download {
     }
 }
 
-fn start<T: Send + 'static>(runtime: &Handle, download: impl Future<Output = Result<T>> + Send + 'static) -> Fetch<T> {
+pub(crate) fn start<T: Send + 'static>(
+    runtime: &Handle,
+    download: impl Future<Output = Result<T>> + Send + 'static,
+) -> Fetch<T> {
     let request = AbortOnDropHandle::new(runtime.spawn(download));
     request.map(|ended| ended.map_err(|error| Error::Transient(error.to_string()))?).boxed()
 }

@@ -7,6 +7,7 @@
 use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
+use twox_hash::XxHash3_64;
 use url::Url;
 
 use crate::{Error, Result};
@@ -88,6 +89,12 @@ impl File {
             is_truncated: false,
             deletion_vector: None,
         }
+    }
+
+    /// A hash of its location and its version.
+    pub fn identity(&self) -> u64 {
+        let version = self.version.as_deref().unwrap_or_default();
+        XxHash3_64::oneshot_with_seed(XxHash3_64::oneshot(version.as_bytes()), self.url.as_str().as_bytes())
     }
 }
 

@@ -47,6 +47,7 @@ mod text;
 mod text_options;
 mod types;
 
+pub use columnar::CacheUse;
 pub use file::{File, FilePart, Format};
 pub use output::export::{Export, Pending, abort_run, find_commit, may_have_committed, shown_output};
 pub use output::{

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::column_mapping::ColumnMapping;
 use crate::text_options::TextOptions;
 use crate::types::find;
-use crate::{Format, Result, renames};
+use crate::{CacheUse, Format, Result, renames};
 
 pub(crate) const BATCH_ROWS: usize = 8192;
 /// A batch of wide rows ends at this size, and so has fewer rows.
@@ -131,6 +131,8 @@ pub struct Scan {
     pub ahead_bytes: u32,
     /// Whether columns may come [encoded](crate::encoded).
     pub keeps_encodings: bool,
+    /// It never changes the batches.
+    pub cache: Option<Arc<CacheUse>>,
 }
 
 /// Some rows of a file.

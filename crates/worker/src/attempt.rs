@@ -37,11 +37,12 @@ pub struct Launch {
     pub task: Bytes,
     pub prefetches: Prefetches,
     pub allowance: Allowance,
+    pub uses_cache: bool,
 }
 
 pub async fn run(
     worker: Arc<Worker>,
-    Launch { attempt, fetch_context, plan, task, prefetches, allowance }: Launch,
+    Launch { attempt, fetch_context, plan, task, prefetches, allowance, uses_cache }: Launch,
 ) -> Outcome {
     let Task { reads, files, .. } = Task::decode(&task).map_err(undecodable)?;
     let input = prefetches.input(&worker, fetch_context, &reads).await.map_err(disk_failure)?;
@@ -61,7 +62,13 @@ pub async fn run(
         index: id.index,
         output: paths[0].path.clone(),
         scratch: paths[1].path.clone(),
-        limits: Limits { memory: slots * budget.slot_memory, may_spill_early: memory > 0, shrinks, ahead_bytes },
+        limits: Limits {
+            memory: slots * budget.slot_memory,
+            may_spill_early: memory > 0,
+            shrinks,
+            ahead_bytes,
+            uses_cache,
+        },
     };
     let (uploader, events) = (worker.clone(), worker.events.clone());
     let work = Work {

@@ -9,6 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use reweave_cache::with_room;
 use reweave_protocol::fetch::{End, Part, Want};
 use reweave_scheduler::TaskId;
 use reweave_shuffle::verify;
@@ -25,7 +26,7 @@ const CHECK: Duration = Duration::from_secs(1);
 pub async fn copy(worker: &Worker, log: u64, task: TaskId, source: Arc<Source>) -> io::Result<StoredOutput> {
     let source = SourceUse::new(source);
     let temp = worker.folder.temp_path(&format!("job{}-stage{}-task{}.shuffle", task.job, task.stage, task.index));
-    let (file, temp) = worker.writers.run(|| Ok((File::create_new(&temp.path)?, temp))).await?;
+    let (file, temp) = worker.writers.run(|| Ok((with_room(|| File::create_new(&temp.path))?, temp))).await?;
     let mut download = Download { worker, task, file: Arc::new(file), length: 0, end: None };
     let trouble = async {
         tokio::time::sleep(CHECK).await;
@@ -75,6 +76,6 @@ impl Recipient for Download<'_> {
         let (file, offset) = (self.file.clone(), self.length);
         self.length += chunk.data.len() as u64;
         self.end = chunk.sections.last().and_then(|section| section.end);
-        self.worker.writers.run(move || file.write_all_at(&chunk.data, offset)).await
+        self.worker.writers.run(move || with_room(|| file.write_all_at(&chunk.data, offset))).await
     }
 }

@@ -1,6 +1,6 @@
 //! The worker's own folder under `--dir`.
 //!
-//! A worker takes the first `reweave-worker-N` that no living worker has locked, and deletes only under its `data`.
+//! A worker takes the first `reweave-worker-N` that no living worker has locked, and deletes only under its `data` and its `cache`.
 //! So workers may share a `--dir`, with each other and with anybody's files.
 //!
 //! Nothing here has to survive the process, so nothing is synced.
@@ -14,6 +14,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use reweave_cache::{Cache, Janitor};
 use reweave_storage::WORKER_FOLDER;
 use rustix::fs::fstatvfs;
 use tokio::sync::Semaphore;
@@ -35,6 +36,8 @@ pub struct Folder {
     data: PathBuf,
     /// The user that the file system gives our files to.
     owner: u32,
+    pub cache: Cache,
+    janitor: Janitor,
     lock: File,
     names: AtomicU64,
     cleaner: mpsc::Sender<Cleanup>,
@@ -48,8 +51,9 @@ pub struct TempPath {
 }
 
 impl Folder {
-    /// Locks a folder under `parent`, and deletes what an earlier worker left in it.
-    pub fn claim(parent: &Path) -> io::Result<Self> {
+    /// Locks a folder under `parent`, and deletes what an earlier worker left in it. Neighbours share one cache, which goes
+    /// with their folder.
+    pub fn claim(parent: &Path, neighbourhood: Option<&Path>, cache_bytes: u64) -> io::Result<Self> {
         fs::create_dir_all(parent)?;
         let parent = std::path::absolute(parent)?;
         let mut number = 0;
@@ -63,12 +67,30 @@ impl Folder {
         remove(&data)?;
         fs::create_dir(&data)?;
         let owner = fs::metadata(&data)?.uid();
+        let mut cache = Cache::new(data.parent().expect("it is inside the worker's folder"), owner, cache_bytes);
+        remove(cache.folder())?;
+        if let Some(neighbourhood) = neighbourhood {
+            // No script can read a folder that has such a name.
+            let shared = std::path::absolute(neighbourhood)?.join(format!("{WORKER_FOLDER}0"));
+            let _ = DirBuilder::new().mode(0o700).create(&shared);
+            cache = Cache::new(&shared, owner, cache_bytes);
+        }
+        let janitor = Janitor::start(cache.clone())?;
 
         let (cleaner, cleanups) = mpsc::channel::<Cleanup>();
         std::thread::Builder::new()
             .name("cleaner".into())
             .spawn(|| cleanups.into_iter().for_each(|cleanup| cleanup()))?;
-        Ok(Self { data, owner, lock, names: AtomicU64::new(0), cleaner, last_overflow: Mutex::new(None) })
+        Ok(Self {
+            data,
+            owner,
+            cache,
+            janitor,
+            lock,
+            names: AtomicU64::new(0),
+            cleaner,
+            last_overflow: Mutex::new(None),
+        })
     }
 
     /// A new path, with nothing there yet. The label is for people who look into the folder.
@@ -98,7 +120,8 @@ impl Folder {
 
     /// Deletes everything, before the worker exits.
     pub fn vacate(&self) -> io::Result<()> {
-        remove(&self.data)
+        let is_own = self.cache.folder().parent() == self.data.parent();
+        remove(&self.data).and(if is_own { remove(self.cache.folder()) } else { Ok(()) })
     }
 
     /// Returns once the disk has answered a write and a read, even if with an error.
@@ -112,11 +135,11 @@ impl Folder {
         *self.last_overflow.lock() = Some(Instant::now());
     }
 
-    /// What may be written before the disk counts as full, if the file system says.
+    /// What may be written before the disk counts as full, if the file system says. The cache makes way for that.
     pub fn free_bytes(&self) -> Option<u64> {
         let disk = fstatvfs(&self.lock).ok().filter(|disk| disk.f_blocks > 0)?;
         let [free, size] = [disk.f_bavail, disk.f_blocks].map(|it| it.saturating_mul(disk.f_frsize).min(MOST_BYTES));
-        Some(free.saturating_sub(RESERVE_BYTES.min(size / 20)))
+        Some((free + self.janitor.used_bytes().min(MOST_BYTES)).saturating_sub(RESERVE_BYTES.min(size / 20)))
     }
 
     pub fn is_full(&self) -> bool {

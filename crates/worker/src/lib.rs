@@ -47,6 +47,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
+use reweave_cache::Cache;
 use reweave_protocol::api::{Problem, ProblemKind};
 use reweave_protocol::control::{OverflowPlace, Term};
 use reweave_protocol::{Gate, Listener};
@@ -147,6 +148,10 @@ impl Worker {
         gate.guard_secrets(move |file| Ok(stores.check_secret(file)?))?;
         let (events, receiver) = Events::channel();
         let meter = Meter::default();
+        let folder = Folder::claim(&options.dir, options.neighbourhood.as_deref(), options.cache.as_u64())
+            .with_context(|| format!("cannot use --dir {}", options.dir.display()))?;
+        let cache = (options.cache.as_u64() > 0).then(|| folder.cache.clone());
+        cache.clone().into_iter().for_each(Cache::install);
         let worker = Self {
             incarnation: rand::random(),
             budget,
@@ -154,13 +159,12 @@ impl Worker {
             events,
             coordinator: watch::Sender::default(),
             locations: watch::Sender::default(),
-            folder: Folder::claim(&options.dir)
-                .with_context(|| format!("cannot use --dir {}", options.dir.display()))?,
+            folder,
             neighbourhood: options.neighbourhood.as_deref().map(Neighbourhood::new).transpose()?,
             block_store: BlockStore::new(budget.index_bytes, budget.open_outputs, &meter),
             client: Client::new(budget.fetches, budget.pooled),
             overflow,
-            slots: Slots::start(budget, storage, slot_arguments, &meter),
+            slots: Slots::start(budget, storage, cache, slot_arguments, &meter),
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
             prefetch_bytes: Arc::new(Semaphore::new(budget.prefetch_bytes)),
             prefetch_turns: Semaphore::new(pace::TURNS),

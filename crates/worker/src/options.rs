@@ -39,6 +39,9 @@ pub struct Options {
     /// container's. With --slots, their share of that by cores, but 4GiB if there is as much]
     #[arg(long, env = "REWEAVE_MEMORY", value_name = "SIZE")]
     memory: Option<ByteSize>,
+    /// The most of --dir that decoded columns may take. They take a quarter of the room that shuffles leave, at most. 0 is off
+    #[arg(long, env = "REWEAVE_CACHE", value_name = "SIZE", default_value = "32GiB")]
+    pub cache: ByteSize,
     // With 11 of 12 workers given 30 s, this spared most of the delay: see journal/working-through-a-notice.md. It is off
     // because only the operator knows the notice, and too long a one loses outputs. Set it wherever notice is certain.
     /// How long it has left after SIGTERM, such as 30s. It then takes tasks until that time nears

@@ -5,9 +5,10 @@
 //! way, and push out the outputs that peers are about to fetch.
 
 use std::fs::File;
-use std::io::{self, Seek, Write};
+use std::io::{self, Seek, SeekFrom, Write};
 
 use bytes::Bytes;
+use reweave_cache::with_room;
 use reweave_storage::{Reach, read_onto};
 #[cfg(target_os = "linux")]
 use rustix::fs::{FallocateFlags, OFlags, fallocate, fcntl_setfl};
@@ -25,7 +26,7 @@ pub struct Scratch {
 
 impl Scratch {
     pub fn create(temp: TempPath, is_uncached: bool) -> io::Result<Self> {
-        let file = File::options().read(true).write(true).create_new(true).open(&temp.path)?;
+        let file = with_room(|| File::options().read(true).write(true).create_new(true).open(&temp.path))?;
         if is_uncached {
             // If the file system refuses direct I/O, the page cache is used after all.
             #[cfg(target_os = "linux")]
@@ -92,6 +93,7 @@ impl Write for PageWriter<'_> {
 
     fn flush(&mut self) -> io::Result<()> {
         self.buffer.resize(self.start + (self.buffer.len() - self.start).next_multiple_of(PAGE_BYTES), 0);
-        self.file.write_all(self.buffer.drain(self.start..).as_slice())
+        let (pages, start) = (self.buffer.drain(self.start..), self.file.stream_position()?);
+        with_room(|| self.file.seek(SeekFrom::Start(start)).and_then(|_| self.file.write_all(pages.as_slice())))
     }
 }

@@ -78,7 +78,7 @@ struct Connection {
     reported: HashSet<WorkerId>,
     plans: HashMap<(JobId, StageId), Bytes>,
     /// The tasks that have been sent, but whose order to launch has not yet come.
-    tasks: HashMap<AttemptId, (Bytes, Vec<Dependency>)>,
+    tasks: HashMap<AttemptId, (Bytes, Vec<Dependency>, bool)>,
 }
 
 pub struct Session {
@@ -336,7 +336,9 @@ impl Session {
             ToWorker::Refused(reason) => bail!("the coordinator dismissed this worker: {reason}"),
             ToWorker::Peers(peers) => peers.into_iter().for_each(|peer| self.meet(peer)),
             ToWorker::Stage { job, stage, plan } => drop(connection.plans.insert((job, stage), plan)),
-            ToWorker::Task { attempt, task, broadcasts } => drop(connection.tasks.insert(attempt, (task, broadcasts))),
+            ToWorker::Task { attempt, task, broadcasts, uses_cache } => {
+                drop(connection.tasks.insert(attempt, (task, broadcasts, uses_cache)))
+            }
             ToWorker::Logged(attempt) | ToWorker::Order(Order::Abort(attempt)) => drop(self.attempts.remove(&attempt)),
             ToWorker::Order(Order::Launch { attempt, rank, allowance }) => {
                 if let Err(error) = self.launch(attempt, rank, allowance) {
@@ -402,7 +404,7 @@ impl Session {
         if self.attempts.contains_key(&attempt) {
             return Ok(());
         }
-        let (task, broadcasts) = task.context("the worker was not sent the task")?;
+        let (task, broadcasts, uses_cache) = task.context("the worker was not sent the task")?;
         let plan = connection.plans.get(&(job, stage)).context("the worker was not sent the stage")?.clone();
         let fetch_context = FetchContext { log: term.log, job, rank };
         let others = self.attempts.values().filter_map(|attempt| match attempt {
@@ -410,8 +412,8 @@ impl Session {
             _ => None,
         });
         let broadcasts = self.prefetches.broadcasts(&self.worker, fetch_context, broadcasts, others);
-        let launch =
-            Launch { attempt, fetch_context, plan, task, prefetches: self.prefetches.and(&broadcasts), allowance };
+        let prefetches = self.prefetches.and(&broadcasts);
+        let launch = Launch { attempt, fetch_context, plan, task, prefetches, allowance, uses_cache };
         let worker = self.worker.clone();
         let handle = AbortOnDropHandle::new(tokio::spawn(async move {
             let outcome = AssertUnwindSafe(attempt::run(worker.clone(), launch)).catch_unwind().await;

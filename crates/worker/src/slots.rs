@@ -16,6 +16,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use reweave_cache::Cache;
 use reweave_child::{Child, Exit, Sender, exceeds, is_runnable, own_private_bytes, private_bytes};
 use reweave_protocol::fetch::CHUNK_BYTES;
 use reweave_scheduler::{AttemptId, Failure};
@@ -96,6 +97,7 @@ struct State {
 struct Shared {
     budget: Budget,
     storage: StorageOptions,
+    cache: Option<Cache>,
     arguments: &'static [&'static str],
     /// For each slot, the calls that its tasks make to the disk.
     disk_calls: Vec<Calls<()>>,
@@ -113,11 +115,17 @@ pub struct Slots {
 
 impl Slots {
     /// `arguments` make this program serve tasks.
-    pub fn start(budget: Budget, storage: StorageOptions, arguments: &'static [&'static str], meter: &Meter) -> Self {
+    pub fn start(
+        budget: Budget,
+        storage: StorageOptions,
+        cache: Option<Cache>,
+        arguments: &'static [&'static str],
+        meter: &Meter,
+    ) -> Self {
         let state = State { slots: (0..budget.slots).map(|_| Slot::default()).collect(), queue: BTreeMap::new() };
         let (state, (changed, stopped)) = (Mutex::new(state), Default::default());
         let disk_calls = (0..budget.slots).map(|_| meter.disk_calls()).collect();
-        let shared = Arc::new(Shared { budget, storage, arguments, disk_calls, state, changed, stopped });
+        let shared = Arc::new(Shared { budget, storage, cache, arguments, disk_calls, state, changed, stopped });
         let mut tasks: JoinSet<()> = (0..budget.slots as usize).map(|slot| shared.clone().run_slot(slot)).collect();
         let watching = shared.clone();
         tasks.spawn(async move { watching.stopped.run_until_cancelled(watching.watch_memory()).await.unwrap_or(()) });
@@ -236,7 +244,8 @@ impl Shared {
     /// Gives one process work after work, and returns once that process is gone.
     async fn run_process(&self, slot: usize, mut process: Process) {
         let Budget { ceiling_bytes: memory_limit, usual_task_bytes: usual_bytes, .. } = self.budget;
-        process.sender.send(&ToProcess::Setup { storage: self.storage.clone(), memory_limit, usual_bytes });
+        let (storage, cache) = (self.storage.clone(), self.cache.clone());
+        process.sender.send(&ToProcess::Setup { storage, cache, memory_limit, usual_bytes });
         let too_large = self.stopped.child_token();
         let running = Running { id: process.id, sender: process.sender.clone(), too_large: too_large.clone() };
         self.state.lock().slots[slot] = Slot { process: Some(running), ..Slot::default() };

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use reweave_cache::Cache;
 use reweave_child::Sender;
 use reweave_operators::{Context, Error, HeadStart, Limits, Report, STACK_BYTES, Sink, StagePlan, Task};
 use reweave_scheduler::{Digest, Failure};
@@ -50,6 +51,7 @@ pub enum ToProcess {
     /// The first message.
     Setup {
         storage: StorageOptions,
+        cache: Option<Cache>,
         memory_limit: u64,
         /// Up to this size, the allocator may keep freed memory for the next task.
         usual_bytes: u64,
@@ -105,11 +107,12 @@ struct Process {
 /// Runs tasks until the worker is gone. `keep_up_to` is told the size up to which freed memory is worth keeping.
 pub async fn serve_tasks(engine: Engine, keep_up_to: fn(u64)) -> anyhow::Result<()> {
     let (worker, mut messages) = reweave_child::connect()?;
-    let Some((ToProcess::Setup { storage, memory_limit, usual_bytes }, _)) = messages.next().await else {
+    let Some((ToProcess::Setup { storage, cache, memory_limit, usual_bytes }, _)) = messages.next().await else {
         return Ok(());
     };
     reweave_child::limit_this_process(memory_limit);
     keep_up_to(usual_bytes);
+    cache.into_iter().for_each(Cache::install);
     let (stores, requests, plans) = (Stores::new(&storage)?, Mutex::default(), Mutex::default());
     let process = Arc::new(Process { worker, stores, requests, plans });
     let ((queue, tasks), computing) = (mpsc::channel(), process.clone());

@@ -73,6 +73,7 @@ pub struct Worker {
     /// Results that are repeated on each connection until they are logged.
     pub unlogged: BTreeMap<AttemptId, Product>,
     pub disk: BTreeMap<TaskId, Output>,
+    pub cache: crate::caches::Cache,
     /// Counts the changes to the disk that can make a read fail.
     pub deletions: u64,
     /// The bytes of its outputs, and how many outputs and deletions it had when they were added up.

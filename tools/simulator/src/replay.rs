@@ -142,7 +142,7 @@ fn read_job(events: &str) -> (Job, Vec<Run>) {
                 runs.push(Run { stage: stage as usize, task: task as usize, worker: worker.clone() });
                 let contention_ms = (time_ms - starts[&(stage, task, worker)]).saturating_sub(cpu_ms);
                 stages[stage as usize].work[task as usize] =
-                    Work { compute_ms: cpu_ms, contention_ms, output_bytes: bytes_out, flaw: None };
+                    Work { compute_ms: cpu_ms, contention_ms, output_bytes: bytes_out, ..Work::default() };
                 stages[stage as usize].output_bytes += bytes_out;
                 last_finish_ms = Some(time_ms);
             }

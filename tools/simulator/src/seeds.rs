@@ -17,6 +17,8 @@ use crate::{Defect, Fault, Job, Setup, Sickness, Violation};
 const KINDS_OF_FAULT: u32 = 19;
 /// The seeds from here on also have sick workers. They are apart so that the earlier seeds play as they always have.
 pub const FIRST_SICK_SEED: u64 = 1_000_000;
+/// From here to [`FIRST_WITH_BUCKETS`], all jobs scan the same files, so that their tasks have keepers.
+pub const FIRST_WITH_CACHES: u64 = 500_000_000;
 /// The seeds from here on have no other fault than workers that are broken for good, which may be all but one.
 pub const FIRST_WITH_DEFECTS: u64 = 2_000_000_000;
 /// From here on the workers are broken in up to four ways, and the coordinator may crash meanwhile.
@@ -96,6 +98,9 @@ pub fn setup(seed: u64) -> Setup {
     }
     if seed >= FIRST_WITH_BUCKETS {
         setup.jobs.iter_mut().flat_map(|job| &mut job.stages).for_each(|stage| divide_into_buckets(stage, random));
+    }
+    if (FIRST_WITH_CACHES..FIRST_WITH_BUCKETS).contains(&seed) {
+        crate::caches::scan_the_same_files(&mut setup);
     }
     setup
 }

@@ -814,6 +814,7 @@ fn busy_jobs_hold_the_slots_that_they_are_due() {
                     compute_ms: task_ms + index * 7 % (task_ms / 10),
                     output_bytes: 0,
                     flaw: None,
+                    reading: None,
                 };
                 let task = |index| (TaskShape { dependencies: Vec::new(), input_bytes: 1 }, work(index));
                 Job { user: user.into(), priority, ..Job::new(vec![Stage::new(true, (0..tasks).map(task))]) }

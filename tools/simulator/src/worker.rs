@@ -177,7 +177,8 @@ impl World<'_> {
             let ready = attempts.iter().filter(|(_, it)| it.started_at.is_none() && it.is_ready);
             let next = ready.min_by_key(|(_, attempt)| attempt.rank).filter(|_| computing < self.setup.slots as usize);
             let Some((&next, _)) = next else { return };
-            let compute_ms = self.on_core(id, self.setup.work(next.task).compute_ms);
+            let compute_ms = self.compute_ms_with_cache(id, next.task);
+            let compute_ms = self.on_core(id, compute_ms);
             self.worker(id).debt_ms += self.contention_ms(next.task);
             if self.worker(id).debt_ms > compute_ms {
                 self.oracle.excuse_slowness(id);

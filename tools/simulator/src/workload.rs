@@ -44,6 +44,7 @@ pub struct Work {
     pub contention_ms: Millis,
     pub output_bytes: u64,
     pub flaw: Option<Flaw>,
+    pub reading: Option<crate::caches::Reading>,
 }
 
 #[derive(Clone, Copy, PartialEq)]

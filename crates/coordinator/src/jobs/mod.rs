@@ -11,6 +11,7 @@ pub(crate) mod overflow;
 pub(crate) mod refusals;
 pub(crate) mod retries;
 pub(crate) mod rights;
+pub(crate) mod spans;
 pub(crate) mod submission;
 pub(crate) mod time_left;
 pub mod uploads;

@@ -10,11 +10,12 @@ use bytes::Bytes;
 use reweave_operators::Sink;
 use reweave_planner::{OperatorTrees, Settings, Split, Stage};
 use reweave_protocol::api::{Code, Commit};
-use reweave_scheduler::{self as scheduler, Dependency, JobId, StageId, StageShape, TaskShape, WorkerId};
+use reweave_scheduler::{self as scheduler, Dependency, FileSpan, JobId, StageId, StageShape, TaskShape, WorkerId};
 use reweave_tables::{Destination, JobIdentity};
 use serde::{Deserialize, Serialize};
 
 use crate::jobs::event::{PlannedRead, PlannedTask};
+use crate::jobs::spans::spans_of;
 
 #[derive(Serialize, Deserialize)]
 pub enum Record {
@@ -190,6 +191,8 @@ pub struct PlannedStage {
     pub splits: Vec<Split>,
     pub bucket_bytes: Vec<u64>,
     pub last_operator: Option<usize>,
+    /// The parts of files that each task reads, if workers can cache those. They are taken out before it is logged.
+    pub spans: Vec<Vec<FileSpan>>,
 }
 
 impl PlannedStage {
@@ -205,6 +208,7 @@ impl PlannedStage {
         Self {
             fingerprint,
             outline: outline.collect(),
+            spans: spans_of(&stage),
             durable: stage.plan.is_durable(),
             buckets: stage.plan.buckets().unwrap_or(0),
             is_preliminary: stage.is_preliminary,

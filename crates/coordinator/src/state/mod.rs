@@ -247,8 +247,9 @@ impl CoordinatorState {
             let planned = self.jobs[&job].stages.planned(stage);
             let (plan, task) = (planned.plan.clone(), planned.tasks[index as usize].clone());
             self.send(worker, ToWorker::Stage { job, stage, plan });
-            let broadcasts = self.scheduler.broadcasts(attempt.task);
-            self.send(worker, ToWorker::Task { attempt, task, broadcasts });
+            let (broadcasts, uses_cache) =
+                (self.scheduler.broadcasts(attempt.task), self.scheduler.uses_cache(attempt.task));
+            self.send(worker, ToWorker::Task { attempt, task, broadcasts, uses_cache });
         }
         self.has_ordered_a_save |= matches!(order, Order::Save(_));
         self.send(worker, ToWorker::Order(order));

@@ -58,8 +58,9 @@ pub struct NewStage {
 }
 
 impl From<PlannedStage> for NewStage {
-    fn from(planned: PlannedStage) -> Self {
-        let prepare = || Arc::new(planned.shape()).into();
+    fn from(mut planned: PlannedStage) -> Self {
+        let spans = std::mem::take(&mut planned.spans);
+        let prepare = || PreparedShape::from(Arc::new(planned.shape())).reading(spans);
         Self { shape: if planned.tasks.len() >= MANY_TASKS { block_in_place(prepare) } else { prepare() }, planned }
     }
 }

@@ -22,6 +22,7 @@ use parquet::file::statistics::Statistics;
 use parquet::schema::types::{ColumnDescPtr, SchemaDescPtr, SchemaDescriptor, Type, TypePtr};
 
 use super::bounds::doubted_leaves;
+use super::cached::{CacheUse, CachedFile};
 use super::julian::JulianColumns;
 use super::seal;
 use crate::column_mapping::ColumnMapping;
@@ -40,13 +41,18 @@ const GROWTH: usize = 8;
 pub(super) struct Tail {
     pub source: Source,
     bytes: Bytes,
+    cached: Option<CachedFile>,
 }
 
 impl Tail {
     /// The request is made at once.
-    pub fn request(source: Source) -> impl Future<Output = crate::Result<Tail>> {
-        let size = source.file.size;
-        source.fetch(size.saturating_sub(TAIL_BYTES)..size).map_ok(|bytes| Tail { source, bytes })
+    pub fn request(source: Source, cache: Option<Arc<CacheUse>>) -> impl Future<Output = crate::Result<Tail>> {
+        let range = source.file.size.saturating_sub(TAIL_BYTES)..source.file.size;
+        let bytes = match CachedFile::new(cache.as_ref().filter(|_| source.file.url.has_host()), &source) {
+            Some(cached) => cached.tail(&source, range),
+            None => source.fetch(range),
+        };
+        bytes.map_ok(move |bytes| Tail { cached: CachedFile::new(cache.as_ref(), &source), source, bytes })
     }
 
     /// About what parsing the footer takes, going by its length alone.
@@ -72,11 +78,20 @@ impl Tail {
         }
         self.source.fetch(range).map_err(|error| ParquetError::External(Box::new(error))).boxed()
     }
+
+    /// Fetches a footer, an index or a Bloom filter. Those of a file in a bucket may be cached.
+    pub fn fetch_metadata(&self, range: Range<u64>) -> BoxFuture<'static, Result<Bytes>> {
+        let is_far = self.source.file.url.has_host() && range.start < self.source.file.size - self.bytes.len() as u64;
+        match self.cached.as_ref().filter(|_| is_far) {
+            Some(cached) => cached.metadata(range.clone(), || self.fetch(range)),
+            None => self.fetch(range),
+        }
+    }
 }
 
 impl MetadataFetch for &Tail {
     fn fetch(&mut self, range: Range<u64>) -> BoxFuture<'_, Result<Bytes>> {
-        Tail::fetch(self, range)
+        self.fetch_metadata(range)
     }
 }
 
@@ -86,6 +101,7 @@ pub(super) struct Footer {
     /// The columns whose statistics contradict themselves.
     pub doubted_leaves: BTreeSet<usize>,
     pub julian: JulianColumns,
+    pub cached: Option<CachedFile>,
     /// The schema as the library is to decode it, which knows nothing of a table's column mapping.
     decoded_as: SchemaDescPtr,
     decoded_fields: Fields,
@@ -95,7 +111,7 @@ impl Footer {
     pub async fn read(tail: &Tail) -> Result<Footer> {
         let no_footer = || ParquetError::General("it does not end in a footer, or is encrypted".into());
         let range = tail.footer_start().ok_or_else(no_footer)?..tail.source.file.size - ENDING_BYTES as u64;
-        let bytes = tail.fetch(range).await?;
+        let bytes = tail.fetch_metadata(range).await?;
         let metadata = ParquetMetaDataReader::decode_metadata(&bytes)?;
         check_row_counts(&metadata)?;
         let schema = metadata.file_metadata().schema_descr_ptr();
@@ -110,6 +126,7 @@ impl Footer {
         };
         let mut footer = Footer {
             julian: JulianColumns::of(metadata.file_metadata()),
+            cached: tail.cached.clone(),
             metadata,
             decoded_fields: fields.clone(),
             fields,
@@ -203,6 +220,13 @@ impl Footer {
     pub fn levels(&self, roots: &[usize]) -> Result<FieldLevels> {
         let mask = ProjectionMask::roots(&self.decoded_as, roots.iter().copied());
         parquet_to_arrow_field_levels(&self.decoded_as, mask, Some(&self.decoded_fields))
+    }
+
+    /// The leaf's column and the type in which it is decoded, unless that is as bytes which stand for another.
+    pub fn plainly_decoded(&self, leaf: usize) -> Option<(usize, &DataType)> {
+        let root = self.schema().get_column_root_idx(leaf);
+        let is_plain = self.decoded_as.column(leaf).physical_type() == self.schema().column(leaf).physical_type();
+        Some((root, self.decoded_fields.get(root).filter(|_| is_plain)?.data_type()))
     }
 
     /// The fields as an inferred table has them.

@@ -5,6 +5,7 @@
 //! and one that a file lacks is null.
 
 mod bounds;
+mod cached;
 mod empty_columns;
 mod footer;
 mod julian;
@@ -39,6 +40,7 @@ use crate::sample::{Inferred, MAX_COLUMNS, sample, too_many_columns};
 use crate::scan::{DecodedStream, Sections, is_within};
 use crate::types::{find, merge, misspellings, unknown_field, with_missing_types};
 use crate::{Error, File, FilePart, Format, Result, Scan, ValueRange, renames};
+pub use cached::CacheUse;
 use footer::{Footer, Tail, with_leaf_types};
 pub(crate) use julian::FIRST_GREGORIAN_DAY;
 use pages::FetchedFile;
@@ -62,7 +64,7 @@ pub(crate) fn read(
     stores: Arc<Stores>,
     prefilter: Option<Arc<Prefilter>>,
 ) -> Sections {
-    let tail = Tail::request(source);
+    let tail = Tail::request(source, scan.cache.clone());
     let sections = async move {
         let tail = tail.await?;
         let file = tail.source.file.clone();
@@ -338,7 +340,7 @@ async fn summarize(
     room: &Semaphore,
     stores: &Stores,
 ) -> Result<Summary> {
-    let tail = Tail::request(Source::open(file, stores)?).await?;
+    let tail = Tail::request(Source::open(file, stores)?, None).await?;
     let _held = room.acquire_many(tail.parsed_bytes().min(FOOTERS_BYTES) as u32).await;
     let footer = Footer::read(&tail).await.and_then(|footer| footer.mapped_by(mapping));
     let footer = footer.map_err(|error| explain(file, error))?;

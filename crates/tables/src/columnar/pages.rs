@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
 use parquet::arrow::arrow_reader::RowGroups;
 use parquet::column::page::{PageIterator, PageReader};
 use parquet::errors::{ParquetError, Result};
@@ -17,7 +18,7 @@ use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::footer::Footer;
 use crate::Error;
-use crate::fetch::Source;
+use crate::fetch::{REQUESTS_AHEAD, Source, without_small_gaps};
 
 /// Most headers of pages fit in this.
 const HEADER_BYTES: usize = 16 << 10;
@@ -36,6 +37,25 @@ impl FetchedFile {
     pub fn new(source: Source, mut fetched: Vec<(u64, Bytes)>) -> Self {
         fetched.sort_by_key(|(start, _)| *start);
         Self { source, fetched: fetched.into(), failure: Arc::default() }
+    }
+
+    /// Fetches those of the ranges that are not at hand, unless it would then hold more than `most_bytes`.
+    pub fn complete(&mut self, mut ranges: Vec<Range<u64>>, most_bytes: usize) -> Result<()> {
+        let covers = |outer: &Range<u64>, inner: &Range<u64>| outer.start <= inner.start && inner.end <= outer.end;
+        let range_of = |(start, bytes): &(u64, Bytes)| *start..start + bytes.len() as u64;
+        ranges.retain(|range| !self.fetched.iter().any(|held| covers(&range_of(held), range)));
+        let ranges = without_small_gaps(ranges);
+        let bytes = self.fetched.iter().map(range_of).chain(ranges.clone()).map(|range| range.end - range.start);
+        if ranges.is_empty() || bytes.sum::<u64>() > most_bytes as u64 {
+            return Ok(());
+        }
+        let fetch = |range: &Range<u64>| self.source.fetch(range.clone());
+        let more = stream::iter(&ranges).map(fetch).buffered(REQUESTS_AHEAD).try_collect::<Vec<_>>();
+        let more = reweave_storage::wait_for(more).map_err(|error| ParquetError::External(Box::new(error)))?;
+        let kept = self.fetched.iter().filter(|held| !ranges.iter().any(|range| covers(range, &range_of(held))));
+        let all = kept.cloned().chain(ranges.iter().map(|range| range.start).zip(more));
+        *self = Self::new(self.source.clone(), all.collect());
+        Ok(())
     }
 
     /// The store's own error, if that is what made the reader fail.

@@ -11,12 +11,14 @@ use std::iter;
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, RowSelection};
 use parquet::errors::{ParquetError, Result};
 use parquet::file::metadata::ColumnChunkMetaData;
+use reweave_cache::settled;
 
+use super::cached::CachedGroup;
 use super::footer::Footer;
 use super::pages::{FetchedFile, Pages, page_locations};
 use crate::Scan;
@@ -27,7 +29,7 @@ const OPEN_COLUMN_BYTES: usize = 3 << 20;
 /// What one column of one batch takes besides its values.
 const ARRAY_BYTES: usize = 512;
 
-type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
+pub(super) type Batches = Box<dyn Iterator<Item = Result<RecordBatch>> + Send>;
 
 #[derive(Clone)]
 pub(super) struct RowGroup {
@@ -44,6 +46,17 @@ pub(super) struct RowGroup {
 impl RowGroup {
     /// All the ranges of the file that will be read, or none if they are too much to hold.
     pub fn worth_fetching(&self) -> Vec<Range<u64>> {
+        let ranges = CachedGroup::of(self).map_or_else(|| self.ranges(), |cached| cached.ranges());
+        let bytes: u64 = ranges.iter().map(|range| range.end.saturating_sub(range.start)).sum();
+        if bytes as usize <= self.fetch_room() { ranges } else { Vec::new() }
+    }
+
+    pub fn fetch_room(&self) -> usize {
+        (self.scan.memory / 2).saturating_sub(self.open_bytes())
+    }
+
+    /// The ranges of the file that hold the rows.
+    pub fn ranges(&self) -> Vec<Range<u64>> {
         let mut ranges = Vec::new();
         for (leaf, chunk) in self.chunks() {
             let (start, length) = chunk.byte_range();
@@ -58,26 +71,37 @@ impl RowGroup {
                 None => ranges.push(start..start + length),
             }
         }
-        let bytes: u64 = ranges.iter().map(|range| range.end.saturating_sub(range.start)).sum();
-        if bytes as usize + self.open_bytes() <= self.scan.memory / 2 { ranges } else { Vec::new() }
+        ranges
     }
 
     pub fn read(self, stored: FetchedFile) -> impl Iterator<Item = Result<RecordBatch>> + Send {
-        // Reading has half of the task's memory. In stretches, the rows take half of that.
-        let (room, mut lacking) = (self.scan.planned_memory / 4, self.rows.len());
-        let open_roots = if self.scan.expects_huge_pages { 1 } else { (room / OPEN_COLUMN_BYTES).max(1) };
-        let mut batches = match self.roots.len() <= open_roots || self.open_bytes() <= 2 * room {
-            true => self.columns(&self.roots, &stored).unwrap_or_else(|error| Box::new(iter::once(Err(error)))),
-            false => self.in_stretches(stored, open_roots, room),
+        let mut lacking = self.rows.len();
+        let batches = match CachedGroup::of(&self) {
+            Some(cached) => cached.read(stored),
+            None if self.opens_at_once() => self.columns(&self.roots, &stored),
+            None => Ok(self.in_stretches(stored)),
         };
+        let mut batches = batches.unwrap_or_else(|error| Box::new(iter::once(Err(error))));
         iter::from_fn(move || {
             let batch = batches.next().or_else(|| (lacking > 0).then(|| Err(too_few_rows())))?;
             Some(batch.inspect(|batch| lacking -= batch.num_rows()))
         })
     }
 
-    fn in_stretches(self, stored: FetchedFile, open_roots: usize, room: usize) -> Batches {
-        let batch_rows = self.batch_rows();
+    /// Reading has half of the task's memory. In stretches, the rows take half of that. Returns that room, and how many
+    /// columns may then be open.
+    fn stretch_limits(&self) -> (usize, usize) {
+        let room = self.scan.planned_memory / 4;
+        (room, if self.scan.expects_huge_pages { 1 } else { (room / OPEN_COLUMN_BYTES).max(1) })
+    }
+
+    pub fn opens_at_once(&self) -> bool {
+        let (room, open_roots) = self.stretch_limits();
+        self.roots.len() <= open_roots || self.open_bytes() <= 2 * room
+    }
+
+    fn in_stretches(self, stored: FetchedFile) -> Batches {
+        let (batch_rows, (room, open_roots)) = (self.batch_rows(), self.stretch_limits());
         let stretch_rows = (room / (self.row_bytes + self.roots.len() * ARRAY_BYTES / batch_rows).max(1)).max(1);
         let stretch_rows = stretch_rows.next_multiple_of(batch_rows);
         let stretches = self.rows.clone().step_by(stretch_rows).map(move |start| {
@@ -95,14 +119,19 @@ impl RowGroup {
         Box::new(stretches.flatten_ok().map(|columns| Ok(RecordBatch::try_from_iter(columns?)?)))
     }
 
-    fn columns(&self, roots: &[usize], stored: &FetchedFile) -> Result<Batches> {
+    pub fn columns(&self, roots: &[usize], stored: &FetchedFile) -> Result<Batches> {
         let (levels, pages) = (self.footer.levels(roots)?, Pages { stored, footer: &self.footer, group: self.index });
         let (batch_rows, rows, stored) = (self.batch_rows(), Some(self.selection()), stored.clone());
         let reader = ParquetRecordBatchReader::try_new_with_row_groups(&levels, &pages, batch_rows, rows)?;
-        Ok(Box::new(reader.map(move |batch| batch.map_err(|error| stored.cause_of(error)))))
+        Ok(Box::new(reader.map(move |batch| {
+            let (schema, arrays, rows) = batch.map_err(|error| stored.cause_of(error))?.into_parts();
+            let (arrays, options) =
+                (arrays.into_iter().map(settled), RecordBatchOptions::new().with_row_count(Some(rows)));
+            Ok(RecordBatch::try_new_with_options(schema, arrays.try_collect()?, &options)?)
+        })))
     }
 
-    fn batch_rows(&self) -> usize {
+    pub fn batch_rows(&self) -> usize {
         (BATCH_BYTES / self.row_bytes.max(1)).clamp(1, self.scan.batch_rows)
     }
 
@@ -116,13 +145,13 @@ impl RowGroup {
     }
 
     /// The leaves under the wanted columns.
-    fn chunks(&self) -> impl Iterator<Item = (usize, &ColumnChunkMetaData)> {
+    pub fn chunks(&self) -> impl Iterator<Item = (usize, &ColumnChunkMetaData)> {
         let is_wanted = |leaf| self.roots.binary_search(&self.footer.schema().get_column_root_idx(leaf)).is_ok();
         let chunks = self.footer.metadata.row_group(self.index).columns().iter().enumerate();
         chunks.filter(move |&(leaf, _)| is_wanted(leaf))
     }
 }
 
-fn too_few_rows() -> ParquetError {
+pub(super) fn too_few_rows() -> ParquetError {
     ParquetError::EOF("a column has too few rows".into())
 }

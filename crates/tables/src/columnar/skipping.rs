@@ -91,7 +91,7 @@ impl<'a> Skipper<'a> {
             if !self.is_worth_fetching(ranges.clone(), tested.iter().copied()) {
                 continue;
             }
-            let filters = coalesce_ranges(&ranges, |range| tail.fetch(range), SMALL_GAP_BYTES).await?;
+            let filters = coalesce_ranges(&ranges, |range| tail.fetch_metadata(range), SMALL_GAP_BYTES).await?;
             let lacks_all = |filter: Sbbf| filter.num_blocks() > 0 && !keys.iter().any(|key| filter.check(key));
             let skipped = tested.iter().zip(filters).filter(|(_, bytes)| Sbbf::from_bytes(bytes).is_ok_and(lacks_all));
             let skipped = skipped.map(|((group, _), _)| *group).collect_vec();

@@ -1,6 +1,7 @@
 //! Every test goes through the crate's public interface, on files in a folder of its own.
 
 mod ahead;
+mod cached;
 mod columnar;
 mod json_fuzz;
 mod output;
@@ -53,6 +54,7 @@ impl How {
             expects_huge_pages: self.has_shrunk,
             ahead_bytes: self.ahead_bytes.unwrap_or(8 << 20),
             keeps_encodings: false,
+            cache: None,
         }
     }
 }

@@ -26,11 +26,11 @@ fn a_worker_wipes_only_what_a_dead_worker_left() {
         fs::write(&place.path, "rows").unwrap();
         place.path.clone()
     };
-    let (living, dying) = (Folder::claim(dir.path()).unwrap(), Folder::claim(dir.path()).unwrap());
+    let (living, dying) = (Folder::claim(dir.path(), None, 0).unwrap(), Folder::claim(dir.path(), None, 0).unwrap());
     let (kept, orphan) = (leave_file(&living), leave_file(&dying));
 
     drop(dying);
-    let successor = Folder::claim(dir.path()).unwrap();
+    let successor = Folder::claim(dir.path(), None, 0).unwrap();
     assert!(!orphan.exists());
     successor.vacate().unwrap();
     assert!(kept.exists() && users.iter().all(|path| path.exists()));
@@ -39,7 +39,7 @@ fn a_worker_wipes_only_what_a_dead_worker_left() {
 #[tokio::test]
 async fn a_block_store_without_room_reads_indexes_from_the_files_and_checks_them() {
     let dir = tempfile::tempdir().unwrap();
-    let folder = Folder::claim(dir.path()).unwrap();
+    let folder = Folder::claim(dir.path(), None, 0).unwrap();
     let write = |path: &std::path::Path, rows| {
         let routing = Routing::new(vec![0], Vec::new(), Spread::Even(100));
         let mut writer = Writer::new(fs::File::create(path).unwrap(), &routing, 1 << 20, 1 << 20, 0);

@@ -229,7 +229,7 @@ impl Control {
     pub fn launch_with(&self, attempt: AttemptId, rank: u64, work: Work, broadcasts: Vec<Dependency>) {
         let (plan, task) = work.planned();
         self.send(ToWorker::Stage { job: JOB, stage: attempt.task.stage, plan: plan.encode() });
-        self.send(ToWorker::Task { attempt, task: task.encode(), broadcasts });
+        self.send(ToWorker::Task { attempt, task: task.encode(), broadcasts, uses_cache: false });
         self.order(Order::Launch { attempt, rank, allowance: Default::default() });
     }
 
