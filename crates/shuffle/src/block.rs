@@ -10,9 +10,9 @@ use std::ops::Range;
 use arrow::error::ArrowError;
 use twox_hash::XxHash3_64;
 
-use crate::buffer::RunBuffer;
 use crate::column::{self, Scratch};
 use crate::integers::{Cursor, put};
+use crate::lanes::Rows;
 use crate::routing::mix;
 
 const HEADER_BYTES: usize = 8;
@@ -28,13 +28,13 @@ impl From<Corrupt> for ArrowError {
     }
 }
 
-/// Appends some rows of the buffer as one block, and returns its hash.
-pub fn encode(bucket: u16, buffer: &RunBuffer, rows: &[u8], scratch: &mut Scratch, out: &mut Vec<u8>) -> u64 {
+/// Appends some rows as one block, and returns its hash.
+pub fn encode(bucket: u16, rows: &Rows, scratch: &mut Scratch, out: &mut Vec<u8>) -> u64 {
     let start = out.len();
     out.extend([0; HEADER_BYTES]);
-    put(out, (bucket, rows.len() / buffer.row_bytes));
-    buffer.find_nulls(rows, &mut scratch.with_nulls);
-    buffer.fields.iter().for_each(|field| column::encode(buffer, field, rows, scratch, out));
+    put(out, (bucket, rows.count()));
+    rows.find_nulls(&mut scratch.with_nulls);
+    rows.layout.fields.iter().for_each(|field| column::encode(field, rows, scratch, out));
     let (header, body) = out[start..].split_at_mut(HEADER_BYTES);
     let hash = XxHash3_64::oneshot(body);
     header[..4].copy_from_slice(&(body.len() as u32).to_le_bytes());

@@ -1,297 +1,185 @@
-//! Holds the rows of one run, by bucket, until they are written.
+//! Holds the rows of one run until they are written, and then gives them back by bucket.
 //!
-//! A batch is copied here at once, while it is in the processor's cache, and the next batch can then reuse its memory.
-//! Rows have a fixed width, and each bucket fills small *pages* of them, which come from one allocation that every run
-//! reuses. So a row goes to memory once and comes back once, however many columns and buckets there are.
-//!
-//! ```text
-//! a row: | column 0 | column 1 | ... | a NULL flag for each column |
-//! ```
+//! With tens of thousands of buckets, putting each row straight into its bucket would miss the processor's cache every time. So
+//! rows take two steps, each of which stays in the cache. As they come they are packed into [`Chunk`]s, which are sorted. At the
+//! end a *window* of a few buckets at a time takes its rows from every chunk. Memory is written once and read once, in order.
 //!
 //! Invariant: the rows of a bucket stay in the order in which they came.
 
-use std::mem::MaybeUninit;
+use std::ops::Range;
 
-use arrow::array::{Array, BinaryArray, RecordBatch};
-use arrow::datatypes::{DataType, SchemaRef};
+use arrow::array::RecordBatch;
+use arrow::datatypes::SchemaRef;
 use arrow::error::ArrowError;
 
-use crate::processor::prefetch;
-use crate::scales::Scaling;
-use crate::stored::{Column, Values, has_fixed_size, stored_type, typical_width};
-use crate::strings::Text;
+use crate::chunk::{self, Chunk};
+use crate::lanes::{Lane, Layout, Rows};
 
-/// The largest size of a page. Longer ones would be read hardly faster.
-const MAX_PAGE_BYTES: usize = 2 << 10;
-/// Rows are copied this many at a time, a column after another, while the places of the next so many are prefetched.
-const TILE_ROWS: usize = 32;
-const PAGES_AHEAD: usize = 3;
-const CACHE_LINE_BYTES: usize = 64;
-/// Beyond this, room for a whole run is reserved at once, since growing by steps would copy it.
-const SMALL_RUN_BYTES: usize = 256 << 10;
-const MAX_RESERVED_BYTES: usize = 512 << 20;
-
-/// Where one column is in a row.
-pub struct Field {
-    pub offset: usize,
-    /// The bytes of an integer, or `None` for a [`Text`].
-    pub width: Option<usize>,
-    pub scaling: Option<Scaling>,
-    /// The byte and the bit of its NULL flag, once it has had a NULL.
-    pub null_flag: Option<(usize, u8)>,
-    /// What each value takes in an Arrow array, apart from the bytes of a string.
-    decoded_bytes: u64,
-}
+/// The lanes of a chunk, and those of a window, have about this many values in all.
+const CACHED_VALUES: usize = 80 << 10;
+const MIN_CHUNK_ROWS: usize = 1 << 10;
+/// A window takes at least this many rows from the average chunk, however many chunks there are.
+const MIN_SLICE_ROWS: usize = 32;
+/// A bucket that has this many rows in the average chunk has a window to itself, and is copied by vectors.
+const COPIED_SLICE_ROWS: usize = 16;
+const CHUNKS_AHEAD: usize = 2;
+/// However well they pack, a run has no more values, since an offset in it has 32 bits.
+const MAX_VALUES: usize = 1 << 28;
 
 pub struct RunBuffer {
-    pub schema: SchemaRef,
-    pub fields: Vec<Field>,
-    pub row_bytes: usize,
-    /// The strings that are too long for a row.
-    pub long_strings: Vec<u8>,
-    flags_offset: usize,
+    pub layout: Layout,
     run_bytes: usize,
-    /// How many rows a page has. It is a power of two.
-    page_rows: usize,
-    /// It is not zeroed, since a page has left the cache again long before it is full.
-    memory: Vec<MaybeUninit<u8>>,
-    /// The bucket of each page that is in use.
-    pages: Vec<u16>,
-    /// For each bucket, the row of `memory` that it fills next. If that is the first of a page, the bucket's last page
-    /// is full, and it needs a new one.
-    next_rows: Vec<u32>,
+    /// The rows that are not yet in a chunk, and their buckets. When the buffer is drained, the lanes are the window.
+    lanes: Vec<Lane>,
+    buckets: Vec<u16>,
+    chunks: Vec<Chunk>,
+    chunk_bytes: usize,
+    /// How many rows the chunks have, in all and in each bucket.
+    rows: usize,
+    counts: Vec<u32>,
+    scratch: chunk::Scratch,
 }
 
 impl RunBuffer {
     pub fn new(schema: SchemaRef, buckets: u32, run_bytes: u64) -> Self {
-        let mut flags_offset = 0;
-        let field = |data_type: &DataType| {
-            let stored = stored_type(data_type).unwrap_or(DataType::Binary);
-            let (offset, width) = (flags_offset, stored.primitive_width());
-            flags_offset += width.unwrap_or(size_of::<Text>());
-            let decoded_bytes = if width.is_some() { typical_width(data_type) } else { size_of::<i32>() as u64 };
-            Field { offset, width, scaling: Scaling::of(&stored), null_flag: None, decoded_bytes }
-        };
-        let fields: Vec<Field> = schema.fields().iter().map(|it| it.data_type()).map(field).collect();
-        let row_bytes = flags_offset + fields.len().div_ceil(8).max(1);
-        let run_bytes = run_bytes.min(MAX_RESERVED_BYTES as u64) as usize;
-        // Each bucket's last page is half empty, which wastes at most an eighth of the run.
-        let page_bytes = (run_bytes / 4 / buckets as usize).min(MAX_PAGE_BYTES);
         Self {
-            schema,
-            fields,
-            row_bytes,
-            long_strings: Vec::new(),
-            flags_offset,
-            run_bytes,
-            page_rows: 1 << (page_bytes / row_bytes).max(1).ilog2(),
-            memory: Vec::new(),
-            pages: Vec::new(),
-            next_rows: vec![0; buckets as usize],
+            layout: Layout::new(schema),
+            run_bytes: run_bytes.try_into().unwrap_or(usize::MAX),
+            lanes: Vec::new(),
+            buckets: Vec::new(),
+            chunks: Vec::new(),
+            chunk_bytes: 0,
+            rows: 0,
+            counts: vec![0; buckets as usize],
+            scratch: chunk::Scratch::default(),
         }
     }
 
     pub fn is_full(&self) -> bool {
-        let page_bytes = self.page_bytes() + size_of::<u16>() + size_of::<u32>();
-        page_bytes * self.pages.len() + self.long_strings.len() >= self.run_bytes
+        let unpacked_rows = self.buckets.len().max(self.chunks.len() * MIN_SLICE_ROWS);
+        let bytes = self.chunk_bytes + unpacked_rows * self.width() * size_of::<i64>() + self.layout.long_strings.len();
+        bytes >= self.run_bytes || self.rows * self.width() >= MAX_VALUES
     }
 
-    fn page_bytes(&self) -> usize {
-        self.page_rows * self.row_bytes
+    fn width(&self) -> usize {
+        self.layout.lanes().max(1)
+    }
+
+    fn cached_rows(&self) -> usize {
+        (CACHED_VALUES / self.width()).clamp(MIN_CHUNK_ROWS, chunk::MAX_ROWS / 2)
     }
 
     /// Adds each row of the batch to its bucket.
     pub fn push(&mut self, batch: &RecordBatch, buckets: &[u16]) -> Result<(), ArrowError> {
-        let columns = batch.columns().iter().map(Column::new).collect::<Result<Vec<_>, _>>()?;
-        let starts = self.allocate(buckets);
-        for (tile, first) in starts.chunks(TILE_ROWS).zip((0..).step_by(TILE_ROWS)) {
-            for &start in starts.iter().skip(first + TILE_ROWS).take(TILE_ROWS) {
-                // The cache line in which a row begins was fetched for the row before it, so only its end is
-                // prefetched.
-                prefetch(&self.memory[start + self.row_bytes - 1]);
-                prefetch(&self.memory[start + (self.row_bytes - 1).saturating_sub(CACHE_LINE_BYTES)]);
-            }
-            self.fill(&columns, first, tile);
-        }
-        for (index, (column, array)) in columns.iter().zip(batch.columns()).enumerate() {
-            let field = &mut self.fields[index];
-            if let Some(nulls) = &column.nulls {
-                let (byte, bit) = *field.null_flag.insert((self.flags_offset + index / 8, 1 << (index % 8)));
-                for row in (!nulls.inner()).set_indices() {
-                    // SAFETY: `fill` has just cleared the row's flags.
-                    *unsafe { self.memory[starts[row] + byte].assume_init_mut() } |= bit;
-                }
-            }
-            if has_fixed_size(array.data_type()) {
-                let bytes = array.to_data().get_slice_memory_size()? / array.len().max(1);
-                field.decoded_bytes = field.decoded_bytes.max((size_of::<i32>() + bytes) as u64);
-            }
+        self.layout.append(batch, self.buckets.len(), &mut self.lanes)?;
+        self.buckets.extend_from_slice(buckets);
+        if self.buckets.len() + buckets.len() / 2 >= self.cached_rows() {
+            self.pack();
         }
         Ok(())
     }
 
-    /// Finds room for a row in each of these buckets, and returns where each starts in `memory`.
-    fn allocate(&mut self, buckets: &[u16]) -> Vec<usize> {
-        let (page_rows, row_bytes) = (self.page_rows as u32, self.row_bytes);
-        let (mut used, mut starts) = (self.pages.len(), vec![0; buckets.len()]);
-        self.pages.resize(used + buckets.len(), 0);
-        let (pages, next_rows) = (&mut self.pages[..], &mut self.next_rows[..]);
-        // Which rows begin a page cannot be predicted, so there is no branch for it.
-        for (&bucket, start) in buckets.iter().zip(&mut starts) {
-            let next = &mut next_rows[usize::from(bucket)];
-            let is_full = *next & (page_rows - 1) == 0;
-            let row = std::hint::select_unpredictable(is_full, used as u32 * page_rows, *next);
-            pages[used] = bucket;
-            used += usize::from(is_full);
-            (*next, *start) = (row + 1, row as usize * row_bytes);
+    fn pack(&mut self) {
+        for first in (0..self.buckets.len()).step_by(chunk::MAX_ROWS) {
+            let rows = first..self.buckets.len().min(first + chunk::MAX_ROWS);
+            let chunk = Chunk::new(&self.lanes, rows, &self.buckets, self.counts.len(), &mut self.scratch);
+            let counts = &mut self.counts[..];
+            self.buckets[first..][..chunk.buckets().len()].iter().for_each(|&bucket| counts[usize::from(bucket)] += 1);
+            self.chunk_bytes += chunk.bytes();
+            self.chunks.push(chunk);
         }
-        self.pages.truncate(used);
-        let needed = self.pages.len() * self.page_bytes();
-        if needed > self.memory.capacity().max(SMALL_RUN_BYTES) {
-            // An eighth more is reserved, because the buffer is found to be full only after a whole batch has been
-            // added.
-            self.memory.reserve_exact(needed.max(self.run_bytes) + self.run_bytes / 8 - self.memory.len());
-        }
-        self.memory.resize_with(self.memory.len().max(needed), MaybeUninit::uninit);
-        starts
+        self.rows += self.buckets.len();
+        self.lanes.iter_mut().for_each(Lane::clear);
+        self.buckets.clear();
     }
 
-    /// Copies rows from `first` on to these places.
-    fn fill(&mut self, columns: &[Column], first: usize, starts: &[usize]) {
-        let memory = &mut self.memory[..];
-        for byte in self.flags_offset..self.row_bytes {
-            scatter(&mut memory[byte..], starts, std::iter::repeat([0]));
-        }
-        for (field, column) in self.fields.iter().zip(columns) {
-            let memory = &mut memory[field.offset..];
-            match &column.values {
-                Values::Int8(values) => scatter(memory, starts, values[first..].iter().map(|it| it.to_le_bytes())),
-                Values::Int16(values) => scatter(memory, starts, values[first..].iter().map(|it| it.to_le_bytes())),
-                Values::Int32(values) => scatter(memory, starts, values[first..].iter().map(|it| it.to_le_bytes())),
-                Values::Int64(values) => scatter(memory, starts, values[first..].iter().map(|it| it.to_le_bytes())),
-                Values::Int128(values) => scatter(memory, starts, values[first..].iter().map(|it| it.to_le_bytes())),
-                Values::Strings(values) => scatter(memory, starts, texts(values, first, &mut self.long_strings)),
-            }
-        }
-    }
-
-    /// Gives `write` each bucket's rows in order, in parts of at most `max_rows`, and then empties the buffer.
-    pub fn drain<E>(
-        &mut self,
-        max_rows: usize,
-        mut write: impl FnMut(&Self, u16, &[u8]) -> Result<(), E>,
-    ) -> Result<(), E> {
-        let (mut rows, page_bytes, (sorted, ends)) = (Vec::new(), self.page_bytes(), self.pages_by_bucket());
-        let mut ahead = sorted.iter().skip(PAGES_AHEAD).map(|&page| page as usize * page_bytes);
-        for (bucket, (&first, &last)) in (0..=u16::MAX).zip([0].iter().chain(&ends).zip(&ends)) {
-            let pages = &sorted[first as usize..last as usize];
-            let end = self.next_rows[usize::from(bucket)] as usize * self.row_bytes;
-            for pages in pages.chunks((max_rows / self.page_rows).max(1)) {
-                rows.clear();
-                for start in pages.iter().map(|&page| page as usize * page_bytes) {
-                    // Pages are too short for the processor to see for itself what is coming.
-                    let later = ahead.next().map_or(&[][..], |start| &self.memory[start..start + page_bytes]);
-                    later.iter().step_by(CACHE_LINE_BYTES).for_each(prefetch);
-                    // SAFETY: only a bucket's last page has rows that are not allocated, from `end` on. And `push` fills every byte
-                    // of the rows that it allocates before it can return.
-                    rows.extend_from_slice(unsafe {
-                        self.memory[start..end.min(start + page_bytes)].assume_init_ref()
-                    });
-                }
-                write(self, bucket, &rows)?;
-            }
-        }
-        self.pages.clear();
-        self.long_strings.clear();
-        self.next_rows.fill(0);
-        Ok(())
-    }
-
-    /// The numbers of the pages in the order of their buckets, and where those of each bucket end.
-    fn pages_by_bucket(&self) -> (Vec<u32>, Vec<u32>) {
-        let (mut sorted, mut next) = (vec![0; self.pages.len()], vec![0; self.next_rows.len()]);
-        self.pages.iter().for_each(|&bucket| next[usize::from(bucket)] += 1);
-        next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        for (&bucket, page) in self.pages.iter().zip(0..) {
-            sorted[next[usize::from(bucket)] as usize] = page;
-            next[usize::from(bucket)] += 1;
-        }
-        (sorted, next)
-    }
-
-    /// Lists those of the rows that have a NULL. They are usually few, and each column then looks only at them.
-    pub fn find_nulls(&self, rows: &[u8], found: &mut Vec<usize>) {
-        found.clear();
-        let bytes = self.fields.iter().filter_map(|field| Some(field.null_flag?.0));
-        let (Some(first), Some(last)) = (bytes.clone().min(), bytes.max()) else { return };
-        let rows = rows.chunks_exact(self.row_bytes).enumerate();
-        if first == last {
-            found.extend(rows.filter(|(_, row)| row[first] != 0).map(|(at, _)| at));
-        } else {
-            found.extend(rows.filter(|(_, row)| row[first..=last].iter().any(|&flags| flags != 0)).map(|(at, _)| at));
-        }
-    }
-
-    /// What the rows take as Arrow arrays: the bytes before each row, and then the total.
-    pub fn decoded_sizes(&self, rows: &[u8]) -> RowSizes {
-        let (fixed, mut offsets) = (self.fields.iter().map(|field| field.decoded_bytes).sum::<u64>(), Vec::new());
-        for field in self.fields.iter().filter(|field| field.width.is_none()) {
-            if offsets.is_empty() {
-                offsets.extend((0..=rows.len() / self.row_bytes).map(|row| row as u64 * fixed));
-            }
+    /// Gives `write` each bucket's rows in order, and then empties the buffer. A large bucket comes in several parts.
+    pub fn drain<E>(&mut self, mut write: impl FnMut(u16, Rows) -> Result<(), E>) -> Result<(), E> {
+        self.pack();
+        let window = self.cached_rows().max(self.chunks.len() * MIN_SLICE_ROWS).min(self.rows);
+        let (large, mut first) = (self.chunks.len() * COPIED_SLICE_ROWS, 0);
+        self.lanes.iter_mut().for_each(|lane| lane.resize(window, 0));
+        while first < self.counts.len() && self.rows > 0 {
             let mut total = 0;
-            for (offset, row) in offsets[1..].iter_mut().zip(rows.chunks_exact(self.row_bytes)) {
-                total += Text(field.read(row)).len() as u64;
-                *offset += total;
+            let fits = |&&count: &&u32| {
+                total += count as usize;
+                total <= window && (count as usize) < large
+            };
+            let small = self.counts[first..].iter().take_while(fits).count();
+            match small {
+                0 => self.drain_one(first as u16, window, &mut write)?,
+                _ => self.drain_together(first..first + small, &mut write)?,
+            }
+            first += small.max(1);
+        }
+        self.lanes.iter_mut().for_each(Lane::clear);
+        self.layout.long_strings.clear();
+        self.chunks.clear();
+        self.counts.fill(0);
+        (self.chunk_bytes, self.rows) = (0, 0);
+        Ok(())
+    }
+
+    fn drain_one<E>(
+        &mut self,
+        bucket: u16,
+        window: usize,
+        write: &mut impl FnMut(u16, Rows) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (mut left, mut filled) = (self.counts[usize::from(bucket)] as usize, 0);
+        let (part, usual) = (left.div_ceil(left.div_ceil(window)), left / self.chunks.len());
+        for index in 0..self.chunks.len() {
+            self.chunks.get(index + CHUNKS_AHEAD).inspect(|later| later.prefetch(usual.min(4 * MIN_SLICE_ROWS)));
+            let chunk = &mut self.chunks[index];
+            let mut own = leading(chunk.buckets(), bucket);
+            while own > 0 {
+                let rows = own.min(part - filled);
+                chunk.copy(filled..filled + rows, &mut self.lanes);
+                (own, left, filled) = (own - rows, left - rows, filled + rows);
+                if filled == part || left == 0 {
+                    write(bucket, Rows { layout: &self.layout, lanes: &self.lanes, range: 0..filled })?;
+                    filled = 0;
+                }
             }
         }
-        RowSizes { fixed: fixed.max(1), offsets }
-    }
-}
-
-impl Field {
-    #[inline]
-    pub fn read<const BYTES: usize>(&self, row: &[u8]) -> [u8; BYTES] {
-        *row[self.offset..].first_chunk().expect("a row has room for each field")
-    }
-}
-
-#[inline(always)]
-fn scatter<const BYTES: usize>(
-    memory: &mut [MaybeUninit<u8>],
-    starts: &[usize],
-    values: impl Iterator<Item = [u8; BYTES]>,
-) {
-    for (&start, value) in starts.iter().zip(values) {
-        memory[start..start + BYTES].write_copy_of_slice(&value);
-    }
-}
-
-fn texts<'a>(values: &'a BinaryArray, first: usize, long: &'a mut Vec<u8>) -> impl Iterator<Item = [u8; 16]> {
-    let bytes = values.value_data();
-    values.value_offsets()[first..].windows(2).zip(first..).map(move |(span, row)| {
-        // What lies under a NULL is arbitrary, and must not change where a block or a run ends.
-        let length = if values.is_valid(row) { (span[1] - span[0]) as usize } else { 0 };
-        Text::new(&bytes[span[0] as usize..], length, long).0
-    })
-}
-
-/// The bytes that some rows take as Arrow arrays.
-pub struct RowSizes {
-    fixed: u64,
-    /// The bytes before each row, and then the total. Empty if no column is of strings.
-    offsets: Vec<u64>,
-}
-
-impl RowSizes {
-    pub fn before(&self, row: usize) -> u64 {
-        self.offsets.get(row).copied().unwrap_or(row as u64 * self.fixed)
+        Ok(())
     }
 
-    pub fn row_at(&self, byte: u64) -> usize {
-        match self.offsets.is_empty() {
-            true => (byte / self.fixed) as usize,
-            false => self.offsets.partition_point(|&offset| offset <= byte) - 1,
+    /// Turns these buckets' counts into their ends in the window.
+    fn drain_together<E>(
+        &mut self,
+        buckets: Range<usize>,
+        write: &mut impl FnMut(u16, Rows) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let (next, mut places) = (&mut self.counts[buckets.clone()], Vec::new());
+        let total = next.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start)) as usize;
+        let usual = total / self.chunks.len();
+        for index in 0..self.chunks.len() {
+            self.chunks.get(index + CHUNKS_AHEAD).inspect(|later| later.prefetch(usual + usual / 4 + 8));
+            let chunk = &mut self.chunks[index];
+            let own = &chunk.buckets()[..leading(chunk.buckets(), (buckets.end - 1) as u16)];
+            places.clear();
+            places.extend(own.iter().map(|&bucket| {
+                let next = &mut next[usize::from(bucket) - buckets.start];
+                std::mem::replace(next, *next + 1)
+            }));
+            chunk.scatter(&places, &mut self.lanes);
         }
+        let mut start = 0;
+        for (bucket, &end) in buckets.zip(next.iter()) {
+            let range = std::mem::replace(&mut start, end as usize)..end as usize;
+            if !range.is_empty() {
+                write(bucket as u16, Rows { layout: &self.layout, lanes: &self.lanes, range })?;
+            }
+        }
+        Ok(())
     }
+}
+
+/// How many of the sorted buckets are at most `last`. They are few, and a binary search would go where nothing is cached.
+fn leading(buckets: &[u16], last: u16) -> usize {
+    const STEP: usize = 32;
+    let whole = STEP * buckets.as_chunks::<STEP>().0.iter().take_while(|step| step[STEP - 1] <= last).count();
+    let rest = &buckets[whole..buckets.len().min(whole + STEP)];
+    whole + usize::from(rest.iter().map(|&bucket| u16::from(bucket <= last)).sum::<u16>())
 }

@@ -12,8 +12,8 @@ use arrow::compute::cast;
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 
-use crate::buffer::{Field, RunBuffer};
-use crate::integers::{Cursor, pack, put};
+use crate::integers::{Cursor, Packer, put};
+use crate::lanes::{Field, Form, Rows};
 use crate::scales::Scaling;
 use crate::stored::{row_converter, stored_type};
 use crate::strings::Text;
@@ -28,17 +28,18 @@ pub struct Scratch {
     texts: Vec<Text>,
     /// The ranges of rows that are not NULL.
     ranges: Vec<Range<usize>>,
+    packer: Packer,
     for_strings: strings::Scratch,
 }
 
-/// Appends one field of some rows of the buffer to a block.
-pub fn encode(buffer: &RunBuffer, field: &Field, rows: &[u8], scratch: &mut Scratch, out: &mut Vec<u8>) {
-    let Scratch { with_nulls, integers, texts, ranges, for_strings } = scratch;
-    let (row_bytes, count) = (buffer.row_bytes, rows.len() / buffer.row_bytes);
+/// Appends one field of some rows to a block.
+pub fn encode(field: &Field, rows: &Rows, scratch: &mut Scratch, out: &mut Vec<u8>) {
+    let Scratch { with_nulls, integers, texts, ranges, packer, for_strings } = scratch;
+    let (count, mut start) = (rows.count(), 0);
     ranges.clear();
-    let mut start = 0;
-    if let Some((byte, bit)) = field.null_flag {
-        for &row in with_nulls.iter().filter(|&row| rows[row * row_bytes + byte] & bit != 0) {
+    if let Some((lane, bit)) = field.null_flag {
+        let flags = rows.lane(lane);
+        for &row in with_nulls.iter().filter(|&&row| flags[row] & bit != 0) {
             ranges.extend((start < row).then_some(start..row));
             start = row + 1;
         }
@@ -56,47 +57,23 @@ pub fn encode(buffer: &RunBuffer, field: &Field, rows: &[u8], scratch: &mut Scra
     }
     put(out, integers.len());
     if !integers.is_empty() {
-        pack(out, integers);
+        packer.pack(out, integers);
     }
 
-    let valid = ValidRows { rows, row_bytes, ranges, field };
-    match field.width {
-        Some(1) => pack(out, valid.read(integers, |bytes| i8::from_le_bytes(bytes).into())),
-        Some(2) => pack(out, valid.read(integers, |bytes| i16::from_le_bytes(bytes).into())),
-        Some(4) => pack(out, valid.read(integers, |bytes| i32::from_le_bytes(bytes).into())),
-        Some(8) => {
-            let values = valid.read(integers, i64::from_le_bytes);
-            field.scaling.inspect(|scaling| out.push(scaling.shrink(values)));
-            pack(out, values);
-        }
-        Some(_) => {
-            // The low half is signed, so that the high half is zero for small values of either sign.
-            pack(out, valid.read(integers, i64::from_le_bytes));
-            let high = |value: i128| (value.wrapping_sub(i128::from(value as i64)) >> 64) as i64;
-            pack(out, valid.read(integers, |bytes| high(i128::from_le_bytes(bytes))));
-        }
-        None => strings::encode(valid.read(texts, Text), &buffer.long_strings, for_strings, out),
+    if field.form == Form::Text {
+        texts.clear();
+        ranges.iter().for_each(|range| texts.extend(rows.part(range.clone()).texts(field)));
+        return strings::encode(texts, &rows.layout.long_strings, for_strings, out);
     }
-}
-
-/// The rows of a block in which one field is not NULL.
-struct ValidRows<'a> {
-    rows: &'a [u8],
-    row_bytes: usize,
-    ranges: &'a [Range<usize>],
-    field: &'a Field,
-}
-
-impl ValidRows<'_> {
-    fn read<'a, T, const BYTES: usize>(&self, into: &'a mut Vec<T>, value: impl Fn([u8; BYTES]) -> T) -> &'a mut [T] {
-        into.clear();
-        // With the bounds checked once here, the compiler need not check them for each row.
-        assert!(self.field.offset < self.row_bytes && BYTES <= self.row_bytes - self.field.offset);
-        for range in self.ranges {
-            let rows = &self.rows[range.start * self.row_bytes..range.end * self.row_bytes];
-            into.extend(rows.chunks_exact(self.row_bytes).map(|row| value(self.field.read(row))));
+    for lane in field.lane..=field.lane + usize::from(field.form == Form::Halves) {
+        let mut values = rows.lane(lane);
+        if start > 0 || field.scaling.is_some() {
+            integers.clear();
+            ranges.iter().for_each(|range| integers.extend_from_slice(&values[range.clone()]));
+            field.scaling.inspect(|scaling| out.push(scaling.shrink(integers)));
+            values = integers;
         }
-        into
+        packer.pack(out, values);
     }
 }
 

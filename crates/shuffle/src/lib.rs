@@ -17,11 +17,14 @@
 //! Moving the bytes is the worker's business. It needs only [`Output`], [`Span`], [`verify`], [`split_by_bucket`] and
 //! [`whole_blocks`].
 
+mod bits;
 mod block;
 mod buffer;
+mod chunk;
 mod column;
 mod cut_index;
 mod integers;
+mod lanes;
 mod output;
 mod places;
 mod processor;
@@ -38,7 +41,7 @@ use std::ops::Range;
 
 pub use block::{Chain, Corrupt, extend_chain, split_by_bucket, verify, whole_blocks};
 pub use output::{Output, Span};
-pub use processor::{prefetch, with_wide_vectors};
+pub use processor::{prefetch, with_wide_vectors, with_widest_vectors};
 pub use reader::{Reader, Staged};
 pub use routing::{Cut, MAX_BUCKETS, NullKeys, Point, Routing, SortKey, Spread, encode_order};
 use serde::{Deserialize, Serialize};

@@ -18,7 +18,7 @@ use crate::{Chain, Corrupt, extend_chain};
 
 const TRAILER_BYTES: u64 = 16;
 /// It seeds the index's hash, so that a file of another layout is corrupt and not misread. Raise it with any change.
-const LAYOUT: u64 = 1;
+const LAYOUT: u64 = 2;
 
 /// Some neighbouring blocks of a file: where they lie, and how to know them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -8,7 +8,7 @@
 //!
 //! All of it is arithmetic on 32 bits, which vectors can do.
 
-use crate::with_wide_vectors;
+use crate::with_widest_vectors;
 
 const PLACE_BITS: u32 = u16::BITS;
 /// The golden ratio's share of 2^16, whose multiples leave the most even gaps.
@@ -48,33 +48,32 @@ pub struct Places {
 }
 
 /// Puts the few bits of each value's place where its lowest 16 were, unless a sample shows that the places are far apart.
-pub fn narrow(values: &[i64]) -> Option<(Places, Vec<i64>)> {
+pub fn narrow(values: &[i64], narrowed: &mut [i64]) -> Option<Places> {
     let (sample, last) = values.first_chunk::<5>().zip(values.last())?;
     sample.iter().all(|&value| place_of(value).abs_diff(place_of(*last)) < NEAR).then_some(())?;
-    let mut narrowed = values.to_vec();
-    let places = with_wide_vectors(
+    let places = with_widest_vectors(
         #[inline(always)]
         || {
             let (mut first, mut last) = (u32::MAX, 0);
-            for value in &mut narrowed {
+            for (narrowed, value) in narrowed.iter_mut().zip(values) {
                 let place = u32::from(place_of(*value));
                 (first, last) = (first.min(place), last.max(place));
-                *value = *value >> PLACE_BITS << PLACE_BITS | i64::from(place);
+                *narrowed = *value >> PLACE_BITS << PLACE_BITS | i64::from(place);
             }
             let bits = u32::BITS - (last - first).leading_zeros();
-            for value in &mut narrowed {
+            for value in narrowed {
                 *value = (*value >> PLACE_BITS << bits) + i64::from(*value as u16) - i64::from(first);
             }
             Places { first: first as u16, bits: bits as u8 }
         },
     );
-    Some((places, narrowed))
+    Some(places)
 }
 
 /// Returns `None` if [`narrow`] cannot have given these `places`.
 pub fn restore(Places { first, bits }: Places, values: &mut [i64]) -> Option<()> {
     let mask = (u32::from(bits) <= PLACE_BITS).then(|| ((1u32 << bits) - 1) as u16)?;
-    with_wide_vectors(
+    with_widest_vectors(
         #[inline(always)]
         || {
             for value in values {

@@ -12,7 +12,7 @@ use twox_hash::XxHash3_64;
 
 use crate::Corrupt;
 use crate::MAX_BLOCK_BYTES;
-use crate::integers::{Cursor, pack, put};
+use crate::integers::{Cursor, Packer, put};
 
 /// Below this, LZ4 finds too little to pay for its set-up.
 const WORTH_COMPRESSING: usize = 256;
@@ -67,7 +67,13 @@ impl Text {
         if self.is_short() { self.0[TEXT_BYTES - 1].into() } else { self.halves().1 as u32 as usize }
     }
 
-    fn halves(&self) -> (u64, u64) {
+    #[inline]
+    pub fn from_halves(low: u64, high: u64) -> Self {
+        Self((u128::from(high) << 64 | u128::from(low)).to_le_bytes())
+    }
+
+    #[inline]
+    pub fn halves(&self) -> (u64, u64) {
         let whole = u128::from_le_bytes(self.0);
         (whole as u64, (whole >> 64) as u64)
     }
@@ -83,6 +89,7 @@ pub struct Scratch {
     numbers: Vec<i64>,
     lengths: Vec<i64>,
     text: Vec<u8>,
+    packer: Packer,
 }
 
 pub fn encode(texts: &[Text], long: &[u8], scratch: &mut Scratch, out: &mut Vec<u8>) {
@@ -92,10 +99,10 @@ pub fn encode(texts: &[Text], long: &[u8], scratch: &mut Scratch, out: &mut Vec<
     if let Some(dictionary) = distinct(texts, long, &mut scratch.numbers).filter(|it| !it.is_empty()) {
         put(out, dictionary.len() as u8);
         strings(&dictionary, scratch, out);
-        pack(out, &scratch.numbers);
+        scratch.packer.pack(out, &scratch.numbers);
     } else if let Some(codes) = Codes::of(texts) {
         put(out, (CODES, codes.least, codes.bits));
-        pack(out, codes.encode(texts, &mut scratch.numbers));
+        scratch.packer.pack(out, codes.encode(texts, &mut scratch.numbers));
     } else {
         put(out, PLAIN);
         strings(texts, scratch, out);
@@ -173,7 +180,7 @@ impl Codes {
     }
 }
 
-fn encode_plain(strings: &[&[u8]], Scratch { lengths, text, .. }: &mut Scratch, out: &mut Vec<u8>) {
+fn encode_plain(strings: &[&[u8]], Scratch { lengths, text, packer, .. }: &mut Scratch, out: &mut Vec<u8>) {
     let mut prefix = strings.first().map_or(&[][..], |first| &first[..first.len().min(LONGEST_PREFIX)]);
     for string in strings {
         if !prefix.is_empty() && !string.starts_with(prefix) {
@@ -183,7 +190,7 @@ fn encode_plain(strings: &[&[u8]], Scratch { lengths, text, .. }: &mut Scratch, 
     put(out, prefix);
     lengths.clear();
     lengths.extend(strings.iter().map(|string| (string.len() - prefix.len()) as i64));
-    pack(out, lengths);
+    packer.pack(out, lengths);
 
     text.clear();
     strings.iter().for_each(|string| text.extend_from_slice(&string[prefix.len()..]));
@@ -200,7 +207,7 @@ type Decoded<'a> = (&'a mut Vec<i64>, &'a mut Vec<u8>);
 
 /// Steps over a list of `count` strings, and appends them to `out` if there is one.
 pub fn decode(count: usize, block: &mut Cursor, scratch: &mut Scratch, out: Option<Decoded>) -> Result<(), Corrupt> {
-    let Scratch { numbers, lengths, text } = scratch;
+    let Scratch { numbers, lengths, text, .. } = scratch;
     numbers.clear();
     lengths.clear();
     text.clear();

@@ -218,12 +218,14 @@ fn a_coarser_routing_knows_where_the_rows_of_each_fine_bucket_are() {
 #[test]
 fn integers_of_every_width_and_count_come_back() {
     let mut random = StdRng::seed_from_u64(3);
-    for (bits, count) in (0..=64).flat_map(|bits| [0, 1, 7, 8, 9, 100].map(|count| (bits, count))) {
+    for (bits, count) in
+        (0..=64).flat_map(|bits| [0, 1, 7, 8, 9, 15, 16, 17, 31, 33, 100, 519].map(|count| (bits, count)))
+    {
         let base: i64 = random.random::<i64>() >> 8;
         let values: Vec<i64> =
             (0..count).map(|_| base.wrapping_add(random.random::<u64>().unbounded_shr(64 - bits) as i64)).collect();
         let (mut packed, mut unpacked) = (Vec::new(), vec![5]);
-        integers::pack(&mut packed, &values);
+        integers::Packer::default().pack(&mut packed, &values);
         let mut cursor = integers::Cursor(&packed);
         cursor.unpack(count, Some(&mut unpacked)).unwrap();
         assert_eq!((&unpacked[1..], cursor.0), (&values[..], &[][..]));
@@ -239,7 +241,7 @@ fn rising_integers_take_the_bits_of_their_steps() {
         [(steps(1 << 40, 5000), 300), (steps(i64::MAX - 5000, 100), 300), (with_jumps, 3900), (stretches, 40)]
     {
         let (mut packed, mut unpacked) = (Vec::new(), vec![5]);
-        integers::pack(&mut packed, &values);
+        integers::Packer::default().pack(&mut packed, &values);
         assert!(packed.len() < most_bytes, "{} bytes", packed.len());
         let (mut read, mut skipped) = (integers::Cursor(&packed), integers::Cursor(&packed));
         read.unpack(values.len(), Some(&mut unpacked)).and(skipped.unpack(values.len(), None)).unwrap();
@@ -377,4 +379,51 @@ fn samples_of_long_keys_are_bounded_in_bytes_and_keep_their_weight() {
         assert!((0.98e8..1.02e8).contains(&statistics.samples.iter().map(|it| it.bytes).sum::<f32>()));
         assert!(statistics.samples.len() >= least_kept && statistics.samples.is_sorted_by(|a, b| a.point < b.point));
     }
+}
+
+/// Buckets of every size, from none to most of the rows, in chunks whose ranges, NULLs and sizes differ.
+#[test]
+fn each_bucket_has_its_rows_in_order_whatever_the_chunks_and_windows() {
+    for seed in 0..24 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let buckets = [1, 7, 1024, 1025, 40_000, MAX_BUCKETS][seed as usize % 6];
+        let (columns, rows) = *[(0, 300_000), (4, 200_000), (70, 20_000)].choose(random).unwrap();
+        let hot_share = *[0.0, 0.05, 0.9].choose(random).unwrap();
+        let key = |_| if random.random_bool(hot_share) { 5 } else { random.random_range(0..1 << 40) };
+        let mut arrays: Vec<ArrayRef> = vec![Arc::new(Int64Array::from_iter_values((0..rows).map(key)))];
+        for _ in 0..columns {
+            let (first_null, offset) = (random.random_range(0..rows), random.random_range(0..65));
+            let value = |row: usize| {
+                let value = (random.random::<i64>() >> 1).unbounded_shr((row as u32 / 9000 * 7 + offset) % 65);
+                (row < first_null || random.random_bool(0.97)).then_some(value.wrapping_mul(2).wrapping_add(row as i64))
+            };
+            arrays.push(Arc::new(Int64Array::from_iter((0..rows).map(value))));
+        }
+        let (batch, routing) = (batch_of(arrays), by(&[0], &[], Spread::Even(buckets)));
+        let (mut file, mut start) = (Vec::new(), 0);
+        let mut writer = Writer::new(&mut file, &routing, u64::MAX, 1 << 20, 0);
+        while start < rows {
+            let length = (*[0, 1, 700, 8192, 8192, 70_000].choose(random).unwrap()).min(rows - start);
+            writer.write(batch.slice(start, length)).unwrap();
+            start += length;
+        }
+        writer.finish().unwrap();
+        let hashes = Vec::from_iter(routing.hashes(&batch).unwrap());
+        let mut order = Vec::from_iter(0..rows as u32);
+        order.sort_by_key(|&row| (u64::from(hashes[row as usize]) * u64::from(buckets)) >> 32);
+        let expected = arrow::compute::take_record_batch(&batch, &UInt32Array::from(order)).unwrap();
+        file.truncate(Output::index_start(&file, file.len() as u64).unwrap() as usize);
+        assert!(read(file, &batch, 0..u64::MAX).unwrap() == expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn what_lies_under_a_null_does_not_change_where_a_run_ends() {
+    let digest = |hidden| {
+        let values = (0..200_000).map(|row| if row % 50 == 0 { hidden } else { row % 7 });
+        let column = Int64Array::new(values.collect(), Some((0..200_000).map(|row| row % 50 != 0).collect()));
+        let batch = batch_of(vec![Arc::new(column) as ArrayRef; 8]);
+        write(&batch, &by(&[], &[], Spread::Even(1)), 1 << 20).output.digest
+    };
+    assert_eq!(digest(2), digest(i64::MIN));
 }

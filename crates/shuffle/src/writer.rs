@@ -17,8 +17,9 @@ use arrow::error::ArrowError;
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use serde::{Deserialize, Serialize};
 
-use crate::buffer::{RowSizes, RunBuffer};
+use crate::buffer::RunBuffer;
 use crate::column::Scratch;
+use crate::lanes::{RowSizes, Rows};
 use crate::output::{Index, Run};
 use crate::routing::{Router, mix};
 use crate::{Point, Reader, Routing, block};
@@ -149,10 +150,12 @@ impl<'a, W: Write> Writer<'a, W> {
         let mut buffer = RunBuffer::new(batch.schema(), 1, crate::MAX_BLOCK_BYTES as u64);
         buffer.push(batch, &vec![0; batch.num_rows()])?;
         let (start, mut encoded, mut scratch, mut chain) = (self.written, Vec::new(), Scratch::default(), 0);
-        buffer.drain((crate::MAX_BLOCK_BYTES / buffer.row_bytes).min(block::MAX_ROWS), |buffer, _, rows| {
-            let hash = block::encode(bucket, buffer, rows, &mut scratch, &mut encoded);
-            self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
-            chain = block::link(chain, hash as u32);
+        buffer.drain(|_, rows| {
+            for part in blocks_of(&rows, &rows.decoded_sizes()) {
+                let hash = block::encode(bucket, &rows.part(part), &mut scratch, &mut encoded);
+                self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
+                chain = block::link(chain, hash as u32);
+            }
             self.append(&mut encoded)
         })?;
         self.index.runs.push(Run::new(start, &[(bucket.into(), (self.written - start) as u32, chain)]));
@@ -175,24 +178,20 @@ impl<'a, W: Write> Writer<'a, W> {
         let (run_start, mut bucket_ends, mut chain) = (self.written, Vec::new(), 0);
         let (mut encoded, mut scratch) = (Vec::new(), Scratch::default());
         let (first_sample, mut sampled_blocks) = (self.statistics.samples.len(), Vec::new());
-        let max_rows = (crate::MAX_BLOCK_BYTES / buffer.row_bytes).min(block::MAX_ROWS);
-        buffer.drain(max_rows, |buffer, bucket, rows| {
-            let (sizes, count, mut start) = (buffer.decoded_sizes(rows), rows.len() / buffer.row_bytes, 0);
-            while start < count {
-                let end = sizes.row_at(sizes.before(start) + crate::MAX_BLOCK_BYTES as u64).clamp(start + 1, count);
-                let row_at = |row: usize| row * buffer.row_bytes;
-                let hash = block::encode(bucket, buffer, &rows[row_at(start)..row_at(end)], &mut scratch, &mut encoded);
+        buffer.drain(|bucket, rows| {
+            let sizes = rows.decoded_sizes();
+            for part in blocks_of(&rows, &sizes) {
+                let hash = block::encode(bucket, &rows.part(part.clone()), &mut scratch, &mut encoded);
                 self.index.blocks_hash = mix(self.index.blocks_hash ^ hash);
                 chain = block::link(chain, hash as u32);
-                let sampled = self.sample(bucket, &sizes, start..end).into_iter();
-                let sampled = sampled.map(|row| &rows[row_at(row)..row_at(row + 1)]).collect::<Vec<_>>().concat();
+                let sampled = self.sample(bucket, &sizes, part);
                 if !sampled.is_empty() {
-                    block::encode(bucket, buffer, &sampled, &mut scratch, &mut sampled_blocks);
+                    let picked = Rows { lanes: &rows.picked(&sampled), range: 0..sampled.len(), ..rows };
+                    block::encode(bucket, &picked, &mut scratch, &mut sampled_blocks);
                 }
                 if encoded.len() >= WRITE_BYTES {
                     self.append(&mut encoded)?;
                 }
-                start = end;
             }
             let end = u32::try_from(self.written + encoded.len() as u64 - run_start);
             let end = end.map_err(|_| ArrowError::MemoryError("a batch of rows is over 4 GiB".into()))?;
@@ -202,7 +201,7 @@ impl<'a, W: Write> Writer<'a, W> {
         })?;
         self.append(&mut encoded)?;
         self.index.runs.extend((!bucket_ends.is_empty()).then(|| Run::new(run_start, &bucket_ends)));
-        let schema = self.buffer.insert(buffer).schema.clone();
+        let schema = self.buffer.insert(buffer).layout.schema.clone();
         self.locate_samples(first_sample, sampled_blocks, schema)
     }
 
@@ -255,4 +254,16 @@ impl<'a, W: Write> Writer<'a, W> {
         encoded.clear();
         Ok(())
     }
+}
+
+/// Divides some rows of one bucket into blocks.
+fn blocks_of<'a>(rows: &Rows, sizes: &'a RowSizes) -> impl Iterator<Item = Range<usize>> + use<'a> {
+    let (count, mut start) = (rows.count(), 0);
+    let limit = (crate::MAX_BLOCK_BYTES / size_of::<i64>() / rows.lanes.len().max(1)).clamp(1, block::MAX_ROWS);
+    let most = if count <= limit { count } else { count.div_ceil(count.div_ceil(limit)) };
+    std::iter::from_fn(move || {
+        let end = (start < count).then(|| sizes.row_at(sizes.before(start) + crate::MAX_BLOCK_BYTES as u64))?;
+        let end = end.clamp(start + 1, count.min(start + most));
+        Some(std::mem::replace(&mut start, end)..end)
+    })
 }
