@@ -35,7 +35,7 @@ for a day that a join picked, a name such as `done` passed for a flag, and a mis
   answers after 20 ms, made 40,100 downloads for 0.1.0's 20,101, and took 10.8 s to prepare for 1.3 s (one run each, on a loaded machine). It now makes 20,148.
 - **The nightly job was refused** over an existing report, on 320 shards that 0.1.0 had generated: some stores had only an empty part. Folders of one name in several buckets now count as one.
   On a disk, `in{0..319}/scans/` cannot be told from a folder for each day, so such a shard needs a `_SUCCESS`.
-- A missing day that only a subquery picks still erases the stored day, since no constant filter names it. That is among the limits.
+- A missing day that only a subquery picks still erases the stored day, since no constant filter names it. A [second rule](bugs/a-missing-folder-emptied-a-stored-day.md) has since ended that.
 - No row, constraint, note or grant was lost by `DROP COLUMN` or `RENAME COLUMN`, also beside an append, a `DELETE` or another `ALTER`.
 
 ## What it costs

@@ -128,3 +128,100 @@ def test_a_second_scan_of_the_feed_does_not_excuse_a_days_empty_download(tmp_pat
 )
 def test_an_edit_that_reads_all_days_notices_its_own_days_empty_download(tmp_path: Path, write: str) -> None:
     assert after_empty_day(tmp_path, write) == ["1", "2", "2", "3"], "rows are gone"
+
+
+DAYS = "CREATE EXTERNAL TABLE feed (id BIGINT, day INT) STORED AS CSV LOCATION 'in/' PARTITIONED BY (day);"
+
+
+def load_days(folder: Path, feed: str, layout: str, files: dict[str, str] | None = None) -> None:
+    """Stores the days 2, 3 and 4, and then takes the folder of day 3 away."""
+    days = folder_of(folder, "in", files or {f"day={day}/a.csv": f"id\n{day}\n" for day in (2, 3, 4)})
+    rows(in_warehouse(folder, f"{feed} CREATE TABLE t {layout} AS FROM feed"))
+    shutil.rmtree(days / "day=3")
+
+
+@pytest.mark.parametrize(
+    "condition",
+    [
+        "day * 1.0 = 3",
+        "day * 1e0 = 3",
+        "sqrt(day) BETWEEN 1.7 AND 1.8",
+        "(day - 3) * -1e0 = 0",
+        "day = 3 AND id > 0 OR day = 5 AND id < 9",
+        "day = 3 AND 8 // (day - 2) > 0",
+    ],
+)
+def test_a_missing_day_is_noticed_however_constants_pick_it(tmp_path: Path, condition: str) -> None:
+    load_days(tmp_path, DAYS, "")
+    write = f"{DAYS} INSERT OVERWRITE t FROM feed WHERE {condition}"
+    assert is_refused(in_warehouse(tmp_path, write), "have no file")
+    assert stored(tmp_path) == ["2", "3", "4"]
+    folder_of(tmp_path, "in", {"day=3/a.csv": "id\n7\n"})
+    rows(in_warehouse(tmp_path, write))
+    assert stored(tmp_path) == ["7"]
+
+
+def test_a_missing_day_is_noticed_if_the_files_have_its_column_too(tmp_path: Path) -> None:
+    load_days(tmp_path, INFERRED, "", {f"day={day}/a.csv": f"id,day\n{day},{day}\n" for day in (2, 3, 4)})
+    assert is_refused(in_warehouse(tmp_path, f"{INFERRED} INSERT OVERWRITE t FROM feed WHERE day = 3"), "have no file")
+    rows(in_warehouse(tmp_path, f"{INFERRED} INSERT OVERWRITE t FROM feed WHERE day = 4"))
+    assert stored(tmp_path) == ["4"]
+
+
+@pytest.mark.parametrize(
+    "write",
+    [
+        "INSERT INTO t REPLACE WHERE day = 3 SELECT feed.* FROM feed JOIN (SELECT 3 AS d) ON day = d",
+        "INSERT INTO t REPLACE WHERE day = 3 FROM feed WHERE day = (SELECT max(day) FROM t WHERE day < 4)",
+        "INSERT INTO t REPLACE WHERE day IN (3, 4) FROM feed WHERE day IN (3, 4)",
+        "INSERT INTO t REPLACE WHERE day >= 2 FROM feed WHERE day >= 2",
+        "INSERT OVERWRITE t PARTITION (day = 3) "
+        "SELECT id FROM (FROM feed QUALIFY row_number() OVER (PARTITION BY id ORDER BY day) = 1) WHERE day = 3",
+        "DELETE FROM t WHERE day = 3 AND NOT EXISTS (SELECT 1 FROM feed WHERE feed.day = t.day AND feed.id = t.id)",
+        "MERGE INTO t USING feed f ON t.id = f.id AND t.day = f.day WHEN NOT MATCHED BY SOURCE THEN DELETE",
+    ],
+    ids=["join", "subquery", "list", "range", "window", "correlated", "merge"],
+)
+def test_no_stored_day_is_emptied_for_want_of_its_folder(tmp_path: Path, write: str) -> None:
+    load_days(tmp_path, DAYS, "PARTITIONED BY (day)")
+    assert is_refused(in_warehouse(tmp_path, DAYS + write), "would empty day=3")
+    assert stored(tmp_path) == ["2", "3", "4"]
+    folder_of(tmp_path, "in", {"day=03/_SUCCESS": ""})
+    rows(in_warehouse(tmp_path, DAYS + write))
+    assert stored(tmp_path) == ["2", "4"]
+
+
+@pytest.mark.parametrize(
+    "write, left",
+    [
+        ("INSERT INTO t REPLACE WHERE day = 4 FROM feed WHERE day = (SELECT 4)", "234"),
+        ("INSERT INTO t REPLACE WHERE day IN (4, 5) FROM feed WHERE day IN (4, 5)", "234"),
+        ("INSERT INTO t REPLACE WHERE day = 4 FROM feed WHERE day = (SELECT 4) AND id < 0", "23"),
+        ("INSERT INTO t REPLACE WHERE day = 3 SELECT id + 5, 3 FROM feed WHERE day = (SELECT 4)", "249"),
+        ("DELETE FROM t WHERE id + 1 IN (SELECT id FROM feed WHERE day = 4)", "24"),
+        ("INSERT OVERWRITE t FROM feed", "24"),
+    ],
+    ids=["another day", "never stored", "no rows pass", "filled from another", "ruled out", "whole table"],
+)
+def test_a_missing_folder_hinders_no_write_that_loses_no_day_by_it(tmp_path: Path, write: str, left: str) -> None:
+    load_days(tmp_path, DAYS, "PARTITIONED BY (day)")
+    rows(in_warehouse(tmp_path, DAYS + write))
+    assert stored(tmp_path) == list(left)
+
+
+@pytest.mark.parametrize(
+    "feed, sound, message",
+    [
+        (DAYS.replace("CSV", "JSON"), '{"id": 1}', '{"error": "no such export", "day": 3}'),
+        (DAYS.replace("CSV", "JSON").replace(" PARTITIONED BY (day)", ""), '{"id": 1}', '{"error": 1, "Day": 3}'),
+        (INFERRED, "id\n1\n", "day,not found\n"),
+    ],
+    ids=["json", "json without partitioned by", "csv"],
+)
+def test_a_message_that_names_the_partition_column_shows_no_column(tmp_path, feed, sound, message) -> None:
+    folder_of(tmp_path, "in", {"day=2/a": sound, "day=3/a": sound})
+    rows(in_warehouse(tmp_path, f"{feed} CREATE TABLE t PARTITIONED BY (day) AS FROM feed"))
+    shutil.rmtree(folder_of(tmp_path, "in", {"day=3/a": message}) / "day=2")
+    write = f"{feed} INSERT INTO t REPLACE WHERE day = 3 SELECT 5, 3 FROM feed"
+    assert is_refused(in_warehouse(tmp_path, write), "names none of the columns")
+    assert stored(tmp_path) == ["1", "1"]

@@ -5,8 +5,8 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::{DataType, SchemaRef};
-use datafusion::common::tree_node::{Transformed, TreeNodeRecursion};
-use datafusion::common::{DFSchema, Result};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, Result};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr_rewriter::unnormalize_cols;
 use datafusion::logical_expr::utils::conjunction;
@@ -15,6 +15,7 @@ use datafusion::physical_expr::PhysicalExprRef;
 use reweave_storage::Stores;
 use reweave_tables::{Format, Table};
 
+use crate::fixes::nan_comparison;
 use crate::limits::lifted_for;
 use crate::plans::find_node;
 
@@ -56,11 +57,20 @@ pub fn for_each_scan(plan: &LogicalPlan, mut visit: impl FnMut(&Arc<Table>, &[Ex
     visited.expect("no visit fails");
 }
 
-/// What a scan with these filters can skip files and row groups by.
+/// What a scan with these filters can skip files and row groups by. Floats are left as written where statistics may judge them,
+/// and are compared as in the query where a folder gives the very value.
 pub fn predicate_of(table: &Table, filters: &[Expr], state: &SessionState) -> Result<Option<PhysicalExprRef>> {
     let schema = DFSchema::try_from(table.schema.clone())?;
     let filter = conjunction(unnormalize_cols(filters.iter().cloned()));
-    filter.map(|filter| state.create_physical_expr(filter, &schema)).transpose()
+    let is_partition =
+        |column: &Column| schema.index_of_column(column).is_ok_and(|at| table.layout.partition_columns.contains(&at));
+    let exactly = |mut part: Expr| {
+        if !table.layout.partition_columns.is_empty() && part.column_refs().into_iter().all(is_partition) {
+            nan_comparison::in_comparison(&mut part, &schema)?;
+        }
+        Ok(Transformed::yes(part))
+    };
+    filter.map(|filter| state.create_physical_expr(filter.transform_up(exactly)?.data, &schema)).transpose()
 }
 
 /// Leaves each Delta table with only the files that the plan's scans may need, both in `tables` and in the plan.

@@ -49,7 +49,9 @@ mod types;
 
 pub use columnar::CacheUse;
 pub use file::{File, FilePart, Format};
-pub use output::export::{Export, Pending, abort_run, find_commit, may_have_committed, shown_output};
+pub use output::export::{
+    Export, Pending, abort_run, find_commit, is_site_of_folder, may_have_committed, shown_output,
+};
 pub use output::{
     CATALOG_COLUMN, Clause, ColumnChange, Columns, ConditionKind, Destination, Verb, Work, WriteOptions, cast_exactly,
     check_assignment, full_file_bytes, with_notes, write,

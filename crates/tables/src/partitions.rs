@@ -4,16 +4,17 @@ use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray, NullArray, RecordBatch, StringArray, UInt32Array, new_null_array};
+use arrow::buffer::BooleanBuffer;
 use arrow::compute::{cast_with_options, take};
-use arrow::datatypes::{DataType, Decimal128Type, DecimalType, Schema};
+use arrow::datatypes::{DataType, Decimal128Type, DecimalType};
 use arrow::error::ArrowError;
-use datafusion::physical_expr::expressions::{CastExpr, Literal};
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::BinaryExpr;
 use datafusion::physical_expr::utils::collect_columns;
-use datafusion::physical_expr::{PhysicalExpr, split_conjunction};
 use datafusion::physical_expr_common::physical_expr::is_volatile;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
 
-use crate::pruning::keeps_order;
 use crate::types::strictly;
 use crate::{File, Layout, decimals};
 
@@ -89,8 +90,8 @@ pub(crate) fn stand_in(layout: &Layout, file: &File, column: usize, rows: usize)
     take(&value, &UInt32Array::from_value(0, rows), None)
 }
 
-/// For each file, whether it passes the conditions that are about partition columns alone. If one of them
-/// fails to evaluate, nothing is pruned: the query will meet that error itself, or have a guard against it.
+/// For each file, whether its partition values may satisfy the predicate, in which floats of partition columns must be compared
+/// as SQL does. A condition that fails to evaluate rules nothing out: the query will meet that error itself, or have a guard against it.
 pub(crate) fn may_match(layout: &Layout, files: &[File], predicate: &Arc<dyn PhysicalExpr>) -> Option<Vec<bool>> {
     let partition_columns = Some(&layout.partition_columns).filter(|columns| !columns.is_empty())?;
     let unknown: ArrayRef = Arc::new(NullArray::new(files.len()));
@@ -102,26 +103,23 @@ pub(crate) fn may_match(layout: &Layout, files: &[File], predicate: &Arc<dyn Phy
     let batch =
         RecordBatch::try_from_iter(layout.schema.fields().iter().map(|field| field.name()).zip(columns)).ok()?;
 
-    let mut verdicts = vec![true; files.len()];
-    for condition in split_conjunction(predicate) {
-        let is_known = collect_columns(condition).iter().all(|column| partition_columns.contains(&column.index()));
-        if is_known && !is_volatile(condition) && !may_have_odd_floats(condition, &layout.schema) {
-            let passed = condition.evaluate(&batch).ok()?.into_array(batch.num_rows()).ok()?;
-            for (verdict, passed) in verdicts.iter_mut().zip(passed.as_boolean_opt()?) {
-                *verdict &= passed == Some(true);
-            }
-        }
-    }
-    Some(verdicts)
+    Some(may_hold(predicate, &batch, partition_columns).iter().collect())
 }
 
-/// A scan's predicate compares floats by their bits, which places -0.0 and some NaNs otherwise than SQL does.
-fn may_have_odd_floats(expr: &Arc<dyn PhysicalExpr>, schema: &Schema) -> bool {
-    let is_of =
-        |expr: &Arc<dyn PhysicalExpr>, kind: fn(&DataType) -> bool| expr.data_type(schema).is_ok_and(|it| kind(&it));
-    let is_plain = match expr.downcast_ref::<CastExpr>() {
-        Some(cast) => is_of(cast.expr(), DataType::is_integer),
-        None => expr.is::<Literal>() && keeps_order(expr, schema),
-    };
-    is_of(expr, DataType::is_floating) && !is_plain || expr.children().iter().any(|it| may_have_odd_floats(it, schema))
+fn may_hold(condition: &Arc<dyn PhysicalExpr>, files: &RecordBatch, known: &[usize]) -> BooleanBuffer {
+    evaluate(condition, files, known).unwrap_or_else(|| match condition.downcast_ref::<BinaryExpr>() {
+        Some(both) if matches!(both.op(), Operator::And | Operator::Or) => {
+            let [left, right] = [both.left(), both.right()].map(|side| may_hold(side, files, known));
+            if *both.op() == Operator::And { &left & &right } else { &left | &right }
+        }
+        _ => BooleanBuffer::new_set(files.num_rows()),
+    })
+}
+
+fn evaluate(condition: &Arc<dyn PhysicalExpr>, files: &RecordBatch, known: &[usize]) -> Option<BooleanBuffer> {
+    if is_volatile(condition) || !collect_columns(condition).iter().all(|column| known.contains(&column.index())) {
+        return None;
+    }
+    let passed = condition.evaluate(files).ok()?.into_array(files.num_rows()).ok()?;
+    Some(passed.as_boolean_opt()?.iter().map(|it| it == Some(true)).collect())
 }

@@ -72,6 +72,10 @@ pub trait Rules: Sync {
     }
     /// Which of the table's files lie in the partitions that are replaced.
     fn replaces(&self, files: &[&LiveFile], added: &[WrittenFile]) -> Result<BooleanBuffer, String>;
+    /// Refuses a removal of live files that would lose rows by mistake.
+    fn check_removal(&self, _live: &[&LiveFile], _removed: &[&LiveFile], _added: &[WrittenFile]) -> Result<(), String> {
+        Ok(())
+    }
     /// Whether any of them may lie in a partition that was read.
     fn has_read(&self, files: &[&LiveFile]) -> bool;
     /// Why a new table cannot be made in this place after all.
@@ -229,15 +233,16 @@ impl Change<'_> {
         let recorded = if self.entries.is_some() { 2 } else { 4 };
         actions.extend(job.commit_actions(table.next_version, self.added).into_iter().take(recorded));
         let replaced = self.rules.replaces(&live, self.added)?;
-        let mut removed = replaced.set_indices().map(|index| live[index]).chain(self.rewritten).peekable();
+        let removed = replaced.set_indices().map(|index| live[index]).chain(self.rewritten).collect_vec();
+        self.rules.check_removal(&live, &removed, self.added)?;
         let append_only = table.header.as_ref().and_then(|header| header.property("delta.appendOnly"));
         if append_only.is_some_and(|it| it.eq_ignore_ascii_case("true"))
             && self.effect != Effect::Move
-            && removed.peek().is_some()
+            && !removed.is_empty()
         {
             return Err("this Delta table uses delta.appendOnly, and the job would change or remove its rows".into());
         }
-        actions.extend(removed.unique_by(|file| &file.path).map(|file| {
+        actions.extend(removed.into_iter().unique_by(|file| &file.path).map(|file| {
             json!({"remove": {
                 "path": file.path,
                 "deletionTimestamp": now,

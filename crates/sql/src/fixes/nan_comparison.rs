@@ -39,11 +39,7 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
         return Ok(Transformed::no(node));
     }
     let schema = merge_schema(&node.inputs());
-    let mut node = edit_expressions(node, |expr, schema| {
-        compared_arguments(expr).iter_mut().try_for_each(|part| wrap(part, schema))?;
-        compared_parts(expr).into_iter().try_for_each(|part| wrap(part, schema))
-    })?
-    .data;
+    let mut node = edit_expressions(node, in_comparison)?.data;
     match &mut node {
         LogicalPlan::Join(join) => {
             for key in join.on.iter_mut().flat_map(|(left, right)| [left, right]) {
@@ -65,6 +61,11 @@ pub fn make_canonical(node: LogicalPlan, config: &dyn OptimizerConfig) -> Result
         _ => {}
     }
     Ok(Transformed::yes(node))
+}
+
+pub fn in_comparison(expr: &mut Expr, schema: &DFSchema) -> Result<()> {
+    compared_arguments(expr).iter_mut().try_for_each(|part| wrap(part, schema))?;
+    compared_parts(expr).into_iter().try_for_each(|part| wrap(part, schema))
 }
 
 /// The arguments of `expr`, if it is a function that compares them and may return one.

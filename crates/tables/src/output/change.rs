@@ -156,6 +156,10 @@ impl Rules for Destination {
         replaced().map_err(|error| describe(&error))
     }
 
+    fn check_removal(&self, live: &[&LiveFile], removed: &[&LiveFile], added: &[WrittenFile]) -> Result<(), String> {
+        self.refuse_erased_partitions(live, removed, added)
+    }
+
     fn has_read(&self, files: &[&LiveFile]) -> bool {
         self.read_partitions.iter().any(|scan| {
             let read = self.partitions_of_live(files).and_then(|partitions| scan.evaluate_partitions(&partitions));

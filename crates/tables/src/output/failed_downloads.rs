@@ -23,9 +23,9 @@ use super::options::Mode;
 use super::{Destination, Verb, header};
 use crate::delta::Log;
 use crate::listing::{LISTINGS_AT_ONCE, Listed, has_receipt};
-use crate::text::{REMEDY, Sign, failed_download};
+use crate::text::{REMEDY, Sign, failed_download, names_of_folders};
 use crate::types::letters;
-use crate::{Error, File, Format, Result, Table, partitions};
+use crate::{Error, File, Format, Layout, Result, Table, partitions};
 
 /// Files are opened from the smallest up until so many have had rows, so that preparing does not grow with a large input.
 const SOUND_FILES_OPENED: usize = 64;
@@ -37,7 +37,7 @@ impl Destination {
     /// Applies the rule to one scan. `words` are the names that the statement spells.
     /// If it leaves files to the tasks, it returns the size of the smallest, for [`Table::judge_from`].
     pub async fn refuse_failed_downloads(
-        &self,
+        &mut self,
         table: &Table,
         predicate: Option<&PhysicalExprRef>,
         words: &[String],
@@ -49,12 +49,15 @@ impl Destination {
         if keeps_rows || layout.options.may_be_empty || matches!(layout.format, Format::Delta | Format::Frame) {
             return Ok(None);
         }
-        let files = table.files_matching(predicate);
-        if files.is_empty() && left_by(predicate, &table.beside.receipts, table).is_empty() {
+        let (files, folders) = (table.files_matching(predicate), by_folders(table));
+        let verdicts = predicate.and_then(|it| partitions::may_match(&folders, &table.files, it));
+        let has_no_file = files.is_empty() || verdicts.is_some_and(|it| !it.contains(&true));
+        if has_no_file && left_by(predicate, &table.beside.receipts, &folders).is_empty() {
             let missing = format!("{}: the partitions that the query reads have no file, {REMEDY}", layout.location);
             return if self.has_rows_to_lose(stores).await? { Err(Error::Data(missing)) } else { Ok(None) };
         }
-        let strays = left_by(predicate, &table.beside.strays, table);
+        self.note_missing_partitions(table, &folders, predicate, stores).await?;
+        let strays = left_by(predicate, &table.beside.strays, layout);
         let texts = if layout.format == Format::Parquet { Vec::new() } else { files };
         if texts.is_empty() && strays.is_empty() || !self.has_rows_to_lose(stores).await? {
             return Ok(None);
@@ -102,6 +105,7 @@ impl Destination {
                 known.extend(names.iter().cloned());
             }
         }
+        names_of_folders(layout).iter().for_each(|name| _ = known.remove(name));
         let passes = |sign: &Sign| match sign {
             Sign::Rows(_) => true,
             Sign::Names(names) => names.iter().any(|name| known.contains(name)),
@@ -164,9 +168,19 @@ fn folder_of(file: &File) -> &str {
     file.url.as_str().rsplit_once('/').map_or("", |(folder, _)| folder)
 }
 
+/// The table's layout, in which the stored columns that every file's folders name too count as partition columns.
+fn by_folders(table: &Table) -> Layout {
+    let mut layout = table.layout.clone();
+    let first = layout.partition_columns.len();
+    if table.files.iter().all(|file| file.partition_values[first..].iter().all(Option::is_some)) {
+        layout.partition_columns.append(&mut layout.repeated_columns);
+    }
+    layout
+}
+
 /// Those of `others` that the predicate would leave if they were the table's files. A partition column that their folders lack is NULL.
-fn left_by<'a>(predicate: Option<&PhysicalExprRef>, others: &'a [Listed], table: &Table) -> Vec<&'a File> {
-    let columns = table.layout.partition_columns.iter().map(|&at| table.schema.field(at));
+fn left_by<'a>(predicate: Option<&PhysicalExprRef>, others: &'a [Listed], layout: &Layout) -> Vec<&'a File> {
+    let columns = layout.partition_columns.iter().map(|&at| layout.schema.field(at));
     let as_file = |listed: &Listed| {
         let value = |column: &arrow::datatypes::Field| {
             let value = listed.label(column.name())?;
@@ -175,7 +189,7 @@ fn left_by<'a>(predicate: Option<&PhysicalExprRef>, others: &'a [Listed], table:
         File { partition_values: columns.clone().map(value).collect(), ..listed.file.clone() }
     };
     let verdicts =
-        predicate.and_then(|it| partitions::may_match(&table.layout, &others.iter().map(as_file).collect_vec(), it));
+        predicate.and_then(|it| partitions::may_match(layout, &others.iter().map(as_file).collect_vec(), it));
     let left = others.iter().enumerate().filter(|(at, _)| verdicts.as_ref().is_none_or(|verdicts| verdicts[*at]));
     left.map(|(_, listed)| &listed.file).collect()
 }

@@ -142,9 +142,9 @@ impl Destination {
         self.run = Run::Named(1, Box::new(Named { work: Some(work), ..Named::default() }));
     }
 
-    /// The same without the files of a RESTORE, which only the commit needs, and which could outgrow a stage's plan.
+    /// The same without the lists that only the commit needs, and that could outgrow a stage's plan.
     pub fn for_workers(&self) -> Destination {
-        let mut table = self.clone();
+        let mut table = Destination { missing_partitions: Vec::new(), ..self.clone() };
         if let Run::Named(_, named) = &mut table.run {
             named.work.take_if(|work| matches!(work, Work::Restore(_)));
         }

@@ -43,10 +43,12 @@ pub(super) async fn judge(lines: &mut Lines, file: &File, layout: &Layout, store
     if !start.text.trim_ascii().is_empty() && matches!(sign_in(&start, layout), Sign::Rows(_)) {
         return Ok(());
     }
-    let mut known = layout.schema.fields().iter().map(|field| field.name()).chain(&layout.options.header);
+    let known = layout.schema.fields().iter().map(|field| field.name()).chain(&layout.options.header);
+    let of_folders = names_of_folders(layout);
+    let mut known = known.map(|name| letters(name)).filter(|name| !of_folders.contains(name));
     match failed_download(file, layout, stores).await? {
         Sign::Rows(_) => Ok(()),
-        Sign::Names(names) if known.any(|name| names.contains(&letters(name))) => Ok(()),
+        Sign::Names(names) if known.any(|name| names.contains(&name)) => Ok(()),
         _ if has_receipt(&file.url, stores).await? => Ok(()),
         sign => Err(Error::about(&file.url, format!("{}, {REMEDY}", sign.problem(file)))),
     }
@@ -92,9 +94,18 @@ fn sign_in(start: &Block, layout: &Layout) -> Sign {
         let has_rows = !start.is_last || rows.split(|&byte| byte == b'\n').any(is_row);
         return if has_rows { Sign::Rows(names) } else { Sign::Names(names) };
     }
-    let columns: Vec<_> = layout.schema.fields().iter().map(|field| letters(field.name())).collect();
+    let (columns, of_folders) = (layout.schema.fields().iter(), names_of_folders(layout));
+    let columns: Vec<_> =
+        columns.map(|field| letters(field.name())).filter(|name| !of_folders.contains(name)).collect();
     let has_rows = start.text.split(|&byte| byte == b'\n').any(|line| has_key(line, &columns).unwrap_or(false));
     if has_rows { Sign::Rows(Vec::new()) } else { Sign::Names(Vec::new()) }
+}
+
+/// These columns count for nothing, unless the table has no other. A server's message may well repeat the day that was asked for.
+pub(crate) fn names_of_folders(layout: &Layout) -> Vec<String> {
+    let columns = layout.partition_columns.iter().chain(&layout.repeated_columns);
+    let names: Vec<_> = columns.map(|&at| letters(layout.schema.field(at).name())).collect();
+    if names.len() < layout.schema.fields().len() { names } else { Vec::new() }
 }
 
 fn has_key(line: &[u8], among: &[String]) -> Result<bool, JiterError> {

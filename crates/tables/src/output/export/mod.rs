@@ -88,6 +88,11 @@ pub fn shown_output(table: &str) -> String {
     }
 }
 
+/// Whether this is the site of an exported folder, which goes with that folder when a reader takes it away.
+pub fn is_site_of_folder(table: &str) -> bool {
+    table.strip_suffix(SITE).is_some_and(|rest| rest.ends_with('/'))
+}
+
 pub(super) fn is_site(location: &Url) -> bool {
     location.path().ends_with(SITE)
 }
@@ -198,6 +203,7 @@ impl Destination {
             read_version: None,
             read_partitions: Vec::new(),
             read_files: None,
+            missing_partitions: Vec::new(),
             notice: None,
         })
     }
