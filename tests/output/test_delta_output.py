@@ -503,3 +503,19 @@ def test_the_coordinator_reads_no_file_of_a_log_that_has_over_256_mib(tmp_path, 
         assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 256 << 10
         forged.unlink()
         wait_for_state(cluster, job, "failed")
+
+
+def test_the_coordinator_holds_no_more_than_384_mib_of_a_logs_files(tmp_path):
+    write_deltalake(table := tmp_path / "t", pa.table({"n": [1]}))
+    (forged := tmp_path / "forged").write_text('{"commitInfo": {}}'.ljust(250_000_000))
+    with Cluster(tmp_path, workers=0) as cluster:
+        wait_for_state(cluster, job := cluster.submit(copy("SELECT 2 AS n", table)), "queued")
+        for version in range(1, 5):
+            commit_file(table, version).hardlink_to(forged)
+        cluster.add_worker()
+        assert "in all" in job.wait(75).stderr
+        status = Path(f"/proc/{cluster.coordinator.process.pid}/status").read_text()
+        assert int(re.search(r"VmHWM:\s*(\d+) kB", status)[1]) < 256 << 10
+        for file in forged, *(commit_file(table, version) for version in range(1, 5)):
+            file.unlink()
+        wait_for_state(cluster, job, "failed")

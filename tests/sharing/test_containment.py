@@ -421,14 +421,24 @@ def test_a_commit_that_would_make_the_log_too_large_is_not_made(tmp_path, much_m
     table = tmp_path / "t"
     deltalake.write_deltalake(table, pa.table({"n": [1]}))
     (padding := tmp_path / "padding").write_text(json.dumps({"commitInfo": {}}).ljust((1 << 20) - 1) + "\n")
-    for version in range(1, 1024):
+    for version in range(1, 384):
         commit_file(table, version).hardlink_to(padding)
     room = (1 << 20) - commit_file(table, 0).stat().st_size - 100
-    commit_file(table, 1024).write_text(json.dumps({"commitInfo": {}}).ljust(room))
+    commit_file(table, 384).write_text(json.dumps({"commitInfo": {}}).ljust(room))
     with Cluster(tmp_path, workers=1) as cluster:
         # Its abort has no room either.
         assert "would be too large to replay" in cluster.run(APPEND.format(table), code=75).stderr
-    assert not commit_file(table, 1025).exists()
+    assert not commit_file(table, 385).exists()
+
+
+def test_a_commit_that_leaves_little_room_in_the_log_gets_a_checkpoint(tmp_path, much_memory):
+    deltalake.write_deltalake(table := tmp_path / "t", pa.table({"n": [1]}))
+    (padding := tmp_path / "padding").write_text(json.dumps({"commitInfo": {}}).ljust((1 << 20) - 1) + "\n")
+    for version in range(1, 201):
+        commit_file(table, version).hardlink_to(padding)
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.run(APPEND.format(table))
+    assert commit_file(table, 201).with_suffix(".checkpoint.parquet").exists()
 
 
 def test_an_urgent_script_that_was_evicted_waits_for_no_less_urgent_one(tmp_path, much_memory):
@@ -492,6 +502,18 @@ def test_a_commit_that_is_too_heavy_to_decode_is_not_made(tmp_path, much_memory)
         result = cluster.run(heavy_files(tmp_path / "t", 200), options={"task_bytes": 50_000}, code=1)
         assert "too large to replay with this commit" in result.stderr
     assert not commit_file(tmp_path / "t", 0).exists()
+    shutil.rmtree(tmp_path)
+
+
+@pytest.mark.long
+def test_a_commit_that_fits_its_log_but_could_not_be_decoded_is_not_made(tmp_path, much_memory):
+    """It has under 256 MiB, but the library takes all its actions apart at once."""
+    with Cluster(tmp_path, workers=1) as cluster:
+        result = cluster.run(heavy_files(tmp_path / "t", 105), options={"task_bytes": 50_000}, code=1)
+        assert "cannot be decoded" in result.stderr and "the job's own commit, which was not made" in result.stderr
+        assert not commit_file(tmp_path / "t", 0).exists()
+        cluster.run(heavy_files(tmp_path / "smaller", 20), options={"task_bytes": 50_000})
+        assert commit_file(tmp_path / "smaller", 0).stat().st_size > 32 << 20
     shutil.rmtree(tmp_path)
 
 

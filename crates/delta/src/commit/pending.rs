@@ -19,13 +19,14 @@ use super::witness::{look_for, transaction};
 use super::{Change, JobIdentity, Race, Reading, SITE_FOLDER, Side, Site, Standing, Wish};
 pub use crate::log::LOG_RETENTION;
 use crate::log::{
-    FILE_TIME_STEP_MS, Header, LOG_FOLDER, LiveFile, Log, MAX_FILE_BYTES, MAX_REPLAY_BYTES, Vacuum, Version,
-    check_decoding,
+    FILE_TIME_STEP_MS, Header, LOG_FOLDER, LiveFile, Log, MAX_FILE_BYTES, MAX_FILES_BYTES, MAX_REPLAY_BYTES, Vacuum,
+    Version, check_decoding,
 };
 use crate::{Error, Result};
 
 const VERSIONS_BETWEEN_CHECKPOINTS: u64 = 32;
-/// A commit of this size gets a checkpoint at once, so that our own commits never add up to a log too heavy to replay.
+/// A commit of this size gets a checkpoint at once, as does one that leaves less than half the room. So our own commits never add
+/// up to a log too heavy to replay.
 const LARGE_COMMIT_BYTES: usize = 8 << 20;
 /// A commit of ours that is smaller than this is never too heavy to decode.
 const SAFE_COMMIT_BYTES: usize = 32 << 20;
@@ -61,6 +62,8 @@ struct Base {
     gates: Arc<dyn ObjectStore>,
     table: TableState,
     anchor: Anchor,
+    /// How large the next commit may be, so that the log can still be read with it.
+    room: u64,
 }
 
 /// What shows that the commits after a version that was loaded are the table's own.
@@ -155,12 +158,13 @@ impl<'a> PendingCommit<'a> {
             return Ok(Reading::Missing(show_location(&log.location)));
         }
 
-        let mut base = Base { log, versions, gates, table: TableState::default(), anchor: Anchor::Missing };
+        // The search for a verdict has read all of the log, as the one after the commit will.
+        let room = newest.as_ref().map_or(MAX_FILES_BYTES, Version::room_for_commits);
+        let mut base = Base { log, versions, gates, table: TableState::default(), anchor: Anchor::Missing, room };
         let obstacle = match wish {
             Wish::Commit if is_replaced => Some("another program replaced the table while the job ran".into()),
             Wish::Commit => self.check_commit(&mut base, newest.as_ref(), &known_gates).await?,
             Wish::Abort | Wish::Compute => {
-                let room = newest.as_ref().map_or(MAX_REPLAY_BYTES, Version::room);
                 base.start_at(newest.as_ref(), false).await?;
                 self.lines(Side::Abort, &base.table).and_then(|lines| within(room, lines)).err()
             }
@@ -187,8 +191,6 @@ impl<'a> PendingCommit<'a> {
         newest: Option<&Version>,
         gates: &Gates,
     ) -> Result<Option<String>> {
-        // The search for a verdict has read all of the log, as the one after the commit will.
-        let room = newest.map_or(MAX_REPLAY_BYTES, Version::room);
         let end = newest.map_or(0, |newest| newest.snapshot.version() + 1);
         let mut own_files = None;
         if (end <= 1 || gates.is_any_passed()) && has_only_aborts(&base.log, end).await? {
@@ -207,7 +209,7 @@ impl<'a> PendingCommit<'a> {
         if let Some(newest) = newest.filter(|_| self.change.entries.is_some()) {
             base.table.entries = base.log.entries(newest).await?;
         }
-        let lines = match self.lines(Side::Commit, &base.table).and_then(|lines| within(room, lines)) {
+        let lines = match self.lines(Side::Commit, &base.table).and_then(|lines| within(base.room, lines)) {
             Ok(lines) => lines,
             Err(unsuitable) => return Ok(Some(unsuitable)),
         };
@@ -380,8 +382,9 @@ impl<'a> PendingCommit<'a> {
         let mut base = self.base.take().expect("each write follows a reading");
         let (began, mut race, mut lost) = (Instant::now(), Race::Lost, None);
         while self.catch_up(side, &mut base, &mut race).await? && lost != Some(base.table.next_version) {
-            let Ok(lines) = self.lines(side, &base.table) else { break };
-            let (version, is_large) = (base.table.next_version, lines.len() >= LARGE_COMMIT_BYTES);
+            let Ok(lines) = self.lines(side, &base.table).and_then(|lines| within(base.room, lines)) else { break };
+            let is_large = lines.len() >= LARGE_COMMIT_BYTES || base.room - (lines.len() as u64) < MAX_FILES_BYTES / 2;
+            let version = base.table.next_version;
             if create_if_absent(&*base.versions, &base.log.commit_path(version), lines.into()).await? {
                 self.is_checkpoint_due =
                     is_large || (version > 0 && version.is_multiple_of(VERSIONS_BETWEEN_CHECKPOINTS));
@@ -402,7 +405,9 @@ impl<'a> PendingCommit<'a> {
         'rounds: for round in 0..CATCH_UP_ROUNDS {
             let (first, cache) = (base.table.next_version, base.log.new_cache());
             let versions = first..first + COMMITS_READ_AT_ONCE.min(4_u64.pow(round));
-            for commit in futures::future::try_join_all(versions.map(|it| base.log.commit_at(it, &cache))).await? {
+            let commits = futures::future::try_join_all(versions.map(|it| base.log.commit_at(it, &cache))).await?;
+            base.room = base.room.saturating_sub(cache.files_bytes());
+            for commit in commits {
                 let Some(commit) = commit else { break 'rounds };
                 if JobIdentity::is_any_named_in(&commit) {
                     *race = Race::LostInCrowd;

@@ -4,7 +4,7 @@
 //! limit protects the coordinator, which replays the log of a table that it commits to. The library chooses which files
 //! it needs, so they are counted here and not in a listing.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -28,6 +28,10 @@ use crate::{Error, Result};
 pub const MAX_BYTES: u64 = 1 << 30;
 /// A [guarded](super::guard_logs) process reads and writes no larger commit or checkpoint, of which it would hold several copies.
 pub const MAX_FILE_BYTES: u64 = 256 << 20;
+/// Nor does it hold more of one log's files together. That is enough for the largest commit on top of a large checkpoint.
+pub const MAX_FILES_BYTES: u64 = 384 << 20;
+/// A file of this size is not downloaded if the listing shows that its log will pass that limit.
+const LARGE_FILE_BYTES: u64 = 4 << 20;
 /// The library asks for all commits at once, and in a folder each read takes a thread.
 const READS_OF_A_FOLDER: usize = 2;
 const HINT: &str = "_last_checkpoint";
@@ -40,6 +44,8 @@ pub struct LogCache {
     store: Arc<dyn ObjectStore>,
     files: InMemory,
     bytes: AtomicU64,
+    /// The size of each file that has been downloaded or is on its way, and their sum.
+    sizes: Mutex<(HashMap<Path, u64>, u64)>,
     reads: Semaphore,
     replay: Option<Arc<Replay>>,
     /// A listing that was begun before the library asked for it, and the name after which it starts.
@@ -48,12 +54,15 @@ pub struct LogCache {
     spares_hint: AtomicBool,
     /// The size and time of each commit that a bucket has listed.
     listed: Arc<Mutex<HashMap<Path, (u64, i64)>>>,
+    /// For each version that was listed, the size of its commit, or none if it has a checkpoint.
+    chain: Arc<Mutex<BTreeMap<u64, Option<u64>>>>,
     has_missed_file: AtomicBool,
 }
 
 impl LogCache {
     pub fn new(location: Url, root: Path, store: Arc<dyn ObjectStore>, replay: Option<Arc<Replay>>) -> LogCache {
-        let (files, bytes, early_listing, hides_hint, spares_hint, listed, has_missed_file) = Default::default();
+        let (files, bytes, sizes, early_listing, hides_hint, spares_hint, listed, chain, has_missed_file) =
+            Default::default();
         let reads = Semaphore::new(if location.has_host() { Semaphore::MAX_PERMITS } else { READS_OF_A_FOLDER });
         LogCache {
             location,
@@ -61,12 +70,14 @@ impl LogCache {
             store,
             files,
             bytes,
+            sizes,
             reads,
             replay,
             early_listing,
             hides_hint,
             spares_hint,
             listed,
+            chain,
             has_missed_file,
         }
     }
@@ -131,11 +142,17 @@ impl LogCache {
     }
 
     fn note_commits(&self, listing: Listing) -> Listing {
-        let (listed, is_bucket) = (self.listed.clone(), self.location.has_host());
+        let (listed, chain, is_bucket) = (self.listed.clone(), self.chain.clone(), self.location.has_host());
         let note = move |file: &ObjectMeta| {
             if is_bucket && file.location.extension() == Some("json") {
                 let mut listed = listed.lock().expect("nobody panics with this lock");
                 listed.entry(file.location.clone()).or_insert((file.size, file.last_modified.timestamp_millis()));
+            }
+            let mut chain = chain.lock().expect("nobody panics with this lock");
+            match version_in(&file.location) {
+                Some((version, "json")) => _ = chain.entry(version).or_insert(Some(file.size)),
+                Some((version, kind)) if kind.starts_with("checkpoint.") => _ = chain.insert(version, None),
+                _ => {}
             }
         };
         listing.inspect_ok(note).boxed()
@@ -156,6 +173,33 @@ impl LogCache {
     /// How much more this replay may take.
     pub fn room(&self) -> u64 {
         MAX_BYTES.saturating_sub(self.bytes.load(Ordering::Relaxed))
+    }
+
+    /// The bytes of the files that it has downloaded.
+    pub fn files_bytes(&self) -> u64 {
+        self.sizes.lock().expect("nobody panics with this lock").1
+    }
+
+    fn add_file(&self, path: &Path, bytes: u64) -> object_store::Result<()> {
+        let (sizes, sum) = &mut *self.sizes.lock().expect("nobody panics with this lock");
+        *sum = *sum + bytes - sizes.insert(path.clone(), bytes).unwrap_or(0);
+        if !super::checkpoint::is_guarded() {
+            return Ok(());
+        }
+        check_size(&self.location, path, bytes)?;
+        if *sum <= MAX_FILES_BYTES && (bytes < LARGE_FILE_BYTES || self.bytes_up_to(path) <= MAX_FILES_BYTES) {
+            return Ok(());
+        }
+        let most = ByteSize(MAX_FILES_BYTES);
+        let problem = format!("its log is too large: its files have over {most} in all; write a checkpoint");
+        Err(refusal(Error::about(&self.location, problem)))
+    }
+
+    /// The size of the listed commits from the last checkpoint up to this one, all of which its replay will need.
+    fn bytes_up_to(&self, commit: &Path) -> u64 {
+        let Some((version, "json")) = version_in(commit) else { return 0 };
+        let chain = self.chain.lock().expect("nobody panics with this lock");
+        chain.range(..=version).rev().map_while(|(_, bytes)| *bytes).fold(0, u64::saturating_add)
     }
 
     fn add_to_limit(&self, bytes: u64) -> Result<()> {
@@ -180,12 +224,11 @@ impl LogCache {
     async fn download(&self, path: &Path) -> object_store::Result<()> {
         let _turn = self.reads.acquire().await;
         let mut found = self.get_as_listed(path).await?;
-        if super::checkpoint::is_guarded() {
-            check_size(&self.location, path, found.meta.size)?;
-        }
+        self.add_file(path, found.meta.size)?;
         // A server does not keep its answer open for as long as the turn may take to come.
         if self.add_to_turn(found.meta.size).await.map_err(refusal)? {
             found = self.get_as_listed(path).await?;
+            self.add_file(path, found.meta.size)?;
         }
         self.add_to_limit(found.meta.size).map_err(refusal)?;
         let bytes = found.bytes().await?;
@@ -195,6 +238,12 @@ impl LogCache {
         }
         self.files.put(path, bytes.into()).await.map(drop)
     }
+}
+
+/// The version of a file of the log, and the rest of its name.
+fn version_in(file: &Path) -> Option<(u64, &str)> {
+    let (version, kind) = file.filename()?.split_once('.')?;
+    Some((version.parse().ok()?, kind))
 }
 
 fn refusal(error: Error) -> object_store::Error {

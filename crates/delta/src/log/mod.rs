@@ -43,7 +43,7 @@ pub use checkpoint::{Decoding, guard_logs, try_decoding};
 pub use commit_file::Commit;
 pub use features::WITHOUT_ZONE;
 use log_cache::LogCache;
-pub use log_cache::{MAX_BYTES as MAX_REPLAY_BYTES, MAX_FILE_BYTES};
+pub use log_cache::{MAX_BYTES as MAX_REPLAY_BYTES, MAX_FILE_BYTES, MAX_FILES_BYTES};
 use no_http::NoHttp;
 pub use retention::LOG_RETENTION;
 pub(crate) use times::FILE_TIME_STEP_MS;
@@ -98,6 +98,11 @@ impl Version {
     /// How much could follow what has been read of this version's log, and still be read with it.
     pub fn room(&self) -> u64 {
         self.cache.room()
+    }
+
+    /// How large the commits after it may be together.
+    pub fn room_for_commits(&self) -> u64 {
+        self.room().min(MAX_FILES_BYTES.saturating_sub(self.cache.files_bytes()))
     }
 
     /// The time that the listing gave the file of its own commit, unless it showed none.
