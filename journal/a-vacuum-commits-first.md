@@ -29,4 +29,4 @@ The hour is only a courtesy. Safety comes from the log: the bar is a `txn` actio
 the `VACUUM` sees the job's files in the table, or the job sees its bar. None of the options was timed, since the choice is about safety.
 
 **A cancel on a full disk.** There a cancelled `VACUUM` had still deleted files. Now the first deletion and a cancel race in the coordinator's memory. The job log gets no record of it: a `VACUUM` that has freed inodes says so in its plan, and a successor
-takes any other that has computed for one that may have deleted. A cancel from another cluster can still win, and so can one after a coordinator died between freeing inodes and logging the job.
+takes any other that has computed for one that may have deleted. A cancel from another cluster can still win, and so can one after a coordinator died between freeing inodes and logging the job. [It then says what was deleted](bugs/a-cancel-elsewhere-hid-a-vacuums-deletion.md).

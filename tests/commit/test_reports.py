@@ -11,8 +11,10 @@ import adbc_driver_manager as adbc
 import pytest
 from faults.proxy import proxy_before
 from harness import Cluster, run_local, wait_for
+from harness.command_line import rows
 from harness.commits import RETRY, append, append_as_another_program, crash_at, wait_for_state, who_is_in
 from harness.open_bugs import open_bug
+from harness.users import Shared
 from harness.warehouse import Session, with_warehouse
 
 
@@ -67,6 +69,31 @@ def test_jobs_tells_of_a_commit_that_went_with_a_restored_backup(tmp_path):
         lost = {f"tuesday-{number}" for number in range(len(writes))}
         wait_for(lambda: lost_commits(cluster) == lost, "the tables to answer")
         assert {it.split()[0] for it in cluster.command("jobs").stdout.splitlines() if "no longer" in it} == lost
+
+
+def test_an_exported_folder_that_its_reader_has_taken_is_not_lost(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.run(f"COPY (SELECT 1 AS n) TO '{tmp_path}/outbox/' STORED AS CSV", id="export")
+        cluster.run(append(tmp_path / "table"), id="append")
+        for name in "outbox", "table":
+            (tmp_path / name).rename(tmp_path / f"taken-{name}")
+        assert wait_for(lambda: lost_commits(cluster), "the tables to answer") == {"append"}
+        assert "no longer" not in cluster.command("status", "export").stdout
+
+
+def test_jobs_tells_whose_change_of_the_catalog_is_lost_if_two_users_share_its_id(tmp_path):
+    with Shared(tmp_path) as cluster:
+        rows(cluster.up().by("ada", "CREATE VIEW hers AS SELECT 1", "--job-id", "views"))
+        shutil.copytree(tmp_path / "warehouse", tmp_path / "backup")
+        rows(cluster.by("bo", "CREATE VIEW his AS SELECT 2", "--job-id", "views"))
+
+        def losers():
+            return [job["user"] for job in cluster.ask("jobs") if job["has_lost_commit"]]
+
+        assert not losers()
+        shutil.rmtree(tmp_path / "warehouse")
+        (tmp_path / "backup").rename(tmp_path / "warehouse")
+        assert wait_for(losers, "the catalog to answer") == ["bo"]
 
 
 def test_jobs_reads_a_table_once_for_all_its_successes(tmp_path, s3):

@@ -4,9 +4,10 @@ import signal
 
 import pytest
 from faults import FailingCalls
-from harness.command_line import in_warehouse, rows
+from harness.command_line import SMALL, alone, in_warehouse, made, rows
+from harness.commits import crash_at
 from harness.samples import TWO_ROWS, write_to
-from harness.site import ends, output_of, wait_until
+from harness.site import Site, ends, kill, output_of, wait_until
 from harness.users import TOKENS, Shared, SharedFiles
 
 
@@ -88,6 +89,41 @@ def test_a_revoke_stops_a_commit_that_is_on_its_way(tmp_path, giving, taking):
         calls.heal()
         assert job.wait(60) == 1
         assert cluster.do("root", "FROM t") == ["1"], "his row came after the REVOKE"
+
+
+@pytest.mark.parametrize("taking", ["REVOKE INSERT ON t FROM bo", "ALTER TABLE t OWNER TO ada"])
+@pytest.mark.parametrize("mishap", ["the state is lost", "the table is renamed"])
+def test_a_revoke_whose_coordinator_died_after_its_commit_still_stops_a_commit(tmp_path, taking, mishap):
+    giving = "GRANT INSERT ON t TO bo" if "REVOKE" in taking else "ALTER TABLE t OWNER TO bo"
+    for statement in "CREATE TABLE t AS SELECT 1 AS n", giving:
+        rows(in_warehouse(tmp_path, statement))
+    [table] = tmp_path.glob("warehouse/tables/*")
+    version = len(list(table.glob("_delta_log/*.json")))
+    calls = FailingCalls(tmp_path, hold=f"sync */tables/*/_delta_log/*{version:020}.json*")
+    with Shared(tmp_path) as cluster, Site(made(tmp_path / "other")) as other:
+        job = cluster.up(env=calls.env).submit("his", "INSERT INTO t VALUES (2)", "--token", TOKENS["bo"])
+        wait_until(lambda: calls.struck, "the commit")
+        flags = ["--warehouse", tmp_path / "warehouse"]
+        dying = other.coordinator(*flags, env=crash_at("after_commit"))
+        other.workers(1, *SMALL)
+        revoke = other.submit("revoke", taking)
+        dying.wait(60)
+        kill(revoke)
+        if "renamed" in mishap:
+            rows(in_warehouse(tmp_path, "ALTER TABLE t RENAME TO u"))
+        other.coordinator(*flags, address=other.addresses[0], state=tmp_path / "empty" if "lost" in mishap else None)
+        rows(other.run(taking, "--job-id", "revoke"))
+        calls.heal()
+        assert job.wait(60) == 1
+        assert rows(alone(tmp_path, f"FROM '{table}'")) == ["1"], "his row came after the REVOKE"
+
+
+def test_a_revoke_that_is_sent_again_adds_no_version(tmp_path):
+    for statement in "CREATE TABLE t AS SELECT 1 AS n", "GRANT INSERT ON t TO bo":
+        rows(in_warehouse(tmp_path, statement))
+    for _ in range(2):
+        rows(in_warehouse(tmp_path, "REVOKE INSERT ON t FROM bo", "--job-id", "revoke"))
+        assert len(list(tmp_path.glob("warehouse/tables/*/_delta_log/*.json"))) == 2
 
 
 def test_a_revoke_spares_the_commit_of_one_who_keeps_her_right(tmp_path):

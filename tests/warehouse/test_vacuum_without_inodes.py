@@ -4,7 +4,7 @@ import pytest
 from faults.mounts import mounted
 from harness import Cluster
 from harness.command_line import both, in_warehouse, rows, shell
-from harness.commits import crash_at, overwrite, wait_for_state, who_is_in
+from harness.commits import RETRY, crash_at, overwrite, wait_for_state, who_is_in
 
 SMALL_DISK = ["-t", "tmpfs", "-o", "size=8m,nr_inodes=200", "tmpfs"]
 
@@ -68,3 +68,41 @@ def test_a_queued_vacuum_of_a_full_disk_can_be_cancelled_only_if_it_has_deleted_
             cluster.add_worker()
             job.wait(0 if has_deleted else 1)
         assert len(list(disk.glob("t/*.parquet"))) == (1 if has_deleted else 12)
+
+
+@pytest.mark.parametrize("fill", ["touch $(seq 200)", "cat /dev/zero > filler"], ids=["inodes", "bytes"])
+def test_another_clusters_cancel_says_that_a_vacuum_of_a_full_disk_has_deleted(tmp_path, fill):
+    with mounted(disk := tmp_path / "disk", *SMALL_DISK):
+        vacuum = f"VACUUM '{disk}/t' RETAIN 0 HOURS FORCE"
+        with Cluster(tmp_path, workers=1) as cluster:
+            fill_after_an_overwrite(cluster, disk, fill)
+        with Cluster(tmp_path / "first", workers=1, coordinator_env=crash_at("before_intent")) as cluster:
+            cluster.submit(vacuum, id="sweep")
+            cluster.coordinator.process.wait()
+        assert len(list(disk.glob("t/*.parquet"))) < 12
+        shell(disk, "rm -f filler $(seq 200)")
+        with Cluster(tmp_path / "second", workers=0) as cluster:
+            wait_for_state(cluster, cluster.submit(vacuum, id="sweep", arguments=RETRY), "queued")
+            for _ in range(2):
+                cancel = cluster.command("cancel", "sweep", "--patience", "60s", check=False)
+                assert cancel.returncode == 1 and "too late to cancel" in cancel.stderr
+            cluster.add_worker()
+            cluster.run(vacuum, id="sweep", arguments=RETRY)
+        assert len(list(disk.glob("t/*.parquet"))) == 1 and not list(disk.glob("t/_reweave.deleted-*"))
+
+
+def test_a_vacuum_that_another_cluster_has_cancelled_deletes_nothing_of_a_full_disk(tmp_path):
+    with mounted(disk := tmp_path / "disk", *SMALL_DISK):
+        vacuum = f"VACUUM '{disk}/t' RETAIN 0 HOURS FORCE"
+        with Cluster(tmp_path, workers=1) as cluster:
+            fill_after_an_overwrite(cluster, disk, "false")
+        with Cluster(tmp_path / "first", workers=0) as first, Cluster(tmp_path / "second", workers=0) as second:
+            wait_for_state(second, job := second.submit(vacuum, id="sweep"), "queued")
+            second.command("cancel", "sweep")
+            job.wait(1)
+            wait_for_state(first, job := first.submit(vacuum, id="sweep", arguments=RETRY), "queued")
+            second.command("cancel", "sweep")
+            shell(disk, "! cat /dev/zero > filler 2> /dev/null")
+            first.add_worker()
+            job.wait(1)
+        assert len(list(disk.glob("t/*.parquet"))) == 12

@@ -13,6 +13,8 @@ use twox_hash::XxHash3_64;
 use crate::entry::{DROPPED, RELATIONS, Texts, check_format, get, mark_as_catalog, raise_format, under};
 use crate::{DEFAULT_SCHEMA, Entry, Key, Kind, Privilege, User, limits};
 
+pub(crate) const TAKING_RIGHTS: [&str; 2] = ["REVOKE", "SET OWNER"];
+
 type Changes = BTreeMap<String, Option<Entry>>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -119,9 +121,9 @@ impl Edit {
         if let Action::Create(entry, _) = &self.action { entry.folder.as_deref() } else { None }
     }
 
-    /// The name of what somebody may no longer write once it has committed.
-    pub fn table_that_loses_writers(&self) -> Option<&Key> {
-        matches!(self.action, Action::Revoke { .. } | Action::GiveTo(_)).then_some(&self.key)
+    /// Whether somebody may no longer write a table once it has committed.
+    pub fn takes_rights(&self) -> bool {
+        TAKING_RIGHTS.contains(&self.operation().0)
     }
 
     pub fn expired_folders(&self) -> impl Iterator<Item = &str> {

@@ -165,6 +165,20 @@ impl Snapshot {
         }
     }
 
+    /// The Delta table on which that version of the catalog took rights away, under the name that it had then, unless it has been
+    /// dropped since. Whoever tells of that version must first have fenced the table.
+    pub async fn table_that_lost_writers(&self, version: u64, stores: &Stores) -> Result<Option<Url>> {
+        let log = Log::open(&self.root.catalog(), Access::Read, stores).await?;
+        let Some(commit) = log.commit_at(version, &log.new_cache()).await? else { return Ok(None) };
+        let takes_rights = commit.operation.is_some_and(|it| crate::edit::TAKING_RIGHTS.contains(&&*it));
+        let Some(key) = commit.parameters["key"].as_str().filter(|_| takes_rights) else { return Ok(None) };
+        let then = commit.entries.into_iter().filter_map(|(key, text)| Some((key, text?))).collect();
+        let Some(entry) = entry::get(&then, key).map_err(Error::Data)? else { return Ok(None) };
+        let (location, now) = (self.location_of(&entry)?, self.relations()?);
+        Ok(location
+            .filter(|it| now.iter().any(|(_, now)| self.location_of(now).is_ok_and(|now| now.as_ref() == Some(it)))))
+    }
+
     /// Where a table is that was only registered. For plain files that may be a pattern.
     pub fn registered_location(&self, entry: &Entry) -> Option<String> {
         let inside =

@@ -34,7 +34,7 @@ impl Coordinator {
         check_cancel(&active, name, &known, user)?;
         // A retry is accepted either before this, and is then found below, or after it, and is then cancelled as it comes.
         let has_retry = self.process.retries.cancel(&known, user);
-        let mut is_settled = false;
+        let (mut is_settled, mut is_unheard_of) = (false, false);
         if let Found::Live(id, job) = find(&active, &key)?
             && !job.borrow().status.state.has_ended()
         {
@@ -42,6 +42,7 @@ impl Coordinator {
             let progress = job.borrow();
             // Whoever has aborted the same run first may have begun the next.
             is_settled = (progress.target().is_some() || progress.has_new_id) && !progress.has_met_abort;
+            is_unheard_of = progress.target().is_none() && progress.has_new_id;
         }
         let mut status = self.status_at(&key).await?;
         let slow = || Problem::new(ProblemKind::Busy, "the output's storage is slow to confirm the cancel");
@@ -60,7 +61,13 @@ impl Coordinator {
             )),
             state if state.has_ended() && !is_late => {
                 self.process.retries.confirm(&known);
-                Ok(status)
+                let Some(table) = status.table.as_ref().filter(|_| !is_unheard_of) else { return Ok(status) };
+                match timeout(WAIT_FOR_JOB, vacuum::has_deleted(&active, &status.id, table)).await {
+                    Ok(Ok(true)) => Err(too_late_for_vacuum(&status.id)),
+                    Ok(Err(error)) if error.is_transient() => Err(slow()),
+                    Ok(_) => Ok(status),
+                    Err(_) => Err(slow()),
+                }
             }
             _ => {
                 status.check_outcome_is_knowable()?;
@@ -88,13 +95,14 @@ impl Coordinator {
     }
 }
 
+fn too_late_for_vacuum(id: &str) -> Problem {
+    let why = "is a VACUUM that may have begun to delete, as it must before its commit on a full disk";
+    Problem::coded(Code::TooLateToCancel, format!("too late to cancel: job {id} {why}"))
+}
+
 async fn stop(active: &Active, id: JobId, job: &Job, user: &User, is_patient: bool) -> Result<(), Problem> {
     if !vacuum::admits_cancel(job) {
-        let why = "is a VACUUM that may have begun to delete, as it must before its commit on a full disk";
-        return Err(Problem::coded(
-            Code::TooLateToCancel,
-            format!("too late to cancel: job {} {why}", job.borrow().status.id),
-        ));
+        return Err(too_late_for_vacuum(&job.borrow().status.id));
     }
     let cancelled = Outcome::Cancelled { by: user.name.clone() };
     // A job that ended before it had named its table would leave nobody able to ask that about its id.

@@ -11,7 +11,7 @@ use futures::{StreamExt, stream};
 use itertools::Itertools;
 use reweave_protocol::User;
 use reweave_protocol::api::{JobState, JobStatus, Problem, is_generated_id};
-use reweave_tables::JobIdentity;
+use reweave_tables::{JobIdentity, is_site_of_folder};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::handle::Coordinator;
@@ -38,7 +38,7 @@ impl Coordinator {
     /// As [`Self::as_its_table_shows`], and a success says so if its table has lost the commit.
     pub(super) async fn checked_status(&self, mut run: JobStatus, user: &User) -> JobStatus {
         let Some(output) = committed_output(&run) else { return self.as_its_table_shows(run, user).await };
-        let job = identity_of(&run);
+        let job = JobIdentity::of_any_script(&run.id, &run.user);
         if let Told::Uncommitted { .. } =
             self.ask_table(Table::Recorded(output), job, ("status", run.submitted_ms), user).await
         {
@@ -110,12 +110,17 @@ impl Coordinator {
     }
 }
 
+/// An exported folder is there to be taken away, so its absence is no loss.
 fn committed_output(run: &JobStatus) -> Option<Output> {
-    run.commit.as_ref().and(output_of(run))
+    run.commit.as_ref().and(output_of(run)).filter(|it| !it.table.as_deref().is_some_and(is_site_of_folder))
 }
 
+/// The script is not known if another run of the id has committed.
 fn identity_of(run: &JobStatus) -> JobIdentity {
-    JobIdentity::of_any_script(&run.id, &run.user)
+    match &*run.script_hash {
+        "" => JobIdentity::of_any_script(&run.id, &run.user),
+        script_hash => JobIdentity::of_script(&run.id, &run.user, script_hash),
+    }
 }
 
 fn tell_of_lost_commit(run: &mut JobStatus) {

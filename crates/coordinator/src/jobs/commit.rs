@@ -70,9 +70,9 @@ pub async fn decide(
         // The cluster must know of the catalog that it has made, even if no statement reads it before its mount goes.
         let _ = timeout(STORAGE_CHECK, warehouse.read(&active.process.stores)).await;
     }
-    if let End::Committed(_) = end {
+    if let End::Committed(found) = end {
         volumes::note(&active.process, table).await;
-        giving_way(active, id, pin!(rights::mark_table(&active.process, job, table))).await;
+        giving_way(active, id, pin!(rights::mark_table(&active.process, job, table, found.version))).await;
     }
     let is_new_table = matches!(end, End::Committed(FoundCommit { is_of_new_table: true, .. }));
     let location = show_location(if is_new_table { &table.location } else { table.site().location });
@@ -107,7 +107,7 @@ pub async fn decide(
 }
 
 /// A job that waits for its table needs no planner and no further worker. So if that takes long, the next job may start.
-async fn giving_way<F: Future + Unpin>(active: &Active, id: JobId, mut work: F) -> F::Output {
+pub async fn giving_way<F: Future + Unpin>(active: &Active, id: JobId, mut work: F) -> F::Output {
     if let Ok(done) = timeout(PLACE_PATIENCE, &mut work).await {
         return done;
     }

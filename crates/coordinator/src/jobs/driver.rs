@@ -305,8 +305,12 @@ impl Driver {
         Err(problem)
     }
 
-    /// The run that committed a VACUUM may have died before it had deleted the files.
+    /// The run that committed a VACUUM may have died before it had deleted the files, or that of a REVOKE before its fence.
     async fn as_committed(&self, found: FoundCommit, table: String) -> Ending {
+        if self.is_catalog(&table) {
+            let fence = rights::leave_fence(&self.active.process, &self.job, found.version);
+            commit::giving_way(&self.active, self.id, Box::pin(fence)).await;
+        }
         let outcome = Outcome::FoundCommitted(commit::shown(found, table));
         match found.is_vacuum {
             true => vacuum::finish(&self.active, self.id, &self.job, outcome).await,

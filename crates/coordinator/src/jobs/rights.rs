@@ -1,6 +1,6 @@
 //! A job may wait for days between being prepared and its commit. This judges it again, by the warehouse as it is by then.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use backon::Retryable;
@@ -92,36 +92,32 @@ pub fn rival(active: &Active, id: &str, user: &str, table: &str) -> Option<Strin
 }
 
 /// Tells its table what a committed job has changed about who may write it.
-pub async fn mark_table(process: &Process, job: &Job, table: &Destination) {
-    tokio::join!(leave_fence(process, job, table), leave_mark(process, job, table));
+pub async fn mark_table(process: &Process, job: &Job, table: &Destination, version: u64) {
+    let fence = table.catalog_edit().filter(|it| it.takes_rights()).map(|_| leave_fence(process, job, version));
+    tokio::join!(OptionFuture::from(fence), leave_mark(process, job, table));
 }
 
-/// Stops the commits that are on their way to a table on which a committed job has taken rights away. The job is reported only
-/// after this, however long the storage is out, unless the table is dropped meanwhile.
-async fn leave_fence(process: &Process, job: &Job, table: &Destination) {
-    let (Some(warehouse), Some(edit), stores) = (&process.warehouse, table.catalog_edit(), &process.stores) else {
-        return;
-    };
-    let Some(key) = edit.table_that_loses_writers() else { return };
-    // The name may pass to another table between two tries.
-    let (identity, first_found) = (job.borrow().request().identity(), OnceLock::new());
+/// Stops the commits that are on their way to a table on which this version of the catalog has taken rights away. No job reports
+/// that version before this, however long the storage is out, unless the table is dropped meanwhile.
+pub async fn leave_fence(process: &Process, job: &Job, version: u64) {
+    let (Some(warehouse), stores) = (&process.warehouse, &process.stores) else { return };
+    let identity = job.borrow().request().identity();
     let fence = || async {
-        let catalog = warehouse.read(stores).await?;
-        let named = catalog.get(key)?.map(|entry| catalog.location_of(&entry)).transpose()?.flatten();
-        let Some(location) = first_found.get_or_init(|| named) else { return Ok(()) };
-        let is_there = |(_, entry): &(_, _)| catalog.location_of(entry).is_ok_and(|it| it.as_ref() == Some(location));
-        if catalog.relations()?.iter().any(is_there) { add_fence(location, &identity, stores).await } else { Ok(()) }
+        match warehouse.read(stores).await?.table_that_lost_writers(version, stores).await? {
+            Some(table) => add_fence(&table, &identity, version, stores).await,
+            None => Ok(()),
+        }
     };
     let silence = |_| Error::Transient("it does not answer".into());
     let in_time = || async { timeout(STORAGE_PATIENCE, fence()).await.map_err(silence)? };
     let tell = |error: &Error, _| {
-        let why = format!("the storage of {key}, to stop commits by the old rights: {error}");
+        let why = format!("the table's storage, to stop commits by the old rights: {error}");
         job.send_modify(|it| it.status.waiting_for = Some(why))
     };
     let fenced = in_time.retry(commit::PAUSES).when(Error::is_transient).notify(tell).await;
     // No wait would help a cluster that may not write the table.
     let notice = fenced.err().map(|problem| {
-        format!("the rights have changed, but a commit that is on its way to {key} may still land: {problem}")
+        format!("the rights have changed, but a commit that is on its way to the table may still land: {problem}")
     });
     job.send_modify(|it| {
         it.status.waiting_for = None;

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use backon::Retryable;
 use itertools::Itertools;
+use reweave_delta::commit::{EarlyDeletion, forget_early_deletion, has_deleted_early};
 use reweave_delta::log::{FilesInUse, Log, Vacuum};
 use reweave_protocol::api::{Commit, JobState, Problem};
 use reweave_scheduler::JobId;
@@ -46,6 +47,15 @@ pub fn admits_cancel(job: &Job) -> bool {
     progress.cause_to_stop().is_some() || *progress.first.get_or_init(|| First::Cancel) == First::Cancel
 }
 
+/// Whether a run of this id, on any cluster, may have deleted files of this table. Ask only once the table has the run's abort.
+pub async fn has_deleted(active: &Active, job_id: &str, table: &str) -> Result<bool, Error> {
+    let table = parse_location(table)?;
+    if table.has_host() {
+        return Ok(false);
+    }
+    has_deleted_early(&Log::open(&table, Access::Write, &active.process.stores).await?, job_id).await
+}
+
 /// This is for a job that is taken over, since its predecessor may have begun to delete.
 pub fn resume(job: &Job) {
     let progress = job.borrow();
@@ -75,7 +85,8 @@ pub async fn give_notice(active: &Active, job: &Job, table: &Destination) -> Res
             let free = async {
                 let in_use = files_in_use(active).await?;
                 bar_cancels(job).await;
-                vacuum.free_inodes(&log, in_use, stores).await
+                let job = job.borrow().request().identity();
+                vacuum.free_inodes(&log, EarlyDeletion { job: &job, run: table.site().run }, in_use, stores).await
             };
             process.clean_alone(&table.location, free).await?;
         }
@@ -108,7 +119,10 @@ pub async fn survey(
             if log.is_full().await {
                 let in_use = files_in_use(active).await?;
                 bar_cancels(job).await;
-                vacuum.make_room(&log, in_use, &process.stores).await?;
+                let job = job.borrow().request().identity();
+                vacuum
+                    .make_room(&log, EarlyDeletion { job: &job, run: table.site().run }, in_use, &process.stores)
+                    .await?;
             }
             vacuum.survey(&log, &files_in_use(active).await?, &process.stores).await
         })
@@ -164,6 +178,8 @@ async fn delete(active: &Active, job: &Job, commit: &Commit) -> Result<(), Error
     let Some(vacuum) = commit.and_then(|commit| Vacuum::in_parameters(&commit.parameters)) else { return Ok(()) };
     await_preparing_jobs(active, job, vacuum.before_ms).await;
     process.clean_alone(table, vacuum.finish(&log, files_in_use(active), &process.stores)).await?;
+    let id = job.borrow().status.id.clone();
+    forget_early_deletion(&log, &id).await;
     vacuum.clean_log(&log, async { first_needed_version(active, job, table) }).await
 }
 

@@ -113,15 +113,8 @@ pub struct JobRequest {
 }
 
 impl JobRequest {
-    /// Tables keep this for ever, so it must not change between versions.
     pub fn identity(&self) -> JobIdentity {
-        let hash = twox_hash::XxHash3_64::oneshot(format!("{} {}", self.script_hash, self.user).as_bytes());
-        JobIdentity {
-            id: self.name.clone(),
-            fingerprint: (hash >> 1) as i64,
-            user: self.user.clone(),
-            ..Default::default()
-        }
+        JobIdentity::of_script(&self.name, &self.user, &self.script_hash)
     }
 }
 

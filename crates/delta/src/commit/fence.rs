@@ -10,22 +10,30 @@ use url::Url;
 
 use super::JobIdentity;
 use super::change::TableState;
-use crate::log::Log;
+use super::witness::transaction;
+use crate::log::{LOG_FOLDER, Log};
 use crate::{Error, Result};
 
 /// What the table's history shows of a fence.
 pub(super) const FENCE: &str = "CHANGE RIGHTS";
 
-/// A table that is gone needs none.
-pub async fn add_fence(table: &Url, job: &JobIdentity, stores: &Stores) -> Result<()> {
+/// The `txn` action under this name has the version of the catalog that the job's fence stands for.
+const FENCED: &str = "/fenced";
+
+/// A table that is gone needs none, nor does one that has the fence for that version of the catalog.
+pub async fn add_fence(table: &Url, job: &JobIdentity, catalog_version: u64, stores: &Stores) -> Result<()> {
     let log = Log::open(table, Access::Write, stores).await?;
     let Some(newest) = log.load(None).await? else { return Ok(()) };
+    if log.transaction(&newest, job.app_id(FENCED)).await? == Some(catalog_version as i64) {
+        return log.sync_folder(LOG_FOLDER).await;
+    }
     if let Some(feature) = newest.header.unknown_feature() {
         return Err(Error::about(table, format!("this Delta table uses {feature}")));
     }
     let state = TableState { header: Some(newest.header.clone()), ..TableState::default() };
     let info = json!({"operation": FENCE, "isBlindAppend": true});
-    let actions = state.opening(info, &newest.header, job, chrono::Utc::now().timestamp_millis());
+    let mut actions = state.opening(info, &newest.header, job, chrono::Utc::now().timestamp_millis());
+    actions.push(transaction(job.app_id(FENCED), catalog_version as i64));
     let lines: String = actions.iter().map(|action| format!("{action}\n")).collect();
     let mut version = newest.snapshot.version() + 1;
     // It changes nothing, so it suits any version but one that changes what a writer must do.

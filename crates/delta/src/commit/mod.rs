@@ -13,6 +13,7 @@
 //! | `change` | What a commit does to a table, and which other commits it conflicts with |
 //! | `entries` | The same for the catalog of a warehouse, whose commit may name a new table |
 //! | `fence` | Makes writers judge their rights again |
+//! | `early_deletion` | Tells a cancel that a VACUUM has deleted before its commit |
 //! | `restore` | The change that brings an older version back |
 //! | `drafts` | Keeps Spark from replacing a version in a folder |
 //! | `site` | The table that a run is for, and the two files that it may have beside the log |
@@ -24,6 +25,7 @@ mod abort;
 mod change;
 mod decision;
 mod drafts;
+mod early_deletion;
 mod entries;
 mod fence;
 pub mod notices;
@@ -37,6 +39,8 @@ pub use change::{Change, Effect, PartitionDigests, Rules, WrittenFile, digests};
 pub use decision::{
     Command, Decision, End, Event, OUTAGE_PATIENCE, Race, Reading, Role, Side, Standing, Trouble, Wish, next_run,
 };
+pub(crate) use early_deletion::is_sign_with_rows;
+pub use early_deletion::{EarlyDeletion, forget_early_deletion, has_deleted_early};
 pub use entries::{Edit, EntryChange, NewTable};
 pub use fence::add_fence;
 pub use pending::{LOG_RETENTION, PendingCommit};

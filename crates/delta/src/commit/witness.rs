@@ -8,6 +8,7 @@
 //! | `reweave/ID` | A hash of the script, values and user that the id has committed with |
 //! | `reweave/ID/version`, `reweave/ID/files`, `reweave/ID/rows` | What it committed |
 //! | `reweave/ID/named` | In a catalog, a hash of the location of the table that it has made |
+//! | `reweave/ID/fenced` | The version of the catalog in which it has taken a right to this table away |
 //! | `reweave/ID/aborted` | The runs up to this number never commit |
 //!
 //! A table knows an id without its user. All users share a catalog, so there `ID` is [qualified](qualified_id) for each but the
@@ -142,9 +143,12 @@ impl Log {
     /// Keeps the jobs of which the newest version has no commit. It replays the log once, however many they are.
     pub async fn keep_uncommitted(&self, jobs: &mut Vec<JobIdentity>) -> Result<()> {
         if let Some(newest) = self.load(None).await? {
-            let ids = self.transaction_ids(&newest).await?;
-            let qualified = |job: &JobIdentity| format!("{PREFIX}{}", qualified_id(&job.id, &job.user));
-            jobs.retain(|job| !ids.contains(&job.app_id("")) && !ids.contains(&qualified(job)));
+            let fingerprints = self.transactions(&newest).await?;
+            jobs.retain(|job| {
+                let is_own = |found: &i64| [*found, JobIdentity::ANY_SCRIPT].contains(&job.fingerprint);
+                let names = [job.app_id(""), format!("{PREFIX}{}", qualified_id(&job.id, &job.user))];
+                !names.iter().filter_map(|name| fingerprints.get(name)).any(is_own)
+            });
         }
         Ok(())
     }
@@ -216,6 +220,12 @@ impl JobIdentity {
 
     pub fn of_any_script(id: &str, user: &str) -> Self {
         JobIdentity { id: id.into(), user: user.into(), fingerprint: Self::ANY_SCRIPT, ..Default::default() }
+    }
+
+    /// Tables keep its fingerprint for ever, so that must not change between versions.
+    pub fn of_script(id: &str, user: &str, script_hash: &str) -> Self {
+        let hash = XxHash3_64::oneshot(format!("{script_hash} {user}").as_bytes());
+        JobIdentity { fingerprint: (hash >> 1) as i64, ..Self::of_any_script(id, user) }
     }
 
     /// The job as the log at this location knows it.

@@ -1,6 +1,6 @@
 //! What a log tells of its table's past: which files its versions had, and who has committed.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 
 use arrow::array::AsArray;
 use arrow::datatypes::Int64Type;
@@ -64,17 +64,26 @@ impl Log {
         Ok(false)
     }
 
-    /// The id of each `txn` action that this version has.
-    pub(crate) async fn transaction_ids(&self, version: &Version) -> Result<HashSet<String>> {
+    /// The version of each `txn` action that this version has, by its id.
+    pub(crate) async fn transactions(&self, version: &Version) -> Result<HashMap<String, i64>> {
         let snapshot = version.snapshot.scan_builder().build().map_err(|error| self.explain(error))?.snapshot().clone();
         let read = || {
             let (snapshot, engine) = (snapshot.clone(), self.log_store(version.cache.clone()).engine(None));
             tokio::task::spawn_blocking(move || {
-                let txn = StructType::try_new([StructField::nullable("appId", DataType::STRING)])?;
-                let (schema, mut ids) = (StructType::try_new([StructField::nullable("txn", txn)])?, HashSet::new());
+                let txn = StructType::try_new([
+                    StructField::nullable("appId", DataType::STRING),
+                    StructField::nullable("version", DataType::LONG),
+                ])?;
+                let (schema, mut ids) = (StructType::try_new([StructField::nullable("txn", txn)])?, HashMap::new());
                 for batch in snapshot.log_segment().read_actions(&*engine, schema.into())? {
                     let batch = batch?.actions.try_into_record_batch()?;
-                    ids.extend(batch["txn"].as_struct()["appId"].as_string::<i32>().iter().flatten().map(String::from));
+                    let txn = batch["txn"].as_struct();
+                    for pair in txn["appId"].as_string::<i32>().iter().zip(txn["version"].as_primitive::<Int64Type>()) {
+                        // The log is read from its newest commit back.
+                        if let (Some(id), Some(version)) = pair {
+                            ids.entry(id.to_owned()).or_insert(version);
+                        }
+                    }
                 }
                 Ok::<_, delta_kernel::Error>(ids)
             })

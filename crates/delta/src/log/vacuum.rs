@@ -22,8 +22,8 @@ use super::erasure::Checkpoints;
 use super::history::LoggedFiles;
 use super::retention::{ENDLESS, USUAL_FILE_RETENTION};
 use super::{LOG_FOLDER, Log, Version, expiry};
-use crate::commit::SITE_FOLDER;
 use crate::commit::notices::{self, Deleted};
+use crate::commit::{EarlyDeletion, SITE_FOLDER, is_sign_with_rows};
 use crate::{Error, Result};
 
 /// A job that is not known to be live or to have ended is abandoned only once it has written no file for this long.
@@ -134,7 +134,8 @@ impl Vacuum {
         newest(log).await?;
         let listing = Listing::new(log, log.own_files(stores).await?);
         let delete = async {
-            let Choice { files, extent, erased } = self.choose_now(&listing, jobs.await?).await?;
+            let Choice { mut files, extent, erased } = self.choose_now(&listing, jobs.await?).await?;
+            files.extend(listing.files.iter().filter(|it| is_sign_with_rows(it)).map(|it| it.location.clone()));
             log.delete_all(files).await?;
             log.erase_bounds(erased.into(), &listing.files, self.checkpoints(), stores).await.map(|()| extent)
         };
@@ -147,23 +148,40 @@ impl Vacuum {
     }
 
     /// Deletes before the commit, on a disk that could not take that. It has abandoned no job yet, so no row is at risk.
-    pub async fn make_room(&self, log: &Log, jobs: FilesInUse, stores: &Stores) -> Result<()> {
+    pub async fn make_room(&self, log: &Log, run: EarlyDeletion<'_>, jobs: FilesInUse, stores: &Stores) -> Result<()> {
         let listing = Listing::new(log, log.own_files(stores).await?);
         let delete = async {
             let Choice { files, extent, .. } = self.choose_now(&listing, jobs).await?;
-            log.delete_all(files).await.map(|()| extent)
+            match files.first() {
+                Some(first) if !run.begin(log, first, stores).await? => return Ok(Deleted::AllButThoseInUse),
+                Some(_) => log.delete_all(files).await?,
+                None => return Ok(extent),
+            }
+            run.empty_sign(log).await;
+            Ok(extent)
         };
         notices::while_deleting(log, self.before_ms, self.time_before(SILENCE), delete).await
     }
 
     /// Deletes as few files as it takes to make the run's first ones. Until then it cannot give notice, but neither can a RESTORE.
-    pub async fn free_inodes(&self, log: &Log, jobs: FilesInUse, stores: &Stores) -> Result<()> {
-        for file in self.choose_now(&Listing::new(log, log.own_files(stores).await?), jobs).await?.files {
+    pub async fn free_inodes(
+        &self,
+        log: &Log,
+        run: EarlyDeletion<'_>,
+        jobs: FilesInUse,
+        stores: &Stores,
+    ) -> Result<()> {
+        let files = self.choose_now(&Listing::new(log, log.own_files(stores).await?), jobs).await?.files;
+        if files.is_empty() || !run.begin(log, &files[0], stores).await? {
+            return Ok(());
+        }
+        for file in files {
             if !log.lacks_inodes().await {
                 break;
             }
             log.delete_all(vec![file]).await?;
         }
+        run.empty_sign(log).await;
         Ok(())
     }
 
