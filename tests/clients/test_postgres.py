@@ -1,6 +1,5 @@
 """PostgreSQL's protocol, through psycopg and psql: what a session means, and that nothing is accepted and not done."""
 
-import contextlib
 import re
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +11,6 @@ from harness import reweave, wait_for
 from harness.clients import ENDLESS, TOKENS
 from harness.command_line import made
 from harness.commits import append, append_as_another_program, who_is_in
-from harness.open_bugs import open_bug
 from harness.postgres import connect, needs_postgresql, psql, run, served
 from harness.processes import accepts_connections, free_address
 from harness.site import Site, role
@@ -125,11 +123,21 @@ def test_a_subquery_of_the_catalog_does_not_choose_among_its_rows(session):
     assert rows(session, "SELECT (SELECT typname FROM pg_type WHERE oid = 25)") == [("text",)]
 
 
-@open_bug("wrong", shows="-9223372036854775808")
-def test_an_overflow_beside_a_function_of_the_session_is_an_error(session):
-    with contextlib.suppress(psycopg.errors.DataError, psycopg.errors.ProgrammingError):
-        [(total, _)] = rows(session, "SELECT 9223372036854775807 + 1, current_user")
-        assert total == 2**63
+@pytest.mark.parametrize("rest", [", current_user", " FROM pg_namespace"])
+@pytest.mark.parametrize(
+    "value, problem",
+    [
+        ("9223372036854775807 + 1", "overflow"),
+        ("2147483647::INT * 2::INT", "overflow"),
+        ("(SELECT sum(n) FROM (VALUES (9223372036854775807), (1)) AS t(n))", "overflow"),
+        ("7 / 2", "a query of its own"),
+        ("0.1 + 0.2", "a query of its own"),
+        ("'2.7'::FLOAT::INT", "a query of its own"),
+    ],
+)
+def test_a_query_of_the_catalog_or_the_session_computes_as_any_other_or_fails(session, value, problem, rest):
+    assert problem in str(refusal(session, f"SELECT {value}{rest}")).lower()
+    assert rows(session, f"SELECT 7 * 2 - 1{rest}")[0][0] == 13
 
 
 def test_a_write_must_end_its_text_or_its_batch(session):

@@ -6,6 +6,7 @@
 //!
 //! Left out: roles, privileges, functions, and a session's temporary views.
 
+mod fractions;
 mod narrowing;
 mod respell;
 mod tables;
@@ -18,9 +19,11 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::{Fields, Schema};
 use datafusion::arrow::ipc::writer::StreamWriter;
+use datafusion::catalog::MemoryCatalogProviderList;
 use datafusion::error::DataFusionError;
+use datafusion::execution::SessionStateBuilder;
 use datafusion::execution::context::SQLOptions;
-use datafusion::prelude::{SessionConfig, SessionContext};
+use datafusion::prelude::SessionContext;
 use datafusion::sql::sqlparser::ast::{ObjectName, Query, Statement, visit_expressions, visit_relations};
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::Parser;
@@ -112,7 +115,11 @@ async fn run(
     names: &BTreeSet<String>,
     contents: &tables::Contents<'_>,
 ) -> Result<Vec<u8>, DataFusionError> {
-    let context = SessionContext::new_with_config(SessionConfig::new().with_target_partitions(1));
+    // It has our checked arithmetic. Its copies share their tables, so this one gets a list of its own.
+    let ours = reweave_functions::session_state();
+    let config = ours.config().clone().with_create_default_catalog_and_schema(true);
+    let state = SessionStateBuilder::new_from_existing(ours).with_config(config);
+    let context = SessionContext::from(state.with_catalog_list(Arc::new(MemoryCatalogProviderList::new())).build());
     for name in names {
         contents.table(name)?.map(|rows| context.register_batch(name, rows)).transpose()?;
     }
@@ -121,6 +128,7 @@ async fn run(
     let statement = datafusion::sql::parser::Statement::Statement(Statement::Query(query.into()).into());
     let plan = state.statement_to_plan(statement).await?;
     SQLOptions::new().with_allow_ddl(false).with_allow_dml(false).with_allow_statements(false).verify_plan(&plan)?;
+    fractions::refuse(&plan)?;
     let plan = state.create_physical_plan(&plan).await?;
     let columns = plan.schema();
     let named = columns.fields().iter().map(|it| (**it).clone().with_name(respell::shown_name(it.name())));
