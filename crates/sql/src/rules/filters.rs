@@ -459,7 +459,8 @@ fn filtered(rows: LogicalPlan, conditions: Vec<Expr>) -> Result<LogicalPlan> {
 fn sources_of_columns(plan: &LogicalPlan, input: &LogicalPlan) -> Option<Vec<Option<Expr>>> {
     let fields = plan.schema().fields();
     let own = |index: usize| Expr::from(input.schema().qualified_field(index));
-    let computed = |value: &Expr| Some(value.clone().unalias_nested().data).filter(|it| !it.is_volatile());
+    let may_copy = |value: &Expr| !value.is_volatile() && !super::stated_errors::has_check_in_subquery(value);
+    let computed = |value: &Expr| Some(value.clone().unalias_nested().data).filter(may_copy);
     let is_exact = |index: usize| equal_means_identical(fields[index].data_type());
     let each = |source: &dyn Fn(usize) -> Option<Expr>| Some((0..fields.len()).map(source).collect());
     match plan {

@@ -27,16 +27,15 @@ pub fn keep_columns(node: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transf
     }
 }
 
-/// A subquery inside a larger value is left alone. It may stand in a branch, and only a single use of it can be spared.
 fn may_call_error(value: &Expr) -> bool {
+    calls_error(value) || has_check_in_subquery(value)
+}
+
+/// No condition may copy such a value. The subquery may stand in a branch, and only a single use of it can be spared.
+pub fn has_check_in_subquery(value: &Expr) -> bool {
     let is_check = |part: &Expr| match part {
-        Expr::ScalarSubquery(rows) => rows.subquery.exists(|step| Ok(step.expressions().iter().any(calls_error))),
+        Expr::ScalarSubquery(rows) => rows.subquery.exists(|step| Ok(step.expressions().iter().any(may_call_error))),
         _ => Ok(false),
     };
-    match value {
-        Expr::Alias(alias) => may_call_error(&alias.expr),
-        Expr::ScalarFunction(call) if call.name() == "nullable" => may_call_error(&call.args[0]),
-        Expr::ScalarSubquery(_) => is_check(value).unwrap_or(true),
-        _ => calls_error(value) && !value.exists(is_check).unwrap_or(false),
-    }
+    value.exists(is_check).unwrap_or(true)
 }
