@@ -56,4 +56,4 @@ an owner and a mode that a new one would lack. All drafts are now looked for bef
 
 **Independent testing found** that one slow answer to the probe's deletion passed for a store that forbids deletion. The drafts then stayed for good, and a dead coordinator's late copy
 delivered a part twice. The probe is now repeated after the uploads. A store that fails both probes still keeps its drafts. A `_SUCCESS` that somebody else writes
-into the folder meanwhile is still taken for the export's own, even if a part then cannot be placed.
+into the folder meanwhile [was taken for the export's own](bugs/anothers-success-vouched-for-an-export.md), even if a part then could not be placed.

@@ -141,3 +141,19 @@ def test_a_job_that_died_after_its_success_does_not_deliver_its_parts_again(tmp_
             file.unlink()
         rows(alone(tmp_path, script, *flags, env=site.env))
         assert shown(out) == ["_SUCCESS"]
+
+
+def test_another_programs_success_does_not_vouch_for_a_part_that_the_store_refuses(tmp_path):
+    script, refusing = export(1, "s3://lake/out/"), [True]
+    with Bucket(tmp_path) as site:
+
+        def is_refused(request):
+            if request.publishes() and refusing:
+                (site.lake / "out/_SUCCESS").touch()
+                return True
+
+        site.refuse(is_refused)
+        assert exit_code(start_alone(site, "night", script), 100) == 75
+        refusing.clear()
+        rows(alone(tmp_path, script, "--job-id", "night", env=site.env))
+        assert shown(site.lake / "out") == ["_SUCCESS", "part-000000.csv"]

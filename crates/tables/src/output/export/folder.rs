@@ -3,6 +3,8 @@
 //! A reader may take the parts away as soon as it sees `_SUCCESS`. So that is written only once every part has been seen in place, and
 //! no request that is repeated or comes late can bring one back. A rename takes its draft away. A copy does not, so the drafts are
 //! deleted first. Where that is forbidden, the parts are uploaded instead, since a store completes an upload only once.
+//!
+//! Any program may write a `_SUCCESS`, so a record of our own says that every part has been in place.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -16,12 +18,13 @@ use tokio::time::timeout;
 use url::Url;
 
 use super::file::stage;
-use super::record::{DONE, Record, VERDICT, as_json, read_json};
+use super::record::{DONE, Record, VERDICT, as_json, path_of, read_json};
 use super::{DRAFT, SITE, beside};
 use crate::delta::Log;
 use crate::{Error, Result};
 
 const SUCCESS: &str = "_SUCCESS";
+const PLACED: &str = "placed";
 const PART: &str = "part-";
 const MOVES_AT_ONCE: usize = 32;
 /// Each takes up to 40 MiB of this process's memory.
@@ -143,11 +146,16 @@ pub(super) async fn publish(site: &Log, commit: &Record, stores: &Stores) -> Res
         Ok(Part { site, commit, index, draft: site.root.clone().join(&**draft), path: beside(site, name)? })
     };
     let parts: Vec<Part> = commit.files.iter().flatten().enumerate().map(part).collect::<Result<_>>()?;
+    let placed = path_of(site, &commit.job, PLACED);
+    let was_placed = async || Result::<_>::Ok(read_json(site, &placed).await?.is_some_and(|it| commit.is(&it)));
     match place_all(&parts, stores).await {
-        Ok(None) => {}
+        Ok(None) => {
+            site.sync_folder("..").await?;
+            site.store.put(&placed, as_json(commit).into()).await.map_err(|error| site.explain(error))?;
+        }
         Err(error) if error.is_transient() => return Err(error),
         // Whoever wrote it may have died before its mark, and a reader may have taken parts since.
-        _ if site.head(&beside(site, SUCCESS)?).await?.is_some() => {}
+        _ if site.head(&beside(site, SUCCESS)?).await?.is_some() && was_placed().await? => {}
         _ if commit.is_published(site).await? => return Ok(None),
         unplaced => return unplaced,
     }
