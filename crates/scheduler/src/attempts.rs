@@ -33,15 +33,15 @@ pub(crate) fn handle_start(state: &mut State, worker: WorkerId, id: AttemptId) -
         return Some(run);
     }
     let task = state.task(id.task);
-    let mut running = state.attempts_of(id.task).into_iter().filter(Attempt::has_started).peekable();
+    let open: Vec<_> = state.attempts_of(id.task).into_iter().filter(Attempt::has_started).collect();
     let reason = if task.runs == 0 {
         Reason::First
-    } else if running.peek().is_none() {
-        task.rerun_reason.unwrap_or(Reason::Interrupted)
-    } else if running.all(|other| state.reachability(other.worker) == Reachability::Unreachable) {
+    } else if open.iter().any(|other| state.reachability(other.worker) != Reachability::Unreachable) {
+        Reason::Speculative
+    } else if open.iter().any(|other| other.run == Some(task.runs)) {
         Reason::Interrupted
     } else {
-        Reason::Speculative
+        task.rerun_reason.unwrap_or(Reason::Interrupted)
     };
     let run = task.runs + 1;
     ledger::record(state, Record::TaskStarted { attempt: id, run, worker, reason });
