@@ -87,28 +87,29 @@ def test_a_transaction_binds_only_its_connection_and_only_while_it_is_open(clust
     assert query(cluster, "FROM t ORDER BY 1") == ["1", "2", "2"]
 
 
-def test_a_rollback_is_true_or_fails_after_the_driver_has_connected_anew(cluster):
-    with connect(cluster) as dropping, connect(cluster) as ingesting, connect(cluster) as preparing:
+def test_a_transaction_and_autocommit_both_last_when_the_driver_has_connected_anew(cluster):
+    with connect(cluster) as link, connect(cluster) as preparing, connect(cluster, autocommit=True) as writing:
         prepared = preparing.cursor()
         prepared.adbc_prepare("DELETE FROM t")
         cluster.leader.kill()
         cluster.leader.wait()
         restart(cluster)
-        wait_until(lambda: all(map(is_back, (dropping, ingesting, preparing))), "the drivers to connect")
-        with dropping.cursor() as cursor, pytest.raises(DriverError, match=REFUSAL):
-            cursor.execute("DROP TABLE t")
-        dropping.rollback()
-        with ingesting.cursor() as cursor:
-            cursor.adbc_ingest("t", ROWS, mode="append")
-        with pytest.raises(DriverError, match="nothing was undone"):
-            ingesting.rollback()
-        with prepared:
+        wait_until(lambda: all(map(is_back, (link, preparing, writing))), "the drivers to connect")
+        with link.cursor() as cursor:
+            with pytest.raises(DriverError, match=REFUSAL):
+                cursor.adbc_ingest("t", ROWS, mode="append")
+            with pytest.raises(DriverError, match=REFUSAL):
+                cursor.execute("DROP TABLE t")
+        link.rollback()
+        with prepared, pytest.raises(DriverError, match=REFUSAL):
             prepared.execute("DELETE FROM t").fetchall()
-        with pytest.raises(DriverError, match="nothing was undone"):
-            preparing.rollback()
+        preparing.rollback()
+        with writing.cursor() as cursor:
+            cursor.adbc_ingest("t", ROWS, mode="append")
+    assert query(cluster, "FROM t ORDER BY 1") == ["1", "2"]
 
 
-def test_a_driver_that_connects_while_no_coordinator_answers_only_warns_and_then_commits(cluster):
+def test_a_driver_that_connected_while_no_coordinator_answered_may_only_read(cluster):
     cluster.leader.kill()
     cluster.leader.wait()
     with pytest.warns(Warning, match="Cannot disable autocommit"):
@@ -116,6 +117,9 @@ def test_a_driver_that_connects_while_no_coordinator_answers_only_warns_and_then
     restart(cluster)
     with link, link.cursor() as cursor:
         wait_until(lambda: is_back(link), "the driver to connect")
-        cursor.executescript("DELETE FROM t")
-        link.rollback()
-    assert query(cluster, "FROM t") == []
+        link.adbc_get_info()
+        with pytest.raises(DriverError, match="connect again"):
+            cursor.executescript("DELETE FROM t")
+        with pytest.raises(DriverError, match="connect again"):
+            cursor.adbc_ingest("t", ROWS, mode="replace")
+        assert cursor.execute("FROM t").fetchall() == [(1,)]

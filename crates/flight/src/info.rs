@@ -28,19 +28,20 @@ const OF_WAREHOUSE: &[u32] = &[10, 501, 502];
 /// The facts that are 0: the limits, since there are none, and the level of isolation, since each statement sees the newest commits.
 const ZERO: &[u32] =
     &[541, 542, 543, 544, 545, 546, 547, 548, 549, 550, 551, 552, 553, 554, 555, 557, 558, 559, 560, 561, 562];
+pub const TRANSACTIONS: u32 = 8;
 const CHOICES: &[(u32, i32)] = &[
-    (8, 1),        // transactions, which only read, without savepoints
-    (503, 3),      // unquoted names are put in lower case
-    (507, 0),      // nulls sort high
-    (522, 0b11),   // GROUP BY takes any column
-    (525, 0b1),    // ODBC's minimum grammar
-    (526, 0b1),    // entry-level SQL-92
-    (528, 0b110),  // all outer joins
-    (533, 0),      // no procedures, indexes or privileges in schemas
-    (534, 0),      // nor in catalogs
-    (535, 0),      // no cursors
-    (538, 0b1111), // all kinds of subquery
-    (540, 0b11),   // UNION and UNION ALL
+    (TRANSACTIONS, 1), // they only read, without savepoints
+    (503, 3),          // unquoted names are put in lower case
+    (507, 0),          // nulls sort high
+    (522, 0b11),       // GROUP BY takes any column
+    (525, 0b1),        // ODBC's minimum grammar
+    (526, 0b1),        // entry-level SQL-92
+    (528, 0b110),      // all outer joins
+    (533, 0),          // no procedures, indexes or privileges in schemas
+    (534, 0),          // nor in catalogs
+    (535, 0),          // no cursors
+    (538, 0b1111),     // all kinds of subquery
+    (540, 0b11),       // UNION and UNION ALL
 ];
 /// The conversions that CONVERT can do: none.
 const CONVERSIONS: u32 = 517;

@@ -13,9 +13,10 @@ mod ingest;
 mod ipc;
 mod query;
 mod replies;
+mod standing;
 mod transactions;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow_flight::sql::{
     ActionCancelQueryResult, Command, DoPutPreparedStatementResult, DoPutUpdateResult, TicketStatementQuery,
@@ -44,6 +45,7 @@ use crate::query::{Call, Handle, UnusedBindings};
 use crate::replies::{
     LARGEST_MESSAGE, Replies, Result, decode, invalid, one, pack, status, unpack, unsupported, unsupported_command,
 };
+use crate::standing::Standing;
 use crate::transactions::Connection;
 
 /// A header such as `reweave-option-on_malformed: skip` does what `run --option` does.
@@ -69,8 +71,10 @@ async fn answer(
     });
     let received = request.extensions().get::<Received>().cloned().unwrap_or_default();
     let connection = Connection::of(request.extensions().get::<Arc<Peer>>().expect("each request has its peer"));
-    let call = &Call { coordinator, unused_bindings, user, received, connection, options: options.collect() };
-    match method.as_str() {
+    let (headers, options) = (request.headers().clone(), options.collect());
+    let (standing, next_standing) = (Standing::of(&headers), OnceLock::new());
+    let call = &Call { coordinator, unused_bindings, user, received, connection, options, standing, next_standing };
+    let mut response = match method.as_str() {
         "Handshake" => handshake(request).await,
         "GetFlightInfo" => serve(request, |descriptor, _| call.flight_info(descriptor)).await,
         "GetSchema" => serve(request, |descriptor, _| call.schema(descriptor)).await,
@@ -83,7 +87,10 @@ async fn answer(
         }
         "DoAction" => serve(request, |action, _| call.act(action)).await,
         _ => unsupported(&method).into_http(),
-    }
+    };
+    let header = standing.and(call.next_standing.get()).and_then(|next| next.header_for(&headers));
+    response.headers_mut().extend(header.map(|header| (AUTHORIZATION, header)));
+    response
 }
 
 /// Arrow's JDBC driver sends nothing for a schema, a rollback or a cancel, and changes values that are bound. No server could
@@ -157,7 +164,15 @@ impl Call {
             Command::TicketStatementQuery(job) => {
                 self.rows(str::from_utf8(&job.statement_handle).map_err(invalid)?).await?
             }
-            command => one(ipc::Piece::Batch(self.browse(command).await?)),
+            command => {
+                let asks_as_it_connects =
+                    matches!(&command, Command::CommandGetSqlInfo(wanted) if wanted.info == [info::TRANSACTIONS]);
+                let rows = self.browse(command).await?;
+                if asks_as_it_connects && self.standing == Some(Standing::Uninformed) {
+                    self.next_standing.get_or_init(|| Standing::Autocommit);
+                }
+                one(ipc::Piece::Batch(rows))
+            }
         }))
     }
 
@@ -192,9 +207,14 @@ impl Call {
             ("CreatePreparedStatement", Ok(Command::ActionCreatePreparedStatementRequest(request))) => {
                 pack(self.prepare(request.query).await?)
             }
-            ("BeginTransaction", _) => pack(self.connection.begin()),
+            ("BeginTransaction", _) => {
+                self.next_standing.get_or_init(|| Standing::InTransaction);
+                pack(self.connection.begin())
+            }
             ("EndTransaction", Ok(Command::ActionEndTransactionRequest(request))) => {
-                return self.connection.end(&request).map(|()| stream::empty().boxed());
+                self.connection.end(&request)?;
+                self.next_standing.get_or_init(|| Standing::Autocommit);
+                return Ok(stream::empty().boxed());
             }
             ("ClosePreparedStatement", _) => return Ok(stream::empty().boxed()),
             ("CancelFlightInfo", _) => {

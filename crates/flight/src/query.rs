@@ -20,6 +20,7 @@ use tonic::Status;
 
 use crate::ipc::{self, Piece};
 use crate::replies::{Replies, Result, decode, internal, invalid, one, status, unpack};
+use crate::standing::Standing;
 use crate::transactions::Connection;
 
 /// The protocol has no warnings, so a job's notices are in the metadata of its result's schema, under this key.
@@ -112,6 +113,9 @@ pub struct Call {
     pub received: Received,
     pub connection: Connection,
     pub options: BTreeMap<String, String>,
+    pub standing: Option<Standing>,
+    /// What the answer is to give the driver in its place.
+    pub next_standing: std::sync::OnceLock<Standing>,
 }
 
 impl Call {

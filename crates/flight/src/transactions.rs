@@ -1,6 +1,7 @@
 //! Transactions that only read. Each write commits at once, so none is admitted in one, and a rollback is always true.
 //!
-//! A statement names its transaction, but ADBC's ingest does not. So the connection remembers whether one is open.
+//! A statement names its transaction, but ADBC's ingest does not. So the connection remembers whether one is open, and
+//! that driver is made to tell its [standing](crate::standing).
 
 use std::sync::{Arc, Mutex};
 
@@ -13,6 +14,7 @@ use tonic::Status;
 
 use crate::query::Call;
 use crate::replies::{Result, invalid};
+use crate::standing::Standing;
 
 #[derive(Clone, Default)]
 pub struct Connection(Arc<Mutex<Option<Known>>>);
@@ -79,8 +81,16 @@ impl Call {
     pub fn admit_write(&self) -> Result<()> {
         let refusal =
             "nothing was run, since a transaction is open and could not undo a write: connect with autocommit=True";
-        self.connection
-            .with(|known| known.session.admit_write().map(|()| known.has_written = true))
-            .map_err(|_| invalid(refusal))
+        match self.standing {
+            Some(Standing::InTransaction) => Err(invalid(refusal)),
+            Some(Standing::Uninformed) => Err(invalid(
+                "nothing was run, since no coordinator answered as this driver connected, and it may take itself to be in a \
+                 transaction: connect again",
+            )),
+            _ => self
+                .connection
+                .with(|known| known.session.admit_write().map(|()| known.has_written = true))
+                .map_err(|_| invalid(refusal)),
+        }
     }
 }

@@ -102,7 +102,8 @@ pub fn token(headers: &HeaderMap) -> Option<String> {
         let login = BASE64_STANDARD_NO_PAD.decode(value.trim().trim_end_matches('=')).ok()?;
         return Some(str::from_utf8(&login).ok()?.split_once(':')?.1.to_owned());
     }
-    scheme.eq_ignore_ascii_case("bearer").then(|| value.trim().to_owned())
+    // Flight SQL puts a word of its own after the token.
+    scheme.eq_ignore_ascii_case("bearer").then(|| value.split_whitespace().next().unwrap_or_default().to_owned())
 }
 
 /// Whoever has forgotten `--tls-ca` must learn of it before a token has crossed the network. So this asks without one.
