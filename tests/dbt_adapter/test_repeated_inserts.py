@@ -9,6 +9,8 @@ STAMP = "'{{ local_md5(invocation_id) }}'"
 ADD = f"insert into @ values ({STAMP}, false, now())"
 COPY = f"insert into @ select {STAMP}, false, now() from gate_free"
 CLEAR, FINISH = f"delete from @ where run = {STAMP}", f"update @ set is_over = true where run = {STAMP}"
+# Its text is another once the gate is there.
+CHANGING = ADD.replace("false", "{{ adapter.get_relation('reweave', 'public', 'gate') is none }}")
 PRUNE = "delete from @ where run = 'oldest'"
 MERGE = "merge into @ using (select %s as id) on run = id when matched then "
 # For each table: its statements in `on-run-start`, those in `on-run-end`, and how many of its rows a model must find.
@@ -28,6 +30,8 @@ SETTLED = {
     "nothing_added": ([COPY + " where false"], [], 0),
     "clocked": ([ADD.replace("now()", "'{{ modules.datetime.datetime.now(modules.pytz.utc) }}'")], [], 1),
     "at_the_end": ([], [ADD], 1),
+    "changed_and_cleared": ([CLEAR, CHANGING], [], 1),
+    "changed_at_the_end": ([], [CHANGING], 1),
 }
 
 
@@ -57,12 +61,13 @@ def test_the_rows_of_a_hook_are_there_once_in_each_try(cluster):
     project.ok("retry")
     assert sorted(sql(cluster, "from shop.m")) == sorted(f"{name},{it[2]}" for name, it in SETTLED.items())
     assert sql(cluster, "select count(*) from at_the_end") == ["3"]
+    assert sql(cluster, "select count(*) from changed_at_the_end") == ["4"]
 
 
 @pytest.mark.parametrize(
     "hooks",
-    [([ADD], [FINISH, PRUNE]), ([ADD], [MERGE % STAMP + "update set is_over = true"]), ([], [COPY])],
-    ids=["finished and pruned", "merged", "a query's rows at the end"],
+    [([ADD], [FINISH, PRUNE]), ([ADD], [MERGE % STAMP + "update set is_over = true"]), ([], [COPY]), ([CHANGING], [])],
+    ids=["finished and pruned", "merged", "a query's rows at the end", "another text"],
 )
 def test_a_retry_fails_rather_than_add_rows_that_may_be_there(cluster, hooks):
     project = failed_run(cluster, {"runs": hooks})

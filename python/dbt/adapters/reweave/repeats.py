@@ -39,7 +39,12 @@ def may_run_again(insert: Statement, version: int, since: set[str], ask: Callabl
     # A later statement may empty its source, which may have new rows by now.
     if stands and not insert.has_source:
         return False
-    raise reweave.Error(
-        f"{table} {'already has' if stands else 'may still have'} the rows that an earlier try inserted, and all tries "
-        "share their invocation_id and time. Delete just those before the INSERT, make it a MERGE, or use `dbt run`"
+    raise refusal(insert, stands)
+
+
+def refusal(insert: Statement, stands: bool) -> reweave.Error:
+    return reweave.Error(
+        f"{insert.target} {'already has' if stands else 'may still have'} the rows that an earlier try inserted, and "
+        "all tries share their invocation_id and time. Delete just those before the INSERT, make it a MERGE, or use "
+        "`dbt run`"
     )
