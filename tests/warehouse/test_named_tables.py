@@ -93,6 +93,13 @@ def test_a_table_keeps_its_place_and_history_when_it_is_altered_replaced_and_ren
     assert operations == ["CREATE TABLE", "ADD COLUMNS", "ADD COLUMNS", "CREATE OR REPLACE TABLE"]
 
 
+def test_no_statement_gives_a_column_an_empty_name(sql):
+    sql('CREATE TABLE t AS SELECT 1 AS a, 2 AS ""', 'ALTER TABLE t RENAME COLUMN "" TO b')
+    for statement in 'ALTER TABLE t RENAME COLUMN a TO ""', 'ALTER TABLE t ADD "" INT', 'CREATE TABLE u ("" INT)':
+        refused(sql, statement, "a name that is not empty")
+    assert read_delta(sql.location("t")).to_pylist() == [{"a": 1, "b": 2}]
+
+
 def test_a_table_keeps_its_partitions_and_limits_when_a_column_is_dropped_or_renamed(sql):
     sql("CREATE TABLE t (hub INT NOT NULL, old TEXT, code VARCHAR(2), day DATE) PARTITIONED BY (day)")
     sql("INSERT INTO t VALUES (1, 'x', 'ab', '2027-01-04')", "ALTER TABLE t DROP COLUMN old")

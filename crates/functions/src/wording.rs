@@ -4,8 +4,7 @@
 
 use regex::Regex;
 
-const MISSING_VALUES: &str =
-    "If a CSV file writes missing values as a word, declare it with OPTIONS ('null_value' '...')";
+const MISSING_VALUES: &str = "If a CSV file writes missing values as a word, declare it with OPTIONS ('null_value' '...'), and if it may have none, declare its columns";
 
 pub fn reword(message: &str) -> String {
     let no_signature = r"(?s).*No function matches the given name and argument types '(\w+)\((.*?)\)'\. .*?casts\.";

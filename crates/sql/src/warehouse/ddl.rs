@@ -176,8 +176,14 @@ fn key_in(default_schema: &str, words: &mut Words, kind: Kind) -> Result<Key> {
     })
 }
 
+/// A file may bring a column without a name, but in a statement that is a slip, as of a variable that was not set.
+fn new_column_name(words: &mut Words) -> Result<String> {
+    let start = *words;
+    name(words).and_then(|name| if name.is_empty() { start.expected("a name that is not empty") } else { Ok(name) })
+}
+
 fn column(words: &mut Words) -> Result<Column> {
-    let (name, start) = (name(words)?, *words);
+    let (name, start) = (new_column_name(words)?, *words);
     let length = length_of(&words.parse(|it| it.parse_data_type())?)?;
     let data_type = start.text_before(*words).into();
     Ok(Column { name, data_type, length, is_nullable: words.eat("NULL") || !words.eat("NOT NULL") })
@@ -323,7 +329,7 @@ fn alter(words: &mut Words, kind: Kind) -> Result<(Key, Ddl)> {
             Ddl::ChangeColumn { if_table_exists: if_exists, name: name(words)?, new_name: None }
         }
         _ if kind == Kind::Table && words.eat("RENAME COLUMN") => {
-            let (old, (), new) = (name(words)?, words.expect("TO")?, name(words)?);
+            let (old, (), new) = (name(words)?, words.expect("TO")?, new_column_name(words)?);
             Ddl::ChangeColumn { if_table_exists: if_exists, name: old, new_name: Some(new) }
         }
         _ if kind == Kind::Table && words.eat("ALTER COLUMN") => {
