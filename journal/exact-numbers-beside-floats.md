@@ -37,6 +37,22 @@ as in a hashed key: `0.5` among `0.25`s is now `0.50`. That is refused too, in e
 
 **`BETWEEN`, `IN` and `CASE x WHEN`** gave all their values one type, and `0.15 BETWEEN f AND m` has none that agrees with both comparisons. They are written out where an exact number meets floats and other numbers.
 
+## Answers that changed without an error
+
+Only a wrong answer may change silently, so each of these was compared with DuckDB 1.5.5. The old answers are those that the changelog and the earlier pages record.
+
+| Query | 0.1.0 | Now | DuckDB | Why the old one was wrong |
+|---|---|---|---|---|
+| `'v' \|\| 1.10` | `v1.1` | `v1.10` | `v1.10` | It lost a digit that the script spells, and made one version of 1.1 and 1.10 |
+| `2.5::INT` | 2 | 3 | 3 | It was rounded as a double, to even. `2.5::DOUBLE::INT` is still 2, as in DuckDB |
+| `99999.99::DECIMAL(9,2) * 101::FLOAT` | 10099999 | 10099998.99 | 10099999 | Both values are exact, and the product was a cent off. As `FLOAT`s, 687,866 of the first million amounts times 101 get another cent, and as doubles none |
+| `from_unixtime(0, 'Asia/Tokyo') = TIMESTAMP '1970-01-01'` | false | true | true, for `to_timestamp(0)` in a session in UTC | An instant did not equal `from_unixtime(0)`, which is the same one |
+| `max(x)` of 9, 100 and a file's column without values, in a union | `9` | 100 | `9` | Numbers went by the alphabet, for a column that added no value |
+
+DuckDB shares two of the faults. The third row has a price: a `FLOAT`'s own error is no longer rounded away, so `ceil(price * 0.1::FLOAT)` of 10.00 was 1, as in DuckDB, and is 2. That `FLOAT` is
+0.100000001, and `price * 0.1::FLOAT::DOUBLE` always gave this. A write whose column would change its type fails until the job chooses, but one that casts the result does not. To refuse all such arithmetic without the option was not built: it would also refuse
+each rate that comes from a view beside a `FLOAT`, whose answer has not changed.
+
 ## What was checked
 
 About 3,100 queries put a constant, written out and as a column, into every function and beside every type, on both releases and on DuckDB. That found two places where DataFusion wants a bare literal,

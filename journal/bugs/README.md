@@ -16,10 +16,12 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [`count` took a late `NA` for a value](count-took-a-late-na-for-a-value.md)
 - [`CREATE OR APPEND` ignored its `PARTITIONED BY`](create-or-append-ignored-its-partitioning.md)
 - [`CREATE OR REPLACE TABLE` dropped a table that was made while it ran](a-replace-dropped-a-table-made-meanwhile.md)
+- [`error(text)` in a subquery of an unused column was dropped](a-check-in-an-unused-subquery-was-dropped.md)
 - [`FETCH FIRST ? ROWS` was refused](fetch-refused-a-parameter.md)
 - [`GROUP BY ALL` had two meanings](group-by-all-had-two-meanings.md)
 - [`input_file_name()` parted the copies of a `WITH` query](input-file-name-parted-the-copies-of-a-query.md)
 - [`IS NULL` skipped a Delta file whose NULLs nobody had counted](uncounted-nulls-were-skipped.md)
+- [`jobs` misjudged which commits were lost](jobs-misjudged-lost-commits.md)
 - [`merge_schema` brought back a column that its query never had](merge-schema-brought-back-a-dropped-column.md)
 - [`null_value` replaced `null_regex`](one-option-for-null-replaced-the-other.md)
 - [`OPTIMIZE` ignored a condition with a subquery](optimize-ignored-a-subquery.md)
@@ -60,6 +62,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A `PARTITION` clause refused a date without dashes](a-partition-refused-a-date-without-dashes.md)
 - [A `PARTITION` clause rounded its value](a-partition-clause-rounded-its-value.md)
 - [A `REVOKE` that spelled its user in another case revoked nothing](a-revoke-in-another-case-revoked-nothing.md)
+- [A `REVOKE` was confirmed without its fence](a-revoke-lost-its-fence.md)
 - [A `VACUUM` and two makers of one table waited for each other](a-vacuum-kept-its-place-while-it-waited.md)
 - [A `VACUUM` by name could not free a full warehouse](a-vacuum-by-name-could-not-free-a-full-disk.md)
 - [A `VACUUM` deleted raw input through a link](a-vacuum-deleted-through-a-link.md)
@@ -87,6 +90,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A bucket's backup had a job, and not the one before it](a-buckets-backup-had-an-effect-without-its-cause.md)
 - [A bucket's refusal to delete passed for an outage](a-refused-deletion-passed-for-an-outage.md)
 - [A cancel denied the commit that a coordinator on a copy of `--state` had made](a-cancel-denied-the-commit-of-a-copy.md)
+- [A cancel from another cluster hid what a `VACUUM` had deleted](a-cancel-elsewhere-hid-a-vacuums-deletion.md)
 - [A cancel on a restored `--state` denied a commit, and deleted its files](a-cancel-denied-a-commit-that-the-state-had-forgotten.md)
 - [A cancelled `VACUUM` had deleted files](a-cancelled-vacuum-had-deleted-files.md)
 - [A cancelled table's file landed in an export](a-cancelled-tables-file-landed-in-an-export.md)
@@ -108,6 +112,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A clock that was behind let a `VACUUM` delete the version that had just been replaced](a-slow-clock-shortened-retention.md)
 - [A cluster began a second warehouse on a bare mount point](a-second-catalog-on-a-bare-mount-point.md)
 - [A cluster without the `--warehouse` ignored its owners](another-cluster-ignored-owners.md)
+- [A column could be given an empty name](a-column-could-be-given-an-empty-name.md)
 - [A column kept the readings of its first file](a-column-keeps-the-readings-of-its-first-file.md)
 - [A column of lists with bars lost its first row](lists-with-bars-passed-for-a-table.md)
 - [A column that was renamed outright was NULL](a-renamed-column-was-null.md)
@@ -146,6 +151,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A cross join was hidden from the table that links its sides](a-cross-join-was-hidden-from-its-keys.md)
 - [A crowd of planner processes could fill the coordinator's machine](planners-that-added-up.md)
 - [A day's empty download erased that day](a-days-empty-download-erased-that-day.md)
+- [A dbt retry repeated an `INSERT` whose text had changed](a-retry-repeated-an-insert-whose-text-had-changed.md)
 - [A decimal could not be cast to a boolean](a-decimal-was-no-boolean.md)
 - [A declared `BOOLEAN` refused `Y` and `yes`, which a cast takes](declared-booleans-refused-yes.md)
 - [A Delta file was skipped by a bound whose offset from UTC lacked its seconds](bounds-with-cut-offsets.md)
@@ -253,6 +259,8 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A macro read the caller's column, or was not called](macros-that-were-passed-over.md)
 - [A median of decimals was cut to their scale](a-median-of-decimals-was-cut.md)
 - [A missing correction chose the rows to delete](a-missing-correction-chose-rows-to-delete.md)
+- [A missing day was noticed only by plain constants](a-missing-day-was-noticed-only-by-plain-constants.md)
+- [A missing folder emptied a stored day that a join picked](a-missing-folder-emptied-a-stored-day.md)
 - [A misspelt column of a Delta table was NULL](a-misspelt-delta-column-was-null.md)
 - [A model read its own table after its columns had changed](a-model-read-its-table-after-the-change.md)
 - [A model wrote into the source that its hook declared](a-model-wrote-into-its-declared-source.md)
@@ -296,6 +304,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A Python parameter could add any SQL](a-python-parameter-was-sql.md)
 - [A query counted 900 of an exported folder's 1,000 rows](a-listing-saw-success-but-not-all-parts.md)
 - [A query counted half of an exported folder on a disk](a-slow-listing-saw-half-an-export.md)
+- [A query of `pg_catalog` had other arithmetic](the-catalogs-queries-had-other-arithmetic.md)
 - [A query read some of the parts of an exported folder](a-query-read-half-of-an-exported-folder.md)
 - [A query read the files of a table's unfinished first job](a-first-jobs-files-passed-for-parquet.md)
 - [A query's rows filled --state, and its tasks never ended](rows-that-filled-the-state.md)
@@ -363,6 +372,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A seed's column was not widened](a-seeds-column-was-not-widened.md)
 - [A series in capitals was unknown](a-series-in-capitals-was-unknown.md)
 - [A series of dates dropped the hours of its step](a-series-of-dates-dropped-hours.md)
+- [A server's message that named the day passed for a row](a-message-that-named-the-day-passed-for-a-row.md)
 - [A share from a `WITH` query is zero](a-share-from-a-with-query-is-zero.md)
 - [A short pause cost a worker its address](a-pause-cost-a-worker-its-address.md)
 - [A slow clock cost a dropped table its seven days](a-slow-clock-shortened-seven-days.md)
@@ -378,6 +388,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A stage of an old plan failed its job](an-old-plans-stage-failed-its-job.md)
 - [A stale `_last_checkpoint` closed a whole table](a-stale-hint-closed-a-table.md)
 - [A standby that had just taken over barred an upgrade](a-standbys-claim-barred-an-upgrade.md)
+- [A stopped task was called interrupted](a-stopped-task-was-called-interrupted.md)
 - [A store's false answer was believed](false-answers-of-a-store-were-believed.md)
 - [A stored function named `rollup` changed others' sums](a-function-named-rollup.md)
 - [A stored time of day could not be compared with a constant in a select list](times-of-day-were-not-compared.md)
@@ -449,6 +460,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A worker's own pause was taken for a hang of `--overflow`](a-pause-lost-saved-outputs.md)
 - [A zoned time in a list is stored by UTC](a-zoned-time-in-a-list-is-stored-by-utc.md)
 - [ADBC sends categorical periods as integers](adbc-sends-categorical-periods-as-integers.md)
+- [ADBC wrote while its program took itself to be in a transaction](adbc-wrote-when-it-took-itself-for-a-transaction.md)
 - [Added amounts passed for ids](added-amounts-pass-for-ids.md)
 - [Added codes pass for quantities](added-codes-pass-for-quantities.md)
 - [Added text that was gone still refused queries](added-text-that-was-gone-still-refused-queries.md)
@@ -518,6 +530,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [An upload is lost just after `--state` was put back](an-upload-is-lost-just-after-a-restored-state.md)
 - [An urgent task that no disk could hold failed other jobs](an-urgent-task-that-fitted-nowhere-failed-other-jobs.md)
 - [Another file passed for the one that a job had pinned](other-contents-passed-for-the-pinned-ones.md)
+- [Another program's `_SUCCESS` vouched for an export](anothers-success-vouched-for-an-export.md)
 - [Another shop's spelling refused a load](another-shops-spelling-refused-a-load.md)
 - [Any user could replace the files of another's registered table](an-export-replaced-a-registered-file.md)
 - [Any user could take the id of another's nightly job](a-user-took-anothers-future-id.md)
@@ -687,6 +700,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [The error for an escaped quote named no option](an-escaped-quote-named-no-option.md)
 - [The express lane piled readers on a worker](the-express-lane-piled-up-readers.md)
 - [The file lists of queued jobs could fill a coordinator and all its successors](file-lists-that-added-up.md)
+- [The files of a log added up in the coordinator](the-files-of-a-log-added-up.md)
 - [The greatest struct went by the alphabet](the-greatest-struct-went-by-the-alphabet.md)
 - [The guide's Airflow task undid a cancel](airflows-next-try-undid-a-cancel.md)
 - [The half-written files of a killed run were never deleted](half-written-files-outlived-a-vacuum.md)
