@@ -274,28 +274,34 @@ fn collect<T: ArrowPrimitiveType<Native: Ord + BitOrAssign>>(
 
 /// Division by a constant of at least 2, as a multiplication and a shift (Granlund and Montgomery, 1994). Smaller
 /// constants, among them the two that can fail, are left to Arrow.
-#[derive(Clone, Copy)]
-struct Divisor {
+#[derive(Clone, Copy, PartialEq)]
+pub struct Divisor {
     value: i64,
     reciprocal: u64,
     shift: u32,
 }
 
 impl Divisor {
-    fn new(value: i64) -> Option<Self> {
+    pub fn new(value: i64) -> Option<Self> {
         (value >= 2).then(|| {
             let shift = (value - 1).ilog2();
             Self { value, reciprocal: ((1u128 << (64 + shift)) / value as u128 + 1) as u64, shift }
         })
     }
 
-    fn quotient(self, dividend: i64) -> i64 {
+    pub fn value(self) -> i64 {
+        self.value
+    }
+
+    #[inline]
+    pub fn quotient(self, dividend: i64) -> i64 {
         let high = (u128::from(dividend.unsigned_abs()) * u128::from(self.reciprocal)) >> 64;
         let (magnitude, sign) = ((high as u64 >> self.shift) as i64, dividend >> 63);
         (magnitude ^ sign) - sign
     }
 
-    fn remainder(self, dividend: i64) -> i64 {
+    #[inline]
+    pub fn remainder(self, dividend: i64) -> i64 {
         dividend - self.quotient(dividend) * self.value
     }
 }

@@ -48,6 +48,7 @@ use datafusion::error::Result;
 use datafusion::execution::{FunctionRegistry, SessionState, SessionStateBuilder};
 use datafusion::prelude::SessionConfig;
 
+pub use arithmetic::Divisor;
 pub use error::calls_error;
 pub use markers::{Marker, OF_ONE_ROW, has_unwritten_brackets};
 pub use random::seed_this_thread;

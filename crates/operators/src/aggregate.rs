@@ -15,7 +15,7 @@ use arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
 use datafusion::logical_expr::{EmitTo, GroupsAccumulator};
 use datafusion::physical_plan::aggregates::group_values::GroupValues;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use reweave_tables::encoded::expanded;
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,7 @@ use crate::encoded::{batch_of, intern};
 use crate::memory::Memory;
 use crate::packed_keys::group_table;
 use crate::selection::Selection;
+use crate::totals::Totals;
 
 /// A table has merged hardly any rows if it has at least this many groups for each hundred.
 const USELESS_PERCENT: usize = 95;
@@ -155,7 +156,9 @@ struct Groups {
     /// The columns that `keys` holds. The plan's other keys are NULL in every group.
     key_columns: Vec<usize>,
     keys: Option<Box<dyn GroupValues>>,
-    accumulators: Vec<Box<dyn GroupsAccumulator>>,
+    totals: Totals,
+    /// Each call's, and whether it has been fed.
+    accumulators: Vec<(Box<dyn GroupsAccumulator>, bool)>,
     group_of_row: Vec<usize>,
     /// How many rows have been added.
     rows: usize,
@@ -165,12 +168,14 @@ impl Groups {
     fn new(plan: Arc<Aggregate>, input: SchemaRef, key_columns: Vec<usize>) -> Result<Self> {
         let key_schema = input.project(&key_columns)?.into();
         let keys = (!plan.keys.is_empty()).then(|| group_table(key_schema)).transpose()?;
-        let accumulator = |Call { function, .. }: &Call| match keys {
-            Some(_) => function.accumulators()?(),
-            None => function.sparse_accumulators()?(),
+        let totals = Totals::new(&plan.calls, keys.is_some());
+        let accumulator = |(index, Call { function, .. }): (usize, &Call)| match keys {
+            Some(_) if !totals.computes(index) => Ok((function.accumulators()?()?, false)),
+            _ => Ok((function.sparse_accumulators()?()?, false)),
         };
-        let accumulators = plan.calls.iter().map(accumulator).try_collect()?;
-        let mut groups = Self { plan, input, key_columns, keys, accumulators, group_of_row: Vec::new(), rows: 0 };
+        let accumulators = plan.calls.iter().enumerate().map(accumulator).collect::<Result<_>>()?;
+        let mut groups =
+            Self { plan, input, key_columns, keys, totals, accumulators, group_of_row: Vec::new(), rows: 0 };
         if groups.keys.is_none() {
             // Accumulators learn of the one group only by being fed.
             groups.add(&RecordBatch::new_empty(groups.input.clone()))?;
@@ -183,8 +188,8 @@ impl Groups {
     }
 
     fn bytes(&self) -> usize {
-        let states: usize = self.accumulators.iter().map(|accumulator| accumulator.size()).sum();
-        states + self.keys.as_ref().map_or(0, |keys| keys.size())
+        let states: usize = self.accumulators.iter().map(|(accumulator, _)| accumulator.size()).sum();
+        states + self.totals.bytes() + self.keys.as_ref().map_or(0, |keys| keys.size())
     }
 
     /// Adds the rows. Returns the size, and the part of it that the new groups account for. Tables grow by doubling,
@@ -209,10 +214,14 @@ impl Groups {
         };
         match &mut self.keys {
             Some(keys) => intern(&mut **keys, batch, &self.input, &self.key_columns, &mut self.group_of_row)?,
-            None => self.group_of_row.resize(batch.num_rows(), 0),
+            None => self.group_of_row.clear(),
         }
         let groups = self.len();
-        for (call, accumulator) in self.plan.calls.iter().zip(&mut self.accumulators) {
+        let are_left = self.totals.add(batch, &self.group_of_row, groups);
+        let calls = izip!(&self.plan.calls, &mut self.accumulators, are_left);
+        for (call, (accumulator, is_fed), _) in calls.filter(|&(.., is_left)| is_left) {
+            self.group_of_row.resize(batch.num_rows(), 0);
+            *is_fed = true;
             match &call.feed {
                 Feed::Values { columns, filter } => {
                     let filter = filter.map(|filter| true_rows(batch.column(filter)));
@@ -227,7 +236,15 @@ impl Groups {
     fn emit(mut self, output: Selection) -> Result<Batches> {
         let rows = self.len();
         let mut columns = self.keys.take().map_or(Ok(Vec::new()), |mut keys| keys.emit(EmitTo::All))?;
-        for mut accumulator in self.accumulators {
+        for (index, (mut accumulator, is_fed)) in self.accumulators.into_iter().enumerate() {
+            if self.totals.computes(index) {
+                let states = self.totals.states(index, &self.plan.calls[index].function.state_types()?[0])?;
+                if !is_fed && self.plan.emit != Emit::Values {
+                    columns.push(states);
+                    continue;
+                }
+                accumulator.merge_batch(&[states], &(0..rows).collect_vec(), rows)?;
+            }
             match self.plan.emit {
                 Emit::Values => columns.push(accumulator.evaluate(EmitTo::All)?),
                 _ => columns.extend(accumulator.state(EmitTo::All)?),

@@ -14,7 +14,7 @@ use arrow::compute::{BatchCoalescer, concat, concat_batches};
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 
-use crate::encoded::{expand, has_encodings};
+use crate::encoded::expand;
 
 pub(crate) const BATCH_ROWS: usize = 8192;
 pub(crate) const BATCH_BYTES: usize = 4 << 20;
@@ -102,7 +102,7 @@ pub(crate) fn coalesced(input: Batches, schema: SchemaRef) -> Batches {
             }
             bytes += bytes_of(&batch);
             // A long batch passes as it is, once those before it have gone. Only plain columns can be put together.
-            if batch.num_rows() > BATCH_ROWS / 8 && has_encodings(&batch, &schema) {
+            if batch.num_rows() > BATCH_ROWS / 8 {
                 kept.finish_buffered_batch()?;
                 kept.push_batch(batch)?;
             } else {

@@ -20,6 +20,7 @@ mod by_day;
 mod codec;
 mod disk;
 mod encoded;
+mod equal_texts;
 mod error;
 mod expression;
 mod files;
@@ -29,6 +30,7 @@ mod join;
 mod lazy_calls;
 mod like;
 mod memory;
+mod narrow;
 mod packed_join;
 mod packed_keys;
 mod patch;
@@ -46,6 +48,7 @@ mod streams;
 mod task;
 #[cfg(test)]
 mod tests;
+mod totals;
 mod unnest;
 mod window;
 

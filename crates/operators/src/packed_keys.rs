@@ -10,7 +10,7 @@ use std::hash::{BuildHasher, RandomState};
 
 use arrow::array::{Array, ArrayData, ArrayRef, PrimitiveArray, make_array};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, ScalarBuffer};
-use arrow::datatypes::{ArrowPrimitiveType, DataType, Int8Type, Int16Type, Int32Type, Int64Type, Schema, SchemaRef};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::logical_expr::EmitTo;
 use datafusion::physical_plan::aggregates::group_values::{GroupValues, new_group_values};
@@ -32,10 +32,10 @@ const MIN_SPARE_BITS: u32 = 2;
 macro_rules! as_integers {
     ($array:expr, |$integers:ident| $body:expr) => {
         match $array.data_type().primitive_width() {
-            Some(1) => as_integers!(Int8Type, $array, $integers, $body),
-            Some(2) => as_integers!(Int16Type, $array, $integers, $body),
-            Some(4) => as_integers!(Int32Type, $array, $integers, $body),
-            _ => as_integers!(Int64Type, $array, $integers, $body),
+            Some(1) => as_integers!(arrow::datatypes::Int8Type, $array, $integers, $body),
+            Some(2) => as_integers!(arrow::datatypes::Int16Type, $array, $integers, $body),
+            Some(4) => as_integers!(arrow::datatypes::Int32Type, $array, $integers, $body),
+            _ => as_integers!(arrow::datatypes::Int64Type, $array, $integers, $body),
         }
     };
     ($type:ty, $array:expr, $integers:ident, $body:expr) => {{
@@ -45,6 +45,7 @@ macro_rules! as_integers {
         $body
     }};
 }
+pub(crate) use as_integers;
 
 /// The best table for an aggregate's keys.
 pub(crate) fn group_table(keys: SchemaRef) -> Result<Box<dyn GroupValues>> {

@@ -9,7 +9,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::compute::filter_record_batch;
 use arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
+use datafusion::physical_expr::expressions::Literal;
 use datafusion::physical_expr::{PhysicalExprRef, split_conjunction};
 use itertools::Itertools;
 use reweave_shuffle::{Read, Reader, Routing, SortKey, Spread, Staged};
@@ -17,11 +17,13 @@ use reweave_shuffle::{Read, Reader, Routing, SortKey, Spread, Staged};
 use crate::aggregate::true_rows;
 use crate::batches::{BATCH_ROWS, Batches, Pace, at_most, bytes_of, coalesced};
 use crate::by_day::by_day;
-use crate::encoded::{evaluate_on_values, expand};
-use crate::expression::{DATAFUSION, schema_of};
+use crate::encoded::expand;
+use crate::equal_texts::by_words;
+use crate::expression::{DATAFUSION, evaluate, schema_of};
 use crate::files::Files;
 use crate::like::by_pieces;
 use crate::memory::Memory;
+use crate::narrow::Program;
 use crate::profile::Profiler;
 use crate::selection::Selection;
 use crate::spill::Spillable;
@@ -185,59 +187,60 @@ fn is_null(expression: &PhysicalExprRef) -> bool {
 
 /// The expression with its costly parts in forms that keep their work from one batch to the next.
 fn prepared(expression: PhysicalExprRef, schema: &SchemaRef) -> Result<PhysicalExprRef> {
-    by_day(by_pieces(expression, schema)?, schema)
+    by_day(by_words(by_pieces(expression, schema)?, schema)?, schema)
 }
 
 /// A pace gives no empty batches, so a constant that would fail is not evaluated unless a row reaches it.
 fn project(mut input: Pace, lists: &[Vec<Expression>], schema: &SchemaRef, output: Selection) -> Result<Batches> {
-    let bind =
-        |list: &Vec<Expression>| list.iter().map(|it| prepared(it.decode(schema)?, schema)).collect::<Result<Vec<_>>>();
-    let lists = lists.iter().map(bind).collect::<Result<Vec<_>>>()?;
-    let schema = schema.clone();
-    let projections = move |rows: &RecordBatch| {
+    // A column may be chosen twice, and `uuid()` must give both the same values.
+    let wanted = output.columns.iter().copied().unique().collect_vec();
+    let output = output.among(&wanted);
+    let bind = |list: &Vec<Expression>| {
+        let list: Vec<_> = wanted.iter().map(|&index| prepared(list[index].decode(schema)?, schema)).try_collect()?;
+        let computed = Program::new(list.iter().filter(|it| !is_null(it)).cloned().collect(), schema);
+        Ok((list, computed))
+    };
+    let mut lists = lists.iter().map(bind).collect::<Result<Vec<_>>>()?;
+    let mut projections = move |rows: &RecordBatch| {
         // The copies of a row share their NULLs.
-        let mut nulls: Vec<Option<ArrayRef>> = vec![None; lists[0].len()];
-        let of = |list: &Vec<_>| {
-            // A column may be chosen twice, and `uuid()` must give both the same values.
-            let mut computed: Vec<Option<ArrayRef>> = vec![None; list.len()];
-            output.build(rows.num_rows(), |index| {
-                let known = if is_null(&list[index]) { &mut nulls } else { &mut computed };
-                match &mut known[index] {
-                    Some(values) => Ok(values.clone()),
-                    place => Ok(place.insert(evaluate_on_values(&list[index], rows, &schema)?).clone()),
-                }
-            })
+        let mut nulls: Vec<Option<ArrayRef>> = vec![None; wanted.len()];
+        let of = |(list, program): &mut (Vec<PhysicalExprRef>, Program)| {
+            let mut computed = program.evaluate(rows)?.into_iter();
+            let column = |(expression, null): (&PhysicalExprRef, &mut Option<ArrayRef>)| match null {
+                _ if !is_null(expression) => Ok(computed.next().expect("the program has the others")),
+                Some(null) => Ok(null.clone()),
+                None => Ok(null.insert(evaluate(expression, rows)?).clone()),
+            };
+            let columns = list.iter().zip(&mut nulls).map(column).collect::<Result<Vec<_>>>()?;
+            output.build(rows.num_rows(), |index| Ok(columns[index].clone()))
         };
-        let batches = lists.iter().map(of).collect::<Result<Vec<_>>>()?;
+        let batches = lists.iter_mut().map(of).collect::<Result<Vec<_>>>()?;
         let bytes = batches.iter().map(bytes_of).sum();
         Ok((batches, bytes))
     };
-    Ok(Box::new(std::iter::from_fn(move || input.step(&projections).transpose()).flatten_ok()))
+    Ok(Box::new(std::iter::from_fn(move || input.step(&mut projections).transpose()).flatten_ok()))
 }
 
 fn filter(mut input: Pace, predicate: &Expression, schema: &SchemaRef, output: Selection) -> Result<Batches> {
     let predicate = predicate.decode(schema)?;
-    let conditions: Vec<_> =
-        split_conjunction(&predicate).into_iter().map(|it| prepared(it.clone(), schema)).try_collect()?;
-    let (schema, kept) = (schema.clone(), output.schema.clone());
-    let passing = move |rows: &RecordBatch| {
+    let bind = |condition: &PhysicalExprRef| Ok(Program::new(vec![prepared(condition.clone(), schema)?], schema));
+    let mut conditions = split_conjunction(&predicate).into_iter().map(bind).collect::<Result<Vec<_>>>()?;
+    let kept = output.schema.clone();
+    let mut passing = move |rows: &RecordBatch| {
         let (mut rows, mut passed) = (rows.clone(), BooleanBuffer::new_set(rows.num_rows()));
-        for condition in &conditions {
-            // Comparing columns and constants costs less than copying the rows that are left.
-            let is_cheap = condition.downcast_ref::<BinaryExpr>().is_some_and(|it| it.op().negate().is_some())
-                && condition.children().iter().all(|operand| operand.children().is_empty());
+        for condition in &mut conditions {
             let count = passed.count_set_bits();
             if count == 0 {
                 break;
-            } else if !is_cheap && count * FEW_ROWS_ONE_IN <= rows.num_rows() {
+            } else if !condition.is_cheap() && count * FEW_ROWS_ONE_IN <= rows.num_rows() {
                 (rows, passed) = (filter_record_batch(&rows, &passed.into())?, BooleanBuffer::new_set(count));
             }
-            let holds = arrow::compute::cast(&evaluate_on_values(condition, &rows, &schema)?, &DataType::Boolean)?;
+            let holds = arrow::compute::cast(&condition.evaluate(&rows)?[0], &DataType::Boolean)?;
             passed = &passed & true_rows(&holds).values();
         }
         Ok((filter_record_batch(&output.of(&rows)?, &passed.into())?, 0))
     };
-    Ok(coalesced(Box::new(std::iter::from_fn(move || input.step(&passing).transpose())), kept))
+    Ok(coalesced(Box::new(std::iter::from_fn(move || input.step(&mut passing).transpose())), kept))
 }
 
 fn number(input: Batches, output: Selection) -> Batches {
