@@ -8,6 +8,9 @@
 //!
 //! Invariant: the states are those that the accumulators alone would give.
 
+use std::array::from_fn;
+use std::ops::Range;
+
 use arrow::array::{Array, ArrayRef, RecordBatch};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::DataType;
@@ -19,10 +22,10 @@ use crate::aggregate::true_rows;
 use crate::narrow::numbers::{Numbers, range_of_type};
 use crate::{Call, Feed};
 
-/// The values and states of this many rows stay in the cache from one pass to the next.
+/// The values of this many rows stay in the first cache until they are added.
 const TILE_ROWS: usize = 512;
 const CACHED_BYTES: usize = 256 << 10;
-const MOST_LANES_IN_A_PASS: usize = 6;
+const ROWS_AHEAD: usize = 24;
 
 /// A column, and the one that says which of its rows count.
 type Input = (usize, Option<usize>);
@@ -46,6 +49,11 @@ impl Lane {
             Self::Min(_) => i64::MAX,
             _ => 0,
         }
+    }
+
+    /// A minimum is kept with these bits flipped, which makes it a maximum.
+    fn flip(self) -> i64 {
+        -i64::from(matches!(self, Self::Min(_)))
     }
 
     fn input(self) -> Option<Input> {
@@ -113,7 +121,7 @@ impl Totals {
                 self.count_values_of(input);
             }
         }
-        let empty = self.lanes.iter().map(|(lane, _)| lane.empty()).collect_vec();
+        let empty = self.lanes.iter().map(|(lane, _)| lane.empty() ^ lane.flip()).collect_vec();
         self.states.reserve((groups - self.groups) * empty.len());
         (self.groups..groups).for_each(|_| self.states.extend_from_slice(&empty));
         self.groups = groups;
@@ -161,9 +169,8 @@ impl Totals {
     }
 
     fn update(&mut self, numbers: &[Numbers], rows: usize, group_of_row: &[usize]) {
-        let first_of = |is_later: fn(&Lane) -> bool| self.lanes.partition_point(|(lane, _)| !is_later(lane));
-        let maxima = first_of(|lane| matches!(lane, Lane::Max(_) | Lane::Min(_)));
-        let (minima, width) = (first_of(|lane| matches!(lane, Lane::Min(_))), self.lanes.len());
+        let (width, sums) = (self.lanes.len(), self.lanes.partition_point(|(lane, _)| lane.empty() == 0));
+        let flips = self.lanes.iter().map(|(lane, _)| lane.flip()).collect_vec();
         let is_large = size_of_val(&self.states[..]) > CACHED_BYTES;
         let mut rooms = vec![[0; TILE_ROWS]; width];
         for start in (0..rows).step_by(TILE_ROWS) {
@@ -171,12 +178,9 @@ impl Totals {
             let values = izip!(numbers, &self.lanes, &mut rooms)
                 .map(|(numbers, (lane, _), room)| numbers.part(start, lane.empty(), &mut room[..count]))
                 .collect();
-            let (groups, later) =
-                group_of_row.get(start..).and_then(|it| it.split_at_checked(count)).unwrap_or_default();
-            let mut tile = Tile { states: &mut self.states, values, groups, later: if is_large { later } else { &[] } };
-            tile.fold(0..maxima, i64::wrapping_add);
-            tile.fold(maxima..minima, i64::max);
-            tile.fold(minima..width, i64::min);
+            let groups = group_of_row.get(start..).unwrap_or_default();
+            let later = groups.get(ROWS_AHEAD..).filter(|_| is_large).unwrap_or_default();
+            Tile { states: &mut self.states, values, flips: &flips, groups, later }.fold(0..sums, sums..width);
         }
     }
 
@@ -185,7 +189,7 @@ impl Totals {
         let lane = self.calls[call].expect("it is computed here");
         let column = |lane: Lane| {
             let place = self.place_of(lane).ok()?;
-            Some(self.states.chunks_exact(self.lanes.len()).map(|row| row[place]).collect_vec())
+            Some(self.states.chunks_exact(self.lanes.len()).map(|row| row[place] ^ lane.flip()).collect_vec())
         };
         let counts = |input: Input| column(Lane::Values(input)).or_else(|| column(Lane::Rows));
         let unless = |states: &[i64], empty| BooleanBuffer::collect_bool(states.len(), |group| states[group] != empty);
@@ -208,50 +212,63 @@ fn nulls_of(batch: &RecordBatch, (column, filter): Input) -> Option<NullBuffer> 
     NullBuffer::union(batch.column(column).logical_nulls().as_ref(), dropped.as_ref()).filter(|it| it.null_count() > 0)
 }
 
-/// Some rows of a batch. If it has no groups, all are of the first.
+/// Some rows of a batch.
 struct Tile<'a> {
     states: &'a mut [i64],
-    /// Each lane's.
+    /// Each lane's values, and its [`Lane::flip`].
     values: Vec<&'a [i64]>,
+    flips: &'a [i64],
+    /// The groups from the tile's first row on. Without keys there are none.
     groups: &'a [usize],
-    /// The groups whose states are still to be brought into the cache for the next tile.
+    /// For each row, a later one's group, whose states are to be brought into the cache.
     later: &'a [usize],
 }
 
 impl Tile<'_> {
-    fn fold(&mut self, lanes: std::ops::Range<usize>, merge: impl Fn(i64, i64) -> i64 + Copy) {
+    fn fold(mut self, mut sums: Range<usize>, mut extremes: Range<usize>) {
         if self.groups.is_empty() {
-            return self.states[lanes.clone()].iter_mut().zip(&self.values[lanes]).for_each(|(state, values)| {
-                *state = with_wide_vectors(
-                    #[inline(always)]
-                    || values.iter().copied().fold(*state, merge),
-                )
-            });
+            return with_wide_vectors(
+                #[inline(always)]
+                || {
+                    for (lane, (state, values, flip)) in izip!(self.states, self.values, self.flips).enumerate() {
+                        *state = match sums.contains(&lane) {
+                            true => values.iter().fold(*state, |sum, value| sum + value),
+                            false => values.iter().fold(*state, |most, value| most.max(value ^ flip)),
+                        };
+                    }
+                },
+            );
         }
-        for first in lanes.clone().step_by(MOST_LANES_IN_A_PASS) {
-            match lanes.end - first {
-                1 => self.pass::<1>(first, merge),
-                2 => self.pass::<2>(first, merge),
-                3 => self.pass::<3>(first, merge),
-                4 => self.pass::<4>(first, merge),
-                5 => self.pass::<5>(first, merge),
-                _ => self.pass::<MOST_LANES_IN_A_PASS>(first, merge),
-            }
+        macro_rules! passes {
+            ($($sums:literal)*) => {
+                [$([Self::pass::<$sums, 0>, Self::pass::<$sums, 1>, Self::pass::<$sums, 2>, Self::pass::<$sums, 3>]),*]
+            };
+        }
+        let passes = passes!(0 1 2 3 4 5 6);
+        while !sums.is_empty() || !extremes.is_empty() {
+            let counts = (sums.len().min(passes.len() - 1), extremes.len().min(passes[0].len() - 1));
+            passes[counts.0][counts.1](&mut self, sums.start, extremes.start);
+            (sums.start, extremes.start) = (sums.start + counts.0, extremes.start + counts.1);
         }
     }
 
-    #[inline(never)]
-    fn pass<const LANES: usize>(&mut self, first: usize, merge: impl Fn(i64, i64) -> i64) {
-        let (width, groups, later) = (self.values.len(), self.groups, std::mem::take(&mut self.later));
-        let values: [&[i64]; LANES] = std::array::from_fn(|lane| &self.values[first + lane][..groups.len()]);
-        let states = &mut *self.states;
+    /// Updates this many sums and extremes, from these lanes on.
+    fn pass<const SUMS: usize, const EXTREMES: usize>(&mut self, first_sum: usize, first_extreme: usize) {
+        let (width, groups) = (self.values.len(), &self.groups[..self.values[0].len()]);
+        let added: [&[i64]; SUMS] = from_fn(|lane| &self.values[first_sum + lane][..groups.len()]);
+        let compared: [&[i64]; EXTREMES] = from_fn(|lane| &self.values[first_extreme + lane][..groups.len()]);
+        let flips: [i64; EXTREMES] = from_fn(|lane| self.flips[first_extreme + lane]);
+        let (states, later) = (&mut *self.states, std::mem::take(&mut self.later));
         for (row, &group) in groups.iter().enumerate() {
-            if let Some(&later) = later.get(row) {
-                prefetch(&states[later * width]);
-                prefetch(&states[later * width + width - 1]);
+            if let Some([first, .., last] | [first @ last]) = later.get(row).map(|it| &states[it * width..][..width]) {
+                prefetch(first);
+                prefetch(last);
             }
-            let states = &mut states[group * width + first..][..LANES];
-            (0..LANES).for_each(|lane| states[lane] = merge(states[lane], values[lane][row]));
+            let states = &mut states[group * width..][..width];
+            let sums = &mut states[first_sum..][..SUMS];
+            (0..SUMS).for_each(|lane| sums[lane] += added[lane][row]);
+            let most = &mut states[first_extreme..][..EXTREMES];
+            (0..EXTREMES).for_each(|lane| most[lane] = most[lane].max(compared[lane][row] ^ flips[lane]));
         }
     }
 }
