@@ -164,6 +164,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Forty analysts beside the nightly job](forty-analysts.md)
 - [Sharing slots with two mechanisms in place of five](fair-queueing.md)
 - [Stopping tasks for a job that is kept waiting](preemption.md)
+- [Limits, deadlines, cost and shared credentials](limits-deadlines-and-cost.md)
 - [Flight SQL and the shell](flight-sql.md)
 - [PostgreSQL's protocol, in place of Arrow's JDBC driver](postgresqls-protocol.md)
 - [What libraries and a search for repetition saved](libraries-and-size.md)

@@ -67,8 +67,8 @@ def test_scheduling(tmp_path):
     [operator] = blocks("docs/scheduling.md", "python")
     command = re.search(r'bash_command="(.*)"', operator)[1].replace("{{ ds }}", "2027-01-05")
     follow("docs/scheduling.md", tmp_path, epilogue=f"{command}\n{command}")
-    # Two nights, each run twice.
-    assert DeltaTable(tmp_path / "report").version() == 1
+    # Two nights, each run twice, and the one that is late.
+    assert DeltaTable(tmp_path / "report").version() == 2
 
 
 def test_the_crontab_line_tries_again_until_a_coordinator_answers_and_only_until_then(tmp_path):

@@ -61,17 +61,33 @@ pub struct Priority {
     priority: i32,
 }
 
-pub async fn jobs(cluster: Cluster) -> Result<()> {
-    let jobs = cluster.client()?.jobs().await?;
+#[derive(clap::Args)]
+pub struct Jobs {
+    // This reaches the older jobs. It is off because a week's may be hundreds of thousands, and each is read from `--state`
+    // once. Give it to find one that is not listed. See journal/limits-deadlines-and-cost.md.
+    /// List all that are retained, and not only the latest
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+pub async fn jobs(Jobs { all, cluster }: Jobs) -> Result<()> {
+    let jobs = if all { cluster.client()?.all_jobs().await? } else { cluster.client()?.jobs().await? };
+    let generated = jobs.iter().filter(|job| api::is_generated_id(&job.id)).count();
+    if !all && generated.max(jobs.len() - generated) >= api::LISTED_JOBS {
+        say!("only the latest jobs are listed: `reweave jobs --all` has the rest");
+    }
     if cluster.json {
         return print_json(&jobs);
     }
     let row = |job: &JobStatus| {
         let (state, priority) = (job.state.name().into(), job.priority.to_string());
         let loss = if job.has_lost_commit { "  (its output no longer has the job's commit)" } else { "" };
-        [job.id.clone(), job.user.clone(), state, priority, ago(job.submitted_ms), duration(elapsed_ms(job)) + loss]
+        let (time, cpu) = (duration(elapsed_ms(job)), duration(job.cost.cpu_ms) + loss);
+        [job.id.clone(), job.user.clone(), state, priority, ago(job.submitted_ms), time, cpu]
     };
-    print_columns(["JOB", "USER", "STATE", "PRIORITY", "SUBMITTED", "TIME"], jobs.iter().map(row))
+    print_columns(["JOB", "USER", "STATE", "PRIORITY", "SUBMITTED", "TIME", "CPU"], jobs.iter().map(row))
 }
 
 pub async fn workers(cluster: Cluster) -> Result<()> {

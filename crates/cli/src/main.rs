@@ -79,7 +79,7 @@ enum Command {
     #[command(hide = true)]
     Slot,
     /// List the live and recent jobs
-    Jobs(inspect::Cluster),
+    Jobs(inspect::Jobs),
     /// List the workers
     Workers(inspect::Cluster),
     /// Show a job's stages, and how it stands
@@ -109,7 +109,7 @@ impl Command {
             Self::Worker(arguments) => serve::worker(arguments).await,
             Self::Planner(options) => serve::planner(options).await,
             Self::Slot => serve::slot().await,
-            Self::Jobs(cluster) => inspect::jobs(cluster).await,
+            Self::Jobs(listing) => inspect::jobs(listing).await,
             Self::Workers(cluster) => inspect::workers(cluster).await,
             Self::Status(job) => inspect::status(job).await,
             Self::Cancel(job) => inspect::cancel(job).await,

@@ -21,6 +21,8 @@ pub struct Progress {
     footer: Line,
     lines: Vec<Line>,
     waiting_for: Option<String>,
+    /// When it last said that the job waits, and for what, without the details.
+    told_of_wait: Option<(Instant, String)>,
     quiet_until: Instant,
     /// Whether the Python package reads the progress, and draws it.
     is_embedded: bool,
@@ -45,6 +47,7 @@ impl Progress {
             terminal: std::io::stderr().is_terminal().then(MultiProgress::new),
             lines: Vec::new(),
             waiting_for: None,
+            told_of_wait: None,
             is_embedded: false,
         }
     }
@@ -66,9 +69,12 @@ impl Progress {
         }
     }
 
-    /// Says what the job waits for, once for each wait.
+    /// Says what the job waits for, once for each wait. Who is in its way may change all the time, and is told only now and then.
     pub fn waiting_for(&mut self, what: Option<&str>) {
-        if self.waiting_for.as_deref() != what {
+        let subject = what.and_then(|what| Some(what.split_once(": ")?.0));
+        let is_recent = |(time, told): &(Instant, String)| Some(&**told) == subject && time.elapsed() < PLAIN_INTERVAL;
+        if self.waiting_for.as_deref() != what && !self.told_of_wait.as_ref().is_some_and(is_recent) {
+            self.told_of_wait = subject.map(|it| (Instant::now(), it.into())).or(self.told_of_wait.take());
             self.waiting_for = what.map(str::to_owned);
             let advice = if what == Some("workers") { ": `reweave worker --coordinator ADDR` starts one" } else { "" };
             what.inspect(|what| self.say(&format!("waiting for {what}{advice}")));
@@ -140,6 +146,19 @@ fn time_left(status: &JobStatus) -> Option<String> {
     status.remaining_ms.filter(|&ms| ms > 0).map(|ms| format!("about {} left in the whole job", duration(ms)))
 }
 
+fn deadline(status: &JobStatus) -> Option<String> {
+    let (deadline_ms, now_ms) = (status.deadline_ms?, status.ended_ms.unwrap_or_else(unix_ms));
+    let span = duration(deadline_ms.abs_diff(now_ms));
+    Some(match status.state {
+        JobState::Succeeded if now_ms > deadline_ms => format!("missed its deadline by {span}"),
+        JobState::Succeeded => format!("met its deadline with {span} to spare"),
+        state if state.has_ended() => return None,
+        _ if now_ms > deadline_ms => format!("missed its deadline {span} ago"),
+        _ if status.is_deadline_at_risk => format!("its deadline is in {span}, and has been found at risk"),
+        _ => format!("its deadline is in {span}"),
+    })
+}
+
 pub fn stage_line(stage: &StageStatus) -> String {
     let timing = match (stage.finished_ms, stage.remaining_ms(unix_ms())) {
         (Some(finished_ms), _) => duration(finished_ms.saturating_sub(stage.planned_ms)),
@@ -174,6 +193,9 @@ pub fn summary(status: &JobStatus) -> Vec<String> {
         lost if lost.len() <= 5 => lines.push(format!("lost {}: reran {rerun} of {tasks} tasks", lost.join(", "))),
         lost => lines.push(format!("lost {} workers: reran {rerun} of {tasks} tasks", lost.len())),
     }
+    if status.state != JobState::Succeeded && status.cost.cpu_ms > 0 {
+        lines.push(format!("used {} of CPU", duration(status.cost.cpu_ms)));
+    }
     if status.cross_zone_bytes > 0 {
         let bound = if status.resumed > 0 { "at least " } else { "" };
         lines.push(format!("sent {bound}{} between zones", ByteSize(status.cross_zone_bytes)));
@@ -188,6 +210,7 @@ pub fn summary(status: &JobStatus) -> Vec<String> {
         let changed = status.changed_rows().map_or_else(String::new, |it| format!(", changing {}", plural(it, "row")));
         lines.push(format!("committed {rows} in {files} to {}{version}{changed}", commit.location));
     }
+    lines.extend(deadline(status));
     let (id, state, cpu) = (&status.id, status.state.name(), duration(total(|stage| stage.cpu_ms)));
     let (elapsed, tasks) = (duration(elapsed_ms(status)), plural(tasks, "task"));
     lines.push(match status.state {

@@ -42,7 +42,7 @@ pub struct Settings {
     /// Fills ${NAME} in the script
     #[arg(long = "set", value_name = "NAME=VALUE", value_parser = name_and_value)]
     pub parameters: Vec<(String, String)>,
-    /// One of dialect, broadcast_limit, task_bytes, partitions, on_malformed, max_malformed, max_recursion and priority
+    /// One of dialect, broadcast_limit, task_bytes, partitions, on_malformed, max_malformed, max_recursion, priority, deadline, timeout and max_cpu
     #[arg(long = "option", value_name = "NAME=VALUE", value_parser = name_and_value)]
     options: Vec<(String, String)>,
 }

@@ -29,6 +29,10 @@ pub enum Code {
     /// The job's table had the abort of another run of its id, which may have been cancelled.
     FoundAbort,
     Cancelled,
+    /// The job did not end within its `timeout`.
+    Timeout,
+    /// The job used more than its `max_cpu`, or was sure to.
+    MaxCpu,
     /// The cluster has no job with this id, or has forgotten it.
     UnknownJob,
     /// A cancel came after the job had succeeded.
@@ -46,6 +50,7 @@ impl Code {
             Syntax | UnknownTable | UnknownColumn | UnknownFunction | AmbiguousColumn => true,
             ReadOnly | NotStored | IdTaken | BadScript => true,
             OutputExists | TableNotAsked | FoundAbort | Cancelled | UnknownJob | TooLateToCancel | Failed => false,
+            Timeout | MaxCpu => false,
         }
     }
 }

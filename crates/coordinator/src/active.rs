@@ -23,6 +23,7 @@ use crate::jobs::history::History;
 use crate::jobs::ledger::Ledger;
 use crate::jobs::overflow;
 use crate::jobs::uploads::{self, Uploads};
+use crate::jobs::waits::RecentRivals;
 use crate::log::compaction::Compaction;
 use crate::log::record::{self, Outcome, Record, StoredBatch};
 use crate::log::replay;
@@ -50,6 +51,7 @@ pub struct Active {
     pub ledger: Mutex<Ledger>,
     pub history: History,
     pub uploads: Uploads,
+    pub rivals: RecentRivals,
     /// Cancelled when the term ends, which stops every task that belongs to it.
     pub term_ended: CancellationToken,
     /// Notified when the log has it that a job computes no more.
@@ -82,6 +84,7 @@ impl Active {
                 desk: Desk::open(state, term_ended.clone())?,
                 ledger: Mutex::new(ledger),
                 history,
+                rivals: RecentRivals::default(),
                 term_ended,
                 job_ended: Notify::new(),
                 is_alone: false.into(),
@@ -112,6 +115,7 @@ impl Active {
         active.spawn(active.clone().tick());
         active.spawn(active.clone().expire_history());
         active.spawn(active.clone().count_free());
+        active.spawn(active.clone().send_alerts());
         active.spawn(overflow::keep_sweeping(active.clone(), term));
         active.spawn(uploads::keep_sweeping(active.clone()));
         Ok(active)
@@ -234,6 +238,10 @@ impl Active {
                 }
             }
         }
+    }
+
+    async fn send_alerts(self: Arc<Self>) {
+        self.process.alerts.keep_sending(|| self.has_lease()).await
     }
 
     async fn count_free(self: Arc<Self>) {

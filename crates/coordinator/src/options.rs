@@ -64,6 +64,9 @@ pub struct Options {
     /// How many jobs, running or waiting, one user who is not an admin may have. Further ones are refused
     #[arg(long, env = "REWEAVE_MAX_PER_USER", value_name = "N", default_value_t = 48)]
     pub max_per_user: usize,
+    /// POST to this URL when the deadline of a job is at risk or missed, and when a job with a deadline fails
+    #[arg(long, env = "REWEAVE_NOTIFY", value_name = "URL", hide_env_values = true)]
+    pub notify: Option<String>,
     /// How long to keep ended jobs, their ids and rows
     #[arg(long, env = "REWEAVE_RETENTION", value_name = "TIME", default_value = "7days", value_parser = parse_duration)]
     pub retention: Duration,

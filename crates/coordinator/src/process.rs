@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
+use reweave_limits::{Alerts, parse_listener};
 use reweave_protocol::Gate;
 use reweave_storage::{Access, Overflow, Stores, parse_location, show_location};
 use reweave_warehouse::{IDENTITY_FOLDER, Warehouse};
@@ -63,6 +64,7 @@ pub struct Process {
     pub log: Arc<Mirrored>,
     pub snapshots: Arc<Mirrored>,
     pub counters: Mutex<Counters>,
+    pub alerts: Alerts,
     /// The recent times at which an invariant was broken, by which a repeat is recognized.
     pub panics: Mutex<Vec<(Instant, BrokenInvariant)>>,
     /// How often it has been the active coordinator.
@@ -123,6 +125,7 @@ impl Process {
             [&options.uploads, &named_overflow, &options.warehouse].into_iter().flatten().find(|it| !it.is_empty());
         let uploads_location = uploads.map_or(Ok(location.clone()), |it| parse_location(it)).context("--uploads")?;
         let uploads = Overflow::open(&stores, &show_location(&uploads_location))?.folder("uploads");
+        let listener = options.notify.as_deref().filter(|it| !it.is_empty()).map(parse_listener).transpose()?;
         guard_logs(options.for_planners());
         Ok(Self {
             warehouse: options.for_planners().open_warehouse()?,
@@ -137,6 +140,7 @@ impl Process {
             location,
             log: Arc::new(Mirrored::new(state.store.clone(), &state.root, "log")),
             snapshots: Arc::new(Mirrored::new(state.store.clone(), &state.root, "snapshots")),
+            alerts: Alerts::new(listener, state.store.clone(), &state.root),
             state,
             rows,
             overflow,
@@ -199,7 +203,7 @@ impl Process {
     }
 }
 
-pub const STATE_FOLDERS: [&str; 11] = [
+pub const STATE_FOLDERS: [&str; 12] = [
     "log",
     "log-copy",
     "snapshots",
@@ -209,6 +213,7 @@ pub const STATE_FOLDERS: [&str; 11] = [
     "events",
     "results",
     "rows",
+    reweave_limits::ALERTS_FOLDER,
     IDENTITY_FOLDER,
     crate::jobs::volumes::VOLUMES_FOLDER,
 ];

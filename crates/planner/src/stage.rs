@@ -77,6 +77,8 @@ pub struct Split {
     pub key: Option<String>,
     /// For a join, roughly how many rows the key will give, where that is many more than it reads.
     pub joined_rows: Option<f64>,
+    /// For a join, how many pairs it must try, of those that are counted or well sampled.
+    pub sure_pairs: f64,
     /// For a window with a wide sliding frame, the most bytes that one piece reads of the others.
     pub frame_bytes: Option<u64>,
     /// If the partition could not be split, the name of what needed it whole.

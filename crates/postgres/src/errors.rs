@@ -69,7 +69,8 @@ fn sqlstate(code: Code) -> Option<&'static str> {
         Code::AmbiguousColumn => "42702",
         Code::ReadOnly => "25006",
         Code::OutputExists => "58P02",
-        Code::Cancelled => CANCELLED,
+        Code::Cancelled | Code::Timeout => CANCELLED,
+        Code::MaxCpu => "53400",
         _ => return None,
     })
 }

@@ -6,6 +6,7 @@
 //! | `PUT /api/uploads/ID/NONCE` with an Arrow IPC stream, ahead of the submission with that id and nonce | [`FramePart`] |
 //! | `POST /api/aborted-runs` with a [`Submission`] | [`Submission::aborted_runs`], or `null` if the table does not tell at once |
 //! | `GET /api/jobs` | [`JobStatus`] of each recent job, newest first, as a [summary](JobStatus::summary) |
+//! | `GET /api/all-jobs?after=NEXT` | A [`JobsPage`] of all that are retained. The first needs no `after` |
 //! | `GET /api/jobs/ID?wait_ms=N` | [`JobStatus`], once the job has ended or the wait is over. A failure is checked against the job's table, unless `this_run=true` |
 //! | `POST /api/jobs/ID/cancel` | [`JobStatus`] |
 //! | `POST /api/jobs/ID/priority/N` | [`JobStatus`] |
@@ -27,6 +28,10 @@ use std::path::PathBuf;
 pub use reweave_codes::Code;
 use serde::{Deserialize, Serialize};
 
+use crate::Limits;
+
+/// How many ended jobs a listing shows of those that were given an id, and how many of the others.
+pub const LISTED_JOBS: usize = 200;
 const LISTED_SCRIPT_BYTES: usize = 16 << 10;
 /// A usual part, and one row of 16 MiB.
 pub const LARGEST_FRAME_PART: usize = 21 << 20;
@@ -177,7 +182,16 @@ pub struct JobStatus {
     pub ended_ms: Option<u64>,
     /// About how long the whole job has left, stages that are yet to be planned included.
     pub remaining_ms: Option<u64>,
-    /// Why a live job is not moving, in words.
+    /// The lower of its options and its user's.
+    pub limits: Limits,
+    /// When it should have committed.
+    pub deadline_ms: Option<u64>,
+    /// Whether it has had a `deadline_at_risk`, and a `deadline_missed`.
+    pub is_deadline_at_risk: bool,
+    pub has_missed_deadline: bool,
+    /// How many of its tasks compute just now. It is 0 in its first second.
+    pub slots: u32,
+    /// What holds a live job up, in words. Whose jobs are in its way comes after a colon.
     pub waiting_for: Option<String>,
     /// What the user should know of how the input is read, and of workers that could not read it.
     pub notices: Vec<String>,
@@ -214,10 +228,47 @@ pub struct JobStatus {
     pub lost_workers: Vec<String>,
     /// The shuffle bytes that went from one zone to another. They are not logged, so a new coordinator counts from 0.
     pub cross_zone_bytes: u64,
+    /// The sums over its stages, which a summary keeps.
+    #[serde(flatten)]
+    pub cost: Cost,
     pub stages: Vec<StageStatus>,
 }
 
+/// Summaries in no order. A job may be on two pages.
+#[derive(Serialize, Deserialize)]
+pub struct JobsPage {
+    pub jobs: Vec<JobStatus>,
+    /// What to ask for next, unless this is the last.
+    pub next: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Cost {
+    pub cpu_ms: u64,
+    pub tasks: u64,
+    /// Tasks that were started more than once.
+    pub reruns: u64,
+    /// What the finished tasks that read no shuffle were planned to read.
+    pub scanned_bytes: u64,
+    /// What finished tasks wrote, to shuffles and as the result.
+    pub written_bytes: u64,
+}
+
 impl JobStatus {
+    /// With these stages, and their [`Cost`].
+    pub fn with_stages(self, stages: Vec<StageStatus>) -> JobStatus {
+        let total = |part: fn(&StageStatus) -> u64| stages.iter().map(part).sum();
+        let cost = Cost {
+            cpu_ms: total(|stage| stage.cpu_ms),
+            tasks: total(|stage| stage.tasks.into()),
+            reruns: total(|stage| stage.rerun.into()),
+            scanned_bytes: total(|stage| if stage.inputs.is_empty() { stage.finished_input_bytes } else { 0 }),
+            written_bytes: total(|stage| stage.bytes_out),
+        };
+        JobStatus { stages, cost, ..self }
+    }
+
     /// Tells it from other users' jobs with its id.
     pub fn full_name(&self) -> String {
         format!("{}/{}", self.user, self.id)
@@ -306,7 +357,7 @@ pub struct StageStatus {
     pub rows_in: u64,
     pub rows_out: u64,
     pub bytes_out: u64,
-    /// The CPU time of all attempts that finished, reruns included.
+    /// The CPU time of all attempts, also of those that run now, have failed or were stopped.
     pub cpu_ms: u64,
     pub planned_ms: u64,
     pub finished_ms: Option<u64>,

@@ -150,6 +150,24 @@ impl Client {
         parse(self.get_checked("jobs").await?)
     }
 
+    /// As [`Self::jobs`], but all that are retained.
+    pub async fn all_jobs(&self) -> Result<Vec<JobStatus>, Problem> {
+        let (mut jobs, mut next) = (Vec::new(), Some(String::new()));
+        while let Some(after) = next {
+            let after: String = after.bytes().map(|byte| format!("%{byte:02x}")).collect();
+            let path = format!("all-jobs?after={after}");
+            let page: crate::api::JobsPage = parse(self.request(Method::GET, &path, CHECK_TIME, Bytes::new()).await?)?;
+            jobs.extend(page.jobs);
+            next = page.next;
+        }
+        // The latest news of an id's latest run comes first, and counts.
+        jobs.reverse();
+        jobs.sort_by(|a: &JobStatus, b| (b.submitted_ms, &b.id).cmp(&(a.submitted_ms, &a.id)));
+        let mut ids = std::collections::HashSet::new();
+        jobs.retain(|job| ids.insert(job.full_name()));
+        Ok(jobs)
+    }
+
     /// As [`Self::jobs`], but no table is asked.
     pub async fn jobs_on_record(&self) -> Result<Vec<JobStatus>, Problem> {
         parse(self.get("jobs").await?)

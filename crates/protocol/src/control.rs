@@ -55,6 +55,8 @@ pub enum FromWorker {
     },
     /// The bytes that it has fetched from other zones for each job, since it last said so.
     Crossed(Vec<(JobId, u64)>),
+    /// The milliseconds of CPU that each attempt has used so far, of those that run or have just ended without a result.
+    Spent(Vec<(AttemptId, u64)>),
 }
 
 /// Where outputs may be saved.

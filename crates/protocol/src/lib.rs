@@ -6,6 +6,7 @@ pub mod control;
 pub mod fetch;
 pub mod frames;
 pub mod http;
+mod limits;
 mod listener;
 pub mod outline;
 mod peer;
@@ -16,6 +17,7 @@ mod tests;
 mod users;
 
 pub use client::Client;
+pub use limits::{Limits, parse_span_ms};
 pub use listener::Listener;
 pub use security::{Gate, Security, Stream};
 pub use strangers::{Stranger, Strangers};

@@ -34,7 +34,7 @@ pub struct Security {
     /// The secret that workers show to the coordinator and to each other
     #[arg(long, env = "REWEAVE_WORKER_TOKEN", hide_env_values = true, value_name = "SECRET")]
     pub worker_token: Option<String>,
-    /// Who may use the cluster: one `name token` a line, which `admin` or `priority=N` may follow
+    /// Who may use the cluster: one `name token` a line, which `admin` or `priority=N`, `timeout=1h` and `max_cpu=10m` may follow
     #[arg(long, env = "REWEAVE_USERS", value_name = "FILE")]
     pub users: Option<PathBuf>,
     /// Serve TLS with this PEM certificate chain

@@ -170,9 +170,9 @@ fn a_token_admits_only_its_bearer_and_is_never_printed() {
     let gate = with_users("# The night shift\nada secret-a admin\n\nbob secret-b\n").unwrap();
     assert_eq!(
         gate.identify(Some("secret-a")),
-        Some(User { name: "ada".into(), admin: true, highest_priority: i32::MAX })
+        Some(User { name: "ada".into(), admin: true, highest_priority: i32::MAX, ..User::default() })
     );
-    assert_eq!(gate.identify(Some("secret-b")), Some(User { name: "bob".into(), admin: false, highest_priority: 0 }));
+    assert_eq!(gate.identify(Some("secret-b")), Some(User { name: "bob".into(), ..User::default() }));
     for token in [None, Some(""), Some("secret"), Some("secret-ab")] {
         assert!(gate.identify(token).is_none() && !gate.admits_worker(token));
     }

@@ -4,6 +4,7 @@
 
 use std::path::Path;
 
+use crate::Limits;
 use crate::api::{Problem, ProblemKind};
 use crate::security::is_token;
 
@@ -13,23 +14,33 @@ pub const ANONYMOUS: &str = "anonymous";
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct User {
     pub name: String,
-    /// An admin may fetch the rows of other users' jobs, cancel them and change their priority, and has no limits of
-    /// their own.
+    /// An admin may fetch the rows of other users' jobs, cancel them and change their priority, and may have any
+    /// number of jobs.
     pub admin: bool,
     /// The highest priority that this user's jobs may ask for.
     pub highest_priority: i32,
+    /// The most that each of their jobs may take, even if they are an admin.
+    pub limits: Limits,
 }
 
 impl User {
     /// `rights` are the words after the token in the users file.
     pub(crate) fn new(name: &str, rights: &[&str]) -> Option<Self> {
-        let (admin, highest_priority) = match rights {
+        let (mut limits, mut others) = (Limits::default(), Vec::new());
+        for &right in rights {
+            match right.split_once('=').filter(|(name, _)| Limits::NAMES.contains(name)) {
+                Some((name, _)) if rights.iter().filter(|other| other.starts_with(name)).count() > 1 => return None,
+                Some((name, value)) => limits.set(name, value).ok()?,
+                None => others.push(right),
+            }
+        }
+        let (admin, highest_priority) = match others[..] {
             [] => (false, 0),
             ["admin"] => (true, i32::MAX),
             [right] => (false, right.strip_prefix("priority=")?.parse().ok().filter(|&it| it >= 0)?),
             _ => return None,
         };
-        Some(Self { name: name.to_owned(), admin, highest_priority })
+        Some(Self { name: name.to_owned(), admin, highest_priority, limits })
     }
 
     pub fn check_priority(&self, priority: i32) -> Result<(), Problem> {
@@ -78,10 +89,12 @@ fn parse_line(line: &str) -> Result<(User, &str), &'static str> {
         [name, token, rights @ ..] if is_token(token) => User::new(name, rights).map(|user| (user, *token)),
         _ => None,
     };
-    let (user, token) = entry.ok_or("expected `name token`, then `admin`, `priority=N` or nothing")?;
+    let (user, token) = entry.ok_or(
+        "expected `name token`, then `admin`, `priority=N` or nothing, and any of `timeout=1h` and `max_cpu=10m`",
+    )?;
     // Anybody could guess the word that comes second if a template has left the token out.
-    if token == "admin" || token.starts_with("priority=") || token.starts_with('#') {
-        return Err("a token must not be `admin`, or begin with `priority=` or `#`");
+    if token == "admin" || ["priority=", "timeout=", "max_cpu=", "#"].iter().any(|word| token.starts_with(word)) {
+        return Err("a token must not be `admin`, or begin with `priority=`, `timeout=`, `max_cpu=` or `#`");
     }
     Ok((user, token))
 }

@@ -84,6 +84,7 @@ mod ledger;
 mod limps;
 mod locations;
 mod need;
+mod occupancy;
 mod offers;
 mod overflow;
 mod preemption;
@@ -108,6 +109,7 @@ mod zones;
 
 pub use api::*;
 pub use config::*;
+pub use occupancy::{Holding, Occupancy};
 pub use prepared::PreparedShape;
 pub use readings::{FileSpan, MOST_CACHED_PARTS};
 pub use vocabulary::*;

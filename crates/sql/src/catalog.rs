@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use reweave_functions::session_state;
 use reweave_storage::Stores;
+use reweave_tables::Table;
 use reweave_warehouse::{User, Warehouse};
 
 use crate::information_schema::Listing;
@@ -28,6 +29,7 @@ pub struct Catalog {
     pub(crate) warehouse: Option<Arc<Warehouse>>,
     pub(crate) user: User,
     pub(crate) frames: Pinned,
+    pub(crate) jobs: Option<Arc<Table>>,
 }
 
 impl Catalog {
@@ -53,6 +55,15 @@ impl Catalog {
             Some(_) => Err(crate::Error::BadScript(format!("two data frames are named {name}, if case is ignored"))),
             None => Ok(()),
         }
+    }
+
+    /// Gives `system.jobs` its rows, which are stored as a data frame's. Without any parts it is empty.
+    pub async fn add_jobs(&mut self, parts: Vec<reweave_tables::File>, stores: &Stores) -> Result<()> {
+        self.jobs = Some(match parts.is_empty() {
+            true => crate::system_jobs::without_rows(),
+            false => reweave_tables::frames::pin_typed("system.jobs", parts, stores).await?.into(),
+        });
+        Ok(())
     }
 
     /// The warehouse's schemas, and all tables and views in order of name.

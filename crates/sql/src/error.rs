@@ -16,6 +16,9 @@ pub enum Error {
     /// One that programs can tell from others.
     #[error("{1}")]
     Coded(Code, String),
+    /// The script reads `system.jobs`, and must be prepared again [with its rows](crate::Catalog::add_jobs).
+    #[error("the rows of system.jobs are not at hand")]
+    NeedsJobs,
 }
 
 impl Error {
@@ -26,7 +29,7 @@ impl Error {
     pub fn code(&self) -> Code {
         match self {
             Error::BadScript(_) => Code::BadScript,
-            Error::Storage(_) => Code::Failed,
+            Error::Storage(_) | Error::NeedsJobs => Code::Failed,
             Error::Coded(code, _) => *code,
         }
     }

@@ -41,6 +41,7 @@ mod stored;
 mod stored_parameters;
 mod subqueries;
 mod syntax;
+mod system_jobs;
 mod target;
 #[cfg(test)]
 mod tests;
@@ -84,6 +85,7 @@ pub use search_path::{Purpose, Reading, SearchPath, count_placeholders};
 use source::Source;
 pub use source::check_single_values;
 pub use statements::{Declared, Statement, declared_by, split};
+pub use system_jobs::schema_of_system_jobs;
 pub use warehouse::browse::Wanted;
 pub use warehouse::change::{NOT_STORED, Outputs};
 use warehouse::excerpt::{Excerpt, Reader};
@@ -148,6 +150,9 @@ pub async fn prepare(
     scope.refuse_foreign_settings(folder)?;
     scope.refuse_copy_to_name(folder)?;
     let mut tables = scope.pin(folder, stores).await?;
+    if let Some(jobs) = tables.get_mut(system_jobs::KEY) {
+        *jobs = catalog.jobs.clone().ok_or(Error::NeedsJobs)?;
+    }
     // An edit must see nothing older than its own table, and that includes what its names mean. It is prepared again.
     if tables.contains_key(edits::TARGET) && warehouse.is_outdated_for(&script).await? {
         return Err(reweave_tables::Error::Transient("a name that the statement uses has just changed".into()).into());

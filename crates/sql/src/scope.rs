@@ -47,7 +47,10 @@ use crate::source::SourceSpan;
 use crate::syntax::tables_in;
 use crate::target::TargetColumns;
 use crate::upkeep::{Intent, own_columns};
-use crate::{Dialect, Error, Result, desugar, edits, file_names, information_schema, optimizer, own_names, path_table};
+use crate::{
+    Dialect, Error, Result, desugar, edits, file_names, information_schema, optimizer, own_names, path_table,
+    system_jobs,
+};
 
 pub struct Scope<'a> {
     pub state: &'a SessionState,
@@ -83,6 +86,7 @@ enum Resolved {
     /// The same in one of the catalog's views, where it does not depend on the client's folder.
     CatalogPath(String),
     InformationSchema(String),
+    SystemJobs,
 }
 
 impl Resolved {
@@ -90,6 +94,7 @@ impl Resolved {
         match self {
             Resolved::Table(index) | Resolved::View(index) => index.to_string(),
             Resolved::Path(name) | Resolved::InformationSchema(name) => name.clone(),
+            Resolved::SystemJobs => system_jobs::KEY.into(),
             Resolved::CatalogPath(name) => format!("{name} of the catalog"),
         }
     }
@@ -159,6 +164,7 @@ impl<'a> Scope<'a> {
         // An edit counts as made before the appends that it has not seen. So no other table may be older than its own.
         let target = self.pin_target(folder, &moment).await?;
         let mut pinned = if lists_columns { self.pin_readable(folder, stores).await? } else { Pinned::new() };
+        pinned.extend(reached.get(&Resolved::SystemJobs).map(|it| (it.key(), system_jobs::without_rows())));
         let locations = reached.iter().flat_map(|it| self.locations_of(it, folder)).flatten().collect_vec();
         lifted_for(moment.expect(&locations)).await;
         for (key, table) in self.pin_all(reached, folder, &moment).await {
@@ -240,7 +246,7 @@ impl<'a> Scope<'a> {
                     async move { path_table::define(locate_input(location, folder)?, moment.stores).await }
                         .right_future()
                 }
-                Resolved::View(_) | Resolved::InformationSchema(_) => return None,
+                Resolved::View(_) | Resolved::InformationSchema(_) | Resolved::SystemJobs => return None,
             };
             let table = async move { Ok(Arc::new(moment.pin(&definition.await?).await?)) };
             Some(table.map(|table| (meaning.key(), table)))
@@ -265,6 +271,7 @@ impl<'a> Scope<'a> {
             None if name.schema() == Some("information_schema") => {
                 Some(Resolved::InformationSchema(name.table().into()))
             }
+            None if system_jobs::is_named(name) => Some(Resolved::SystemJobs),
             None if name.schema().is_some() || !is_path(name.table()) => None,
             None if self.is_in_catalog(visible) => Some(Resolved::CatalogPath(name.table().into())),
             None => Some(Resolved::Path(name.table().into())),
@@ -306,7 +313,7 @@ impl<'a> Scope<'a> {
                 let earlier = self.declarations[..index].iter().filter(is_namesake).count();
                 (earlier > 0 || is_path(name.table())).then(|| format!("{name} ({})", earlier + 1))
             }
-            Resolved::CatalogPath(_) => Some(meaning.key()),
+            Resolved::CatalogPath(_) | Resolved::SystemJobs => Some(meaning.key()),
             _ => None,
         }
     }

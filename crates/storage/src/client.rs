@@ -21,6 +21,8 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(300);
 const UPLOAD_BYTES: usize = 1 << 20;
 pub(crate) const LONGEST_BACKOFF: Duration = Duration::from_secs(5);
 const PAUSES_AFTER_REFUSAL: [Duration; 2] = [Duration::from_millis(10), Duration::from_millis(100)];
+/// Amazon's service for roles gives these with the status 400, which the library takes as final. The last is an identity provider's outage.
+const THROTTLING: [&str; 4] = ["Throttling", "ThrottlingException", "RequestLimitExceeded", "IDPCommunicationError"];
 
 /// Making a client loads the system's certificates, which is too slow to do for each of many buckets.
 #[derive(Clone, Debug)]
@@ -126,6 +128,12 @@ impl SharedClient {
         let body = body.bytes().await.map_err(failed)?;
         let text = String::from_utf8_lossy(&body);
         let body = match () {
+            () if status == 400 && THROTTLING.contains(&text_after("<Code>", &text)) => {
+                let code = gist_of(&text);
+                *self.last_failure.lock() = Some((Instant::now(), format!("credentials from {server}: {code}")));
+                head.status = 429.try_into().expect("it is a status");
+                code.into()
+            }
             () if is_error => gist_of(&text).into(),
             () if is_listing && status.is_success() && !is_page(&text) => {
                 return Err(failed(with_retry("the answer is no sound page of a listing")));

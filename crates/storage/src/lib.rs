@@ -9,6 +9,7 @@ mod buckets;
 mod client;
 mod confined;
 mod create;
+mod credentials;
 mod disk;
 mod folder;
 mod folder_upload;
@@ -42,6 +43,7 @@ use url::Url;
 pub use amend::touch;
 pub use braces::expand_braces;
 pub use create::{NumberedFiles, create_if_absent, delete_if_present, get_if_present, probe_create_if_absent};
+pub use credentials::{Cloud, Lender, Loan, NoCredentials};
 pub use disk::{NOT_A_FILE, SeenFolders, agree_but_for_inodes, inode_in, is_named_as_upload, version_on_disk};
 pub use folder::DATA_DRAFT_PREFIX;
 pub use held_folder::HeldFolder;
@@ -118,11 +120,21 @@ pub struct Stores {
 impl Stores {
     /// Call this on the runtime that is to do the network I/O. The stores work from any runtime afterwards.
     pub fn new(options: &StorageOptions) -> Result<Arc<Stores>> {
+        Self::with_lender(options, None)
+    }
+
+    /// The stores of a process that asks no cloud for credentials itself, if it has a `lender`.
+    pub fn with_lender(options: &StorageOptions, lender: Option<Lender>) -> Result<Arc<Stores>> {
         let runtime = Handle::current();
         let (readable, writable) = options.allowed()?;
-        let buckets = Buckets::new(options.endpoints()?, runtime.clone());
+        let buckets = Buckets::new(options.endpoints()?, lender, runtime.clone());
         let (readable, writable) = (Arc::new(readable), Arc::new(writable));
         Ok(Arc::new(Stores { readable, writable, buckets, runtime }))
+    }
+
+    /// This process's credentials, for a child's [lender](Self::with_lender).
+    pub async fn lend(&self, cloud: Cloud) -> Loan {
+        self.buckets.lend(cloud).await
     }
 
     fn allowed(&self, access: Access) -> Arc<Allowed> {

@@ -195,6 +195,13 @@ pub async fn pin(name: &str, parts: Vec<File>, stores: &Stores) -> Result<Table>
     Ok(Table { files: parts, ..table })
 }
 
+/// As [`pin`], for rows whose columns have their types whether or not they have values.
+pub async fn pin_typed(name: &str, parts: Vec<File>, stores: &Stores) -> Result<Table> {
+    let mut table = pin(name, parts, stores).await?;
+    table.layout.options.untyped.clear();
+    Ok(table)
+}
+
 /// The type of a frame's column with NULL for the parts of which the frame's first part has no value, if there are any.
 pub fn sampled_type<'a>(table: &'a Table, column: &str) -> Option<&'a DataType> {
     let untyped = &table.layout.options.untyped;

@@ -1,6 +1,6 @@
 // One job: how it stands, its stages, and where its time went.
 
-import { badge, bytes, clock, compact, duration, element, exact, fill, plural, stageColor, table } from "./parts.js";
+import { badge, bytes, clock, compact, deadline, duration, element, exact, fill, plural, stageColor, table } from "./parts.js";
 import { timelineView } from "./timeline.js";
 
 const ROW_HEIGHT = 28;
@@ -40,16 +40,17 @@ function headline({ status, now_ms }) {
   if (commit) story.push(`Committed ${plural(commit.rows, "row")} to ${commit.location} as version ${commit.version}.`);
   if (status.skipped_lines) story.push(`Skipped ${plural(status.skipped_lines, "malformed line")}.`);
   story.push(...status.skipped_examples.map((example) => `${example}.`));
-  if (waiting_for) story.push(`Waiting for ${waiting_for}.`);
   const caveat = { id: "left", title: "For the whole job, at its recent pace. Stages that are yet to be planned are estimated." };
   return [
     element("div.title", element("h1", status.id, badge(status.state)), element("p.quiet", story.join(" "))),
     fact(duration(now_ms - status.submitted_ms), "elapsed"),
     typeof status.remaining_ms === "number" && fact(duration(status.remaining_ms), "left in the job", caveat),
-    fact(duration(total("cpu_ms")), "of CPU"),
+    status.deadline_ms !== null && fact(deadline(status), "deadline"),
+    fact(duration(status.cpu_ms), status.limits.max_cpu_ms ? `of CPU, at most ${duration(status.limits.max_cpu_ms)}` : "of CPU"),
     fact(exact(total("tasks")), "tasks"),
     fact(exact(total("rerun")), "run again"),
     fact(exact(status.lost_workers.length), status.lost_workers.length === 1 ? "worker lost" : "workers lost"),
+    waiting_for && element("p.waiting", `Waiting for ${waiting_for}.`),
     error && element("pre.error", error),
   ];
 }

@@ -2,7 +2,7 @@
 // "#workers" the workers, and "#job=ID" one job, with the zoom of its timeline in further parameters.
 
 import { jobView } from "./job.js";
-import { badge, bytes, clock, duration, element, exact, fill, plural, table } from "./parts.js";
+import { badge, bytes, clock, deadline, duration, element, exact, fill, plural, table } from "./parts.js";
 
 const REFRESH_MS = 1000;
 const CHECK_MS = 60_000;
@@ -56,8 +56,11 @@ function showJobs(all) {
     ["Priority", (job) => job.priority || "", "number"],
     ["Submitted", (job) => clock(job.submitted_ms)],
     ["Time", (job) => duration((job.ended_ms ?? Date.now()) - job.submitted_ms), "number"],
+    ["CPU", (job) => duration(job.cpu_ms), "number"],
+    ["Slots", (job) => job.slots || "", "number"],
+    ["Deadline", deadline],
     ["Workers lost", (job) => job.lost_workers.length || "", "number"],
-    ["", (job) => outcome(job).slice(0, 300), "rest"],
+    ["", (job) => element("span", { title: outcome(job).slice(0, 1000) }, outcome(job).slice(0, 300)), "rest"],
   ];
   const empty = (advice) => element("p.quiet", search.value ? `None of the ${all.length} newest jobs match.` : advice);
   const list = (title, jobs, advice) =>

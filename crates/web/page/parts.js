@@ -35,6 +35,17 @@ export function fill(parent, ...contents) {
 
 export const badge = (state) => element(`span.badge.${state}`, state.replace("_", " "));
 
+/** How a job stands against its deadline, if it has one. */
+export function deadline(job) {
+  if (job.deadline_ms === null) return "";
+  const left = job.deadline_ms - (job.ended_ms ?? Date.now());
+  const title = { title: clock(job.deadline_ms) };
+  if (job.error) return element("span.late", title, "not met");
+  if (left < 0) return element("span.late", title, `missed by ${duration(-left)}`);
+  if (job.ended_ms) return element("span", title, "met");
+  return element(job.is_deadline_at_risk ? "span.late" : "span", title, `${job.is_deadline_at_risk ? "at risk, " : ""}in ${duration(left)}`);
+}
+
 // Orange and red are kept for reruns and losses.
 const STAGE_COLORS = ["#4269b0", "#3aa392", "#8f6cc4", "#5aaede", "#77a94b", "#56627f", "#c47fb8", "#24798c"];
 export const stageColor = (stage) => STAGE_COLORS[stage % STAGE_COLORS.length];

@@ -17,6 +17,7 @@ mod block_store;
 mod budget;
 mod client;
 mod copy;
+mod cpu;
 mod dial;
 mod event;
 mod feed;
@@ -143,7 +144,7 @@ impl Worker {
         let mut storage = options.storage.clone();
         storage.keep_files_private(options.security.tls_key.as_deref());
         let (stores, gate) = (Stores::new(&storage)?, options.security.load()?);
-        let overflow = overflow::Access::new(stores.clone());
+        let (overflow, lender) = (overflow::Access::new(stores.clone()), stores.clone());
         stores.check_credential_files()?;
         gate.guard_secrets(move |file| Ok(stores.check_secret(file)?))?;
         let (events, receiver) = Events::channel();
@@ -164,7 +165,7 @@ impl Worker {
             block_store: BlockStore::new(budget.index_bytes, budget.open_outputs, &meter),
             client: Client::new(budget.fetches, budget.pooled),
             overflow,
-            slots: Slots::start(budget, storage, cache, slot_arguments, &meter),
+            slots: Slots::start(budget, storage, cache, lender, slot_arguments, &meter),
             staging_bytes: Arc::new(Semaphore::new(budget.staging_bytes)),
             prefetch_bytes: Arc::new(Semaphore::new(budget.prefetch_bytes)),
             prefetch_turns: Semaphore::new(pace::TURNS),

@@ -178,7 +178,11 @@ impl Session {
         }
         let heartbeat = self.measure();
         self.tell(News::Heartbeat(heartbeat));
+        let spent = self.worker.slots.cpu().take_readings();
         let Some(connection) = &self.connection else { return };
+        if !spent.is_empty() {
+            connection.link.send(FromWorker::Spent(spent));
+        }
         if self.dialling.is_none() && connection.last_heard.elapsed() > SILENCE {
             self.redial(Some(connection.link.address.clone()));
         }

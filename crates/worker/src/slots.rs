@@ -20,12 +20,13 @@ use reweave_cache::Cache;
 use reweave_child::{Child, Exit, Sender, exceeds, is_runnable, own_private_bytes, private_bytes};
 use reweave_protocol::fetch::CHUNK_BYTES;
 use reweave_scheduler::{AttemptId, Failure};
-use reweave_storage::StorageOptions;
+use reweave_storage::{StorageOptions, Stores};
 use tokio::sync::{oneshot, watch};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use crate::budget::Budget;
+use crate::cpu::CpuMeter;
 use crate::feed::{self, Feed};
 use crate::folder::TempPath;
 use crate::meter::{Call, Calls, Clock, Meter, Usage};
@@ -98,9 +99,12 @@ struct Shared {
     budget: Budget,
     storage: StorageOptions,
     cache: Option<Cache>,
+    /// The worker's own, whose credentials its processes borrow.
+    lender: Arc<Stores>,
     arguments: &'static [&'static str],
     /// For each slot, the calls that its tasks make to the disk.
     disk_calls: Vec<Calls<()>>,
+    cpu: CpuMeter,
     state: Mutex<State>,
     /// Changes whenever work has come or gone. Its receivers lock the state, so a sender must not hold that lock.
     changed: watch::Sender<()>,
@@ -119,13 +123,15 @@ impl Slots {
         budget: Budget,
         storage: StorageOptions,
         cache: Option<Cache>,
+        lender: Arc<Stores>,
         arguments: &'static [&'static str],
         meter: &Meter,
     ) -> Self {
         let state = State { slots: (0..budget.slots).map(|_| Slot::default()).collect(), queue: BTreeMap::new() };
-        let (state, (changed, stopped)) = (Mutex::new(state), Default::default());
+        let (state, (cpu, changed, stopped)) = (Mutex::new(state), Default::default());
         let disk_calls = (0..budget.slots).map(|_| meter.disk_calls()).collect();
-        let shared = Arc::new(Shared { budget, storage, cache, arguments, disk_calls, state, changed, stopped });
+        let shared =
+            Arc::new(Shared { budget, storage, cache, lender, arguments, disk_calls, cpu, state, changed, stopped });
         let mut tasks: JoinSet<()> = (0..budget.slots as usize).map(|slot| shared.clone().run_slot(slot)).collect();
         let watching = shared.clone();
         tasks.spawn(async move { watching.stopped.run_until_cancelled(watching.watch_memory()).await.unwrap_or(()) });
@@ -153,6 +159,10 @@ impl Slots {
             Usage { idle_attempts: slot.attempt.filter(|_| is_idle).into_iter().collect(), ..usage }
         };
         self.shared.state.lock().slots.iter_mut().map(read).fold(Usage::default(), Usage::add)
+    }
+
+    pub fn cpu(&self) -> &CpuMeter {
+        &self.shared.cpu
     }
 
     /// Waits for a slot, of which the lowest rank gets the next, and runs the work. Dropping the future aborts it.
@@ -253,12 +263,13 @@ impl Shared {
             let Waiting { work, mut reply, .. } = tokio::select! {
                 biased;
                 () = too_large.cancelled() => break,
-                _ = process.receive() => break tokio::time::sleep(RESTART_PAUSE).await,
+                _ = self.receive(&mut process) => break tokio::time::sleep(RESTART_PAUSE).await,
                 waiting = self.next_work(slot) => waiting,
             };
-            let (Work { assignment, mut feeds, store_rows, on_start, paths: [output, _scratch], .. }, began) =
+            let (Work { attempt, assignment, mut feeds, store_rows, on_start, paths: [output, _scratch], .. }, began) =
                 (work, Instant::now());
             let (lengths, blocks) = feed::take_small(&mut feeds, self.budget.input_chunk_bytes);
+            self.cpu.begin(attempt, process.id);
             process.sender.send_with(&ToProcess::Run(assignment, lengths), blocks);
             on_start();
             let mut disk_call = None;
@@ -269,6 +280,7 @@ impl Shared {
                 () = too_large.cancelled() => Err(Exit::OutOfMemory),
                 () = reply.closed() => Err(Exit::Killed),
             };
+            self.cpu.end(attempt, matches!(ended, Ok(Ok(_))));
             match ended {
                 Ok(outcome) => {
                     let finished = |(computed, report)| Finished { computed, report, output, elapsed: began.elapsed() };
@@ -279,7 +291,10 @@ impl Shared {
                     // Killing a task that hangs on the disk would end its stall, and the worker would seem well again.
                     if disk_call.is_some() {
                         let answer = async {
-                            while !matches!(process.receive().await, Ok((FromProcess::OnDisk(false), _)) | Err(_)) {}
+                            while !matches!(
+                                self.receive(&mut process).await,
+                                Ok((FromProcess::OnDisk(false), _)) | Err(_)
+                            ) {}
                         };
                         too_large.run_until_cancelled(answer).await;
                     }
@@ -301,6 +316,16 @@ impl Shared {
         process.kill().await;
         self.state.lock().slots[slot].process = None;
         self.free(slot);
+    }
+
+    /// The process's next message, other than a request for credentials. It is safe to cancel.
+    async fn receive(&self, process: &mut Process) -> Result<(FromProcess, Bytes), Exit> {
+        loop {
+            let message = process.receive().await?;
+            let (FromProcess::NeedsCredentials(cloud), _) = message else { return Ok(message) };
+            let (lender, sender) = (self.lender.clone(), process.sender.clone());
+            tokio::spawn(async move { sender.send(&ToProcess::Credentials(cloud, lender.lend(cloud).await)) });
+        }
     }
 
     async fn next_work(&self, slot: usize) -> Waiting {
@@ -335,7 +360,7 @@ impl Shared {
         let feeds: Vec<_> = feeds.into_iter().map(|feed| (feed.is_in_memory, Arc::new(Mutex::new(feed)))).collect();
         let mut answers = JoinSet::new();
         loop {
-            let (message, payload) = process.receive().await?;
+            let (message, payload) = self.receive(process).await?;
             while answers.try_join_next().is_some() {}
             let sender = process.sender.clone();
             let answer = move |number, outcome: io::Result<(Vec<Bytes>, bool)>| match outcome {
@@ -344,6 +369,7 @@ impl Shared {
             };
             match message {
                 FromProcess::Done(outcome) => return Ok(outcome.map(|computed| (computed, payload))),
+                FromProcess::NeedsCredentials(_) => unreachable!("it has been answered"),
                 FromProcess::Waiting(is_waiting) => self.state.lock().slots[slot].clock.set_busy(!is_waiting),
                 FromProcess::OnDisk(is_calling) => *disk_call = is_calling.then(|| self.disk_calls[slot].begin(())),
                 FromProcess::Request(number, Request::Blocks(read)) => {

@@ -19,7 +19,7 @@ use reweave_child::Sender;
 use reweave_operators::{Context, Error, HeadStart, Limits, Report, STACK_BYTES, Sink, StagePlan, Task};
 use reweave_scheduler::{Digest, Failure};
 use reweave_shuffle::Staged;
-use reweave_storage::{StorageOptions, Stores};
+use reweave_storage::{Cloud, Lender, Loan, NoCredentials, StorageOptions, Stores};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -64,11 +64,14 @@ pub enum ToProcess {
     Run(Assignment, Vec<Option<usize>>),
     /// The answer to the request with this number, and whether it ends its read. What was asked for is the payload.
     Answer(u64, Result<bool, String>),
+    Credentials(Cloud, Loan),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum FromProcess {
     Request(u64, Request),
+    /// It may come at any time, since files are downloaded between tasks too.
+    NeedsCredentials(Cloud),
     /// The task has begun to wait for a store, or goes on again.
     Waiting(bool),
     /// The task has begun a call to the worker's disk, or that call has ended.
@@ -113,7 +116,9 @@ pub async fn serve_tasks(engine: Engine, keep_up_to: fn(u64)) -> anyhow::Result<
     reweave_child::limit_this_process(memory_limit);
     keep_up_to(usual_bytes);
     cache.into_iter().for_each(Cache::install);
-    let (stores, requests, plans) = (Stores::new(&storage)?, Mutex::default(), Mutex::default());
+    let borrowers = Borrowers::default();
+    let stores = Stores::with_lender(&storage, Some(lender(worker.clone(), borrowers.clone())))?;
+    let (requests, plans) = (Mutex::default(), Mutex::default());
     let process = Arc::new(Process { worker, stores, requests, plans });
     let ((queue, tasks), computing) = (mpsc::channel(), process.clone());
     let thread = std::thread::Builder::new().name(TASK_THREAD.into()).stack_size(STACK_BYTES);
@@ -138,6 +143,7 @@ pub async fn serve_tasks(engine: Engine, keep_up_to: fn(u64)) -> anyhow::Result<
                 let sent = queue.send((downloads.remove(&assignment.tag), assignment, staged));
                 ensure!(sent.is_ok(), "the thread that runs tasks has ended");
             }
+            ToProcess::Credentials(cloud, loan) => drop(borrowers.lock().remove(&cloud).map(|it| it.send(loan))),
             ToProcess::Answer(number, outcome) => {
                 if let Some(request) = process.requests.lock().remove(&number) {
                     let _ = request.send(outcome.map(|is_last| (payload, is_last)).map_err(io::Error::other));
@@ -146,6 +152,18 @@ pub async fn serve_tasks(engine: Engine, keep_up_to: fn(u64)) -> anyhow::Result<
         }
     }
     Ok(())
+}
+
+/// Who waits for the worker's credentials. The stores ask for each cloud's only once at a time.
+type Borrowers = Arc<Mutex<HashMap<Cloud, oneshot::Sender<Loan>>>>;
+
+fn lender(worker: Sender<FromProcess>, borrowers: Borrowers) -> Lender {
+    Arc::new(move |cloud| {
+        let (borrower, loan) = oneshot::channel();
+        borrowers.lock().insert(cloud, borrower);
+        worker.send(&FromProcess::NeedsCredentials(cloud));
+        loan.map(|loan| loan.map_err(|error| NoCredentials::of(&error))?).boxed()
+    })
 }
 
 impl Process {

@@ -14,7 +14,9 @@ use bytes::Bytes;
 use futures::FutureExt;
 use reweave_delta::commit::unqualified_id;
 use reweave_protocol::User;
-use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, StageOutline, Submission, WorkerStatus};
+use reweave_protocol::api::{
+    self, JobState, JobStatus, LISTED_JOBS, Problem, ProblemKind, StageOutline, Submission, WorkerStatus,
+};
 use reweave_scheduler::JobId;
 use reweave_sql::{Description, Listing, Wanted};
 use reweave_storage::{Stores, probe_create_if_absent};
@@ -26,21 +28,17 @@ use super::drain::Drain;
 use super::ids::{TABLE_PATIENCE, other_work};
 use super::names::resolve;
 use crate::active::Active;
-use crate::jobs::driver;
 use crate::jobs::event::Event;
 use crate::jobs::history::{DamagedRows, Forgotten, History, key_of};
 use crate::jobs::ledger::{Job, Waiters, wait_for};
-use crate::jobs::submission::{dialect_of, read_options, script_hash};
+use crate::jobs::submission::{dialect_of, limits_of, read_options, script_hash};
+use crate::jobs::{driver, waits};
 use crate::log::holder::Holder;
 use crate::log::record::JobRequest;
 use crate::log::{Fenced, Log, TAKEOVER_AFTER, Unreadable};
 use crate::planning::{Asker, Awaited, Output, Question};
 use crate::process::Process;
 
-/// How many ended jobs a listing shows of those that were given an id, and how many of the others.
-const LISTED_JOBS: usize = 200;
-/// Users are not told why a job waits until it has waited this long.
-const NOTICEABLE_WAIT_MS: u64 = 900;
 /// How long a request for events waits for those that are on their way into the log.
 const EVENTS_PATIENCE: Duration = Duration::from_secs(1);
 /// How long a submission waits for the job that has its id to read its table again, or to leave for the history.
@@ -227,6 +225,7 @@ impl Coordinator {
         let (active, name) = (self.active()?, submission.id.clone());
         let (submitted_ms, needs_waiter) = (api::unix_ms(), submission.needs_waiter);
         let script_hash = script_hash(&submission);
+        let (limits, deadline_ms) = limits_of(&submission, submitted_ms);
         let mut request = JobRequest {
             name: name.clone(),
             user: user.name.clone(),
@@ -234,6 +233,8 @@ impl Coordinator {
             priority,
             submitted_ms,
             needs_waiter,
+            limits: limits.within(user.limits),
+            deadline_ms,
         };
         let key = resolve(&active, &api::own_job(&name), user).await?;
         look_again_if_unknown(&active, &key).await;
@@ -390,9 +391,7 @@ impl Coordinator {
     /// Live jobs and the latest ended ones, newest first, without their stages.
     pub async fn jobs(&self) -> Result<Vec<JobStatus>, Problem> {
         let active = self.active()?;
-        let lacks_workers = active.decide(|state| state.is_waiting_for_workers());
-        let summary = |job: &Job| with_reason_to_wait(job.borrow().status.summary(), lacks_workers);
-        let mut jobs: Vec<_> = active.ledger.lock().jobs.values().map(summary).collect();
+        let mut jobs = waits::live_jobs(&active);
         // The two kinds are counted apart, or a few minutes of queries would push last night's job off the list.
         jobs.extend(active.history.newest(LISTED_JOBS, api::is_generated_id).await.map_err(unavailable)?);
         jobs.extend(active.history.newest(LISTED_JOBS, |id| !api::is_generated_id(id)).await.map_err(unavailable)?);
@@ -514,9 +513,9 @@ async fn look_again_if_unknown(active: &Active, key: &str) {
 pub(super) async fn status_in(active: &Active, key: &str) -> Result<JobStatus, Problem> {
     match find(active, key)? {
         Found::Past => active.history.status(key).await.map_err(unavailable),
-        Found::Live(_, job) => {
+        Found::Live(id, job) => {
             let status = job.borrow().full_status();
-            Ok(with_reason_to_wait(status, active.decide(|state| state.is_waiting_for_workers())))
+            Ok(waits::explain(active, id, status))
         }
     }
 }
@@ -537,17 +536,6 @@ pub(super) fn owned_by(user: &User, status: JobStatus) -> Result<JobStatus, Prob
         return Ok(status);
     }
     Err(Problem::new(ProblemKind::Forbidden, format!("job {} belongs to {}", status.id, status.user)))
-}
-
-fn with_reason_to_wait(mut status: JobStatus, lacks_workers: bool) -> JobStatus {
-    let reason = match status.state {
-        _ if api::unix_ms() < status.submitted_ms + NOTICEABLE_WAIT_MS => None,
-        JobState::Queued | JobState::Running if lacks_workers => Some("workers"),
-        JobState::Queued => Some("other jobs to finish"),
-        _ => None,
-    };
-    status.waiting_for = status.waiting_for.or(reason.map(String::from));
-    status
 }
 
 fn is_for_lack_of_room(error: &anyhow::Error) -> bool {

@@ -48,7 +48,7 @@ impl Coordinator {
     }
 
     /// Shows each job as its table does, as far as the tables answer in time.
-    pub(super) async fn checked_jobs(&self, mut jobs: Vec<JobStatus>, user: &User) -> Vec<JobStatus> {
+    pub(crate) async fn checked_jobs(&self, mut jobs: Vec<JobStatus>, user: &User) -> Vec<JobStatus> {
         let deadline = Instant::now() + TABLE_PATIENCE;
         let mut by_store = HashMap::<_, Vec<_>>::new();
         for run in &mut jobs {

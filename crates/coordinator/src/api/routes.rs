@@ -16,7 +16,9 @@ use axum::response::{AppendHeaders, IntoResponse, Response};
 use axum::routing::{get, post, put};
 use axum::{Extension, Json, Router};
 use futures::{StreamExt, TryFutureExt};
-use reweave_protocol::api::{FramePart, JobState, JobStatus, LARGEST_FRAME_PART, Problem, ProblemKind, own_job};
+use reweave_protocol::api::{
+    FramePart, JobState, JobStatus, JobsPage, LARGEST_FRAME_PART, Problem, ProblemKind, own_job,
+};
 use reweave_protocol::http::{accept_control, token};
 use reweave_protocol::{Gate, Stranger, User, control};
 use reweave_scheduler::JobId;
@@ -105,6 +107,7 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
         .route("/api/jobs/{job}/priority/{priority}", post(set_priority))
         .route("/api/jobs/{job}/events", get(events))
         .route("/api/jobs/{job}/rows/{part}", get(rows))
+        .route("/api/all-jobs", get(all_jobs))
         .route("/api/aborted-runs", post(aborted_runs))
         .route("/api/workers", get(workers))
         .route("/api/warehouse", get(async |here: Here| Json(here.warehouse())))
@@ -191,7 +194,10 @@ async fn metrics(here: Here) -> String {
     let jobs = active.as_ref().map(|active| active.ledger.lock().jobs.clone()).unwrap_or_default();
     let states: Vec<_> = jobs.values().map(|job| job.borrow().status.state).collect();
     let slots_wanted = jobs.values().map(|job| job.borrow().slots_wanted()).sum();
-    metrics::render(&here.process.counters.lock(), active.is_some(), &workers, &states, slots_wanted)
+    let is_at_risk = |status: &JobStatus| status.is_deadline_at_risk && !status.state.has_ended();
+    let at_risk = jobs.values().filter(|job| is_at_risk(&job.borrow().status)).count();
+    let deadlines = here.process.alerts.metrics(at_risk, active.is_some());
+    metrics::render(&here.process.counters.lock(), active.is_some(), &workers, &states, slots_wanted) + &deadlines
 }
 
 fn json<T>(answer: Result<T, Problem>) -> Answer<Json<T>> {
@@ -210,6 +216,7 @@ struct Parameters {
     own: bool,
     checked: bool,
     skip: usize,
+    after: String,
     ended_ms: Option<u64>,
 }
 
@@ -219,6 +226,10 @@ async fn jobs(here: Here, user: Asker, query: Query<Parameters>) -> Answer<Json<
         false => here.jobs().await?,
     };
     Ok(Json(jobs.into_iter().map(|job| here.shown_to(&user, job)).collect()))
+}
+
+async fn all_jobs(here: Here, user: Asker, query: Query<Parameters>) -> Answer<Json<JobsPage>> {
+    json(here.confirm_term().and_then(|()| here.jobs_page(&query.after, &user)).await)
 }
 
 async fn status(here: Here, user: Asker, JobName(job): JobName, query: Query<Parameters>) -> Answer<Json<JobStatus>> {

@@ -30,7 +30,7 @@ use crate::jobs::ledger::{self, Job, JobProgress, Naming, wait_for};
 use crate::jobs::lookups;
 use crate::jobs::retries::Sign;
 use crate::jobs::submission::{failed, read_options};
-use crate::jobs::{makers, rights, time_left, vacuum, volumes};
+use crate::jobs::{limits, listing, makers, rights, time_left, vacuum, volumes};
 use crate::log::record::{Outcome, PlannedStage, Record, Script};
 use crate::planning::{
     Asker, Awaited, Output, Planner, PlannerError, PreparedScript, Question, Reply, Request, ResultKind, Table,
@@ -111,14 +111,17 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<(Subm
             }
             std::future::pending().await
         };
+        let mut watch = limits::Watch::new(&driver.active, id, &driver.job);
         // A job without a table may be ended first, by its last report or by a user.
         tokio::select! {
             biased;
             () = wait_for(&driver.job, |progress| progress.status.state.has_ended().then_some(())) => {}
             () = run => return driver.decide(|state| state.forget(id)),
             () = driver.cancel_if_abandoned() => {}
+            () = watch.run() => {}
             () = time_left::keep_estimating(&driver.active, id, &driver.job) => {}
         }
+        watch.conclude().await;
         driver.archive().await;
         driver.decide(|state| state.record(Record::Archived(id)));
     }));
@@ -488,9 +491,21 @@ impl Driver {
         let may_have_successor = !self.active.process.options.throwaway;
         let user = self.user();
         let frames = self.active.uploads.files_of(&self.active.process, &submission, &user.name)?;
-        let question = Question::Prepare { submission: submission.clone(), run, may_have_successor, user, frames };
-        let prepare = || self.ask::<PreparedScript>(question.clone(), &submission, STORAGE_PATIENCE);
-        let prepare = || self.unless_a_mount_hangs(prepare());
+        let ask = |jobs| {
+            let (user, frames) = (user.clone(), frames.clone());
+            let question =
+                Question::Prepare { submission: submission.clone(), run, may_have_successor, user, frames, jobs };
+            self.unless_a_mount_hangs(self.ask::<Option<PreparedScript>>(question, &submission, STORAGE_PATIENCE))
+        };
+        let prepare = || async {
+            let mut jobs = None;
+            loop {
+                if let (Some(script), prepared) = ask(jobs).await? {
+                    return Ok::<_, Problem>((script, prepared));
+                }
+                jobs = Some(listing::store_for(&self.active, &submission, &user.name).await?);
+            }
+        };
         let mut answer = prepare().await?;
         let room = loop {
             let bytes = answer.1.len();
@@ -607,6 +622,7 @@ impl Driver {
                         "the plans of the running jobs are too large together, and this job's are among the largest; put long \
                          lists and texts in a file",
                     ))),
+                    Reply::Stage(planned, _) if let Some(problem) = limits::refusal_of(&planned, &self.job) => return Err(PlannerError::Abandoned(problem)),
                     Reply::Stage(last, Some(result)) => return Ok((*last, result)),
                     Reply::Stage(planned, None) => running.push(async move {
                         let fingerprint = planned.fingerprint;

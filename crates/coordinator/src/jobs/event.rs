@@ -33,6 +33,17 @@ pub enum EventKind {
         job: String,
         error: String,
     },
+    /// It comes once at most, and always before a `deadline_missed`. `remaining_ms` is the job's estimate, if it has one.
+    DeadlineAtRisk {
+        job: String,
+        deadline_ms: u64,
+        remaining_ms: Option<u64>,
+        reason: Box<str>,
+    },
+    DeadlineMissed {
+        job: String,
+        deadline_ms: u64,
+    },
     /// What users were told of the whole job's time left. It comes now and then while the job runs.
     TimeEstimated {
         remaining_ms: u64,

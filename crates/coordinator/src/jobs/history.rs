@@ -19,7 +19,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::io::{BufReader, BufWriter};
-use std::ops::RangeInclusive;
+use std::ops::{Bound, RangeInclusive};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -384,8 +384,10 @@ impl History {
         for kind in ["jobs", "jobs-copy"] {
             let stored = self.state.get(kind, &run.file()).await;
             let status = stored.as_ref().ok().and_then(|bytes| serde_json::from_slice::<JobStatus>(bytes).ok());
-            if let Some(status) = status.filter(|status| status.id == run.id() && status.state.has_ended()) {
-                return self.if_still_there(job, |_| with_code(status));
+            if let Some(mut status) = status.filter(|status| status.id == run.id() && status.state.has_ended()) {
+                // Releases before 0.2.0 stored no cost.
+                let stages = std::mem::take(&mut status.stages);
+                return self.if_still_there(job, |_| with_code(status.with_stages(stages)));
             }
             if let Err(error) = stored
                 && !matches!(error.downcast_ref(), Some(object_store::Error::NotFound { .. }))
@@ -402,13 +404,38 @@ impl History {
 
     /// The status without its stages, which is read from the store only once.
     pub async fn summary(&self, name: &str) -> Result<JobStatus> {
-        let job = self.archived(name);
-        if let Some(summary) = self.if_still_there(&job, |entry| entry.summary.clone())? {
+        self.summary_of(&self.archived(name)).await
+    }
+
+    async fn summary_of(&self, job: &Archived) -> Result<JobStatus> {
+        if let Some(summary) = self.if_still_there(job, |entry| entry.summary.clone())? {
             return Ok(*summary);
         }
-        let summary = self.status_of(&job).await?.summary();
-        self.if_still_there(&job, |entry| entry.summary = Some(Box::new(summary.clone())))?;
+        let summary = self.status_of(job).await?.summary();
+        self.if_still_there(job, |entry| entry.summary = Some(Box::new(summary.clone())))?;
         Ok(summary)
+    }
+
+    /// The summaries of all runs of the next `count` keys, each with whether it is its key's latest. The last of those keys
+    /// is given too, if there may be more.
+    pub async fn runs_after(&self, key: &str, count: usize) -> Result<(Vec<(JobStatus, bool)>, Option<String>)> {
+        let (runs, last) = {
+            let known = self.known.lock();
+            let later = || known.range((Bound::Excluded(Run::all_of(key).end().clone()), Bound::Unbounded));
+            let last = later().map(|(run, _)| &run.key).dedup().nth(count - 1).cloned();
+            let wanted = later().take_while(|(run, _)| last.as_ref().is_none_or(|last| run.key <= *last));
+            let runs = wanted.filter(|(_, entry)| !entry.is_void).map(|(run, entry)| {
+                let is_latest = known.range(Run::all_of(&run.key)).next_back().is_some_and(|(latest, _)| latest == run);
+                (Archived { run: run.clone(), time_ms: Some(entry.archived_ms) }, is_latest)
+            });
+            (runs.collect_vec(), last)
+        };
+        let summary = async |(job, is_latest): (Archived, bool)| match self.summary_of(&job).await {
+            Err(error) if error.is::<Forgotten>() => None,
+            summary => Some(summary.map(|it| (it, is_latest))),
+        };
+        let summaries: Vec<_> = runs.into_iter().map(summary).collect();
+        Ok((stream::iter(summaries).buffered(32).filter_map(std::future::ready).try_collect().await?, last))
     }
 
     /// The newest `count` of the jobs that `is_wanted` by name, without their stages.

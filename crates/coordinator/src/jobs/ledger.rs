@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
+use reweave_limits::{UnfinishedCpu, Warning};
 use reweave_operators::{Report, Rows};
 use reweave_planner::{CostModel, Settings, Split};
 use reweave_protocol::api::{Code, JobState, JobStatus, StageStatus, Submission};
@@ -87,6 +88,10 @@ pub struct JobProgress {
     pub script: Option<Arc<Script>>,
     pub settings: Option<Settings>,
     pub stages: Vec<StageProgress>,
+    /// Its stages count only the attempts that have finished, until `full_status` adds these.
+    pub unfinished_cpu: UnfinishedCpu,
+    /// Those of its deadline, each with its Unix time.
+    pub warnings: Vec<(u64, Warning)>,
     /// The planner's cost model, for the time left. It is not logged, since a successor's planner gives it again.
     pub costs: Option<Arc<CostModel>>,
     /// The stage that holds the result, and the result's schema.
@@ -174,9 +179,19 @@ impl Ledger {
     /// on the job.
     pub fn open(&mut self, id: JobId, request: &JobRequest) -> &Job {
         self.jobs.entry(id).or_insert_with(|| {
-            let JobRequest { name, user, script_hash, priority, submitted_ms, needs_waiter } = request.clone();
+            let JobRequest { name, user, script_hash, priority, submitted_ms, needs_waiter, limits, deadline_ms } =
+                request.clone();
             watch::Sender::new(JobProgress {
-                status: JobStatus { id: name, user, script_hash, priority, submitted_ms, ..Default::default() },
+                status: JobStatus {
+                    id: name,
+                    user,
+                    script_hash,
+                    priority,
+                    submitted_ms,
+                    limits,
+                    deadline_ms,
+                    ..Default::default()
+                },
                 waiters: needs_waiter.then(Waiters::default),
                 ..Default::default()
             })
@@ -253,7 +268,9 @@ impl Ledger {
                 progress.target = progress.target.take().or(target);
             }),
             Record::Archived(job) => drop(self.jobs.remove(&job)),
+            Record::Warned(job, warning) => self.change(job, |progress| progress.warn(time_ms, warning)),
             _ if is_damaged => {}
+            Record::Spent(job, spent) => self.change(job, |progress| progress.unfinished_cpu.note_logged(&spent)),
             Record::Replan(job, _) => self.change(job, |progress| {
                 (progress.replans, progress.may_have_orphans) = (progress.replans + 1, true);
             }),
@@ -363,7 +380,12 @@ impl JobProgress {
     }
 
     pub fn full_status(&self) -> JobStatus {
-        JobStatus { stages: self.stages.iter().map(|stage| stage.status.clone()).collect(), ..self.status.clone() }
+        let mut stages: Vec<_> = self.stages.iter().map(|stage| stage.status.clone()).collect();
+        for (stage, ms) in self.unfinished_cpu.by_stage() {
+            // A task may run before its stage is in the log.
+            stages.get_mut(stage as usize).into_iter().for_each(|stage| stage.cpu_ms += ms);
+        }
+        self.status.clone().with_stages(stages)
     }
 
     /// How many slots it could keep busy now. One that is between stages, or has yet to start, wants one.
@@ -374,8 +396,9 @@ impl JobProgress {
     }
 
     pub fn request(&self) -> JobRequest {
-        let JobStatus { id: name, user, script_hash, priority, submitted_ms, .. } = self.status.clone();
-        JobRequest { name, user, script_hash, priority, submitted_ms, needs_waiter: false }
+        let JobStatus { id: name, user, script_hash, priority, submitted_ms, limits, deadline_ms, .. } =
+            self.status.clone();
+        JobRequest { name, user, script_hash, priority, submitted_ms, needs_waiter: false, limits, deadline_ms }
     }
 
     /// Where its commit would be, if it writes a table and has been prepared.
@@ -458,8 +481,12 @@ impl JobProgress {
                     stage.first_slot_ms += product.compute_ms;
                 }
                 stage.accept(index, report);
+                self.unfinished_cpu.note_finished(*attempt);
             }
-            (AttemptEnded { worker, ending, .. }, _) => {
+            (AttemptEnded { attempt, run, worker, ending }, _) => {
+                if run.is_some() {
+                    self.unfinished_cpu.note_stopped(*attempt);
+                }
                 self.may_have_orphans = true;
                 if let Ending::Failed(Failure::Transient(error) | Failure::Access(error)) = ending
                     && self.workers_with_errors.len() < MAX_WORKERS_WITH_ERRORS
@@ -485,6 +512,8 @@ impl JobProgress {
         if self.events.is_empty() {
             let submitted = EventKind::JobSubmitted { job: self.status.id.clone(), user: self.status.user.clone() };
             self.add_event(self.status.submitted_ms, submitted);
+            let held_back: Vec<_> = self.warnings.iter().map(|(time_ms, it)| self.event_of(*time_ms, it)).collect();
+            self.events.extend(held_back);
         }
     }
 
@@ -502,6 +531,7 @@ impl JobProgress {
                     self.status.row_parts = self.rows.len() as u32;
                 }
                 self.status.commit = commit;
+                self.warn_if_late(time_ms);
                 (JobState::Succeeded, None)
             }
             Outcome::FoundCommitted(commit) => {

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use reweave_limits::parse_deadline;
 use reweave_planner::Settings;
+use reweave_protocol::Limits;
 use reweave_protocol::api::{Problem, ProblemKind, Submission};
 use reweave_sql::Dialect;
 
@@ -29,11 +31,20 @@ pub fn read_options(submission: &Submission) -> Result<(i32, reweave_planner::Op
         let outcome = match name.as_str() {
             "priority" => value.parse().map(|it| priority = it).map_err(|_| "priority must be a whole number".into()),
             "dialect" => dialect_of(&submission.options).map(drop).map_err(|problem| problem.message),
+            "deadline" => parse_deadline(value, 0).map(drop),
+            _ if Limits::NAMES.contains(&&**name) => Limits::default().set(name, value),
             _ => options.set(name, value),
         };
         outcome.map_err(|error: String| Problem::new(ProblemKind::BadRequest, error))?;
     }
     Ok((priority, options))
+}
+
+/// The limits and the deadline of a submission whose options have been [read](read_options).
+pub fn limits_of(Submission { options, .. }: &Submission, submitted_ms: u64) -> (Limits, Option<u64>) {
+    let mut limits = Limits::default();
+    Limits::NAMES.into_iter().for_each(|name| drop(options.get(name).map(|value| limits.set(name, value))));
+    (limits, options.get("deadline").and_then(|value| parse_deadline(value, submitted_ms).ok()))
 }
 
 pub fn dialect_of(options: &BTreeMap<String, String>) -> Result<Dialect, Problem> {

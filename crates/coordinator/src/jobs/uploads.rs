@@ -131,6 +131,13 @@ impl Coordinator {
 }
 
 impl Upload {
+    /// For what the coordinator itself stores for the job.
+    pub(super) fn of_live_job(active: &Arc<Active>, job: &Submission, user: &str) -> Upload {
+        let name = name_of(user, &job.id, job.nonce);
+        active.uploads.known.lock().entry(name.clone()).or_default().requests += 1;
+        Upload { active: active.clone(), name }
+    }
+
     /// Serves a request that its client repeats until it has an answer. After a success it may have `more` to send.
     pub(crate) async fn serve<T>(
         &self,

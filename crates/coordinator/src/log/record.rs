@@ -7,10 +7,14 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use bytes::Bytes;
+use reweave_limits::Warning;
 use reweave_operators::Sink;
 use reweave_planner::{OperatorTrees, Settings, Split, Stage};
+use reweave_protocol::Limits;
 use reweave_protocol::api::{Code, Commit};
-use reweave_scheduler::{self as scheduler, Dependency, FileSpan, JobId, StageId, StageShape, TaskShape, WorkerId};
+use reweave_scheduler::{
+    self as scheduler, AttemptId, Dependency, FileSpan, JobId, StageId, StageShape, TaskShape, WorkerId,
+};
 use reweave_tables::{Destination, JobIdentity};
 use serde::{Deserialize, Serialize};
 
@@ -59,6 +63,10 @@ pub enum Record {
     Folder(JobId, std::path::PathBuf),
     /// The id of the job for which the next decision stops an attempt. The log may forget that job first.
     Preemptor(JobId, String),
+    /// The milliseconds of CPU that each of these attempts had used when it ended without a result.
+    Spent(JobId, Vec<(AttemptId, u64)>),
+    /// The job's deadline is at risk, or missed.
+    Warned(JobId, Warning),
 }
 
 impl Record {
@@ -72,6 +80,7 @@ impl Record {
             Computed(job, ..) | Ended(job, _) | Archived(job) | Priority(job, _) | Replan(job, _) => Some(*job),
             SetAside(job, ..) | TimeLeft(job, _) | Ending(job, ..) | Stopping(job, _) => Some(*job),
             Output(job, _) | TableName(job, _) | Folder(job, _) | Preemptor(job, _) => Some(*job),
+            Spent(job, _) | Warned(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | ResumedIn(_) => None,
         }
@@ -80,7 +89,7 @@ impl Record {
     pub fn urgency(&self) -> Urgency {
         use Record::*;
         match self {
-            Decision(scheduler::Record::SourceReported { .. }, _) | Worker(..) => Urgency::None,
+            Decision(scheduler::Record::SourceReported { .. }, _) | Worker(..) | Spent(..) => Urgency::None,
             Submitted(..) | Stage(..) | Decision(..) | StageFinished(..) | Archived(_) | TimeLeft(..) => Urgency::Soon,
             Output(..) | TableName(..) | Folder(..) | Preemptor(..) => Urgency::Soon,
             _ => Urgency::Awaited,
@@ -110,6 +119,9 @@ pub struct JobRequest {
     pub priority: i32,
     pub submitted_ms: u64,
     pub needs_waiter: bool,
+    #[serde(default)]
+    pub limits: Limits,
+    pub deadline_ms: Option<u64>,
 }
 
 impl JobRequest {
@@ -186,6 +198,7 @@ pub struct PlannedStage {
     pub last_operator: Option<usize>,
     /// The parts of files that each task reads, if workers can cache those. They are taken out before it is logged.
     pub spans: Vec<Vec<FileSpan>>,
+    pub least_cpu_ms: u64,
 }
 
 impl PlannedStage {
@@ -202,6 +215,7 @@ impl PlannedStage {
             fingerprint,
             outline: outline.collect(),
             spans: spans_of(&stage),
+            least_cpu_ms: stage.least_cpu_ms(),
             durable: stage.plan.is_durable(),
             buckets: stage.plan.buckets().unwrap_or(0),
             is_preliminary: stage.is_preliminary,

@@ -147,6 +147,13 @@ impl Server {
             }
         }
         match &question {
+            Question::Prepare { jobs: None, .. } => {}
+            Question::Prepare { jobs: Some(parts), .. } => {
+                catalog.add_jobs(parts.clone(), stores).await.map_err(rejected_for_now)?
+            }
+            _ => catalog.add_jobs(Vec::new(), stores).await.map_err(rejected)?,
+        }
+        match &question {
             Question::Prepare { submission, .. } | Question::Explain(submission, _) => {
                 catalog.dialect = dialect_of(&submission.options)?
             }
@@ -189,7 +196,13 @@ impl Server {
         let mut payload = Vec::new();
         let answer = match question {
             Question::Prepare { submission, run, may_have_successor, user, .. } => {
-                let mut prepared = prepare(&submission).await.map_err(rejected_for_now)?;
+                let mut prepared = match prepare(&submission).await {
+                    Err(reweave_sql::Error::NeedsJobs) => {
+                        self.sender.send(&Reply::Answer(json(())));
+                        return Ok(());
+                    }
+                    prepared => prepared.map_err(rejected_for_now)?,
+                };
                 if let Some(destination) = prepared.destination() {
                     if submission.is_read_only {
                         return Err(Problem::coded(

@@ -34,7 +34,8 @@ pub struct CatalogText {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Question {
-    /// The answer is a [`PreparedScript`], and its payload is the encoded [`reweave_sql::Prepared`].
+    /// The answer is a [`PreparedScript`], and its payload is the encoded [`reweave_sql::Prepared`]. It is null
+    /// if the script reads `system.jobs`, and no files were given for that.
     Prepare {
         submission: Submission,
         run: u32,
@@ -42,6 +43,7 @@ pub enum Question {
         user: reweave_warehouse::User,
         /// The files of each of the submission's frames.
         frames: Vec<Vec<reweave_tables::File>>,
+        jobs: Option<Vec<reweave_tables::File>>,
     },
     /// The answer is the table and its verdict on the job, if it has one.
     FindCommit(Table, JobIdentity),

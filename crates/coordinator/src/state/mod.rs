@@ -5,6 +5,7 @@
 //! slow worker or store never holds it up.
 
 pub(crate) mod desk;
+mod rivals;
 pub(crate) mod stages;
 
 use std::cmp::Reverse;

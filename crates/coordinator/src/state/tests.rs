@@ -37,7 +37,7 @@ fn connect(state: &mut CoordinatorState, hello: Hello) -> Result<WorkerId, Strin
 
 fn submit(state: &mut CoordinatorState, user: &str, priority: i32) -> Result<JobId, ProblemKind> {
     let request = JobRequest { user: user.into(), priority, ..Default::default() };
-    let user = User { name: user.into(), admin: user == "admin", highest_priority: 1 };
+    let user = User { name: user.into(), admin: user == "admin", highest_priority: 1, ..User::default() };
     let id = state.submit(&request, &user).map_err(|problem| problem.kind)?;
     state.enqueue(id, Arc::default());
     Ok(id)

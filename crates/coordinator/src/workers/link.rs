@@ -24,6 +24,7 @@ use tokio_util::codec::FramedWrite;
 use tokio_util::sync::CancellationToken;
 
 use crate::active::Active;
+use crate::jobs::ledger::update_without_waking;
 use crate::state::Link;
 use crate::workers::locations::{LEAST_SHARED, holders};
 
@@ -87,6 +88,14 @@ async fn read(
                         progress.status.cross_zone_bytes += bytes;
                         false
                     });
+                }
+            }
+            FromWorker::Spent(readings) => {
+                let ledger = active.ledger.lock();
+                for (attempt, ms) in readings {
+                    if let Some(job) = ledger.jobs.get(&attempt.task.job) {
+                        update_without_waking(job, |progress| progress.unfinished_cpu.note_reading(attempt, ms));
+                    }
                 }
             }
             FromWorker::News(news) => {

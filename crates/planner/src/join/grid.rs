@@ -27,6 +27,8 @@ use crate::{Planner, Split};
 
 /// Producing a joined row costs about this many times less than shuffling one.
 const JOINED_BYTES_PER_READ_BYTE: f64 = 8.0;
+/// A key that was sampled this often has very nearly the rows that its samples stand for.
+const SURE_SAMPLES: u32 = 32;
 const MAX_CELLS: u64 = 1_000_000;
 
 /// The slices of an oversized bucket's two sides.
@@ -43,7 +45,7 @@ impl Planner<'_> {
         names: &[String],
     ) -> Result<Option<(Grid, Split)>> {
         let bytes = sides.map(|side| side.read(bucket..bucket + 1).bytes);
-        let pairs = likely_pairs(sides, bucket, join);
+        let pairs = likely_pairs(sides, bucket, join, 2);
         let width = width_of(&sides[0].types) + width_of(&sides[1].types);
         let cells_for_pairs = pairs * width as f64 / JOINED_BYTES_PER_READ_BYTE / target as f64;
         // Pairs take time but no memory, so a few waves of tasks are enough for any number of them.
@@ -66,6 +68,9 @@ impl Planner<'_> {
 
         let mut split = sides[large].split(bucket..bucket + 1, 0, names);
         split.joined_rows = Some(pairs).filter(|&pairs| join.kind.gives_pairs() && pairs > 2.0 * split.rows as f64);
+        if join.kind.gives_pairs() && !join.is_range_join() {
+            split.sure_pairs = likely_pairs(sides, bucket, join, SURE_SAMPLES);
+        }
         if counts[0] * counts[1] > MAX_CELLS {
             let key = split.key.as_deref().unwrap_or("one key");
             return plan_err!(
@@ -147,19 +152,20 @@ pub fn kind_in_cells(kind: JoinKind, grid: &Grid) -> Option<JoinKind> {
     }
 }
 
-/// Estimates how many pairs the bucket will make. It counts only the keys that both sides' samples met often enough to
-/// trust.
-fn likely_pairs(sides: [&Exchange; 2], bucket: u32, join: &Join) -> f64 {
+/// Estimates how many pairs the bucket will make. It counts only the keys that both sides' samples met so often.
+fn likely_pairs(sides: [&Exchange; 2], bucket: u32, join: &Join, samples: u32) -> f64 {
     if !join.kind.gives_pairs() && join.condition.is_none() {
         return 0.0;
     }
     if join.keys[0].is_empty() {
         return sides[0].rows as f64 * sides[1].rows as f64 * super::fraction_of_pairs_tried(join);
     }
-    if sides.iter().any(|side| side.size(bucket..bucket + 1).samples < 2) {
+    if sides.iter().any(|side| side.size(bucket..bucket + 1).samples < samples) {
         return 0.0;
     }
     let [left, right] = sides.map(|side| side.key_sizes(bucket..bucket + 1));
     let both = left.iter().filter_map(|(hash, left)| Some((left, right.get(hash)?)));
-    both.filter(|(left, right)| left.samples.min(right.samples) >= 2).map(|(left, right)| left.rows * right.rows).sum()
+    both.filter(|(left, right)| left.samples.min(right.samples) >= samples)
+        .map(|(left, right)| left.rows * right.rows)
+        .sum()
 }

@@ -7,6 +7,7 @@
 mod buckets;
 mod extremes;
 mod grid;
+mod least_cost;
 pub(crate) mod order;
 pub(crate) mod risky_keys;
 mod start;

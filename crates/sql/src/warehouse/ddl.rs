@@ -114,7 +114,7 @@ pub fn parse_last(mut words: Words) -> Result<Option<Query>> {
     else {
         return Ok(None);
     };
-    let (if_exists, key) = (if_exists(words, replaces)?, key(words, kind)?);
+    let (if_exists, key) = (if_exists(words, replaces)?, as_new(key(words, kind)?)?);
     let entry = Entry { kind, sql: Some(words.text().into()), ..Entry::default() };
     let rows = if kind == Kind::View {
         words.starts_with("(").then(|| words.list_in_brackets(name)).transpose()?;
@@ -154,6 +154,16 @@ fn name(words: &mut Words) -> Result<String> {
 
 pub(super) fn key(words: &mut Words, kind: Kind) -> Result<Key> {
     key_in(DEFAULT_SCHEMA, words, kind)
+}
+
+/// What an earlier release has stored under this name still hides the cluster's table, and can be renamed or dropped.
+fn as_new(key: Key) -> Result<Key> {
+    match &key {
+        Key::Relation(schema, name) if schema == "system" && name == "jobs" => {
+            plan_err!("system.jobs is the cluster's table of jobs: choose another name")
+        }
+        _ => Ok(key),
+    }
 }
 
 fn key_in(default_schema: &str, words: &mut Words, kind: Kind) -> Result<Key> {
@@ -221,7 +231,7 @@ fn create_table(words: &mut Words, replaces: bool, or_appends: bool) -> Result<Q
     if or_appends && words.starts_with("IF NOT EXISTS") {
         return plan_err!("say OR APPEND or IF NOT EXISTS, but not both");
     }
-    let (if_exists, key, start) = (if_exists(words, replaces)?, key(words, Kind::Table)?, *words);
+    let (if_exists, key, start) = (if_exists(words, replaces)?, as_new(key(words, Kind::Table)?)?, *words);
     let mut columns = if words.starts_with("(") { words.list_in_brackets(column)? } else { Vec::new() };
     // These are kept as a CREATE EXTERNAL TABLE spells them, in case a LOCATION follows.
     let mut clauses = start.text_before(*words).to_owned();
@@ -307,7 +317,7 @@ fn alter(words: &mut Words, kind: Kind) -> Result<(Key, Ddl)> {
     let (if_exists, key) = (words.eat("IF EXISTS"), key(words, kind)?);
     let ddl = match &key {
         Key::Relation(schema, _) if words.eat("RENAME TO") => {
-            let (to, is_of_view) = (key_in(schema, words, kind)?, kind == Kind::View);
+            let (to, is_of_view) = (as_new(key_in(schema, words, kind)?)?, kind == Kind::View);
             let replaces_other_kind = words.eat(if is_of_view { "REPLACE TABLE" } else { "REPLACE VIEW" });
             Ddl::Edit(Action::Rename { to, if_exists, is_of_view, replaces_other_kind })
         }
