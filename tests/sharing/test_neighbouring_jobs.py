@@ -200,7 +200,6 @@ def test_an_urgent_job_of_small_tasks_that_the_disks_cannot_hold_fails_alone(tmp
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="small disks need root")
-@open_bug("promise", shows="its owner was not told")
 def test_a_job_tells_that_it_was_set_aside(tmp_path):
     query = "SELECT s, rank() OVER (PARTITION BY {} ORDER BY s) FROM t".format
     sound = work(tmp_path / "sound", 80, 900, query("md5(repeat(s, 3000))"))

@@ -84,7 +84,7 @@ def test_only_the_owner_or_an_admin_raises_a_priority_and_a_raised_job_leaves_th
 
         cluster.submit(ENDLESS, env=as_user("alice"))
         wait_for(lambda: states(cluster)["running"], "the first job to start")
-        hers, his = (cluster.submit("SELECT 1", env=as_user(user)) for user in ("alice", "bob"))
+        hers, his = (cluster.submit("SELECT * FROM range(1)", env=as_user(user)) for user in ("alice", "bob"))
         wait_for(lambda: states(cluster)["queued"] == 2, "two jobs to queue")
         assert "belongs to alice" in refusal("bob", hers, 1)
         assert "may ask for priority 0" in refusal("alice", hers, 1)
@@ -117,7 +117,7 @@ def test_past_the_limit_jobs_queue_and_past_the_queue_they_are_refused(tmp_path)
         alice = as_user("alice")
         hog = cluster.submit(ENDLESS, env=alice)
         wait_for(lambda: states(cluster)["running"], "the first job to start")
-        queued = [cluster.submit(f"SELECT {number} AS n", env=alice) for number in range(2)]
+        queued = [cluster.submit(f"SELECT {number} AS n FROM range(1)", env=alice) for number in range(2)]
         wait_for(lambda: states(cluster)["queued"] == 2, "two jobs to queue")
 
         assert "queue of jobs is full" in cluster.run("SELECT 2 AS n", id="refused", env=alice, code=75).stderr

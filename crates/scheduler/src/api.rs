@@ -152,6 +152,20 @@ pub enum Record {
     SavedOutputLost {
         task: TaskId,
     },
+    /// It gives its room on the disks to another job, and runs nothing until it is continued.
+    JobSetAside {
+        job: JobId,
+        by: JobId,
+    },
+    JobContinued {
+        job: JobId,
+    },
+    /// Its forecast has outgrown the disks and the store. It will fail unless they grow.
+    JobTooLarge {
+        job: JobId,
+        needed_bytes: u64,
+        room_bytes: u64,
+    },
 }
 
 impl Record {
@@ -160,6 +174,7 @@ impl Record {
         use Record::*;
         match self {
             JobSubmitted { job, .. } | StagePlanned { job, .. } | JobEnded { job } => Some(*job),
+            JobSetAside { job, .. } | JobContinued { job } | JobTooLarge { job, .. } => Some(*job),
             TaskLaunched { attempt, .. }
             | TaskStarted { attempt, .. }
             | TaskFinished { attempt, .. }

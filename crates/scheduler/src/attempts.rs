@@ -8,7 +8,7 @@ use crate::config::{HEARTBEAT_MS, MAX_DEATHS};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
-use crate::{deaths, fallback, ledger, overflow, retries};
+use crate::{crowding, deaths, fallback, ledger, overflow, retries};
 
 /// A task fails its job when it has met this many errors of storage or disk, over this long. A new coordinator counts
 /// the time from its own start.
@@ -91,13 +91,13 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
     let failures = &state.task(id.task).failures;
     let excused_too_often = failures.excused >= 3 * MAX_ERRORS;
     let errors_have_lasted = failures.first_error.is_some_and(|time| state.now >= time + ERROR_PATIENCE_MS);
-    let is_killer = || deaths::kills_its_workers(state, id.task);
     let has_failed_on = |enough| retries::has_failed_widely(state, id.task, enough);
     // The worker that has just gone may have been the only sound one, so its replacement is waited for.
     let expects_worker = state.expects_a_replacement() && !retries::waits_for_nobody(state, id.task, WITNESSES);
-    let kills = || format!("keeps killing its workers: {} died while it ran", failures.deaths);
+    let deaths = failures.deaths;
+    let kills = || format!("keeps killing its workers: {deaths} died while it ran");
     let complaint = match ending {
-        Ending::Died if is_killer() && has_failed_on(MAX_DEATHS as usize) => kills(),
+        Ending::Died if deaths::kills_its_workers(state, id.task) && has_failed_on(MAX_DEATHS as usize) => kills(),
         Ending::Failed(Failure::Transient(error))
             if failures.errors >= MAX_ERRORS && errors_have_lasted && !expects_worker && has_failed_on(WITNESSES) =>
         {
@@ -118,9 +118,7 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
             if let Some(job) = overflow::job_kept_from_store(state) {
                 return overflow::try_store_again(state, job);
             }
-            let is_less_urgent = |other: &JobId| state.jobs[other].priority < state.jobs[&id.task.job].priority;
-            if let Some(other) = state.job_that_makes_room().filter(is_less_urgent) {
-                state.displaced_jobs.insert(other, id.task.job);
+            if crowding::find_room_for(state, id.task.job) {
                 return;
             }
             "fills every disk that it is given".into()
@@ -129,7 +127,7 @@ pub(crate) fn end(state: &mut State, Attempt { id, worker, run, .. }: Attempt, e
         _ => return,
     };
     // A task that kills the sound workers has its last failure on a broken one.
-    let complaint = if is_killer() { kills() } else { complaint };
+    let complaint = if deaths::kills_its_workers(state, id.task) { kills() } else { complaint };
     // A backup's failures say nothing against an attempt that is getting on.
     if state.attempts_of(id.task).iter().any(|other| state.gets_on(other)) {
         return;

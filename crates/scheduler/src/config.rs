@@ -28,6 +28,8 @@ pub struct Config {
     pub copies: Copies,
     /// Whether there is a store to which outputs may be saved.
     pub has_overflow: bool,
+    /// How many slots the fleet may be expected to grow to, or 0.
+    pub expected_slots: u64,
 }
 
 impl Config {
@@ -66,6 +68,7 @@ impl Default for Config {
             speculation_floor_ms: 5_000,
             copies: Copies::Selective,
             has_overflow: false,
+            expected_slots: 0,
         }
     }
 }

@@ -24,7 +24,7 @@ use crate::shares::Shares;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::Worker;
-use crate::{attempts, disks, homes, ledger, need, retries};
+use crate::{attempts, disks, homes, ledger, line, need, retries};
 
 /// After this many launches, a step fills only the slots that have no attempt at all. The next step that changes
 /// anything goes on, as the start of a task or a tick does.
@@ -56,11 +56,16 @@ impl Dispatcher {
         self.refresh(state);
         self.shares.handle_tick(state);
         self.lane.handle_tick(state);
+        self.review_lines(state);
         self.preemption.handle_tick(state, &self.offers, &mut self.lane, &mut self.shares);
         [&self.steals, &self.take_backs, &self.reruns].into_iter().for_each(|round| round.handle_tick(state));
         self.hungry_homes.clear();
         state.jobs.values_mut().for_each(|job| job.queue.mark_all_homes());
         state.is_dispatch_due = true;
+    }
+
+    pub fn review_lines(&self, state: &mut State) {
+        line::review(state, &self.lane);
     }
 
     /// Launches what can be launched. Small jobs take any free slot before they queue in the lane.
@@ -226,7 +231,7 @@ impl Dispatcher {
         first_homeless(state).or_else(backup)
     }
 
-    /// A small job does better to wait for a slot in the lane.
+    /// A small job does better to wait for a slot in the lane. One that is behind another would be in the way of its next stage.
     fn may_queue_ahead(&self, state: &State, QueuedTask { urgency, task, .. }: QueuedTask) -> bool {
         // Other jobs may never leave a slot free, and a task that is getting nowhere must not wait for that.
         let can_wait = match urgency {
@@ -234,7 +239,7 @@ impl Dispatcher {
             Urgency::Backup => !state.has_waiting_attempt(task),
             _ => false,
         };
-        !can_wait && !self.lane.admits(state, task)
+        !can_wait && !self.lane.admits(state, task) && state.jobs[&task.job].behind.is_none()
     }
 
     /// Those of the offers that a task like this one may take, from the best.

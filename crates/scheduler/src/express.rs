@@ -77,6 +77,7 @@ impl Lane {
     pub fn is_small(&self, state: &State, id: JobId) -> bool {
         let (job, running_ms) = (&state.jobs[&id], self.running_ms.get(&id).unwrap_or(&0));
         let is_brief = job.compute_ms + running_ms <= SMALL_JOB_MS && !job.was_preempted;
+        let is_brief = is_brief && job.behind.is_none() && job.too_large_since.is_none();
         state.jobs.len() > 1 && is_brief && job.queue.len() as u64 <= self.cluster_slots
     }
 

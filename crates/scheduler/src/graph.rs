@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use crate::api::Reason;
 use crate::home_map::{CommonInputs, HomeMap, ReadersByBucket};
+use crate::line::Behind;
 use crate::locations::LocationTable;
 use crate::prepared::{Read, Reads};
 use crate::queue::{Group, Queue, Urgency, WideInputs};
@@ -33,6 +34,8 @@ pub(crate) struct Job {
     pub workers: BTreeSet<WorkerId>,
     /// Whether a running attempt was stopped for another job, so that it has computed for longer than `compute_ms` says.
     pub was_preempted: bool,
+    /// The job for which `crowding` has set it aside.
+    pub makes_room_for: Option<JobId>,
 
     pub queue: Queue,
     /// The tasks that were taken from each home, which still has their input.
@@ -47,8 +50,14 @@ pub(crate) struct Job {
     pub last_hang: Option<Millis>,
     /// How many of its stages had finished when `overflow` last kept full disks from failing it.
     pub outgrew_disks_at: Option<usize>,
-    /// The more urgent job for which `disks` has set it aside.
-    pub makes_room_for: Option<JobId>,
+    /// Whether it commits to a table, and where it then stands in its user's `line`.
+    pub writes: bool,
+    pub behind: Option<Behind>,
+    /// Since when `forecasts` has found that the disks cannot hold it.
+    pub too_large_since: Option<Millis>,
+    /// For `crowding`: the last tick at which it had a task to run, and whether jobs as urgent have given way to one of its tasks.
+    pub last_had_work: Millis,
+    pub has_displaced_equals: bool,
 }
 
 pub(crate) struct Stage {
@@ -65,6 +74,7 @@ pub(crate) struct Stage {
     /// The [`input_term`] of each finished task.
     pub terms: Sums,
     pub totals: Totals,
+    pub input_bytes: u64,
     pub largest_input_bytes: u64,
     /// How long a chain of reruns, one in each earlier stage, takes to restore this stage's input.
     pub lineage_ms: Millis,
@@ -217,6 +227,11 @@ impl Job {
         })
     }
 
+    /// Whether it launches nothing, because the disks have no room for more of it.
+    pub fn lacks_room(&self) -> bool {
+        self.too_large_since.is_some() || self.behind.is_some_and(|it| it.lacks_room)
+    }
+
     /// Whether the stage's output is being read, or has yet to be.
     pub fn is_in_use(&self, stage: &Stage) -> bool {
         stage.awaits_a_reader() || stage.readers.iter().any(|&reader| self.stages[reader as usize].must_run > 0)
@@ -254,6 +269,7 @@ impl Stage {
             read_buckets: 0,
             seats: shape.tasks.iter().map(seat).collect(),
             wide_inputs,
+            input_bytes: shape.tasks.iter().map(|task| task.input_bytes).fold(0, u64::saturating_add),
             largest_input_bytes: shape.tasks.iter().map(|task| task.input_bytes).max().unwrap_or(0),
             shape,
             tasks: (0..len).map(|_| Task::default()).collect(),

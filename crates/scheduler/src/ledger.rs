@@ -74,8 +74,15 @@ pub(crate) fn apply(state: &mut State, record: &Record) {
         Record::WorkerLost { worker, evidence } => remove_worker(state, worker, evidence),
         Record::WorkerSuspected { worker, evidence, .. } => set_logged_evidence(state, worker, Some(evidence)),
         Record::WorkerReturned { worker } => set_logged_evidence(state, worker, None),
-        Record::SourceReported { .. } => {}
+        Record::JobSetAside { job, by } => set_makes_room_for(state, job, Some(by)),
+        Record::JobContinued { job } => set_makes_room_for(state, job, None),
+        Record::SourceReported { .. } | Record::JobTooLarge { .. } => {}
     }
+}
+
+fn set_makes_room_for(state: &mut State, job: JobId, other: Option<JobId>) {
+    state.job_mut(job).makes_room_for = other;
+    state.stale_tasks.extend(state.jobs[&job].tasks(job).map(|(task, _)| task));
 }
 
 fn add_stage(state: &mut State, job: JobId, mut new: Stage, reads: &Reads) {

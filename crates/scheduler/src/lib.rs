@@ -9,6 +9,7 @@
 //! |------------------------|--------------------------------------------------------------|----------------------|
 //! | `dispatch`             | Which queued task goes to which worker                       | Room on each worker  |
 //! | `preemption`           | Which attempts are stopped for a job that is kept waiting    | Who yields to whom   |
+//! | `line`                 | Which of a user's large writes goes first, and which wait    |                      |
 //! | `express`              | Which slots are reserved for small jobs                      | Those slots          |
 //! | `shares`               | Which job goes next                                          | Each job's slot time |
 //! | `results`              | Whether a result counts, and what a failure leads to         |                      |
@@ -22,7 +23,8 @@
 //! | `lateness`             | Which workers are paused just now, and what a wait will cost | Since when           |
 //! | `health`               | Which workers are suspected or lost                          | Mass silence         |
 //! | `drains`               | What a worker that has had notice does, and saves first      | What is to be saved  |
-//! | `crowding`             | Which job gives way when the disks cannot hold them all      |                      |
+//! | `forecasts`            | How much disk a job will take, and whether it can fit at all | The room it has seen |
+//! | `crowding`             | Which job gives way when the disks cannot hold them all      | The time spent full  |
 //! | `disks`                | Which outputs make room on a disk                            |                      |
 //! | `copies`               | Which outputs are copied or deleted                          | Copies under way     |
 //! | `checkpoints`          | Which stages are worth a second copy of every output         |                      |
@@ -73,6 +75,7 @@ mod drains;
 mod estimates;
 mod express;
 mod fallback;
+mod forecasts;
 mod graph;
 mod health;
 mod holdups;
@@ -82,6 +85,7 @@ mod invariants;
 mod lateness;
 mod ledger;
 mod limps;
+mod line;
 mod locations;
 mod need;
 mod occupancy;
@@ -110,6 +114,7 @@ mod zones;
 pub use api::*;
 pub use config::*;
 pub use occupancy::{Holding, Occupancy};
+pub use forecasts::shortfall;
 pub use prepared::PreparedShape;
 pub use readings::{FileSpan, MOST_CACHED_PARTS};
 pub use vocabulary::*;
@@ -133,6 +138,8 @@ pub struct Scheduler {
     copier: copies::Copier,
     drains: drains::Drains,
     churn: churn::Churn,
+    crowding: crowding::Crowding,
+    forecasts: forecasts::Forecasts,
     doubts: doubts::Doubts,
     backoff: backoff::Backoff,
     readings: readings::Readings,
@@ -178,6 +185,7 @@ impl Scheduler {
         state.remains.clear();
         let is_long =
             matches!(&event, Event::StagePlanned { shape, .. } if shape.stage.tasks.len() >= HUGE_STAGE_TASKS);
+        let moves_a_line = matches!(event, Event::StagePlanned { .. } | Event::JobEnded(_));
         match event {
             Event::JobSubmitted { job, user, priority }
                 if state.jobs.get(&job).is_none_or(|it| it.priority != priority) =>
@@ -206,6 +214,9 @@ impl Scheduler {
         }
         while let Some((job, urgent)) = self.state.displaced_jobs.pop_first() {
             crowding::set_aside(&mut self.state, job, urgent);
+        }
+        if moves_a_line {
+            self.dispatcher.review_lines(&mut self.state);
         }
         // Recovery needs no path of its own: a lost output is a missing output.
         match is_long {
@@ -289,8 +300,8 @@ impl Scheduler {
         self.stagnation.handle_tick(state);
         state.workers.values_mut().filter(|it| it.is_schedulable()).for_each(|it| it.last_schedulable = state.now);
         self.backoff.handle_tick(state);
-        crowding::resume_jobs_that_made_room(state);
-        crowding::fail_a_job_if_all_disks_stay_full(state);
+        self.forecasts.handle_tick(state);
+        self.crowding.handle_tick(state);
         state.outlook = disks::Outlook::of(state);
         self.churn.handle_tick(state);
         copier.handle_tick(state);
@@ -407,6 +418,17 @@ impl Scheduler {
     /// Says how much of the store's disk is free for saved outputs, if they must leave room for others there.
     pub fn note_store_space(&mut self, free_bytes: Option<u64>) {
         overflow::set_free_bytes(&mut self.state, free_bytes);
+    }
+
+    /// Says that a live job commits to a table, so that it takes its place in its user's line. Tell a successor too.
+    pub fn note_write(&mut self, job: JobId) {
+        self.state.jobs.entry(job).and_modify(|job| job.writes = true);
+    }
+
+    /// The first job of the line in which this one waits, and whether it waits for room on the disks.
+    pub fn waits_behind(&self, job: JobId) -> Option<(JobId, bool)> {
+        let job = self.state.jobs.get(&job).filter(|job| job.active_attempts == 0)?;
+        job.behind.filter(|it| it.is_waiting).map(|it| (it.first, it.lacks_room))
     }
 
     /// Whether the worker's process is known to be there, even if it is paused. A host that answers after a silence may be another.

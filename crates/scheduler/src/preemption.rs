@@ -6,6 +6,8 @@
 //! in its way that has had a task running all that time *yields* to it, for the rest of its life. A job that yields loses
 //! its youngest attempts beyond its share whenever the other lacks slots, and all such jobs are *curbed* to their shares.
 //!
+//! A job that may turn out to be a runaway too gets its first tasks only as a *trial*, of which there are few at a time.
+//!
 //! Invariant: no job loses an attempt to a less urgent one, or falls below its own share, rounded down, unless a slot is idle.
 //!
 //! Left out: jobs of one priority stop tasks only for their first slot, since their tasks are worth the same.
@@ -16,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::config::TICK_MS;
 use crate::estimates::compute_ms;
 use crate::express::Lane;
+use crate::graph::Job;
 use crate::offers::Offers;
 use crate::queue::QueuedTask;
 use crate::shares::{self, PRIORITY_WEIGHT, Shares};
@@ -32,6 +35,9 @@ const MOST_SETBACKS: usize = 3;
 const ROUNDS_BEFORE_INSISTING: u32 = 2;
 /// An urgent job puts up with full disks on one slot in this many.
 const FULL_ONE_IN: u64 = 10;
+/// Jobs that may be runaways get one slot in this many beside an urgent one, and go first among those for this long.
+const TRIALS_ONE_IN: u64 = PRIORITY_WEIGHT as u64 + 1;
+const NEW_MS: Millis = 5_000;
 
 #[derive(Default)]
 pub(crate) struct Preemption {
@@ -52,6 +58,9 @@ struct Standing {
     rounds_in_vain: u32,
     next_round: Millis,
     yields_to: BTreeSet<JobId>,
+    /// Once a less urgent task was stopped for it: the slot time of those that began in its life, less their due since.
+    wasted_ms: Option<Millis>,
+    age_ms: Millis,
     /// The most urgent of the jobs that have left it without a running task, from the least, with their priorities.
     setbacks: BTreeSet<(i32, JobId)>,
 }
@@ -68,6 +77,10 @@ impl Standing {
 pub(crate) struct Curb {
     /// For each priority, the jobs that must leave room for another just now, and how many attempts they may have together.
     allowances: BTreeMap<i32, (Vec<JobId>, f64)>,
+    /// The same for the jobs that have yet to show whether their tasks end, beside a more urgent one that has met a runaway.
+    trials: (Vec<JobId>, f64),
+    /// Those of them that wait for now.
+    deferred: Vec<JobId>,
     /// The jobs that launch nothing until the next tick, so that the slots which this one has freed go to whom they were freed for.
     pub paused: Vec<JobId>,
 }
@@ -79,7 +92,9 @@ impl Curb {
         // Shares that add up to a whole number may fall just short of it.
         let is_full =
             |(jobs, most): &&(Vec<JobId>, f64)| jobs.iter().map(attempts).sum::<u32>() >= (most + 1e-6) as u32;
-        self.allowances.values().filter(is_full).flat_map(|(jobs, _)| jobs).chain(&self.paused).copied().collect()
+        let curbed = self.allowances.values().chain([&self.trials]).filter(is_full).flat_map(|(jobs, _)| jobs);
+        let without_room = state.jobs.iter().filter(|(_, job)| job.lacks_room()).map(|(id, _)| id);
+        curbed.chain(&self.deferred).chain(&self.paused).chain(without_room).copied().collect()
     }
 }
 
@@ -108,8 +123,12 @@ impl Preemption {
     pub fn handle_tick(&mut self, state: &mut State, offers: &Offers, lane: &mut Lane, shares: &mut Shares) {
         let elapsed_ms = state.now - std::mem::replace(&mut self.last_tick, state.now);
         self.standings.retain(|job, _| state.jobs.contains_key(job));
+        let due_ms = || elapsed_ms * state.schedulable_slots() / TRIALS_ONE_IN;
         for &job in state.jobs.keys() {
-            self.standings.entry(job).or_default().yields_to.retain(|other| state.jobs.contains_key(other));
+            let standing = self.standings.entry(job).or_default();
+            standing.yields_to.retain(|other| state.jobs.contains_key(other));
+            standing.age_ms += elapsed_ms;
+            standing.wasted_ms = standing.wasted_ms.map(|ms| ms.saturating_sub(due_ms()));
         }
         if state.jobs.len() < 2 {
             return state.curb = Curb::default();
@@ -123,6 +142,11 @@ impl Preemption {
             let may_stop = served.is_none();
             for attempt in self.choose_victims(state, &mut parts, (idle_slots, may_stop), lane, job, elapsed_ms) {
                 shares.handle_attempt_finished(state, attempt.worker, attempt.id, attempt.running_ms(state.now));
+                if state.jobs[&attempt.id.task.job].priority < state.jobs[&job].priority {
+                    let (running_ms, standing) = (attempt.running_ms(state.now), self.standing(job));
+                    let wasted_ms = if running_ms < standing.age_ms { running_ms.min(2 * PATIENCE_MS) } else { 0 };
+                    *standing.wasted_ms.get_or_insert(0) += wasted_ms;
+                }
                 // What is queued ahead there would take the slot back.
                 let insists = self.standings[&job].rounds_in_vain >= ROUNDS_BEFORE_INSISTING;
                 let goes = |other| {
@@ -175,9 +199,12 @@ impl Preemption {
             let can_start =
                 |it: QueuedTask| state.jobs[&id].active_attempts == 0 || state.missing_input(it.task).is_none();
             // A job that may take a free slot and leaves it has tasks that wait for something else.
-            let queue = &state.jobs[&id].queue;
-            let is_waiting =
-                queue.first().is_some_and(can_start) && (offers.idle_workers == 0 || held_back.contains(&id));
+            let job @ Job { queue, .. } = &state.jobs[&id];
+            let stands_back =
+                job.lacks_room() || state.curb.deferred.contains(&id) || job.behind.is_some_and(|it| it.is_waiting);
+            let is_waiting = !stands_back
+                && queue.first().is_some_and(can_start)
+                && (offers.idle_workers == 0 || held_back.contains(&id));
             part.wanted = part.holders.len() + part.ahead.len() + if is_waiting { queue.len() } else { 0 };
             let remembered = &mut self.standing(id).wanted;
             if part.wanted >= remembered.0 || state.now >= remembered.1 + PATIENCE_MS {
@@ -320,7 +347,28 @@ impl Preemption {
             jobs.push(job);
             *most += parts[&job].share + f64::from(parts[&job].attempts_elsewhere);
         }
+        self.ration_trials(state, parts, &mut curb);
         curb
+    }
+
+    /// Each new runaway holds a slot for a second before it yields, and dozens of them would take most of a small cluster.
+    /// So once a job has met one, the less urgent jobs that have yet to finish a task share a thirteenth of the slots, or one.
+    /// Those that have waited long go last, and only once the time lost to earlier ones is within that part too.
+    fn ration_trials(&self, state: &State, parts: &Parts, curb: &mut Curb) {
+        let wary = self.standings.iter().filter_map(|(job, it)| Some((state.jobs[job].priority, it.wasted_ms?, *job)));
+        let Some((priority, wasted_ms, urgent)) = wary.max() else { return };
+        let is_untried = |id: &JobId| {
+            state.jobs[id].priority < priority
+                && state.jobs[id].stages.iter().all(|stage| stage.totals.attempts == 0)
+                && !self.standings[id].yields_to.contains(&urgent)
+                && parts[id].holders.iter().all(|it| it.running_ms(state.now) <= 2 * PATIENCE_MS)
+        };
+        let untried: Vec<JobId> = state.jobs.keys().copied().filter(is_untried).collect();
+        let (new, old): (Vec<JobId>, _) = untried.iter().partition(|&id| self.standings[id].age_ms < NEW_MS);
+        if wasted_ms > 0 || new.iter().any(|id| state.jobs[id].queue.first().is_some()) {
+            curb.deferred = old;
+        }
+        curb.trials = (untried, (state.schedulable_slots() / TRIALS_ONE_IN).max(1) as f64);
     }
 
     fn standing(&mut self, job: JobId) -> &mut Standing {

@@ -76,12 +76,19 @@ pub(crate) fn divide(state: &State, wanted: &BTreeMap<JobId, usize>) -> BTreeMap
 }
 
 impl Shares {
-    /// Of the tasks that head their jobs' queues and fit, returns that of the job whose turn it is.
+    /// Of the tasks that head their jobs' queues and fit, returns that of the job whose turn it is. Only the first of each `line` counts.
     pub fn next_task(&self, state: &State, fits: impl Fn(QueuedTask) -> bool) -> Option<QueuedTask> {
         let held_back = state.curb.held_back(state);
-        let heads = state.jobs.values().filter_map(|job| job.queue.first());
+        let mut lines = Vec::new();
+        let heads = state.jobs.values().filter_map(|job| Some((job, job.queue.first()?)));
         heads
-            .filter(|&head| !held_back.contains(&head.task.job) && fits(head))
+            .filter(|&(job, head)| {
+                let line = job.behind.map_or(head.task.job, |it| it.first);
+                let goes = !lines.contains(&line) && !held_back.contains(&head.task.job) && fits(head);
+                lines.extend((goes && job.writes).then_some(line));
+                goes
+            })
+            .map(|(_, head)| head)
             .min_by(|a, b| self.compare(state, a.task.job, b.task.job))
     }
 

@@ -67,7 +67,7 @@ pub(crate) struct State {
 
     /// The jobs that will fail at the end of this step, with their errors.
     pub failed_jobs: BTreeMap<JobId, String>,
-    /// The jobs that `disks` will set aside then, and for which. Sooner, attempts would vanish under the code that is ending them.
+    /// The jobs that `crowding` will set aside then, and for which. Sooner, attempts would vanish under the code that is ending them.
     pub displaced_jobs: BTreeMap<JobId, JobId>,
     pub commands: Vec<Command>,
     /// See [`Scheduler::take_remains`](crate::Scheduler::take_remains).

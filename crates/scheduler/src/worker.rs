@@ -27,6 +27,8 @@ pub(crate) struct Worker {
     /// What it last said of its disk, with the outputs that have come and gone since.
     pub disk: Option<DiskSpace>,
     pub disk_full_since: Option<Millis>,
+    /// The most room that its outputs have had. Prefetched input and spills take some only for a while.
+    pub most_room_bytes: Option<u64>,
     /// Of those that it has had since a job last ended there.
     pub largest_output_bytes: u64,
     pub saves: Saves,

@@ -34,6 +34,7 @@ mod scan;
 mod scope;
 mod script;
 mod search_path;
+mod small;
 mod source;
 mod splitting;
 mod statements;

@@ -81,6 +81,7 @@ impl World<'_> {
             (Fault::Break(id, defect), _) if living.contains(&id) => self.break_worker(id, defect, &living),
             (Fault::FullDisk(ms), Some(id)) => {
                 self.worker(id).full_until = now + ms;
+                self.oracle.disk_was_full = true;
                 self.oracle.excuse_reruns(id);
             }
             (Fault::CorruptOutput, Some(id)) => {

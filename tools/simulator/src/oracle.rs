@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use reweave_scheduler::*;
 
 use crate::workload::Flaw;
-use crate::{Job, Outcome, Setup};
+use crate::{Outcome, Setup};
 
 /// What reconnecting and late messages may add to an absence.
 pub const SLACK_MS: Millis = 3_000;
@@ -31,6 +31,7 @@ pub struct Oracle<'a> {
     /// By job, then by stage, as far as they are planned.
     tasks: Vec<Vec<Vec<Task>>>,
     ended: BTreeSet<JobId>,
+    set_aside: BTreeSet<JobId>,
     doubted: Doubted,
     holdings: BTreeMap<WorkerId, BTreeSet<TaskId>>,
 
@@ -115,6 +116,7 @@ impl<'a> Oracle<'a> {
             broken: None,
             tasks: vec![Vec::new(); setup.jobs.len()],
             ended: BTreeSet::new(),
+            set_aside: BTreeSet::new(),
             doubted: Doubted::default(),
             holdings: BTreeMap::new(),
             rerunnable: BTreeSet::new(),
@@ -288,7 +290,18 @@ impl<'a> Oracle<'a> {
             _ => {}
         }
         match *record {
-            Record::JobSubmitted { .. } => {}
+            Record::JobSubmitted { .. } | Record::JobTooLarge { .. } => {}
+            Record::JobSetAside { job, by } => {
+                let rank = |job: JobId| (-self.setup.jobs[job as usize].priority, job);
+                // For a more urgent job, it is enough that the disks are about to be full.
+                let may_be_early = self.setup.disk_bytes.is_some() && rank(by).0 < rank(job).0;
+                let is_due = (self.disk_was_full || may_be_early) && rank(by) < rank(job);
+                self.require(is_due, "fair: set aside for a later job, or on disks with room", record);
+                self.tasks[job as usize].iter_mut().flatten().for_each(|task| task.was_preempted = true);
+                self.set_aside.insert(job);
+                outcome.set_aside += 1;
+            }
+            Record::JobContinued { job } => _ = self.set_aside.remove(&job),
             Record::StagePlanned { job, ref shape, .. } => {
                 self.tasks[job as usize].push(vec![Task::default(); shape.tasks.len()]);
             }
@@ -342,7 +355,9 @@ impl<'a> Oracle<'a> {
             }
             Record::AttemptEnded { attempt, run, worker, ref ending } => {
                 if let (Some(_), &Ending::Preempted(by)) = (run, ending) {
-                    self.check_preemption(attempt, by);
+                    if !self.set_aside.contains(&attempt.task.job) {
+                        self.check_preemption(attempt, by);
+                    }
                     self.task_mut(attempt.task).was_preempted = true;
                 }
                 outcome.moves += u64::from(run.is_none() && *ending == Ending::Withdrawn);
@@ -362,12 +377,6 @@ impl<'a> Oracle<'a> {
             Record::OutputDropped { task, worker, .. } => {
                 self.task_mut(task).holders.retain(|&it| it != worker);
                 self.task_mut(task).was_evicted |= self.setup.disk_bytes.is_some();
-                let priority = self.setup.jobs[task.job as usize].priority;
-                let is_more_urgent = |(id, job): (JobId, &Job)| {
-                    job.priority > priority && !self.tasks[id as usize].is_empty() && !self.has_ended(id)
-                };
-                let is_set_aside = self.disk_was_full && (0..).zip(&self.setup.jobs).any(is_more_urgent);
-                self.task_mut(task).was_preempted |= is_set_aside;
             }
             Record::OutputSaved { task, bytes } => {
                 outcome.saved_bytes += bytes;
@@ -513,7 +522,11 @@ impl<'a> Oracle<'a> {
             Some(Flaw::BadQuery) => error == "division by zero",
             _ => false,
         });
-        self.require(is_explained, "only a job's own fault fails it", error);
+        let written: u64 = self.setup.jobs[job as usize].stages.iter().map(|stage| stage.output_bytes).sum();
+        let is_too_large = self.setup.disk_bytes.is_some_and(|bytes| written > bytes * u64::from(self.setup.workers))
+            && !self.setup.config.has_overflow
+            && error.contains("its first tasks show");
+        self.require(is_explained || is_too_large, "only a job's own fault fails it", error);
     }
 
     /// The result must be one that a run without faults could give: taking one version of each task, every task

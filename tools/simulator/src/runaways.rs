@@ -43,6 +43,16 @@ pub fn cases() -> Vec<(&'static str, Setup)> {
         let jobs = std::iter::once(Job { submit_at: ARRIVAL_MS, ..first }).chain(others).collect();
         Setup { size_predicts_time: false, ..Setup::calm(workers, jobs) }
     };
+    let crowd = |workers: u32, slots: u32, runaways: u64, tasks: u32, gap_ms: Millis| {
+        let other = |at: u64| Job { submit_at: at * gap_ms, ..plain(&format!("analyst {at}"), tasks, 36_000_000) };
+        let mut setup = Setup { slots, memory_bytes: 16 << 30, ..beside(workers, night(workers * slots), 0) };
+        setup.jobs.extend((0..runaways).map(other));
+        setup
+    };
+    let amid = |mut setup: Setup| {
+        setup.jobs.insert(0, Job { submit_at: ARRIVAL_MS + 6_000, ..query() });
+        setup
+    };
     let mut small_disks = Setup { disk_bytes: Some(1 << 30), ..beside(16, night(16), 0) };
     small_disks.jobs.extend((0..4).map(|user| hoarder(&format!("analyst {user}"), 64, 3_800 << 20)));
     vec![
@@ -53,8 +63,17 @@ pub fn cases() -> Vec<(&'static str, Setup)> {
         ("On 16, beside forty runaways", beside(16, night(16), 40)),
         ("On 100, beside forty runaways", beside(100, night(100), 40)),
         ("On 16, beside four that fill the disks", small_disks),
+        ("On 3, beside 40 runaways", crowd(3, 1, 40, 64, 0)),
+        ("On 3, beside 64 of one task", crowd(3, 1, 64, 1, 0)),
+        ("On 3, beside one more each second", crowd(3, 1, 64, 64, 1_000)),
+        ("On 1 of 4 slots, beside 40", crowd(1, 4, 40, 64, 0)),
+        ("On 1 of 4 slots, beside 64 of one task", crowd(1, 4, 64, 1, 0)),
+        ("On 1 of 4 slots, beside one more each second", crowd(1, 4, 64, 64, 1_000)),
+        ("On 16, beside 64 of one task", crowd(16, 1, 64, 1, 0)),
+        ("On 16, beside one more each second", crowd(16, 1, 64, 64, 1_000)),
         ("A small query on 2 workers, beside a runaway", beside(2, query(), 1)),
         ("On 16, beside forty runaways", beside(16, query(), 40)),
+        ("On 16, beside the night and 64 runaways", amid(crowd(16, 1, 64, 1, 0))),
     ]
 }
 

@@ -350,6 +350,10 @@ impl Player {
             }
             ["show", "locations"] => self.shows_locations = true,
             ["job", user] => self.act(&format!("job {user} priority 0")),
+            ["job", user, "writes"] => {
+                self.act(&format!("job {user}"));
+                self.scheduler.note_write(self.job);
+            }
             ["job", user, "priority", priority] => {
                 self.job += 1;
                 self.tell(Event::JobSubmitted {
@@ -470,6 +474,10 @@ impl Player {
             ["idles"] => self.change_heartbeat(id, |it| *it = Heartbeat { elapsed_ms: 1_000, ..Heartbeat::default() }),
             ["hangs"] => self.change_heartbeat(id, |it| it.stalled_ms = 1),
             ["hears", "nothing"] => self.change_heartbeat(id, |it| it.silence_ms = 2_000),
+            ["has", free, "KB", "free", "beside", outputs, "KB"] => self.change_heartbeat(id, |it| {
+                let [free_bytes, output_bytes] = [free, outputs].map(|it| it.parse::<u64>().unwrap() * 1_000);
+                it.disk = Some(DiskSpace { free_bytes, output_bytes });
+            }),
             ["is", "full"] => self.change_heartbeat(id, |it| it.disk_full = true),
             ["hangs", "on", "its", "mount", "in", attempt] => {
                 let attempt = self.attempt(attempt);
@@ -676,6 +684,9 @@ impl Player {
                     let detail = detail.as_ref().map_or(String::new(), |detail| format!(": {detail}"));
                     format!("w{worker} is suspected: {evidence:?}{detail}")
                 }
+                Record::JobSetAside { job, by } => format!("job {job} is set aside for job {by}"),
+                Record::JobContinued { job } => format!("job {job} continues"),
+                Record::JobTooLarge { job, .. } => format!("job {job} is too large"),
                 Record::WorkerReturned { worker } => format!("w{worker} is back"),
                 Record::WorkerLost { worker, evidence } => format!("w{worker} is lost: {evidence:?}"),
                 _ => return None,

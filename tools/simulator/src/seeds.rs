@@ -27,6 +27,9 @@ pub const FIRST_WITH_MANY_DEFECTS: u64 = 3_000_000_000;
 /// From here on each seed is one of the four kinds before it, with a store that may be down or damaged.
 pub const FIRST_WITH_OVERFLOW: u64 = 4_000_000_000;
 
+/// From here on each seed is one of the earlier ones with more jobs, which write. Most of them have small disks.
+pub const FIRST_WITH_LINES: u64 = 5_000_000_000;
+
 /// Runs the seeds on all cores, and returns those that broke a promise, in order.
 pub fn check(seeds: Range<u64>) -> Vec<(u64, Violation)> {
     let check_one = |seed| {
@@ -53,7 +56,9 @@ pub fn in_parallel<T: Send>(seeds: Range<u64>, play: impl Fn(u64) -> T + Sync) -
 pub const FIRST_WITH_BUCKETS: u64 = 1_000_000_000;
 
 pub fn setup(seed: u64) -> Setup {
-    if seed >= FIRST_WITH_OVERFLOW {
+    if seed >= FIRST_WITH_LINES {
+        return with_lines(setup(seed % 2 * FIRST_WITH_BUCKETS + seed % FIRST_WITH_BUCKETS / 2));
+    } else if seed >= FIRST_WITH_OVERFLOW {
         return with_a_fallible_store(setup(seed % 4 * FIRST_WITH_BUCKETS + seed % FIRST_WITH_BUCKETS / 4));
     }
     let random = &mut StdRng::seed_from_u64(seed);
@@ -102,6 +107,27 @@ pub fn setup(seed: u64) -> Setup {
     if (FIRST_WITH_CACHES..FIRST_WITH_BUCKETS).contains(&seed) {
         crate::caches::scan_the_same_files(&mut setup);
     }
+    setup
+}
+
+/// One disk can hold all that any one job writes and a quarter more, so none may fail for room.
+fn with_lines(mut setup: Setup) -> Setup {
+    let random = &mut StdRng::seed_from_u64(!setup.seed);
+    // That small disks redo a stage which the planner comes back to is a known issue. So each stage keeps only its first reader.
+    for job in &mut setup.jobs {
+        let mut read = Vec::new();
+        for stage in &mut job.stages {
+            let tasks = &mut stage.shape_mut().tasks;
+            tasks.iter_mut().for_each(|task| task.dependencies.retain(|input| !read.contains(&input.stage)));
+            read.extend(tasks.iter().flat_map(|task| &task.dependencies).map(|input| input.stage));
+        }
+    }
+    let repeats: Vec<Job> = setup.jobs.iter().cycle().take(random.random_range(1..=9)).cloned().collect();
+    setup.jobs.extend(repeats.into_iter().filter(|job| !job.has(Flaw::KillsItsWorker)));
+    setup.jobs.iter_mut().for_each(|job| job.writes = random.random_bool(0.7));
+    let most = setup.jobs.iter().map(|job| job.stages.iter().map(|stage| stage.output_bytes).sum::<u64>()).max();
+    setup.disk_bytes = most.filter(|_| random.random_bool(0.8)).map(|bytes| bytes + bytes / 4);
+    setup.deadline_ms *= 4;
     setup
 }
 

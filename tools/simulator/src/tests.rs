@@ -32,6 +32,12 @@ fn five_thousand_seeds_with_a_store_that_may_fail_keep_the_promises() {
     assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
 }
 
+#[test]
+fn two_thousand_seeds_with_lines_of_writes_on_small_disks_keep_the_promises() {
+    let broken = seeds::check(seeds::FIRST_WITH_LINES..seeds::FIRST_WITH_LINES + 2_000);
+    assert!(broken.is_empty(), "`simulate trace SEED` shows each of these: {broken:#?}");
+}
+
 /// The log is up to 3 s behind, which in these jobs may be whole stages. The crashes come on top of each seed's own faults.
 #[test]
 fn a_crash_at_any_moment_may_lose_all_that_is_not_logged() {

@@ -17,6 +17,8 @@ pub(crate) const PACKING: u64 = 3;
 pub struct Job {
     pub user: String,
     pub priority: i32,
+    /// Whether it commits to a table.
+    pub writes: bool,
     pub submit_at: Millis,
     /// It also waits until this job has committed, as a client's next query does.
     pub follows: Option<JobId>,
@@ -56,7 +58,7 @@ pub enum Flaw {
 
 impl Job {
     pub fn new(stages: Vec<Stage>) -> Self {
-        Job { user: "nightly".into(), priority: 0, submit_at: 0, follows: None, packing: 1, stages }
+        Job { user: "nightly".into(), priority: 0, writes: false, submit_at: 0, follows: None, packing: 1, stages }
     }
 
     pub(crate) fn has(&self, flaw: Flaw) -> bool {

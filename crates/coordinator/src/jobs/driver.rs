@@ -524,7 +524,7 @@ impl Driver {
                 break room;
             }
         };
-        let (PreparedScript { text, notices, destination, elsewhere }, prepared) = answer;
+        let (PreparedScript { text, notices, destination, is_small_query, elsewhere }, prepared) = answer;
         if let Some((venue, run)) = elsewhere {
             return Ok(Enqueued::Elsewhere(venue, run));
         }
@@ -543,7 +543,8 @@ impl Driver {
             self.remove_sign().await;
         }
         let destination = destination.map(|it| vacuum::as_noticed(&self.job, it));
-        let script = Script { text, options, notices, destination: destination.map(Arc::new), prepared };
+        let script =
+            Script { text, options, notices, destination: destination.map(Arc::new), is_small_query, prepared };
         self.decide(|state| state.enqueue(self.id, Arc::new(script)));
         Ok(Enqueued::Here)
     }

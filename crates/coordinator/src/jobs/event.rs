@@ -24,6 +24,16 @@ pub enum EventKind {
     JobResumed {
         job: String,
     },
+    /// It has given its room on the workers' disks to the job `by`, and runs nothing until `job_continued`.
+    JobSetAside {
+        by: String,
+    },
+    JobContinued {},
+    /// Its shuffles need at least this much, which is more than there is. It fails unless that grows.
+    JobTooLarge {
+        needed_bytes: u64,
+        room_bytes: u64,
+    },
     /// A `SELECT` ends with this too, and has no version.
     JobCommitted {
         job: String,
@@ -162,8 +172,11 @@ impl Event {
 }
 
 impl EventKind {
-    /// What comes before the decision's own event, if it has stopped a running attempt for another job.
+    /// What comes before the decision's own event, if it has stopped a running attempt, or its whole job, for another job.
     pub(crate) fn preemption(decision: &Record, name: impl Fn(WorkerId) -> Arc<str>, by: &str) -> Option<Self> {
+        if let Record::JobSetAside { .. } = decision {
+            return Some(Self::JobSetAside { by: by.into() });
+        }
         let Record::AttemptEnded { attempt, run, worker, ending: Ending::Preempted(_) } = *decision else {
             return None;
         };
@@ -204,7 +217,14 @@ impl EventKind {
             }
             WorkerReturned { worker } => Self::WorkerReturned { worker: name(worker), evidence: "answers".into() },
             WorkerLost { worker, evidence } => Self::WorkerLost { worker: name(worker), evidence },
-            JobSubmitted { .. } | StagePlanned { .. } | JobEnded { .. } | TaskLaunched { .. } | InputChanged { .. } => {
+            JobContinued { .. } => Self::JobContinued {},
+            JobTooLarge { needed_bytes, room_bytes, .. } => Self::JobTooLarge { needed_bytes, room_bytes },
+            JobSetAside { .. }
+            | JobSubmitted { .. }
+            | StagePlanned { .. }
+            | JobEnded { .. }
+            | TaskLaunched { .. }
+            | InputChanged { .. } => {
                 return None;
             }
         })

@@ -499,10 +499,29 @@ impl JobProgress {
                 self.lost.insert(*worker, name(*worker));
                 self.status.lost_workers = self.lost.values().map(ToString::to_string).collect();
             }
+            (JobSetAside { .. }, _) => {
+                let by = self.preemptor.clone();
+                self.status.waiting_for = Some(format!("room on the workers' disks: it is set aside for job {by}"));
+                self.add_notice_once("it was set aside", || {
+                    format!("for job {by}, since the disks were full, and redoes what it had shuffled")
+                });
+            }
+            (JobContinued { .. }, _) => self.status.waiting_for = None,
+            (&JobTooLarge { needed_bytes, room_bytes, .. }, _) => {
+                self.add_notice_once("it waits for more disk,", || {
+                    format!("since {}", scheduler::shortfall(needed_bytes, room_bytes))
+                });
+            }
             (WorkerReturned { worker }, _) if self.lost.remove(worker).is_some() => {
                 self.status.lost_workers = self.lost.values().map(ToString::to_string).collect();
             }
             _ => {}
+        }
+    }
+
+    fn add_notice_once(&mut self, start: &str, rest: impl FnOnce() -> String) {
+        if !self.status.notices.iter().any(|notice| notice.starts_with(start)) {
+            self.status.notices.push(format!("{start} {}", rest()));
         }
     }
 

@@ -136,6 +136,9 @@ pub struct Script {
     pub options: reweave_planner::Options,
     pub notices: Vec<String>,
     pub destination: Option<Arc<Destination>>,
+    /// See [`reweave_sql::Prepared::is_small_query`].
+    #[serde(default)]
+    pub is_small_query: bool,
     /// An encoded `reweave_sql::Prepared`, which only planner processes decode.
     pub prepared: Bytes,
 }
@@ -251,6 +254,7 @@ pub fn workers_in(decision: &scheduler::Record) -> impl Iterator<Item = WorkerId
     let named = match *decision {
         JobSubmitted { .. } | StagePlanned { .. } | JobEnded { .. } | InputChanged { .. } => [None, None],
         OutputSaved { .. } | SavedOutputLost { .. } => [None, None],
+        JobSetAside { .. } | JobContinued { .. } | JobTooLarge { .. } => [None, None],
         SourceReported { worker, source, .. } => [Some(worker), Some(source)],
         TaskLaunched { worker, .. }
         | TaskStarted { worker, .. }

@@ -243,7 +243,8 @@ impl Server {
                 let (text, destination) = (prepared.text(), prepared.destination().cloned());
                 let mut notices = prepared.notices();
                 notices.extend(destination.as_ref().and_then(|it| it.notice.clone()));
-                let answer = json(PreparedScript { text, notices, destination, elsewhere });
+                let is_small_query = prepared.is_small_query();
+                let answer = json(PreparedScript { text, notices, destination, is_small_query, elsewhere });
                 let size = serialized_size(&prepared).map_err(failed)?;
                 self.limit_stages(size);
                 // A buffer that grew by doubling would take three times the size of a long list of files.

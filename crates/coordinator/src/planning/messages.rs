@@ -137,6 +137,7 @@ pub struct PreparedScript {
     pub text: String,
     pub notices: Vec<String>,
     pub destination: Option<Destination>,
+    pub is_small_query: bool,
     /// The run's venue and number, if another coordinator has prepared it for another table. It must not start here then.
     pub elsewhere: Option<(String, u32)>,
 }

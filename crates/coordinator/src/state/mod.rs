@@ -38,6 +38,8 @@ use crate::state::stages::{NewStage, Reports, Stages};
 
 /// How long jobs wait for the rest of the expected workers, once the first has joined.
 const WAIT_FOR_WORKERS_MS: Millis = 10_000;
+/// How many small queries may run beyond `--max-running`.
+const PASSING_QUERIES: usize = 8;
 const ALONE_AFTER_MS: Millis = 10_000;
 
 #[derive(Default)]
@@ -113,6 +115,8 @@ struct LiveJob {
     has_outdated_planner: bool,
     /// Whether it has waited so long for its table that it counts against the queue, and not among the running jobs.
     waits_for_table: bool,
+    /// Whether it is a small query that was started beyond `--max-running`. A successor counts it like any other.
+    has_passed: bool,
 }
 
 impl LiveJob {
@@ -126,6 +130,7 @@ impl LiveJob {
             replans: 0,
             has_outdated_planner: false,
             waits_for_table: false,
+            has_passed: false,
         }
     }
 }
@@ -184,6 +189,7 @@ impl CoordinatorState {
         let decisions = inherited.decisions.iter().filter(|it| it.job().is_none_or(is_running)).cloned();
         let mut scheduler = Scheduler::restore(options.scheduler_config(), 0, decisions);
         scheduler.note_store_space(options.overflows_beside_log.then_some(0));
+        jobs.iter().filter(|(_, job)| job.target.is_some()).for_each(|(&id, _)| scheduler.note_write(id));
         for namesakes in ledger.workers.keys().sorted().into_group_map_by(|id| &ledger.workers[id].name).values() {
             namesakes[1..].iter().for_each(|&&id| scheduler.note_restart(id, *namesakes[0]));
         }
@@ -312,10 +318,8 @@ impl CoordinatorState {
         match decision {
             scheduler::Record::AttemptEnded {
                 attempt, run: Some(_), ending: scheduler::Ending::Preempted(by), ..
-            } => {
-                let id = self.jobs.get(&by).map(|job| job.request.name.clone());
-                self.record(Record::Preemptor(attempt.task.job, id.unwrap_or_default()))
-            }
+            } => self.record_preemptor(attempt.task.job, by),
+            scheduler::Record::JobSetAside { job, by } => self.record_preemptor(job, by),
             scheduler::Record::WorkerSuspected { worker, evidence, ref detail } => {
                 tracing::warn!(worker = &*self.workers[&worker].identity.name, ?evidence, detail, "worker suspected")
             }
@@ -335,6 +339,11 @@ impl CoordinatorState {
             _ => {}
         }
         self.record(Record::Decision(decision, report));
+    }
+
+    fn record_preemptor(&mut self, job: JobId, by: JobId) {
+        let id = self.jobs.get(&by).map(|job| job.request.name.clone());
+        self.record(Record::Preemptor(job, id.unwrap_or_default()))
     }
 
     pub fn note_store_space(&mut self, free_bytes: Option<u64>) {
@@ -408,32 +417,38 @@ impl CoordinatorState {
     }
 
     /// Starts queued jobs: by priority, then the user with the fewest running, then age. Jobs of a lower priority do
-    /// not count against the limit, so a crowd of queries cannot keep an urgent job out.
+    /// not count against the limit, so a crowd of queries cannot keep an urgent job out. A few small queries pass it.
     fn admit(&mut self) {
         loop {
             let queued =
                 self.jobs.iter().filter(|(_, job)| matches!(job.phase, Phase::Queued(_)) && !job.waits_for_table);
             let running: Vec<&LiveJob> = self.running().collect();
             let of_user = |user: &str| running.iter().filter(|job| job.request.user == user).count();
-            let Some((&id, next)) =
-                queued.min_by_key(|(id, job)| (Reverse(job.request.priority), of_user(&job.request.user), **id))
-            else {
-                return;
+            let (passed, counted): (Vec<&LiveJob>, Vec<_>) = running.iter().partition(|job| job.has_passed);
+            let has_place = |next: &LiveJob| {
+                counted.iter().filter(|job| job.request.priority >= next.request.priority).count()
+                    < self.options.max_running
             };
-            let rivals = running.iter().filter(|job| job.request.priority >= next.request.priority).count();
-            if rivals >= self.options.max_running || self.is_waiting_for_workers() {
-                return;
-            }
+            let may_pass = |next: &LiveJob| {
+                passed.len() < PASSING_QUERIES && matches!(&next.phase, Phase::Queued(script) if script.is_small_query)
+            };
+            let next = queued.filter(|(_, job)| has_place(job) || may_pass(job));
+            let next = next.min_by_key(|(id, job)| (Reverse(job.request.priority), of_user(&job.request.user), **id));
+            let Some((&id, next)) = next.filter(|_| !self.is_waiting_for_workers()) else { return };
+            let has_passed = !has_place(next);
             let Phase::Queued(script) = &next.phase else { unreachable!("only queued jobs were chosen from") };
             let (mut settings, user, priority) =
                 (self.settings(script.options.clone()), next.request.user.clone(), next.request.priority);
             if let Some(table) = &script.destination {
                 table.site().adapt_tag(&mut settings.job_tag);
             }
-            self.jobs.entry(id).and_modify(|job| job.phase = Phase::Running);
+            self.jobs.entry(id).and_modify(|job| (job.phase, job.has_passed) = (Phase::Running, has_passed));
             self.wait_for_workers_until = 0;
             self.record(Record::Started(id, settings));
             self.step(Event::JobSubmitted { job: id, user, priority });
+            if self.jobs.get(&id).is_some_and(|job| job.target.is_some()) {
+                self.scheduler.note_write(id);
+            }
         }
     }
 

@@ -82,6 +82,22 @@ fn jobs_wait_for_a_worker_then_for_a_turn_and_past_the_queue_are_refused() {
 }
 
 #[test]
+fn a_few_small_queries_pass_the_limit_and_take_no_place_from_other_jobs() {
+    let mut state = state(1, 20);
+    connect(&mut state, hello("w1", 1, "a:1")).unwrap();
+    (0..2).for_each(|_| drop(submit(&mut state, "ann", 0)));
+    for _ in 0..=PASSING_QUERIES {
+        let user = User { name: "ann".into(), admin: false, highest_priority: 0 };
+        let id = state.submit(&JobRequest { user: user.name.clone(), ..Default::default() }, &user).unwrap();
+        state.enqueue(id, Arc::new(Script { is_small_query: true, ..Default::default() }));
+    }
+    assert_eq!(transcript(&mut state), [0, 2, 3, 4, 5, 6, 7, 8, 9].map(|id| format!("start {id}")));
+    cancel(&mut state, 0);
+    cancel(&mut state, 2);
+    assert_eq!(transcript(&mut state), ["stop 0", "start 1", "stop 2", "start 10"]);
+}
+
+#[test]
 fn a_full_queue_does_not_keep_out_a_higher_priority() {
     let mut state = state(1, 1);
     connect(&mut state, hello("w1", 1, "a:1")).unwrap();
