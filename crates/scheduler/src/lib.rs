@@ -113,8 +113,8 @@ mod zones;
 
 pub use api::*;
 pub use config::*;
-pub use occupancy::{Holding, Occupancy};
 pub use forecasts::shortfall;
+pub use occupancy::{Holding, Occupancy};
 pub use prepared::PreparedShape;
 pub use readings::{FileSpan, MOST_CACHED_PARTS};
 pub use vocabulary::*;

@@ -28,7 +28,10 @@ impl Scheduler {
         let state = &self.state;
         let holding = |job: &Job| {
             let can_start = job.queue.first().is_some_and(|next| state.missing_input(next.task).is_none());
-            Holding { has_waiting_tasks: can_start && job.makes_room_for.is_none(), ..Holding::default() }
+            Holding {
+                has_waiting_tasks: can_start && job.makes_room_for.is_none() && !job.lacks_room(),
+                ..Holding::default()
+            }
         };
         let jobs = state.jobs.iter().map(|(&id, job)| (id, holding(job))).collect();
         let mut all = Occupancy { jobs, ..Occupancy::default() };

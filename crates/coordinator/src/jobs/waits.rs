@@ -39,7 +39,7 @@ pub fn explain(active: &Active, id: JobId, mut status: JobStatus) -> JobStatus {
     status.waiting_for = status.waiting_for.take().or_else(|| match status.state {
         _ if active.decide(|state| state.is_waiting_for_workers()) => Some("workers".into()),
         JobState::Queued => Some(rivals.ahead_of_queue()),
-        _ => rivals.in_the_way_of(id),
+        _ => active.decide(|state| state.awaited_in_line(id)).or_else(|| rivals.in_the_way_of(id)),
     });
     status
 }

@@ -452,6 +452,16 @@ impl CoordinatorState {
         }
     }
 
+    /// What a write waits for, if that is its turn among its user's.
+    pub fn awaited_in_line(&self, id: JobId) -> Option<String> {
+        let (first, lacks_room) = self.scheduler.waits_behind(id)?;
+        let what = if lacks_room { "room on the disks" } else { "its turn" };
+        Some(format!(
+            "{what}: its user's large writes run oldest first, from job {}",
+            self.jobs.get(&first)?.request.name
+        ))
+    }
+
     pub fn is_waiting_for_workers(&self) -> bool {
         // A successor also expects the workers that it has inherited, or it would plan for the first one back.
         let expected = || self.scheduler.workers().len().max(self.options.expected_workers as usize);
