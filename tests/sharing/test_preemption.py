@@ -11,10 +11,10 @@ REPORT = "SELECT value % 7 AS k, count(*) AS n FROM range(700000) GROUP BY k ORD
 ANSWER = [{"k": k, "n": 100_000} for k in range(7)]
 
 
-def fill_every_slot(cluster):
-    """Each task takes minutes. There is one for each slot, so no other can go before one that was stopped."""
+def fill_every_slot(cluster, tasks=SLOTS):
+    """Each task takes minutes. With one for each slot, no other can go before one that was stopped."""
     query = "SELECT s FROM t WHERE levenshtein(repeat(s, 70), repeat(s || 'x', 70)) = 0"
-    job = cluster.submit(work(cluster.folder / "input", SLOTS, 60_000, query), options={"task_bytes": 1})
+    job = cluster.submit(work(cluster.folder / "input", tasks, 60_000, query), options={"task_bytes": 1})
     wait_for(lambda: len(cluster.events(job).of("task_started")) >= SLOTS, "the query to have every slot")
     return job
 
@@ -34,6 +34,21 @@ def test_a_runaway_query_keeps_nobody_waiting(tmp_path, options):
             return [(it["stage"], it["task"], it["attempt"], it["worker"]) for it in stops]
 
         assert attempts(events.of("task_preempted")) == attempts(events.of("task_stopped", cause="preempted"))
+
+
+@pytest.mark.parametrize("options", [URGENT, {}], ids=["an urgent job", "a small query"])
+def test_a_stopped_query_with_more_tasks_than_slots_gets_every_slot_back(tmp_path, options):
+    """A freed slot may go to any of its tasks, and not only to the one that was stopped."""
+    with Cluster(tmp_path, SLOTS) as cluster:
+        runaway = fill_every_slot(cluster, 2 * SLOTS)
+        assert cluster.run(REPORT, options=options).rows.to_pylist() == ANSWER
+
+        def has_every_slot_again():
+            events = cluster.events(runaway)
+            starts, stops, ends = (len(events.of(f"task_{kind}")) for kind in ("started", "stopped", "finished"))
+            return stops and starts - stops - ends == SLOTS
+
+        wait_for(has_every_slot_again, "the query to go on")
 
 
 def test_no_task_is_stopped_for_a_less_urgent_job(tmp_path):

@@ -474,10 +474,6 @@ impl Player {
             ["idles"] => self.change_heartbeat(id, |it| *it = Heartbeat { elapsed_ms: 1_000, ..Heartbeat::default() }),
             ["hangs"] => self.change_heartbeat(id, |it| it.stalled_ms = 1),
             ["hears", "nothing"] => self.change_heartbeat(id, |it| it.silence_ms = 2_000),
-            ["has", free, "KB", "free", "beside", outputs, "KB"] => self.change_heartbeat(id, |it| {
-                let [free_bytes, output_bytes] = [free, outputs].map(|it| it.parse::<u64>().unwrap() * 1_000);
-                it.disk = Some(DiskSpace { free_bytes, output_bytes });
-            }),
             ["is", "full"] => self.change_heartbeat(id, |it| it.disk_full = true),
             ["hangs", "on", "its", "mount", "in", attempt] => {
                 let attempt = self.attempt(attempt);
