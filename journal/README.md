@@ -75,6 +75,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Working through a notice](working-through-a-notice.md)
 - [Copying more amid churn](copying-amid-churn.md)
 - [Saving to a store](saving-to-a-store.md)
+- [A store by default, and who is believed about it](a-store-by-default.md)
 - [A task that outlasts most workers](hedging-a-long-task.md)
 
 **Right answers, from input to output**
@@ -164,6 +165,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Forty analysts beside the nightly job](forty-analysts.md)
 - [Sharing slots with two mechanisms in place of five](fair-queueing.md)
 - [Stopping tasks for a job that is kept waiting](preemption.md)
+- [A backfill is a line, and full disks fail only a job that is alone](a-backfill-is-a-line.md)
 - [Limits, deadlines, cost and shared credentials](limits-deadlines-and-cost.md)
 - [Flight SQL and the shell](flight-sql.md)
 - [PostgreSQL's protocol, in place of Arrow's JDBC driver](postgresqls-protocol.md)

@@ -58,10 +58,30 @@ The cases above had few runaways for their slots, and sound workers. These never
 | An urgent task that is slow or hangs on a sick worker | A second attempt did not count as a wanted slot | It does |
 | An urgent task that has failed on a broken worker | That worker's idle slot counted as the job's own | A job that stands still beside idle slots takes one from a less urgent job |
 
-The last three showed when runaways were added to the random seeds, whose own tasks all end. The ratios over 1.25 remain, since each runaway runs for a second before
-it yields. Sooner would stop small queries too. Also left: an equal that is neither small nor due a whole slot waits, and so did a few seeds in which most workers were broken.
+The last three showed when runaways were added to the random seeds, whose own tasks all end. Also left: an equal that is neither small nor due a whole slot waits, and so did a few seeds in which most workers were broken.
 
 The first fix paused the others at every stop. That gained little, and played seeds 1001254 and 1168428 into the open bugs that blame a sound worker. Those bugs remain.
+
+## Dozens of runaways
+
+Each runaway runs for a second before it yields, and a stop any sooner would hit small queries too. So their number at a time is limited instead. Once a job has had a task stopped for it, the less urgent jobs
+that have finished no task are on *trial*, and share a thirteenth of the slots, or one.
+
+| The night over its time alone | 3 slots, 40 runaways | 3, 64 of one task | 3, one more each second | 16, 40 | 16, 64 of one task | 16, one more each second |
+|---|---|---|---|---|---|---|
+| Before | 1.53 | 1.85 | 1.45 | 1.16 | 1.22 | 1.39 |
+| Trials on an eighth of the slots, or one | 1.14 | 1.33 | 1.13 | 1.18 | 1.16 | 1.25 |
+| And none while the time lost to them exceeds an eighth | 1.12 | 1.20 | 1.12 | 1.21 | 1.15 | 1.24 |
+| But jobs of the last 5 s go first, and ignore that | 1.13 | 1.19 | 1.13 | 1.21 | 1.15 | 1.26 |
+| **A thirteenth for an eighth** | 1.10 | 1.19 | 1.13 | 1.18 | 1.15 | 1.24 |
+
+The fourth row is for small queries, which would wait behind every runaway's trial. One that comes amid the night and 64 runaways takes 0.3 s on 16 slots, as before. On three it takes 6.3 s, where it took 24.5. That still misses 2 s.
+
+RUNAWAYS
+
+**A test that timed out.** `test_a_runaway_query_keeps_nobody_waiting` once waited in vain for a start with the reason `preempted`, when its runaway had two tasks a slot. We repeated that six times and read the events.
+The slot went back to the runaway within 0.5 s each time, but twice to the first run of another of its endless tasks. So the job had resumed, and the test was wrong.
+`test_a_stopped_query_with_more_tasks_than_slots_gets_every_slot_back` now keeps that case.
 
 ## Never starving a long task
 

@@ -12,3 +12,5 @@ That failure had [a cause of its own](a-rerun-cleared-the-store-of-a-confirmed-d
 **Tests.** The simulator's `an_old_doubt_of_the_store_does_not_make_one_reader_believed`, which is expected to fail.
 
 **Found by** reading the code, at 5706267c.
+
+**Mended since.** Other workers now [check the output without a slot](../a-store-by-default.md#doubts), and no doubt outlives its check.

@@ -22,3 +22,5 @@ The samples are small, but a wait is better than a failure, so the change was un
 **Tests.** The simulator's `a_confirmed_doubt_of_the_store_is_not_raised_again_for_the_next_output` is expected to fail. The other two bugs show only by chance, and have no such test.
 
 **Found by** the whole suite under load, at 11c32130, and by independent testing of f4286000.
+
+**Mended since.** Other workers now [check the output without a slot](../a-store-by-default.md#doubts), and no doubt outlives its check.

@@ -22,3 +22,5 @@ Disks that all [stay full for the grace](full-disks-held-or-failed-the-wrong-job
 **Tests.** `test_an_urgent_task_that_no_disk_can_hold_fails_alone`, and the simulator's `a_job_that_made_room_goes_on_whether_or_not_the_urgent_task_then_fits` and the three after it.
 
 **Found by** independent testing of jobs that share a cluster.
+
+**Mended since.** Full disks [fail only a job that is alone](../a-backfill-is-a-line.md), and one that is set aside says so.

@@ -7,6 +7,8 @@ use crate::{Prepared, find_node, scanned_table};
 
 /// About what one task reads.
 const SMALL_INPUT_BYTES: u64 = 256 << 20;
+/// Each file takes a request, however small it is.
+const MOST_FILES: usize = 100;
 
 impl Prepared {
     /// Whether it only reads, has little input, and generates no rows, as `range` and a recursion do.
@@ -16,8 +18,13 @@ impl Prepared {
             LogicalPlan::TableScan(scan) => Ok(scanned_table(scan).is_none()),
             _ => Ok(matches!(node, LogicalPlan::RecursiveQuery(_))),
         };
-        let mut bytes = 0;
-        for_each_scan(plan, |table, _| bytes += table.scan_bytes(&table.files.iter().collect::<Vec<_>>()));
-        bytes <= SMALL_INPUT_BYTES && find_node(plan, generates).is_ok_and(|found| found.is_none())
+        let (mut bytes, mut files) = (0, 0);
+        for_each_scan(plan, |table, _| {
+            bytes += table.scan_bytes(&table.files.iter().collect::<Vec<_>>());
+            files += table.files.len();
+        });
+        bytes <= SMALL_INPUT_BYTES
+            && files <= MOST_FILES
+            && find_node(plan, generates).is_ok_and(|found| found.is_none())
     }
 }

@@ -1,0 +1,42 @@
+# A store by default, and who is believed about it
+
+**The problem.** Without `--overflow` no job ended amid heavy churn or on small disks, and nobody gives a flag before the night has failed. A default has risks that a named
+place has not: it may share a disk with the job log, and it may be on the coordinator's machine alone.
+
+## Which place
+
+| Option | Why, or why not |
+|---|---|
+| **The warehouse if it is a bucket, or else `--state`** | Workers write to a warehouse anyway, and may have no right to `--state`. A bucket has one meaning everywhere, and no end |
+| The warehouse also if it is a folder | The mark below would be written there at each start. That makes a new warehouse's folder, or writes on a bare mount point |
+| Also for a `run` without a cluster | Its `--state` is on its workers' disk, so a save makes no room |
+
+## A folder that workers may lack
+
+A save makes its folders, so a worker on another machine would have saved to a private folder with the path of `--state`, and its outputs would have been lost three times each.
+The coordinator now leaves an empty mark under the job log's random id. A worker looks for it every 5 s and before each save, and it must be the same user's, or the coordinator could not delete the saves.
+
+While one worker lacks the mark, nobody saves. To go by the majority would keep the store on beside one stray worker, but that worker would then fail each task that reads a saved output.
+To write the mark only at the first save would leave a calm `--state` untouched, but the orders would have to wait for it, since NFS remembers that a name was absent.
+
+## The budget
+
+Saved outputs take no more than they leave, beyond the log's reserve: the rule that queries' rows have. The free space is measured every 1.5 s, and each order is counted against it at once.
+The half that is left covers saves that end between a measurement and its arrival. In `test_saved_outputs_leave_the_job_log_its_room` a job of 40 MB fails alone on a `--state` of 16 MB.
+
+The sweep after each job's end would have cost every query two listings of a bucket. It is now skipped until something has been saved.
+
+## Doubts
+
+When a reader could not get a saved output, its task moved to a second worker, whose success or failure decided. That needs a slot, so beside a busy worker it
+[stood still](bugs/a-rerun-cleared-the-store-of-a-confirmed-doubt.md). By our reading, the cause that was never found is that each moved task then waited 30 s for a worker that had not had it, at the head of the queue, although
+its input had been redone. Two earlier fixes changed how long a doubt stays open, and each traded one failure for another.
+
+Now up to four other workers read the whole output, which takes no slot. One success refutes the reader, so two workers with outdated keys no longer confirm each other. Tasks move only after that.
+No doubt outlives its check. Checks go one at a time, since hundreds of readers would otherwise all ask the same four. If the reader is at fault and the sound workers stay busy for 30 s, its input is still redone.
+
+A report that is confirmed condemns all that this reader has reported meanwhile. A check of each would take a round trip for every one of 30,000 outputs.
+
+## Figures
+
+FIGURES
