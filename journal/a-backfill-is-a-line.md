@@ -28,7 +28,8 @@ With four nights on 40 workers:
 | Later nights fill no idle slot | 1.00, 1.00 | 1.00, 1.00 | 0.99, 1.01 |
 
 **We had expected more of filling.** It gains 3% on 40 workers and nothing on six, and delays the first commit by a quarter: each of ten stages finds its slots taken by scans of several seconds. These nights have 15 scans
-a worker, and the real one 60, so we expect a quarter of that delay there. It stays because the simulator leaves out what a real job idles for, which is planning, a slow last task and its start, and because
+a worker, and with six of them one seed had 1.40. The real night has 60, and with that many the first commit comes at 1.14 (`simulate backfill 4 6 60`). In that run one small query took 31 s on the smallest disks,
+against 1.5 s without filling, and we have not traced why. Filling stays because the simulator leaves out what a real job idles for, which is planning, a slow last task and its start, and because
 without it one hung task would stop the whole month.
 
 REAL
