@@ -12,6 +12,7 @@ from harness import Cluster, assert_same_rows, chain, read_delta, wait_for
 from harness.open_bugs import open_bug
 
 namespaces = pytest.mark.skipif(bool(Network.why_unavailable()), reason=str(Network.why_unavailable()))
+NO_STORE = ["--overflow", "none"]
 ENDLESS = "SELECT max(md5(CAST(value AS VARCHAR))) FROM generate_series(1, 1000000000000)"
 # Each hop has a filter of its own, which drops no row. So no two share a scan.
 CHAIN_OF_DISTINCT_SCANS = re.sub(r"hop(\d) ON sender = container", r"\g<0> AND parcels <> 1\1", chain.SCRIPT)
@@ -34,7 +35,7 @@ def submit_on_small_disks(cluster, script):
 
 @namespaces
 def test_a_loss_that_reaches_back_to_evicted_stages_is_mended_within_the_same_disks(tmp_path):
-    with Cluster(tmp_path, workers=0) as cluster:
+    with Cluster(tmp_path, workers=0, coordinator_arguments=NO_STORE) as cluster:
         job = submit_on_small_disks(cluster, CHAIN_OF_DISTINCT_SCANS)
         workers = list(cluster.workers.values())
         # The workers and the coordinator take turns, so that the job cannot end unseen.
@@ -58,7 +59,7 @@ def test_a_loss_that_reaches_back_to_evicted_stages_is_mended_within_the_same_di
 
 @namespaces
 def test_a_job_that_shuffles_more_than_the_disks_hold_reruns_nothing(tmp_path):
-    with Cluster(tmp_path, workers=0) as cluster:
+    with Cluster(tmp_path, workers=0, coordinator_arguments=NO_STORE) as cluster:
         events = submit_on_small_disks(cluster, CHAIN_OF_DISTINCT_SCANS).wait().events
     assert_same_rows(chain.answer(tmp_path), read_delta(tmp_path / "out"))
     assert sum(event["bytes_out"] for event in events.of("task_finished")) > 2 * 4 * 5 << 20
@@ -70,7 +71,7 @@ def test_a_job_that_shuffles_more_than_the_disks_hold_reruns_nothing(tmp_path):
 def test_small_disks_keep_a_scan_that_the_job_comes_back_to(tmp_path):
     """The scheduler cannot know that the planner will come back to a stage, so it may have evicted some of that."""
     for trial in range(10):
-        with Cluster(folder := tmp_path / str(trial), workers=0) as cluster:
+        with Cluster(folder := tmp_path / str(trial), workers=0, coordinator_arguments=NO_STORE) as cluster:
             events = submit_on_small_disks(cluster, chain.SCRIPT).wait().events
         assert_same_rows(chain.answer(folder), read_delta(folder / "out"))
         assert sum(event["bytes_out"] for event in events.of("task_finished")) > 4 * 5 << 20
