@@ -87,7 +87,7 @@ fn a_few_small_queries_pass_the_limit_and_take_no_place_from_other_jobs() {
     connect(&mut state, hello("w1", 1, "a:1")).unwrap();
     (0..2).for_each(|_| drop(submit(&mut state, "ann", 0)));
     for _ in 0..=PASSING_QUERIES {
-        let user = User { name: "ann".into(), admin: false, highest_priority: 0 };
+        let user = User { name: "ann".into(), admin: false, highest_priority: 0, limits: Default::default() };
         let id = state.submit(&JobRequest { user: user.name.clone(), ..Default::default() }, &user).unwrap();
         state.enqueue(id, Arc::new(Script { is_small_query: true, ..Default::default() }));
     }
