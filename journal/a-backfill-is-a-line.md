@@ -32,7 +32,8 @@ a worker, and with six of them one seed had 1.40. The real night has 60, and wit
 against 1.5 s without filling, and we have not traced why. Filling stays because the simulator leaves out what a real job idles for, which is planning, a slow last task and its start, and because
 without it one hung task would stop the whole month.
 
-REAL
+With real processes, thirty nights of 5 million scans on four workers and disks of 17 times one night's shuffles took 33.6 s, against 32.9 s two at a time. None failed, and the first committed after 3.4 s.
+No small query took over 0.3 s, or 0.7 s with `--max-running 2`, where it had been 59.
 
 ## Options not taken
 

@@ -39,4 +39,5 @@ A report that is confirmed condemns all that this reader has reported meanwhile.
 
 ## Figures
 
-FIGURES
+The nightly job on 12 workers behind slow links, with `--state` in a bucket and no flag. One worker is lost silently every 2.1 s, which is the whole fleet once in a calm run of 26 s.
+It had not ended at six times that. Three seeds now take 1.78, 1.76 and 2.36 times the calm run, on a machine with a load of 70.

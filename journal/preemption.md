@@ -77,7 +77,14 @@ that have finished no task are on *trial*, and share a thirteenth of the slots, 
 
 The fourth row is for small queries, which would wait behind every runaway's trial. One that comes amid the night and 64 runaways takes 0.3 s on 16 slots, as before. On three it takes 6.3 s, where it took 24.5. That still misses 2 s.
 
-RUNAWAYS
+With real processes on four slots of a busy machine, in single runs with `--overflow none`:
+
+| The night, in seconds | Alone, before and after | Beside 40 runaways | Alone, before and after | Beside four that hold disks |
+|---|---|---|---|---|
+| 20 million scans | 5.2, 6.1 | 6.9 | 5.9, 6.0 | 8.0, and all four were set aside |
+| 80 million | 18.1, 20.5 | 21.9 | 17.1, 20.4 | 19.1, with three quarters of the disks taken |
+
+So it costs one to two seconds, most of which is the wait before the first stop. A job of under eight seconds misses 1.25 for that.
 
 **A test that timed out.** `test_a_runaway_query_keeps_nobody_waiting` once waited in vain for a start with the reason `preempted`, when its runaway had two tasks a slot. We repeated that six times and read the events.
 The slot went back to the runaway within 0.5 s each time, but twice to the first run of another of its endless tasks. So the job had resumed, and the test was wrong.
