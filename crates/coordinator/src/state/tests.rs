@@ -85,7 +85,7 @@ fn jobs_wait_for_a_worker_then_for_a_turn_and_past_the_queue_are_refused() {
 fn a_few_small_queries_pass_the_limit_and_take_no_place_from_other_jobs() {
     let mut state = state(1, 20);
     connect(&mut state, hello("w1", 1, "a:1")).unwrap();
-    (0..2).for_each(|_| drop(submit(&mut state, "ann", 0)));
+    assert_eq!([0, 0].map(|priority| submit(&mut state, "ann", priority)), [Ok(0), Ok(1)]);
     for _ in 0..=PASSING_QUERIES {
         let user = User { name: "ann".into(), admin: false, highest_priority: 0, limits: Default::default() };
         let id = state.submit(&JobRequest { user: user.name.clone(), ..Default::default() }, &user).unwrap();
