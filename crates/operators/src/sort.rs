@@ -173,6 +173,42 @@ pub(crate) fn extremes(columns: &[(ArrayRef, SortOptions)], rows: usize) -> Resu
     Ok([first, last])
 }
 
+/// Gives each row a number, which is the same for two rows exactly if they are equal, and says how many numbers there can be.
+/// Returns `None` if that would be over `most`, or would take more than arithmetic.
+pub(crate) fn cells_of(columns: &[ArrayRef], rows: usize, most: usize) -> Result<Option<(Vec<u32>, usize)>> {
+    let is_number = |column: &ArrayRef| match column.data_type() {
+        DataType::UInt64 | DataType::Interval(_) => false,
+        other => {
+            other.is_integer() || other.is_temporal() || matches!(other, DataType::Boolean | DataType::Decimal128(..))
+        }
+    };
+    let digits_of = |rows: usize| -> Result<Option<(Vec<Digit>, usize)>> {
+        let columns = columns.iter().map(|column| (column.slice(0, rows), SortOptions::default())).collect_vec();
+        let digits = Digit::of_each(&columns)?;
+        let with = |last: usize, digit: &Digit| {
+            last.checked_mul(1usize.checked_shl(digit.bits())?)?.checked_add(digit.largest as usize)
+        };
+        let last = digits.iter().try_fold(0, with).filter(|&last| last < most);
+        Ok(last.map(|last| (digits, last + 1)))
+    };
+    // The first rows nearly always show it if the range is too wide.
+    if !columns.iter().all(is_number) || rows > TILE_ROWS && digits_of(TILE_ROWS)?.is_none() {
+        return Ok(None);
+    }
+    let Some((digits, count)) = digits_of(rows)? else { return Ok(None) };
+    let mut cells = Vec::with_capacity(rows);
+    for start in (0..rows).step_by(TILE_ROWS) {
+        let (mut words, mut shift) = ([0u64; TILE_ROWS], 0);
+        let words = &mut words[..TILE_ROWS.min(rows - start)];
+        for digit in digits.iter().rev() {
+            digit.add_to(words, start, shift);
+            shift += digit.bits();
+        }
+        cells.extend(words.iter().map(|&word| word as u32));
+    }
+    Ok(Some((cells, count)))
+}
+
 fn bits_for(largest: u64) -> u32 {
     u64::BITS - largest.leading_zeros()
 }

@@ -34,6 +34,7 @@ mod summary;
 pub(crate) mod tally;
 #[cfg(test)]
 mod tests;
+mod ties;
 mod whole_keys;
 
 use std::sync::Arc;
@@ -194,6 +195,13 @@ impl Window {
             Ok(parts[index][0].clone())
         })?;
         let summaries = gather_summaries(inputs, schemas, memory)?;
+        let with_results = |parts: Vec<Vec<ArrayRef>>, results: Vec<ColumnChunks>, output| {
+            let chunks = |parts: Vec<_>| Box::new(parts.into_iter().map(Indexed::all).map(Ok)) as ColumnChunks;
+            Ok(materialize(parts.into_iter().map(chunks).chain(results).collect(), count, output))
+        };
+        if let Some(results) = window.evaluate_by_ties(&rows, &summaries, memory)? {
+            return with_results(parts, results.into_iter().map(Indexed::whole).collect(), output);
+        }
         let sorted = Sorted::new(&window, &rows, summaries.as_ref())?;
         let mut results = Vec::new();
         for (call, summary_columns) in window.calls.iter().zip(window.summary_columns(&rows, &summaries)?) {
@@ -213,9 +221,7 @@ impl Window {
                 *parts = vec![take(&unsorted, &order, None)?];
             }
         }
-        let columns =
-            parts.into_iter().map(|parts| Box::new(parts.into_iter().map(Indexed::all).map(Ok)) as ColumnChunks);
-        Ok(materialize(columns.chain(results).collect(), count, output))
+        with_results(parts, results, output)
     }
 
     /// Whether it is cheaper to put the results in the order in which the rows arrived than the rows in sorted order.

@@ -124,7 +124,7 @@ fn cuts_of(routing: &Routing) -> &[Cut] {
 }
 
 /// The rows that a `count` call counts, or `None` if that is all.
-fn counted_rows(call: &WindowCall, batch: &RecordBatch) -> Option<NullBuffer> {
+pub(super) fn counted_rows(call: &WindowCall, batch: &RecordBatch) -> Option<NullBuffer> {
     let valid = call.arguments.iter().filter_map(|&column| batch.column(column).logical_nulls());
     let passing = call.filter.map(|column| NullBuffer::new(true_rows(batch.column(column)).values().clone()));
     valid.chain(passing).reduce(|all, next| NullBuffer::new(all.inner() & next.inner()))
