@@ -71,23 +71,28 @@ impl RunBuffer {
 
     /// Adds each row of the batch to its bucket.
     pub fn push(&mut self, batch: &RecordBatch, buckets: &[u16]) -> Result<(), ArrowError> {
-        self.layout.append(batch, self.buckets.len(), &mut self.lanes)?;
-        self.buckets.extend_from_slice(buckets);
-        if self.buckets.len() + buckets.len() / 2 >= self.cached_rows() {
-            self.pack();
+        self.layout.note_fixed_sizes(batch)?;
+        // A flag takes 64 times as much in a lane, so a wide batch must not be there all at once.
+        let step = self.cached_rows();
+        for (buckets, first) in buckets.chunks(step).zip((0..).step_by(step)) {
+            self.layout.append(&batch.slice(first, buckets.len()), self.buckets.len(), &mut self.lanes)?;
+            self.buckets.extend_from_slice(buckets);
+            if self.buckets.len() + buckets.len() / 2 >= step {
+                self.pack();
+            }
         }
         Ok(())
     }
 
     fn pack(&mut self) {
-        for first in (0..self.buckets.len()).step_by(chunk::MAX_ROWS) {
-            let rows = first..self.buckets.len().min(first + chunk::MAX_ROWS);
-            let chunk = Chunk::new(&self.lanes, rows, &self.buckets, self.counts.len(), &mut self.scratch);
-            let counts = &mut self.counts[..];
-            self.buckets[first..][..chunk.buckets().len()].iter().for_each(|&bucket| counts[usize::from(bucket)] += 1);
-            self.chunk_bytes += chunk.bytes();
-            self.chunks.push(chunk);
+        if self.buckets.is_empty() {
+            return;
         }
+        let counts = &mut self.counts[..];
+        let chunk = Chunk::new(&self.lanes, &self.buckets, counts.len(), &mut self.scratch);
+        self.buckets.iter().for_each(|&bucket| counts[usize::from(bucket)] += 1);
+        self.chunk_bytes += chunk.bytes();
+        self.chunks.push(chunk);
         self.rows += self.buckets.len();
         self.lanes.iter_mut().for_each(Lane::clear);
         self.buckets.clear();

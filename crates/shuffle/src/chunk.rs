@@ -45,21 +45,14 @@ pub struct Scratch {
 }
 
 impl Chunk {
-    /// Holds these `rows` of the lanes, whose `buckets` are less than `bucket_count`.
-    pub fn new(
-        lanes: &[Lane],
-        rows: Range<usize>,
-        buckets: &[u16],
-        bucket_count: usize,
-        scratch: &mut Scratch,
-    ) -> Self {
-        let lanes = Vec::from_iter(lanes.iter().map(|lane| &lane[rows.clone()]));
-        let (frames, word_count) = frames_for(&lanes);
-        let order = sort(&buckets[rows.clone()], bucket_count, &mut scratch.keys);
-        let (mut words, unsorted) = (Vec::with_capacity(word_count * rows.len()), &mut scratch.words);
-        unsorted.resize(rows.len(), 0);
+    /// The `buckets` are less than `bucket_count`.
+    pub fn new(lanes: &[Lane], buckets: &[u16], bucket_count: usize, scratch: &mut Scratch) -> Self {
+        let (frames, word_count) = frames_for(lanes);
+        let order = sort(buckets, bucket_count, &mut scratch.keys);
+        let (mut words, unsorted) = (Vec::with_capacity(word_count * buckets.len()), &mut scratch.words);
+        unsorted.resize(buckets.len(), 0);
         for word in 0..word_count as u32 {
-            let own = frames.iter().zip(&lanes).filter(|(frame, _)| frame.word == word && frame.mask != 0);
+            let own = frames.iter().zip(lanes).filter(|(frame, _)| frame.word == word && frame.mask != 0);
             for (&Frame { base, shift, .. }, lane) in own {
                 let pairs = unsorted.iter_mut().zip(lane.iter().map(|value| value.wrapping_sub(base) as u64));
                 with_widest_vectors(
@@ -139,9 +132,9 @@ impl Frame {
 }
 
 /// Puts each lane in the first word that has room for it. Returns the number of words too, which is at least one.
-fn frames_for(lanes: &[&[i64]]) -> (Vec<Frame>, usize) {
+fn frames_for(lanes: &[Lane]) -> (Vec<Frame>, usize) {
     let mut used = vec![0];
-    let frame = |lane: &&[i64]| {
+    let frame = |lane: &Lane| {
         let (base, most) = least_and_most(lane);
         let Some(highest_bit) = most.abs_diff(base).checked_ilog2() else { return Frame { base, ..Frame::default() } };
         let word = used.iter().position(|used| used + highest_bit < u64::BITS).unwrap_or_else(|| {

@@ -81,7 +81,7 @@ impl Layout {
         }
         lanes.resize_with(self.lanes(), Lane::new);
         lanes[self.value_lanes..].iter_mut().for_each(|flags| flags.resize(held + batch.num_rows(), 0));
-        for ((field, column), array) in self.fields.iter_mut().zip(&columns).zip(batch.columns()) {
+        for (field, column) in self.fields.iter().zip(&columns) {
             let own = field.lane..field.lane + if field.form == Form::Integer { 1 } else { 2 };
             append_values(&column.values, &mut lanes[own.clone()], &mut self.long_strings);
             if let Some((nulls, (flags, bit))) = column.nulls.as_ref().zip(field.null_flag) {
@@ -94,6 +94,13 @@ impl Layout {
                     rows.iter().for_each(|row| lane[held + row] = stand_in);
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// A NULL of a fixed size is decoded to its whole width, which its lanes do not show.
+    pub fn note_fixed_sizes(&mut self, batch: &RecordBatch) -> Result<(), ArrowError> {
+        for (field, array) in self.fields.iter_mut().zip(batch.columns()) {
             if has_fixed_size(array.data_type()) {
                 let bytes = array.to_data().get_slice_memory_size()? / array.len().max(1);
                 field.decoded_bytes = field.decoded_bytes.max((size_of::<i32>() + bytes) as u64);
