@@ -128,6 +128,8 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [What a row costs after it has been read](after-the-readers.md)
 - [A row should go to memory once](rows-to-memory-and-back.md)
 - [The nightly job's roofline](the-nightly-jobs-roofline.md)
+- [Twice as fast?](twice-as-fast.md)
+- [A zstd decoder of our own](a-zstd-decoder.md)
 - [Warm memory, and what else was left in the nightly job](warm-memory.md)
 - [Reading JSON lines by their shape](json-lines-by-shape.md), [in groups](json-lines-in-groups.md), and [in chains](json-lines-in-chains.md)
 - [Where TPC-H's time went](where-tpch-time-went.md)

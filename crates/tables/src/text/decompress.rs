@@ -3,7 +3,6 @@
 use std::io;
 
 use flate2::{Decompress, FlushDecompress, Status};
-use zstd::stream::raw::{self, Operation};
 
 use crate::text_options::Compression;
 
@@ -15,7 +14,7 @@ pub(super) struct Decompressor {
 enum Codec {
     Plain,
     Gzip(Decompress),
-    Zstd(raw::Decoder<'static>),
+    Zstd(reweave_unzstd::Decoder),
 }
 
 const GZIP_WINDOW_BITS: u8 = 15;
@@ -25,7 +24,7 @@ impl Decompressor {
         let codec = match compression {
             Compression::Plain => Codec::Plain,
             Compression::Gzip => Codec::Gzip(Decompress::new_gzip(GZIP_WINDOW_BITS)),
-            Compression::Zstd => Codec::Zstd(raw::Decoder::new()?),
+            Compression::Zstd => Codec::Zstd(reweave_unzstd::Decoder::new()?),
         };
         Ok(Decompressor { codec, is_inside_frame: false })
     }
@@ -51,9 +50,9 @@ impl Decompressor {
                 Ok(progress)
             }
             Codec::Zstd(zstd) => {
-                let status = zstd.run_on_buffers(input, output)?;
-                self.is_inside_frame = status.remaining != 0;
-                Ok((status.bytes_read, status.bytes_written))
+                let progress = zstd.run(input, output)?;
+                self.is_inside_frame = zstd.is_inside_frame();
+                Ok(progress)
             }
         }
     }
