@@ -136,7 +136,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Where TPC-DS's time went](where-tpcds-time-went.md)
 - [Where a small query's time went](where-a-small-querys-time-went.md)
 - [A large result on its way to the client](a-large-result.md)
-- [A cache of decoded columns](a-cache-of-decoded-columns.md)
+- [A cache of decoded columns](a-cache-of-decoded-columns.md), and [keeping plans](keeping-plans.md)
 - [A core should not wait for the store](downloading-ahead.md)
 - [A harness that wastes no machine time](a-harness-that-wastes-nothing.md)
 - [Relying on less of a store](relying-on-less-of-a-store.md)

@@ -66,3 +66,17 @@ Counting four gains 2% more and makes the worst wait a fifth longer, so we count
 first column: there every worker ends up with everything. On a saturated cluster keepers gain little, since a free slot never waits for its own task.
 
 Hashing files to workers would need no memory. But queries cut the same files in different places, and each cut would land on other workers. We did not build it.
+
+## What it gains
+
+TPC-H at scale 5, on 6 workers with a folder each. The engines took turns query by query, at a load of 55 to 85 on 32 cores, so trust the CPU in brackets more than the seconds.
+S3 is 30 ms away, and gives 600 MB/s in all. The cache is the only change. `benchmarks/run cache` makes such a table.
+
+| Pass | DuckDB 2.0.1, from the disk | No cache, from the disk | With it | No cache, from S3 | With it |
+|---|---|---|---|---|---|
+| First, starting empty | 16.2 (38.2) | 24.4 (44.5) | 24.7 (40.1) | 41.8 (59.7) | 29.3 (47.1) |
+| Second | 12.8 (37.0) | 16.0 (41.5) | 11.5 (25.9) | 36.0 (54.4) | 17.8 (30.5) |
+| Third | 9.5 (36.1) | 12.8 (39.1) | 9.5 (23.1) | 32.6 (45.3) | 15.7 (25.3) |
+
+The six caches held 1.8 to 2.0 GB, beside 1.6 of Parquet. So keepers leave few parts in two caches.
+What the request for each file costs a warm query was not measured. It is at most one round trip for each scan that computes for less than that.

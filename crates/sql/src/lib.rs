@@ -21,6 +21,7 @@ mod fixes;
 mod frames;
 mod information_schema;
 mod insert;
+mod kept_plans;
 pub mod limits;
 mod lookalikes;
 mod macros;
@@ -158,7 +159,10 @@ pub async fn prepare(
     if tables.contains_key(edits::TARGET) && warehouse.is_outdated_for(&script).await? {
         return Err(reweave_tables::Error::Transient("a name that the statement uses has just changed".into()).into());
     }
-    let plan = optimized_plan(&scope, &tables)?;
+    let plan = match script.query()?.output {
+        None => kept_plans::optimized_plan(&scope, [&catalog.script, &script], &excerpt, &mut tables)?,
+        Some(_) => optimized_plan(&scope, &tables)?,
+    };
     let mut plan = scan::narrow(plan, &mut tables, &state, stores).await?;
     let location = scope.output_location(folder)?.as_deref().map(parse_unambiguous).transpose()?;
     let location = location.or(definition.as_ref().map(|it| it.location.clone()));
@@ -411,9 +415,17 @@ impl Prepared {
 }
 
 fn optimized_plan(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
+    optimize(plan_as_written(scope, tables)?, scope)
+}
+
+fn plan_as_written(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
     let plan = placeholders::refuse_unbound(scope.plan_query(tables)?);
     let plan = if scope.is_copy() { plan } else { plan.and_then(dialect::subquery_order::show) };
-    plan.and_then(|plan| optimizer::optimize(plan, scope.state)).map_err(|error| scope.diagnose(&error))
+    plan.map_err(|error| scope.diagnose(&error))
+}
+
+fn optimize(plan: LogicalPlan, scope: &Scope) -> Result<LogicalPlan> {
+    optimizer::optimize(plan, scope.state).map_err(|error| scope.diagnose(&error))
 }
 
 fn state_at(now: DateTime<Utc>) -> SessionState {

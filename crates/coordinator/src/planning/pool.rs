@@ -35,7 +35,7 @@ const FREE_BYTES: u64 = 32 << 20;
 const GROWING_AT_ONCE: u64 = 16;
 const RESTART_PAUSE: Duration = Duration::from_millis(500);
 /// A process that has grown past this is not reused, so that its memory goes back to the system.
-const MAX_IDLE_BYTES: u64 = 64 << 20;
+const MAX_IDLE_BYTES: u64 = 96 << 20;
 /// All idle processes but one end after this time.
 const IDLE_TIME: Duration = Duration::from_secs(60);
 /// A request fails once somebody has killed this many of its processes, each within [`KILL_MEMORY`] of its start.

@@ -12,7 +12,8 @@ use arrow::datatypes::Field;
 use crate::listing::Listed;
 use crate::{Definition, Table};
 
-const MAX_TABLES: usize = 16;
+const MAX_TABLES: usize = 256;
+const MAX_FILES_IN_ALL: usize = 40_000;
 /// A table with more files is not kept. Listing it costs more than sampling it, and it would take much memory.
 const MAX_FILES: usize = 10_000;
 /// An entry expires, because some file systems keep times too coarsely to tell two quick writes apart.
@@ -46,5 +47,10 @@ pub(crate) fn remember(listing: Listing, table: &Table) {
     if listing.found.len() <= MAX_FILES && recent.iter().all(|(_, known, _)| *known != listing) {
         recent.truncate(MAX_TABLES - 1);
         recent.push_front((Instant::now(), listing, table.clone()));
+        let mut files = 0;
+        recent.retain(|(_, listing, _)| {
+            files += listing.found.len();
+            files <= MAX_FILES_IN_ALL
+        });
     }
 }
