@@ -8,6 +8,7 @@ from pathlib import Path
 import pyarrow
 from harness import REWEAVE, Cluster, connect
 from harness.clients import flight
+from harness.package import package
 
 from .bench import Bench, print_table
 from .engines import GIB_PER_CORE, timed
@@ -39,8 +40,8 @@ def results(bench: Bench) -> None:
                 subprocess.run(command, input=query.encode(), stdout=rows, stderr=subprocess.DEVNULL, check=True)
             return scratch / f"rows.{form}"
 
-        def as_python_does() -> pyarrow.Table:
-            return pyarrow.ipc.open_stream(pyarrow.memory_map(str(run("arrow")))).read_all()
+        def in_python() -> pyarrow.Table:
+            return package().connect(cluster.address).sql(query, progress=False)
 
         def by_adbc() -> pyarrow.Table:
             with flight(cluster) as connection, connection.cursor() as cursor:
@@ -63,7 +64,7 @@ def results(bench: Bench) -> None:
         def in_duckdb() -> pyarrow.Table:
             return db.sql(query).to_arrow_table()
 
-        ways = {"Python": (as_python_does, in_duckdb), "ADBC": (by_adbc, in_duckdb)}
+        ways = {"Python": (in_python, in_duckdb), "ADBC": (by_adbc, in_duckdb)}
         ways |= {form.upper(): (partial(run, form), partial(copy, form)) for form in ("csv", "json")}
         lines = []
         for name in bench.chosen(ways):

@@ -72,3 +72,26 @@ The job before all this takes 0.5 s, so the target is still missed. Two more cha
 |---|---|---|
 | A task encodes its next part while the last is being stored, in room that it has reserved | 0.89 s for the job | 0.95 |
 | The coordinator reads a part without zeroing its room, and checks it off the threads that serve clients | 1.42 s of its CPU | 1.45 |
+
+## Packing it as a shuffle, and writing four files
+
+The floor above has two steps, and both could be lowered after all. We had tried only Arrow's codecs. The shuffle's own takes these rows from 60 bytes to
+22, where zstd reached 28. So a task now [packs](../crates/operators/src/packed_rows.rs) each part of flat columns, unless that saves under a quarter. The command unpacks on eight threads, and the
+coordinator does so for other clients. And one file takes one write at a time: four threads that wrote 600 MB to one were no faster than one thread. So for Python the parts are dealt to four files.
+
+These are seconds, with 8 workers: the least, the median and the most of five turns, at a load of 80 on 32 cores. "Before" lacks that day's other changes too, such as the column cache.
+
+| | Until the job ends | The whole call | CPU of all processes |
+|---|---|---|---|
+| Python before | 1.88, 2.16, 2.63 | 3.72, 4.48, 5.00 | 6.7, 7.3, 8.6 |
+| Packed, to one file | 0.87, 1.04, 3.40 | 2.69, 3.10, 6.37 | 3.9, 4.8, 7.7 |
+| Packed, to four | 0.78, 0.95, 1.97 | 1.18, 2.06, 3.31 | 3.8, 5.1, 5.5 |
+| ADBC before | 1.15, 1.59, 2.62 | 2.55, 3.59, 5.70 | 5.1, 5.7, 7.3 |
+| ADBC, packed | 0.70, 1.01, 1.52 | 2.97, 3.72, 4.26 | 5.1, 5.3, 5.6 |
+| DuckDB 1.5.5 | | 0.51, 0.96, 1.82 | 2.0, 2.3, 2.7 |
+
+At that load only the bytes, the CPU and the halved job are sure. **ADBC gained nothing that we can measure**, since its driver reads one stream.
+Several endpoints would let it read side by side. We did not build that: many programs read only the first endpoint, and would lose rows without a word.
+Nor do we skip the sync, since a result would then not outlive a loss of power.
+
+A stored part outlives an upgrade, so the format of blocks is now a stored one. A unit test reads a part that was made on that day.

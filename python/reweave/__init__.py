@@ -6,6 +6,7 @@ Each call runs `reweave run`, so it outlasts the same faults, and the engine can
 import contextlib
 import errno
 import io
+import itertools
 import json
 import mmap
 import os
@@ -17,6 +18,7 @@ import subprocess
 import sys
 import tempfile
 from importlib import metadata
+from typing import BinaryIO
 
 import pyarrow
 
@@ -26,6 +28,7 @@ from ._progress import Progress
 __all__ = ["Connection", "Error", "connect", "sql", "upload"]
 
 _DISTRIBUTION = metadata.distribution("reweave-engine")
+_FILES_OF_ROWS = 4
 _MOST_UNMAPPED_BYTES = 16 << 20
 _PROGRAM = next(file.locate() for file in _DISTRIBUTION.files if file.name == "reweave")
 _STATEMENTS = {
@@ -108,30 +111,25 @@ class Connection:
         `parameters`, `options`, `job_id` and `retry` are the command's `--set`, `--option`, `--job-id` and `--retry`.
         `on_notice` is given each line that would otherwise go to `sys.stderr`.
         """
-        command = [_PROGRAM, "run", "-", "--format=arrow"]
+        command = [_PROGRAM, "run", "-"]
         command += [f"--set={name}={value}" for name, value in (parameters or {}).items()]
         command += [f"--option={name}={value}" for name, value in (options or {}).items()]
         command += [f"--job-id={job_id}"] if job_id is not None else []
         command += ["--retry"] if retry else []
         ours = ("REWEAVE_COORDINATOR", "REWEAVE_JOB_ID", "REWEAVE_RETRY", "REWEAVE_LOG_JSON")
         environment = {name: value for name, value in os.environ.items() if name not in ours} | self._settings
-        with tempfile.TemporaryFile() as text, tempfile.TemporaryFile() as rows, contextlib.ExitStack() as files:
+        with tempfile.TemporaryFile() as text, contextlib.ExitStack() as files:
             descriptors = {name: _write_frame(name, frame, files, job_id) for name, frame in (frames or {}).items()}
             command += [f"--frame={name}=/dev/fd/{descriptor}" for name, descriptor in descriptors.items()]
+            dealt = [files.enter_context(tempfile.TemporaryFile()) for _ in range(_FILES_OF_ROWS)]
+            command += [f"--deal-to=/dev/fd/{file.fileno()}" for file in dealt]
+            passed = (*descriptors.values(), *(file.fileno() for file in dealt))
             # The program refuses a script that is no UTF-8, as one with a lone surrogate then is.
             text.write(script.encode(errors="surrogatepass"))
             text.seek(0)
-            how = {"stdin": text, "stdout": rows, "env": environment, "pass_fds": tuple(descriptors.values())}
+            how = {"stdin": text, "stdout": subprocess.DEVNULL, "env": environment, "pass_fds": passed}
             _run(command, job_id, Progress(progress), on_notice, **how)
-            size = os.fstat(rows.fileno()).st_size
-            if size == 0:
-                return pyarrow.table({})
-            # A map keeps a descriptor for as long as its table lives, so a loop over small results would run out of them.
-            if size <= _MOST_UNMAPPED_BYTES:
-                rows.seek(0)
-                return pyarrow.ipc.open_stream(rows.read()).read_all()
-            # The table points into the mapped file, so a large result need not fit in memory.
-            return pyarrow.ipc.open_stream(mmap.mmap(rows.fileno(), 0, access=mmap.ACCESS_READ)).read_all()
+            return _read_rows(dealt)
 
     def cancel(self, job_id):
         """Asks the cluster to cancel a job. The call that runs the job tells its outcome."""
@@ -194,6 +192,26 @@ class _Interruptible(io.RawIOBase):
     def readinto(self, buffer: memoryview) -> int:
         self._poll.poll()
         return os.readv(self._descriptor, [buffer])
+
+
+def _read_rows(files: list[BinaryIO]) -> pyarrow.Table:
+    """Each file has had the next Arrow stream in turn."""
+
+    def contents(file: BinaryIO) -> bytes | mmap.mmap:
+        # A map keeps a descriptor for as long as its table lives, so a loop over small results would run out of them.
+        if os.fstat(file.fileno()).st_size <= _MOST_UNMAPPED_BYTES:
+            file.seek(0)
+            return file.read()
+        # The table points into the mapped file, so a large result need not fit in memory.
+        return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+
+    turns = itertools.cycle([pyarrow.BufferReader(contents(file)) for file in files])
+    parts = [
+        pyarrow.ipc.open_stream(it).read_all() for it in itertools.takewhile(lambda it: it.tell() < it.size(), turns)
+    ]
+    if not parts:
+        return pyarrow.table({})
+    return pyarrow.Table.from_batches([batch for part in parts for batch in part.to_batches()], parts[0].schema)
 
 
 def _run(command, given_id, progress, on_notice, **how):

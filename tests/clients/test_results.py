@@ -4,6 +4,7 @@ import datetime
 import json
 import os
 import zoneinfo
+from decimal import Decimal
 from time import sleep
 from urllib.error import HTTPError
 from urllib.request import Request, urlopen
@@ -14,6 +15,7 @@ import pyarrow.parquet as pq
 import pytest
 from harness import Cluster, read_delta, wait_for
 from harness.clients import flight
+from harness.package import package
 
 FAR_TIME = "arrow_cast(9000000000000000000, 'Timestamp(Microsecond, None)')"
 
@@ -243,3 +245,39 @@ def test_a_query_that_runs_with_a_constant_runs_with_a_parameter(ask, tmp_path, 
 def test_a_bad_query_with_a_parameter_is_still_refused(ask):
     with pytest.raises(adbc.Error, match="nothing"):
         ask("SELECT nothing FROM range(3) WHERE value = ?", 1)
+
+
+def test_a_large_result_is_stored_packed_and_reaches_every_client_unchanged(tmp_path):
+    def column(values, data_type):
+        return pa.concat_arrays([pa.array([*values, None], data_type)] * (600_000 // (len(values) + 1)))
+
+    columns = {
+        "id": pa.array(range(600_000)),
+        "extreme": column([-(2**63), 2**63 - 1, 0], pa.int64()),
+        "unsigned": column([2**64 - 1], pa.uint64()),
+        "float": column([-0.0, float("inf"), 0.1, 5e-324, 19.99], pa.float64()),
+        "price": column([Decimal("-" + "9" * 36 + ".99"), Decimal("0.01")], pa.decimal128(38, 2)),
+        "flag": column([True, False], pa.bool_()),
+        "day": column([datetime.date(1, 1, 1)], pa.date32()),
+        "moment": column([0, 1], pa.timestamp("us", "UTC")),
+        "text": column(["", "Zürich", "x" * 100], pa.string()),
+        "bytes": column([b"", b"\xff\x00"], pa.binary()),
+    }
+    pq.write_table(expected := pa.table(columns), tmp_path / "t.parquet")
+    query = f"SELECT * FROM '{tmp_path}/t.parquet' ORDER BY id"
+
+    def check(rows):
+        assert rows.column_names == expected.column_names and rows.cast(expected.schema).equals(expected)
+        assert str(rows["float"][599_994].as_py()) == "-0.0"
+
+    with Cluster(tmp_path, workers=2) as cluster:
+        result = cluster.query(query)
+        check(result.rows)
+        parts = list(cluster.state.glob("rows/[0-9]*"))
+        assert len(parts) > 8 and sum(part.stat().st_size for part in parts) < expected.nbytes * 0.75
+        check(package().connect(cluster.address).sql(query, progress=False))
+        with flight(cluster) as connection, connection.cursor() as cursor:
+            cursor.execute(query)
+            check(cursor.fetch_arrow_table())
+        first = pa.ipc.open_stream(urlopen(f"http://{cluster.address}/api/jobs/{result.id}/rows/1").read()).read_all()
+        assert len(first) and first["id"].to_pylist() == list(range(len(first)))

@@ -835,7 +835,7 @@ def stored_rows(cluster):
 
 def test_a_select_whose_rows_do_not_fit_in_the_state_fails_alone(tmp_path, small_disk):
     with Cluster(tmp_path, workers=2, state=small_disk / "state") as cluster:
-        jobs = [cluster.submit("SELECT * FROM range(100000000)"), cluster.submit(HASHES.format(20_000_000))]
+        jobs = [cluster.submit("SELECT random() FROM range(100000000)"), cluster.submit(HASHES.format(20_000_000))]
         deadline = time.monotonic() + 110
         while any(job.client.running for job in jobs):
             assert time.monotonic() < deadline, "a query does not end"
@@ -850,7 +850,7 @@ def test_a_select_whose_rows_do_not_fit_in_the_state_fails_alone(tmp_path, small
 
 def test_a_local_query_may_fill_most_of_its_disk_and_is_told_if_that_is_too_small(tmp_path, small_disk):
     arguments = ["--dir", small_disk]
-    assert len(run_local(tmp_path, "SELECT * FROM range(9000000)", arguments=arguments).rows) == 9_000_000
+    assert len(run_local(tmp_path, "SELECT random() FROM range(9000000)", arguments=arguments).rows) == 9_000_000
     assert "do not fit in --dir" in run_local(tmp_path, HASHES.format(20_000_000), arguments=arguments, code=1).stderr
 
 

@@ -1,18 +1,24 @@
 //! Fetches a query's rows and prints them as they arrive, in order and in bounded memory.
 //!
-//! Fetching, decoding, rendering and writing all overlap, and the two in the middle take several threads. Arrow needs
-//! neither of those.
+//! Fetching, unpacking, decoding, rendering and writing all overlap, and those in the middle take several threads. Arrow is
+//! neither decoded nor rendered.
 
+use std::fs::File;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use arrow::array::RecordBatch;
 use arrow::buffer::Buffer;
 use arrow::datatypes::SchemaRef;
 use arrow::ipc::reader::StreamDecoder;
+use bytes::Bytes;
 use futures::channel::mpsc::{Sender, channel};
 use futures::future::{RemoteHandle, pending, ready};
+use futures::stream::BoxStream;
 use futures::{FutureExt, SinkExt, Stream, StreamExt, TryStreamExt, stream};
+use reweave_operators::packed_rows::unpack;
 use reweave_protocol::Client;
 use reweave_protocol::api::JobStatus;
 
@@ -20,28 +26,47 @@ use crate::is_closed_pipe;
 use crate::rows::{Format, Printer};
 
 const PARTS_AT_ONCE: usize = 4;
+const PARTS_UNPACKED_AT_ONCE: usize = 8;
 const MOST_RENDERING_THREADS: usize = 16;
 const END_OF_STREAM: [u8; 8] = [0xff, 0xff, 0xff, 0xff, 0, 0, 0, 0];
 
 /// Stops after `most` rows, and says so if there were more. It also stops once nobody reads them.
 pub async fn print_rows(client: &Client, status: &JobStatus, format: Format, most: Option<usize>) -> Result<()> {
-    let (sender, parts) = channel(PARTS_AT_ONCE - 1);
-    let parts = parts.then(|part| part);
-    let printing = async {
-        match format {
-            Format::Arrow => pass_on(parts).await,
-            _ => print(parts, format, most).await,
-        }
+    let printed = with_parts(client, status, async |parts| match format {
+        Format::Arrow => pass_on(parts).await,
+        _ => print(parts, format, most).await,
+    });
+    printed.await.or_else(|error| if is_closed_pipe(&error) { Ok(()) } else { Err(error) })
+}
+
+/// Appends each part to the next of the files in turn. One file takes one write at a time, which is slower than the rows come.
+pub async fn deal_rows(client: &Client, status: &JobStatus, files: &[PathBuf]) -> Result<()> {
+    let (mut ends, mut turns) = (vec![0; files.len()], (0..files.len()).cycle());
+    let write = |part: Bytes| {
+        let turn = turns.next().expect("there are files");
+        let (file, start) = (files[turn].clone(), ends[turn]);
+        ends[turn] += part.len() as u64;
+        on_thread(move || Ok(File::options().write(true).open(file)?.write_all_at(&part, start)?))
     };
+    with_parts(client, status, |parts| parts.map_ok(write).try_buffer_unordered(files.len()).try_collect()).await
+}
+
+/// Gives `take` the parts in order, each as an Arrow stream.
+async fn with_parts<Taking: Future<Output = Result<()>>>(
+    client: &Client,
+    status: &JobStatus,
+    take: impl FnOnce(BoxStream<'static, Result<Bytes>>) -> Taking,
+) -> Result<()> {
+    let (sender, parts) = channel(PARTS_AT_ONCE - 1);
+    let unpacked = async |part: Result<Vec<u8>>| on_thread(|| Ok(unpack(part?.into())?)).await;
     let fetching = async {
         fetch(client, status, sender).await;
         pending().await
     };
-    let printed = tokio::select! {
-        printed = printing => printed,
+    tokio::select! {
+        taken = take(parts.then(|part| part).map(unpacked).buffered(PARTS_UNPACKED_AT_ONCE).boxed()) => taken,
         never = fetching => never,
-    };
-    printed.or_else(|error| if is_closed_pipe(&error) { Ok(()) } else { Err(error) })
+    }
 }
 
 /// Requests run to their end whether or not their answers are awaited. One left half done while the reader pauses would time out.
@@ -56,8 +81,8 @@ async fn fetch(client: &Client, status: &JobStatus, answers: Sender<RemoteHandle
 
 /// Each part is a whole Arrow stream, with the same schema and no dictionaries. So one stream is the first's schema, the
 /// batches of all, and an end.
-async fn pass_on(parts: impl Stream<Item = Result<Vec<u8>>>) -> Result<()> {
-    let write = |is_first: bool, part: Vec<u8>| {
+async fn pass_on(parts: impl Stream<Item = Result<Bytes>>) -> Result<()> {
+    let write = |is_first: bool, part: Bytes| {
         on_thread(move || {
             let schema_bytes = 8 + u32::from_le_bytes(part.get(4..8).context("a part is empty")?.try_into()?) as usize;
             let messages =
@@ -70,7 +95,7 @@ async fn pass_on(parts: impl Stream<Item = Result<Vec<u8>>>) -> Result<()> {
     on_thread(|| Ok(std::io::stdout().write_all(&END_OF_STREAM).and_then(|()| std::io::stdout().flush())?)).await
 }
 
-async fn print(parts: impl Stream<Item = Result<Vec<u8>>>, format: Format, most: Option<usize>) -> Result<()> {
+async fn print(parts: impl Stream<Item = Result<Bytes>>, format: Format, most: Option<usize>) -> Result<()> {
     let parts = parts
         .map(async |part| {
             let part = part?;
@@ -115,8 +140,8 @@ async fn print(parts: impl Stream<Item = Result<Vec<u8>>>, format: Format, most:
 }
 
 /// The batches point into the part.
-fn decode(part: Vec<u8>) -> Result<(SchemaRef, Vec<RecordBatch>)> {
-    let (mut decoder, mut part, mut batches) = (StreamDecoder::new(), Buffer::from_vec(part), Vec::new());
+fn decode(part: Bytes) -> Result<(SchemaRef, Vec<RecordBatch>)> {
+    let (mut decoder, mut part, mut batches) = (StreamDecoder::new(), Buffer::from(part), Vec::new());
     while let Some(batch) = decoder.decode(&mut part)? {
         batches.push(batch);
     }

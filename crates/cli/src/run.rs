@@ -15,7 +15,7 @@ use reweave_protocol::api::{self, JobState, JobStatus, Problem, ProblemKind, Sub
 use crate::interrupts::Interrupts;
 use crate::local::LocalCluster;
 use crate::progress::{Progress, summary};
-use crate::results::print_rows;
+use crate::results::{deal_rows, print_rows};
 use crate::rows::Format;
 use crate::script::Script;
 use crate::target::Target;
@@ -55,6 +55,9 @@ pub struct Arguments {
     /// For the Python package: upload the Arrow IPC stream in FILE, for the script to read as the table NAME
     #[arg(long = "frame", hide = true, value_name = "NAME=FILE", value_parser = crate::script::name_and_value)]
     frames: Vec<(String, String)>,
+    /// For the Python package: deal the rows to these files in place of printing them, as one Arrow IPC stream to each in turn
+    #[arg(long, hide = true, value_name = "FILE")]
+    deal_to: Vec<PathBuf>,
     #[command(flatten)]
     target: Target,
 }
@@ -72,7 +75,7 @@ pub async fn run(arguments: Arguments) -> Result<()> {
 }
 
 async fn run_script(arguments: Arguments) -> Result<()> {
-    let Arguments { script, job_id, retry, retry_failed, events, format, patience, embedded, frames, target } =
+    let Arguments { script, job_id, retry, retry_failed, events, format, patience, embedded, frames, deal_to, target } =
         arguments;
     let (mut submission, note) = script.read()?;
     if let Some(id) = job_id {
@@ -138,7 +141,8 @@ async fn run_script(arguments: Arguments) -> Result<()> {
             return Ok(());
         }
         tokio::select! {
-            printed = print_rows(client, &status, format, None) => printed,
+            printed = print_rows(client, &status, format, None), if deal_to.is_empty() => printed,
+            dealt = deal_rows(client, &status, &deal_to), if !deal_to.is_empty() => dealt,
             () = interrupts.next() => bail!("interrupted"),
         }
     };

@@ -33,6 +33,7 @@ mod memory;
 mod narrow;
 mod packed_join;
 mod packed_keys;
+pub mod packed_rows;
 mod patch;
 mod pipeline;
 mod plan;

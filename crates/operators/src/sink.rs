@@ -8,7 +8,6 @@ use std::io::{self, Write};
 
 use arrow::array::RecordBatch;
 use arrow::datatypes::{DataType, SchemaRef};
-use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use bytesize::ByteSize;
 use datafusion::common::{Result, exec_err};
@@ -20,11 +19,14 @@ use crate::disk::{OnDisk, on_disk};
 use crate::encoded::expand;
 use crate::expression::schema_of;
 use crate::memory::Memory;
+use crate::packed_rows::{as_arrow, pack};
 use crate::selection::Selection;
 use crate::streams::as_stream;
 use crate::{Context, Report, Rows, Sink};
 
 const PART_BYTES: usize = 4 << 20;
+/// About what a column of a batch takes in an Arrow stream, besides its values.
+const ARRAY_BYTES: usize = 192;
 /// The coordinator takes no larger part.
 const MAX_PART_BYTES: usize = 256 << 20;
 const SAMPLING_RUN_BYTES: u64 = 4 << 20;
@@ -105,22 +107,28 @@ fn rows(batches: Batches, schema: &SchemaRef, inline_bytes: usize, context: &Con
     let planned = schema.clone();
     let batches = Selection::all(schema.clone()).of_each(batches).map(move |batch| expand(batch?, &planned));
     let mut batches = at_most(usize::MAX, Box::new(batches)).fuse().peekable();
+    let mut is_worth_packing = true;
     while batches.peek().is_some() {
-        let mut part = StreamWriter::try_new(Vec::new(), schema)?;
-        while part.get_ref().len() < PART_BYTES
+        let (mut held, mut bytes) = (Vec::new(), 0);
+        while bytes < PART_BYTES
             && let Some(batch) = batches.next().transpose()?
         {
             report.rows_out += batch.num_rows() as u64;
             if batch.num_rows() > 0 {
-                part.write(&batch)?;
+                bytes += bytes_of(&batch) + (1 + batch.num_columns()) * ARRAY_BYTES;
+                held.push(batch);
             }
         }
-        let part = Bytes::from(part.into_inner()?);
+        let packed =
+            (is_worth_packing && bytes > inline_bytes).then(|| pack(schema, &held, bytes)).transpose()?.flatten();
+        is_worth_packing = packed.is_some();
+        let part = Bytes::from(packed.map_or_else(|| as_arrow(schema, &held, bytes), Ok)?);
+        drop(held);
         if part.len() > MAX_PART_BYTES {
             return exec_err!("a row of the result takes over 250 MiB; select a part of it, or COPY it to a table");
         }
         report.bytes_out += part.len() as u64;
-        if part.len() <= inline_bytes {
+        if part.len() <= inline_bytes && !is_worth_packing {
             report.rows.push(Rows::Inline(part));
         } else {
             let name = format!("t{}-{}-{:032x}", context.index, report.rows.len(), XxHash3_128::oneshot(&part));

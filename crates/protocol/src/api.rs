@@ -11,7 +11,7 @@
 //! | `POST /api/jobs/ID/cancel` | [`JobStatus`] |
 //! | `POST /api/jobs/ID/priority/N` | [`JobStatus`] |
 //! | `GET /api/jobs/ID/events` | One JSON object a line |
-//! | `GET /api/jobs/ID/rows/PART?ended_ms=N` | An Arrow IPC stream, if the job is still the run that ended then |
+//! | `GET /api/jobs/ID/rows/PART?ended_ms=N` | An Arrow IPC stream, if the job is still the run that ended then. With `packed=true`, as it is stored |
 //! | `GET /api/workers` | [`WorkerStatus`] of each worker |
 //! | `GET /api/warehouse` | Its location, or `null` |
 //! | `POST /api/drain` with `true`, or `false` to end it | How many jobs are live, or still being put away. With `?again=true`, a drain that was ended stays so |

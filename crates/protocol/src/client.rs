@@ -191,9 +191,10 @@ impl Client {
         self.get_checked(&format!("jobs/{}/events", escaped(job))).await
     }
 
-    /// One of a finished query's [`JobStatus::row_parts`], as an Arrow IPC stream.
+    /// One of a finished query's [`JobStatus::row_parts`], which `reweave_operators::packed_rows` makes an Arrow IPC stream of.
     pub async fn rows(&self, job: &JobStatus, part: u32) -> Result<Vec<u8>, Problem> {
-        let path = format!("jobs/{}/rows/{part}?ended_ms={}&own=true", job.id, job.ended_ms.unwrap_or_default());
+        let path =
+            format!("jobs/{}/rows/{part}?ended_ms={}&own=true&packed=true", job.id, job.ended_ms.unwrap_or_default());
         // The coordinator reads a whole part before it answers, and hanging up stops that. So each try waits about twice
         // as long as the last, or a slow store would never get through.
         let wait_after = |waited| if waited < self.patience { waited } else { Duration::ZERO };

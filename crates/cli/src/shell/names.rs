@@ -49,7 +49,8 @@ impl Shell<'_> {
         anyhow::ensure!(status.state == JobState::Succeeded);
         let mut names = Vec::new();
         for part in 0..status.row_parts {
-            for batch in StreamReader::try_new(self.session.user.rows(&status, part).await?.as_slice(), None)? {
+            let part = reweave_operators::packed_rows::unpack(self.session.user.rows(&status, part).await?.into())?;
+            for batch in StreamReader::try_new(&part[..], None)? {
                 let texts = arrow::compute::cast(&batch?[column], &DataType::Utf8)?;
                 names.extend(texts.as_string::<i32>().iter().flatten().map(str::to_owned));
             }

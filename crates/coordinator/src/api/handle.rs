@@ -29,7 +29,7 @@ use super::ids::{TABLE_PATIENCE, other_work};
 use super::names::resolve;
 use crate::active::Active;
 use crate::jobs::event::Event;
-use crate::jobs::history::{DamagedRows, Forgotten, History, key_of};
+use crate::jobs::history::{DamagedRows, Forgotten, History, key_of, unpacked};
 use crate::jobs::ledger::{Job, Waiters, wait_for};
 use crate::jobs::submission::{dialect_of, limits_of, read_options, script_hash};
 use crate::jobs::{driver, waits};
@@ -422,6 +422,18 @@ impl Coordinator {
     /// `ended_ms` names the run that the caller waited for. The id may have run again since, on an older state or once it
     /// had expired, and that run has other rows or cuts them otherwise.
     pub async fn rows_part(&self, name: &str, ended_ms: Option<u64>, part: u32, user: &User) -> Result<Bytes, Problem> {
+        let stored = self.stored_part(name, ended_ms, part, user).await?;
+        unpacked(stored, self.process.intake.unread_rows(&user.name)).await.map_err(unavailable)
+    }
+
+    /// The same part, which may be [packed](reweave_operators::packed_rows).
+    pub(crate) async fn stored_part(
+        &self,
+        name: &str,
+        ended_ms: Option<u64>,
+        part: u32,
+        user: &User,
+    ) -> Result<Bytes, Problem> {
         let active = self.active()?;
         let key = resolve(&active, name, user).await?;
         let (found, name) = (find(&active, &key)?, unqualified_id(&key));

@@ -215,6 +215,7 @@ struct Parameters {
     this_run: bool,
     own: bool,
     checked: bool,
+    packed: bool,
     skip: usize,
     after: String,
     ended_ms: Option<u64>,
@@ -269,7 +270,10 @@ async fn rows(
     Path((_, part)): Path<(String, u32)>,
     query: Query<Parameters>,
 ) -> Answer<Response> {
-    let rows = here.rows_part(&job, query.ended_ms, part, &user).await?;
+    let rows = match query.packed {
+        true => here.stored_part(&job, query.ended_ms, part, &user).await?,
+        false => here.rows_part(&job, query.ended_ms, part, &user).await?,
+    };
     Ok(([(CONTENT_TYPE, "application/vnd.apache.arrow.stream")], rows).into_response())
 }
 

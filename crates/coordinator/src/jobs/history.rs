@@ -30,7 +30,7 @@ use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 use reweave_delta::commit::{qualified_id, unqualified_id};
-use reweave_operators::Rows;
+use reweave_operators::{Rows, packed_rows};
 use reweave_protocol::ANONYMOUS;
 use reweave_protocol::api::{Code, JobState, JobStatus, unix_ms};
 use reweave_scheduler::JobId;
@@ -57,6 +57,16 @@ pub struct Folder {
 struct Counted {
     bytes: Bytes,
     _room: Option<Share>,
+}
+
+const TOO_MANY_ROWS: &str = "too many rows are on their way to you: read or close your other results";
+
+/// A part of a query's rows as an Arrow stream, which takes room from `budget` for as long as anybody holds it.
+pub async fn unpacked(part: Bytes, budget: impl Fn(usize) -> Option<Share>) -> Result<Bytes> {
+    let Some(bytes) = packed_rows::unpacked_bytes(&part) else { return Ok(part) };
+    let _room = Some(budget(bytes).context(TOO_MANY_ROWS)?);
+    let unpack = move || Ok(Bytes::from_owner(Counted { bytes: packed_rows::unpack(part)?, _room }));
+    tokio::task::spawn_blocking(unpack).await?
 }
 
 /// Takes room for so many bytes, if there is any.
@@ -88,8 +98,7 @@ impl Folder {
             Err(object_store::Error::NotFound { .. }) => return Err(DamagedRows.into()),
             found => found?,
         };
-        let too_many = "too many rows are on their way to you: read or close your other results";
-        let _room = budget.map(|take| take(found.meta.size as usize).context(too_many)).transpose()?;
+        let _room = budget.map(|take| take(found.meta.size as usize).context(TOO_MANY_ROWS)).transpose()?;
         let stored = Bytes::from_owner(Counted { bytes: found.bytes().await?, _room });
         Ok(stored.slice_ref(checked(kind, name, &stored).ok_or(DamagedRows)?))
     }
