@@ -12,19 +12,25 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::{Duration, SystemTime};
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, GetResultPayload, ListResult, ObjectMeta, Result};
 use parking_lot::Mutex;
+use rustix::fs::{AtFlags, FileType};
 
 use crate::Kind;
 use crate::location::{Allowed, Held, on_disk};
 use crate::mounts::watched;
 
 pub const NOT_A_FILE: &str = "it is no regular file, but a pipe, a device, or a link that is broken or circular";
-const FILES_AT_ONCE: usize = 1024;
+const FILES_AT_ONCE: usize = 1 << 15;
+/// A large folder's files are looked at by several threads, each of which takes this many.
+const FILES_PER_THREAD: usize = 1 << 12;
+/// To watch for a hang costs as much as a look, so one watch covers this many.
+const FILES_PER_WATCH: usize = 8;
 
 #[derive(Debug, thiserror::Error)]
 #[error("{}: {source}", path.display())]
@@ -46,8 +52,11 @@ pub(crate) fn forbidden(refusal: crate::Error) -> Error {
 
 /// A file's ETag. It holds the time of the last change, which unlike the time of modification cannot be set back.
 pub fn version_on_disk(file: &Metadata) -> String {
-    let (modified, changed) = ((file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec()));
-    format!("{:x}/{:x}-{:x}.{:x}-{:x}.{:x}", file.ino(), file.len(), modified.0, modified.1, changed.0, changed.1)
+    version(file.ino(), file.len(), (file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec()))
+}
+
+fn version(inode: u64, size: u64, modified: (i64, i64), changed: (i64, i64)) -> String {
+    format!("{inode:x}/{size:x}-{:x}.{:x}-{:x}.{:x}", modified.0, modified.1, changed.0, changed.1)
 }
 
 /// The part of such an ETag that all the names of a file share, whenever they are looked at.
@@ -123,18 +132,81 @@ fn entries(folder: &std::path::Path) -> io::Result<Entries> {
 
 /// The names that some listings have found in each folder. Listings that share this agree, by whatever path they reach a folder.
 #[derive(Clone, Debug, Default)]
-pub struct SeenFolders(Arc<Mutex<HashMap<Identity, Vec<Entry>>>>);
+pub struct SeenFolders {
+    names: Arc<Mutex<HashMap<Identity, Arc<[Entry]>>>>,
+    has_link: Arc<AtomicBool>,
+}
 
 impl SeenFolders {
+    /// Whether any listing has met a link below its root.
+    pub fn has_link(&self) -> bool {
+        self.has_link.load(Relaxed)
+    }
+
     fn entries(&self, place: &std::path::Path, folder: Identity) -> io::Result<Entries> {
-        if !self.0.lock().contains_key(&folder) {
+        if !self.names.lock().contains_key(&folder) {
             let found = entries(place)?.collect::<io::Result<_>>()?;
             if identity(&fs::metadata(place)?) != folder {
                 return Err(io::Error::new(ErrorKind::Interrupted, "it was replaced while it was listed"));
             }
-            self.0.lock().entry(folder).or_insert(found);
+            self.names.lock().entry(folder).or_insert(found);
         }
-        Ok(Box::new(self.0.lock()[&folder].clone().into_iter().map(Ok)))
+        let names = self.names.lock()[&folder].clone();
+        Ok(Box::new((0..names.len()).map(move |at| Ok(names[at].clone()))))
+    }
+}
+
+type Check<'a> = &'a (dyn Fn(&ObjectMeta) -> Result<()> + Sync);
+
+/// A quick look at the ordinary files of one folder. It leaves all else, and every error, to [`Walk::visit`].
+#[derive(Clone, Copy)]
+struct Glance<'a> {
+    folder: &'a std::path::Path,
+    held: &'a Held,
+    allowed: &'a Allowed,
+    after: Option<&'a Path>,
+    check: Check<'a>,
+}
+
+impl Glance<'_> {
+    fn at_all(self, entries: &[Entry]) -> Vec<Option<Result<ObjectMeta>>> {
+        let at_some = move |entries: &[Entry]| -> Vec<_> {
+            let at_few = |few: &[Entry]| watched(self.folder, || Vec::from_iter(few.iter().map(|it| self.at(it))));
+            entries.chunks(FILES_PER_WATCH).flat_map(at_few).collect()
+        };
+        if entries.len() <= FILES_PER_THREAD {
+            return at_some(entries);
+        }
+        std::thread::scope(|scope| {
+            let start = |share| (share, std::thread::Builder::new().spawn_scoped(scope, move || at_some(share)));
+            let threads: Vec<_> = entries.chunks(FILES_PER_THREAD).map(start).collect();
+            // If no thread is to be had, this one does the work.
+            threads
+                .into_iter()
+                .flat_map(|(share, it)| it.ok().and_then(|it| it.join().ok()).unwrap_or_else(|| at_some(share)))
+                .collect()
+        })
+    }
+
+    #[allow(clippy::unnecessary_cast, reason = "the fields' types differ between systems")]
+    fn at(&self, (name, is_file): &Entry) -> Option<Result<ObjectMeta>> {
+        let name = name.to_str().filter(|name| *is_file && !is_named_as_upload(name))?;
+        let location = Path::parse([self.folder.to_str()?.trim_end_matches('/'), name].join("/")).ok()?;
+        if self.after.is_some_and(|after| location <= *after) || self.allowed.hides(None, &location) {
+            return None;
+        }
+        let file = match &self.held.opened {
+            Some(folder) => rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW),
+            None => rustix::fs::lstat(self.held.name.join(name)),
+        };
+        let file = file.ok().filter(|it| FileType::from_raw_mode(it.st_mode).is_file())?;
+        let modified = (file.st_mtime as i64, file.st_mtime_nsec as i64);
+        let since_1970 = Duration::new(modified.0.try_into().ok()?, modified.1 as u32);
+        let (size, changed) = (file.st_size as u64, (file.st_ctime as i64, file.st_ctime_nsec as i64));
+        let e_tag = Some(version(file.st_ino as u64, size, modified, changed));
+        let last_modified = (std::time::UNIX_EPOCH + since_1970).into();
+        let file = ObjectMeta { location, last_modified, size, e_tag, version: None };
+        Some((self.check)(&file).map(|()| file))
     }
 }
 
@@ -174,25 +246,28 @@ impl Walk {
     }
 
     /// Each file must pass `check`, which may wait for the disk.
-    pub fn into_stream<Check>(self, check: Check) -> BoxStream<'static, Result<ObjectMeta>>
+    pub fn into_stream<C>(self, check: C) -> BoxStream<'static, Result<ObjectMeta>>
     where
-        Check: Fn(&ObjectMeta) -> Result<()> + Send + 'static,
+        C: Fn(&ObjectMeta) -> Result<()> + Send + Sync + 'static,
     {
-        let take = |(mut walk, check): (Walk, Check)| {
-            let files: Vec<_> = walk.take(FILES_AT_ONCE)?.into_iter().map(|file| check(&file).map(|()| file)).collect();
-            Ok::<_, Error>((!files.is_empty()).then(|| (stream::iter(files), (walk, check))))
+        // A caller that wants only the first file must not wait for many.
+        let take = |(mut walk, check, count): (Walk, C, usize)| {
+            let files = walk.take(count, &check)?;
+            Ok::<_, Error>(
+                (!files.is_empty()).then(|| (stream::iter(files), (walk, check, FILES_AT_ONCE.min(2 * count)))),
+            )
         };
         let step = move |rest| async move { tokio::task::spawn_blocking(move || take(rest)).await? };
-        stream::try_unfold((self, check), step).try_flatten().boxed()
+        stream::try_unfold((self, check, 1024), step).try_flatten().boxed()
     }
 
     pub fn one_level(mut self) -> Result<ListResult> {
         self.folders = Some(Vec::new());
-        let objects = self.take(usize::MAX)?;
+        let objects = self.take(usize::MAX, &|_| Ok(()))?.into_iter().collect::<Result<_>>()?;
         Ok(ListResult { objects, common_prefixes: self.folders.unwrap_or_default() })
     }
 
-    fn take(&mut self, count: usize) -> Result<Vec<ObjectMeta>> {
+    fn take(&mut self, count: usize, check: Check) -> Result<Vec<Result<ObjectMeta>>> {
         if let Some(root) = self.root.take() {
             self.begin(&root)?;
         }
@@ -200,12 +275,29 @@ impl Walk {
         while files.len() < count
             && let Some((folder, entries, held, _)) = self.open.last_mut()
         {
-            match entries.next().transpose().map_err(|error| failure(&*folder, error))? {
-                Some((name, is_file)) => {
-                    let (path, place) = (folder.join(&name), held.name.join(&name));
-                    files.extend(watched(&path, || self.visit(is_file, &path, &place))?);
+            // The regular files up to the next entry of another kind.
+            let mut run = Vec::new();
+            for entry in entries.take((count - files.len()).min(FILES_AT_ONCE)) {
+                run.push(entry.map_err(|error| failure(&*folder, error))?);
+                if run.last().is_some_and(|(_, is_file)| !is_file) {
+                    break;
                 }
-                None => drop(self.open.pop()),
+            }
+            if run.is_empty() {
+                self.open.pop();
+                continue;
+            }
+            let (after, allowed) = (self.after.as_ref(), &*self.allowed);
+            let glances = Glance { folder, held, allowed, after, check }.at_all(&run);
+            let (folder, held) = (folder.clone(), held.name.clone());
+            for ((name, is_file), glance) in run.into_iter().zip(glances) {
+                files.extend(match glance {
+                    Some(file) => Some(file),
+                    None => {
+                        let (path, place) = (folder.join(&name), held.join(&name));
+                        watched(&path, || self.visit(is_file, &path, &place))?.map(|file| check(&file).map(|()| file))
+                    }
+                });
             }
         }
         Ok(files)
@@ -233,6 +325,9 @@ impl Walk {
         let is_passed = self.after.as_ref().is_some_and(|after| location <= *after);
         if is_passed && is_file {
             return Ok(None);
+        }
+        if let Some(seen) = self.seen.as_ref().filter(|_| place.is_symlink()) {
+            seen.has_link.store(true, Relaxed);
         }
         let Some(mut found) = look_at(place, &location, &self.allowed)? else {
             return self.vanished(path.to_owned()).map(|()| None);

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, ObjectMeta, ObjectStore, Result};
 use parking_lot::Mutex;
@@ -33,9 +33,34 @@ pub fn is_hidden(name: &str) -> bool {
 
 /// Every file under `folder`, in the order of the names. `url` is any location in `store`.
 pub async fn list_folder(store: Arc<dyn ObjectStore>, url: &Url, folder: &Path) -> Result<Vec<ObjectMeta>> {
-    // Starting ahead needs a store that lists keys in order. A disk does not, and neither does Azure if it has folders.
+    if url.scheme() == "file" {
+        return list_disk(&*store, folder).await;
+    }
+    // Starting ahead needs a store that lists keys in order. Azure does not if it has folders.
     let ahead = if matches!(url.scheme(), "s3" | "gs") { MAX_LISTINGS_AHEAD } else { 0 };
     list_within(store, folder.clone(), ahead, MAX_FILES).await
+}
+
+async fn list_disk(store: &dyn ObjectStore, folder: &Path) -> Result<Vec<ObjectMeta>> {
+    let mut files: Vec<_> = store.list(Some(folder)).take(MAX_FILES + 1).try_collect().await?;
+    if files.len() > MAX_FILES {
+        return Err(too_many_files());
+    }
+    // To compare whole names misses the processor's cache each time, so their starts do most of the sorting.
+    files.sort_by_cached_key(|file| {
+        let below = file.location.as_ref().bytes().skip(folder.as_ref().len()).chain(std::iter::repeat(0));
+        below.take(16).fold(0, |start: u128, byte| start << 8 | u128::from(byte))
+    });
+    if !files.is_sorted_by(|one, next| one.location < next.location) {
+        files.sort_unstable_by(|one, next| one.location.cmp(&next.location));
+        files.dedup_by(|one, next| one.location == next.location);
+    }
+    Ok(files)
+}
+
+fn too_many_files() -> Error {
+    let problem = format!("it holds more than {MAX_FILES} files: name only the folders that are needed");
+    Error::Generic { store: "Storage", source: problem.into() }
 }
 
 async fn list_within(
@@ -103,10 +128,7 @@ impl Listings {
         let mut files = self.files.lock();
         let is_full = files.len() == self.max_files;
         match files.entry(file.location.clone()) {
-            Entry::Vacant(_) if is_full => {
-                let problem = format!("it holds more than {MAX_FILES} files: name only the folders that are needed");
-                return Err(Error::Generic { store: "Storage", source: problem.into() });
-            }
+            Entry::Vacant(_) if is_full => return Err(too_many_files()),
             Entry::Vacant(place) => drop(place.insert_entry((file, number))),
             // The client drops the slash of a folder's empty marker, so that may have a file's name in another place.
             Entry::Occupied(_) if file.size == 0 => {}

@@ -135,7 +135,12 @@ pub fn absolute_location(text: &str, folder: &std::path::Path) -> String {
 /// The URL of `path` in the same store as `neighbour`.
 pub fn url_of(neighbour: &Url, path: &Path) -> Url {
     let mut url = neighbour.clone();
-    url.path_segments_mut().expect("locations have paths").clear().extend(path.parts());
+    // Most paths need no escapes, and a table may have millions.
+    match !path.is_root() && path.as_ref().bytes().all(|byte| byte.is_ascii_alphanumeric() || b"/-_.=".contains(&byte))
+    {
+        true => url.set_path(&["/", path.as_ref()].concat()),
+        false => drop(url.path_segments_mut().expect("locations have paths").clear().extend(path.parts())),
+    }
     url
 }
 
@@ -190,7 +195,7 @@ pub(crate) enum Allowed {
 /// A file or folder under a name that no link can lead elsewhere, if that matters and the system has one.
 pub(crate) struct Held {
     pub name: PathBuf,
-    _opened: Option<File>,
+    pub opened: Option<File>,
 }
 
 fn name_of(opened: &File) -> PathBuf {
@@ -254,10 +259,10 @@ impl Allowed {
                 let real = real.join(below);
                 self.check_hidden(None, path, &real.to_string_lossy()).map_err(io::Error::other)?;
                 self.check_where(None, path, || Some(real)).map_err(io::Error::other)?;
-                return Ok(Held { name: name_of(&opened), _opened: Some(opened) });
+                return Ok(Held { name: name_of(&opened), opened: Some(opened) });
             }
         }
-        Ok(Held { name: place.to_owned(), _opened: None })
+        Ok(Held { name: place.to_owned(), opened: None })
     }
 
     fn check_where(&self, bucket: Option<&str>, path: &Path, real: impl FnOnce() -> Option<PathBuf>) -> Result<()> {

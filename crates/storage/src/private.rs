@@ -52,8 +52,11 @@ impl Private {
             return places.any(|place| whole().starts_with(on_disk(place)));
         }
         // Links are resolved each time, since that is how Kubernetes replaces a secret. Few paths have a name that calls for it.
-        let is_named =
-            |place: &&Path| place.filename().is_some_and(|own| path.split('/').any(|it| it.eq_ignore_ascii_case(own)));
+        let names: Vec<_> = path.as_bytes().split(|&byte| byte == b'/').collect();
+        let is_named = |place: &&Path| {
+            let own = place.as_ref().as_bytes().rsplit(|&byte| byte == b'/').next().filter(|it| !it.is_empty());
+            own.is_some_and(|own| names.iter().any(|it| it.eq_ignore_ascii_case(own)))
+        };
         let leads_there = |place: &Path| {
             let real = may_hang(|| resolve_links(&whole()).zip(resolve_links(&on_disk(place))));
             real.is_some_and(|(path, place)| path.starts_with(place))

@@ -57,6 +57,9 @@ pub(crate) struct Listed {
 
 impl Listed {
     fn new(file: File, path: &Path, location_depth: usize) -> Self {
+        if !path.as_ref().contains('=') {
+            return Self { file, labels: Vec::new(), labels_in_location: 0 };
+        }
         let folders = path.as_ref().rsplit_once('/').map_or("", |(folders, _)| folders).split('/');
         let labels_in_location = folders.clone().take(location_depth).filter_map(partitions::from_folder).count();
         Self { file, labels: folders.filter_map(partitions::from_folder).collect(), labels_in_location }
@@ -105,14 +108,15 @@ pub(crate) async fn list(locations: &[Url], format: Format, folders: &Folders, s
                 format!("no such file or folder{}", if is_share { remedy } else { "" }),
             ));
         };
-        all.files.extend(found.files);
+        all.files = if all.files.is_empty() { found.files } else { itertools::concat([all.files, found.files]) };
         all.receipts.extend(found.receipts);
         all.notices.extend(found.notices);
         if all.files.len() > MAX_FILES {
             return Err(Error::about(location, format!("its table has more than {MAX_FILES} files")));
         }
     }
-    Ok(Found { files: each_once(all.files)?, ..all })
+    let may_repeat = locations.len() > 1 || folders.has_link();
+    Ok(if may_repeat { Found { files: each_once(all.files)?, ..all } } else { all })
 }
 
 /// Drops the second mention of a file, whether by the same name or through a link such as `latest`. Hard links are
@@ -195,9 +199,11 @@ async fn list_one(location: &Url, format: Format, folders: &Folders, stores: &St
         let is_below = file.location.parts().skip(location_depth).any(|name| name.as_ref() == LOG_FOLDER);
         is_below.then(|| file.location.parts().take_while(|name| name.as_ref() != LOG_FOLDER).collect::<Path>())
     };
-    let tables: Vec<Path> = found.iter().filter_map(table_of).dedup().collect();
+    let in_logs = found.iter().filter(|file| file.location.as_ref().contains(LOG_FOLDER));
+    let tables: Vec<Path> = in_logs.filter_map(table_of).dedup().collect();
     let unfinished = UnfinishedFolders::among(&found, &store).await.map_err(|error| Error::caused(location, &error))?;
     let (mut matching, mut receipts) = (Vec::new(), Vec::new());
+    let is_asked_for = whole.filename().is_some_and(|name| name.contains('#'));
     for (at, object) in found.iter().enumerate() {
         let path = &object.location;
         let names: Vec<&str> = path.as_ref().split('/').skip(location_depth).collect();
@@ -222,13 +228,12 @@ async fn list_one(location: &Url, format: Format, folders: &Folders, stores: &St
         }
         other_tables.iter().try_for_each(|table| table.check(location, path))?;
         unfinished.check(location, path)?;
-        let url = url_of(location, path);
+        let refusal = |problem| Err(Error::about(&url_of(location, path), problem));
         if !is_file {
-            return Err(Error::about(&url, NOT_A_FILE));
+            return refusal(NOT_A_FILE);
         }
-        let is_asked_for = whole.filename().is_some_and(|name| name.contains('#'));
-        if !url.has_host() && !is_asked_for && path.filename().is_some_and(is_named_as_upload) {
-            return Err(Error::about(&url, "its name is that of an unfinished upload: delete it, or rename it"));
+        if !location.has_host() && !is_asked_for && path.filename().is_some_and(is_named_as_upload) {
+            return refusal("its name is that of an unfinished upload: delete it, or rename it");
         }
         matching.push(at);
     }
@@ -244,14 +249,17 @@ async fn list_one(location: &Url, format: Format, folders: &Folders, stores: &St
         let remedy = "if it is meant to be empty, put an empty file named _SUCCESS in it";
         return Err(Error::about(location, format!("there are no files in this folder; {remedy}")));
     }
-    if !is_named_file && found.iter().all(|it| it.location != folder.clone().join(SUCCESS)) {
+    let success = folder.clone().join(SUCCESS);
+    if !is_named_file && found.iter().all(|it| it.location != success) {
         let ours = chosen.iter().map(|it| &it.location).filter(|it| job_of(it.as_ref()).is_some());
         for file in ours.unique_by(|it| it.parent()).collect_vec() {
             refuse_table_without_log(location, &url_of(location, file), stores).await?;
         }
     }
     if !is_named_file && !location.has_host() {
-        let files = chosen.iter().map(|file| url_of(location, &file.location)).collect();
+        // A location that is one file has not been listed, and may be a link itself.
+        let may_be_linked = folders.has_link() || chosen.len() == 1;
+        let files = chosen.iter().filter(|_| may_be_linked).map(|file| url_of(location, &file.location)).collect();
         links::refuse_those_into_tables(location, &folder_url, files, format, stores).await?;
     }
     let notices = match &whole_stream {

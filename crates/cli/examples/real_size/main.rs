@@ -59,6 +59,9 @@ struct Arguments {
     /// Kill at this percentage of the join
     #[arg(long, default_value_t = 50)]
     at: u32,
+    /// Keep the input in this folder, or take it from there. Millions of links take minutes to make
+    #[arg(long)]
+    input: Option<PathBuf>,
     /// Fail if the coordinator and its planners hold more than this
     #[arg(long, default_value = "4GiB")]
     most_memory: ByteSize,
@@ -69,9 +72,13 @@ static PEAK_BYTES: AtomicU64 = AtomicU64::new(0);
 
 #[tokio::main]
 async fn main() -> Result<()> {
-    let Arguments { script, workers, scans, restart, lose, rough, task_ms, at, most_memory } = Arguments::parse();
+    let Arguments { script, workers, scans, restart, lose, rough, task_ms, at, input, most_memory } =
+        Arguments::parse();
     let folder = tempfile::tempdir()?;
-    link_input(folder.path(), scans)?;
+    let input = std::path::absolute(input.unwrap_or(folder.path().join("input")))?;
+    if !input.exists() {
+        link_input(folder.path(), &input, scans)?;
+    }
     let address = TcpListener::bind("127.0.0.1:0").await?.local_addr()?.to_string();
     let client = Client::new(vec![address.clone()], Gate::default(), None, Duration::from_secs(600));
     let mut coordinator = start_coordinator(&address, folder.path())?;
@@ -91,7 +98,8 @@ async fn main() -> Result<()> {
 
     let began = Instant::now();
     let script = include_str!("../../../../jobs/tables.sql").to_owned() + &std::fs::read_to_string(script)?;
-    let parameters = ["input", "output"].map(|name| (name.into(), folder.path().join(name).display().to_string()));
+    let parameters = [("input", input), ("output", folder.path().join("output"))];
+    let parameters = parameters.map(|(name, path)| (name.into(), path.display().to_string()));
     let options = [("broadcast_limit".into(), "0".into())].into();
     client
         .submit(&Submission { id: JOB.into(), script, parameters: parameters.into(), options, ..Default::default() })
@@ -138,7 +146,7 @@ async fn print_progress(began: Instant) {
 }
 
 /// Generates one usual file of each table, and links to it as often as the real table has files.
-fn link_input(folder: &Path, scans: u64) -> Result<()> {
+fn link_input(folder: &Path, input: &Path, scans: u64) -> Result<()> {
     let sample = folder.join("sample");
     reweave_generator::generate(&sample, &reweave_generator::Options::new(SCANS_PER_FILE))?;
     let read_all = |table: &str| -> Result<Vec<Vec<u8>>> {
@@ -157,8 +165,8 @@ fn link_input(folder: &Path, scans: u64) -> Result<()> {
     let tables =
         [("scans", "json.zst", scans_file, scans / SCANS_PER_FILE), ("parcels", "parquet", parcels_file, parcel_files)];
     for (table, ending, bytes, count) in tables {
-        let path = |number: u64| folder.join(format!("input/{table}/part-{number:06}.{ending}"));
-        std::fs::create_dir_all(folder.join("input").join(table))?;
+        let path = |number: u64| input.join(format!("{table}/part-{number:06}.{ending}"));
+        std::fs::create_dir_all(input.join(table))?;
         // A file may have only so many links.
         for number in 0..count {
             match number % 50_000 {

@@ -33,6 +33,11 @@ impl Folders {
         self.prefixes.get_or_init(|| locations.iter().filter(|url| url.has_host()).filter_map(prefix).collect());
     }
 
+    /// Whether any file that was listed so far may have been reached through a link below its location.
+    pub fn has_link(&self) -> bool {
+        self.on_disk.has_link()
+    }
+
     /// As [`objects_at`].
     pub async fn objects_at(
         &self,

@@ -57,11 +57,10 @@ impl Moment<'_> {
         }
 
         let options = TextOptions::parse(format, &definition.options)?;
-        let Found { files, receipts, notices } = self.files(&locations, format).await?;
+        let Found { mut files, receipts, notices } = self.files(&locations, format).await?;
         let partition_names = partition_names(definition, &fields, &files);
-        let (strays, found) =
-            files.into_iter().partition(|it| is_stray(it, format, &options, &partition_names, &locations));
-        let listing = Listing { definition: definition.clone(), fields, partition_names, found };
+        let strays = files.extract_if(.., |it| is_stray(it, format, &options, &partition_names, &locations)).collect();
+        let listing = Listing { definition: definition.clone(), fields, partition_names, found: files };
         let mut table = match cache::recall(&listing) {
             Some(table) => table,
             None => infer(&listing, options, location, stores).await?,
