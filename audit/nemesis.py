@@ -1218,7 +1218,7 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False, objec
             for held in [holders[task] for task in done - durable] + list(running.values()):
                 held.pop(worker, None)
             others = [h for h in hits if h["start"] <= now and (h["node"] != worker or h["harm"] != "drained")]
-            if event["evidence"] == "drained" and all(
+            if event["evidence"] in ("drained", "gone") and all(
                 h["start" if h["end"] == FOREVER else "end"] < job["start"] - GRACE * (h["harm"] != "drained")
                 for h in others
             ):

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import ROOT
 
-from . import analysts, fleets, jobs, losses, operators, overruns, parquet, queries, results, rough, sharing, sickness, stores
+from . import analysts, elastic, fleets, jobs, losses, operators, overruns, parquet, queries, results, rough, sharing, sickness, stores
 from .bench import Bench
 from .cache import cache
 from .frames import frames
@@ -48,10 +48,11 @@ BENCHMARKS = [
     frames,
     parquet.selective,
     sharing.sharing,
+    elastic.estimates,
     warehouse,
     merge,
 ]
-ON_REQUEST = [losses.soak, rough.rough, fleets.fleets]
+ON_REQUEST = [losses.soak, rough.rough, fleets.fleets, elastic.from_zero]
 
 
 def main():
@@ -64,7 +65,7 @@ def main():
         formatter_class=argparse.RawTextHelpFormatter,
     )
     option = parser.add_argument
-    option("names", nargs="*", metavar="BENCHMARK", help="default: all but soak, rough and fleets")
+    option("names", nargs="*", metavar="BENCHMARK", help="default: all but soak, rough, fleets and from_zero")
     option("--scans", type=int, default=100_000_000, help="the size of the input (%(default)s)")
     option("--cores", type=int, default=min(16, len(os.sched_getaffinity(0))), help="and workers (%(default)s)")
     option("--repeats", type=int, default=3, help="runs of each thing compared (%(default)s)")

@@ -178,6 +178,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Appends that land once: dbt's retry, and a table that many would make](appends-that-land-once.md)
 - [How a data frame reaches the workers](data-frames.md)
 - [The time that a job has left](time-left.md)
+- [A fleet that follows the work](a-fleet-that-follows-the-work.md)
 - [A web page for 400,000 tasks](a-web-page-for-400000-tasks.md)
 
 **Testing**

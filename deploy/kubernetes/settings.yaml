@@ -9,6 +9,8 @@ data:
   REWEAVE_ALLOW_READ: s3://example-input/
   REWEAVE_ALLOW_WRITE: s3://example-output/
   AWS_REGION: us-east-1
+  # With autoscaling.yaml, give the slots of its largest fleet here, such as "600".
+  REWEAVE_PLAN_FOR_SLOTS: "1"
 
   REWEAVE_COORDINATOR: reweave-coordinator-0.reweave-coordinator:7420,reweave-coordinator-1.reweave-coordinator:7420
   REWEAVE_TLS_CERT: /secrets/tls.crt

@@ -1,10 +1,10 @@
-# Workers, on spot nodes. Change the replicas at any time, also while jobs run.
+# Workers, on spot nodes. Their number is not here, or each `kubectl apply` would reset it. Set it with `kubectl scale` at
+# any time, also while jobs run, or let autoscaling.yaml do so.
 apiVersion: apps/v1
 kind: Deployment
 metadata:
   name: reweave-worker
 spec:
-  replicas: 8
   selector:
     matchLabels: { app: reweave-worker }
   template:

@@ -16,7 +16,7 @@ from harness import REWEAVE, ROOT, Process, free_address, read_delta, reweave
 from harness.documents import blocks, run_shell
 from harness.processes import accepts_connections
 
-FILES = sorted(ROOT.glob("deploy/kubernetes/*.yaml"))
+FILES = sorted(ROOT.glob("deploy/**/*.yaml"))
 MANIFESTS = {(it["kind"], it["metadata"]["name"]): it for file in FILES for it in yaml.safe_load_all(file.read_text())}
 KUBERNETES = "1.33"
 

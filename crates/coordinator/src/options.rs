@@ -83,6 +83,13 @@ pub struct Options {
     /// Hold the first job for a few seconds until this many workers have joined, so that it is planned for them all
     #[arg(long, env = "REWEAVE_EXPECTED_WORKERS", value_name = "N", default_value_t = 1)]
     pub expected_workers: u32,
+    /// Plan each job for at least this many slots, whoever is there. Give the full size of a fleet that scales
+    #[arg(long, env = "REWEAVE_PLAN_FOR_SLOTS", value_name = "N", default_value_t = 1)]
+    #[arg(value_parser = clap::value_parser!(u32).range(1..=100_000))]
+    pub plan_for_slots: u32,
+    /// /api/demand asks for enough workers to end a job in this time, unless the job has a deadline
+    #[arg(long, env = "REWEAVE_FINISH_WITHIN", value_name = "TIME", default_value = "2m", value_parser = parse_duration)]
+    pub finish_within: Duration,
     /// Take a snapshot of the job log whenever it has grown by this many files
     #[arg(long, env = "REWEAVE_SNAPSHOT_ENTRIES", default_value_t = 4096, hide = true)]
     pub snapshot_entries: u64,
@@ -249,6 +256,7 @@ impl Options {
         reweave_scheduler::Config {
             grace_ms,
             copies,
+            expected_slots: self.plan_for_slots.into(),
             wait_out_silence: self.wait_out_silence,
             has_overflow: self.overflow.is_some(),
             ..Default::default()

@@ -232,7 +232,7 @@ impl Planner<'_> {
         whole_keys_for: Option<String>,
     ) -> Result<KeyGroups> {
         let (total, keys) = (states.bytes, finish.keys.clone());
-        let routing = by_hash(keys.clone(), self.settings.buckets(total, states.peak_bytes));
+        let routing = by_hash(keys.clone(), self.settings.for_slots(states.slots).buckets(total, states.peak_bytes));
         let distribution = Distribution { keys, key_names: names.to_vec(), whole_keys_for, ..Distribution::default() };
         self.partition_exchange(self.exchange(states, routing, total).await?, &distribution).await
     }

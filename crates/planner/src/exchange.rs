@@ -21,6 +21,7 @@ use reweave_shuffle::{Read, Routing, Sample, Spread};
 
 use crate::fragment::{Fragment, TaskGroup, unshrunk};
 use crate::nodes::reader;
+use crate::settings::BUCKETS_PER_TASK;
 use crate::{Finished, Split};
 
 /// One task combines the outputs of at most this many producers. More are combined in several rounds.
@@ -109,6 +110,11 @@ impl Exchange {
 
     pub fn buckets(&self) -> Range<u32> {
         0..self.routing.buckets()
+    }
+
+    /// For how many of the slots that have come its readers can be planned. With more, every bucket would look too large.
+    pub fn usable_slots(&self) -> u32 {
+        self.finished.slots.min(self.routing.buckets() / BUCKETS_PER_TASK as u32)
     }
 
     pub fn samples(&self, buckets: Range<u32>) -> impl Iterator<Item = &Sample> {
@@ -248,7 +254,8 @@ impl Exchange {
 
     /// Starts the next stage's fragment with these tasks, which read this exchange.
     pub fn fragment(&self, groups: Vec<TaskGroup>) -> Fragment {
-        Fragment { peak_bytes: self.peak_bytes, bucket_bytes: self.bucket_bytes(), ..Fragment::new(groups, self.bytes) }
+        let (peak_bytes, slots, bucket_bytes) = (self.peak_bytes, self.finished.slots, self.bucket_bytes());
+        Fragment { peak_bytes, slots, bucket_bytes, ..Fragment::new(groups, self.bytes) }
     }
 
     /// A task for each read, which passes its rows on unchanged.

@@ -139,6 +139,6 @@ impl Runner for DryRun {
                 ..Report::default()
             })
         });
-        Arc::new(Finished { stage: id as u32, reports: reports.collect() })
+        Arc::new(Finished { stage: id as u32, reports: reports.collect(), slots: 0 })
     }
 }

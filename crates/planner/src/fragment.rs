@@ -31,6 +31,8 @@ pub struct Fragment {
     pub bytes: u64,
     /// The size of the largest shuffle that led to this fragment.
     pub peak_bytes: u64,
+    /// The most [slots](crate::Finished::slots) of the stages that it reads.
+    pub slots: u32,
     /// How many bytes of broadcast tables and Bloom filters each task must hold already.
     pub held_bytes: u64,
     /// Whether the rows, taken task after task, are in an order that the query asked for and that must be kept.
@@ -188,6 +190,7 @@ impl Fragment {
         self.bytes = self.bytes.saturating_add(other.bytes);
         self.ordered = false;
         self.peak_bytes = self.peak_bytes.max(other.peak_bytes);
+        self.slots = self.slots.max(other.slots);
         self.held_bytes = self.held_bytes.max(other.held_bytes);
         self.splits.extend(other.splits);
         self.bucket_bytes.extend(other.bucket_bytes);

@@ -90,6 +90,12 @@ struct BucketRange {
 impl Planner<'_> {
     /// Runs the fragment, after a sampling stage if its output may be large, and divides its rows among tasks.
     pub(crate) async fn partition(&self, fragment: Fragment, distribution: &Distribution) -> Result<KeyGroups> {
+        let settings = self.settings.for_slots(fragment.slots);
+        let exchange = Planner { settings: &settings, ..self.clone() }.distribute(fragment, distribution).await?;
+        self.partition_exchange(exchange, distribution).await
+    }
+
+    async fn distribute(&self, fragment: Fragment, distribution: &Distribution) -> Result<Exchange> {
         let order = if distribution.whole_keys_for.is_none() { distribution.order.clone() } else { Vec::new() };
         let mut routing = Routing::new(distribution.keys.clone(), order, Spread::Even(1));
         let mut total = fragment.bytes;
@@ -101,8 +107,7 @@ impl Planner<'_> {
         } else if is_divided && !distribution.keys.is_empty() {
             routing.spread = Spread::Even(self.settings.buckets(total, fragment.peak_bytes));
         }
-        let exchange = self.tallied_exchange(fragment, routing, total, distribution.tallied_for.as_ref()).await?;
-        self.partition_exchange(exchange, distribution).await
+        self.tallied_exchange(fragment, routing, total, distribution.tallied_for.as_ref()).await
     }
 
     /// Runs a sampling stage. Returns cuts from its sample, and a better estimate of the fragment's size.
@@ -142,7 +147,11 @@ impl Planner<'_> {
         exchange: Exchange,
         distribution: &Distribution,
     ) -> Result<KeyGroups> {
-        let exchange = Arc::new(exchange);
+        let settings = self.settings.for_slots(exchange.usable_slots());
+        Planner { settings: &settings, ..self.clone() }.key_groups(Arc::new(exchange), distribution).await
+    }
+
+    async fn key_groups(&self, exchange: Arc<Exchange>, distribution: &Distribution) -> Result<KeyGroups> {
         let target = self.settings.task_bytes(exchange.bytes);
         let forced = self.settings.forced_buckets(exchange.bytes, exchange.peak_bytes).is_some();
         let coalesced =

@@ -28,7 +28,7 @@ impl Planner<'_> {
         total: u64,
         window: Option<&Window>,
     ) -> Result<Exchange> {
-        let (buckets, sample_bytes) = (routing.buckets(), self.settings.sample_bytes(total));
+        let (buckets, sample_bytes) = (routing.buckets(), self.settings.for_slots(fragment.slots).sample_bytes(total));
         let forced = self.settings.forced_buckets(total, fragment.peak_bytes);
         let readers = forced.unwrap_or(buckets / BUCKETS_PER_TASK as u32).min(buckets);
         if !self.settings.blocks_are_tiny(fragment.bytes, fragment.task_count(), readers) {

@@ -62,6 +62,8 @@ pub struct Finished {
     pub stage: u32,
     /// The first accepted report of each task.
     pub reports: Vec<Arc<Report>>,
+    /// The cluster's slots when it finished, if they were more than the job began with. Otherwise 0.
+    pub slots: u32,
 }
 
 /// A partition that was too large for one task.

@@ -13,6 +13,7 @@
 //! | `GET /api/jobs/ID/events` | One JSON object a line |
 //! | `GET /api/jobs/ID/rows/PART?ended_ms=N` | An Arrow IPC stream, if the job is still the run that ended then. With `packed=true`, as it is stored |
 //! | `GET /api/workers` | [`WorkerStatus`] of each worker |
+//! | `GET /api/demand` | [`Demand`] |
 //! | `GET /api/warehouse` | Its location, or `null` |
 //! | `POST /api/drain` with `true`, or `false` to end it | How many jobs are live, or still being put away. With `?again=true`, a drain that was ended stays so |
 //! | `POST /api/explain` with a [`Submission`] | [`StageOutline`] of each stage |
@@ -423,6 +424,24 @@ pub struct WorkerStatus {
     /// Shuffle outputs that it holds.
     pub outputs: u32,
     pub joined_ms: u64,
+}
+
+/// What a fleet should be scaled to. A standby gives an error instead.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Demand {
+    pub slots_wanted: u32,
+    /// How many workers like the present ones have those slots.
+    pub workers_wanted: u32,
+    /// Those that have had no notice, from the cheapest to remove to the dearest.
+    pub workers: Vec<RemovableWorker>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RemovableWorker {
+    pub name: String,
+    pub slots: u32,
+    /// How long one slot took for the outputs that only this worker has, and has spent on its running tasks.
+    pub removal_cost_ms: u64,
 }
 
 /// A stage as `explain` foresees it. The real one is planned from measured sizes, and may differ.

@@ -7,6 +7,7 @@
 //!
 //! | Part                   | What it decides                                              | Its own state        |
 //! |------------------------|--------------------------------------------------------------|----------------------|
+//! | `fleet`                | Nothing: it says what each worker's removal would cost       |                      |
 //! | `dispatch`             | Which queued task goes to which worker                       | Room on each worker  |
 //! | `preemption`           | Which attempts are stopped for a job that is kept waiting    | Who yields to whom   |
 //! | `line`                 | Which of a user's large writes goes first, and which wait    |                      |
@@ -75,6 +76,7 @@ mod drains;
 mod estimates;
 mod express;
 mod fallback;
+mod fleet;
 mod forecasts;
 mod graph;
 mod health;
@@ -390,10 +392,13 @@ impl Scheduler {
         self.backoff.forget_failures(worker);
         self.churn.handle_loss(&self.state, worker);
         self.drains.handle_loss(worker);
+        // One that goes before it has handed over is lost like any other, though no task is blamed for that.
+        let has_run_out_of_time = self.state.workers[&worker].drain != Some(worker::Drain::ToldToLeave);
+        let told = if evidence == Evidence::Drained && has_run_out_of_time { Evidence::Gone } else { evidence };
         attempts::handle_loss(&mut self.state, worker, evidence);
         self.forget_connection(worker);
         homes::forget_worker(&mut self.state, worker);
-        ledger::record(&mut self.state, Record::WorkerLost { worker, evidence });
+        ledger::record(&mut self.state, Record::WorkerLost { worker, evidence: told });
     }
 
     /// What is left of a job that the last step has ended, and how many tasks it had. A large one takes long to free, so

@@ -5,7 +5,7 @@ use std::fmt::Display;
 use std::time::Duration;
 
 use reweave_protocol::api::{JobState, WorkerStatus};
-use reweave_scheduler::{Reason, Record::*};
+use reweave_scheduler::{Evidence, Reason, Record::*};
 
 use crate::log::record::{Batch, Outcome, Record};
 
@@ -36,6 +36,7 @@ impl Counters {
                 Record::Ended(_, Outcome::Cancelled { .. }) => self.cancelled += 1,
                 Record::Decision(TaskFinished { .. }, _) => self.tasks_finished += 1,
                 Record::Decision(TaskStarted { reason, .. }, _) if *reason != Reason::First => self.tasks_rerun += 1,
+                Record::Decision(WorkerLost { evidence: Evidence::Drained, .. }, _) => {}
                 Record::Decision(WorkerLost { .. }, _) => self.workers_lost += 1,
                 _ => {}
             }
@@ -59,13 +60,13 @@ pub fn render(
         single("active", "Whether this coordinator is the active one.", u8::from(is_active)),
         by_state("workers", "Workers that are not lost.", worker_states),
         single("slots", "Slots of those workers.", workers.iter().map(|worker| worker.slots).sum::<u32>()),
-        single("slots_wanted", "Slots that live jobs could keep busy now. Scale the workers by it.", slots_wanted),
+        single("slots_wanted", "Slots that live jobs ask for, as in /api/demand.", slots_wanted),
         single("tasks_running", "Attempts on workers.", workers.iter().map(|worker| worker.running).sum::<u32>()),
         by_state("jobs", "Live jobs.", live),
         by_state("jobs_ended_total", "Jobs that ended.", ended),
         single("tasks_finished_total", "Attempts whose result was accepted.", counters.tasks_finished),
         single("tasks_rerun_total", "Starts beyond a task's first.", counters.tasks_rerun),
-        single("workers_lost_total", "Workers declared lost.", counters.workers_lost),
+        single("workers_lost_total", "Workers that went without handing over.", counters.workers_lost),
         single("log_writes_total", "Batches written to the job log.", counters.log_writes),
         single("log_bytes_total", "Bytes written to the job log.", counters.log_bytes),
         single("log_write_seconds_total", "Time spent writing the job log.", counters.log_time.as_secs_f64()),

@@ -1,6 +1,7 @@
 //! What clients and operators reach: the one port, its routes, and the calls behind them.
 
 mod cancel;
+mod demand;
 pub(crate) mod drain;
 pub(crate) mod grpc;
 pub(crate) mod handle;

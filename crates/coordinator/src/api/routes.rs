@@ -110,6 +110,7 @@ pub fn router(coordinator: &Coordinator, more_routes: Router) -> Router {
         .route("/api/all-jobs", get(all_jobs))
         .route("/api/aborted-runs", post(aborted_runs))
         .route("/api/workers", get(workers))
+        .route("/api/demand", get(async |here: Here| json(here.demand())))
         .route("/api/warehouse", get(async |here: Here| Json(here.warehouse())))
         .route("/api/drain", post(drain))
         .route("/api/explain", post(explain))
@@ -193,7 +194,7 @@ async fn metrics(here: Here) -> String {
     let (active, workers) = (here.active().ok(), here.workers().unwrap_or_default());
     let jobs = active.as_ref().map(|active| active.ledger.lock().jobs.clone()).unwrap_or_default();
     let states: Vec<_> = jobs.values().map(|job| job.borrow().status.state).collect();
-    let slots_wanted = jobs.values().map(|job| job.borrow().slots_wanted()).sum();
+    let slots_wanted = crate::jobs::demand::slots_wanted(jobs.values());
     let is_at_risk = |status: &JobStatus| status.is_deadline_at_risk && !status.state.has_ended();
     let at_risk = jobs.values().filter(|job| is_at_risk(&job.borrow().status)).count();
     let deadlines = here.process.alerts.metrics(at_risk, active.is_some());

@@ -634,9 +634,9 @@ impl Driver {
                     Reply::Failed(problem) => return Err(PlannerError::Refused(problem)),
                     Reply::Answer(_) | Reply::WaitingFor(_) | Reply::Trying(_) => unreachable!("no question was asked"),
                 },
-                Some((fingerprint, stage, reports)) = running.next() => {
-                    let payload = postcard::to_stdvec(&reports).expect("plain data always encodes");
-                    planner.sender.send_with(&Request::Finished(fingerprint, stage), vec![payload.into()]);
+                Some((fingerprint, stage, Reports { encoded, slots })) = running.next() => {
+                    let payload = postcard::to_stdvec(&encoded).expect("plain data always encodes");
+                    planner.sender.send_with(&Request::Finished { fingerprint, stage, slots }, vec![payload.into()]);
                 }
             }
         }

@@ -94,6 +94,8 @@ pub struct JobProgress {
     pub warnings: Vec<(u64, Warning)>,
     /// The planner's cost model, for the time left. It is not logged, since a successor's planner gives it again.
     pub costs: Option<Arc<CostModel>>,
+    /// Its [demand](super::demand). Small changes are not logged.
+    pub slots_wanted: f64,
     /// The stage that holds the result, and the result's schema.
     pub computed: Option<(StageId, Bytes)>,
     pub end: End,
@@ -329,6 +331,8 @@ impl Ledger {
                     progress.add_event(time_ms, EventKind::TimeEstimated { remaining_ms })
                 }
             }),
+            Record::SlotsWanted(job, slots) => self.change(job, |progress| progress.slots_wanted = slots),
+            Record::Grown(..) => {}
             Record::Priority(job, priority) => self.change(job, |progress| progress.status.priority = priority),
             Record::Worker(worker, identity) => drop(self.workers.insert(worker, identity)),
             Record::ResumedIn(_) => self.for_live_jobs(|progress| {
@@ -386,13 +390,6 @@ impl JobProgress {
             stages.get_mut(stage as usize).into_iter().for_each(|stage| stage.cpu_ms += ms);
         }
         self.status.clone().with_stages(stages)
-    }
-
-    /// How many slots it could keep busy now. One that is between stages, or has yet to start, wants one.
-    pub fn slots_wanted(&self) -> u32 {
-        let unfinished = self.stages.iter().map(|stage| stage.status.tasks - stage.status.finished).sum::<u32>();
-        let needs_workers = matches!(self.status.state, JobState::Preparing | JobState::Queued | JobState::Running);
-        if needs_workers && matches!(self.end, End::Open) { unfinished.max(1) } else { 0 }
     }
 
     pub fn request(&self) -> JobRequest {
@@ -495,6 +492,7 @@ impl JobProgress {
                     self.status.notices.push(format!("a task failed on {error}"));
                 }
             }
+            (WorkerLost { evidence: Evidence::Drained, .. }, _) => {}
             (WorkerLost { worker, .. } | WorkerSuspected { worker, evidence: Evidence::Silent, .. }, _) => {
                 self.lost.insert(*worker, name(*worker));
                 self.status.lost_workers = self.lost.values().map(ToString::to_string).collect();

@@ -1,6 +1,7 @@
 //! One job, from its submission through its stages and its commit to the history.
 
 pub(crate) mod commit;
+pub(crate) mod demand;
 pub(crate) mod driver;
 pub(crate) mod event;
 pub(crate) mod history;

@@ -13,8 +13,10 @@ use reweave_scheduler::JobId;
 use tokio::time::{Instant, sleep};
 
 use crate::active::Active;
+use crate::jobs::demand::{Demand, Outlook};
 use crate::jobs::ledger::{Job, JobProgress, update_without_waking};
 use crate::log::record::Record;
+use crate::state::fleet::Supply;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// The rate is measured as far back as the job has yet to go, and over at least this part of its time so far.
@@ -34,22 +36,31 @@ const LOG_FRACTION: f64 = 0.05;
 struct Work {
     done: f64,
     left: f64,
+    /// What the cost model gives for the whole job, from its input's size alone.
+    expected: f64,
 }
 
-/// Keeps the job's time left up to date, and logs it now and then. It never returns.
+/// Keeps the job's time left and its demand up to date, and logs them now and then. It never returns.
 pub async fn keep_estimating(active: &Active, id: JobId, job: &Job) {
     // What a predecessor did is no part of the rate.
     let inherited: f64 = job.borrow().stages.iter().map(|stage| stage.first_cpu_ms as f64).sum();
     let (mut pace, mut began, mut logged) = (Pace::default(), Instant::now(), Duration::ZERO);
+    let mut demand = Demand::new(active.process.options.finish_within, job.borrow().slots_wanted);
     loop {
         sleep(INTERVAL).await;
-        let Some(work) = work_of(&job.borrow()).map(|work| Work { done: work.done - inherited, ..work }) else {
+        let Supply { slots, own_slots, room_per_slot, tasks_to_run } = active.decide(|state| state.supply(id));
+        let Some(mut work) = work_of(&job.borrow(), &tasks_to_run) else {
             began = Instant::now();
             continue;
         };
-        let (own_slots, workers) = active.decide(|state| (state.slots_per_job(), state.workers()));
-        let slots: u32 = workers.iter().filter(|(_, it)| it.state == "ready").map(|(_, it)| it.slots).sum();
-        let elapsed = began.elapsed();
+        work.done -= inherited;
+        let outlook = Outlook::of(&job.borrow(), work.left, work.expected, tasks_to_run.iter().sum(), room_per_slot);
+        if let Some(slots) = demand.publish(job, outlook) {
+            active.decide(|state| state.record(Record::SlotsWanted(id, slots)));
+        }
+
+        // The first few workers of a fleet that is on its way would make every night look late.
+        let (elapsed, own_slots) = (began.elapsed(), own_slots.max(active.process.options.plan_for_slots.into()));
         let remaining_ms = pace.estimate(elapsed, work, slots.into()).filter(|_| has_a_rate(&job.borrow(), own_slots));
         update_without_waking(job, |progress| {
             progress.status.remaining_ms = remaining_ms.filter(|_| !progress.status.state.has_ended())
@@ -88,7 +99,7 @@ struct Pace {
 
 impl Pace {
     /// Gives `None` until a task has finished. While the job stands still, the estimate grows.
-    fn estimate(&mut self, time: Duration, Work { done, left }: Work, slots: f64) -> Option<u64> {
+    fn estimate(&mut self, time: Duration, Work { done, left, .. }: Work, slots: f64) -> Option<u64> {
         let (time, before) = (time.as_millis() as f64, self.now);
         self.now = Point { time, done, slot_time: before.slot_time + slots * (time - before.time) };
         if done > before.done && self.history.last().is_none_or(|last| time > last.time * (1.0 + 1.0 / POINTS)) {
@@ -105,7 +116,7 @@ impl Pace {
     }
 }
 
-fn work_of(progress: &JobProgress) -> Option<Work> {
+fn work_of(progress: &JobProgress, tasks_to_run: &[u32]) -> Option<Work> {
     let costs = progress
         .costs
         .as_ref()
@@ -119,6 +130,9 @@ fn work_of(progress: &JobProgress) -> Option<Work> {
         let operator = stage.planned.last_operator.or_else(|| operators[*moved? as usize]);
         operators.push(operator);
         work.done += cpu_ms;
+        let to_run = tasks_to_run.get(status.stage as usize).copied().unwrap_or(0);
+        let lost = to_run.saturating_sub(status.tasks - status.finished);
+        work.left += cpu_ms * f64::from(lost) / f64::from(status.finished.max(1));
         let fraction = status.finished_fraction();
         if fraction >= SMALL_FRACTION || fraction > 0.0 && status.finished >= FEW_TASKS {
             work.left += cpu_ms * (1.0 - fraction) / fraction;
@@ -129,7 +143,7 @@ fn work_of(progress: &JobProgress) -> Option<Work> {
     }
     let model = costs.estimate(&measured);
     work.left += model.later_ms * ((measured_ms + 1.0) / (model.measured_ms + 1.0)).clamp(1.0 / SPEEDS, SPEEDS);
-    Some(work)
+    Some(Work { expected: costs.estimate(&HashMap::new()).later_ms, ..work })
 }
 
 #[cfg(test)]
@@ -138,7 +152,7 @@ mod tests {
 
     /// The last estimate in seconds, for a job that got so much further in each second, on a cluster of so many slots.
     fn after(seconds: &[&[(f64, f64)]], left: f64) -> Option<u64> {
-        let (mut pace, mut work) = (Pace::default(), Work { done: 0.0, left: left * 1e3 });
+        let (mut pace, mut work) = (Pace::default(), Work { done: 0.0, left: left * 1e3, expected: 0.0 });
         let estimates = seconds.concat().into_iter().zip(1..).map(|((rate, slots), second)| {
             work.done += rate * 1e3;
             pace.estimate(Duration::from_secs(second), work, slots)

@@ -31,6 +31,10 @@ pub enum Record {
     /// A decision of the scheduler. A `TaskFinished` comes with the attempt's encoded report.
     Decision(#[serde(with = "unnamed")] scheduler::Record, Option<Bytes>),
     StageFinished(JobId, StageId),
+    /// The cluster has this many slots as the stage finishes, which is more than the job began with. Its readers are planned for them.
+    Grown(JobId, StageId, u32),
+    /// The job now asks for this many slots. It is logged so that a takeover does not shrink the fleet.
+    SlotsWanted(JobId, f64),
     /// The latest reports of this stage are the job's result, and can no longer change. The bytes are an Arrow IPC
     /// stream with the result's schema and no rows.
     Computed(JobId, StageId, Bytes),
@@ -81,6 +85,7 @@ impl Record {
             SetAside(job, ..) | TimeLeft(job, _) | Ending(job, ..) | Stopping(job, _) => Some(*job),
             Output(job, _) | TableName(job, _) | Folder(job, _) | Preemptor(job, _) => Some(*job),
             Spent(job, _) | Warned(job, _) => Some(*job),
+            Grown(job, ..) | SlotsWanted(job, _) => Some(*job),
             Decision(decision, _) => decision.job(),
             Worker(..) | ResumedIn(_) => None,
         }
@@ -92,6 +97,7 @@ impl Record {
             Decision(scheduler::Record::SourceReported { .. }, _) | Worker(..) | Spent(..) => Urgency::None,
             Submitted(..) | Stage(..) | Decision(..) | StageFinished(..) | Archived(_) | TimeLeft(..) => Urgency::Soon,
             Output(..) | TableName(..) | Folder(..) | Preemptor(..) => Urgency::Soon,
+            Grown(..) | SlotsWanted(..) => Urgency::Soon,
             _ => Urgency::Awaited,
         }
     }

@@ -117,7 +117,7 @@ impl Server {
             }
             Request::Plan(settings) => self.plan(&settings, payload).await,
             // The plan that asked for this stage has failed since, or did not need it after all.
-            Request::Finished(..) => Ok(()),
+            Request::Finished { .. } => Ok(()),
             Request::TryLogFile(decoding) => {
                 super::checkpoints::try_log_file(payload, decoding).map_err(failed)?;
                 self.sender.send(&Reply::Answer(json(())));
@@ -385,14 +385,14 @@ impl Server {
                     return Err(failed(refusal.expect("it was waited for")));
                 }
                 request = self.requests.next() => {
-                    let Some((Request::Finished(fingerprint, stage), payload)) = request else {
+                    let Some((Request::Finished { fingerprint, stage, slots }, payload)) = request else {
                         return Err(failed("the coordinator has left this plan"));
                     };
                     input_bytes += payload.len();
                     self.limit_stages(input_bytes);
                     let reports: Vec<&[u8]> = postcard::from_bytes(&payload).map_err(failed)?;
                     let reports = reports.into_iter().map(|report| Report::decode(report).map(Arc::new).map_err(failed));
-                    let finished = Arc::new(Finished { stage, reports: reports.collect::<Result<_, _>>()? });
+                    let finished = Arc::new(Finished { stage, slots, reports: reports.collect::<Result<_, _>>()? });
                     runner.stages.send_modify(|stages| drop(stages.asked.insert(fingerprint, Some(finished))));
                 }
             }

@@ -18,7 +18,7 @@ pub enum Request {
     /// Plans the stages of a prepared script, which is the payload. It ends with the job's last stage, or a failure.
     Plan(Settings),
     /// The stage with this fingerprint and id has finished. The payload is the list of its tasks' encoded reports.
-    Finished(u128, u32),
+    Finished { fingerprint: u128, stage: u32, slots: u32 },
     /// Decodes a file of a Delta log, which is the payload, to see whether that can be survived with the memory for such
     /// a decoding.
     TryLogFile(Decoding),

@@ -5,6 +5,7 @@
 //! slow worker or store never holds it up.
 
 pub(crate) mod desk;
+pub(crate) mod fleet;
 mod rivals;
 pub(crate) mod stages;
 
@@ -94,6 +95,8 @@ pub struct CoordinatorState {
     /// When a worker last said anything, other than that it is stalled or that its disk is full.
     last_news: Millis,
     pub has_ordered_a_save: bool,
+    /// Of the worker that joined last, which may have gone since.
+    pub latest_worker_slots: u32,
 }
 
 #[derive(Clone, Copy, Debug, thiserror::Error)]
@@ -108,6 +111,8 @@ struct LiveJob {
     target: Option<Arc<Destination>>,
     phase: Phase,
     stages: Stages,
+    /// The slots that it began with.
+    planned_slots: u32,
     last_stage: Option<LastStage>,
     /// How often the job has had to be planned again, because rows that its planner had used were voided.
     replans: u32,
@@ -126,6 +131,7 @@ impl LiveJob {
             target: None,
             phase,
             stages: Stages::default(),
+            planned_slots: 0,
             last_stage: None,
             replans: 0,
             has_outdated_planner: false,
@@ -182,7 +188,8 @@ impl CoordinatorState {
                 (JobState::Running, _) => Phase::Running,
                 _ => continue,
             };
-            let job = LiveJob::new(progress.request(), phase);
+            let planned_slots = progress.settings.as_ref().map_or(0, |it| it.slots);
+            let job = LiveJob { planned_slots, ..LiveJob::new(progress.request(), phase) };
             jobs.insert(id, LiveJob { target: progress.target(), stages, replans: progress.replans, ..job });
         }
         let is_running = |job| jobs.get(&job).is_some_and(|job| matches!(job.phase, Phase::Running));
@@ -212,6 +219,7 @@ impl CoordinatorState {
             wait_for_workers_until: Millis::MAX,
             last_news: 0,
             has_ordered_a_save: false,
+            latest_worker_slots: 0,
         }
     }
 
@@ -293,6 +301,7 @@ impl CoordinatorState {
                 Command::Order(worker, order) => self.order(worker, order),
                 Command::StageFinished { job, stage } => {
                     advanced.push(job);
+                    self.note_growth(job, stage);
                     self.record(Record::StageFinished(job, stage))
                 }
                 Command::JobFailed { job, error } => {
@@ -325,7 +334,10 @@ impl CoordinatorState {
             }
             scheduler::Record::WorkerLost { worker, evidence } => {
                 let worker = self.workers.get_mut(&worker).expect("the scheduler knows only workers of the roster");
-                tracing::warn!(worker = &*worker.identity.name, ?evidence, "worker lost");
+                match evidence {
+                    scheduler::Evidence::Drained => tracing::info!(worker = &*worker.identity.name, "worker left"),
+                    _ => tracing::warn!(worker = &*worker.identity.name, ?evidence, "worker lost"),
+                }
                 (worker.link, worker.probe) = (None, None);
             }
             scheduler::Record::InputChanged { task } => {
@@ -444,6 +456,7 @@ impl CoordinatorState {
             }
             self.jobs.entry(id).and_modify(|job| (job.phase, job.has_passed) = (Phase::Running, has_passed));
             self.wait_for_workers_until = 0;
+            self.jobs.entry(id).and_modify(|job| job.planned_slots = settings.slots);
             self.record(Record::Started(id, settings));
             self.step(Event::JobSubmitted { job: id, user, priority });
             if self.jobs.get(&id).is_some_and(|job| job.target.is_some()) {
@@ -470,12 +483,6 @@ impl CoordinatorState {
         expects_more || self.scheduler.is_waiting_for_workers()
     }
 
-    /// The slots that each running job would have if they were shared evenly.
-    pub fn slots_per_job(&self) -> f64 {
-        let slots = self.scheduler.workers().iter().filter(|it| it.hindrance.is_none()).map(|it| it.slots).sum::<u32>();
-        f64::from(slots) / self.running().count().max(1) as f64
-    }
-
     /// What a job that started now would be planned for.
     pub fn settings(&self, options: reweave_planner::Options) -> Settings {
         let workers = self.scheduler.workers();
@@ -484,7 +491,8 @@ impl CoordinatorState {
         let slots: Vec<u64> = slots.sorted().collect();
         // Up to a third of the slots may have less. They hand back the tasks that outgrow them, which costs less than
         // making every task small.
-        submission::settings(options, slots.len() as u32, slots.get(slots.len() / 3).copied())
+        let count = (slots.len() as u32).max(self.options.plan_for_slots);
+        submission::settings(options, count, slots.get(slots.len() / 3).copied())
     }
 
     /// A planner begins, which knows of so many `replans`. A successor's scheduler is told here which stages may be void.
@@ -630,6 +638,7 @@ impl CoordinatorState {
         }
         let Hello { name, incarnation, address, zone, slots, slot_memory, inventory, .. } = hello;
         self.welcomed.insert(incarnation);
+        self.latest_worker_slots = slots;
         let identity =
             Arc::new(WorkerIdentity { name: name.into(), incarnation, address, slot_memory, joined_ms: unix_ms() });
         self.peers.write().entry(id).or_insert_with(|| peer(id, &identity)).zone.clone_from(&zone);

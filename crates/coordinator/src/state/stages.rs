@@ -17,8 +17,14 @@ use crate::log::record::{PlannedStage, Record};
 
 const MANY_TASKS: usize = 10_000;
 
-/// The encoded report of each of a stage's tasks.
-pub type Reports = Arc<[Bytes]>;
+/// What the planner is told of a finished stage.
+#[derive(Clone)]
+pub struct Reports {
+    /// One for each task.
+    pub encoded: Arc<[Bytes]>,
+    /// See [`Record::Grown`].
+    pub slots: u32,
+}
 
 #[derive(Clone, Default)]
 pub struct Stages {
@@ -34,6 +40,7 @@ struct Stage {
     /// Each task's first report, so that the planner plans the same again after a takeover. But rows that it copies
     /// into later stages must be the latest.
     reports: Vec<Option<Bytes>>,
+    slots: u32,
     finished: watch::Sender<Option<Reports>>,
 }
 
@@ -72,7 +79,7 @@ impl Stages {
             Record::Stage(_, id, ref planned) => {
                 let reports = vec![None; planned.tasks.len()];
                 self.by_fingerprint.insert(planned.fingerprint, id);
-                self.stages.push(Stage { planned: planned.clone(), reports, finished: Default::default() });
+                self.stages.push(Stage { planned: planned.clone(), reports, slots: 0, finished: Default::default() });
             }
             Record::Decision(scheduler::Record::TaskFinished { attempt, .. }, ref report) => {
                 if let Some(stage) = self.stages.get_mut(attempt.task.stage as usize)
@@ -85,9 +92,11 @@ impl Stages {
             }
             Record::StageFinished(_, id) => {
                 if let Some(stage) = self.stages.get(id as usize).filter(|stage| stage.finished.borrow().is_none()) {
-                    stage.finished.send_replace(stage.reports.iter().cloned().collect());
+                    let encoded: Option<_> = stage.reports.iter().cloned().collect();
+                    stage.finished.send_replace(encoded.map(|encoded| Reports { encoded, slots: stage.slots }));
                 }
             }
+            Record::Grown(_, id, slots) => _ = self.stages.get_mut(id as usize).map(|stage| stage.slots = slots),
             Record::Replan(_, id) => _ = self.stages.get(id as usize).map(|stage| stage.finished.send_replace(None)),
             Record::ResumedIn(epoch) => self.takeovers.push((epoch, self.count())),
             _ => {}

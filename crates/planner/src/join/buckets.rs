@@ -29,6 +29,12 @@ struct Shape {
 
 impl Planner<'_> {
     pub(super) async fn join_buckets(&self, sides: [&Exchange; 2], join: &Join, names: &[String]) -> Result<Fragment> {
+        let settings = self.settings.for_slots(sides[0].usable_slots().max(sides[1].usable_slots()));
+        let rows = Planner { settings: &settings, ..self.clone() }.divide_join(sides, join, names).await?;
+        Ok(Fragment { slots: sides[0].finished.slots.max(sides[1].finished.slots), ..rows })
+    }
+
+    async fn divide_join(&self, sides: [&Exchange; 2], join: &Join, names: &[String]) -> Result<Fragment> {
         let finer = self.with_enough_buckets(sides).await?;
         let sides = finer.as_ref().map_or(sides, |sides| sides.each_ref());
         let (total, peak_bytes) = (sides[0].bytes + sides[1].bytes, sides[0].peak_bytes.max(sides[1].peak_bytes));

@@ -30,6 +30,7 @@ const JOINED_BYTES_PER_READ_BYTE: f64 = 8.0;
 /// A key that was sampled this often has very nearly the rows that its samples stand for.
 const SURE_SAMPLES: u32 = 32;
 const MAX_CELLS: u64 = 1_000_000;
+const MAX_CELLS_FOR_MORE_WORKERS: u64 = 1024;
 
 /// The slices of an oversized bucket's two sides.
 pub type Grid = [Vec<SizedRead>; 2];
@@ -49,7 +50,9 @@ impl Planner<'_> {
         let width = width_of(&sides[0].types) + width_of(&sides[1].types);
         let cells_for_pairs = pairs * width as f64 / JOINED_BYTES_PER_READ_BYTE / target as f64;
         // Pairs take time but no memory, so a few waves of tasks are enough for any number of them.
-        let cells_for_pairs = (cells_for_pairs as u64).min(16 * u64::from(self.settings.slots));
+        // Beyond those it makes only long tasks, for workers that may yet come.
+        let for_more_workers = (cells_for_pairs as u64 / 8).min(MAX_CELLS_FOR_MORE_WORKERS);
+        let cells_for_pairs = (cells_for_pairs as u64).min(16 * u64::from(self.settings.slots)).max(for_more_workers);
         let total = sides[0].bytes + sides[1].bytes;
         let tolerated = self.settings.tolerated_bytes(total, 150).max(self.settings.chance_bytes(total));
         if bytes[0] + bytes[1] <= tolerated && cells_for_pairs < 2 {

@@ -293,7 +293,7 @@ impl Planner<'_> {
             let total = rows.bytes;
             return self.exchange(rows, routing_of(join, side, 1), total).await;
         }
-        let routing = routing_of(join, side, self.settings.buckets(total, rows.peak_bytes));
+        let routing = routing_of(join, side, self.settings.for_slots(rows.slots).buckets(total, rows.peak_bytes));
         self.exchange(rows, routing, total).await
     }
 
@@ -306,7 +306,8 @@ impl Planner<'_> {
         names: &[String],
     ) -> Result<Fragment> {
         let total = left.bytes.saturating_add(right.bytes);
-        let buckets = self.settings.buckets(total, left.peak_bytes.max(right.peak_bytes));
+        let settings = self.settings.for_slots(left.slots.max(right.slots));
+        let buckets = settings.buckets(total, left.peak_bytes.max(right.peak_bytes));
         let shuffle = |side: usize, rows| self.exchange(rows, routing_of(join, side, buckets), total);
 
         let (bytes, limit) = ([left.bytes, right.bytes], self.settings.broadcast_limit());
@@ -351,7 +352,8 @@ impl Planner<'_> {
             return Ok(broadcast(first, other, Join { build: side, ..join.clone() }));
         }
         let total = first.bytes.saturating_add(other.bytes);
-        let wanted = routing_of(join, side, self.settings.buckets(total, first.peak_bytes.max(other.peak_bytes)));
+        let settings = self.settings.for_slots(first.finished.slots.max(other.slots));
+        let wanted = routing_of(join, side, settings.buckets(total, first.peak_bytes.max(other.peak_bytes)));
         if first.routing.buckets() == 1 && wanted.buckets() > 1 {
             let other = self.exchange(other, routing_of(join, 1 - side, wanted.buckets()), total);
             let (first, other) =

@@ -112,7 +112,7 @@ impl Runner for InProcess {
         };
         let reports = std::thread::scope(|threads| threads.spawn(run_all).join());
         let reports = reports.unwrap_or_else(|panic| std::panic::resume_unwind(panic));
-        stages.push((stage, Arc::new(Finished { stage: id, reports })));
+        stages.push((stage, Arc::new(Finished { stage: id, reports, slots: 0 })));
         stages[id as usize].1.clone()
     }
 }

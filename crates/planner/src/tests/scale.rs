@@ -37,7 +37,7 @@ impl Runner for HugeHub {
         let report = Arc::new(Report { statistics, ..Report::default() });
         let reports = vec![report; stage.tasks.len()];
         stages.push(stage);
-        Arc::new(Finished { stage: stages.len() as u32 - 1, reports })
+        Arc::new(Finished { stage: stages.len() as u32 - 1, reports, slots: 0 })
     }
 }
 
@@ -65,7 +65,7 @@ struct Idle(AtomicU32);
 impl Runner for Idle {
     async fn run(&self, stage: Stage) -> Arc<Finished> {
         let reports = vec![Arc::default(); stage.tasks.len()];
-        Arc::new(Finished { stage: self.0.fetch_add(1, Relaxed), reports })
+        Arc::new(Finished { stage: self.0.fetch_add(1, Relaxed), reports, slots: 0 })
     }
 }
 
@@ -111,7 +111,7 @@ fn a_shuffle_of_40000_maps_and_32768_buckets_is_described_by_few_samples() {
         };
         Arc::new(Report { statistics, ..Report::default() })
     };
-    let finished = Arc::new(Finished { stage: 0, reports: (0..MAPS).map(report).collect() });
+    let finished = Arc::new(Finished { stage: 0, reports: (0..MAPS).map(report).collect(), slots: 0 });
     let exchange =
         Exchange::new(finished, vec![0..MAPS as u32; buckets as usize], Vec::new(), by_hash(vec![0], buckets), 0);
     let even = total / u64::from(buckets);
@@ -147,7 +147,7 @@ impl Runner for RandomKeys {
                 ..Report::default()
             })
         };
-        Arc::new(Finished { stage: id, reports: stage.tasks.iter().map(report).collect() })
+        Arc::new(Finished { stage: id, reports: stage.tasks.iter().map(report).collect(), slots: 0 })
     }
 }
 
