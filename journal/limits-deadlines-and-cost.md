@@ -57,7 +57,11 @@ would alert at 4:15, so the wait is at most 15 minutes. At once would be wrong, 
 
 There is only one alert, and a false one wakes somebody. So a late estimate must hold for a hundredth of the time left: two minutes at the start of that night. Neither figure has been tried on a real night.
 
-What is left: a job whose first tasks compute and never finish has no estimate and does not stand still, so it is told of only at its deadline.
+The first version counted a standstill from the submission also on a successor, which knows no CPU of running tasks until their workers report. A takeover during a long first task then raised a false alert.
+A successor now counts from its own start, unless the job has never left the queue.
+
+What is left: a stage whose first tasks compute and never finish does not stand still, and is priced only by the cost model. A test showed "about 2 ms left" beside tasks that take minutes.
+Such a job is told of only at its deadline.
 
 ## An alert that outlasts its coordinator and its job
 
@@ -69,6 +73,8 @@ What is left: a job whose first tasks compute and never finish has no estimate a
 | **A file for each in `--state`, emptied once it is taken** | One more folder, and one listing a minute, both only with `--notify` |
 
 Deleting a sent file would need a mark in the log too, or a successor would add it again from the job's events. The empty file is that mark.
+
+A failure's alert was first stored before the job's clean-up. On a full `--state` each would have waited for the other, since the clean-up frees the job's rows. They now run side by side. This was found by reading, and has no test.
 
 ## `system.jobs`
 
@@ -94,4 +100,5 @@ The client library keeps credentials for each bucket of each process, so 600 slo
 
 The library's own cache lets its waiters try one after another. In an outage each would retry for half a minute, and sharing would have made the last of 32 slots wait for 16 minutes. So all who wait get the outcome of one request.
 
-With an imitation of that service, one worker of four slots that reads twelve buckets three times makes one request.
+With an imitation of that service, one worker of four slots that reads twelve buckets three times made 48 requests, and now makes one. A job failed after a second of throttling, and now outlasts it.
+Google's and Azure's tokens take the same path, which no test tries with a token.

@@ -162,3 +162,19 @@ def test_a_deadline_that_has_passed_is_missed_however_quick_the_job(tmp_path):
 def test_a_listener_that_is_no_url_is_refused_without_being_quoted(tmp_path):
     started = reweave("coordinator", "--state", tmp_path, "--listen", "127.0.0.1:0", "--notify", "s3cret", check=False)
     assert started.returncode == 2 and "--notify must be" in started.stderr and "s3cret" not in started.stderr
+
+
+def test_a_successor_does_not_take_a_long_first_task_for_a_standstill(tmp_path):
+    """No CPU is in the log, and the worker is late to report any. The job has run for longer than it has left."""
+    with Cluster(tmp_path, 1, coordinators=2) as cluster:
+        job = cluster.submit(work(tmp_path / "input", 1, 600_000), options={"deadline": "50s"})
+        time.sleep(26)
+        cluster.workers["w1"].process.pause()
+        cluster.coordinator.process.kill()
+        [resumed] = wait_for(lambda: cluster.events(job).of("job_resumed"), "the takeover")
+        time.sleep(1)
+        cluster.workers["w1"].process.resume()
+        [warning] = wait_for(lambda: cluster.events(job).of("deadline_at_risk"), "the deadline to come near")
+        assert (
+            warning["time_ms"] >= (min(resumed["time_ms"], warning["deadline_ms"]) + warning["deadline_ms"]) / 2 - 500
+        )

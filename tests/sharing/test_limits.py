@@ -4,9 +4,11 @@ import time
 
 import duckdb
 import pytest
+from faults.mounts import worker_with_disk
 from harness import Cluster, reweave, wait_for
 from harness.clients import ENDLESS, TOKENS, as_user, flight, guarded_cluster
-from harness.samples import work
+from harness.samples import work, write_hashes
+from harness.site import Site
 
 SLOW = "SELECT s FROM t WHERE levenshtein(repeat(s, 70), repeat(s || 'x', 70)) = 0"
 
@@ -163,3 +165,27 @@ def test_a_queued_job_is_told_whose_jobs_run(tmp_path):
         job = cluster.submit("SELECT 1")
         words = "other jobs to finish: careless holds 1 slot"
         wait_for(lambda: status(cluster, job).get("waiting_for") == words, "the status to say so")
+
+
+def test_a_job_is_told_whose_jobs_fill_the_disks(tmp_path):
+    """The first job's rows wait on the disk for its slow tasks, and leave too little room for the second's."""
+    write_hashes(tmp_path / "t", 2)
+    ranked = "SELECT c0, rank() OVER (ORDER BY {}) AS n FROM './t'"
+    slow = "levenshtein(repeat(c0, 70), repeat(c0 || n, 70)) = 0"
+    with Site(tmp_path) as cluster:
+        cluster.coordinator("--overflow", "none")
+        worker_with_disk(cluster, "w0", "24m", "--slots", 2, "--memory", "1GiB")
+        cluster.submit(
+            "careless", f"SELECT count(*) FROM ({ranked.format('c0')}) WHERE {slow}", "--option=partitions=40"
+        )
+
+        def told():
+            return [it["waiting_for"] or "" for it in cluster.ask("status", "second")]
+
+        def is_ranking():
+            return any("window" in stage["title"] for it in cluster.ask("status", "careless") for stage in it["stages"])
+
+        wait_for(is_ranking, "the first job to fill the disk")
+        cluster.submit("second", f"SELECT max(c0 || n) FROM ({ranked.format('c1')})")
+        words = "room on the disks: 1 is full, and careless holds"
+        wait_for(lambda: any(it.startswith(words) and it.endswith("MiB") for it in told()), "the status", 40)

@@ -121,8 +121,8 @@ pub fn spawn(active: &Arc<Active>, id: JobId, job: Job, submission: Option<(Subm
             () = watch.run() => {}
             () = time_left::keep_estimating(&driver.active, id, &driver.job) => {}
         }
-        watch.conclude().await;
-        driver.archive().await;
+        // An alert must not wait for the clean-up, but on a full --state it may need the room that this frees.
+        tokio::join!(watch.conclude(), driver.archive());
         driver.decide(|state| state.record(Record::Archived(id)));
     }));
 }

@@ -71,11 +71,13 @@ impl<'a> Watch<'a> {
 }
 
 async fn keep_judging(active: &Active, id: JobId, job: &Job) {
-    let (JobStatus { limits, deadline_ms, submitted_ms, .. }, given) = {
+    let (JobStatus { limits, deadline_ms, submitted_ms, started_ms, .. }, given) = {
         let progress = job.borrow();
         (progress.status.clone(), progress.warnings.len())
     };
-    let mut deadline = deadline_ms.map(|deadline_ms| DeadlineWatch::new(deadline_ms, submitted_ms, given));
+    // A successor has yet to hear what an inherited job's running tasks have used.
+    let since_ms = if started_ms.is_some() { unix_ms() } else { submitted_ms };
+    let mut deadline = deadline_ms.map(|deadline_ms| DeadlineWatch::new(deadline_ms, since_ms, given));
     let mut has_stopped_it = false;
     loop {
         sleep(INTERVAL).await;
