@@ -33,7 +33,8 @@ against 1.5 s without filling, and we have not traced why. Filling stays because
 without it one hung task would stop the whole month.
 
 With real processes, thirty nights of 5 million scans on four workers and disks of 17 times one night's shuffles took 33.6 s, against 32.9 s two at a time. None failed, and the first committed after 3.4 s.
-No small query took over 0.3 s, or 0.7 s with `--max-running 2`, where it had been 59.
+No small query took over 0.3 s, or 0.7 s with `--max-running 2`, where it had been 59. Two more runs, at a load of 80, took 61.0 s against 51.3 and 52.1 against 53.3, with first commits after 5.3 and 5.0 s
+and queries of up to 1.2 s. So the ratios are 1.02, 1.19 and 0.98, and a quiet machine must say whether the second is noise.
 
 ## Options not taken
 

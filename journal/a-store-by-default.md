@@ -41,3 +41,6 @@ A report that is confirmed condemns all that this reader has reported meanwhile.
 
 The nightly job on 12 workers behind slow links, with `--state` in a bucket and no flag. One worker is lost silently every 2.1 s, which is the whole fleet once in a calm run of 26 s.
 It had not ended at six times that. Three seeds now take 1.78, 1.76 and 2.36 times the calm run, on a machine with a load of 70.
+
+A chain of 67 stages, with one worker of 12 falling silent every second, now ends, but took 83 s at a load of 80 where its test allows 90. A less optimized build had reached stage 57 and 60 by then,
+with 255 and 793 reruns. It takes 15 s when calm. We suspect that each stage waits for a silent worker to be noticed, which a store cannot spare.
