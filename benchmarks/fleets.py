@@ -84,7 +84,7 @@ class Fleet(Run):
             self.output = s3.bucket("output") / "out"
             self.parameters = {"input": "s3://input", "output": "s3://output/out"}
             s3.bucket("overflow")
-            env = s3.env | ({"REWEAVE_OVERFLOW": "s3://overflow"} if self.scenario.has_overflow else {})
+            env = s3.env | {"REWEAVE_OVERFLOW": "s3://overflow" if self.scenario.has_overflow else "none"}
             cluster = Cluster(self.scratch, 0, network=self.network, state="s3://state/log", env=env, memory="2GiB")
             self.cluster = stack.enter_context(cluster)
             self.add(WORKERS)
