@@ -48,12 +48,15 @@ pub(crate) fn overhead_ms(state: &State, task: TaskId) -> Millis {
     sources(state, task) as u64 * REQUEST_MS + state.shape(task).outputs_read() as u64 / READS_PER_MS
 }
 
+/// What the bytes of the task's input take to fetch.
+pub(crate) fn transfer_ms(state: &State, task: TaskId) -> Millis {
+    state.shape(task).input_bytes / DECODED_PER_FETCHED_BYTE / TRANSFER_BYTES_PER_MS
+}
+
 /// How long a worker with a free slot would take to fetch all of the task's input and to compute it.
 pub(crate) fn fetch_and_compute_ms(state: &State, worker: &Worker, task: TaskId) -> Millis {
-    let (shape, totals) = (state.shape(task), &state.stage(task).totals);
-    let bytes = shape.input_bytes / DECODED_PER_FETCHED_BYTE;
-    let overhead_ms = overhead_ms(state, task);
-    let fetch_ms = if overhead_ms == 0 { 0 } else { bytes / TRANSFER_BYTES_PER_MS + overhead_ms };
+    let (totals, overhead_ms) = (&state.stage(task).totals, overhead_ms(state, task));
+    let fetch_ms = if overhead_ms == 0 { 0 } else { transfer_ms(state, task) + overhead_ms };
     // Fetching is mostly CPU, so it is slower on a slow core too.
     let fetch_ms = worker.speed.scale(fetch_ms).max(totals.fetch_ms / totals.fetches.max(1));
     fetch_ms + compute_ms(state, worker, task) + miss_ms(state, worker, task)
