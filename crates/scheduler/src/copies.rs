@@ -61,7 +61,7 @@ impl Copier {
             Copies::None => false,
             Copies::All => !state.config.has_overflow,
             // Larger stages may have spent the whole budget.
-            Copies::Selective if spares_a_wait(state, task, product) => fits(2) || crate::lateness::trial("B"),
+            Copies::Selective if spares_a_wait(state, task, product) => fits(2),
             // The room is of more use to the lineage.
             Copies::Selective if disks::excess_bytes(&state.workers[&holder]) > 0 => false,
             // Its input is kept, or redone, for a later stage in any case. So only its own short work is at stake.
@@ -252,13 +252,7 @@ impl Copier {
 /// only if all the stage's outputs have one in time, so they must be few and small.
 fn spares_a_wait(state: &State, task: TaskId, product: Product) -> bool {
     let stage_bytes = product.bytes.max(LEAST_COPY_BYTES) * state.stage(task).tasks.len() as u64;
-    let trial = crate::lateness::trial;
-    let stage = state.stage(task);
-    let stage_bytes =
-        if trial("E") { stage.bytes().max(stage.tasks.len() as u64 * LEAST_COPY_BYTES / 2) } else { stage_bytes };
-    let stage_bytes = if trial("B") { stage_bytes / 8 } else { stage_bytes };
-    (!state.late_since.is_empty() || trial("C") && state.has_had_late_workers())
-        && stage_bytes <= REQUEST_BYTES * state.workers.len() as u64
+    !state.late_since.is_empty() && stage_bytes <= REQUEST_BYTES * state.workers.len() as u64
 }
 
 pub(crate) fn takes_copies(worker: &Worker) -> bool {

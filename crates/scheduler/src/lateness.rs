@@ -53,9 +53,6 @@ pub(crate) fn set(state: &mut State, id: WorkerId, is_late: bool) {
         true => state.late_since.insert(id, state.now.saturating_sub(HEARTBEAT_MS)),
         false => state.late_since.remove(&id),
     };
-    if is_late || was_late.is_some() {
-        state.last_late = Some(state.now);
-    }
     if let Some(worker) = state.workers.get(&id).filter(|_| was_late.is_some() != is_late) {
         let copied: Vec<_> = worker.outputs.iter().filter(|&&it| state.task(it).holders.len() > 1).collect();
         state.stale_tasks.extend(copied);
@@ -63,21 +60,7 @@ pub(crate) fn set(state: &mut State, id: WorkerId, is_late: bool) {
     }
 }
 
-pub(crate) fn trial(letter: &str) -> bool {
-    static NAME: std::sync::OnceLock<String> = std::sync::OnceLock::new();
-    NAME.get_or_init(|| {
-        std::env::var("TRIAL").unwrap_or_else(|_| {
-            std::env::current_exe().unwrap().parent().unwrap().file_name().unwrap().to_str().unwrap().to_owned()
-        })
-    })
-    .contains(letter)
-}
-
 impl State {
-    pub fn has_had_late_workers(&self) -> bool {
-        !self.late_since.is_empty() || self.last_late.is_some_and(|time| self.now < time + 30_000)
-    }
-
     pub fn is_late(&self, worker: WorkerId) -> bool {
         self.late_since.contains_key(&worker)
     }

@@ -36,8 +36,6 @@ pub(crate) struct State {
     pub last_loss: Option<Millis>,
     /// The workers that `lateness` finds late.
     pub late_since: BTreeMap<WorkerId, Millis>,
-    /// When a worker was last found to be late.
-    pub last_late: Option<Millis>,
     /// Until when saves are counted on, since one has lately ended in time.
     pub store_trusted_until: Millis,
     pub store: Store,
