@@ -15,7 +15,7 @@ pub fn night(workers: u32) -> Setup {
     // For each of the first stages: its CPU seconds, and the gigabytes that it wrote. The scan's include its downloads.
     const MEASURED: [(StageId, u64, u64); 5] =
         [(0, 122_000, 1_750), (3, 27_000, 1_611), (4, 2_800, 0), (6, 20_000, 170), (7, 1_400, 7)];
-    let mut job = workload::nightly(part(200_000_000_000), part(37_744) as u32, part(33_000) as u32);
+    let mut job = workload::nightly_with_a_pass(part(200_000_000_000), part(37_744) as u32, part(33_000) as u32);
     for (id, cpu_s, written_gb) in MEASURED {
         let stage = &mut job.stages[id as usize];
         let (all_ms, all_bytes) = (stage.work.iter().map(|work| work.compute_ms).sum::<u64>(), stage.output_bytes);
@@ -40,7 +40,7 @@ pub fn night(workers: u32) -> Setup {
 
 /// The nightly job over 20 GB on 24 workers, whose disks hold so many tenths of its two large shuffles.
 pub fn depth(tenths: u64) -> Setup {
-    let mut job = workload::nightly(100_000_000, 141, 240);
+    let mut job = workload::nightly_with_a_pass(100_000_000, 141, 240);
     // Four cores do the work of all.
     job.stages.iter_mut().flat_map(|stage| &mut stage.work).for_each(|work| work.compute_ms *= 8);
     with_disks(Setup { bytes_per_ms: 20_000, memory_bytes: 768 << 20, ..Setup::calm(24, vec![job]) }, tenths)

@@ -145,13 +145,44 @@ const CONDENSED: StageId = 5;
 pub const WINDOW: StageId = 6;
 /// How many neighbouring summaries are condensed into one.
 const SUMMARIES_PER_GROUP: u32 = 64;
+/// What one count of a bucket's rows takes on a disk, and to add it.
+const TALLY_BYTES: u64 = 8;
+const TALLY_NS: u64 = 30;
 /// One scan in this many has the hot parcel.
 const HOT_ONE_IN: u32 = 50;
 
 /// The nightly job, with `maps` tasks that parse scans, and `pieces` tasks after each large shuffle.
 ///
-/// The stages and their costs are from the events of real runs on a cluster: see `journal/simulator.md`.
+/// The join's tasks leave counts in one more bucket. Some tasks add those up, and one gives each piece its summaries. The
+/// costs of that are from `journal/counting-while-shuffling.md`.
 pub fn nightly(scans: u64, maps: u32, pieces: u32) -> Job {
+    let mut job = nightly_with_a_pass(scans, maps, pieces);
+    let (adders, tallied) = (pieces.div_ceil(SUMMARIES_PER_GROUP), u64::from(4 * pieces).min(1 << 15));
+    let adding = |stage, producers: Range<u32>, bucket: u32, each: u64| {
+        let tallies = producers.len() as u64 * each;
+        let dependencies = vec![Dependency { stage, producers, buckets: bucket..bucket + 1 }];
+        let (compute_ms, output_bytes) = (1 + tallies * TALLY_NS / 1_000_000, u64::from(pieces) * TALLY_BYTES);
+        let shape = TaskShape { dependencies, input_bytes: tallies * TALLY_BYTES * PACKING };
+        (shape, Work { compute_ms, output_bytes, ..Work::default() })
+    };
+    let group = |index: u32| index * SUMMARIES_PER_GROUP..pieces.min((index + 1) * SUMMARIES_PER_GROUP);
+    let mut sums = Stage::new(false, (0..adders).map(|index| adding(JOIN, group(index), 4 * pieces, tallied)));
+    sums.shape_mut().is_preliminary = true;
+    // At the real size a round of a dozen tasks comes between these two.
+    let mut last = Stage::new(false, [adding(SUMMARIES, 0..adders, 0, pieces.into())].into_iter());
+    last.shape_mut().buckets = 2 * pieces;
+    job.stages.splice(SUMMARIES as usize..=CONDENSED as usize, [sums, last]);
+    for (task, piece) in job.stages[CONDENSED as usize + 1].shape_mut().tasks.iter_mut().zip(0..) {
+        task.dependencies.truncate(1);
+        task.dependencies.push(Dependency { stage: CONDENSED, producers: 0..1, buckets: 2 * piece..2 * piece + 2 });
+    }
+    job
+}
+
+/// The same job if its window needed more than counts, so that a stage reads every piece to summarize it.
+///
+/// The stages and their costs are from the events of real runs on a cluster: see `journal/simulator.md`.
+pub fn nightly_with_a_pass(scans: u64, maps: u32, pieces: u32) -> Job {
     let samples = pieces.div_ceil(13).min(128);
     // A task of the sample reads one bucket, which is a quarter of what others read.
     let sampled = f64::from(samples) / f64::from(pieces) / 4.0;
