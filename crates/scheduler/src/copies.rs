@@ -26,6 +26,8 @@ const COPY_BUDGET_ONE_IN: u64 = 10;
 const RECEIVER_WINDOW_BYTES: u64 = 4 << 20;
 /// A smaller copy counts as this much.
 const LEAST_COPY_BYTES: u64 = RECEIVER_WINDOW_BYTES / 16;
+/// The planner gives a small stage about four tasks for each slot, and splits some of those.
+const FEW_OUTPUTS_PER_WORKER: usize = 8;
 const MAX_FAILED_COPIES: u32 = 3;
 
 #[derive(Default)]
@@ -61,7 +63,7 @@ impl Copier {
             Copies::None => false,
             Copies::All => !state.config.has_overflow,
             // Larger stages may have spent the whole budget.
-            Copies::Selective if spares_a_wait(state, task, product) => fits(2),
+            Copies::Selective if spares_a_wait(state, task) => fits(2),
             // The room is of more use to the lineage.
             Copies::Selective if disks::excess_bytes(&state.workers[&holder]) > 0 => false,
             // Its input is kept, or redone, for a later stage in any case. So only its own short work is at stake.
@@ -249,10 +251,12 @@ impl Copier {
 }
 
 /// While workers keep being late, a stage that takes a moment would wait seconds for one of its sources. A copy spares that
-/// only if all the stage's outputs have one in time, so they must be few and small.
-fn spares_a_wait(state: &State, task: TaskId, product: Product) -> bool {
-    let stage_bytes = product.bytes.max(LEAST_COPY_BYTES) * state.stage(task).tasks.len() as u64;
-    !state.late_since.is_empty() && stage_bytes <= REQUEST_BYTES * state.workers.len() as u64
+/// only if all the stage's outputs have one in time, so they must be few and small, and are judged together.
+fn spares_a_wait(state: &State, task: TaskId) -> bool {
+    let (stage, workers) = (state.stage(task), state.workers.len());
+    state.expects_lateness()
+        && stage.tasks.len() <= FEW_OUTPUTS_PER_WORKER * workers
+        && stage.bytes() <= REQUEST_BYTES * workers as u64
 }
 
 pub(crate) fn takes_copies(worker: &Worker) -> bool {

@@ -7,8 +7,8 @@
 //! - readers are sent to another copy of its outputs, if there is one;
 //! - it is the last to be offered a task, and those that it has not started move to workers that would finish them sooner;
 //! - no task moves away from its input for less than the wait for that input's late holders;
-//! - while any worker is late, a stage fetches its input in one round, since each round waits for the last of them,
-//!   and the outputs of a small stage are copied.
+//! - while any worker is late, a stage fetches its input in one round, since each round waits for the last of them;
+//! - then, and for some seconds after a pause, the outputs of a small stage are copied.
 //!
 //! A task that has started stays where it is, because a stall must rerun nothing.
 
@@ -18,12 +18,19 @@ use crate::config::{HEARTBEAT_MS, MOST_OVERDUE_SOURCES};
 use crate::state::State;
 use crate::vocabulary::*;
 
+/// In a small cluster with frequent pauses, often nobody is late just now.
+const REMEMBERED_MS: Millis = 10_000;
+
 pub(crate) fn handle_check(state: &mut State) {
     let mut late = stalled_links(state);
     late.extend(state.workers_where(|it| it.is_quiet(state.now)));
     // A worker that has no connection goes on with its tasks, and nobody is late beside most of the others.
     let is_common = late.len() * 2 > state.workers.len();
     late.retain(|&id| state.is_connected(id) && !is_common);
+    // A link that has stalled may be broken for good, which says nothing of the other workers.
+    if late.iter().any(|id| state.workers[id].is_quiet(state.now)) {
+        state.expects_lateness_until = state.now + REMEMBERED_MS;
+    }
     let known: BTreeSet<WorkerId> = state.late_since.keys().copied().collect();
     for &id in late.symmetric_difference(&known) {
         set(state, id, late.contains(&id));
@@ -61,6 +68,11 @@ pub(crate) fn set(state: &mut State, id: WorkerId, is_late: bool) {
 }
 
 impl State {
+    /// Whether a worker is late, or one has paused so recently that the next is likely to soon.
+    pub fn expects_lateness(&self) -> bool {
+        !self.late_since.is_empty() || self.now < self.expects_lateness_until
+    }
+
     pub fn is_late(&self, worker: WorkerId) -> bool {
         self.late_since.contains_key(&worker)
     }

@@ -36,6 +36,8 @@ pub(crate) struct State {
     pub last_loss: Option<Millis>,
     /// The workers that `lateness` finds late.
     pub late_since: BTreeMap<WorkerId, Millis>,
+    /// Until when more are expected, since one has lately paused.
+    pub expects_lateness_until: Millis,
     /// Until when saves are counted on, since one has lately ended in time.
     pub store_trusted_until: Millis,
     pub store: Store,

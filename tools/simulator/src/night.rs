@@ -82,6 +82,15 @@ pub fn pausing(setup: Setup, seed: u64) -> Setup {
     setup
 }
 
+/// Links of 20 Mbit/s, and at any time a tenth of the workers paused, each for 1 to 5 s. None is lost.
+pub fn often_paused(setup: Setup, seed: u64) -> Setup {
+    let (random, gap_ms) = (&mut StdRng::seed_from_u64(seed), 30_000 / Millis::from(setup.workers));
+    let mut setup = Setup { seed, bytes_per_ms: 2_500, size_predicts_time: false, ..setup };
+    let times = (random.random_range(0..gap_ms)..200_000).step_by(gap_ms as usize);
+    setup.faults.extend(times.map(|time| (time, Fault::Stall(random.random_range(1_000..5_000)))));
+    setup
+}
+
 /// A link that crawls for this long. Heartbeats and orders queue behind the data, so the worker is heard only in spells.
 pub fn bad_link(id: WorkerId, sickness: Sickness, during: Range<Millis>, random: &mut StdRng) -> Vec<(Millis, Fault)> {
     let mut faults = vec![(during.start, Fault::Ail(id, sickness, during.end - during.start))];
