@@ -36,6 +36,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Cuts come from a pilot, with a recut when it misleads](pilot-recut-or-sorted-runs.md)
 - [One repartition stage in place of three](one-repartition-stage.md)
 - [One evaluator for split windows](one-evaluator-for-split-windows.md)
+- [A window of counts reads its rows once](counting-while-shuffling.md)
 - [Outer joins in a grid](judging-rows-across-a-grid.md)
 
 **Shuffles, and losses at scale**
@@ -66,6 +67,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Narrow, against 31a55ce](narrow-against-the-last-release.md)
 - [Reactions that cost less than the fault](reactions-that-cost-less.md)
 - [Going round a pause](going-round-a-pause.md)
+- [Where short pauses cost time, and why a long rerun is not divided](pauses-on-a-small-fleet.md)
 - [A bad link between zones](two-zones.md)
 - [Tiny shares: a shuffle in two hops](shuffles-in-two-hops.md)
 - [What a storm of losses costs](waiting-out-a-storm-of-losses.md)

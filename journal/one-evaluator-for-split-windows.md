@@ -15,7 +15,7 @@ for each row.
 
 **Not built: summaries made by the producers.** With cuts known beforehand, the producing tasks could count rows for
 each piece, and the second read would go. But that is maps x pieces summaries, and does not work for `dense_rank` or
-`lag`.
+`lag`. For windows of counts it [was built later](counting-while-shuffling.md).
 
 **Running totals took log n merges a row.** We found this by running 31 queries of other kinds beside DuckDB and
 profiling the dearest. Neighbouring frames need the same nodes in all but the lowest levels, so each level now merges
