@@ -25,7 +25,11 @@ With [counts in place of the summaries](counting-while-shuffling.md), six real r
 | Those four and both bounds | 30.7 | | |
 
 The two that were kept gain more together than apart, because a stage's readers gain only if *every* output has a copy. Of the window's 53, only 12 to 20 had.
-The trials remembered a pause for 30 s, and the rule that was kept does for 10. The commit "Try five ways round short pauses" has them all.
+The commit "Try five ways round short pauses" has them all.
+
+**The trials remembered any lateness, for 30 s.** With that, cut to 10 s, one of 400 simulated clusters with four sick workers of five took 45.06 s, where 45 are allowed. Their trouble is broken links, which says
+nothing of the next pause. So only a worker that is quiet is remembered, for 10 s. That simulates as 34.0 s too. The real runs are of the trials' rule.
+The seed that showed a known issue, a sound worker blamed for another's slow link, no longer does. That is chance, and the test now has a seed that shows it with either rule.
 
 **The target is missed: 1.37 on average, and 1.66 at worst.** Even if the two stages cost nothing, the simulator gives 1.28. The scan's end, the join and the window each need every worker awake once,
 since each is a home or holds the only copy of a large output. To go lower we would have to copy the large shuffles, or rerun what a paused worker has, and a stall must rerun nothing.

@@ -239,19 +239,19 @@ fn the_outputs_of_the_sound_one_of_the_last_two_workers_are_not_redone() {
     run(&seeds::setup(1_017_361)).unwrap();
 }
 
-/// In each, a sound worker among two to four once had its outputs redone.
+/// In each, a sound worker among a few once had its outputs redone.
 #[test]
 fn the_seeds_that_once_blamed_a_sound_worker_for_a_slow_link_keep_their_promises() {
-    for seed in [1_012_284, 1_071_013, 1_102_196, 1_105_077, 1_113_661, 1_168_428, 1_178_279, 1_244_008] {
+    for seed in [1_012_284, 1_050_968, 1_071_013, 1_102_196, 1_105_077, 1_113_661, 1_168_428, 1_178_279, 1_244_008] {
         run(&seeds::setup(seed)).unwrap();
     }
 }
 
-/// A known issue, so this is expected to fail. The slow link is that of worker 0, and worker 4 is blamed.
+/// A known issue, so this is expected to fail. The slow link is that of worker 1, and worker 2 is blamed.
 #[test]
 #[should_panic(expected = "precise: reran the output of a sound worker")]
 fn a_sound_worker_among_a_few_is_not_blamed_for_the_slow_link_of_another() {
-    run(&seeds::setup(1_050_968)).unwrap();
+    run(&seeds::setup(1_010_750)).unwrap();
 }
 
 /// A known issue, so this is expected to fail. A source that has paused is said to limp, on the word of one sick reader.
