@@ -11,6 +11,7 @@ use std::hint::cold_path;
 use std::ops::Range;
 
 use arrow::datatypes::TimeUnit;
+use reweave_shuffle::{prefetch, with_wide_vectors};
 
 use super::column::{Column, Kind, in_unit};
 use super::pattern::{Expected, Pattern, link};
@@ -147,7 +148,7 @@ impl LineGroup {
     fn find_lines(&mut self, text: &[u8], least_bytes: usize) {
         // Each line's end leads to the next, so their cache misses would come one after another. Here they overlap.
         let likely = &text[..text.len().min(LINES * least_bytes).min(NEAREST_CACHE_BYTES)];
-        std::hint::black_box(likely.as_chunks::<64>().0.iter().fold(0, |all, cache_line| all ^ cache_line[0]));
+        likely.as_chunks::<64>().0.iter().for_each(prefetch);
         let (mut count, mut start) = (0, 0);
         while count < LINES
             && let Some(more) = text.get(start + least_bytes - 1..).and_then(quick::line_end)
@@ -169,8 +170,8 @@ impl LineGroup {
             };
         };
         match column.kind {
-            Kind::Integer { least, most } => self.read_each(field, |window, _, _| {
-                quick::integer(window).filter(|(value, _)| (least..=most).contains(value))
+            Kind::Integer { least, most } => self.read_each(field, |window, at, _| {
+                quick::integer_in(text, at, window).filter(|(value, _)| (least..=most).contains(value))
             }),
             Kind::Float if column.is_wanted => self.read_each(field, |window, _, _| {
                 quick::float(window).map(|(value, length)| (value.to_bits() as i64, length))
@@ -286,15 +287,11 @@ fn convert(
             lines.for_each(|(word, &start)| *word = span(start as usize + key_bytes, pattern.value_bytes - 2))
         }
         _ => {
-            macro_rules! for_count {
-                ($($count:literal)*) => {
-                    match pattern.value_bytes - sign {
-                        $($count => convert_digits::<$count>(lines, values),)*
-                        _ => unreachable!("no pattern of a longer integer is kept"),
-                    }
-                };
-            }
-            let invalid = for_count!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
+            let (count, end) = (pattern.value_bytes - sign, key_bytes + pattern.value_bytes);
+            let invalid = with_wide_vectors(
+                #[inline(always)]
+                move || convert_digits(lines, text, count, end),
+            );
             words.iter_mut().filter(|_| pattern.is_negative).for_each(|word| *word = word.wrapping_neg());
             return invalid;
         }
@@ -302,12 +299,19 @@ fn convert(
     0
 }
 
+/// Each value has `count` digits, which `end` that far after its line's entry.
 #[inline(always)]
-fn convert_digits<'a, const COUNT: usize>(lines: impl Iterator<Item = (&'a mut i64, &'a u32)>, values: &[u8]) -> u64 {
+fn convert_digits<'a>(
+    lines: impl Iterator<Item = (&'a mut i64, &'a u32)>,
+    text: &[u8],
+    count: usize,
+    end: usize,
+) -> u64 {
+    assert!(count <= 16 && count <= end, "no pattern of a longer integer is kept");
     let mut invalid = 0;
     for (line, (word, &start)) in lines.enumerate() {
-        if let Some(text) = bytes_at(values, start) {
-            *word = quick::known_digits::<COUNT>(text) as i64;
+        if let Some(value) = quick::digits_before(text, start as usize + end, count) {
+            *word = value;
         } else {
             cold_path();
             invalid |= 1 << line;
