@@ -11,7 +11,6 @@ use std::hint::cold_path;
 use std::ops::Range;
 
 use arrow::datatypes::TimeUnit;
-use reweave_shuffle::{prefetch, with_wide_vectors};
 
 use super::column::{Column, Kind, in_unit};
 use super::pattern::{Expected, Pattern, link};
@@ -148,7 +147,7 @@ impl LineGroup {
     fn find_lines(&mut self, text: &[u8], least_bytes: usize) {
         // Each line's end leads to the next, so their cache misses would come one after another. Here they overlap.
         let likely = &text[..text.len().min(LINES * least_bytes).min(NEAREST_CACHE_BYTES)];
-        likely.as_chunks::<64>().0.iter().for_each(prefetch);
+        std::hint::black_box(likely.as_chunks::<64>().0.iter().fold(0, |all, cache_line| all ^ cache_line[0]));
         let (mut count, mut start) = (0, 0);
         while count < LINES
             && let Some(more) = text.get(start + least_bytes - 1..).and_then(quick::line_end)
@@ -170,8 +169,8 @@ impl LineGroup {
             };
         };
         match column.kind {
-            Kind::Integer { least, most } => self.read_each(field, |window, at, _| {
-                quick::integer_in(text, at, window).filter(|(value, _)| (least..=most).contains(value))
+            Kind::Integer { least, most } => self.read_each(field, |window, _, _| {
+                quick::integer(window).filter(|(value, _)| (least..=most).contains(value))
             }),
             Kind::Float if column.is_wanted => self.read_each(field, |window, _, _| {
                 quick::float(window).map(|(value, length)| (value.to_bits() as i64, length))
@@ -287,11 +286,15 @@ fn convert(
             lines.for_each(|(word, &start)| *word = span(start as usize + key_bytes, pattern.value_bytes - 2))
         }
         _ => {
-            let (count, end) = (pattern.value_bytes - sign, key_bytes + pattern.value_bytes);
-            let invalid = with_wide_vectors(
-                #[inline(always)]
-                move || convert_digits(lines, text, count, end),
-            );
+            macro_rules! for_count {
+                ($($count:literal)*) => {
+                    match pattern.value_bytes - sign {
+                        $($count => convert_digits::<$count>(lines, values),)*
+                        _ => unreachable!("no pattern of a longer integer is kept"),
+                    }
+                };
+            }
+            let invalid = for_count!(1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16);
             words.iter_mut().filter(|_| pattern.is_negative).for_each(|word| *word = word.wrapping_neg());
             return invalid;
         }
@@ -299,19 +302,12 @@ fn convert(
     0
 }
 
-/// Each value has `count` digits, which `end` that far after its line's entry.
 #[inline(always)]
-fn convert_digits<'a>(
-    lines: impl Iterator<Item = (&'a mut i64, &'a u32)>,
-    text: &[u8],
-    count: usize,
-    end: usize,
-) -> u64 {
-    assert!(count <= 16 && count <= end, "no pattern of a longer integer is kept");
+fn convert_digits<'a, const COUNT: usize>(lines: impl Iterator<Item = (&'a mut i64, &'a u32)>, values: &[u8]) -> u64 {
     let mut invalid = 0;
     for (line, (word, &start)) in lines.enumerate() {
-        if let Some(value) = quick::digits_before(text, start as usize + end, count) {
-            *word = value;
+        if let Some(text) = bytes_at(values, start) {
+            *word = quick::known_digits::<COUNT>(text) as i64;
         } else {
             cold_path();
             invalid |= 1 << line;

@@ -6,7 +6,6 @@
 //! Neighbouring fields whose patterns seldom fail make a *chain*, which is checked in one go. Only the lines that fail it are
 //! tried field by field.
 
-use reweave_shuffle::with_wide_vectors;
 use wide::u8x16;
 
 use super::columnwise::{LINES, members};
@@ -118,36 +117,23 @@ impl Ranges {
 
     #[inline(never)]
     fn matching_in<const VECTORS: usize>(&self, text: &[u8], starts: &[u32; LINES], lines: u64) -> u64 {
-        let vectors =
-            |bytes: &[u8]| -> [u8x16; VECTORS] { std::array::from_fn(|at| u8x16::new(bytes.as_chunks().0[at])) };
-        with_wide_vectors(
-            #[inline(always)]
-            move || {
-                let (least, span) = (vectors(&self.least), vectors(&self.span));
-                let matches = |start: u32| u64::from(is_within(text, start as usize, &least, &span));
-                // A loop over all the lines takes fewer steps for each.
-                let mut all = 0;
-                if lines.count_ones() as usize > LINES * 3 / 4 {
-                    for &start in starts.iter().rev() {
-                        all = all * 2 + matches(start);
-                    }
-                } else {
-                    for line in members(lines) {
-                        all |= matches(starts[line]) << line;
-                    }
-                }
-                all & lines
-            },
-        )
+        // A loop over all the lines takes fewer steps for each.
+        if lines.count_ones() as usize > LINES * 3 / 4 {
+            let push = |all: u64, &start: &u32| all * 2 + u64::from(self.matches::<VECTORS>(text, start as usize));
+            return lines & starts.iter().rev().fold(0, push);
+        }
+        members(lines)
+            .fold(0, |all, line| all | u64::from(self.matches::<VECTORS>(text, starts[line] as usize)) << line)
     }
-}
 
-#[inline(always)]
-fn is_within<const VECTORS: usize>(text: &[u8], at: usize, least: &[u8x16; VECTORS], span: &[u8x16; VECTORS]) -> bool {
-    let Some(text) = text.get(at..at + VECTORS * VECTOR_BYTES) else { return false };
-    let mut excess = u8x16::ZERO;
-    for part in 0..VECTORS {
-        excess |= (u8x16::new(text.as_chunks().0[part]) - least[part]).saturating_sub(span[part]);
+    #[inline(always)]
+    fn matches<const VECTORS: usize>(&self, text: &[u8], at: usize) -> bool {
+        let Some(text) = text.get(at..at + VECTORS * VECTOR_BYTES) else { return false };
+        let mut excess = u8x16::ZERO;
+        for part in 0..VECTORS {
+            let vector = |bytes: &[u8]| u8x16::new(bytes.as_chunks().0[part]);
+            excess |= (vector(text) - vector(&self.least)).saturating_sub(vector(&self.span));
+        }
+        excess == u8x16::ZERO
     }
-    excess == u8x16::ZERO
 }

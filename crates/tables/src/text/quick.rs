@@ -4,7 +4,7 @@
 //! that it is not sure: the spelling is rare or wrong, or the text ends too soon for a whole word to be loaded.
 
 use memchr::memchr;
-use wide::{CmpEq, CmpGt, CmpLt, i8x16, i16x8, i32x8};
+use wide::{CmpEq, CmpGt, CmpLt, i8x16};
 
 /// Room for any number or timestamp that is read here, so that one bounds check serves a whole value.
 pub(super) type Window = [u8; 40];
@@ -81,37 +81,17 @@ pub(super) fn integer(window: &Window) -> Option<(i64, usize)> {
     Some((if is_negative { -value } else { value }, length))
 }
 
-/// The number that the `count` digits before `end` spell. They are 16 at most.
+/// The number that the first 1 to 16 bytes spell, if they are digits.
 #[inline(always)]
-pub(super) fn digits_before(text: &[u8], end: usize, count: usize) -> Option<i64> {
-    const KEPT: &[u8] = [[0; 16], [0x0f; 16]].as_flattened();
-    let Some(bytes) = text.get(..end)?.last_chunk::<16>() else {
-        std::hint::cold_path();
-        return Some(text[end - count..end].iter().fold(0, |number, &digit| number * 10 + i64::from(digit & 0x0f)));
+pub(super) fn known_digits<const COUNT: usize>(text: &[u8; 16]) -> u64 {
+    let number = |at: usize, count: usize| match count {
+        0..=3 => text[at..at + count].iter().fold(0, |number, &digit| number * 10 + u64::from(digit & 0x0f)),
+        _ => first_digits(word_at(text, at).unwrap_or(0), count),
     };
-    // Neighbours merge into numbers of two, four and eight digits.
-    let pairs = |bytes: &[u8]| i16x8::new(std::array::from_fn(|at| i16::from_le_bytes(bytes.as_chunks().0[at])));
-    let twos = ((pairs(bytes) & pairs(&KEPT[count..count + 16])) * i16x8::splat(10 << 8 | 1)) >> 8_i32;
-    let fours = twos.dot(i16x8::new([100, 1, 100, 1, 100, 1, 100, 1])).to_array();
-    let fours = i16x8::from_i32x8_saturate(i32x8::new(std::array::from_fn(|at| fours[at % 4])));
-    let [high, low, ..] = fours.dot(i16x8::new([10_000, 1, 10_000, 1, 0, 0, 0, 0])).to_array();
-    Some(i64::from(high) * POWERS_OF_TEN[8] as i64 + i64::from(low))
-}
-
-/// As [`integer`], for the value at `at`, whose first bytes are the `window`. It is quicker for up to 15 digits.
-#[inline(always)]
-pub(super) fn integer_in(text: &[u8], at: usize, window: &Window) -> Option<(i64, usize)> {
-    let count = positions(window.first_chunk()?, is_digit).trailing_ones() as usize;
-    if !(1..16).contains(&count) {
-        return integer(window);
+    match COUNT.checked_sub(8) {
+        None => number(0, COUNT),
+        Some(leading) => number(0, leading) * POWERS_OF_TEN[8] + number(leading, 8),
     }
-    let is_whole = !matches!(window[count], b'.' | b'e' | b'E') & ((window[0] != b'0') | (count == 1));
-    Some((digits_before(text, at + count, count).filter(|_| is_whole)?, count))
-}
-
-#[inline(always)]
-fn is_digit(bytes: i8x16) -> i8x16 {
-    bytes.cmp_gt(i8x16::splat(b'/' as i8)) & bytes.cmp_lt(i8x16::splat(b':' as i8))
 }
 
 /// The bytes of a vector at which `test` holds, as bits.
@@ -132,6 +112,7 @@ pub(super) fn line_end(text: &[u8]) -> Option<usize> {
 #[inline(always)]
 pub(super) fn number_length(window: &Window) -> Option<usize> {
     let sign = usize::from(window[0] == b'-');
+    let is_digit = |bytes: i8x16| bytes.cmp_gt(i8x16::splat(b'/' as i8)) & bytes.cmp_lt(i8x16::splat(b':' as i8));
     let [first, second, ..] = window[sign..].as_chunks().0 else { return None };
     let others = !u64::from(positions(first, is_digit) | positions(second, is_digit) << 16);
     let (whole, next) = (others.trailing_zeros() as usize, (others & (others - 1)).trailing_zeros() as usize);
