@@ -132,6 +132,8 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [The nightly job's roofline](the-nightly-jobs-roofline.md)
 - [Twice as fast?](twice-as-fast.md)
 - [A zstd decoder of our own](a-zstd-decoder.md)
+- [A shuffle's rows wait in sorted chunks](sorted-chunks.md)
+- [Rows that mostly tie are ranked by counting](ranks-by-counting.md)
 - [Warm memory, and what else was left in the nightly job](warm-memory.md)
 - [Reading JSON lines by their shape](json-lines-by-shape.md), [in groups](json-lines-in-groups.md), and [in chains](json-lines-in-chains.md)
 - [Where TPC-H's time went](where-tpch-time-went.md)

@@ -1,7 +1,7 @@
 # Twice as fast?
 
 **The question.** Would some change of design halve the time of the nightly job, or of analysts' queries? This is the study that chose the speed work of 0.2.0, with the figures of its
-trials. What was then built has pages of its own: [the cache](a-cache-of-decoded-columns.md) and [the zstd decoder](a-zstd-decoder.md) among them.
+trials. What was then built has pages of its own: [the cache](a-cache-of-decoded-columns.md), [the zstd decoder](a-zstd-decoder.md) and [the shuffle's writer](sorted-chunks.md) among them.
 
 **No change of design halves the nightly job.** Those below add up to about a fifth. For analysts one does: **a cache of
 decoded columns** takes TPC-H to 0.35 of its time from S3, and 0.68 from a local disk. But the bar has moved. DuckDB 2.0.1 is
