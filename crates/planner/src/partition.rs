@@ -136,7 +136,11 @@ impl Planner<'_> {
         });
         let points = samples.collect_vec();
         let total = total_bytes(&points) as u64;
-        let step = total / u64::from(self.settings.buckets(total, fragment.peak_bytes));
+        // If every bucket must be divided again anyway, few are best: blocks are then large in both hops.
+        let step = match self.settings.outgrows_buckets(total) {
+            true => total / (total / self.settings.task_bytes(total)).isqrt(),
+            false => total / u64::from(self.settings.buckets(total, fragment.peak_bytes)),
+        };
         let heavy = if forced(total).is_some() { step } else { self.settings.task_bytes(total) };
         Ok((Spread::Cuts(cuts(points, step, heavy, distribution)), total))
     }
@@ -206,6 +210,11 @@ impl Planner<'_> {
         let buckets = bucket_ranges(exchange, false).collect_vec();
         let limit = self.settings.tolerated_bytes(exchange.bytes, 200).min(self.settings.max_task_bytes() * 3 / 2);
         let limit = limit.max(self.settings.chance_bytes(exchange.bytes));
+        // Like any huge shuffle, a second hop has one bucket for each task.
+        let (step, title) = match self.settings.outgrows_buckets(exchange.bytes) {
+            true => (target, "repartition (second hop)"),
+            false => (target / BUCKETS_PER_TASK, "repartition (skew)"),
+        };
         let mut moves = Vec::new();
         for (position, bucket) in buckets.iter().enumerate().filter(|(_, bucket)| bucket.bytes > limit) {
             let largest = exchange.largest_key(bucket.buckets.clone()).1.bytes as u64;
@@ -215,7 +224,7 @@ impl Planner<'_> {
                 continue;
             }
             let points = exchange.samples(bucket.buckets.clone()).map(|it| Weighted::new(&it.point, it.bytes.into()));
-            let mut cuts = cuts(points.collect(), target / BUCKETS_PER_TASK, target, distribution);
+            let mut cuts = cuts(points.collect(), step, target, distribution);
             if bucket.continues || buckets.get(position + 1).is_some_and(|next| next.continues) {
                 // The bucket is a part of one key. A cut between keys would make that key's pieces look like two keys.
                 cuts.retain(Cut::is_inside_key);
@@ -228,7 +237,7 @@ impl Planner<'_> {
 
         let moved = moves.iter().map(|(buckets, _)| buckets.start as usize).collect_vec();
         let window = distribution.tallied_for.as_ref();
-        let finer = self.repartition(exchange, moves, exchange.bytes, "repartition (skew)", window).await?;
+        let finer = self.repartition(exchange, moves, exchange.bytes, title, window).await?;
         let mut buckets = buckets.into_iter().map(|bucket| vec![bucket]).collect_vec();
         for (position, finer) in moved.into_iter().zip(finer) {
             buckets[position] = bucket_ranges(&Arc::new(finer), buckets[position][0].continues).collect();

@@ -70,6 +70,10 @@ pub fn pretend(plan: &StagePlan, task: &Task) -> (Report, Product) {
             let ((point, common), tie) = (draw(node, routing), rand::random::<u32>());
             let bucket = match &routing.spread {
                 Spread::Even(buckets) => ((u64::from(point.hash) * u64::from(*buckets)) >> 32) as usize,
+                // A repartition reads only a part of the range.
+                Spread::Cuts(cuts) if matches!(node.operator, Operator::Read { .. }) => {
+                    rand::random_range(0..=cuts.len())
+                }
                 Spread::Cuts(cuts) => cuts.partition_point(|cut| (&cut.point, cut.tie) <= (&point, tie)),
             };
             if statistics.key_names.len() < 4 {

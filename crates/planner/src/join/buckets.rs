@@ -11,7 +11,7 @@ use datafusion::common::Result;
 use futures::try_join;
 use itertools::Itertools;
 use reweave_operators::{Join, JoinKind, Task};
-use reweave_shuffle::Spread;
+use reweave_shuffle::{MAX_BUCKETS, Spread};
 
 use super::grid::{Grid, kind_in_cells};
 use crate::exchange::{Exchange, SizedRead, coalesce, task_of};
@@ -58,7 +58,14 @@ impl Planner<'_> {
                 add(join.kind, false, sides.map(|side| side.read(buckets.clone())).each_ref());
             }
         }
-        let (grids, splits): (Vec<Grid>, Vec<Split>) = grids.into_iter().flatten().unzip();
+        // At the limit on buckets the usual one is sliced too, which is no skew to tell of.
+        let usual = if sides[0].routing.buckets() == MAX_BUCKETS { 2 * total / u64::from(MAX_BUCKETS) } else { 0 };
+        let told = |((grid, split), &bytes): ((Grid, Split), &u64)| {
+            (grid, (bytes >= usual || split.joined_rows.is_some()).then_some(split))
+        };
+        let grids = grids.into_iter().zip(&bucket_bytes).filter_map(|(grid, bytes)| Some(told((grid?, bytes))));
+        let (grids, splits): (Vec<Grid>, Vec<Option<Split>>) = grids.unzip();
+        let splits = splits.into_iter().flatten().collect_vec();
         for grid in &grids {
             if let Some(kind) = kind_in_cells(join.kind, grid) {
                 grid[0].iter().cartesian_product(&grid[1]).for_each(|(left, right)| add(kind, true, [left, right]));
