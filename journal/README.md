@@ -183,6 +183,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [How a data frame reaches the workers](data-frames.md)
 - [The time that a job has left](time-left.md)
 - [A fleet that follows the work](a-fleet-that-follows-the-work.md)
+- [One job of 400 TB](one-job-of-400-tb.md)
 - [A web page for 400,000 tasks](a-web-page-for-400000-tasks.md)
 
 **Testing**

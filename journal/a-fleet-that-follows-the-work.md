@@ -23,7 +23,8 @@ to keep tasks from being tiny. It now gets up to 1,024 whoever is there, as long
 most of the nightly job. That is what `--plan-for-slots` is for. We did not plan every job for some fixed large fleet, since each laptop would pay for it.
 
 With 47 of 48 workers joining after its first stage was planned, the hot join had 192 tasks where it had had 18, and could use 91% of them. The nightly job's join had 115 tasks
-where it had had 39, and its scan still had 28.
+where it had had 39, and its scan still had 28. With `--plan-for-slots 48` both jobs were planned as on 48 workers, and the hot join could use 98%. The nightly job's use could not be judged on that crowded machine:
+a few of its tasks took ten times their usual CPU, so it came to 30 to 40% with any plan, and with the older build too.
 
 ## The demand
 

@@ -16,7 +16,8 @@ use crate::cuts::Distribution;
 use crate::exchange::{Exchange, SizedRead, by_hash};
 use crate::fragment::{Fragment, TaskGroup, unshrunk};
 use crate::nodes::reader;
-use crate::{Finished, Planner, Runner, Stage, drive};
+use crate::partition::KeyGroups;
+use crate::{Finished, Planner, Runner, Settings, Stage, drive};
 
 const TERABYTE: u64 = 1 << 40;
 
@@ -151,31 +152,43 @@ impl Runner for RandomKeys {
     }
 }
 
+async fn partition_of(bytes: u64, settings: &Settings) -> KeyGroups {
+    let state = &SessionContext::new().state();
+    let (runner, repeated, costs) = (&RandomKeys::default(), &Default::default(), &Default::default());
+    let slot_memory = settings.slot_memory;
+    let planner = Planner {
+        state,
+        settings,
+        slot_memory,
+        runner,
+        query: &Default::default(),
+        repeated,
+        costs,
+        value_bytes: 0,
+        work_tables: Vec::new(),
+        operator: None,
+    };
+    let tasks = TaskGroup::new(reader(&[]), vec![Task { bytes: bytes / 1000, ..Task::default() }; 1000], unshrunk);
+    let distribution = Distribution { keys: vec![0], ..Distribution::default() };
+    planner.partition(Fragment::new(vec![tasks], bytes), &distribution).await.unwrap()
+}
+
 /// These are the windows of the nightly job and of late-scans at 40 TB.
 #[tokio::test]
 async fn a_huge_even_shuffle_is_hardly_repartitioned_and_its_pieces_fit_their_tasks() {
     for bytes in [7 * TERABYTE, 17 * TERABYTE] {
-        let (state, settings) = (&SessionContext::new().state(), &settings("", 600, 1750 << 20));
-        let (runner, repeated, costs) = (&RandomKeys::default(), &Default::default(), &Default::default());
-        let slot_memory = settings.slot_memory;
-        let planner = Planner {
-            state,
-            settings,
-            slot_memory,
-            runner,
-            query: &Default::default(),
-            repeated,
-            costs,
-            value_bytes: 0,
-            work_tables: Vec::new(),
-            operator: None,
-        };
-        let tasks = TaskGroup::new(reader(&[]), vec![Task { bytes: bytes / 1000, ..Task::default() }; 1000], unshrunk);
-        let distribution = Distribution { keys: vec![0], ..Distribution::default() };
-        let partitions = planner.partition(Fragment::new(vec![tasks], bytes), &distribution).await.unwrap();
+        let settings = &settings("", 600, 1750 << 20);
+        let partitions = partition_of(bytes, settings).await;
         let was_moved = |piece: &&SizedRead| piece.read.stage != partitions.exchange.finished.stage;
         let moved_bytes: u64 = partitions.groups.iter().flatten().filter(was_moved).map(|piece| piece.bytes).sum();
         assert!(moved_bytes < bytes / 1000, "{moved_bytes} of {bytes} bytes were repartitioned");
         assert!(partitions.whole_tasks().iter().all(|task| task.bytes <= settings.max_held_bytes()));
     }
+}
+
+#[tokio::test]
+async fn a_shuffle_that_outgrows_its_buckets_has_few_in_its_first_hop() {
+    let partitions = partition_of(14 << 30, &settings("", 600, 1 << 20)).await;
+    assert!((200..500).contains(&partitions.exchange.routing.buckets()));
+    assert!(partitions.groups.iter().flatten().all(|piece| piece.read.stage != partitions.exchange.finished.stage));
 }
