@@ -49,9 +49,14 @@ Only a wrong answer may change silently, so each of these was compared with Duck
 | `from_unixtime(0, 'Asia/Tokyo') = TIMESTAMP '1970-01-01'` | false | true | true, for `to_timestamp(0)` in a session in UTC | An instant did not equal `from_unixtime(0)`, which is the same one |
 | `max(x)` of 9, 100 and a file's column without values, in a union | `9` | 100 | `9` | Numbers went by the alphabet, for a column that added no value |
 
-DuckDB shares two of the faults. The third row has a price: a `FLOAT`'s own error is no longer rounded away, so `ceil(price * 0.1::FLOAT)` of 10.00 was 1, as in DuckDB, and is 2. That `FLOAT` is
-0.100000001, and `price * 0.1::FLOAT::DOUBLE` always gave this. A write whose column would change its type fails until the job chooses, but one that casts the result does not. To refuse all such arithmetic without the option was not built: it would also refuse
-each rate that comes from a view beside a `FLOAT`, whose answer has not changed.
+DuckDB shares two of the faults. The third row had a price: a `FLOAT`'s own error is no longer rounded away, so `ceil(price * 0.1::FLOAT)` of 10.00 was 1, as in DuckDB, and became 2. That `FLOAT` is
+0.100000001. A right answer may not change silently, so **without the option that arithmetic is now refused**, and the error gives both casts.
+
+| Option | Against |
+|---|---|
+| Keep the old answer without the option | A rate from a view was a double, and would silently become a `FLOAT` |
+| Refuse each decimal that meets a `FLOAT` | It also refuses that rate, whose answer has not changed |
+| **Plan again by the old rules, and refuse if more steps then give a `FLOAT`** | Chosen. A statement with both a `FLOAT` and arithmetic is planned twice. The old rules reach into a view of dialect 2, so its readers need the option too |
 
 ## What was checked
 

@@ -5,7 +5,9 @@ from decimal import Decimal
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+from adbc_driver_manager import Error as DriverError
 from answers.small import rows_scanned
+from harness.open_bugs import open_bug
 from harness.warehouse import Session, with_warehouse
 
 ROW = "(VALUES (1.50::DECIMAL(12, 2), 3, 0.15::FLOAT, 0.15::DOUBLE)) v (m, i, f, d)"
@@ -71,8 +73,6 @@ def test_a_rate_in_a_stored_view_is_a_decimal(sql, t):
         ("i * 1.0 / 2", pa.float64()),
         ("d * 0.5", pa.float64()),
         ("f * 0.5", pa.float64()),
-        ("m + f", pa.float64()),
-        ("m * CASE WHEN i = 0 THEN 0 ELSE f END", pa.float64()),
         ("i + f", pa.float32()),
         ("coalesce(d, 0.0)", pa.float64()),
         ("power(1.05, i)", pa.float64()),
@@ -80,6 +80,39 @@ def test_a_rate_in_a_stored_view_is_a_decimal(sql, t):
 )
 def test_the_type_of_a_number(sql, value, kind):
     assert sql.table(f"SELECT {value} FROM {ROW}").schema.types == [kind]
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT ceil(10.00::DECIMAL(9, 2) * 0.1::FLOAT)",
+        "SELECT m + f FROM ROW",
+        "SELECT m * CASE WHEN i = 0 THEN 0 ELSE f END FROM ROW",
+        "SELECT (i * 0.5 - f)::DOUBLE, f * f FROM ROW",
+        "SELECT 1e0 FROM ROW WHERE m % f < 1",
+        "SELECT (SELECT max(f * m) FROM ROW)",
+        "SELECT (SELECT max(f * value::DECIMAL(3, 0)) FROM range(2)) FROM ROW",
+        "CREATE TEMP VIEW w AS SELECT m * f AS x FROM ROW; SELECT x::DOUBLE FROM w",
+    ],
+)
+def test_a_decimal_in_arithmetic_with_a_float_needs_the_option(cluster, query):
+    query = query.replace("FROM ROW", f"FROM {ROW}")
+    error = refusal(cluster, query)
+    assert all(words in error for words in ["AS FLOAT)", "AS DOUBLE)", "dialect=2"]), error
+    assert cluster.query(query, options=NEW).rows.schema.types[0] == pa.float64()
+
+
+def test_a_cast_chooses_between_the_answers_of_a_decimal_and_a_float(sql):
+    rows = "(VALUES (10.00::DECIMAL(9, 2), 0.1::FLOAT, 10.0)) v (m, f, was_double)"
+    values = "ceil(m::FLOAT * f), ceil(m * f::DOUBLE), ceil(was_double * f), ceil(10.0 * f), ceil(10 * f), m / f < 100"
+    assert sql(f"SELECT {values} FROM {rows}") == [(1, 2, 2, 2, 1, True)]
+
+
+@open_bug("promise", shows="a decimal in arithmetic with a FLOAT", error=DriverError)
+def test_a_view_of_dialect_2_may_compute_with_a_decimal_and_a_float_for_any_job(cluster, sql, t):
+    """Cause: `meet_as_floats` in sql/src/dialect/constants.rs also marks the views that are inlined in its plan."""
+    cluster.run(f"CREATE VIEW {t} AS SELECT m * f AS x, f FROM {ROW}", options=NEW)
+    assert sql.table(f"SELECT x + f, f + f FROM {t}").schema.types == [pa.float64(), pa.float32()]
 
 
 @pytest.mark.parametrize(

@@ -208,13 +208,15 @@ def test_an_integer_that_a_float_would_round_fails_unless_that_is_cast(cluster):
 
 @pytest.mark.parametrize(("amount", "exact"), [("price", 4461221.01), ("n * 1000.0", 4461221000)])
 def test_a_decimal_keeps_its_digits_beside_a_float(cluster, amount, exact):
-    found = cluster.query(f"SELECT {amount} * rate AS x, rate + {amount} AS y FROM {BESIDE_FLOAT}").rows
+    query = f"SELECT {amount} * rate AS x, rate + {amount} AS y FROM {BESIDE_FLOAT}"
+    found = cluster.query(query, options={"dialect": 2}).rows
     assert found.to_pylist() == [{"x": exact, "y": exact + 1}]
 
 
 def test_a_short_amount_is_computed_with_a_float(cluster):
     rows = "(VALUES (3, 19.99::DECIMAL(38, 18), 0.5::FLOAT), (NULL, NULL, 1::FLOAT)) v (n, price, rate)"
-    found = cluster.query(f"SELECT (n * rate)::TEXT AS a, (price * rate)::TEXT AS b FROM {rows} ORDER BY n").rows
+    query = f"SELECT (n * rate)::TEXT AS a, (price * rate)::TEXT AS b FROM {rows} ORDER BY n"
+    found = cluster.query(query, options={"dialect": 2}).rows
     assert found.to_pydict() == {"a": ["1.5", None], "b": ["9.995", None]}
 
 

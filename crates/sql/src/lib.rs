@@ -420,6 +420,7 @@ fn optimized_plan(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
 
 fn plan_as_written(scope: &Scope, tables: &Pinned) -> Result<LogicalPlan> {
     let plan = placeholders::refuse_unbound(scope.plan_query(tables)?);
+    let plan = plan.and_then(|plan| dialect::changed_arithmetic::refuse(&plan, scope, tables).map(|()| plan));
     let plan = if scope.is_copy() { plan } else { plan.and_then(dialect::subquery_order::show) };
     plan.map_err(|error| scope.diagnose(&error))
 }

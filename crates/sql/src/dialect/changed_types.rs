@@ -54,11 +54,12 @@ pub async fn refuse(
     let is_kept = |name: &str| kept.fields().iter().any(|it| differ_only_in_case(it.name(), name));
     match changed.into_iter().find(|(now, _)| !is_kept(now.name())) {
         Some((now, then)) if is_retyped(now.data_type(), then.data_type()) => {
-            let (name, why) = (then.name(), reason(now.data_type(), then.data_type()));
+            let name = then.name();
             let (new, old) = (spelled(now.data_type()), spelled(then.data_type()));
             return refuse(format!(
-                "the column {name} would be {new}, where Reweave 0.1.0 wrote {old}, since {why}. \
-                 Write CAST(... AS {old}) to keep its type. For the new type write CAST(... AS {new}), {OPTION}"
+                "the column {name} would be {new}, where Reweave 0.1.0 wrote {old}, since a constant such as 0.15 is now a \
+                 decimal, unlike 0.15::DOUBLE. Write CAST(... AS {old}) to keep its type. For the new type write \
+                 CAST(... AS {new}), {OPTION}"
             ));
         }
         Some((_, then)) => {
@@ -88,13 +89,6 @@ pub async fn refuse(
 fn is_list_of_values(query: &Query) -> bool {
     matches!(&query.kind, QueryKind::Rows(Statement::Statement(sql))
         if matches!(&**sql, Sql::Query(rows) if matches!(*rows.body, SetExpr::Values(_))))
-}
-
-fn reason(new: &DataType, old: &DataType) -> &'static str {
-    match has_part(new, old, |new, old| new != old && new.is_decimal()) {
-        true => "a constant such as 0.15 is now a decimal, unlike 0.15::DOUBLE",
-        false => "a decimal and a FLOAT now meet as doubles",
-    }
 }
 
 fn spelled(data_type: &DataType) -> String {

@@ -101,8 +101,8 @@ pub fn in_arithmetic(operands: [&mut Expr; 2], types: [&DataType; 2]) {
     }
 }
 
-/// Has a decimal in arithmetic with a FLOAT become one, as it did in 0.1.0. Otherwise the two meet as doubles.
-pub fn meet_as_floats(plan: LogicalPlan) -> Result<LogicalPlan> {
+/// Whether a FLOAT is among the plan's columns, or is made in it.
+pub fn may_have_float(plan: &LogicalPlan) -> Result<bool> {
     let is_float = |given: &DataType| has_part(given, given, |it, _| *it == DataType::Float32);
     let makes_float = |part: &Expr| match part {
         Expr::Cast(Cast { field, .. }) | Expr::TryCast(TryCast { field, .. }) => Ok(is_float(field.data_type())),
@@ -112,7 +112,12 @@ pub fn meet_as_floats(plan: LogicalPlan) -> Result<LogicalPlan> {
         Ok(node.schema().fields().iter().any(|it| is_float(it.data_type()))
             || node.expressions().iter().any(|it| it.exists(makes_float).unwrap_or(true)))
     };
-    if find_node(&plan, has_float)?.is_none() {
+    Ok(find_node(plan, has_float)?.is_some())
+}
+
+/// Has a decimal in arithmetic with a FLOAT become one, as it did in 0.1.0. Otherwise the two meet as doubles.
+pub fn meet_as_floats(plan: LogicalPlan) -> Result<LogicalPlan> {
+    if !may_have_float(&plan)? {
         return Ok(plan);
     }
     let mark = |part: &mut Expr, _: &DFSchema| {

@@ -3,6 +3,7 @@
 
 pub mod averages;
 pub mod casts;
+pub mod changed_arithmetic;
 pub mod changed_types;
 pub mod coercion;
 pub mod constants;
