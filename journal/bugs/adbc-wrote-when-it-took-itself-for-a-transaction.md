@@ -11,8 +11,8 @@ committed inside a transaction. Both were listed among the limits.
 | A cookie | The driver keeps none unless it is told to |
 | **A word after the token** | Chosen. The driver repeats the `authorization` header of any answer in all its later calls |
 
-**Fix.** The answers to its first question, to a begin and to an end each set that word. A write from this driver runs only if the word says autocommit. So the driver carries its own state to any coordinator.
+**Fix,** which was [corrected](adbc-took-its-headers-late.md). The answers to its first question, to a begin and to an end each set that word. A write from this driver runs only if the word says autocommit. So the driver carries its own state to any coordinator.
 
 **Cost.** A driver that connected during an outage must connect again before it writes, even with `autocommit=True`. A proxy must pass the header both ways, as it is.
 
-**Tests.** The last two in `tests/clients/test_transactions.py`. They replace two that asserted the limits.
+**Tests.** `test_a_transaction_and_autocommit_both_last_when_the_driver_has_connected_anew` and the one after it. They replace two that asserted the limits.

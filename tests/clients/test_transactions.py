@@ -6,6 +6,7 @@ import pytest
 from adbc_driver_flightsql import dbapi
 from adbc_driver_manager import Error as DriverError
 from harness.site import SMALL, Site, query, wait_until
+from pyarrow import flight
 
 REFUSAL = "connect with autocommit=True"
 ROWS = pyarrow.table({"n": [2]})
@@ -123,3 +124,44 @@ def test_a_driver_that_connected_while_no_coordinator_answered_may_only_read(clu
         with pytest.raises(DriverError, match="connect again"):
             cursor.adbc_ingest("t", ROWS, mode="replace")
         assert cursor.execute("FROM t").fetchall() == [(1,)]
+
+
+def test_a_driver_that_logs_in_with_a_password_may_write_for_as_long_as_it_lives(cluster):
+    """The large results make the driver collect its garbage, and with it any answer that it has not read to its end."""
+    with connect(cluster, db_kwargs={"username": "ada", "password": "secret"}, autocommit=True) as link:
+        with link.cursor() as cursor:
+            for _ in range(3):
+                cursor.execute("FROM range(1000000)").fetch_arrow_table()
+                cursor.adbc_ingest("t", ROWS, mode="append")
+        cluster.leader.kill()
+        cluster.leader.wait()
+        restart(cluster)
+        wait_until(lambda: is_back(link), "the driver to connect")
+        with link.cursor() as cursor:
+            cursor.adbc_ingest("t", ROWS, mode="append")
+    assert query(cluster, "SELECT count(*) FROM t") == ["5"]
+
+
+def test_no_streamed_answer_tells_a_driver_that_it_may_write(cluster):
+    """ADBC may take the header of such an answer late, when it has begun its next transaction."""
+    told = []
+
+    class Listener(flight.ClientMiddlewareFactory):
+        def start_call(self, info):
+            return Recorder()
+
+    class Recorder(flight.ClientMiddleware):
+        def received_headers(self, headers):
+            told.extend(header.split()[-1] for header in headers.get("authorization", []))
+
+    def packed(name, body=b""):
+        url = f"type.googleapis.com/arrow.flight.protocol.sql.{name}".encode()
+        return b"\x0a" + bytes([len(url)]) + url + b"\x12" + bytes([len(body)]) + body
+
+    agent = [("grpc.primary_user_agent", "ADBC Flight SQL Driver")]
+    with flight.connect(f"grpc://{cluster.addresses[0]}", generic_options=agent, middleware=[Listener()]) as client:
+        info = client.get_flight_info(flight.FlightDescriptor.for_command(packed("CommandGetSqlInfo", b"\x08\x08")))
+        client.do_get(info.endpoints[0].ticket).read_all()
+        list(client.do_action(("BeginTransaction", packed("ActionBeginTransactionRequest"))))
+        list(client.do_action(("EndTransaction", packed("ActionEndTransactionRequest", b"\x10\x01"))))
+    assert told == ["autocommit", "transaction", "transaction"]

@@ -16,7 +16,7 @@ mod replies;
 mod standing;
 mod transactions;
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use arrow_flight::sql::{
     ActionCancelQueryResult, Command, DoPutPreparedStatementResult, DoPutUpdateResult, TicketStatementQuery,
@@ -72,8 +72,8 @@ async fn answer(
     let received = request.extensions().get::<Received>().cloned().unwrap_or_default();
     let connection = Connection::of(request.extensions().get::<Arc<Peer>>().expect("each request has its peer"));
     let (headers, options) = (request.headers().clone(), options.collect());
-    let (standing, next_standing) = (Standing::of(&headers), OnceLock::new());
-    let call = &Call { coordinator, unused_bindings, user, received, connection, options, standing, next_standing };
+    let standing = Standing::of(&headers);
+    let call = &Call { coordinator, unused_bindings, user, received, connection, options, standing };
     let mut response = match method.as_str() {
         "Handshake" => handshake(request).await,
         "GetFlightInfo" => serve(request, |descriptor, _| call.flight_info(descriptor)).await,
@@ -88,7 +88,9 @@ async fn answer(
         "DoAction" => serve(request, |action, _| call.act(action)).await,
         _ => unsupported(&method).into_http(),
     };
-    let header = standing.and(call.next_standing.get()).and_then(|next| next.header_for(&headers));
+    let is_streamed = method != "GetFlightInfo";
+    let next = call.true_standing().filter(|it| Some(*it) != standing && (*it == Standing::HasBegun || !is_streamed));
+    let header = next.and_then(|next| next.header_for(&headers));
     response.headers_mut().extend(header.map(|header| (AUTHORIZATION, header)));
     response
 }
@@ -128,7 +130,9 @@ where
 /// Drivers log in with a name and a password, and expect a token for later calls. The password is that token.
 async fn handshake(request: Request) -> Response {
     let token = token(request.headers()).and_then(|token| format!("Bearer {token}").parse().ok());
-    let mut response = serve(request, |(), _| async { Ok(one(())) }).await;
+    // ADBC reads once. If that did not end the answer, the driver would take this header again as it collects its garbage.
+    let messages = usize::from(Standing::of(request.headers()).is_none());
+    let mut response = serve(request, |(), _| async { Ok(one(()).take(messages).boxed()) }).await;
     response.headers_mut().extend(token.map(|token| (AUTHORIZATION, token)));
     response
 }
@@ -141,6 +145,10 @@ impl Call {
             // A query's schema is left to its stream, so that its tables need not be listed twice.
             Some(statement) => pack(TicketStatementQuery { statement_handle: self.submit(statement).await?.into() }),
             None => {
+                // ADBC asks this as it connects.
+                if matches!(&command, Command::CommandGetSqlInfo(wanted) if wanted.info == [info::TRANSACTIONS]) {
+                    self.connection.inform();
+                }
                 info.schema = ipc::schema_bytes(&*self.browsed_schema(command)?)?;
                 descriptor.cmd.clone()
             }
@@ -164,15 +172,7 @@ impl Call {
             Command::TicketStatementQuery(job) => {
                 self.rows(str::from_utf8(&job.statement_handle).map_err(invalid)?).await?
             }
-            command => {
-                let asks_as_it_connects =
-                    matches!(&command, Command::CommandGetSqlInfo(wanted) if wanted.info == [info::TRANSACTIONS]);
-                let rows = self.browse(command).await?;
-                if asks_as_it_connects && self.standing == Some(Standing::Uninformed) {
-                    self.next_standing.get_or_init(|| Standing::Autocommit);
-                }
-                one(ipc::Piece::Batch(rows))
-            }
+            command => one(ipc::Piece::Batch(self.browse(command).await?)),
         }))
     }
 
@@ -207,14 +207,9 @@ impl Call {
             ("CreatePreparedStatement", Ok(Command::ActionCreatePreparedStatementRequest(request))) => {
                 pack(self.prepare(request.query).await?)
             }
-            ("BeginTransaction", _) => {
-                self.next_standing.get_or_init(|| Standing::InTransaction);
-                pack(self.connection.begin())
-            }
+            ("BeginTransaction", _) => pack(self.connection.begin()),
             ("EndTransaction", Ok(Command::ActionEndTransactionRequest(request))) => {
-                self.connection.end(&request)?;
-                self.next_standing.get_or_init(|| Standing::Autocommit);
-                return Ok(stream::empty().boxed());
+                return self.connection.end(&request).map(|()| stream::empty().boxed());
             }
             ("ClosePreparedStatement", _) => return Ok(stream::empty().boxed()),
             ("CancelFlightInfo", _) => {

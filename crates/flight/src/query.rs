@@ -114,8 +114,6 @@ pub struct Call {
     pub connection: Connection,
     pub options: BTreeMap<String, String>,
     pub standing: Option<Standing>,
-    /// What the answer is to give the driver in its place.
-    pub next_standing: std::sync::OnceLock<Standing>,
 }
 
 impl Call {

@@ -24,6 +24,10 @@ struct Known {
     session: Session<()>,
     /// Since its last transaction began or ended.
     has_written: bool,
+    /// As far as this connection has seen it.
+    standing: Standing,
+    /// Whether a transaction has ended here, so that `session` knows whether another is open.
+    has_seen_end: bool,
 }
 
 impl Connection {
@@ -32,15 +36,24 @@ impl Connection {
     }
 
     fn with<T>(&self, step: impl FnOnce(&mut Known) -> T) -> T {
-        let new = || Known { session: Session::new((), Default::default()), has_written: false };
+        let new = || Known {
+            session: Session::new((), Default::default()),
+            has_written: false,
+            standing: Standing::Uninformed,
+            has_seen_end: false,
+        };
         step(self.0.lock().expect("nothing panics under this lock").get_or_insert_with(new))
+    }
+
+    pub fn inform(&self) {
+        self.with(|known| known.standing = known.standing.max(Standing::Autocommit));
     }
 
     /// The id is never looked at, so it stays good on another connection or coordinator.
     pub fn begin(&self) -> ActionBeginTransactionResult {
         self.with(|known| {
             known.session.begin();
-            known.has_written = false;
+            (known.has_written, known.standing) = (false, Standing::HasBegun);
         });
         ActionBeginTransactionResult { transaction_id: new_job_id().into() }
     }
@@ -48,6 +61,7 @@ impl Connection {
     pub fn end(&self, request: &ActionEndTransactionRequest) -> Result<()> {
         let has_written = self.with(|known| {
             known.session.commit();
+            known.has_seen_end = true;
             std::mem::take(&mut known.has_written)
         });
         if has_written && request.action() == EndTransaction::Rollback {
@@ -74,6 +88,11 @@ impl Connection {
 }
 
 impl Call {
+    /// The driver may have yet to take the one that it was given.
+    pub fn true_standing(&self) -> Option<Standing> {
+        self.standing.map(|told| told.max(self.connection.with(|known| known.standing)))
+    }
+
     pub fn admit(&self, script: &str) -> Result<()> {
         if Statement::of(script, &Default::default()).writes() { self.admit_write() } else { Ok(()) }
     }
@@ -81,8 +100,8 @@ impl Call {
     pub fn admit_write(&self) -> Result<()> {
         let refusal =
             "nothing was run, since a transaction is open and could not undo a write: connect with autocommit=True";
-        match self.standing {
-            Some(Standing::InTransaction) => Err(invalid(refusal)),
+        match self.true_standing() {
+            Some(Standing::HasBegun) if !self.connection.with(|known| known.has_seen_end) => Err(invalid(refusal)),
             Some(Standing::Uninformed) => Err(invalid(
                 "nothing was run, since no coordinator answered as this driver connected, and it may take itself to be in a \
                  transaction: connect again",

@@ -1,0 +1,20 @@
+# ADBC took its headers late
+
+**Showed.** A driver that had logged in with a password, as the guide says, was soon refused every write: all 100 of 100 after a restart. And on a busy machine, 2 of 300 drivers in a transaction
+got an ingest past the guard after a restart, while 1 of 100 that had left theirs was refused for good.
+
+**Cause.** [The word after the token](adbc-wrote-when-it-took-itself-for-a-transaction.md) assumed that the driver takes headers in order. It does only for calls that are not streams.
+It takes a stream's header as that ends, at times on another thread, so "autocommit" from one answer could replace "transaction" from the next.
+And it never reads the answer to its login to the end, so that header, which has no word, came back with its first collection of garbage.
+
+| Option | Against |
+|---|---|
+| Let the connection overrule the word, and correct it | The correction can be late too, and a driver that is idle until a takeover never gets it |
+| **The word only rises, and "autocommit" comes only from a call that is no stream** | Chosen. No order of headers then admits a write |
+
+**Fix.** The end of a transaction sets no word. A driver that has ever begun one may write only on a connection that has seen one end. The answer to its login has no message, and so ends at once.
+
+**Cost.** A driver that turned autocommit on after a transaction must connect again after a takeover. So must one whose login's header came late, unless it has sent a query since.
+If a coordinator dies between the two calls of a driver's first question, that driver has the word without the answer, which is [among the limits](../../docs/limits.md).
+
+**Tests.** `test_a_driver_that_logs_in_with_a_password_may_write_for_as_long_as_it_lives`, `test_no_streamed_answer_tells_a_driver_that_it_may_write`.
