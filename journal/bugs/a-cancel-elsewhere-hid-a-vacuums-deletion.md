@@ -15,5 +15,6 @@
 Where no file can be made, the first expired file is renamed to be the sign, and gets its name back if the run turns out to be aborted.
 
 **Cost.** Each cancel of a write to a disk asks for one more file. A cancel that came too late has still ended the run, and `--retry` finishes it. The empty sign stays until the id commits.
+It takes an inode, so on a disk without any, four expired files no longer free enough for the commit.
 
 **Tests.** `test_another_clusters_cancel_says_that_a_vacuum_of_a_full_disk_has_deleted`, `test_a_vacuum_that_another_cluster_has_cancelled_deletes_nothing_of_a_full_disk`.

@@ -15,6 +15,10 @@ That try summed all that had ever been logged, though a snapshot compresses it a
 left, and hundreds of entries a second, the log had outrun one too. Now the estimate starts from the last snapshot's real size, and while an early snapshot is written the log
 takes only one entry for each lease. The unchanged test of bytes passed 12 of 12 times, at a load of 30 on 32 cores.
 
+At a load of 90 it failed again, in one of three runs. The default store beside `--state` was suspected, but a build without it failed too, and that store gets nothing of the log's reserve.
+Sampling the disk showed 770 KB free between snapshots, and 330 KB while the old and the new one were both there. A count at such a moment made the snapshot of 216 KB seem too large,
+and by the next count the log had taken the difference, for good. Now the room is counted again as soon as the old snapshot has been deleted.
+
 **Still open.** A job whose snapshot takes a third of what is free gets no early one, nor does one that was inherited, before its first. Leases alone use up the room if
 a snapshot hangs for good. The log then stops until room is made.
 

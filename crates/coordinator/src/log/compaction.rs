@@ -2,6 +2,8 @@
 //!
 //! On a disk that is nearly full a snapshot comes early, and the log waits for it, so as not to take the last room first.
 
+use std::sync::Arc;
+
 use anyhow::Result;
 use futures::FutureExt;
 use tokio::time::{Instant, timeout_at};
@@ -34,7 +36,7 @@ impl Compaction {
     }
 
     /// Call it just after an append, so that the log's header is durable and the ledger is level with it.
-    pub fn begin_if_due(&mut self, process: &Process, log: &Log, ledger: &Ledger, appended_bytes: u64) {
+    pub fn begin_if_due(&mut self, process: &Arc<Process>, log: &Log, ledger: &Ledger, appended_bytes: u64) {
         let span = log.span();
         self.newer_bytes += appended_bytes;
         if ledger.jobs.is_empty() {
@@ -44,7 +46,12 @@ impl Compaction {
         // it.
         let state = (log.snapshot(), span.start > self.began_at.max(log.term().epoch));
         if self.swept_for.replace(state) != Some(state) {
-            tokio::spawn(Snapshot::delete_before(process.snapshots.clone(), span.start));
+            let process = process.clone();
+            tokio::spawn(async move {
+                let _ = Snapshot::delete_before(process.snapshots.clone(), span.start).await;
+                // A count that saw two snapshots would leave no room for the next, until the log had taken that too.
+                process.room.count_free().await
+            });
         }
         let bytes = self.older_bytes.map(|older| older + self.newer_bytes);
         let (usual, affordable) =
