@@ -461,6 +461,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A zoned time in a list is stored by UTC](a-zoned-time-in-a-list-is-stored-by-utc.md)
 - [ADBC sends categorical periods as integers](adbc-sends-categorical-periods-as-integers.md)
 - [ADBC wrote while its program took itself to be in a transaction](adbc-wrote-when-it-took-itself-for-a-transaction.md)
+- [ADBC took its headers late](adbc-took-its-headers-late.md)
 - [Added amounts passed for ids](added-amounts-pass-for-ids.md)
 - [Added codes pass for quantities](added-codes-pass-for-quantities.md)
 - [Added text that was gone still refused queries](added-text-that-was-gone-still-refused-queries.md)
