@@ -7,6 +7,7 @@ import copy
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import boards
 import drains
 import pyarrow as pa
 from meanings import ADMIN
@@ -297,6 +298,36 @@ def an_eviction_of_an_output_that_was_yet_to_be_read(it: Forgery) -> Expected:
     it.retell({"event": "output_dropped", "stage": 0, "task": 0, "worker": "a"})
     it.record["disk"] = "40M"
     return "eviction", "had yet to read"
+
+
+def an_answer_from_a_replaced_file(it: Forgery) -> Expected:
+    job = it.job(
+        "board", lambda job: job["tries"][-1]["state"][0][2] > 0 and it.record["board"][0][1]["end"] < job["start"]
+    )
+    job["tries"][-1]["state"][0] = [0, boards.ROWS, 0, 0, 0]
+    return "cache", "had been replaced"
+
+
+def an_answer_that_mixed_two_editions(it: Forgery) -> Expected:
+    it.job("board", bool)["tries"][-1]["state"][0][4] += 1
+    return "cache", "no edition"
+
+
+def a_failure_without_its_alert(it: Forgery) -> Expected:
+    job = it.job("ledger", lambda job: "due" in job, code=1)
+    it.record["alerts"] = [alert for alert in it.record["alerts"] if alert["job"] != job["id"]]
+    return "alerts", "never got"
+
+
+def a_timeout_that_came_early(it: Forgery) -> Expected:
+    job = it.job("ledger", lambda job: job["manner"] == "plain" and "timeout" in job["tries"][-1]["said"], code=1)
+    job["timeout_ms"] = 3_600_000
+    return "it ends", "timeout"
+
+
+def a_job_set_aside_for_nobody(it: Forgery) -> Expected:
+    it.retell({"event": "job_set_aside", "by": "ghost.0"})
+    return "fair", "no other live job"
 
 
 def preempt(it: Forgery, *events: Event, priority: int = 1, lasts: float = 9) -> None:

@@ -2,7 +2,7 @@
 
 Each node is a process in a network namespace of its own. The clients, and the judge of their answers and tables, are in
 traffic.py. The judges believe only DuckDB, the tables, the exit codes and their own list of what was broken: a rerun's
-`reason` alone excuses nothing. Needs root, ip, nft, tc, cc, duckdb, deltalake, numpy, psycopg and adbc-driver-flightsql, and `test-s3` beside the program.
+`reason` alone excuses nothing. Needs root, ip, nft, tc, cc, zstd, duckdb, deltalake, numpy, psycopg and adbc-driver-flightsql, and `test-s3` beside the program.
 usage, from the project's root: nemesis.py [--seed N] [--minutes N] [--store s3] [--faults A,B] [--lanes A,B] [--keep DIR] [--recheck] [--tamper]
 
 README.md, beside this file, lists the campaigns.
@@ -35,7 +35,9 @@ from contextlib import suppress
 from pathlib import Path
 
 sys.dont_write_bytecode = True
+import boards
 import builds
+import deadlines
 import deltalake
 import drains
 import exports
@@ -156,7 +158,7 @@ CALL_FAULTS = [
 ]  # These need a folder for a store.
 KEY_FAULTS = ["bad_keys"]  # This needs --store s3.
 ZONE_FAULTS = ["zone_vanishes", "zone_cut", "zone_cut"]  # These need --zones.
-SAVE_FAULTS = ["saves_damaged", "saves_damaged", "store_fails_saves"]  # These need --overflow, and s3 or tmpfs.
+SAVE_FAULTS = ["saves_damaged", "saves_damaged", "store_fails_saves"]  # The last needs s3, or tmpfs and --overflow.
 STORE = "the store"  # Stands for `--overflow` among an output's holders.
 SWEPT_WITHIN = 30  # Seconds for a coordinator that has just started to delete the saved outputs of ended jobs.
 UPLOADS_WAIT = 120  # Seconds for which such a coordinator expects the client of an upload back.
@@ -270,6 +272,7 @@ class Host:
 
 
 class Cluster:
+    listener = None
     reader_options = None  # Readers go to the store's own folder, which no fault reaches.
 
     def __init__(self, folder, args):
@@ -294,6 +297,8 @@ class Cluster:
         root, self.out_folder = "s3:/" if args.store == "s3" else folder / "store", folder / "store" / "output"
         self.input, self.out, self.state = f"{root}/input", f"{root}/output", f"{root}/state/state"
         self.saving = ["--overflow", f"{root}/overflow/shuffles"] * args.overflow
+        self.saving += ["--overflow", "none"] * args.no_overflow
+        self.listener = deadlines.Listener("10.213.0.1")
         self.saving += ["--copy-outputs", "true"] * args.copy_outputs
         self.heads, self.head_env = [Host(self), Host(self)], {}
         self.spares = [Host(self) for _ in range(3 * ("head_state_copied" in args.faults))]
@@ -421,6 +426,7 @@ class Cluster:
             4,
             "--retention",
             f"{self.args.retention}s",
+            f"--notify={self.listener.url}",
             *self.saving,
             **env,
         )
@@ -524,8 +530,10 @@ class Cluster:
         ]
 
     def saved_files(self, uploads=False):
-        places = self.folder / "store/overflow", self.out_folder / "warehouse/_reweave_overflow"
+        defaults = self.out_folder / "warehouse", self.folder / "store/state/state"
+        places = self.folder / "store/overflow", *(place / "_reweave_overflow" for place in defaults)
         files = [Path(root, name) for place in places for root, _, names in os.walk(place) for name in names]
+        files = [path for path in files if not path.name.startswith("mark-")]  # By this, workers know the folder.
         return [path for path in files if ("uploads" in path.parts) == uploads]
 
     def leftovers(self):
@@ -704,7 +712,7 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
             note = {
                 rng.choice(["throttle", "fail", "fail_after_write", "hang_after_write", "cut"]): rng.choice([0.3, 1])
             }
-            cluster.store_faults(only="/overflow", **note)
+            cluster.store_faults(only="overflow/", **note)
             hold(2 * seconds)
             cluster.store_faults()
         else:
@@ -1057,7 +1065,15 @@ def strike(cluster, kind, rng, lock=threading.Lock()):
     return {"kind": kind, "start": start, "end": time.time(), "nodes": [one["node"] for one in hits], "note": note}
 
 
-def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False, objection=lambda by, time: f"{by}"):
+def judge_recovery(
+    job,
+    events,
+    hits,
+    takeovers=(),
+    has_small_disks=False,
+    objection=lambda by, time: f"{by}",
+    is_bad_input=lambda cause: False,
+):
     """Replays a job's events. Work may be redone only if it is needed, and each worker that had it was harmed and said to be."""
     readers, holders, running = (
         collections.defaultdict(set),
@@ -1129,6 +1145,7 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False, objec
 
     done, planned, evicted, starts = set(), set(), set(), collections.defaultdict(list)
     preempted = collections.defaultdict(set)  # The workers on which each task was stopped, and has yet to start again.
+    is_set_aside = False
     may_differ = job["kind"] == "restless" and job.get("differed")
     for event in events:
         kind, worker, task, now = (
@@ -1141,6 +1158,16 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False, objec
             evicted.add(event["stage"])
         if kind == "stage_planned":
             planned.add(event["stage"])
+        elif kind == "job_set_aside":
+            is_set_aside = True
+            if why := objection(event["by"], now):
+                yield "fair", f"it was set aside at {now - job['start']:.1f} s for {why}"
+            if not has_small_disks and not felt(None, now - GRACE) & {"full", "files", "damaged"}:
+                yield "fair", f"it was set aside at {now - job['start']:.1f} s, though no disk was full"
+        elif kind == "job_continued":
+            is_set_aside = False
+        elif kind == "output_dropped" and is_set_aside and task not in durable:
+            holders[task].pop(worker, None)
         elif kind == "task_preempted":
             if why := objection(event["by"], now):
                 yield "fair", f"{task} was stopped at {now - job['start']:.1f} s for {why}"
@@ -1204,6 +1231,7 @@ def judge_recovery(job, events, hits, takeovers=(), has_small_disks=False, objec
                 or "store" in felt(None, since)
                 or "damaged" in felt(worker, job["start"])
                 or (has_small_disks and cause == "disk_full")
+                or is_bad_input(cause)
             )
             # A rerun is withdrawn once a holder of its output returns. Starting it anew must again be needed.
             is_spared = cause == "withdrawn" and task in done and not missing(task)
@@ -1319,6 +1347,8 @@ def judge(record, story):
             and h["start"] < job["end"]
             and job["start"] < (h["start"] if h["end"] == FOREVER else h["end"]) + 12
         ]
+        if (job["code"] == 1 and boards.excuses(job, said, record)) or deadlines.may_fail(job):
+            return True
         if traffic.lost_records(job, record) and re.search(f"job log|{verdicts.FOUND_ABORTED}", said):
             return job["code"] == 1  # The requirements let it fail cleanly, but not stay `unknown`.
         if re.search(f"its records in the job log were damaged or missing|{verdicts.FOUND_ABORTED}", said) and any(
@@ -1340,7 +1370,11 @@ def judge(record, story):
             return True  # A driver knows one address.
         if job["kind"] in traffic.DRIVERS and "drain" in said:
             return drains.was_closed(record, job["start"], job["end"])
-        if record.get("disk") and "--overflow" in record["argv"] and re.search("disk is full|disks cannot hold", said):
+        if (
+            record.get("disk")
+            and "--no-overflow" not in record["argv"]
+            and re.search("disk is full|disks cannot hold", said)
+        ):
             # The disks alone could not hold it, and the store was harmed until the last.
             lately = [h for h in during("unsaved", "damaged", "store") if job["end"] - GRACE < h["end"]]
             is_unsaved = any(h["node"] == STORE or h["harm"] == "store" for h in lately)
@@ -1365,6 +1399,8 @@ def judge(record, story):
     yield from builds.judge(record, may_fail)
     yield from judge_takeovers(record)
     yield from drains.judge(record)
+    yield from boards.judge(record)
+    yield from deadlines.judge(record)
     # What a lost or copied `--state` has saved may stay for a day.
     is_lost = record["rollbacks"] or any(
         f["kind"] in ("head_state_copied", "head_log_damaged") for f in record["faults"]
@@ -1393,7 +1429,8 @@ def judge(record, story):
     ):
         hits = [h for h in record["hits"] if h["start"] < job["end"] + PATIENCE and job["start"] - 480 < h["end"]]
         objection = functools.partial(preemptions.objection, record, job)
-        found = judge_recovery(job, story(job), hits, takeovers, bool(record.get("disk")), objection)
+        is_bad_input = functools.partial(boards.excuses, job, record=record)
+        found = judge_recovery(job, story(job), hits, takeovers, bool(record.get("disk")), objection, is_bad_input)
         yield from ((promise, job["name"], why) for promise, why in itertools.islice(found, 3))
 
 
@@ -1437,6 +1474,8 @@ def verdict(record, folder, tamper):
     )
     stops = [job["preempted"] for job in ours if job.get("preempted")]
     print(f"{sum(stops)} tasks of {len(stops)} jobs were stopped for another job")
+    print(f"{sum(job.get('set_aside', 0) > 0 for job in ours)} jobs were set aside")
+    print("alerts:", count(it["event"] for it in record.get("alerts", []) if it["is_taken"]))
     if tries := [one for job in ours if job["kind"] == "build" for one in job["tries"]]:
         settled = sum(one["said"].count("by an earlier try") for one in tries)
         print("dbt:", count(one["command"] for one in tries), f"{settled} models were written by an earlier try")
@@ -1473,6 +1512,8 @@ def campaign(cluster, clients, args):
         "workers": args.workers,
         "disk": vars(args).get("disk"),
         "argv": sys.argv,
+        "board": clients.inputs.board.editions,
+        "alerts": cluster.listener.alerts if cluster.listener else [],
     }
 
     def client(kinds, rng):
@@ -1522,10 +1563,13 @@ def campaign(cluster, clients, args):
         it.add_done_callback(lambda it: it.result())  # Prints the checker's own errors at once.
     wait(nemeses), wait(lanes, PATIENCE + max(0, end - time.time()))
     if all(it.done() for it in lanes):
+        if cluster.listener:
+            cluster.listener.refuses = 0
         cluster.restart_heads()
+        time.sleep(deadlines.SENT_WITHIN if record["alerts"] else 0)
         known = clients.remembered()
         wait([pool.submit(lambda some: [*map(clients.revisit, some)], known[n::6][-100:]) for n in range(6)], PATIENCE)
-        record["leftovers"] = cluster.leftovers() if vars(args).get("overflow") or has_warehouse else []
+        record["leftovers"] = cluster.leftovers()
     if args.tamper:
         record["forged_rows"] = dict(lies.forge_rows(clients.inputs.queries))
         table = cluster.out_folder / "ledger0"
@@ -1568,7 +1612,8 @@ if __name__ == "__main__":
     parser.add_argument("--disk", help="the size of every worker's disk, such as 40M, so that they must evict")
     parser.add_argument("--zones", type=int, default=0, help="spread the workers over this many zones")
     parser.add_argument("--neighbours", action="store_true", help="workers read each other's disks, as in `reweave up`")
-    parser.add_argument("--overflow", action="store_true", help="let workers save outputs in the store")
+    parser.add_argument("--overflow", action="store_true", help="give saved outputs a place of their own")
+    parser.add_argument("--no-overflow", action="store_true", help="let workers save no outputs")
     parser.add_argument("--copy-outputs", action="store_true", help="copy or save every output, whatever the losses")
     parser.add_argument("--retention", type=int, default=7 * 86400, help="in seconds")
     parser.add_argument("--nemeses", type=int, default=2)
@@ -1609,7 +1654,7 @@ if __name__ == "__main__":
         "--lanes",
         type=words,
         default=LANES,
-        help=f"what each client sends: {','.join(LANES)}, or hostile, cleaner, runaway, slow, urgent, small, postgres, "
+        help=f"what each client sends: {','.join(LANES)}, or hostile, cleaner, runaway, slow, urgent, small, postgres, board, limited, "
         "with --store s3 restless, "
         "and with --secure names, inserts, edits, sweeps, look, outsider, export, views, drivers, uploads, twins, "
         "restorer, latecomer, psycopg, or in place of those build",

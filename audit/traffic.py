@@ -22,6 +22,8 @@ import urllib.parse
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
+import boards
+import deadlines
 import deltalake
 import duckdb
 import numpy as np
@@ -149,6 +151,11 @@ class Inputs:
             Query(job, tables, reference.query(job), reference.answer(folder / "freight", job))
             for job in ("nightly", "late-scans")
         ] * 4
+        # DuckDB writes no checksums, and the engine has another decoder for frames that have one.
+        for n, path in enumerate(sorted((folder / "freight/scans").iterdir())[::2]):
+            lines = subprocess.run(["zstd", "-dc", path], capture_output=True, check=True).stdout
+            subprocess.run(["zstd", "-qf", "--check", f"-{1 + n % 15}", "-o", path], input=lines, check=True)
+        self.board = boards.Board(folder / "board", keeps_times="://" not in url)
         for workload in sorted(
             path.parent for path in Path(os.environ.get("WORKLOADS", HERE)).glob("*/data.sql")
         ):  # Further ones, if any.
@@ -423,7 +430,7 @@ class Traffic:
                     {"state": {f"{day} {name}": sums for day, name, *sums in zip(*rows.to_pydict().values())}}
                     if job["kind"] == "audit"
                     else {"state": sorted(zip(*rows.to_pydict().values()))}
-                    if job["kind"] == "look"
+                    if job["kind"] in ("look", "board")
                     else {"wrong": wrong_rows(self.asked[job["name"]], rows)}
                 )
             except Exception as error:
@@ -443,11 +450,17 @@ class Traffic:
             "relay": b"second hop" in text,
             "splits": text.count(b'"partition_split"'),
             "saved": text.count(b'"output_saved"'),
+            "moved": text.count(b'"output_copied"'),
+            "set_aside": text.count(b'"job_set_aside"'),
             "saves_lost": text.count(b'"saved_output_lost"'),
             "differed": b'"input_changed"' in text,
             "told": [int(n) for n in re.findall(rb'"job_committed".*"version":(\d+)', text)],
             "events": len(starts) > len(set(starts))
-            or bool(re.search(rb'"event":"(worker_|job_resumed|source_|output_|saved_|task_stopped|task_pre)', text)),
+            or bool(
+                re.search(
+                    rb'"event":"(worker_|job_resumed|job_set_aside|source_|output_|saved_|task_stopped|task_pre)', text
+                )
+            ),
             "preempted": text.count(b'"task_preempted"'),
             "struck": is_rerun or bool(re.search(rb'"event":"(worker_|job_resumed)', text)),
         }
@@ -464,7 +477,7 @@ class Traffic:
 
     def submit(self, job, script, options, rng, pause=0):
         (self.cluster.folder / "jobs" / f"{job['name']}.sql").write_text(script)
-        options = options | {key: job[key] for key in ["priority"] if key in job}
+        options = options | {key: job[key] for key in ["priority"] if key in job} | job.get("options", {})
         job |= {
             "manner": (manner := job.get("manner") or rng.choice(MANNERS)),
             "flags": [f"--option={key}={value}" for key, value in ({"broadcast_limit": 0} | options).items()],
@@ -532,6 +545,16 @@ class Traffic:
     def small(self, rng, **fields):
         self.asked[(job := self.begin("select", query="small", **fields))["name"]] = query = self.inputs.small
         self.submit(job, f"{query.tables}\n{query.sql}", {}, rng)
+
+    def limited(self, rng):
+        kind = rng.choice(["report", "ledger"])
+        getattr(self, kind)(rng, **deadlines.draw(rng, self.took[kind]))
+
+    def board(self, rng):
+        if rng.random() < 0.2:
+            return self.inputs.board.replace(rng.randrange(boards.FILES))
+        job = self.begin("board", **boards.LIMIT)
+        self.submit(job, boards.SCRIPT.format(url=self.inputs.url), rng.choice(SIZES[:3]), rng)
 
     def runaway(self, rng):
         """Fills every slot for hours, and is cancelled only once an urgent job and a small query have got past it."""
