@@ -131,9 +131,11 @@ def test_a_short_pause_does_not_cost_a_worker_its_address(tmp_path):
             ).read_text()
 
 
+@open_bug("promise", shows="output_lost")
 def test_a_takeover_redoes_no_logged_task_whose_worker_is_well(tmp_path):
     """A scan is logged. Its readers finish while the log is held up for a moment, and its disk fills.
-    The coordinator is then killed. To its successor the scan is unread, so its output must still be there.
+    The coordinator is then killed. To its successor the scan is unread, so its output must still be there. Cause:
+    `make_room` in scheduler/src/disks.rs deletes an output whose save is not yet in the log.
     """
     script = write_to("SELECT count(*) AS n FROM (SELECT DISTINCT h FROM 's3://lake/in/')")
     for folder, is_behind in both(tmp_path):
