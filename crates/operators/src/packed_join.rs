@@ -7,21 +7,28 @@
 use std::iter;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, UInt32Array};
-use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::array::{ArrayRef, PrimitiveArray, RecordBatch, UInt32Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use datafusion::common::Result;
 use datafusion::physical_plan::aggregates::group_values::GroupValues;
 
 use crate::batches::{BATCH_ROWS, Batches, without_small_batches};
 use crate::indexed::{Indexed, materialize};
-use crate::packed_keys::{NONE, PackedTable};
+use crate::narrow::numbers::bits_of;
+use crate::packed_keys::{NONE, PackedTable, as_integers};
 use crate::selection::Selection;
+use crate::sort::range_of;
 use crate::{Join, JoinKind};
+
+/// A place for each possible key takes no more memory than a hash table would, or else fits the cache.
+const DENSE_GROUPS_PER_ROW: usize = 5;
+const CACHED_GROUPS_PER_ROW: usize = 256;
+const CACHED_GROUPS: usize = 1 << 17;
 
 pub(crate) struct PackedJoin {
     join: Join,
     held: RecordBatch,
-    table: PackedTable,
+    table: Table,
     /// The first held row of each group of the table, and for each held row the next with its key, or `NONE`.
     first: Vec<u32>,
     next: Vec<u32>,
@@ -30,31 +37,80 @@ pub(crate) struct PackedJoin {
     output: Selection,
 }
 
+/// Gives the group of a key.
+enum Table {
+    Hashed(PackedTable),
+    /// The keys are one column, with few gaps. So a key's group is how far it is above the least.
+    Dense {
+        least: i64,
+        groups: u32,
+    },
+}
+
+impl Table {
+    fn dense(keys: &[ArrayRef]) -> Option<Self> {
+        let [key] = keys else { return None };
+        let (least, greatest) = as_integers!(key, |integers| range_of(integers))?;
+        let most = (CACHED_GROUPS_PER_ROW * key.len())
+            .min(CACHED_GROUPS)
+            .max(DENSE_GROUPS_PER_ROW * key.len())
+            .min(NONE as usize);
+        (greatest.abs_diff(least) < most as u64)
+            .then(|| Self::Dense { least, groups: greatest.abs_diff(least) as u32 + 1 })
+    }
+
+    fn groups_of(&self, keys: &[ArrayRef]) -> Vec<u32> {
+        let (least, count) = match *self {
+            Self::Hashed(ref table) => return table.groups_of(keys),
+            Self::Dense { least, groups } => (least, u64::from(groups)),
+        };
+        let group =
+            |key: i64| Some(key.wrapping_sub(least) as u64).filter(|&it| it < count).map_or(NONE, |it| it as u32);
+        let mut groups: Vec<u32> =
+            as_integers!(keys[0], |keys| keys.values().iter().map(|&key| group(widened(key))).collect());
+        keys[0].nulls().inspect(|nulls| (!nulls.inner()).set_indices().for_each(|row| groups[row] = NONE));
+        groups
+    }
+}
+
+fn widened(key: impl Into<i64>) -> i64 {
+    key.into()
+}
+
 impl PackedJoin {
     pub fn supports(join: &Join) -> bool {
         join.condition.is_none() && join.kind.gives_pairs() && !join.kind.tracks_matches(join.build)
     }
 
     pub fn new(join: &Join, mut table: PackedTable, held: RecordBatch, output: Selection) -> Result<Self> {
-        let (mut next, mut groups) = (Vec::with_capacity(held.num_rows()), Vec::new());
         let keys = keys_of(&held, &join.keys[join.build]);
-        table.widen_for(&keys)?;
-        for start in (0..held.num_rows()).step_by(BATCH_ROWS) {
-            let rows = BATCH_ROWS.min(held.num_rows() - start);
-            table.intern(&keys.iter().map(|key| key.slice(start, rows)).collect::<Vec<_>>(), &mut groups)?;
-            next.extend(groups.iter().map(|&group| group as u32));
-        }
+        let (mut next, groups, table) = match Table::dense(&keys).filter(|_| !join.null_equals_null) {
+            Some(table @ Table::Dense { groups, .. }) => (table.groups_of(&keys), groups as usize, table),
+            _ => {
+                let (mut next, mut groups) = (Vec::with_capacity(held.num_rows()), Vec::new());
+                table.widen_for(&keys)?;
+                for start in (0..held.num_rows()).step_by(BATCH_ROWS) {
+                    let rows = BATCH_ROWS.min(held.num_rows() - start);
+                    table.intern(&keys.iter().map(|key| key.slice(start, rows)).collect::<Vec<_>>(), &mut groups)?;
+                    next.extend(groups.iter().map(|&group| group as u32));
+                }
+                (next, table.len(), Table::Hashed(table))
+            }
+        };
         // Each row's group is replaced by the next row with its key. Going backwards leaves these lists in the order of
         // the rows.
         let nulls = keys.iter().fold(None, |nulls, key| NullBuffer::union(nulls.as_ref(), key.nulls()));
-        let mut first = vec![NONE; table.len()];
+        let mut first = vec![NONE; groups];
         for (row, link) in next.iter_mut().enumerate().rev() {
             if join.null_equals_null || nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) {
                 *link = std::mem::replace(&mut first[*link as usize], row as u32);
+            } else {
+                *link = NONE;
             }
         }
         let has_more = |group: usize| next.get(first[group] as usize).is_some_and(|&next| next != NONE);
-        let is_repeated = (first.len() < next.len()).then(|| BooleanBuffer::collect_bool(first.len(), has_more));
+        let is_repeated =
+            next.iter().any(|&next| next != NONE).then(|| BooleanBuffer::collect_bool(first.len(), has_more));
         Ok(Self { join: join.clone(), held, table, first, next, is_repeated, output })
     }
 
@@ -81,12 +137,13 @@ impl PackedJoin {
         let first = &self.first[..];
         matches.iter_mut().for_each(|found| *found = first.get(*found as usize).copied().unwrap_or(NONE));
 
-        let is_matched = NullBuffer::new(BooleanBuffer::collect_bool(matches.len(), |row| matches[row] != NONE));
+        let is_matched = NullBuffer::new(bits_of(&matches, &matches, |found, _| found != NONE));
         let firsts = if is_matched.null_count() == 0 {
             self.pairs(&batch, None, matches.into())
         } else if self.join.kind == JoinKind::Inner {
-            matches.retain(|&found| found != NONE);
-            self.pairs(&batch, Some(is_matched.inner().set_indices_u32().collect()), matches.into())
+            let rows: Vec<u32> = is_matched.inner().set_indices_u32().collect();
+            let matches: Vec<u32> = rows.iter().map(|&row| matches[row as usize]).collect();
+            self.pairs(&batch, Some(rows.into()), matches.into())
         } else {
             // Arrow copies fastest when even the places of NULLs are in bounds.
             matches.iter_mut().for_each(|found| *found = if *found == NONE { 0 } else { *found });
@@ -223,6 +280,16 @@ mod tests {
         let streamed = far.flat_map(|far| [vec![Some(far), Some(1)], vec![None, Some(far)]]).collect_vec();
         check(&keys(30, 2, 4), &streamed, &[Int64, Int64]);
         check(&streamed, &keys(30, 2, 4), &[Int64, Int64]);
+    }
+
+    #[test]
+    fn one_key_matches_alike_whether_its_values_are_dense_or_far_apart() {
+        for (least, step) in iproduct!([i64::MIN, -5, i64::MAX - (1 << 30)], [1, 1 << 20]) {
+            let spread = |keys: Vec<Key>| keys.iter().map(|key| vec![key[0].map(|it| least + it * step)]).collect_vec();
+            let mut streamed = spread(keys(500, 1, 60));
+            streamed.extend([least.wrapping_sub(1), least.wrapping_add(1 << 32), !least].map(|far| vec![Some(far)]));
+            check(&spread(keys(70, 1, 50)), &streamed, &[Int64]);
+        }
     }
 
     #[test]

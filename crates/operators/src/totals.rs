@@ -172,15 +172,32 @@ impl Totals {
         let (width, sums) = (self.lanes.len(), self.lanes.partition_point(|(lane, _)| lane.empty() == 0));
         let flips = self.lanes.iter().map(|(lane, _)| lane.flip()).collect_vec();
         let is_large = size_of_val(&self.states[..]) > CACHED_BYTES;
-        let mut rooms = vec![[0; TILE_ROWS]; width];
+        // Where most rows are NULL, as in the columns of a pivot, only the others are visited.
+        let few_valid = |lane: usize| {
+            numbers[lane].nulls.as_ref().filter(|nulls| !group_of_row.is_empty() && 2 * nulls.null_count() > rows)
+        };
+        let (sparse, dense): (Vec<_>, Vec<_>) = (0..width).partition(|&lane| few_valid(lane).is_some());
+        for lane in sparse {
+            for row in few_valid(lane).expect("it is sparse").valid_indices() {
+                let (state, value) = (&mut self.states[group_of_row[row] * width + lane], numbers[lane].at(row));
+                *state = if lane < sums { *state + value } else { (*state).max(value ^ flips[lane]) };
+            }
+        }
+        let neighbours = dense.chunk_by(|lane, next| lane + 1 == *next).map(|run| run[0]..run[0] + run.len());
+        let (neighbours, mut rooms) = (neighbours.collect_vec(), vec![[0; TILE_ROWS]; dense.len()]);
         for start in (0..rows).step_by(TILE_ROWS) {
-            let count = TILE_ROWS.min(rows - start);
-            let values = izip!(numbers, &self.lanes, &mut rooms)
-                .map(|(numbers, (lane, _), room)| numbers.part(start, lane.empty(), &mut room[..count]))
-                .collect();
+            let (count, mut values) = (TILE_ROWS.min(rows - start), vec![&[][..]; width]);
+            for (&lane, room) in dense.iter().zip(&mut rooms) {
+                values[lane] = numbers[lane].part(start, self.lanes[lane].0.empty(), &mut room[..count]);
+            }
             let groups = group_of_row.get(start..).unwrap_or_default();
             let later = groups.get(ROWS_AHEAD..).filter(|_| is_large).unwrap_or_default();
-            Tile { states: &mut self.states, values, flips: &flips, groups, later }.fold(0..sums, sums..width);
+            let groups = &groups[..count.min(groups.len())];
+            let mut tile = Tile { states: &mut self.states, values, flips: &flips, groups, later };
+            for lanes in &neighbours {
+                let middle = sums.clamp(lanes.start, lanes.end);
+                tile.fold(lanes.start..middle, middle..lanes.end);
+            }
         }
     }
 
@@ -215,22 +232,23 @@ fn nulls_of(batch: &RecordBatch, (column, filter): Input) -> Option<NullBuffer> 
 /// Some rows of a batch.
 struct Tile<'a> {
     states: &'a mut [i64],
-    /// Each lane's values, and its [`Lane::flip`].
+    /// Each lane's values, unless it has been updated by itself, and its [`Lane::flip`].
     values: Vec<&'a [i64]>,
     flips: &'a [i64],
-    /// The groups from the tile's first row on. Without keys there are none.
+    /// Each row's group. Without keys there are none.
     groups: &'a [usize],
     /// For each row, a later one's group, whose states are to be brought into the cache.
     later: &'a [usize],
 }
 
 impl Tile<'_> {
-    fn fold(mut self, mut sums: Range<usize>, mut extremes: Range<usize>) {
+    fn fold(&mut self, mut sums: Range<usize>, mut extremes: Range<usize>) {
         if self.groups.is_empty() {
             return with_wide_vectors(
                 #[inline(always)]
                 || {
-                    for (lane, (state, values, flip)) in izip!(self.states, self.values, self.flips).enumerate() {
+                    for (lane, (state, values, flip)) in izip!(&mut *self.states, &self.values, self.flips).enumerate()
+                    {
                         *state = match sums.contains(&lane) {
                             true => values.iter().fold(*state, |sum, value| sum + value),
                             false => values.iter().fold(*state, |most, value| most.max(value ^ flip)),
@@ -247,14 +265,14 @@ impl Tile<'_> {
         let passes = passes!(0 1 2 3 4 5 6);
         while !sums.is_empty() || !extremes.is_empty() {
             let counts = (sums.len().min(passes.len() - 1), extremes.len().min(passes[0].len() - 1));
-            passes[counts.0][counts.1](&mut self, sums.start, extremes.start);
+            passes[counts.0][counts.1](self, sums.start, extremes.start);
             (sums.start, extremes.start) = (sums.start + counts.0, extremes.start + counts.1);
         }
     }
 
     /// Updates this many sums and extremes, from these lanes on.
     fn pass<const SUMS: usize, const EXTREMES: usize>(&mut self, first_sum: usize, first_extreme: usize) {
-        let (width, groups) = (self.values.len(), &self.groups[..self.values[0].len()]);
+        let (width, groups) = (self.values.len(), self.groups);
         let added: [&[i64]; SUMS] = from_fn(|lane| &self.values[first_sum + lane][..groups.len()]);
         let compared: [&[i64]; EXTREMES] = from_fn(|lane| &self.values[first_extreme + lane][..groups.len()]);
         let flips: [i64; EXTREMES] = from_fn(|lane| self.flips[first_extreme + lane]);

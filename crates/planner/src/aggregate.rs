@@ -85,6 +85,16 @@ impl Planner<'_> {
         filters: &[RuntimeFilter],
     ) -> Result<Fragment> {
         let rows = self.lower_filtered(&plan.input, filters).await?;
+        if rows.are_many_pairs
+            && let Some(groups) = self.aggregate_before_join(plan).await?
+        {
+            return Ok(groups);
+        }
+        self.aggregate(plan, rows).await
+    }
+
+    /// Aggregates the rows of the plan's input.
+    pub(crate) async fn aggregate(&self, plan: &logical_expr::Aggregate, rows: Fragment) -> Result<Fragment> {
         let mut calls: Vec<_> = plan.aggr_expr.iter().map(|it| aggregate_in(it).cloned()).try_collect()?;
         for call in calls.iter_mut().filter(|call| call.func.order_sensitivity().is_insensitive()) {
             call.params.order_by.clear();

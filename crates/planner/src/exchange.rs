@@ -219,6 +219,12 @@ impl Exchange {
         by_hash.fold(Size::default(), |size, _, sample| size.with(sample)).into_iter().collect()
     }
 
+    /// An estimate of how many other rows have a row's key, on average.
+    pub fn rows_per_key(&self) -> f64 {
+        let pairs = |key: Size| key.rows * key.rows * (1.0 - 1.0 / f64::from(key.samples));
+        self.key_sizes(self.buckets()).into_values().map(pairs).sum::<f64>() / self.rows.max(1) as f64
+    }
+
     /// The hash and the size of the largest key in these buckets.
     pub fn largest_key(&self, buckets: Range<u32>) -> (u32, Size) {
         self.key_sizes(buckets).into_iter().max_by(|a, b| a.1.bytes.total_cmp(&b.1.bytes)).unwrap_or_default()

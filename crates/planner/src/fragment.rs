@@ -37,6 +37,8 @@ pub struct Fragment {
     pub held_bytes: u64,
     /// Whether the rows, taken task after task, are in an order that the query asked for and that must be kept.
     pub ordered: bool,
+    /// Whether the tasks' last join seems to [multiply](crate::before_join::multiplies) its rows.
+    pub are_many_pairs: bool,
     /// See [`Stage::last_operator`](crate::Stage).
     pub last_operator: Option<usize>,
     /// Whether a later stage will read the same input again.

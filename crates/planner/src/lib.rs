@@ -31,6 +31,7 @@
 //! ran.
 
 mod aggregate;
+mod before_join;
 mod columns;
 mod cost;
 mod cuts;

@@ -208,6 +208,11 @@ impl Numbers {
         BooleanArray::new(bits, NullBuffer::union(self.nulls.as_ref(), other.nulls.as_ref()))
     }
 
+    #[inline]
+    pub fn at(&self, row: usize) -> i64 {
+        self.values.as_ref().map_or(self.range.0, |values| values[row])
+    }
+
     /// As many values from `start` on as there is `room` for, with `under_nulls` for each NULL. They are copied only if need be.
     pub fn part<'a>(&'a self, start: usize, under_nulls: i64, room: &'a mut [i64]) -> &'a [i64] {
         match (&self.values, &self.nulls) {

@@ -87,7 +87,7 @@ impl Draws {
     }
 
     fn batch(&mut self, schema: &SchemaRef) -> RecordBatch {
-        let rows = self.pick(&[1, 2, 63, 64, 65, 300]);
+        let rows = self.pick(&[1, 2, 63, 64, 65, 300, 1100]);
         let columns = schema.fields().iter().map(|field| self.column(field.data_type(), rows)).collect();
         batch_with_encodings(schema, columns, rows).unwrap()
     }

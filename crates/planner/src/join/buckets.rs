@@ -13,7 +13,8 @@ use itertools::Itertools;
 use reweave_operators::{Join, JoinKind, Task};
 use reweave_shuffle::{MAX_BUCKETS, Spread};
 
-use super::grid::{Grid, kind_in_cells};
+use super::grid::{Grid, kind_in_cells, likely_pairs};
+use crate::before_join::multiplies;
 use crate::exchange::{Exchange, SizedRead, coalesce, task_of};
 use crate::fragment::{Fragment, TaskGroup, first_bucket, first_producers, unshrunk};
 use crate::nodes::{join_node, reader, width_of};
@@ -81,7 +82,9 @@ impl Planner<'_> {
         let rows =
             if join.kind.gives_pairs() { sides[0].rows.max(sides[1].rows) + joined_rows as u64 } else { sides[0].rows };
         let bytes = rows.saturating_mul(width_of(&groups[0].node.types));
-        Ok(Fragment { splits, bucket_bytes, peak_bytes, ..Fragment::new(groups, bytes) }.step("join"))
+        let pairs = sides[0].buckets().map(|bucket| likely_pairs(sides, bucket, join, 2)).sum();
+        let are_many_pairs = multiplies((sides[0].rows + sides[1].rows) as f64, pairs);
+        Ok(Fragment { splits, bucket_bytes, peak_bytes, are_many_pairs, ..Fragment::new(groups, bytes) }.step("join"))
     }
 
     /// Repartitions both sides if their size was underestimated so badly that even a typical bucket would become a

@@ -156,7 +156,7 @@ pub fn kind_in_cells(kind: JoinKind, grid: &Grid) -> Option<JoinKind> {
 }
 
 /// Estimates how many pairs the bucket will make. It counts only the keys that both sides' samples met so often.
-fn likely_pairs(sides: [&Exchange; 2], bucket: u32, join: &Join, samples: u32) -> f64 {
+pub(super) fn likely_pairs(sides: [&Exchange; 2], bucket: u32, join: &Join, samples: u32) -> f64 {
     if !join.kind.gives_pairs() && join.condition.is_none() {
         return 0.0;
     }

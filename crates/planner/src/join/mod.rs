@@ -30,11 +30,12 @@ use reweave_sql::may_fail;
 
 use self::extremes::Extremes;
 use crate::Planner;
+use crate::before_join::multiplies;
 use crate::columns::{Columns, columns_in, name_of, narrowed, position_of};
 use crate::estimate::{Domain, Estimate, estimate};
 use crate::exchange::{Exchange, by_hash};
 use crate::fragment::{Fragment, TaskGroup};
-use crate::nodes::{distinct, join_node, project, reader, select, types_of};
+use crate::nodes::{distinct, join_node, project, reader, select, types_of, width_of};
 use crate::rewrite::is_target;
 use crate::runtime_filter::{MAX_SELECTIVITY, RuntimeFilter};
 
@@ -349,6 +350,8 @@ impl Planner<'_> {
         let spared = if first.routing.buckets() == 1 { first.bytes.min(self.likely_broadcast_bytes()) } else { 0 };
         let is_cheap = self.is_cheap_to_broadcast(first.bytes, spared, &other, expected);
         if !join.kind.tracks_matches(side) && !explodes && is_cheap {
+            let rows = (other.bytes.min(expected) / width_of(other.types())).max(first.rows) as f64;
+            let other = Fragment { are_many_pairs: multiplies(rows, rows * first.rows_per_key()), ..other };
             return Ok(broadcast(first, other, Join { build: side, ..join.clone() }));
         }
         let total = first.bytes.saturating_add(other.bytes);
