@@ -134,6 +134,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [A zstd decoder of our own](a-zstd-decoder.md)
 - [A shuffle's rows wait in sorted chunks](sorted-chunks.md)
 - [Rows that mostly tie are ranked by counting](ranks-by-counting.md)
+- [Numbers of 64 bits, and one row of states for each group](narrow-numbers.md)
 - [Warm memory, and what else was left in the nightly job](warm-memory.md)
 - [Reading JSON lines by their shape](json-lines-by-shape.md), [in groups](json-lines-in-groups.md), and [in chains](json-lines-in-chains.md)
 - [Where TPC-H's time went](where-tpch-time-went.md)
@@ -149,6 +150,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [Page indexes, Bloom filters, and a Delta log's bounds](page-indexes-and-bloom-filters.md)
 - [Measuring each operator](measuring-each-operator.md)
 - [The size of the program](the-size-of-the-program.md)
+- [A total over a many-to-many join does not make the pairs](totals-over-pairs.md)
 - [Joins that read less](joins-that-read-less.md)
 - [Three figures got worse: the machine, or the code?](the-machine-or-the-code.md)
 

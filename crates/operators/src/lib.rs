@@ -3,7 +3,7 @@
 //! The planner sends a [`StagePlan`] once a stage and a [`Task`] once a task. The worker stages the task's reads, and
 //! a slot's process calls [`run`], which pulls batches through a tree of [`Node`]s into a [`Sink`] on the calling thread.
 //!
-//! Expressions, accumulators and joins are DataFusion's. Sorting, grouping and windows are ours, because they must
+//! Expressions, accumulators and joins are DataFusion's, except where `narrow`, `totals` and `packed_join` are quicker. Sorting, grouping and windows are ours, because they must
 //! work on a *piece* of a key, and must not depend on how much memory happens to be free. So is unnesting, which
 //! must not copy a row for a whole list at once.
 //!
