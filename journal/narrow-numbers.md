@@ -54,7 +54,7 @@ The first 67 queries of TPC-DS, at scale 2, took 74 s before and 72 after, in on
 **A pass for each kind of state**, over tiles of 512 rows, with the next tile's states prefetched. The second and third passes still waited for their states, since two tiles do not fit the first cache.
 
 **Updating every state for every row.** TPC-DS 59 has seven sums, each of which is NULL for six rows in seven, and its aggregate took 2.5 times as long as before.
-Now a column that is mostly NULL has a loop of its own over its values.
+Now a column that is mostly NULL has a loop of its own over its values. The whole query still took 0.74 s against 0.60, while TPC-DS 43, 2 and 62, which are alike, took 1.01 against 1.11.
 
 **Hash lookups without branches**, again. [They had lost](after-the-scan.md#what-failed) on a Xeon. Nanoseconds a lookup, the best of five in a program of their own:
 

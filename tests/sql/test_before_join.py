@@ -32,13 +32,17 @@ def most_rows(cluster, tables, query, options):
     "query",
     [
         "SELECT count(*) FROM a JOIN b USING (k)",
-        "SELECT count(a.v), count(b.v), sum(a.v)::BIGINT, sum(b.v)::BIGINT, sum(a.v * b.v)::BIGINT FROM a JOIN b USING (k)",
-        "SELECT k, sum(b.v * a.small)::BIGINT, sum(a.small * b.small)::BIGINT, count(b.v) FROM a JOIN b USING (k) GROUP BY k",
-        "SELECT a.g, b.g AS h, sum(a.price * b.price), sum(a.price), sum(b.price) FROM a JOIN b USING (k) GROUP BY 1, 2",
+        """SELECT count(a.v), count(b.v), sum(a.v)::BIGINT, sum(b.v)::BIGINT, sum(a.v * b.v)::BIGINT
+           FROM a JOIN b USING (k)""",
+        """SELECT k, sum(b.v * a.small)::BIGINT, sum(a.small * b.small)::BIGINT, count(b.v)
+           FROM a JOIN b USING (k) GROUP BY k""",
+        """SELECT a.g, b.g AS h, sum(a.price * b.price), sum(a.price), sum(b.price)
+           FROM a JOIN b USING (k) GROUP BY 1, 2""",
         "SELECT a.name, min(a.v), max(b.v), min(b.name), count(DISTINCT a.small) FROM a JOIN b USING (k) GROUP BY 1",
         "SELECT sum(a.f), sum(b.f), avg(a.v), avg(b.price) FROM a JOIN b USING (k)",
         "SELECT count(*) FILTER (WHERE a.g = 0), sum(b.v) FILTER (WHERE a.g = 1)::BIGINT FROM a JOIN b USING (k)",
-        "SELECT k, count(*), count(b.v), sum(coalesce(b.v, 1))::BIGINT, sum(a.v)::BIGINT FROM a LEFT JOIN b USING (k) GROUP BY k",
+        """SELECT k, count(*), count(b.v), sum(coalesce(b.v, 1))::BIGINT, sum(a.v)::BIGINT
+           FROM a LEFT JOIN b USING (k) GROUP BY k""",
         "SELECT a.g, b.g AS h, count(*), max(a.v) FROM a RIGHT JOIN b ON a.k + 0 = b.k GROUP BY ROLLUP (a.g, b.g)",
         "SELECT count(*), sum(b.v)::BIGINT FROM a JOIN b ON a.k IS NOT DISTINCT FROM b.k",
         "SELECT sum(a.big)::BIGINT, sum(b.big)::BIGINT FROM a JOIN b USING (k)",
