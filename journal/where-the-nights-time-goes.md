@@ -9,7 +9,7 @@ Each worker has 1.124 billion scans, one core, and a link of about 100 MB/s.
 | Bound | Counted as | Seconds |
 |---|---|---|
 | The link | 35.2 bytes a scan of input and 17.7 of shuffles, each received once, and some small stages | 620 |
-| The core, on a network that costs it nothing | 237 ns a scan, the sum of [each operator's floor](the-nightly-jobs-roofline.md), measured as a loop by hand | 266 |
+| The core, on a network that costs it nothing | 237 ns a scan, the sum of [each operator's floor](twice-as-fast.md), measured as a loop by hand | 266 |
 | **The core of these machines** | Those 237 ns, and the 407 ns that their tunnelled network took for a scan's bytes in [Half](half-of-the-night.md). Other guests take 17% of each core | **872** |
 
 So the test machines cannot do it in under about 14.5 minutes, and over three fifths of that is their network's. With real links the limit is 10.3.
