@@ -62,6 +62,7 @@ async fn run(script: &str, settings: &Settings, memory: u64) -> Result<(Vec<Stri
             Rows::Inline(bytes) => bytes.to_vec(),
             Rows::Stored(name) => std::fs::read(folder.path().join(name)).unwrap(),
         });
+    let parts = parts.map(|part| reweave_operators::packed_rows::unpack(part.into()).unwrap());
     let batches = parts.flat_map(|part| StreamReader::try_new(std::io::Cursor::new(part), None).unwrap());
     let rows = lines(&batches.map(Result::unwrap).collect_vec());
     Ok((rows, stages.into_iter().map(|(stage, _)| stage).collect(), folder.path().join("scratch").exists()))
