@@ -5,7 +5,8 @@
 use std::error::Error;
 use std::hash::Hasher;
 
-const CRATES: [&str; 12] = [
+const CRATES: [&str; 14] = [
+    "cache",
     "child",
     "codes",
     "delta",
@@ -16,6 +17,7 @@ const CRATES: [&str; 12] = [
     "shuffle",
     "storage",
     "tables",
+    "unzstd",
     "warehouse",
     "worker",
 ];

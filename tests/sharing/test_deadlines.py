@@ -114,7 +114,7 @@ def test_a_job_in_the_queue_is_warned_of_with_who_is_in_its_way(tmp_path):
     with notifying(tmp_path, 1, "--max-running", 1) as (cluster, listener):
         first = cluster.submit(work(tmp_path / "input", 1, 600_000), id="careless")
         wait_for(lambda: cluster.events(first).of("task_started"), "the query to run")
-        job = cluster.submit("SELECT 1", options={"deadline": "6s"})
+        job = cluster.submit("FROM range(1)", options={"deadline": "6s"})
         listener.wait_for(job, *WARNINGS)
         assert "careless holds" in listener.taken[-1]["text"]
 

@@ -162,7 +162,7 @@ def test_a_queued_job_is_told_whose_jobs_run(tmp_path):
     with Cluster(tmp_path, 1, coordinator_arguments=["--max-running", 1]) as cluster:
         first = runaway(cluster, 1, id="careless")
         wait_for(lambda: status(cluster, first).get("slots"), "the query to run")
-        job = cluster.submit("SELECT 1")
+        job = cluster.submit("FROM range(1)")
         words = "other jobs to finish: careless holds 1 slot"
         wait_for(lambda: status(cluster, job).get("waiting_for") == words, "the status to say so")
 
