@@ -11,7 +11,7 @@ The one other input is the time, which the optimizer folds into constants. So a 
 `generate_series(now() - ...)` computes its arguments before there is a plan. No plan with generated rows is kept either.
 
 The process also remembered the samples of only 16 tables, and TPC-DS has 24. It now keeps 256, within a bound on their files.
-In a bucket, the search for a stream's log above a table waited for the listing. It now runs beside it, which saves a round trip. That was not measured.
+In a bucket, the search for a stream's log above a table waited for the listing. It ran beside it for a while, to save a round trip, which was not measured. That was taken back, since it also sent a request for every file that is named alone.
 
 | The 99 queries at scale 0.05, in turns, at a load of 80 | Before | After |
 |---|---|---|

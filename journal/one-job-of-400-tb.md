@@ -16,7 +16,7 @@ The plan was to scan while files are still being listed. A profile came first, o
 | 7% | Making each file's URL three times |
 
 So most of it was no listing at all. The walk now notes whether it has met any link, and if it has not, the two searches are left out. Ordinary files are looked at by
-`fstatat`, on up to eight threads. A disk's listing is sorted once, and a URL is made once. The changes were not measured apart.
+`fstatat`, on up to eight threads. A disk's listing is sorted once, and a URL is made once. The changes were not measured apart. The raw `fstatat` has since given way to the standard library's call, because the tests' failing disks could not see it. That was not timed.
 
 **Scanning while listing was not built.** A scan's tasks must know how many buckets to write, and that follows from the size of all files. The columns that come from folders,
 and the refusal of a Delta table among the files, also need the whole list. And a job is logged only with all its files pinned, which is what lets a successor resume it.

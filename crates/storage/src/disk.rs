@@ -13,13 +13,12 @@ use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use futures::stream::{self, BoxStream, StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, GetResultPayload, ListResult, ObjectMeta, Result};
 use parking_lot::Mutex;
-use rustix::fs::{AtFlags, FileType};
 
 use crate::Kind;
 use crate::location::{Allowed, Held, on_disk};
@@ -52,11 +51,8 @@ pub(crate) fn forbidden(refusal: crate::Error) -> Error {
 
 /// A file's ETag. It holds the time of the last change, which unlike the time of modification cannot be set back.
 pub fn version_on_disk(file: &Metadata) -> String {
-    version(file.ino(), file.len(), (file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec()))
-}
-
-fn version(inode: u64, size: u64, modified: (i64, i64), changed: (i64, i64)) -> String {
-    format!("{inode:x}/{size:x}-{:x}.{:x}-{:x}.{:x}", modified.0, modified.1, changed.0, changed.1)
+    let (modified, changed) = ((file.mtime(), file.mtime_nsec()), (file.ctime(), file.ctime_nsec()));
+    format!("{:x}/{:x}-{:x}.{:x}-{:x}.{:x}", file.ino(), file.len(), modified.0, modified.1, changed.0, changed.1)
 }
 
 /// The part of such an ETag that all the names of a file share, whenever they are looked at.
@@ -188,23 +184,14 @@ impl Glance<'_> {
         })
     }
 
-    #[allow(clippy::unnecessary_cast, reason = "the fields' types differ between systems")]
     fn at(&self, (name, is_file): &Entry) -> Option<Result<ObjectMeta>> {
         let name = name.to_str().filter(|name| *is_file && !is_named_as_upload(name))?;
         let location = Path::parse([self.folder.to_str()?.trim_end_matches('/'), name].join("/")).ok()?;
         if self.after.is_some_and(|after| location <= *after) || self.allowed.hides(None, &location) {
             return None;
         }
-        let file = match &self.held.opened {
-            Some(folder) => rustix::fs::statat(folder, name, AtFlags::SYMLINK_NOFOLLOW),
-            None => rustix::fs::lstat(self.held.name.join(name)),
-        };
-        let file = file.ok().filter(|it| FileType::from_raw_mode(it.st_mode).is_file())?;
-        let modified = (file.st_mtime as i64, file.st_mtime_nsec as i64);
-        let since_1970 = Duration::new(modified.0.try_into().ok()?, modified.1 as u32);
-        let (size, changed) = (file.st_size as u64, (file.st_ctime as i64, file.st_ctime_nsec as i64));
-        let e_tag = Some(version(file.st_ino as u64, size, modified, changed));
-        let last_modified = (std::time::UNIX_EPOCH + since_1970).into();
+        let file = fs::symlink_metadata(self.held.name.join(name)).ok().filter(Metadata::is_file)?;
+        let (size, e_tag, last_modified) = (file.len(), Some(version_on_disk(&file)), file.modified().ok()?.into());
         let file = ObjectMeta { location, last_modified, size, e_tag, version: None };
         Some((self.check)(&file).map(|()| file))
     }

@@ -195,7 +195,7 @@ pub(crate) enum Allowed {
 /// A file or folder under a name that no link can lead elsewhere, if that matters and the system has one.
 pub(crate) struct Held {
     pub name: PathBuf,
-    pub opened: Option<File>,
+    _opened: Option<File>,
 }
 
 fn name_of(opened: &File) -> PathBuf {
@@ -259,10 +259,10 @@ impl Allowed {
                 let real = real.join(below);
                 self.check_hidden(None, path, &real.to_string_lossy()).map_err(io::Error::other)?;
                 self.check_where(None, path, || Some(real)).map_err(io::Error::other)?;
-                return Ok(Held { name: name_of(&opened), opened: Some(opened) });
+                return Ok(Held { name: name_of(&opened), _opened: Some(opened) });
             }
         }
-        Ok(Held { name: place.to_owned(), opened: None })
+        Ok(Held { name: place.to_owned(), _opened: None })
     }
 
     fn check_where(&self, bucket: Option<&str>, path: &Path, real: impl FnOnce() -> Option<PathBuf>) -> Result<()> {

@@ -176,9 +176,7 @@ async fn list_one(location: &Url, format: Format, folders: &Folders, stores: &St
             _ => Ok((None, Vec::new())),
         }
     };
-    let (found, stream_above) =
-        (folders.objects_at(&store, location, &folder, stores), enclosing_stream(&folder_url, stores));
-    let (found, tables_above, stream_above) = tokio::try_join!(found, tables_above, async { Ok(stream_above.await) })?;
+    let (found, tables_above) = try_join(folders.objects_at(&store, location, &folder, stores), tables_above).await?;
     let Some(mut found) = found else { return Ok(None) };
     // A single file that is asked for by name means just its own rows.
     let is_named_file = found.iter().any(|file| file.location == whole && file.size > 0);
@@ -188,7 +186,7 @@ async fn list_one(location: &Url, format: Format, folders: &Folders, stores: &St
     }
     // A part of a stream has the files that it would have in a listing of the whole.
     let mut whole_stream = None;
-    if !is_named_file && let Some(stream) = stream_above? {
+    if !is_named_file && let Some(stream) = enclosing_stream(&folder_url, stores).await? {
         let (store, root) = stores.open_async(&stream, Access::Read).await?;
         let all = folders.objects_at(&store, &stream, &root, stores).await?.unwrap_or_default();
         found = Arc::new(all.iter().filter(|file| file.location.prefix_matches(&folder)).cloned().collect());
