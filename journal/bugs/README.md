@@ -101,6 +101,7 @@ Markers, the intent and the undo have since given way to [one verdict](../one-ve
 - [A change ignored the columns that its table was declared with](a-change-ignored-the-declared-columns.md)
 - [A check for NULLs found none in a column that was declared NOT NULL](not-null-was-trusted.md)
 - [A check of inferred text made an inner join of an outer one](a-check-made-an-inner-join-of-an-outer-one.md)
+- [A check vouched for a damaged save](a-check-vouched-for-a-damaged-save.md)
 - [A checkpoint and a `VACUUM` reached the folder that had taken their table's place](upkeep-went-by-the-path.md)
 - [A checkpoint hid another program's vacuum](a-checkpoint-hid-anothers-vacuum.md)
 - [A clause without a match used the side that it lacked](a-clause-used-the-side-that-it-lacked.md)

@@ -181,6 +181,28 @@ def test_only_a_damaged_saved_output_is_redone(tmp_path, tables, kind, damage):
     assert tasks_of(events.of("saved_output_lost")) == redone(events) & outputs == {victim}
 
 
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_a_damaged_saved_output_is_redone_although_other_workers_check_it_first(tmp_path, tables, damage):
+    """If a check missed what a reader finds, each reader would be blamed in turn, until all workers rest."""
+    with rig(tmp_path, tables) as it:
+        it.wait_until_saved(outputs := it.hold())
+        victim, other = sorted(outputs)[:2]
+        DAMAGES[damage](it.file_of(*victim), it.file_of(*other))
+        it.kill_workers()
+        for _ in range(5):
+            it.cluster.add_worker()
+        it.cluster.wait_for_workers()
+        it.s3.misbehave()
+
+        def has_ended():
+            assert "resting" not in {worker["state"] for worker in it.cluster.records("workers")}
+            return not it.job.client.running
+
+        wait_for(has_ended, "the job to end")
+        events = it.finish_on_new_workers()
+    assert tasks_of(events.of("saved_output_lost")) == redone(events) & outputs == {victim}
+
+
 @pytest.mark.parametrize("damage", ["deleted", "zeros"])
 def test_many_damaged_saved_outputs_are_found_in_one_pass(tmp_path, tables, damage):
     """A reader that began anew after each would ask again for all that it had under way, which is eight or more."""

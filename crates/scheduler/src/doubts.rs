@@ -124,7 +124,13 @@ fn do_without(state: &mut State, backoff: &mut Backoff, worker: WorkerId, output
         let failures = &state.task(it.id.task).failures;
         failures.held_up_on.contains(&worker) && state.now >= failures.last_setback + state.config.holdup_ms()
     };
-    if waiting.iter().any(has_come_back) {
+    // A witness may be wrong too, and once each has failed as a reader, nobody is left to move to.
+    let has_failed_everywhere = |it: &Attempt| {
+        let tried = &state.task(it.id.task).failures.held_up_on;
+        let mut others = state.workers.iter().filter(|(_, it)| it.liveness.is_connected && !it.is_leaving());
+        others.all(|(id, _)| *id == worker || tried.contains(id))
+    };
+    if waiting.iter().any(|it| has_come_back(it) || has_failed_everywhere(it)) {
         return outputs.into_iter().for_each(|output| overflow::handle_lost_output(state, output));
     }
     for attempt in waiting {

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use reweave_protocol::control::Incarnation;
 use reweave_protocol::fetch::{CHUNK_BYTES, End, Part, Section, Want};
 use reweave_scheduler::{Digest, JobId, Saved, TaskId};
-use reweave_shuffle::{Output, Span, whole_blocks};
+use reweave_shuffle::{Output, Span, verify, whole_blocks};
 use reweave_storage::{OVERFLOW_PART_BYTES, Overflow, Stores};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit, Semaphore};
 
@@ -168,7 +168,8 @@ pub async fn check(worker: &Worker, log: u64, task: TaskId, saved: Saved) -> boo
             for start in (start..end).step_by(OVERFLOW_PART_BYTES as usize) {
                 unfinished.extend(file.get(start..end.min(start + OVERFLOW_PART_BYTES)).await?);
                 let rest = unfinished.split_off(whole_blocks(&unfinished));
-                span.advance(&std::mem::replace(&mut unfinished, rest)).map_err(io::Error::other)?;
+                let blocks = std::mem::replace(&mut unfinished, rest);
+                verify(&blocks).and_then(|()| span.advance(&blocks)).map_err(io::Error::other)?;
             }
             if !unfinished.is_empty() {
                 return Err(io::ErrorKind::InvalidData.into());
