@@ -1562,6 +1562,9 @@ def campaign(cluster, clients, args):
     for it in lanes + nemeses + watchers:
         it.add_done_callback(lambda it: it.result())  # Prints the checker's own errors at once.
     wait(nemeses), wait(lanes, PATIENCE + max(0, end - time.time()))
+    for job in [job for job in clients.jobs if "end" not in job and "flags" in job]:  # For whoever traces the hang.
+        for verb in "status", "events":
+            (cluster.folder / "jobs" / f"{job['name']}.{verb}").write_bytes(clients.query(verb, job).stdout)
     if all(it.done() for it in lanes):
         if cluster.listener:
             cluster.listener.refuses = 0

@@ -453,3 +453,43 @@ The complaint is of a task that was stopped for a job which the judge did not kn
 a declaration, and no client records that. The judge is unchanged, and will complain of it again.
 
 No campaign ran dbt, zones, `--overflow`, `--lasting`, a cleaned log, `spot_checks.py`, `many_workers.py` or real machines.
+
+## The check of 534fd858
+
+An independent check, after outputs had come to move between disks and to be saved by default, and after the cache, kept plans, limits and alerts. It ran on an optimized build, three campaigns at a time,
+on 32 cores whose load was about 100. Each campaign had a new seed, and none was repeated. The clients gained [files that are replaced under one query](../audit/boards.py),
+[limits and deadlines](../audit/deadlines.py) with a listener that refuses a third of its calls, and zstd frames with checksums. The judge now knows `job_set_aside`, and looks for leftovers in the default store.
+
+| Campaign | Minutes | Jobs | Struck | Faults | Jobs that saved | Complaints |
+|---|---|---|---|---|---|---|
+| A folder, disks of 12 MiB, losses and takeovers (93101) | 4 | 412 | 210 | 84 | 170 | 3 |
+| The same on `test-s3` (93102) | 4 | 312 | 138 | 58 | 118 | 1 |
+| A folder, with the cache, limits and most faults (93103) | 4 | 1,500 | 186 | 33 | 0 | 0 |
+| As 93101, on 30 MiB without a store (93104) | 6 | 963 | 387 | 110 | 0 | 1 |
+| As 93103, on `test-s3` (93105) | 6 | 2,188 | 423 | 46 | 16 | 0 |
+| `test-s3`, 16 MiB, churn, and saves that fail or are damaged (93106) | 6 | 189 | 102 | 65 | 40 | 7 |
+| A warehouse in a folder, 24 MiB, most faults (93107) | 6 | 3,053 | 455 | 53 | 78 | 2 |
+| Neighbours on 16 MiB, a `--state` that fills, and damaged saves (93108) | 6 | 668 | 150 | 79 | 19 | 4 |
+| `test-s3`, 14 MiB without a store, six clients (93109) | 6 | 255 | 99 | 77 | 0 | 1 |
+
+They ran 9,540 jobs and struck 2,150. None had a wrong row or a wrong commit. The replaced files gave 1,282 answers, none of them stale or mixed. The listener took 670 alerts, with none false and none missing.
+Of the jobs, 23 were set aside. In 93103 the judge caught all 46 lies that it could plant, five of them new.
+
+| Complaints | Whose fault | Cause |
+|---|---|---|
+| 6 in 93106: no job ended | The engine's | [A check vouched for a damaged save](bugs/a-check-vouched-for-a-damaged-save.md). Mended |
+| 3 in 93108: three writes did not end | The engine's, and not traced | The oldest began 6 s before all saves were damaged, and the others were behind it in line. That suits the same cause. Their `--state` went with its tmpfs. A campaign now keeps the events of a job that hangs |
+| 4 in 93101, 93104 and 93106: an unread output was gone after a takeover | The engine's | It had left its disk [ahead of the job log](bugs/an-eviction-ran-ahead-of-the-log.md). Three followed a slow or lost log, and one the death of both coordinators. Open |
+| 1 in 93109: a task started again after both coordinators died | Not traced | Its worker was well, and told the successor of neither the attempt nor its output. That suits the row above |
+| 2 in 93107: the last copy of an output was dropped, with no takeover | The engine's | With two of five workers cut off, it moved to a peer and back within 20 ms, and was dropped within a millisecond. By reading, `handle_bad_copy` believes a late report from the time when it was away. Open |
+| 1 in 93102: a task filled every disk | A limit | The job was planned amid a wave, with one task for a scan of some 20 MB. The planner does not know the disks' size |
+| 1 in 93101: an output was dropped after a takeover | The judge's | It had moved ahead of the log, and its new holder connected in the same millisecond. Nothing was redone |
+| 1 in 93108: a `SELECT` failed on a full `--state` | The judge's | Guarantee 7 allows that |
+
+**The judge lets some costly things pass.** We counted the reruns of evicted outputs by hand.
+
+- With a store, they were rare. But one recursive query of 93102, which lost 14 workers, redid over 1,000 evicted outputs of a few KB each. Its last stage came back to rounds that had seemed to be needed no more.
+  It took 137 s, and an append of one row waited behind it in its user's line for most of 106 s.
+- Without a store, on disks that could hardly hold one job, 14 jobs of 93109 were set aside, and redid 18,693 tasks for that. All of them ended, the slowest after 198 s.
+
+No campaign ran dbt, zones, wrong clocks, a restored `--state`, `--lasting`, `calm.py`, `fairness.py`, `many_workers.py` or real machines.
