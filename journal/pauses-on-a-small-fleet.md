@@ -43,7 +43,7 @@ A loss at 80% of that job costs 15 s, of which 14 are one scan on one worker. We
 - That task is one compressed file, which cannot be entered in the middle. It is long for that very reason: the planner has already divided whatever can be.
 - A task of several files could be divided, but not its output. Where a run of the shuffle file ends, a row's side of a cut tie, `random()`, and what a partial aggregate holds all depend on the rows before.
   Other bytes have another digest, and everything that read the old output would be redone.
-- Helpers could parse files and send their batches to one worker, which writes them in order. That is exact, but is a second way to run a task, and spares only the parsing of tasks that are short anyway.
+- Other workers could parse files and send their batches to one worker, which writes them in order. That is exact, but is a second way to run a task, and spares only the parsing of tasks that are short anyway.
 
 A [copy](recovery-policies.md) would spare the rerun, and that output gets none: shorter scans have spent the budget before it ends. We left that too. By arithmetic, its 6.6 MB would hold its link for 2.6 s
 while every home waits for the same bytes, in every run, to spare 6 s in one loss of twelve. The next longest scan takes 10 s.

@@ -234,7 +234,7 @@ fn send_away(state: &mut State, copier: &mut Copier, id: WorkerId, outputs: &[(U
 }
 
 /// How large an output each peer could take from this worker, from the largest. The peer must keep its reserve, or at least
-/// twice what this worker has. So no output comes back.
+/// twice what this worker has.
 fn roomier_peers(state: &State, id: WorkerId) -> Vec<(u64, WorkerId)> {
     let spare = |worker: &Worker| worker.disk.map_or(0, DiskSpace::spare_bytes);
     let least = 2 * spare(&state.workers[&id]);
