@@ -492,4 +492,14 @@ Of the jobs, 23 were set aside. In 93103 the judge caught all 46 lies that it co
   It took 137 s, and an append of one row waited behind it in its user's line for most of 106 s.
 - Without a store, on disks that could hardly hold one job, 14 jobs of 93109 were set aside, and redid 18,693 tasks for that. All of them ended, the slowest after 198 s.
 
+**After the mend**, three campaigns of the two kinds that had hung ran on an unoptimized build, with new seeds. The check's author wrote that mend.
+
+| Campaign | Minutes | Jobs | Struck | Faults | Jobs that lost a saved output | Complaints |
+|---|---|---|---|---|---|---|
+| As 93106, with damage to saves more often (93110) | 6 | 687 | 269 | 69 | 25 | 0 |
+| As 93108 (93111) | 5 | 1,252 | 229 | 64 | 8 | 0 |
+| As 93108 (93112) | 5 | 1,076 | 209 | 52 | 4 | 0 |
+
+Before it, the two had hung with only 6 such jobs between them.
+
 No campaign ran dbt, zones, wrong clocks, a restored `--state`, `--lasting`, `calm.py`, `fairness.py`, `many_workers.py` or real machines.
