@@ -87,3 +87,5 @@ The last gains no time here. It halves the window's empty slots, which count whe
 - **A model of 30 workers** with each read six times as dear. The scheduler's own estimate of a read was then 26 times too low, so it stole tasks one by one. That was the model's fault, so the figures above are of all 178.
 
 Of 5,000 random runs on small disks with a store, 56 broke a promise under the old rules, and one does now (`lean::random(4599)`). That one gives a speculative attempt to a task that had run for 5 s on a sound worker. Its cause was not traced.
+
+A scan that the planner comes back to can still be evicted, but more rarely. Its test, which tries ten times, used to meet that in every run. It now missed it in two runs of four, so a pass of it no longer counts as a mend.

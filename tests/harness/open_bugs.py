@@ -5,11 +5,11 @@ import pytest
 KINDS = ["loss", "wrong", "security", "hang", "promise"]
 
 
-def open_bug(kind, shows, error=(AssertionError, TimeoutError), only_under_load=False):
+def open_bug(kind, shows, error=(AssertionError, TimeoutError), by_chance=False):
     """`shows` is a pattern of the failed assertion's message. Any other failure counts as one.
 
-    So does a pass, unless the bug shows only on a busy machine.
+    So does a pass, unless the bug shows only by chance.
     """
     assert kind in KINDS
     failure = pytest.RaisesExc(error, match=shows)
-    return pytest.mark.xfail(strict=not only_under_load, raises=failure, reason=f"open bug: {kind}")
+    return pytest.mark.xfail(strict=not by_chance, raises=failure, reason=f"open bug: {kind}")

@@ -67,7 +67,7 @@ def test_a_job_that_shuffles_more_than_the_disks_hold_reruns_nothing(tmp_path):
 
 
 @namespaces
-@open_bug("promise", shows="the shared scan was redone")
+@open_bug("promise", shows="the shared scan was redone", by_chance=True)
 def test_small_disks_keep_a_scan_that_the_job_comes_back_to(tmp_path):
     """The scheduler cannot know that the planner will come back to a stage, so it may have evicted some of that."""
     for trial in range(10):

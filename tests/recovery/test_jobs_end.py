@@ -101,7 +101,7 @@ def amid_losses(folder, query, every_s, limit_s, *flags):
 
 
 @pytest.mark.long
-@open_bug("promise", shows="amid losses, the job gave None", only_under_load=True)
+@open_bug("promise", shows="amid losses, the job gave None", by_chance=True)
 def test_a_job_ends_while_one_worker_of_twelve_vanishes_every_second(tmp_path):
     """Copies on other workers are lost as fast as they are made, so this takes the default store. The job then gets
     on, but on a busy machine it had reached only stage 42 of 67 in time.
