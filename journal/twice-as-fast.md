@@ -159,3 +159,20 @@ Not tried: ClickBench itself, the simulator, and caching parsed JSON for the nig
 | Full, projected from Half | 395 s | 370 s (e) | 350 s. On a cheap network, 205 | |
 | TPC-H, over DuckDB 2.0.1's time | 1.26 | 0.85 warm (m) | 0.6 warm, 1.05 cold | Nearly, if warm |
 | TPC-DS, likewise | 1.58 | 1.33 warm (m) | 0.9 warm, 1.15 cold | No |
+
+## What the plan had gained by 406f2c75
+
+On a fresh 32-core EPYC, with 8f8b7ed8 and that commit in turns, three times each: `benchmarks/run local parquet --only nightly --repeats 1`, and `tpch`. DuckDB is 1.5.5, which is no longer the best peer on Parquet.
+TPC-H's figure is the sum of each query's median of three, so the new build's is with a warm cache.
+
+| | 8f8b7ed8 | 406f2c75 | Target |
+|---|---|---|---|
+| Nightly from JSON, s | 4.84, 4.85, 4.00 | 4.20, 4.04, 4.78 | |
+| Its CPU s | 71, 69, 58 | 61, 58, 70 | 0.8 of the old |
+| Times as fast as DuckDB | 2.66, 2.96, 3.23 | 3.16, 3.42, 3.18 | 4 |
+| Nightly from Parquet, s | 2.77, 2.97, 2.92 | 2.94, 2.86, 2.97 | |
+| TPC-H at scale 10, s | 8.59, 8.34, 8.26 | 5.53, 5.98, 5.85 | |
+| Over DuckDB's time | 1.23, 1.22, 1.16 | 0.84, 0.87, 0.84 | 0.5 |
+
+Only TPC-H's gain is clear of the noise. From JSON the medians differ by 13%, but the ranges overlap. **From Parquet nothing was gained**, although the shuffle and the aggregate are each cheaper by themselves.
+[Counting](counting-while-shuffling.md) may have taken it back. That was not traced.
