@@ -1,5 +1,6 @@
 """An input that only seems empty costs a model none of its rows, also where the new rows are stored first."""
 
+import json
 import shutil
 
 import pytest
@@ -77,7 +78,8 @@ def test_a_batch_with_a_new_column_does_not_erase_a_day_whose_folder_is_missing(
     assert sql(project.cluster, "select day from shop.m order by 1") == ["1", "2"]
 
 
-def test_a_run_with_empty_changes_no_row_of_an_incremental_model_or_a_snapshot(project):
+def models_of_events(project):
+    """Returns a query that gives 4 for each of them, if it has been built from all four events."""
     sql(project.cluster, f"create table events as {EVENTS}")
     source = '{"sources": [{"name": "public", "tables": [{"name": "events", "config": {"event_time": "seen"}}]}]}'
     project.write("models/sources.yml", source)
@@ -89,9 +91,34 @@ def test_a_run_with_empty_changes_no_row_of_an_incremental_model_or_a_snapshot(p
     columns = f"{{% for id in ({ids}) %}}, {{{{ id }}}} as of_{{{{ id }}}}{{% endfor %}}"
     project.model("pivoted", f"select 1 as id {columns}", unique_key="id", **SYNCED)
     project.snapshot("kept", events, strategy="check", unique_key="id", check_cols="all", hard_deletes="invalidate")
-    question = """select (select count(*) from shop.batched), (select n from shop.counted),
+    return """select (select count(*) from shop.batched), (select n from shop.counted),
         (select count(*) from shop.own), (select count(*) from shop.kept where dbt_valid_to is null),
         (select of_4 from shop.pivoted)"""
+
+
+def test_a_run_with_empty_changes_no_row_of_an_incremental_model_or_a_snapshot(project):
+    question = models_of_events(project)
     for flags in [], ["--empty"]:
         project.ok("build", *DAYS, *flags)
         assert sql(project.cluster, question) == ["4,4,4,4,4"]
+
+
+def sample(start, end):
+    return "--sample=" + json.dumps({"start": f"2027-01-0{start}T12:00:00", "end": f"2027-01-0{end}T12:00:00"})
+
+
+def test_a_run_with_a_sample_changes_no_row_of_an_incremental_model_or_a_snapshot(project):
+    question = models_of_events(project)
+    project.ok("build", *DAYS)
+    project.ok("build", sample(1, 3))
+    assert sql(project.cluster, question) == ["4,4,4,4,4"]
+
+
+def test_a_first_build_and_a_full_refresh_hold_the_whole_sample(project):
+    models_of_events(project)
+    question = """select (select count(*) from shop.batched), (select n from shop.counted),
+        (select count(*) from shop.own), (select count(*) from shop.kept where dbt_valid_to is null)"""
+    project.ok("build", sample(1, 4))
+    assert sql(project.cluster, question) == ["3,3,3,3"]
+    project.ok("build", sample(1, 3), "--full-refresh")
+    assert sql(project.cluster, question) == ["2,2,2,3"]

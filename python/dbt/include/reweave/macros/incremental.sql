@@ -28,7 +28,7 @@
     {% set query = reweave_under_contract(sql) %}
     {% set on_schema_change = incremental_validate_on_schema_change(config.get('on_schema_change')) %}
     {# A model may take its columns from its input's values, as a pivot does. #}
-    {% set on_schema_change = 'append_new_columns' if flags.EMPTY and on_schema_change == 'sync_all_columns' else on_schema_change %}
+    {% set on_schema_change = 'append_new_columns' if build.spares_rows and on_schema_change == 'sync_all_columns' else on_schema_change %}
     {% set of_columns = 'columns ' ~ build.job_id %}
     {% set reads_synced_table = on_schema_change == 'sync_all_columns' and adapter.may_read(query, relation) %}
     {% do adapter.check_unchanged_by(of_columns) if reads_synced_table and not is_custom %}
@@ -71,8 +71,7 @@
     {% set columns = process_schema_changes(on_schema_change, rows, existing) or adapter.get_columns_in_relation(existing) %}
     {% do adapter.note_strategy(build.job_id, basis) if is_custom %}
     {% do adapter.begin_phase(phase, text=basis) %}
-    {# Under --empty the inputs only seem to have no rows, which is no reason to change any. #}
-    {% if flags.EMPTY %}
+    {% if build.spares_rows %}
       {% set strategy_sql = get_incremental_append_sql %}
       {% set rows = adapter.subquery('from ' ~ (relation if is_custom else rows) ~ ' limit 0') %}
     {% endif %}

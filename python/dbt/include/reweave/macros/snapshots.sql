@@ -8,7 +8,7 @@
     {% set later = post_hooks | list %}
     {% do pre_hooks.clear() %}
     {% do post_hooks.clear() %}
-    {% do model.update({'reweave_job_id': build.job_id}) %}
+    {% do model.update({'reweave_job_id': build.job_id, 'reweave_spares_rows': build.spares_rows}) %}
     {% do materialization_snapshot_default() %}
     {% do post_hooks.extend(later) %}
   {% endif %}
@@ -39,8 +39,7 @@
       {% set changes = 'select * replace (' ~ casts | join(', ') ~ ') from ' ~ adapter.subquery(changes) %}
     {% endif %}
   {% endif %}
-  {# Under --empty the source only seems to have lost its rows. #}
-  {{ return(adapter.subquery('from ' ~ adapter.subquery(changes) ~ ' limit 0' if flags.EMPTY else changes)) }}
+  {{ return(adapter.subquery('from ' ~ adapter.subquery(changes) ~ ' limit 0' if flags.EMPTY or model.get('reweave_spares_rows') else changes)) }}
 {% endmacro %}
 
 {#
