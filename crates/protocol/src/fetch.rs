@@ -16,11 +16,13 @@ use reweave_shuffle::Span;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_util::codec::{Decoder, Encoder};
+use tokio_util::either::Either;
 
-use crate::Stream;
 use crate::frames::Codec;
+use crate::{Stream, bulk};
 
 /// The most segments in one request, which keeps it within the limit on frames.
 pub const MAX_SEGMENTS: usize = 8192;
@@ -28,6 +30,8 @@ pub const MAX_SEGMENTS: usize = 8192;
 pub const CHUNK_BYTES: usize = 512 << 10;
 /// Small, because a request is read before its sender is known.
 const FRAME_LIMIT: usize = 256 << 10;
+/// TLS may have taken this much from the socket already.
+const TLS_BUFFER_BYTES: usize = 32 << 10;
 /// If this process was itself paused, its timers may fire before it has looked at its sockets.
 const SECOND_LOOK: Duration = Duration::from_millis(100);
 
@@ -109,6 +113,30 @@ impl<S> Connection<S> {
     }
 }
 
+/// The reader's end.
+impl Connection {
+    pub async fn ask(&mut self, request: &Request) -> io::Result<Answer> {
+        bulk::delay_acknowledgements(self.socket().0);
+        self.send(request, &[]).await?;
+        self.receive().await
+    }
+
+    /// As [`Self::receive_bare`], but it wakes once for all the bytes, if they come quickly.
+    pub async fn receive_chunk(&mut self, sections: &[Section]) -> io::Result<Vec<u8>> {
+        let (tcp, taken) = self.socket();
+        bulk::gather(tcp, length_of(sections).min(CHUNK_BYTES).saturating_sub(taken)).await?;
+        self.receive_bare(sections).await
+    }
+
+    /// The socket, and the most that may have been taken from it but not yet received.
+    fn socket(&self) -> (&TcpStream, usize) {
+        match &self.stream {
+            Either::Left(tcp) => (tcp, self.buffer.len()),
+            Either::Right(tls) => (tls.get_ref().0, self.buffer.len() + TLS_BUFFER_BYTES),
+        }
+    }
+}
+
 impl<S: AsyncWrite + Unpin> Connection<S> {
     /// Sends a frame and the bare bytes that follow it, in one write if they fit.
     pub async fn send(&mut self, message: &impl Serialize, bare: &[u8]) -> io::Result<()> {
@@ -135,7 +163,7 @@ impl<S: AsyncRead + Unpin> Connection<S> {
 
     /// The bytes that follow a chunk's frame.
     pub async fn receive_bare(&mut self, sections: &[Section]) -> io::Result<Vec<u8>> {
-        let length: usize = sections.iter().map(|section| section.length as usize).sum();
+        let length = length_of(sections);
         // A chunk is longer only for an outsized block. Such a length is believed as the bytes arrive.
         let mut data = Vec::with_capacity(length.min(CHUNK_BYTES));
         data.extend_from_slice(&self.buffer.split_to(length.min(self.buffer.len())));
@@ -146,6 +174,10 @@ impl<S: AsyncRead + Unpin> Connection<S> {
         }
         Ok(data)
     }
+}
+
+fn length_of(sections: &[Section]) -> usize {
+    sections.iter().map(|section| section.length as usize).sum()
 }
 
 async fn moved(patience: Duration, transfer: impl Future<Output = io::Result<usize>>) -> io::Result<()> {

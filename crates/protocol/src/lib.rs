@@ -1,6 +1,7 @@
 //! What coordinators, workers and clients say to each other.
 
 pub mod api;
+mod bulk;
 mod client;
 pub mod control;
 pub mod fetch;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use reweave_protocol::control::Incarnation;
 use reweave_protocol::fetch::{Answer, Connection, Request, Want, within};
 use reweave_scheduler::JobId;
+use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::time::sleep;
 
@@ -25,6 +26,8 @@ use crate::{Worker, overflow};
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// The timeout doubles with each hang, up to this many times, so that even a very bad link gets a segment across.
 const DOUBLINGS: u32 = 3;
+/// Firewalls and tunnels forget a connection that carries nothing, and tell neither end.
+const KEEPALIVE: Duration = Duration::from_secs(25);
 const RETRIES_IN_FLIGHT: usize = 32;
 
 /// Takes in what a source sends.
@@ -184,11 +187,7 @@ async fn exchange(
             None => within(TIMEOUT, connect(worker, source)).await?,
         };
         connection.patience = patience;
-        let ask = async {
-            connection.send(request, &[]).await?;
-            connection.receive().await
-        };
-        match ask.await {
+        match connection.ask(request).await {
             Ok(answer) => break (connection, answer),
             Err(error) if is_fresh || error.kind() == io::ErrorKind::TimedOut => return Err(error.into()),
             // The source may close an idle connection at any time.
@@ -219,7 +218,7 @@ async fn exchange(
             return Err(io::Error::other("it sent more than was asked for").into());
         }
         segments_left -= ends;
-        let data = connection.receive_bare(&sections).await?;
+        let data = connection.receive_chunk(&sections).await?;
         worker.meter.count_transfer(data.len(), sections.len());
         if source.is_in_another_zone.load(Relaxed) {
             *worker.meter.cross_zone_bytes.lock().entry(request.job).or_default() += data.len() as u64;
@@ -236,6 +235,7 @@ async fn exchange(
 async fn connect(worker: &Worker, source: &Source) -> io::Result<Connection> {
     let tcp = TcpStream::connect(&source.address).await?;
     // Closing with a reset leaves no TIME_WAIT, which would use up the host's ports in a large shuffle.
-    socket2::SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
+    SockRef::from(&tcp).set_linger(Some(Duration::ZERO))?;
+    SockRef::from(&tcp).set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
     Ok(Connection::new(worker.gate.secure(tcp, &source.address).await?, TIMEOUT))
 }

@@ -11,6 +11,9 @@ use reweave_protocol::control::Incarnation;
 pub const TURNS: usize = 4;
 /// A request that takes longer gives up its turn and goes on, so that a few slow sources cannot stop a prefetch.
 pub const LONGEST_TURN: Duration = Duration::from_secs(1);
+/// With more sources than this, requests get smaller and the backlog no larger. A source has as large a backlog as a home,
+/// and must keep twice that in its page cache.
+const MOST_FULL_BATCHES: usize = 256;
 
 pub struct Round {
     /// How many segments a request should ask for.
@@ -29,7 +32,7 @@ impl Round {
     /// Returns the sources to ask now, given how many segments wait at each, and how many have yet to be made.
     pub fn due(&mut self, mut waiting: Vec<(Incarnation, usize)>, unmade: usize) -> Vec<Incarnation> {
         // The backlog shrinks as the producers come to an end, so that little is left to fetch when the readers begin.
-        let backlog = (self.batch.saturating_sub(1) * waiting.len()).min(unmade) / 2;
+        let backlog = (self.batch.saturating_sub(1) * waiting.len().min(MOST_FULL_BATCHES)).min(unmade) / 2;
         let mut left: usize = waiting.iter().map(|(_, segments)| segments).sum();
         waiting.sort_by_key(|(source, _)| (source ^ self.order).wrapping_sub(self.last).wrapping_sub(1));
         let mut due = Vec::new();
@@ -48,6 +51,15 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+
+    #[test]
+    fn the_backlog_stops_growing_with_the_sources() {
+        let backlog = |sources: usize| {
+            let waiting = (0..sources).map(|source| (source as Incarnation, 8)).collect();
+            8 * (sources - Round::new(9).due(waiting, usize::MAX).len())
+        };
+        assert_eq!([100, 256, 1000].map(backlog), [400, 1024, 1024]);
+    }
 
     #[test]
     fn homes_that_hear_the_same_news_ask_different_sources_for_full_batches() {

@@ -30,8 +30,10 @@ pub const SILENT: usize = 16;
 const FIRST_BYTE: Duration = Duration::from_secs(1);
 /// How long a peer may take over the TLS handshake and its first request.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a peer may leave its connection unused, or its answer unread.
+/// How long a peer may leave its answer unread.
 const TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a peer may leave its connection unused. In a wide shuffle, a home may come round only once a minute.
+const IDLE: Duration = Duration::from_secs(120);
 /// While the disk is slow, readers hear this often that we are alive.
 const KEEPALIVE: Duration = Duration::from_millis(500);
 
@@ -106,7 +108,9 @@ impl Server {
             self.answer(request, &mut connection).await?;
             let Ok(_idle) = self.idle.try_acquire() else { return Ok(()) };
             drop(permit.take());
+            connection.patience = IDLE;
             request = connection.receive().await?;
+            connection.patience = TIMEOUT;
             permit = Some(active.clone().try_acquire_owned().map_err(io::Error::other)?);
         }
     }

@@ -51,6 +51,22 @@ async fn only_the_right_token_log_and_incarnation_get_data() {
 }
 
 #[tokio::test]
+async fn a_reader_that_comes_round_after_a_minute_still_has_its_connection() {
+    let coordinator = Coordinator::start().await;
+    let (_node, mut control, peer) = coordinator.hire(0, &[]).await;
+    control.run(first(map(0)), Work::Make(0..10)).await;
+    let mut connection = Connection::new(TcpStream::connect(&peer.address).await.unwrap(), Duration::MAX);
+    for _ in 0..2 {
+        connection.send(&request(&peer, Part::File, vec![0]), &[]).await.unwrap();
+        let Answer::Chunk(sections) = soon(connection.receive()).await.unwrap() else { panic!("it sent no chunk") };
+        connection.receive_bare(&sections).await.unwrap();
+        tokio::time::pause();
+        tokio::time::sleep(Duration::from_secs(60)).await;
+        tokio::time::resume();
+    }
+}
+
+#[tokio::test]
 async fn a_probe_is_kept_but_silent_connections_cannot_pile_up() {
     let coordinator = Coordinator::start().await;
     let (_node, mut control, peer) = coordinator.hire(0, &[]).await;
