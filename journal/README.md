@@ -66,6 +66,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [The third run at 40 TB](the-third-run-at-40-tb.md)
 - [What a moved byte costs](what-a-moved-byte-costs.md)
 - [The fourth run at 40 TB](the-fourth-run-at-40-tb.md)
+- [What width costs in a shuffle's transfers](what-width-costs.md)
 - [What the third run waited for](what-the-third-run-waited-for.md)
 - [Where the night's time goes, beside the limit](where-the-nights-time-goes.md)
 - [The limits of scale](limits-of-scale.md)
