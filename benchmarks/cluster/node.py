@@ -36,6 +36,8 @@ SCANS_PER_PART = 12_000_000
 # Once most machines have reported and no further one does for this long, the rest are taken to be gone.
 STRAGGLERS_S = 8
 PROGRESS_EVERY_S = 30
+# The head announces a loss this long before it is due, so that all victims of a wave go together.
+CUE_S = 2
 
 
 def wait_for_most(count, expected):
@@ -197,8 +199,10 @@ class WorkerNode(Node):
             self.hand_in(number, samples=samples, faults=worker.faults, log=log, name=names[0])
 
     def lose_late_in(self, number, stage, worker):
-        wait_for(lambda: request(f"{self.markers}/{number}/late/{stage}") or worker.stopped.is_set())
-        worker.due.insert(0, (time.time(), "lose"))
+        marker = wait_for(lambda: request(f"{self.markers}/{number}/late/{stage}") or worker.stopped.is_set(), 1)
+        if marker is not True:
+            time.sleep(max(0, json.loads(marker)["time"] - time.time()))
+            worker.due.insert(0, (time.time(), "lose"))
 
     def help_to_fill(self, store):
         """Makes the parts that nobody else has claimed, and then spares the store any further offers of help."""
@@ -301,7 +305,7 @@ class HeadNode(Node):
         command += ["--coordinator", address, "--job-id", name, "--set", f"output=s3://out/{name}/table"]
         command += ["--set", f"input=s3://in{{0..{self.options.stores - 1}}}/{self.data_set}"]
         command += [f"--option={option}={value}" for option, value in trial.options.items()]
-        statuses, start, stop = [], time.time(), self.results / "stop"
+        statuses, cued, start, stop = [], set(), time.time(), self.results / "stop"
         with running(command, env=self.environment(trial), stdout=log, stderr=log) as client:
             while time.time() < start + self.options.timeout and not stop.exists():
                 try:
@@ -310,8 +314,9 @@ class HeadNode(Node):
                     status = json.loads(request(f"http://{address}/api/jobs/{name}") or "{}")
                     numbers = {field: value for field, value in status.items() if isinstance(value, int)}
                     statuses.append(numbers | {"time": time.time()})
-                    for stage in trial.stages_near_their_end(status.get("stages", [])):
-                        self.write_marker(f"{number}/late/{stage}")
+                    for stage in set(trial.stages_near_their_end(status.get("stages", []))) - cued:
+                        cued.add(stage)
+                        self.write_marker(f"{number}/late/{stage}", time=time.time() + CUE_S)
                     if len(statuses) % PROGRESS_EVERY_S == 0:
                         say(f"after {time.time() - start:.0f} s: {describe_progress(status)}")
         stop.unlink(missing_ok=True)
