@@ -653,6 +653,8 @@ The pages are grouped by the kind of cause. One that fits two groups stands in o
 
 ### A task waited for the wrong thing, or slots were shared unfairly
 
+- [Each rerun asked every source by itself](reruns-asked-every-source-alone.md)
+- [Replacements idled behind one task](replacements-idled-behind-one-task.md)
 - [A backfill's first night waited for the nights behind it](a-backfill-waited-for-its-own-planners.md)
 - [A frozen pod kept a scaled fleet from starting](a-frozen-pod-stood-in-for-a-worker.md)
 - [A task that took several slots was invisible to preemption](a-task-of-several-slots-was-not-seen.md)

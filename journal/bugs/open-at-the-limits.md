@@ -29,6 +29,8 @@ since the losses, wrong answers and hangs came first. The figures and causes are
 | Waves of reclaims | A small query took 10 s after a takeover | `is_waiting_for_workers` admits no job until all workers are back | `test_a_small_query_does_not_wait_ten_seconds_after_a_takeover` |
 | Waves of reclaims | A rerun made 15 requests, where a first run made 2.4 | `assign_bundle` bundles only tasks that were never launched | None |
 
+Two have since been mended: [the idle replacements](replacements-idled-behind-one-task.md), and [the reruns' requests](reruns-asked-every-source-alone.md).
+
 Each test passes a control, and is then expected to fail. Such a mark is strict, so it suits only a failure that the bug forces on a quiet machine and a busy one alike.
 The cases without a test depend on a race or a speed, take minutes or many processes, or need the program of an older release. There was no time to make them reliable and light.
 

@@ -14,7 +14,7 @@ class Relay(socketserver.ThreadingTCPServer):
         super().__init__(("127.0.0.1", 0), None)
         host, port = node.address.split(":")
         self.address, self._node = f"127.0.0.1:{self.server_address[1]}", (host, int(port))
-        self._answers, self._callers = [], []
+        self._questions, self._answers, self._callers = [], [], []
         # It is called with each piece that the node sends, before that is passed on.
         self.before_answer = lambda chunk: None
         threading.Thread(target=self.serve_forever, daemon=True).start()
@@ -26,6 +26,10 @@ class Relay(socketserver.ThreadingTCPServer):
     def sent_bytes(self):
         return sum(self._answers)
 
+    def questions(self):
+        """How many pieces its callers have sent, which is about one for each request."""
+        return len(self._questions)
+
     def hang_up(self):
         callers, self._callers = self._callers, []
         for caller in callers:
@@ -34,7 +38,7 @@ class Relay(socketserver.ThreadingTCPServer):
     def finish_request(self, caller, _address):
         with contextlib.suppress(OSError), socket.create_connection(self._node) as node:
             self._callers.append(caller)
-            threading.Thread(target=_pass_on, args=(caller, node, []), daemon=True).start()
+            threading.Thread(target=_pass_on, args=(caller, node, self._questions), daemon=True).start()
             _pass_on(node, caller, self._answers, lambda chunk: self.before_answer(chunk))
 
 

@@ -5,7 +5,6 @@ from contextlib import suppress
 
 from faults.proxy import proxy_before
 from harness.command_line import SMALL, both
-from harness.open_bugs import open_bug
 from harness.site import Site, events, kill, output_of, wait_for_worker, wait_until
 
 # More join than are lost, since each lost worker also gives back a task that it had not started.
@@ -14,7 +13,6 @@ SUM = """CREATE EXTERNAL TABLE t (n BIGINT) STORED AS CSV LOCATION 's3://input/'
          SELECT sum(n) FROM t"""
 
 
-@open_bug("promise", "after a wave, new workers idle beside tasks that have never run")
 def test_replacements_get_work_while_an_interrupted_task_waits_for_an_older_worker(tmp_path):
     """The store holds every task until the gate opens, so the older worker that is left stays busy."""
     for folder, is_triggered in both(tmp_path):

@@ -26,6 +26,8 @@ const COPY_BUDGET_ONE_IN: u64 = 10;
 const RECEIVER_WINDOW_BYTES: u64 = 4 << 20;
 /// A smaller copy counts as this much.
 const LEAST_COPY_BYTES: u64 = RECEIVER_WINDOW_BYTES / 16;
+/// Of a large stage, only the outputs up to this size are copied for their own sake.
+const SMALL_OUTPUT_BYTES: u64 = 4 << 20;
 /// The planner gives a small stage about four tasks for each slot, and splits some of those.
 const FEW_OUTPUTS_PER_WORKER: usize = 8;
 const MAX_FAILED_COPIES: u32 = 3;
@@ -75,6 +77,8 @@ impl Copier {
             Copies::Selective if disks::excess_bytes(&state.workers[&holder]) > 0 => false,
             // Its input is kept, or redone, for a later stage in any case. So only its own short work is at stake.
             Copies::Selective if state.stage(task).shape.is_preliminary => false,
+            // A loss redoes all of a worker's outputs side by side, so to have copied the slowest few spares no wait.
+            Copies::Selective if is_too_large_to_copy(state, task) => false,
             Copies::Selective => {
                 let least_redo_ms = TRIVIAL_REDO_MS.max(COPY_ADVANTAGE * product.bytes / TRANSFER_BYTES_PER_MS);
                 redo_output_ms(state, task) >= least_redo_ms && fits(1)
@@ -259,6 +263,12 @@ impl Copier {
             drop_copy(state, task, holder);
         }
     }
+}
+
+/// Whether the output is large, and one of so many that copies of a few would not do.
+fn is_too_large_to_copy(state: &State, task: TaskId) -> bool {
+    state.task(task).output_bytes() > SMALL_OUTPUT_BYTES
+        && state.stage(task).tasks.len() > FEW_OUTPUTS_PER_WORKER * state.workers.len()
 }
 
 /// While workers keep being late, a stage that takes a moment would wait seconds for one of its sources. A copy spares that

@@ -24,7 +24,7 @@ use crate::shares::Shares;
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::Worker;
-use crate::{attempts, disks, homes, ledger, line, need, retries};
+use crate::{attempts, bundles, disks, homes, ledger, line, need, retries};
 
 /// After this many launches, a step fills only the slots that have no attempt at all. The next step that changes
 /// anything goes on, as the start of a task or a tick does.
@@ -44,6 +44,9 @@ pub(crate) struct Dispatcher {
     reruns: Round,
     /// The number of the last launch with which this step may queue a task ahead.
     last_free_launch: u64,
+    /// Whether this step is a tick. Only then do tasks that no room suits stand aside, since there may be hundreds.
+    is_tick: bool,
+    stood_aside: Vec<TaskId>,
 }
 
 impl Dispatcher {
@@ -60,6 +63,7 @@ impl Dispatcher {
         self.preemption.handle_tick(state, &self.offers, &mut self.lane, &mut self.shares);
         [&self.steals, &self.take_backs, &self.reruns].into_iter().for_each(|round| round.handle_tick(state));
         self.hungry_homes.clear();
+        self.is_tick = true;
         state.jobs.values_mut().for_each(|job| job.queue.mark_all_homes());
         state.is_dispatch_due = true;
     }
@@ -75,8 +79,11 @@ impl Dispatcher {
         self.last_free_launch = state.launches + LAUNCHES_PER_STEP;
         while state.is_dispatch_due {
             self.fill_offers(state);
+            state.stale_tasks.extend(self.stood_aside.drain(..));
+            need::review_stale_tasks(state);
             state.is_dispatch_due = state.launches < self.last_free_launch && self.advance_lane(state);
         }
+        self.is_tick = false;
         // The homes that this step has passed over get their turns in the next.
         if state.launches >= self.last_free_launch {
             state.jobs.values_mut().for_each(|job| job.queue.mark_all_homes());
@@ -152,7 +159,7 @@ impl Dispatcher {
     /// false if the job has no use for the room that there is.
     fn serve(&mut self, state: &mut State, head: QueuedTask) -> bool {
         let mut next = head;
-        if head.urgency == Urgency::Ordinary {
+        if matches!(head.urgency, Urgency::BlockingAtHome(_) | Urgency::Ordinary) {
             if let Some((next, home)) = self.next_at_home(state, head) {
                 homes::fetch_next_wave(state, next.task.job, home);
                 self.launch(state, next, home);
@@ -168,11 +175,14 @@ impl Dispatcher {
             state.set_queued(next.task, None);
             return true;
         }
+        if !self.lane.is_small(state, next.task.job) && bundles::share_out(state, &self.offers, next) {
+            return true;
+        }
         let missing_input = state.missing_input(next.task);
         match (self.place(state, next, missing_input.is_some()), missing_input) {
             (Some(worker), _) => {
                 if !self.lane.is_small(state, next.task.job) {
-                    homes::assign_bundle(state, &self.offers, next.task, worker);
+                    bundles::assign_bundle(state, &self.offers, next.task, worker);
                 }
                 self.launch(state, next, worker);
             }
@@ -181,9 +191,19 @@ impl Dispatcher {
                 need::review_with(state, next.task, input);
                 state.set_queued(next.task, None);
             }
+            (None, None) if self.is_tick && self.should_stand_aside(state, next) => {
+                state.set_queued(next.task, None);
+                self.stood_aside.push(next.task);
+            }
             (None, None) => return false,
         }
         true
+    }
+
+    /// Whether a task that no room suits keeps the tasks behind it from an idle worker that is only too new or too small for it.
+    fn should_stand_aside(&self, state: &State, next: QueuedTask) -> bool {
+        let mut idle = self.offers.all.iter().take_while(|offer| offer.is_free_slot()).map(|offer| offer.worker);
+        next.urgency.is_sole() && idle.any(retries::is_too_new_or_small(state, next.task))
     }
 
     /// The least loaded worker with room that is the home of one of the job's tasks, and the first of those tasks.
@@ -254,7 +274,7 @@ impl Dispatcher {
         let has_room = |id: &WorkerId| !is_blocked || need::may_launch_blocked(state, next.task, *id);
         let suits = retries::suits(state, next.task);
         // Only a rerun that readers wait for is worth a search for room. Any other blocked task waits in the queue.
-        let seeks_room = is_blocked && next.urgency == Urgency::Blocking;
+        let seeks_room = is_blocked && next.urgency.is_blocking();
         let offers = if seeks_room { &self.offers.for_blocked } else { &self.offers.all };
         let mut candidates = self.candidates(state, offers, next).filter(|it| suits(it.worker));
         // Workers that joined together have their turns together, and may share a fault. So a task that keeps failing,
@@ -290,7 +310,7 @@ impl Dispatcher {
         suits: impl Fn(WorkerId) -> bool,
     ) -> Option<WorkerId> {
         let task = next.task;
-        if next.urgency != Urgency::Blocking || !self.may_queue_ahead(state, next) || state.task(task).was_taken_back {
+        if !next.urgency.is_blocking() || !self.may_queue_ahead(state, next) || state.task(task).was_taken_back {
             return None;
         }
         let has_room = |&(id, worker): &(WorkerId, &Worker)| {
@@ -334,7 +354,7 @@ impl Dispatcher {
         state.task_mut(task).was_taken_back = false;
         ledger::record(state, Record::TaskLaunched { attempt, worker });
         state.subscribe_to_inputs(worker, task);
-        let rank = u64::from(urgency != Urgency::Blocking) << 63 | state.launches;
+        let rank = u64::from(!urgency.is_blocking()) << 63 | state.launches;
         state.order(worker, Order::Launch { attempt, rank, allowance: state.task(task).allowance() });
         attempt
     }

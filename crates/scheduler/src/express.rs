@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use crate::attempts;
 use crate::config::TICK_MS;
 use crate::estimates::time_to_free_slot_ms;
-use crate::graph::{Failures, Job};
+use crate::graph::Job;
 use crate::need::BLOCKED_PER_SLOT;
 use crate::queue::QueuedTask;
 use crate::state::State;
@@ -84,7 +84,7 @@ impl Lane {
     /// Whether the task may run in the lane. A retry or a rerun may not, since it must mind which worker it goes to.
     pub fn admits(&self, state: &State, id: TaskId) -> bool {
         let task = state.task(id);
-        let is_first = task.runs == 0 && task.attempt_workers.is_empty() && task.failures == Failures::default();
+        let is_first = task.runs == 0 && task.is_unmarked();
         is_first && self.is_small(state, id.job) && state.missing_input(id).is_none()
     }
 
@@ -197,7 +197,7 @@ impl Lane {
         for attempt in state.attempts_on(id).into_iter().filter(|it| !it.has_started() && !it.is_blocked) {
             attempts::withdraw(state, attempt);
             // The worker may have prefetched its input, and will soon be free for it again.
-            state.set_home(attempt.id.task, Some(id));
+            state.keep_for(attempt.id.task, id);
         }
         state.stale_workers.insert(id);
         true

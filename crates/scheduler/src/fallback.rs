@@ -121,7 +121,7 @@ pub(crate) fn allows(state: &State, task: TaskId, id: WorkerId) -> Option<bool> 
 }
 
 /// Whether the task has fallen back and waits, or is a rerun in the job of such a task.
-fn applies_to(state: &State, id: TaskId) -> bool {
+pub(crate) fn applies_to(state: &State, id: TaskId) -> bool {
     let (task, first) = (state.task(id), TaskId { job: id.job, stage: 0, index: 0 });
     let waits = |it: &TaskId| state.fallback.waiting.contains(it) && has_fallen_back(state, *it);
     let next_waiting = state.fallback.waiting.range(first..).next().filter(|it| it.job == id.job);

@@ -163,7 +163,7 @@ pub(crate) struct Task {
 #[derive(Clone, Copy)]
 pub(crate) struct Seat {
     pub queued: Option<Urgency>,
-    /// The worker that it is kept for until its first launch, because that worker is prefetching its input.
+    /// The worker that it is kept for until its next launch, because that worker is prefetching its input.
     pub home: Option<WorkerId>,
     /// Whether that worker has yet to be told to.
     pub awaits_a_wave: bool,
@@ -372,6 +372,11 @@ impl Task {
 
     pub fn has_overrun_too_often(&self) -> bool {
         self.failures.overruns > MOST_SHRINKS + u8::from(self.product.is_some())
+    }
+
+    /// Whether any worker suits it, since nothing has gone wrong with it and none has an attempt at it.
+    pub fn is_unmarked(&self) -> bool {
+        self.attempt_workers.is_empty() && self.failures == Failures::default()
     }
 
     /// A suspect runs alone on its worker, so that no innocent task shares the blame for the next death.

@@ -33,6 +33,7 @@
 //! | `overflow`             | When the store is asked to hold an output, and counted on    | Saves under way      |
 //! | `throttle`             | How many saves the whole cluster has under way               | What the store takes |
 //! | `churn`                | How often workers are lost, and which tasks are hedged       | The latest losses    |
+//! | `bundles`              | Which worker takes neighbouring tasks that have no home      |                      |
 //! | `homes`                | Which worker prefetches which part of a shuffle              |                      |
 //! | `waves`                | How much of that it fetches at a time                        |                      |
 //! | `readings`             | Which tasks use the cache, and whose cache has their files   | The files read       |
@@ -64,6 +65,7 @@ mod account;
 mod api;
 mod attempts;
 mod backoff;
+mod bundles;
 mod checkpoints;
 mod churn;
 mod config;

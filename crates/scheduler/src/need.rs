@@ -15,7 +15,7 @@ use crate::queue::{QueuedTask, Urgency, merge};
 use crate::state::State;
 use crate::vocabulary::*;
 use crate::worker::{Attempt, Reachability};
-use crate::{attempts, deaths, disks, fallback};
+use crate::{attempts, deaths, disks, fallback, homes};
 
 /// How many attempts may wait on a worker for an output that cannot be read.
 pub(crate) const BLOCKED_PER_SLOT: u32 = 3;
@@ -124,7 +124,7 @@ fn review(state: &mut State, id: TaskId) {
         let has_too_few = if is_hedged { viable.len() < HEDGED_ATTEMPTS } else { attempts.len() == 1 };
         (is_speculative && has_too_few).then_some(Urgency::Backup)
     } else if state.stage(id).has_readers {
-        Some(Urgency::Blocking)
+        Some(state.rerun_urgency(id))
     } else if attempts.is_empty() && state.task(id).holders.is_empty() {
         Some(Urgency::Ordinary)
     } else {
@@ -196,8 +196,15 @@ fn set_must_run(state: &mut State, id: TaskId, must_run: bool) {
         earlier[input.stage as usize].unfinished_readers.count_readers(&input.producers, if must_run { 1 } else { -1 });
     }
     stage.must_run = if must_run { stage.must_run + 1 } else { stage.must_run - 1 };
-    if stage.is_evicted && stage.must_run == 0 {
+    let (is_whole, is_evicted) = (stage.must_run == 0, stage.is_evicted);
+    if is_whole && is_evicted {
         disks::give_next_turn(state, id.job);
+    }
+    if !must_run {
+        state.set_home(id, None);
+    }
+    if is_whole && state.stage(id).has_readers {
+        homes::handle_stage_finished(state, id.job, id.stage);
     }
 }
 

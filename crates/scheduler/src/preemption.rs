@@ -447,7 +447,7 @@ fn hand_over(state: &mut State, lane: &mut Lane, worker: WorkerId, job: JobId, a
         && retries::suits(state, waiting.id.task)(worker)
     {
         attempts::withdraw(state, waiting);
-        state.set_home(waiting.id.task, Some(worker));
+        state.keep_for(waiting.id.task, worker);
     }
 }
 

@@ -25,6 +25,8 @@ pub(crate) struct QueuedTask {
 pub(crate) enum Urgency {
     /// It is a rerun that readers are waiting for.
     Blocking,
+    /// The same, in this stage, and it has a home. Earlier stages go first there, since later ones may read them.
+    BlockingAtHome(StageId),
     Ordinary,
     /// A sick or silent worker may yet supply its output, so it goes after all else that the job must run.
     Replacement,
@@ -32,7 +34,18 @@ pub(crate) enum Urgency {
     Backup,
 }
 
-/// Tasks of ordinary urgency that wait for the same thing.
+impl Urgency {
+    pub fn is_blocking(self) -> bool {
+        self < Urgency::Ordinary
+    }
+
+    /// Whether nothing else will supply its output. Only such a task is in a [`Group`].
+    pub fn is_sole(self) -> bool {
+        self <= Urgency::Ordinary
+    }
+}
+
+/// First runs and reruns that wait for the same thing.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Group {
     /// They are for any worker, and of their stage's [`WideInputs`] they read those whose bits are set.
@@ -65,7 +78,7 @@ impl WideInputs {
 #[derive(Default)]
 pub(crate) struct Queue {
     all: BTreeSet<QueuedTask>,
-    /// The tasks of ordinary urgency again. No group is empty.
+    /// The tasks that are in a group, again. No group is empty.
     groups: BTreeMap<Group, BTreeSet<QueuedTask>>,
     /// The homes that have new room or a new first task since `dispatch` last looked.
     pub changed_homes: BTreeSet<WorkerId>,
@@ -82,7 +95,7 @@ pub(crate) fn merge<T: Ord>(all: &mut BTreeSet<T>, mut more: BTreeSet<T>) {
 impl Queue {
     pub fn insert(&mut self, entry: QueuedTask, group: Group) {
         assert!(self.all.insert(entry), "a task is queued only once");
-        if entry.urgency == Urgency::Ordinary {
+        if entry.urgency.is_sole() {
             self.groups.entry(group).or_default().insert(entry);
             self.note_if_first(entry, group);
         }
@@ -137,6 +150,19 @@ impl Queue {
 
     pub fn homeless(&self) -> impl Iterator<Item = &BTreeSet<QueuedTask>> {
         self.groups.range(..Group::Home(0)).map(|(_, tasks)| tasks)
+    }
+
+    /// The group's tasks that are as urgent as its first, and how many those are.
+    pub fn front(&self, group: Group) -> (impl DoubleEndedIterator<Item = TaskId>, usize) {
+        let tasks = self.group(group);
+        let (front, len) = match tasks.first().zip(tasks.last()) {
+            Some((first, last)) if first.urgency != last.urgency => {
+                let end = tasks.iter().find(|it| it.urgency != first.urgency).expect("the last is one");
+                (tasks.range(..end), tasks.range(..end).count())
+            }
+            _ => (tasks.range(..), tasks.len()),
+        };
+        (front.map(|entry| entry.task), len)
     }
 
     pub fn count_homes(&self) -> usize {

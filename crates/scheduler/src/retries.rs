@@ -83,6 +83,12 @@ pub(crate) fn suits(state: &State, task: TaskId) -> impl Fn(WorkerId) -> bool {
     }
 }
 
+/// Returns the test of whether a worker may fail to suit the task through no fault of its own.
+pub(crate) fn is_too_new_or_small(state: &State, task: TaskId) -> impl Fn(WorkerId) -> bool {
+    let (first_death, least_memory) = (state.task(task).failures.first_death, least_memory(state, task));
+    move |id| state.workers[&id].joined_since(first_death) || state.workers[&id].memory < least_memory
+}
+
 /// Whether the worker's last attempt in the task's stage succeeded, or its first is getting on.
 fn is_promising(state: &State, task: TaskId, id: WorkerId) -> bool {
     let is_sibling = |other: TaskId| (other.job, other.stage) == (task.job, task.stage);

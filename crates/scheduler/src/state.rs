@@ -226,6 +226,10 @@ impl State {
         QueuedTask { urgency, smallness: self.seat(task).smallness, task }
     }
 
+    pub fn rerun_urgency(&self, id: TaskId) -> Urgency {
+        self.seat(id).home.map_or(Urgency::Blocking, |_| Urgency::BlockingAtHome(id.stage))
+    }
+
     /// The group that the task is in while it is queued.
     pub fn group(&self, id: TaskId) -> Group {
         self.seat(id).group(id.stage)
@@ -296,11 +300,16 @@ impl State {
         new.into_iter().for_each(|entry| queue.insert(entry, group));
     }
 
+    /// Keeps a task that has just been withdrawn for this worker, unless readers wait for it.
+    pub fn keep_for(&mut self, task: TaskId, worker: WorkerId) {
+        self.set_home(task, Some(worker).filter(|_| !self.stage(task).has_readers));
+    }
+
     pub fn set_home(&mut self, task: TaskId, home: Option<WorkerId>) {
         let Some(urgency) = self.seat(task).queued else { return self.seat_mut(task).home = home };
         self.set_queued(task, None);
         self.seat_mut(task).home = home;
-        self.set_queued(task, Some(urgency));
+        self.set_queued(task, Some(if urgency.is_blocking() { self.rerun_urgency(task) } else { urgency }));
     }
 }
 

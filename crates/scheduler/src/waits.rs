@@ -209,9 +209,14 @@ impl Waits {
         let mut symptoms = BTreeMap::new();
         for &wait @ Wait { reader, source, is_cut } in waits {
             let against_source = &blames[&source];
+            // Not even the fallback worker's word counts against a source that is merely as slow as its own link.
+            let is_own_link = !is_cut
+                && blames[&reader].has_proved_slow
+                && !(against_source.has_proved_slow || against_source.is_stalled)
+                && fallback::worker(state) == Some(reader);
             let is_source = source == reader
                 || (!is_cut && busy.contains(&source))
-                || *against_source > blames[&reader]
+                || (*against_source > blames[&reader] && !is_own_link)
                 || (against_source.can_make_way && self.clears_reader(state, wait, against_source));
             let (end, symptom) = match is_source {
                 true => (source, Symptom::Serving { is_cut }),

@@ -18,12 +18,8 @@ pub fn night(workers: u32) -> Setup {
     let mut job = workload::nightly(part(200_000_000_000), part(42_811) as u32, part(33_000) as u32);
     for (id, cpu_s, written_gb, spread_percent) in MEASURED {
         let stage = &mut job.stages[id as usize];
-        let (all_ms, all_bytes) = (stage.work.iter().map(|work| work.compute_ms).sum::<u64>(), stage.output_bytes);
-        (stage.output_bytes, stage.spread_percent) = (part(written_gb * 1_000 * MB), spread_percent);
-        for work in &mut stage.work {
-            work.compute_ms = work.compute_ms * part(cpu_s * 1_000) / all_ms;
-            work.output_bytes = (work.output_bytes as f64 * stage.output_bytes as f64 / all_bytes as f64) as u64;
-        }
+        stage.spread_percent = spread_percent;
+        stage.scale_to(part(cpu_s * 1_000), part(written_gb * 1_000 * MB));
     }
     Setup {
         disk_bytes: Some(25_300 * MB),

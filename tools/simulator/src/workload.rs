@@ -77,6 +77,17 @@ impl Stage {
         Stage { shape, work, output_bytes, awaits, planning_ms: 2, spread_percent: 0 }
     }
 
+    /// Changes all its tasks in proportion, so that together they take this long and write this much.
+    pub(crate) fn scale_to(&mut self, compute_ms: Millis, output_bytes: u64) {
+        let sum = |part: fn(&Work) -> u64| self.work.iter().map(part).sum::<u64>();
+        let (all_ms, all_bytes) = (sum(|work| work.compute_ms), sum(|work| work.output_bytes));
+        self.output_bytes = output_bytes;
+        for work in &mut self.work {
+            work.compute_ms = work.compute_ms * compute_ms / all_ms;
+            work.output_bytes = (work.output_bytes as f64 * output_bytes as f64 / all_bytes as f64) as u64;
+        }
+    }
+
     pub fn shape_mut(&mut self) -> &mut StageShape {
         Arc::make_mut(&mut self.shape)
     }
