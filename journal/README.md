@@ -69,6 +69,7 @@ are those of the commit that it names. Today's are in [the benchmarks](../docs/b
 - [What width costs in a shuffle's transfers](what-width-costs.md)
 - [Hard nights: waves and takeovers on 300 machines](hard-nights.md)
 - [Redoing a wide stage at its first pace](redoing-a-wide-stage.md)
+- [The fifth run at 40 TB](the-fifth-run-at-40-tb.md)
 - [What the third run waited for](what-the-third-run-waited-for.md)
 - [Where the night's time goes, beside the limit](where-the-nights-time-goes.md)
 - [The limits of scale](limits-of-scale.md)
